@@ -1,0 +1,3 @@
+//! The `slotledger` command.
+
+fn main() {}
