@@ -1,0 +1,252 @@
+//! The `[[faults]]` tables of a scenario.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::NodeIndex;
+use crate::error::ensure;
+use crate::time::{to_microseconds, to_seconds};
+
+const PROPOSER: &str = "proposer";
+
+/// One fault of a scenario.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Fault {
+    /// When it starts.
+    pub at_us: i64,
+    /// When it ends: the restart time for a crash, wipe or rollback. `None` lasts to the end of the run.
+    pub until_us: Option<i64>,
+    /// What happens.
+    pub kind: FaultKind,
+    /// The nodes that it hits.
+    pub nodes: FaultNodes,
+}
+
+/// What a fault does to its nodes.
+#[derive(Clone, Debug, PartialEq)]
+pub enum FaultKind {
+    /// A power cut: memory, clock and unsynced writes are lost.
+    Crash,
+    /// The process is frozen and keeps its memory.
+    Pause,
+    /// A crash after which the disk is empty.
+    Wipe,
+    /// A crash after which the disk is an older copy.
+    Rollback {
+        /// When the copy is taken.
+        snapshot_at_us: i64,
+    },
+    /// The nodes are cut off from the rest.
+    Partition,
+    /// The nodes follow a hostile strategy.
+    Byzantine(Strategy),
+    /// The nodes transmit out of turn and are otherwise silent.
+    Babble {
+        /// The largest share of the channel's time that each node fills.
+        airtime_share: f64,
+        /// The nodes whose scheduled frames are jammed. Empty means random times.
+        victims: Vec<NodeIndex>,
+    },
+}
+
+impl FaultKind {
+    /// Whether the nodes stop following the protocol.
+    pub fn is_hostile(&self) -> bool {
+        matches!(self, Self::Byzantine(_) | Self::Babble { .. })
+    }
+
+    /// Whether the nodes lose synced writes.
+    pub fn loses_disk(&self) -> bool {
+        matches!(self, Self::Wipe | Self::Rollback { .. })
+    }
+
+    /// Whether the nodes' processes do not run while the fault lasts.
+    pub fn is_outage(&self) -> bool {
+        matches!(self, Self::Crash | Self::Pause) || self.loses_disk()
+    }
+}
+
+/// The nodes that a fault hits.
+#[derive(Clone, Debug, PartialEq)]
+pub enum FaultNodes {
+    /// These nodes.
+    Listed(Vec<NodeIndex>),
+    /// The one node that leads when the fault starts.
+    Proposer,
+}
+
+/// The behaviour of a hostile node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Strategy {
+    /// Transmits nothing.
+    Silent,
+    /// Signs conflicting batches and blocks, and votes for everything.
+    Equivocate,
+    /// Leaves out ten honest depots as leader or relay.
+    Censor,
+    /// Submits valid entries as fast as the protocol allows.
+    Spam,
+    /// Sends wrong parity, signatures, aggregates and requests.
+    Garbage,
+    /// Transmits but never votes, and delays as leader.
+    Withhold,
+    /// Shifts its transmissions and reports wrong time.
+    TimeLie,
+    /// Retransmits old frames.
+    Replay,
+    /// Assigns the other strategies to the fault's nodes in turn.
+    Mixed,
+}
+
+impl Strategy {
+    /// Every strategy except [`Strategy::Mixed`], in the order in which that one assigns them.
+    pub const BASIC: [Self; 8] = [
+        Self::Silent,
+        Self::Equivocate,
+        Self::Censor,
+        Self::Spam,
+        Self::Garbage,
+        Self::Withhold,
+        Self::TimeLie,
+        Self::Replay,
+    ];
+
+    /// Returns the strategy of the node at `position` in the fault's node list; never [`Strategy::Mixed`].
+    pub fn resolve(self, position: usize) -> Self {
+        if self == Self::Mixed { Self::BASIC[position % Self::BASIC.len()] } else { self }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum KindName {
+    Crash,
+    Pause,
+    Wipe,
+    Rollback,
+    Partition,
+    Byzantine,
+    Babble,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(untagged, expecting = "nodes must be a list of node indexes or \"proposer\"")]
+enum NodesValue {
+    Listed(Vec<NodeIndex>),
+    Named(String),
+}
+
+/// A fault as the file spells it.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct FaultTable {
+    at_s: f64,
+    until_s: Option<f64>,
+    kind: KindName,
+    nodes: NodesValue,
+    strategy: Option<Strategy>,
+    snapshot_at_s: Option<f64>,
+    airtime_share: Option<f64>,
+    victims: Option<Vec<NodeIndex>>,
+}
+
+impl FaultTable {
+    pub(crate) fn parse(self, node_count: usize, duration_us: i64) -> Result<Fault, String> {
+        let at_us = to_microseconds("at_s", self.at_s)?;
+        ensure!(at_us < duration_us, "at_s {} is not before duration_s {}", self.at_s, to_seconds(duration_us));
+        let until_us = self.until_s.map(|until_s| to_microseconds("until_s", until_s)).transpose()?;
+        ensure!(until_us.is_none_or(|until_us| until_us > at_us), "until_s is not after at_s {}", self.at_s);
+        let kind = self.parse_kind(node_count)?;
+        let nodes = match self.nodes {
+            NodesValue::Listed(nodes) => {
+                validate_nodes("nodes", &nodes, node_count)?;
+                FaultNodes::Listed(nodes)
+            }
+            NodesValue::Named(name) => {
+                ensure!(name == PROPOSER, "nodes is {name:?}; expected a list of node indexes or {PROPOSER:?}");
+                FaultNodes::Proposer
+            }
+        };
+        Ok(Fault { at_us, until_us, kind, nodes })
+    }
+
+    fn parse_kind(&self, node_count: usize) -> Result<FaultKind, String> {
+        for (key, is_present, kind, kind_name) in [
+            ("strategy", self.strategy.is_some(), KindName::Byzantine, "byzantine"),
+            ("snapshot_at_s", self.snapshot_at_s.is_some(), KindName::Rollback, "rollback"),
+            ("airtime_share", self.airtime_share.is_some(), KindName::Babble, "babble"),
+            ("victims", self.victims.is_some(), KindName::Babble, "babble"),
+        ] {
+            ensure!(!is_present || self.kind == kind, "{key} applies only to kind {kind_name:?}");
+        }
+        Ok(match self.kind {
+            KindName::Crash => FaultKind::Crash,
+            KindName::Pause => FaultKind::Pause,
+            KindName::Wipe => FaultKind::Wipe,
+            KindName::Partition => FaultKind::Partition,
+            KindName::Byzantine => FaultKind::Byzantine(self.strategy.ok_or("kind \"byzantine\" needs strategy")?),
+            KindName::Rollback => {
+                let snapshot_at_s = self.snapshot_at_s.ok_or("kind \"rollback\" needs snapshot_at_s")?;
+                let snapshot_at_us = to_microseconds("snapshot_at_s", snapshot_at_s)?;
+                ensure!(snapshot_at_s <= self.at_s, "snapshot_at_s {snapshot_at_s} is after at_s {}", self.at_s);
+                FaultKind::Rollback { snapshot_at_us }
+            }
+            KindName::Babble => {
+                let airtime_share = self.airtime_share.ok_or("kind \"babble\" needs airtime_share")?;
+                ensure!(
+                    airtime_share > 0.0 && airtime_share <= 1.0,
+                    "airtime_share is {airtime_share}; expected above 0 and at most 1"
+                );
+                let victims = self.victims.clone().unwrap_or_default();
+                validate_nodes("victims", &victims, node_count)?;
+                FaultKind::Babble { airtime_share, victims }
+            }
+        })
+    }
+}
+
+impl From<&Fault> for FaultTable {
+    fn from(fault: &Fault) -> Self {
+        let nodes = match &fault.nodes {
+            FaultNodes::Listed(nodes) => NodesValue::Listed(nodes.clone()),
+            FaultNodes::Proposer => NodesValue::Named(PROPOSER.to_owned()),
+        };
+        let table = Self {
+            at_s: to_seconds(fault.at_us),
+            until_s: fault.until_us.map(to_seconds),
+            kind: KindName::Crash,
+            nodes,
+            strategy: None,
+            snapshot_at_s: None,
+            airtime_share: None,
+            victims: None,
+        };
+        match &fault.kind {
+            FaultKind::Crash => table,
+            FaultKind::Pause => Self { kind: KindName::Pause, ..table },
+            FaultKind::Wipe => Self { kind: KindName::Wipe, ..table },
+            FaultKind::Partition => Self { kind: KindName::Partition, ..table },
+            FaultKind::Byzantine(strategy) => Self { kind: KindName::Byzantine, strategy: Some(*strategy), ..table },
+            FaultKind::Rollback { snapshot_at_us } => {
+                Self { kind: KindName::Rollback, snapshot_at_s: Some(to_seconds(*snapshot_at_us)), ..table }
+            }
+            FaultKind::Babble { airtime_share, victims } => Self {
+                kind: KindName::Babble,
+                airtime_share: Some(*airtime_share),
+                victims: (!victims.is_empty()).then(|| victims.clone()),
+                ..table
+            },
+        }
+    }
+}
+
+fn validate_nodes(key: &str, nodes: &[NodeIndex], node_count: usize) -> Result<(), String> {
+    let mut seen = BTreeSet::new();
+    for &node in nodes {
+        ensure!(usize::from(node) < node_count, "{key} has node {node}, but node_count is {node_count}");
+        ensure!(seen.insert(node), "{key} has node {node} twice");
+    }
+    Ok(())
+}

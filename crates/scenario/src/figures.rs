@@ -1,0 +1,156 @@
+//! Latency, throughput and airtime figures, computed from a run record alone.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::time::{SECOND_US, to_seconds};
+use crate::{NodeIndex, RunRecord, Scenario};
+
+/// Latency excludes a faulty depot's own entries from this long before its fault ...
+const FAULT_MARGIN_BEFORE_US: i64 = 30 * SECOND_US;
+/// ... until this long after it, or 1.5 times the fault's duration after it if that is longer.
+const FAULT_MARGIN_AFTER_US: i64 = 90 * SECOND_US;
+/// An entry accepted or committed this close to the end of the run may still be in flight.
+const END_MARGIN_US: i64 = 60 * SECOND_US;
+/// The promised bound on latency, in rotations.
+const PROMISED_ROTATION_COUNT: f64 = 3.0;
+
+/// The workload rows whose latency is measured. The default selects all.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Selection {
+    /// Rows submitted earlier are left out.
+    pub from_s: f64,
+    /// These depots' rows count only toward `accepted_p99_slots`.
+    pub excluded_depots: Vec<NodeIndex>,
+}
+
+/// Nearest-rank percentiles of a sample. All are infinite (`null` in JSON) for an empty sample.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[allow(missing_docs)]
+pub struct Distribution {
+    pub mean: f64,
+    pub p50: f64,
+    pub p90: f64,
+    pub p99: f64,
+    pub max: f64,
+}
+
+impl Distribution {
+    /// Summarizes `values`.
+    pub fn new(mut values: Vec<f64>) -> Self {
+        if values.is_empty() {
+            values.push(f64::INFINITY);
+        }
+        values.sort_by(f64::total_cmp);
+        let count = values.len() as f64;
+        let get_percentile = |fraction: f64| values[(fraction * count).ceil() as usize - 1];
+        Self {
+            mean: values.iter().sum::<f64>() / count,
+            p50: get_percentile(0.5),
+            p90: get_percentile(0.9),
+            p99: get_percentile(0.99),
+            max: get_percentile(1.0),
+        }
+    }
+
+    /// Returns the distribution in multiples of `unit`.
+    pub fn divide_by(self, unit: f64) -> Self {
+        let Self { mean, p50, p90, p99, max } = self;
+        Self { mean: mean / unit, p50: p50 / unit, p90: p90 / unit, p99: p99 / unit, max: max / unit }
+    }
+}
+
+/// The figures of a run. Latency runs from the workload row's time to the commit reply, and is infinite for a row
+/// that never commits.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Figures {
+    /// The measured rows.
+    pub entry_count: usize,
+    /// The measured rows that took more than three rotations or never committed.
+    pub late_count: usize,
+    /// Latency in seconds.
+    pub latency_s: Distribution,
+    /// Latency in slots.
+    pub latency_slots: Distribution,
+    /// The 99th percentile of the time from acceptance to commit.
+    pub accepted_p99_slots: f64,
+    /// Rows committed while the workload lasted, per second of it.
+    pub committed_per_s: f64,
+    /// The longest gap between two commit replies.
+    pub max_stall_s: f64,
+    /// The share of the run during which honest nodes transmitted.
+    pub channel_use: f64,
+    /// The largest share of the run during which one honest node transmitted.
+    pub max_duty_cycle: f64,
+}
+
+/// Whether `time_us` is so long before the end of the run that nothing from then may still be in flight.
+pub(crate) fn is_settled(scenario: &Scenario, time_us: Option<i64>) -> bool {
+    time_us.is_some_and(|time_us| time_us < scenario.duration_us - END_MARGIN_US)
+}
+
+impl Figures {
+    /// Computes the figures of `record`, a run of `scenario`.
+    pub fn compute(scenario: &Scenario, record: &RunRecord, selection: &Selection) -> Self {
+        let (latencies_s, accepted_latencies_s) = collect_latencies(scenario, record, selection);
+        let slot_s = to_seconds(record.metadata.slot_us);
+        let bound_s = PROMISED_ROTATION_COUNT * scenario.node_count as f64 * slot_s;
+        let entry_count = latencies_s.len();
+        let late_count = latencies_s.iter().filter(|&&latency_s| latency_s > bound_s).count();
+        let latency_s = Distribution::new(latencies_s);
+
+        let mut commit_times_us: Vec<i64> = record.entries.iter().filter_map(|entry| entry.commit_us).collect();
+        commit_times_us.sort_unstable();
+        let max_stall_us = commit_times_us.windows(2).map(|pair| pair[1] - pair[0]).max();
+        let load_from_us = scenario.workload.first().map_or(0, |row| row.time_us);
+        let load_until_us = scenario.workload.last().map_or(0, |row| row.time_us);
+        let committed_count = commit_times_us.partition_point(|&time_us| time_us <= load_until_us);
+
+        let hostile_nodes = record.get_fault_nodes(scenario, |fault| fault.kind.is_hostile());
+        let mut airtimes_us = BTreeMap::<NodeIndex, i64>::new();
+        for frame in record.frames.iter().filter(|frame| !hostile_nodes.contains(&frame.sender)) {
+            *airtimes_us.entry(frame.sender).or_default() += frame.get_airtime_us();
+        }
+        let get_share = |airtime_us: i64| airtime_us as f64 / scenario.duration_us as f64;
+        Self {
+            entry_count,
+            late_count,
+            latency_s,
+            latency_slots: latency_s.divide_by(slot_s),
+            accepted_p99_slots: Distribution::new(accepted_latencies_s).p99 / slot_s,
+            committed_per_s: committed_count as f64 / to_seconds((load_until_us - load_from_us).max(1)),
+            max_stall_s: max_stall_us.map_or(f64::INFINITY, to_seconds),
+            channel_use: get_share(airtimes_us.values().sum()),
+            max_duty_cycle: get_share(airtimes_us.values().copied().max().unwrap_or(0)),
+        }
+    }
+}
+
+/// Returns the selected rows' latencies from submission, and from acceptance.
+fn collect_latencies(scenario: &Scenario, record: &RunRecord, selection: &Selection) -> (Vec<f64>, Vec<f64>) {
+    let mut excluded_ranges_us = vec![Vec::new(); scenario.node_count];
+    for (fault, nodes) in record.get_faults(scenario) {
+        let end_us = (fault.until_us)
+            .map_or(i64::MAX, |until_us| until_us + FAULT_MARGIN_AFTER_US.max((until_us - fault.at_us) * 3 / 2));
+        for &node in nodes {
+            excluded_ranges_us[usize::from(node)].push(fault.at_us - FAULT_MARGIN_BEFORE_US..end_us);
+        }
+    }
+    let (mut latencies_s, mut accepted_latencies_s) = (Vec::new(), Vec::new());
+    for (row, entry) in scenario.workload.iter().zip(&record.entries) {
+        let is_excluded = excluded_ranges_us[usize::from(row.depot)].iter().any(|range| range.contains(&row.time_us));
+        if is_excluded || to_seconds(row.time_us) < selection.from_s {
+            continue;
+        }
+        let get_wait_s = |from_us| entry.commit_us.map_or(f64::INFINITY, |commit_us| to_seconds(commit_us - from_us));
+        if !selection.excluded_depots.contains(&row.depot) {
+            latencies_s.push(get_wait_s(row.time_us));
+        }
+        if is_settled(scenario, entry.accepted_us) {
+            accepted_latencies_s.extend(entry.accepted_us.map(get_wait_s));
+        }
+    }
+    (latencies_s, accepted_latencies_s)
+}
