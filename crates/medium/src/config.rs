@@ -1,0 +1,87 @@
+//! The channel's parameters, as in a scenario's `[medium]` table.
+
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Serialize};
+
+use crate::MAX_NODE_COUNT;
+use crate::terrain::DEAD_LINK_SHARE;
+
+const MAX_CLOCK_OFFSET_MS: f64 = 1e10;
+const MAX_CLOCK_DRIFT_PPM: f64 = 1_000.0;
+
+/// How frame losses are correlated.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LossModel {
+    /// Each receiver loses each frame independently.
+    Independent,
+    /// Each directed link alternates between a good state and a bad state that lasts 1 s on average.
+    Burst,
+    /// A lost frame reaches nobody.
+    Common,
+}
+
+/// How the nodes are placed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Topology {
+    /// All links are equal, and overlapping frames are lost to everyone.
+    Full,
+    /// Nodes in 30 x 8 km, with propagation delay, unequal links and capture.
+    Valley,
+}
+
+/// The channel's parameters.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ChannelConfig {
+    /// The mean loss probability over all links, before collisions.
+    pub loss: f64,
+    /// How losses are correlated.
+    pub loss_model: LossModel,
+    /// How the nodes are placed.
+    pub topology: Topology,
+    /// Initial clock errors are uniform over a range this wide. 36,000,000 puts clocks up to ten hours apart.
+    pub clock_offset_ms: f64,
+    /// Each node's rate error is uniform within plus or minus this.
+    pub clock_drift_ppm: f64,
+}
+
+impl Default for ChannelConfig {
+    fn default() -> Self {
+        Self {
+            loss: 0.3,
+            loss_model: LossModel::Independent,
+            topology: Topology::Full,
+            clock_offset_ms: 200.0,
+            clock_drift_ppm: 40.0,
+        }
+    }
+}
+
+/// A parameter that is outside its range.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+#[error("{name} is {value}, expected {} to {}", range.start(), range.end())]
+pub struct ConfigError {
+    name: &'static str,
+    value: f64,
+    range: RangeInclusive<f64>,
+}
+
+pub(crate) fn check_range(name: &'static str, value: f64, range: RangeInclusive<f64>) -> Result<(), ConfigError> {
+    if range.contains(&value) { Ok(()) } else { Err(ConfigError { name, value, range }) }
+}
+
+impl ChannelConfig {
+    /// Checks that a channel of `node_count` nodes can have these parameters.
+    pub fn validate(&self, node_count: usize) -> Result<(), ConfigError> {
+        check_range("node_count", node_count as f64, 2.0..=MAX_NODE_COUNT as f64)?;
+        check_range("loss", self.loss, 0.0..=1.0)?;
+        if self.topology == Topology::Valley {
+            check_range("loss with topology valley (5% of links are dead)", self.loss, DEAD_LINK_SHARE..=1.0)?;
+        }
+        check_range("clock_offset_ms", self.clock_offset_ms, 0.0..=MAX_CLOCK_OFFSET_MS)?;
+        check_range("clock_drift_ppm", self.clock_drift_ppm, 0.0..=MAX_CLOCK_DRIFT_PPM)
+    }
+}

@@ -1,0 +1,82 @@
+//! The fixed properties of each link.
+
+use rand::Rng;
+use rand_distr::StandardNormal;
+
+use crate::{ChannelConfig, Topology};
+
+pub(crate) const DEAD_LINK_SHARE: f64 = 0.05;
+const VALLEY_LENGTH_KM: f64 = 30.0;
+const VALLEY_WIDTH_KM: f64 = 8.0;
+const LIGHT_KM_PER_US: f64 = 0.299_792_458;
+const PATH_LOSS_EXPONENT: f64 = 3.0;
+const SHADOWING_DEVIATION_DB: f64 = 6.0;
+/// The path loss law diverges at distance 0, so shorter distances count as this.
+const MIN_DISTANCE_KM: f64 = 0.01;
+
+/// The fixed properties of one directed link. Both directions are equal.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Link {
+    /// The mean loss probability, before collisions; 1 on a dead link.
+    pub loss: f64,
+    /// The received power, linear, relative to an unshadowed link of 1 km.
+    pub power: f64,
+    /// The propagation delay.
+    pub delay_us: i64,
+}
+
+/// Returns the links, indexed by `sender * node_count + receiver`.
+pub(crate) fn generate_links(config: &ChannelConfig, node_count: usize, rng: &mut impl Rng) -> Vec<Link> {
+    let mut links = vec![Link { loss: config.loss, power: 1.0, delay_us: 0 }; node_count * node_count];
+    if config.topology == Topology::Valley {
+        let mut pairs = generate_valley_pairs(node_count, rng);
+        assign_losses(&mut pairs, config.loss);
+        for (first, second, link) in pairs {
+            links[first * node_count + second] = link;
+            links[second * node_count + first] = link;
+        }
+    }
+    links
+}
+
+type Pair = (usize, usize, Link);
+
+/// Places the nodes uniformly, and returns each unordered pair with `loss` 1.
+fn generate_valley_pairs(node_count: usize, rng: &mut impl Rng) -> Vec<Pair> {
+    let positions: Vec<(f64, f64)> = (0..node_count)
+        .map(|_| (rng.random_range(0.0..VALLEY_LENGTH_KM), rng.random_range(0.0..VALLEY_WIDTH_KM)))
+        .collect();
+    let mut pairs = Vec::new();
+    for (first, (first_x, first_y)) in positions.iter().enumerate() {
+        for (second, (second_x, second_y)) in positions[..first].iter().enumerate() {
+            let distance_km = (first_x - second_x).hypot(first_y - second_y).max(MIN_DISTANCE_KM);
+            let shadowing_db = SHADOWING_DEVIATION_DB * rng.sample::<f64, _>(StandardNormal);
+            let power = distance_km.powf(-PATH_LOSS_EXPONENT) * 10f64.powf(shadowing_db / 10.0);
+            let delay_us = (distance_km / LIGHT_KM_PER_US).round() as i64;
+            pairs.push((first, second, Link { loss: 1.0, power, delay_us }));
+        }
+    }
+    pairs
+}
+
+/// Leaves the weakest links dead, and gives the others the outage probability of Rayleigh fading, at the receiver
+/// sensitivity for which the mean over all links is `mean_loss`.
+fn assign_losses(pairs: &mut [Pair], mean_loss: f64) {
+    pairs.sort_by(|left, right| left.2.power.total_cmp(&right.2.power));
+    let dead_count = (pairs.len() as f64 * DEAD_LINK_SHARE) as usize;
+    let live_loss_sum = mean_loss * pairs.len() as f64 - dead_count as f64;
+    let live_pairs = &mut pairs[dead_count..];
+    let (mut low_db, mut high_db) = (-200.0, 200.0);
+    for _ in 0..40 {
+        let sensitivity_db: f64 = (low_db + high_db) / 2.0;
+        let sensitivity = 10f64.powf(sensitivity_db / 10.0);
+        for (_, _, link) in live_pairs.iter_mut() {
+            link.loss = 1.0 - (-sensitivity / link.power).exp();
+        }
+        if live_pairs.iter().map(|pair| pair.2.loss).sum::<f64>() < live_loss_sum {
+            low_db = sensitivity_db;
+        } else {
+            high_db = sensitivity_db;
+        }
+    }
+}
