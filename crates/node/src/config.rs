@@ -1,0 +1,178 @@
+//! The node's configuration file and the secrets that it names.
+
+use std::net::SocketAddr;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use serde::de::DeserializeOwned;
+use serde::de::value::{Error as ValueError, StrDeserializer};
+use serde::{Deserialize, Serialize};
+use slotledger_crypto::{LinkKey, NodeIndex, SecretKey};
+
+const MIN_TOKEN_LENGTH: usize = 16;
+
+/// The content of a node's TOML configuration file. Relative paths start at the file's directory.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// This depot's index in the committee.
+    pub index: NodeIndex,
+    /// The genesis file.
+    pub genesis_file: PathBuf,
+    /// A file that holds the signing key as hexadecimal text.
+    pub secret_key_file: PathBuf,
+    /// A file that holds the link key as hexadecimal text.
+    pub link_key_file: PathBuf,
+    /// The directory for ledger state. The node creates it.
+    pub data_dir: PathBuf,
+    /// The address of the HTTP API.
+    #[serde(default = "get_default_listen_address")]
+    pub listen_address: SocketAddr,
+    /// The UDP address of the medium, as `host:port`.
+    pub medium_address: String,
+    /// A file to which the node appends `unix_us,height,block_hash,state_root` at startup and after the sync of each
+    /// block, before any client learns of the block. It is meant for measurements and grows without bound.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub commit_log_file: Option<PathBuf>,
+    /// The limits on HTTP requests.
+    #[serde(default)]
+    pub limits: Limits,
+    /// The bearer tokens that the HTTP API accepts.
+    pub tokens: Vec<Token>,
+}
+
+fn get_default_listen_address() -> SocketAddr {
+    ([127, 0, 0, 1], 7001).into()
+}
+
+/// The limits on HTTP requests.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    /// The sustained rate, and the largest burst, of requests with one token.
+    pub requests_per_s: std::num::NonZeroU32,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self { requests_per_s: 2000.try_into().expect("2000 is not zero") }
+    }
+}
+
+/// A bearer token and its holder.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Token {
+    /// The holder's name. The node records it with each submission and never transmits it.
+    pub name: String,
+    /// The holder's permissions.
+    pub role: Role,
+    /// The secret: at least 16 printable ASCII characters without spaces.
+    pub token: String,
+}
+
+/// A level of permissions. Each role includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// Reads everything and submits nothing.
+    Auditor,
+    /// Also submits the entries of ordinary stock movements.
+    Clerk,
+    /// Also submits corrections and administrative operations.
+    Supervisor,
+}
+
+/// The reason why the configuration file or a file that it names is unusable.
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigError {
+    /// The file cannot be read.
+    #[error("cannot read {path}: {cause}")]
+    Read {
+        /// The file.
+        path: PathBuf,
+        /// The operating system's error.
+        cause: io::Error,
+    },
+    /// Users other than the owner have access to a file that holds secrets.
+    #[error("{path} holds secrets but has mode {mode:03o}; run `chmod 600` on it")]
+    Permissions {
+        /// The file.
+        path: PathBuf,
+        /// The file's permission bits.
+        mode: u32,
+    },
+    /// The file's content is invalid.
+    #[error("{path} is invalid: {cause}")]
+    Invalid {
+        /// The file.
+        path: PathBuf,
+        /// The violated rule.
+        cause: String,
+    },
+}
+
+impl ConfigError {
+    pub(crate) fn invalid(path: &Path, cause: impl ToString) -> Self {
+        Self::Invalid { path: path.into(), cause: cause.to_string() }
+    }
+}
+
+impl Config {
+    /// Reads and validates the file at `path`, and resolves its relative paths.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let mut config: Self =
+            toml::from_str(&read_secret_file(path)?).map_err(|error| ConfigError::invalid(path, error))?;
+        config.validate_tokens().map_err(|cause| ConfigError::invalid(path, cause))?;
+        let directory = path.parent().unwrap_or(path);
+        let required_paths =
+            [&mut config.genesis_file, &mut config.secret_key_file, &mut config.link_key_file, &mut config.data_dir];
+        for path in required_paths.into_iter().chain(&mut config.commit_log_file) {
+            *path = directory.join(&path);
+        }
+        Ok(config)
+    }
+
+    /// Reads `secret_key_file`.
+    pub fn load_secret_key(&self) -> Result<SecretKey, ConfigError> {
+        load_key(&self.secret_key_file)
+    }
+
+    /// Reads `link_key_file`.
+    pub fn load_link_key(&self) -> Result<LinkKey, ConfigError> {
+        load_key(&self.link_key_file).map(|HexKey(bytes)| LinkKey(bytes))
+    }
+
+    fn validate_tokens(&self) -> Result<(), String> {
+        for (token_index, Token { name, token, .. }) in self.tokens.iter().enumerate() {
+            if token.len() < MIN_TOKEN_LENGTH || !token.bytes().all(|byte| byte.is_ascii_graphic()) {
+                return Err(format!(
+                    "the token of {name:?} must have at least {MIN_TOKEN_LENGTH} printable ASCII characters and no space"
+                ));
+            }
+            if let Some(other) = self.tokens[..token_index].iter().find(|other| other.token == *token) {
+                return Err(format!("{:?} and {name:?} have the same token", other.name));
+            }
+        }
+        Ok(())
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(transparent)]
+struct HexKey(#[serde(with = "hex")] [u8; 16]);
+
+fn load_key<Key: DeserializeOwned>(path: &Path) -> Result<Key, ConfigError> {
+    Key::deserialize(StrDeserializer::<ValueError>::new(read_secret_file(path)?.trim()))
+        .map_err(|error| ConfigError::invalid(path, error))
+}
+
+fn read_secret_file(path: &Path) -> Result<String, ConfigError> {
+    let to_read_error = |cause| ConfigError::Read { path: path.into(), cause };
+    let mode = fs::metadata(path).map_err(to_read_error)?.permissions().mode() & 0o777;
+    if mode & 0o077 != 0 {
+        return Err(ConfigError::Permissions { path: path.into(), mode });
+    }
+    fs::read_to_string(path).map_err(to_read_error)
+}
