@@ -1,0 +1,216 @@
+//! Requests and retries.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use serde_json::Value;
+use ureq::http::{Response, Uri};
+use ureq::{Agent, Body, RequestBuilder};
+
+use crate::history::History;
+use crate::{Balances, ClientError, EntryReply, EntryStatus, NodeStatus};
+
+/// The time that a node has for the head of its reply, in addition to the request's `wait_s`.
+const REPLY_TIMEOUT: Duration = Duration::from_secs(30);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+const BODY_TIMEOUT: Duration = Duration::from_secs(600);
+/// The longest `wait_s` that [`Client::commit_entry`] sends.
+const MAX_WAIT_S: u64 = 30;
+const MAX_JSON_REPLY_BYTES: u64 = 256 << 20;
+
+/// A connection pool to one node. Clones share the pool and the history.
+#[derive(Clone)]
+pub struct Client {
+    agent: Agent,
+    url: String,
+    authorization: String,
+    history: Arc<History>,
+}
+
+#[derive(Serialize)]
+struct Submission<'a, E> {
+    id: &'a str,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    first_tried_height: Option<u64>,
+    #[serde(flatten)]
+    entry: &'a E,
+}
+
+/// Escapes `text` for use as one segment of a URL's path.
+pub fn encode_path_segment(text: &str) -> String {
+    utf8_percent_encode(text, NON_ALPHANUMERIC).to_string()
+}
+
+impl Client {
+    /// Creates a client whose history lasts as long as it and its clones do. Sends no request.
+    pub fn new(url: &str, token: &str) -> Result<Self, ClientError> {
+        if !url.parse::<Uri>().is_ok_and(|uri| uri.scheme_str() == Some("http") && uri.query().is_none()) {
+            return Err(ClientError::InvalidUrl(url.to_owned()));
+        }
+        if !token.bytes().all(|byte| byte.is_ascii_graphic()) {
+            return Err(ClientError::InvalidToken);
+        }
+        // The API is plain HTTP on a local network, so the token must not reach a proxy.
+        let config = Agent::config_builder()
+            .http_status_as_error(false)
+            .proxy(None)
+            .max_redirects(0)
+            .timeout_connect(Some(CONNECT_TIMEOUT))
+            .timeout_recv_body(Some(BODY_TIMEOUT));
+        Ok(Self {
+            agent: config.build().new_agent(),
+            url: url.trim_end_matches('/').to_owned(),
+            authorization: format!("Bearer {token}"),
+            history: Arc::new(History::open(Path::new(History::IN_MEMORY_PATH), String::new())?),
+        })
+    }
+
+    /// Creates a client whose history is in the file `history_path`. Asks the node for its chain's identifier.
+    pub fn connect(url: &str, token: &str, history_path: &Path) -> Result<Self, ClientError> {
+        let client = Self::new(url, token)?;
+        let status = client.get_status()?;
+        let history = History::open(history_path, status.chain_id)?;
+        history.raise_height(status.height)?;
+        Ok(Self { history: Arc::new(history), ..client })
+    }
+
+    /// Returns a client for another node of the same chain that shares this client's history.
+    pub fn switch_node(&self, url: &str, token: &str) -> Result<Self, ClientError> {
+        Ok(Self { history: Arc::clone(&self.history), ..Self::new(url, token)? })
+    }
+
+    /// Returns the highest height that this client has seen.
+    pub fn get_highest_height(&self) -> Result<u64, ClientError> {
+        self.history.get_height()
+    }
+
+    /// Makes all later reads reflect at least `height`.
+    pub fn raise_height(&self, height: u64) -> Result<(), ClientError> {
+        self.history.raise_height(height)
+    }
+
+    /// Returns the node's status. A node always answers this, so its height may be below the highest one seen.
+    pub fn get_status(&self) -> Result<NodeStatus, ClientError> {
+        self.parse_reply(self.send_get("/v1/status", &[], 0)?, 0)
+    }
+
+    /// Returns the stock at `depot`, or at all depots.
+    pub fn get_balances(&self, depot: Option<u16>) -> Result<Balances, ClientError> {
+        let query = Vec::from_iter(depot.map(|depot| ("depot", depot.to_string())));
+        self.read("/v1/balances", &query)
+    }
+
+    /// Returns the block at `height`.
+    pub fn get_block<T: DeserializeOwned>(&self, height: u64) -> Result<T, ClientError> {
+        self.parse_reply(self.send_read(&format!("/v1/blocks/{height}"), &[], 0)?, 0)
+    }
+
+    /// Reads JSON whose `height` is the height that it reflects, and checks that against `min_height`.
+    pub fn read<T: DeserializeOwned>(&self, path: &str, query: &[(&str, String)]) -> Result<T, ClientError> {
+        let min_height = self.history.get_height()?;
+        self.parse_reply(self.send_read(path, query, 0)?, min_height)
+    }
+
+    /// Sends a read with `min_height` and returns the successful response, for bodies that are not JSON.
+    pub fn read_raw(&self, path: &str, query: &[(&str, String)]) -> Result<Response<Body>, ClientError> {
+        self.send_read(path, query, 0)
+    }
+
+    /// Posts `body` as JSON. Use [`Client::submit_entry`] for entries.
+    pub fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize, wait_s: u64) -> Result<T, ClientError> {
+        let request = self.configure_request(self.agent.post(format!("{}{path}", self.url)), wait_s);
+        let result = request.content_type("application/json").send(serde_json::to_vec(body)?);
+        self.parse_reply(self.check_response(result)?, 0)
+    }
+
+    /// Tries once to submit `entry`, a JSON object without `id`, and waits up to `wait_s` for its commit.
+    pub fn submit_entry(&self, id: &str, entry: &impl Serialize, wait_s: u64) -> Result<EntryReply, ClientError> {
+        let first_tried_height = self.history.record_try(id)?;
+        self.post("/v1/entries", &Submission { id, first_tried_height, entry }, wait_s)
+    }
+
+    /// Returns the entry named `id` after waiting up to `wait_s` for its commit, or `None` if the node has no such id.
+    pub fn get_entry(&self, id: &str, wait_s: u64) -> Result<Option<EntryReply>, ClientError> {
+        match self.send_read(&format!("/v1/entries/{}", encode_path_segment(id)), &[], wait_s) {
+            Err(error) if error.get_http_status() == Some(404) => Ok(None),
+            result => self.parse_reply(result?, 0),
+        }
+    }
+
+    /// Submits `entry` until it is committed or `unknown`. At `deadline`, returns the last try's result instead.
+    pub fn commit_entry(&self, id: &str, entry: &impl Serialize, deadline: Instant) -> Result<EntryReply, ClientError> {
+        loop {
+            let get_wait_s = || deadline.saturating_duration_since(Instant::now()).as_secs().clamp(1, MAX_WAIT_S);
+            let reply = self.retry_until(deadline, |client| client.submit_entry(id, entry, get_wait_s()))?;
+            if reply.status != EntryStatus::Pending || Instant::now() >= deadline {
+                return Ok(reply);
+            }
+        }
+    }
+
+    /// Repeats `request` after transient failures, honouring `Retry-After`, while a try can start before `deadline`.
+    pub fn retry_until<T>(
+        &self,
+        deadline: Instant,
+        mut request: impl FnMut(&Self) -> Result<T, ClientError>,
+    ) -> Result<T, ClientError> {
+        loop {
+            let result = request(self);
+            match result.as_ref().err().and_then(ClientError::get_retry_delay) {
+                Some(delay) if delay < deadline.saturating_duration_since(Instant::now()) => thread::sleep(delay),
+                _ => return result,
+            }
+        }
+    }
+
+    fn send_read(&self, path: &str, query: &[(&str, String)], wait_s: u64) -> Result<Response<Body>, ClientError> {
+        let query = [query, &[("min_height", self.history.get_height()?.to_string())]].concat();
+        self.send_get(path, &query, wait_s)
+    }
+
+    fn send_get(&self, path: &str, query: &[(&str, String)], wait_s: u64) -> Result<Response<Body>, ClientError> {
+        let request = self.configure_request(self.agent.get(format!("{}{path}", self.url)), wait_s);
+        self.check_response(request.query_pairs(query.iter().map(|(name, value)| (name, value))).call())
+    }
+
+    fn configure_request<B>(&self, request: RequestBuilder<B>, wait_s: u64) -> RequestBuilder<B> {
+        let request = if wait_s > 0 { request.query("wait_s", wait_s.to_string()) } else { request };
+        let timeout = REPLY_TIMEOUT + Duration::from_secs(wait_s.min(u32::MAX.into()));
+        request.header("Authorization", &self.authorization).config().timeout_recv_response(Some(timeout)).build()
+    }
+
+    fn check_response(&self, result: Result<Response<Body>, ureq::Error>) -> Result<Response<Body>, ClientError> {
+        let mut response = result.map_err(|source| self.wrap_transport_error(source))?;
+        let status = response.status();
+        if status.is_success() {
+            return Ok(response);
+        }
+        let retry_after_s = response.headers().get("Retry-After").and_then(|value| value.to_str().ok()?.parse().ok());
+        let problem: Value = response.body_mut().read_json().unwrap_or_default();
+        Err(ClientError::Refused {
+            status: status.as_u16(),
+            detail: problem["detail"].as_str().or(status.canonical_reason()).unwrap_or_default().to_owned(),
+            retry_after: retry_after_s.map(Duration::from_secs),
+        })
+    }
+
+    fn parse_reply<T: DeserializeOwned>(&self, response: Response<Body>, min_height: u64) -> Result<T, ClientError> {
+        let body = response.into_body().into_with_config().limit(MAX_JSON_REPLY_BYTES).read_to_vec();
+        let reply: Value = serde_json::from_slice(&body.map_err(|source| self.wrap_transport_error(source))?)?;
+        match reply["height"].as_u64() {
+            Some(height) if height < min_height => return Err(ClientError::StaleReply { height, min_height }),
+            Some(height) => self.history.raise_height(height)?,
+            None => {}
+        }
+        Ok(serde_json::from_value(reply)?)
+    }
+
+    fn wrap_transport_error(&self, source: ureq::Error) -> ClientError {
+        ClientError::Transport { url: self.url.clone(), source }
+    }
+}

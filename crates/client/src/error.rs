@@ -1,0 +1,76 @@
+//! The reasons why a request fails.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+/// The delay before a retry when the node gave no `Retry-After`.
+const DEFAULT_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// The reason why a request failed.
+#[derive(Debug, thiserror::Error)]
+pub enum ClientError {
+    /// The base URL is malformed or its scheme is not `http`.
+    #[error("url {0:?} is not of the form http://HOST:PORT")]
+    InvalidUrl(String),
+    /// The token cannot be sent in an HTTP header.
+    #[error("token must consist of visible ASCII characters")]
+    InvalidToken,
+    /// No complete reply arrived. The node may or may not have processed the request.
+    #[error("no reply from {url}")]
+    Transport {
+        /// The request's URL.
+        url: String,
+        /// The cause.
+        source: ureq::Error,
+    },
+    /// The node answered with an HTTP error status.
+    #[error("the node answered HTTP {status}: {detail}")]
+    Refused {
+        /// The HTTP status code.
+        status: u16,
+        /// The problem document's `detail`, or else the status code's reason phrase.
+        detail: String,
+        /// The `Retry-After` header.
+        retry_after: Option<Duration>,
+    },
+    /// A request or reply body does not have the expected JSON structure.
+    #[error("unexpected JSON structure")]
+    Json(#[from] serde_json::Error),
+    /// The node ignored `min_height`.
+    #[error("the node answered at height {height}, below min_height {min_height}")]
+    StaleReply {
+        /// The reply's height.
+        height: u64,
+        /// The height that the request demanded.
+        min_height: u64,
+    },
+    /// The history file cannot be read or written.
+    #[error("cannot use the client history file {}", path.display())]
+    History {
+        /// The file.
+        path: PathBuf,
+        /// The cause.
+        source: rusqlite::Error,
+    },
+}
+
+impl ClientError {
+    /// Returns the HTTP status code, if the node answered with an error.
+    pub fn get_http_status(&self) -> Option<u16> {
+        match self {
+            Self::Refused { status, .. } => Some(*status),
+            _ => None,
+        }
+    }
+
+    /// Returns how long to wait before repeating the request, or `None` if the failure is permanent.
+    pub fn get_retry_delay(&self) -> Option<Duration> {
+        match self {
+            Self::Refused { status: 408 | 429 | 500.., retry_after, .. } => {
+                Some(retry_after.unwrap_or(DEFAULT_RETRY_DELAY))
+            }
+            Self::Transport { .. } => Some(DEFAULT_RETRY_DELAY),
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,67 @@
+//! What a client remembers about one chain: its highest height, and the height before each entry's first try.
+
+use std::path::{Path, PathBuf};
+use std::sync::{Mutex, PoisonError};
+
+use rusqlite::{Connection, OptionalExtension, params};
+
+use crate::ClientError;
+
+const SCHEMA: &str = "
+    PRAGMA journal_mode = WAL;
+    CREATE TABLE IF NOT EXISTS heights_v1 (chain_id TEXT PRIMARY KEY, height INTEGER NOT NULL) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS first_tries_v1 (
+        chain_id TEXT, id TEXT, height INTEGER NOT NULL, PRIMARY KEY (chain_id, id)
+    ) WITHOUT ROWID;";
+
+/// A SQLite database, so that concurrent processes can share it.
+pub(crate) struct History {
+    connection: Mutex<Connection>,
+    path: PathBuf,
+    chain_id: String,
+}
+
+impl History {
+    /// The path at which SQLite opens a private database without a file.
+    pub(crate) const IN_MEMORY_PATH: &str = ":memory:";
+
+    pub(crate) fn open(path: &Path, chain_id: String) -> Result<Self, ClientError> {
+        let connection = Connection::open(path)
+            .and_then(|connection| connection.execute_batch(SCHEMA).map(|()| connection))
+            .map_err(|source| ClientError::History { path: path.to_owned(), source })?;
+        Ok(Self { connection: Mutex::new(connection), path: path.to_owned(), chain_id })
+    }
+
+    pub(crate) fn get_height(&self) -> Result<u64, ClientError> {
+        self.run_query(|connection| {
+            let query = "SELECT coalesce(max(height), 0) FROM heights_v1 WHERE chain_id = ?1";
+            connection.query_row(query, [&self.chain_id], |row| row.get(0))
+        })
+    }
+
+    pub(crate) fn raise_height(&self, height: u64) -> Result<(), ClientError> {
+        self.run_query(|connection| {
+            let query =
+                "INSERT INTO heights_v1 VALUES (?1, ?2) ON CONFLICT DO UPDATE SET height = ?2 WHERE height < ?2";
+            connection.execute(query, params![self.chain_id, height]).map(drop)
+        })
+    }
+
+    /// Records a try of `id`. Returns the height before the first try, or `None` if this is the first.
+    pub(crate) fn record_try(&self, id: &str) -> Result<Option<u64>, ClientError> {
+        let height = self.get_height()?;
+        self.run_query(|connection| {
+            let insert = "INSERT OR IGNORE INTO first_tries_v1 VALUES (?1, ?2, ?3)";
+            if connection.execute(insert, params![self.chain_id, id, height])? == 1 {
+                return Ok(None);
+            }
+            let select = "SELECT height FROM first_tries_v1 WHERE chain_id = ?1 AND id = ?2";
+            connection.query_row(select, params![self.chain_id, id], |row| row.get(0)).optional()
+        })
+    }
+
+    fn run_query<T>(&self, query: impl FnOnce(&Connection) -> rusqlite::Result<T>) -> Result<T, ClientError> {
+        query(&self.connection.lock().unwrap_or_else(PoisonError::into_inner))
+            .map_err(|source| ClientError::History { path: self.path.clone(), source })
+    }
+}

@@ -1,0 +1,14 @@
+//! A blocking client for a node's HTTP API.
+//!
+//! The client upholds the caller's half of two guarantees. It sends the highest height that it has seen as
+//! `min_height` with every read, so that heights never fall. It sends `first_tried_height` with every retry of a
+//! submission, so that a node that lost its disk never applies the entry twice.
+
+mod client;
+mod error;
+mod history;
+mod replies;
+
+pub use client::{Client, encode_path_segment};
+pub use error::ClientError;
+pub use replies::{Balance, Balances, EntryReply, EntryStatus, NodeStatus};

@@ -1,0 +1,27 @@
+//! The subcommands. The doc comment of each `Arguments` type is its help text.
+
+mod balance;
+mod completions;
+mod status;
+mod submit;
+
+use clap::Subcommand;
+
+#[derive(Subcommand)]
+pub enum Command {
+    Submit(submit::Arguments),
+    Balance(balance::Arguments),
+    Status(status::Arguments),
+    Completions(completions::Arguments),
+}
+
+impl Command {
+    pub fn run(self) -> anyhow::Result<()> {
+        match self {
+            Self::Submit(arguments) => submit::run(arguments),
+            Self::Balance(arguments) => balance::run(arguments),
+            Self::Status(arguments) => status::run(arguments),
+            Self::Completions(arguments) => completions::run(arguments),
+        }
+    }
+}

@@ -1,0 +1,35 @@
+//! The options that select a node.
+
+use std::fs;
+use std::path::PathBuf;
+
+use anyhow::Context;
+use slotledger_client::Client;
+
+/// Flatten this into the arguments of each command that talks to a node.
+#[derive(clap::Args)]
+#[command(next_help_heading = "Node")]
+pub struct ConnectionArguments {
+    /// The node's base URL
+    #[arg(long, env = "SLOTLEDGER_URL", default_value = "http://127.0.0.1:7001")]
+    url: String,
+    /// One of the node's API tokens
+    #[arg(long, env = "SLOTLEDGER_TOKEN", hide_env_values = true)]
+    token: Option<String>,
+    /// Where to remember heights and tried ids [default: slotledger in the user's local data directory]
+    #[arg(long, env = "SLOTLEDGER_STATE_DIR", value_name = "DIR")]
+    state_dir: Option<PathBuf>,
+}
+
+impl ConnectionArguments {
+    /// Returns a client whose history persists across invocations.
+    pub fn connect(&self) -> anyhow::Result<Client> {
+        let token = self.token.as_deref().context("no API token: pass --token or set SLOTLEDGER_TOKEN")?;
+        let state_directory = (self.state_dir.clone())
+            .or_else(|| Some(dirs::data_local_dir()?.join("slotledger")))
+            .context("no home directory: pass --state-dir or set SLOTLEDGER_STATE_DIR")?;
+        fs::create_dir_all(&state_directory)
+            .with_context(|| format!("cannot create the state directory {}", state_directory.display()))?;
+        Ok(Client::connect(&self.url, token, &state_directory.join("client.sqlite"))?)
+    }
+}
