@@ -37,10 +37,11 @@ fn drain_receivers(channel: &mut Channel) -> Vec<Vec<NodeIndex>> {
 
 /// Transmits one frame every 10 ms, from the first `sender_count` nodes in turn.
 fn run_round_robin(channel: &mut Channel, sender_count: i64, frame_count: i64) -> Vec<Delivery> {
-    for index in 0..frame_count {
+    let run_frame = |index| {
         queue_frame(channel, (index % sender_count) as NodeIndex, SECOND_US + index * 10_000);
-    }
-    drain_deliveries(channel)
+        channel.poll_delivery(i64::MAX).unwrap()
+    };
+    (0..frame_count).map(run_frame).collect()
 }
 
 #[track_caller]
