@@ -1,0 +1,112 @@
+//! The client's requests, as a scripted HTTP server on loopback receives them.
+
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use serde_json::{Value, json};
+use slotledger_client::{Client, ClientError, EntryStatus};
+use tiny_http::{Header, Response, Server};
+
+const TOKEN: &str = "0123456789abcdef";
+
+struct ReceivedRequest {
+    url: String,
+    body: Value,
+}
+
+/// Serves `replies` in order. Returns the base URL and a thread that yields the requests.
+fn start_server(replies: Vec<(u16, Value)>) -> (String, JoinHandle<Vec<ReceivedRequest>>) {
+    let server = Server::http("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", server.server_addr());
+    let serve_reply = move |(status, reply): (u16, Value)| {
+        let mut request = server.recv_timeout(Duration::from_secs(60)).unwrap().expect("another request");
+        let authorization = request.headers().iter().find(|header| header.field.equiv("Authorization")).unwrap();
+        assert_eq!(authorization.value.as_str(), format!("Bearer {TOKEN}"));
+        let body = serde_json::from_reader(request.as_reader()).unwrap_or_default();
+        let url = request.url().to_owned();
+        let response = Response::from_string(reply.to_string()).with_status_code(status);
+        request.respond(response.with_header("Retry-After: 2".parse::<Header>().unwrap())).unwrap();
+        ReceivedRequest { url, body }
+    };
+    (url, thread::spawn(move || replies.into_iter().map(serve_reply).collect()))
+}
+
+fn create_status_reply(chain_id: &str, height: u64) -> (u16, Value) {
+    (200, json!({"chain_id": chain_id, "height": height, "state_root": "00", "state": "ready"}))
+}
+
+fn create_balances_reply(height: u64) -> (u16, Value) {
+    (200, json!({"height": height, "balances": []}))
+}
+
+fn create_commit_reply(height: u64) -> (u16, Value) {
+    (200, json!({"id": "a", "status": "committed", "outcome": "applied", "reason": null, "height": height, "index": 0}))
+}
+
+#[test]
+fn reads_send_the_highest_height_to_every_node_and_refuse_older_replies() {
+    let (first_url, first_server) = start_server(vec![create_balances_reply(9)]);
+    let (second_url, second_server) = start_server(vec![create_balances_reply(8)]);
+    let client = Client::new(&first_url, TOKEN).unwrap();
+    assert_eq!(client.get_balances(Some(3)).unwrap().height, 9);
+    let error = client.switch_node(&second_url, TOKEN).unwrap().get_balances(None).unwrap_err();
+    assert!(matches!(error, ClientError::StaleReply { height: 8, min_height: 9 }), "{error}");
+    assert_eq!(first_server.join().unwrap()[0].url, "/v1/balances?depot=3&min_height=0");
+    assert_eq!(second_server.join().unwrap()[0].url, "/v1/balances?min_height=9");
+}
+
+#[test]
+fn retry_honours_retry_after_and_sends_first_tried_height() {
+    let pending_reply = (202, json!({"id": "a", "status": "pending"}));
+    let (url, server) = start_server(vec![(429, json!({"detail": "full"})), pending_reply, create_commit_reply(12)]);
+    let client = Client::new(&url, TOKEN).unwrap();
+    client.raise_height(5).unwrap();
+    let start = Instant::now();
+    let reply = client.commit_entry("a", &json!({"kind": "receive"}), start + Duration::from_secs(600)).unwrap();
+    assert!(start.elapsed() >= Duration::from_secs(2));
+    assert_eq!((reply.status, client.get_highest_height().unwrap()), (EntryStatus::Committed, 12));
+    let bodies: Vec<Value> = server.join().unwrap().into_iter().map(|request| request.body).collect();
+    let retry_body = json!({"id": "a", "kind": "receive", "first_tried_height": 5});
+    assert_eq!(bodies, [json!({"id": "a", "kind": "receive"}), retry_body.clone(), retry_body]);
+}
+
+#[test]
+fn permanent_refusal_is_not_retried_and_keeps_its_detail() {
+    let (url, server) = start_server(vec![(409, json!({"detail": "id a has other content"}))]);
+    let deadline = Instant::now() + Duration::from_secs(600);
+    let error = Client::new(&url, TOKEN).unwrap().commit_entry("a", &json!({}), deadline).unwrap_err();
+    assert_eq!(error.to_string(), "the node answered HTTP 409: id a has other content");
+    assert_eq!(server.join().unwrap().len(), 1);
+}
+
+#[test]
+fn history_file_outlives_the_client_and_separates_chains() {
+    let directory = tempfile::tempdir().unwrap();
+    let (url, server) = start_server(vec![
+        create_status_reply("aa", 4),
+        create_commit_reply(7),
+        create_status_reply("aa", 2),
+        create_commit_reply(7),
+        create_status_reply("bb", 1),
+    ]);
+    let connect_client = || Client::connect(&url, TOKEN, &directory.path().join("history")).unwrap();
+    connect_client().submit_entry("a", &json!({}), 0).unwrap();
+    let client = connect_client();
+    assert_eq!(client.get_highest_height().unwrap(), 7);
+    client.submit_entry("a", &json!({}), 0).unwrap();
+    assert_eq!(connect_client().get_highest_height().unwrap(), 1);
+    assert_eq!(server.join().unwrap()[3].body["first_tried_height"], 4);
+}
+
+#[test]
+fn id_is_escaped_in_the_path_and_404_is_none() {
+    let (url, server) = start_server(vec![(404, json!({}))]);
+    assert_eq!(Client::new(&url, TOKEN).unwrap().get_entry("till 2/41?", 3).unwrap(), None);
+    assert_eq!(server.join().unwrap()[0].url, "/v1/entries/till%202%2F41%3F?wait_s=3&min_height=0");
+}
+
+#[test]
+fn malformed_url_and_token_are_named() {
+    assert!(matches!(Client::new("127.0.0.1:7001", TOKEN), Err(ClientError::InvalidUrl(_))));
+    assert!(matches!(Client::new("http://127.0.0.1:7001", "two\nlines"), Err(ClientError::InvalidToken)));
+}
