@@ -2,18 +2,25 @@
 //!
 //! [`Channel`] is the deterministic model, without I/O. Times are microseconds. *True time* is the medium's clock, which
 //! starts at 0; *local time* is one node's clock.
+//!
+//! [`MediumServer`] runs the model in real time behind a UDP socket. A node reaches it through [`UdpRadio`], which
+//! implements [`Radio`], the interface that a driver for real hardware would implement too.
 
 mod channel;
 mod config;
 mod frame;
 mod local_clock;
 mod loss;
+mod radio;
 mod terrain;
+mod udp;
 
 pub use channel::Channel;
 pub use config::{ChannelConfig, ConfigError, LossModel, Topology};
 pub use frame::{Delivery, FrameRecord, Reception, TransmitError, Variant};
+pub use radio::{Radio, RadioError, RadioStatus, ReceivedFrame};
 pub use terrain::Link;
+pub use udp::{MediumConfig, MediumError, MediumServer, MediumStatistics, UdpRadio};
 
 /// A node's index on the channel.
 pub type NodeIndex = u16;
