@@ -2,6 +2,7 @@
 
 mod balance;
 mod completions;
+mod scenario;
 mod status;
 mod submit;
 
@@ -12,6 +13,7 @@ pub enum Command {
     Submit(submit::Arguments),
     Balance(balance::Arguments),
     Status(status::Arguments),
+    Scenario(scenario::Arguments),
     Completions(completions::Arguments),
 }
 
@@ -21,6 +23,7 @@ impl Command {
             Self::Submit(arguments) => submit::run(arguments),
             Self::Balance(arguments) => balance::run(arguments),
             Self::Status(arguments) => status::run(arguments),
+            Self::Scenario(arguments) => scenario::run(arguments),
             Self::Completions(arguments) => completions::run(arguments),
         }
     }

@@ -153,6 +153,16 @@ pub(crate) struct FaultTable {
 }
 
 impl FaultTable {
+    /// Returns the same fault, `delay_s` later.
+    pub(crate) fn delay(self, delay_s: f64) -> Self {
+        Self {
+            at_s: self.at_s + delay_s,
+            until_s: self.until_s.map(|time_s| time_s + delay_s),
+            snapshot_at_s: self.snapshot_at_s.map(|time_s| time_s + delay_s),
+            ..self
+        }
+    }
+
     pub(crate) fn parse(self, node_count: usize, duration_us: i64) -> Result<Fault, String> {
         let at_us = to_microseconds("at_s", self.at_s)?;
         ensure!(at_us < duration_us, "at_s {} is not before duration_s {}", self.at_s, to_seconds(duration_us));

@@ -130,17 +130,18 @@ impl Figures {
 
 /// Returns the selected rows' latencies from submission, and from acceptance.
 fn collect_latencies(scenario: &Scenario, record: &RunRecord, selection: &Selection) -> (Vec<f64>, Vec<f64>) {
-    let mut excluded_ranges_us = vec![Vec::new(); scenario.node_count];
+    let mut excluded_ranges_us = BTreeMap::<NodeIndex, Vec<_>>::new();
     for (fault, nodes) in record.get_faults(scenario) {
         let end_us = (fault.until_us)
             .map_or(i64::MAX, |until_us| until_us + FAULT_MARGIN_AFTER_US.max((until_us - fault.at_us) * 3 / 2));
         for &node in nodes {
-            excluded_ranges_us[usize::from(node)].push(fault.at_us - FAULT_MARGIN_BEFORE_US..end_us);
+            excluded_ranges_us.entry(node).or_default().push(fault.at_us - FAULT_MARGIN_BEFORE_US..end_us);
         }
     }
     let (mut latencies_s, mut accepted_latencies_s) = (Vec::new(), Vec::new());
     for (row, entry) in scenario.workload.iter().zip(&record.entries) {
-        let is_excluded = excluded_ranges_us[usize::from(row.depot)].iter().any(|range| range.contains(&row.time_us));
+        let is_excluded =
+            excluded_ranges_us.get(&row.depot).into_iter().flatten().any(|range| range.contains(&row.time_us));
         if is_excluded || to_seconds(row.time_us) < selection.from_s {
             continue;
         }

@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
+use slotledger_medium::{ChannelConfig, MAX_NODE_COUNT};
 
 use crate::error::ensure;
 use crate::fault::FaultTable;
@@ -11,7 +12,7 @@ use crate::time::{to_microseconds, to_seconds};
 use crate::workload::read_workload;
 use crate::{Fault, FileError, WorkloadRow};
 
-const NODE_COUNTS: std::ops::RangeInclusive<usize> = 4..=320;
+pub(crate) const NODE_COUNTS: std::ops::RangeInclusive<usize> = 4..=MAX_NODE_COUNT;
 const WORKLOAD_FILE_NAME: &str = "workload.csv";
 
 /// A validated scenario with its workload. Times count from the moment all nodes power on.
@@ -24,7 +25,7 @@ pub struct Scenario {
     /// The catalog.
     pub items: Vec<Item>,
     /// The channel.
-    pub medium: MediumSettings,
+    pub medium: ChannelConfig,
     /// The faults, in the file's order.
     pub faults: Vec<Fault>,
     /// What the clients submit, in time order.
@@ -59,64 +60,17 @@ pub enum Category {
     Medicine,
 }
 
-/// The `[medium]` table.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields, default)]
-pub struct MediumSettings {
-    /// The mean loss over links, before collisions.
-    pub loss: f64,
-    /// How losses are correlated.
-    pub loss_model: LossModel,
-    /// Which nodes hear each other.
-    pub topology: Topology,
-    /// The width of the range of initial clock errors.
-    pub clock_offset_ms: f64,
-    /// The largest rate error of a clock, in either direction.
-    pub clock_drift_ppm: f64,
-}
-
-impl Default for MediumSettings {
-    fn default() -> Self {
-        Self {
-            loss: 0.3,
-            loss_model: LossModel::Independent,
-            topology: Topology::Full,
-            clock_offset_ms: 200.0,
-            clock_drift_ppm: 40.0,
-        }
-    }
-}
-
-/// How losses are correlated.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-#[allow(missing_docs)]
-pub enum LossModel {
-    Independent,
-    Burst,
-    Common,
-}
-
-/// Which nodes hear each other.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-#[allow(missing_docs)]
-pub enum Topology {
-    Full,
-    Valley,
-}
-
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-struct ScenarioFile {
-    node_count: usize,
-    duration_s: f64,
-    workload: PathBuf,
+pub(crate) struct ScenarioFile {
+    pub node_count: usize,
+    pub duration_s: f64,
+    pub workload: PathBuf,
     #[serde(default)]
-    medium: MediumSettings,
+    pub medium: ChannelConfig,
     #[serde(default)]
-    faults: Vec<FaultTable>,
-    items: Vec<Item>,
+    pub faults: Vec<FaultTable>,
+    pub items: Vec<Item>,
 }
 
 impl Scenario {
@@ -148,18 +102,13 @@ impl Scenario {
 }
 
 impl ScenarioFile {
-    fn parse(self) -> Result<Scenario, String> {
+    /// Validates the file and returns its scenario, with an empty workload.
+    pub(crate) fn parse(self) -> Result<Scenario, String> {
         let Self { node_count, medium, items, .. } = self;
         ensure!(NODE_COUNTS.contains(&node_count), "node_count is {node_count}; expected {NODE_COUNTS:?}");
         let duration_us = to_microseconds("duration_s", self.duration_s)?;
         ensure!(duration_us > 0, "duration_s must be above 0");
-        for (key, value, maximum) in [
-            ("loss", medium.loss, 1.0),
-            ("clock_offset_ms", medium.clock_offset_ms, 1e10),
-            ("clock_drift_ppm", medium.clock_drift_ppm, 1e4),
-        ] {
-            ensure!((0.0..=maximum).contains(&value), "medium.{key} is {value}; expected 0 to {maximum}");
-        }
+        medium.validate(node_count).map_err(|error| format!("medium: {error}"))?;
         validate_items(&items)?;
         let faults = (self.faults.into_iter().enumerate())
             .map(|(index, table)| {

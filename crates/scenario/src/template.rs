@@ -1,0 +1,132 @@
+//! Scenario templates: the files in `scenarios/`, from which a seed draws the faulty nodes and the workload.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde::Deserialize;
+use slotledger_medium::ChannelConfig;
+
+use crate::error::ensure;
+use crate::fault::FaultTable;
+use crate::files::read_text;
+use crate::scenario::{NODE_COUNTS, ScenarioFile};
+use crate::{
+    Figure, FileError, Limits, LoadPhase, NodeIndex, Scenario, Selection, Skew, create_catalog, generate_workload,
+};
+
+const MAX_ROW_COUNT: f64 = 25e6;
+
+/// A scenario whose faulty nodes and workload are still to be drawn.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Template {
+    #[serde(skip)]
+    path: PathBuf,
+    node_count: usize,
+    duration_s: u32,
+    #[serde(default)]
+    skew: Skew,
+    load: Vec<LoadPhase>,
+    #[serde(default)]
+    medium: ChannelConfig,
+    #[serde(default)]
+    faults: Vec<FaultTemplate>,
+    #[serde(default)]
+    limits: LimitsTemplate,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+struct FaultTemplate {
+    /// Replaces `nodes` with this many drawn nodes.
+    node_count: Option<usize>,
+    /// Replaces `victims` with this many drawn nodes.
+    victim_count: Option<usize>,
+    repeat: Option<Repeat>,
+    #[serde(flatten)]
+    table: toml::Table,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Repeat {
+    count: u16,
+    every_s: u32,
+}
+
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct LimitsTemplate {
+    from_s: f64,
+    /// The latency of depots with more rows than this is not limited.
+    max_depot_row_count: Option<usize>,
+    promise: BTreeMap<Figure, f64>,
+    speed: BTreeMap<Figure, f64>,
+}
+
+impl Template {
+    /// Reads the template at `path`.
+    pub fn load(path: &Path) -> Result<Self, FileError> {
+        let template = toml::from_str(&read_text(path)?).map_err(|error| FileError::new(path, error))?;
+        Ok(Self { path: path.to_owned(), ..template })
+    }
+
+    /// Draws the scenario and its limits for `seed`.
+    pub fn generate(&self, seed: u64) -> Result<(Scenario, Limits), FileError> {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let mut scenario = self.draw_scenario(&mut rng).map_err(|cause| FileError::new(&self.path, cause))?;
+        scenario.workload = generate_workload(&scenario, &self.load, self.skew, &mut rng);
+        let LimitsTemplate { from_s, max_depot_row_count, promise, speed } = self.limits.clone();
+        let count_rows = |depot| scenario.workload.iter().filter(|row| row.depot == depot).count();
+        let excluded_depots = (0..self.node_count as NodeIndex)
+            .filter(|&depot| max_depot_row_count.is_some_and(|maximum| count_rows(depot) > maximum))
+            .collect();
+        Ok((scenario, Limits { selection: Selection { from_s, excluded_depots }, promise, speed }))
+    }
+
+    fn draw_scenario(&self, rng: &mut impl Rng) -> Result<Scenario, String> {
+        let node_count = self.node_count;
+        ensure!(NODE_COUNTS.contains(&node_count), "node_count is {node_count}; expected {NODE_COUNTS:?}");
+        for &LoadPhase { from_s, until_s, rate_per_s } in &self.load {
+            ensure!(from_s < until_s, "load: until_s {until_s} is not after from_s {from_s}");
+            ensure!(
+                rate_per_s > 0.0 && rate_per_s * f64::from(until_s - from_s) <= MAX_ROW_COUNT,
+                "load: rate_per_s is {rate_per_s}; expected above 0 and at most {MAX_ROW_COUNT} rows"
+            );
+        }
+        let mut available_nodes: Vec<NodeIndex> = (0..node_count as NodeIndex).collect();
+        available_nodes.shuffle(rng);
+        let mut faults = Vec::new();
+        for (index, fault) in self.faults.iter().enumerate() {
+            faults.extend(fault.draw(&mut available_nodes, rng).map_err(|cause| format!("faults[{index}]: {cause}"))?);
+        }
+        let (duration_s, medium) = (f64::from(self.duration_s), self.medium);
+        ScenarioFile { node_count, duration_s, workload: PathBuf::new(), medium, faults, items: create_catalog() }
+            .parse()
+    }
+}
+
+impl FaultTemplate {
+    /// A single fault takes its nodes out of `available_nodes`. A repeated one draws anew each time and leaves them in.
+    fn draw(&self, available_nodes: &mut Vec<NodeIndex>, rng: &mut impl Rng) -> Result<Vec<FaultTable>, String> {
+        let Repeat { count, every_s } = self.repeat.unwrap_or(Repeat { count: 1, every_s: 0 });
+        let mut faults = Vec::new();
+        for repetition in 0..count {
+            let mut table = self.table.clone();
+            for (key, drawn_count) in [("nodes", self.node_count), ("victims", self.victim_count)] {
+                let Some(drawn_count) = drawn_count else { continue };
+                let available_count = available_nodes.len();
+                ensure!(drawn_count <= available_count, "{key} needs {drawn_count} nodes; {available_count} are left");
+                let mut nodes: Vec<NodeIndex> = available_nodes.choose_multiple(rng, drawn_count).copied().collect();
+                nodes.sort_unstable();
+                available_nodes.retain(|node| self.repeat.is_some() || !nodes.contains(node));
+                table.insert(key.to_owned(), nodes.into_iter().map(i64::from).collect::<Vec<_>>().into());
+            }
+            let fault: FaultTable = table.try_into().map_err(|error: toml::de::Error| error.to_string())?;
+            faults.push(fault.delay(f64::from(repetition) * f64::from(every_s)));
+        }
+        Ok(faults)
+    }
+}
