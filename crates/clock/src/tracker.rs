@@ -1,0 +1,167 @@
+//! Fits one grid's offset and rate to recent samples (rules C1 to C3).
+
+use std::collections::VecDeque;
+
+use slotledger_crypto::NodeIndex;
+
+use crate::{SECOND_US, SLOT_US};
+
+const MAX_SAMPLE_COUNT: usize = 256;
+const MAX_SAMPLE_AGE_US: i64 = 180 * SECOND_US;
+/// A sample further than this from a well-known line belongs to another grid.
+const MIN_GATE_US: f64 = 500.0;
+const MAX_GATE_US: f64 = 20_000.0;
+/// The largest rate difference between a grid and a crystal that the gate allows for.
+const MAX_RATE: f64 = 1e-3;
+/// The line is delayed by this time multiplied by its rate. Propagation delay and liars bias every sample, and without
+/// this leak toward the own crystal the grid's rate would integrate that bias without bound.
+const RATE_LEAK_US: f64 = 150_000.0;
+/// The line is fitted again when one in this many samples is new.
+const REFIT_DIVISOR: usize = 32;
+const FIT_ITERATION_COUNT: usize = 3;
+const MIN_ACCURATE_SAMPLE_COUNT: usize = 5;
+const MIN_ACCURATE_SPAN_US: i64 = 600_000;
+const MAX_ACCURATE_RESIDUAL_US: f64 = 80.0;
+
+/// `sender` started `slot` at `local_us` on this node's clock.
+#[derive(Clone, Copy, Debug)]
+pub struct Sample {
+    pub sender: NodeIndex,
+    pub slot: u32,
+    pub local_us: i64,
+}
+
+impl Sample {
+    fn get_offset_us(&self) -> i64 {
+        i64::from(self.slot) * SLOT_US - self.local_us
+    }
+}
+
+/// The line `grid time - local time = offset_us + rate * (local time - reference_us)`, and the samples behind it.
+#[derive(Clone, Debug)]
+pub struct Tracker {
+    reference_us: i64,
+    offset_us: i64,
+    rate: f64,
+    /// By ascending slot.
+    samples: VecDeque<Sample>,
+    /// The number of samples added since the last fit.
+    unfitted_count: usize,
+}
+
+impl Tracker {
+    /// Starts with the line through `sample` at the own crystal's rate.
+    pub fn new(sample: Sample) -> Self {
+        Self {
+            reference_us: sample.local_us,
+            offset_us: sample.get_offset_us(),
+            rate: 0.0,
+            samples: [sample].into(),
+            unfitted_count: 0,
+        }
+    }
+
+    pub fn to_grid_us(&self, local_us: i64) -> i64 {
+        local_us + self.offset_us + (self.rate * (local_us - self.reference_us) as f64).round() as i64
+    }
+
+    pub fn to_local_us(&self, grid_us: i64) -> i64 {
+        self.reference_us + ((grid_us - self.offset_us - self.reference_us) as f64 / (1.0 + self.rate)).round() as i64
+    }
+
+    pub fn get_last_sample(&self) -> Option<&Sample> {
+        self.samples.back()
+    }
+
+    /// Returns whether `sample` is near enough to the line, given how far the line is extrapolated.
+    pub fn matches_sample(&self, sample: &Sample) -> bool {
+        let rate_uncertainty = (MIN_GATE_US / self.get_span_us() as f64).min(MAX_RATE);
+        let gate_us = MIN_GATE_US + rate_uncertainty * (sample.local_us - self.reference_us).abs() as f64;
+        self.get_residual_us(sample).abs() <= gate_us.min(MAX_GATE_US)
+    }
+
+    /// Returns whether `slot` is after every sample's. One sample per slot bounds the liars' share by their slots.
+    pub fn is_new_slot(&self, slot: u32) -> bool {
+        self.samples.back().is_none_or(|last| last.slot < slot)
+    }
+
+    /// Adds `sample` if its slot is new, and fits the line again. `support` is the number of other senders.
+    pub fn add_sample(&mut self, sample: Sample, support: usize) {
+        if !self.is_new_slot(sample.slot) {
+            return;
+        }
+        let max_per_sender = MAX_SAMPLE_COUNT / (support + 1) + 2;
+        if let Some(index) = self.find_excess_sample(sample.sender, max_per_sender) {
+            self.samples.remove(index);
+        }
+        self.samples.push_back(sample);
+        while self.samples.len() > MAX_SAMPLE_COUNT || self.get_span_us() > MAX_SAMPLE_AGE_US {
+            self.samples.pop_front();
+        }
+        self.unfitted_count += 1;
+        if self.unfitted_count * REFIT_DIVISOR >= self.samples.len() {
+            self.unfitted_count = 0;
+            self.fit_line(sample.local_us);
+        }
+    }
+
+    /// Forgets the samples, and keeps the line.
+    pub fn clear_samples(&mut self) {
+        self.samples.clear();
+    }
+
+    /// Returns whether enough samples confirm the line for a node to transmit by it.
+    pub fn is_accurate(&self) -> bool {
+        let is_inlier = |sample: &&Sample| {
+            (self.get_residual_us(sample) - self.rate * RATE_LEAK_US).abs() <= MAX_ACCURATE_RESIDUAL_US
+        };
+        let inlier_count = self.samples.iter().filter(is_inlier).count();
+        inlier_count >= MIN_ACCURATE_SAMPLE_COUNT.max(self.samples.len() * 3 / 5)
+            && self.get_span_us() >= MIN_ACCURATE_SPAN_US
+    }
+
+    fn get_span_us(&self) -> i64 {
+        self.samples.front().zip(self.samples.back()).map_or(0, |(first, last)| last.local_us - first.local_us)
+    }
+
+    fn get_residual_us(&self, sample: &Sample) -> f64 {
+        (sample.get_offset_us() - self.offset_us) as f64 - self.rate * (sample.local_us - self.reference_us) as f64
+    }
+
+    fn find_excess_sample(&self, sender: NodeIndex, max_per_sender: usize) -> Option<usize> {
+        (0..self.samples.len()).rev().filter(|index| self.samples[*index].sender == sender).nth(max_per_sender - 1)
+    }
+
+    /// Tukey's resistant line: the rate at which the older and the newer half have equal median residuals.
+    fn fit_line(&mut self, now_us: i64) {
+        self.offset_us = self.to_grid_us(now_us) - now_us;
+        self.reference_us = now_us;
+        let count = self.samples.len();
+        let (older, newer) = (0..count.div_ceil(2), count / 2..count);
+        let get_median_time_us = |half: &std::ops::Range<usize>| {
+            let middle_samples = [(half.start + half.end - 1) / 2, (half.start + half.end) / 2];
+            middle_samples.iter().map(|index| (self.samples[*index].local_us - now_us) as f64).sum::<f64>() / 2.0
+        };
+        let (older_us, newer_us) = (get_median_time_us(&older), get_median_time_us(&newer));
+        for _ in 0..FIT_ITERATION_COUNT {
+            let [older_residual_us, newer_residual_us] =
+                [older.clone(), newer.clone()].map(|half| self.get_median_residual_us(half));
+            let rate_step = (newer_residual_us - older_residual_us) / (newer_us - older_us).max(SLOT_US as f64);
+            let rate = (self.rate + rate_step).clamp(-2.0 * MAX_RATE, 2.0 * MAX_RATE);
+            self.offset_us += (newer_residual_us - (rate - self.rate) * newer_us).round() as i64;
+            self.rate = rate;
+        }
+        self.offset_us -= (self.rate * RATE_LEAK_US).round() as i64;
+    }
+
+    fn get_median_residual_us(&self, range: std::ops::Range<usize>) -> f64 {
+        let mut buffer = [0; MAX_SAMPLE_COUNT.div_ceil(2)];
+        let residuals_ns = &mut buffer[..range.len()];
+        for (residual_ns, sample) in residuals_ns.iter_mut().zip(self.samples.range(range.clone())) {
+            *residual_ns = (self.get_residual_us(sample) * 1e3) as i64;
+        }
+        let (lower_values, upper_median, _) = residuals_ns.select_nth_unstable(range.len() / 2);
+        let lower_median = lower_values.iter().max().filter(|_| range.len().is_multiple_of(2)).unwrap_or(upper_median);
+        (*lower_median + *upper_median) as f64 / 2e3
+    }
+}
