@@ -1,0 +1,139 @@
+/** @file The HTTP client. It remembers the highest height that it saw and never accepts a read below it. */
+
+/** @import { Catalog, EntryRequest, Session, Status, Submission } from "./types.js" */
+
+const REQUEST_TIMEOUT_MS = 12_000;
+
+/** A request failed. `status` is 0 if no complete reply arrived. */
+export class ApiError extends Error {
+  /**
+   * @param {number} status
+   * @param {string} message
+   * @param {number} [retryAfterMs]
+   */
+  constructor(status, message, retryAfterMs = 0) {
+    super(message);
+    this.status = status;
+    this.retryAfterMs = retryAfterMs;
+  }
+}
+
+/**
+ * @param {unknown} error
+ * @param {number[]} statuses
+ * @returns {boolean}
+ */
+export function hasStatus(error, ...statuses) {
+  return error instanceof ApiError && statuses.includes(error.status);
+}
+
+/**
+ * @param {string} token
+ * @param {string} path Relative to `/v1/`.
+ * @param {object} [body] Makes the request a POST.
+ * @returns {Promise<{reply: any, height: number}>}
+ */
+async function sendRequest(token, path, body) {
+  let response, reply;
+  try {
+    response = await fetch(`v1/${path}`, {
+      headers: { Authorization: `Bearer ${token}`, ...(body && { "Content-Type": "application/json" }) },
+      ...(body && { method: "POST", body: JSON.stringify(body) }),
+      cache: "no-store",
+      signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+    });
+    reply = await response.json();
+  } catch {
+    throw new ApiError(0, "The depot's node does not answer. Check its power and this device's connection.");
+  }
+  if (!response.ok) {
+    throw new ApiError(response.status, reply.detail, 1000 * Number(response.headers.get("Retry-After")));
+  }
+  return { reply, height: Number(response.headers.get("Slotledger-Height")) };
+}
+
+export class Api {
+  #token;
+  #heightKey;
+
+  /**
+   * @param {string} token
+   * @returns {Promise<Api>}
+   */
+  static async connect(token) {
+    const [session, status] = await Promise.all([sendRequest(token, "session"), sendRequest(token, "status")]);
+    return new Api(token, session.reply, status.reply.chain_id);
+  }
+
+  /**
+   * @param {string} token
+   * @param {Session} session
+   * @param {string} chainId
+   */
+  constructor(token, session, chainId) {
+    this.#token = token;
+    this.#heightKey = `slotledger/v1/${chainId}/height`;
+    this.session = session;
+    this.chainId = chainId;
+  }
+
+  /** @returns {number} The highest height that any tab of this browser saw on this chain. */
+  getKnownHeight() {
+    return Number(localStorage.getItem(this.#heightKey));
+  }
+
+  /** @returns {Promise<Status>} */
+  getStatus() {
+    return this.#send("status");
+  }
+
+  /** @returns {Promise<Catalog>} The catalog on the node's disk, even if the node has not caught up. */
+  getStoredCatalog() {
+    return this.#send("catalog?allow_stale=true");
+  }
+
+  /**
+   * @param {string} path
+   * @param {Record<string, string | number>} [parameters]
+   * @returns {Promise<any>}
+   */
+  read(path, parameters = {}) {
+    const pairs = Object.entries({ ...parameters, min_height: this.getKnownHeight() });
+    return this.#send(`${path}?${new URLSearchParams(pairs.map(([name, value]) => [name, String(value)]))}`);
+  }
+
+  /**
+   * @param {string} id
+   * @param {number} waitS The longest time for which the node holds the reply while the entry is pending.
+   * @returns {Promise<Submission | null>} `null` if the node does not know `id`.
+   */
+  async findSubmission(id, waitS) {
+    try {
+      return await this.read(`entries/${encodeURIComponent(id)}`, { wait_s: waitS });
+    } catch (error) {
+      if (hasStatus(error, 404)) return null;
+      throw error;
+    }
+  }
+
+  /**
+   * @param {string} id
+   * @param {EntryRequest} request
+   * @param {number | null} firstTriedHeight `null` on the first try.
+   * @returns {Promise<Submission>}
+   */
+  submitEntry(id, request, firstTriedHeight) {
+    return this.#send("entries", { id, ...request, first_tried_height: firstTriedHeight ?? undefined });
+  }
+
+  /**
+   * @param {string} path
+   * @param {object} [body]
+   * @returns {Promise<any>}
+   */
+  async #send(path, body) {
+    const { reply, height } = await sendRequest(this.#token, path, body);
+    if (height > this.getKnownHeight()) localStorage.setItem(this.#heightKey, String(height));
+    return reply;
+  }
+}
