@@ -1,0 +1,69 @@
+//! Administrative operations, which m of n officers sign.
+//!
+//! One officer writes a [`Proposal`], enough officers sign [`Proposal::get_message`], and any depot submits the
+//! [`SignedProposal`] as a sequence of `admin` entries.
+
+mod keys;
+mod operation;
+mod proposal;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::{
+    keys::{LinkKeyRotation, Officers, ProvenKey},
+    operation::{Operation, Registration},
+    proposal::{MAX_OPERATION_BYTES, Proposal, SignedProposal},
+};
+use crate::{CatalogError, CommitteeError};
+
+/// Why an operation is not applied. New variants are appended, because stored outcomes refer to them by position.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "each variant is documented by its message")]
+pub enum AdminError {
+    #[error("fragment {0} does not continue the depot's incomplete operation; submit all fragments again from index 0")]
+    UnexpectedFragment(u8),
+    #[error("the fragments do not form an operation of a supported version")]
+    Malformed,
+    #[error("the operation needs {0} bytes, and the limit is {MAX_OPERATION_BYTES}")]
+    TooLarge(usize),
+    #[error("the ledger has no officers")]
+    NoOfficers,
+    #[error("the operation has {signer_count} officers' signatures; the threshold is {threshold}")]
+    BelowThreshold { signer_count: usize, threshold: usize },
+    #[error("the officers' signatures are invalid")]
+    InvalidSignature,
+    #[error("the operation has nonce {actual}; expected {expected}")]
+    WrongNonce { expected: u64, actual: u64 },
+    #[error("an earlier operation of this depot failed in the same block; submit it again")]
+    EarlierFailure,
+    #[error("the operation was cancelled")]
+    Cancelled,
+    #[error("{0}")]
+    Invalid(String),
+}
+
+impl From<CatalogError> for AdminError {
+    fn from(error: CatalogError) -> Self {
+        Self::Invalid(error.to_string())
+    }
+}
+
+impl From<CommitteeError> for AdminError {
+    fn from(error: CommitteeError) -> Self {
+        Self::Invalid(error.to_string())
+    }
+}
+
+/// What became of an authorized operation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OperationResult {
+    /// The proposal's nonce.
+    pub nonce: u64,
+    /// The operation's name.
+    pub operation: String,
+    /// The height of the block that applied or dropped it.
+    pub height: u64,
+    /// Why a scheduled operation was dropped.
+    pub error: Option<String>,
+}

@@ -1,0 +1,229 @@
+//! The items that the ledger tracks and the institutions that may receive them.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{MAX_QUANTITY, MAX_STOCK};
+
+/// An item's position in the catalog. Items are never removed, so an index keeps its meaning.
+pub type ItemIndex = u16;
+/// A recipient's position in the catalog. Recipients are never removed.
+pub type RecipientIndex = u16;
+
+/// The largest number of items in a catalog.
+pub const MAX_ITEM_COUNT: usize = 1024;
+/// The largest number of recipients in a catalog.
+pub const MAX_RECIPIENT_COUNT: usize = 4096;
+const MAX_CODE_BYTES: usize = 32;
+const MAX_PACK_COUNT: usize = 8;
+
+/// The class of an item.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum Category {
+    /// Food and household goods.
+    Ration,
+    /// Fuel.
+    Fuel,
+    /// Medicine.
+    Medicine,
+}
+
+/// One catalog item. All quantities are in the base unit.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Item {
+    /// The identifier in requests, matched without regard to ASCII case.
+    pub code: String,
+    /// The class of the item.
+    pub category: Category,
+    /// The base unit.
+    pub unit: String,
+    /// The stock of every depot at genesis. Zero for an item that is added later.
+    #[serde(default)]
+    pub opening_stock: u64,
+    /// The allowance per period for a household of size 1. It is multiplied by the registered size.
+    #[serde(default)]
+    pub household_limit: Option<u64>,
+    /// The length of a ration period. Present exactly if `household_limit` is.
+    #[serde(default)]
+    pub period_days: Option<u16>,
+    /// Whether stock is held by lot, with an expiry date.
+    #[serde(default)]
+    pub is_lot_tracked: bool,
+    /// Further units that requests may use, each with its size in base units.
+    #[serde(default)]
+    pub packs: BTreeMap<String, u64>,
+}
+
+/// The class of a recipient that is not a household.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display, strum::EnumString)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case", ascii_case_insensitive)]
+pub enum RecipientKind {
+    /// A health facility.
+    Clinic,
+    /// A power generator.
+    Generator,
+    /// A vehicle.
+    Vehicle,
+    /// Any other institution.
+    Other,
+}
+
+/// A recipient that is not a household. Household limits do not apply to it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Recipient {
+    /// The identifier in requests, matched without regard to ASCII case.
+    pub code: String,
+    /// The class of the recipient.
+    pub kind: RecipientKind,
+    /// Whether issues to the recipient are rejected.
+    #[serde(default)]
+    pub is_suspended: bool,
+}
+
+/// The items and recipients, against which requests are resolved.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Catalog {
+    /// The items by [`ItemIndex`].
+    pub items: Vec<Item>,
+    /// The recipients by [`RecipientIndex`].
+    #[serde(default)]
+    pub recipients: Vec<Recipient>,
+}
+
+/// A catalog breaks a constraint.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CatalogError {
+    /// A code or unit name is empty, too long or has a forbidden character.
+    #[error("{0:?} must be 1 to {MAX_CODE_BYTES} letters, digits, '_', '-' or '.', starting with a letter or digit")]
+    InvalidCode(String),
+    /// Two items or two recipients have the same code.
+    #[error("code {0:?} appears twice")]
+    DuplicateCode(String),
+    /// An item's fields are inconsistent or out of range.
+    #[error("item {code:?}: {cause}")]
+    InvalidItem {
+        /// The item's code.
+        code: String,
+        /// The constraint that it breaks.
+        cause: String,
+    },
+    /// The catalog is empty or too large.
+    #[error("a catalog has 1 to {MAX_ITEM_COUNT} items and at most {MAX_RECIPIENT_COUNT} recipients")]
+    InvalidSize,
+}
+
+impl Item {
+    /// Returns an item without a household limit, lots or packs.
+    pub fn new(code: &str, category: Category, unit: &str, opening_stock: u64) -> Self {
+        Self {
+            code: code.to_owned(),
+            category,
+            unit: unit.to_owned(),
+            opening_stock,
+            household_limit: None,
+            period_days: None,
+            is_lot_tracked: false,
+            packs: BTreeMap::new(),
+        }
+    }
+
+    /// Sets the allowance per person and period.
+    pub fn with_limit(self, household_limit: u64, period_days: u16) -> Self {
+        Self { household_limit: Some(household_limit), period_days: Some(period_days), ..self }
+    }
+
+    /// Adds a unit of `size` base units.
+    pub fn with_pack(mut self, name: &str, size: u64) -> Self {
+        self.packs.insert(name.to_owned(), size);
+        self
+    }
+
+    fn validate(&self) -> Result<(), CatalogError> {
+        validate_codes([&self.unit].into_iter().chain(self.packs.keys()))?;
+        let cause = if self.household_limit.is_some() != self.period_days.is_some() {
+            "household_limit and period_days must be given together".to_owned()
+        } else if self.period_days == Some(0) {
+            "period_days must be positive".to_owned()
+        } else if self.household_limit > Some(MAX_QUANTITY) {
+            format!("household_limit exceeds {MAX_QUANTITY}")
+        } else if self.opening_stock > MAX_STOCK {
+            format!("opening_stock exceeds {MAX_STOCK}")
+        } else if self.is_lot_tracked && self.opening_stock > 0 {
+            "opening_stock must be 0 if is_lot_tracked is set; receive each lot instead".to_owned()
+        } else if self.packs.len() > MAX_PACK_COUNT
+            || self.packs.values().any(|size| !(1..=MAX_QUANTITY).contains(size))
+        {
+            format!("packs must hold at most {MAX_PACK_COUNT} units of 1 to {MAX_QUANTITY} base units")
+        } else {
+            return Ok(());
+        };
+        Err(CatalogError::InvalidItem { code: self.code.clone(), cause })
+    }
+}
+
+impl Catalog {
+    /// Returns the catalog of a new demonstration cluster.
+    pub fn create_sample() -> Self {
+        let items = vec![
+            Item::new("rice", Category::Ration, "kg", 100_000).with_limit(50, 30).with_pack("bag", 25),
+            Item::new("beans", Category::Ration, "g", 20_000_000).with_limit(15_000, 30),
+            Item::new("oil", Category::Ration, "ml", 9_000_000).with_limit(4_500, 30),
+            Item::new("kerosene", Category::Fuel, "l", 20_000).with_limit(10, 7),
+            Item::new("diesel", Category::Fuel, "l", 20_000).with_pack("drum", 200),
+            Item::new("paracetamol", Category::Medicine, "tablet", 50_000).with_pack("box", 100),
+            Item { is_lot_tracked: true, ..Item::new("amoxicillin", Category::Medicine, "dose", 0) },
+        ];
+        let recipients = [("clinic-1", RecipientKind::Clinic), ("generator-1", RecipientKind::Generator)]
+            .map(|(code, kind)| Recipient { code: code.to_owned(), kind, is_suspended: false });
+        Self { items, recipients: recipients.into() }
+    }
+
+    /// Returns the item at `index`.
+    pub fn get_item(&self, index: ItemIndex) -> Option<&Item> {
+        self.items.get(usize::from(index))
+    }
+
+    /// Returns the index of the item with `code`.
+    pub fn find_item(&self, code: &str) -> Option<ItemIndex> {
+        self.items.iter().position(|item| item.code.eq_ignore_ascii_case(code)).map(|index| index as ItemIndex)
+    }
+
+    /// Returns the index of the recipient with `code`.
+    pub fn find_recipient(&self, code: &str) -> Option<RecipientIndex> {
+        let index = self.recipients.iter().position(|recipient| recipient.code.eq_ignore_ascii_case(code));
+        index.map(|index| index as RecipientIndex)
+    }
+
+    /// Checks the catalog's size, its codes and every item.
+    pub fn validate(&self) -> Result<(), CatalogError> {
+        if !(1..=MAX_ITEM_COUNT).contains(&self.items.len()) || self.recipients.len() > MAX_RECIPIENT_COUNT {
+            return Err(CatalogError::InvalidSize);
+        }
+        validate_codes(self.items.iter().map(|item| &item.code))?;
+        validate_codes(self.recipients.iter().map(|recipient| &recipient.code))?;
+        self.items.iter().try_for_each(Item::validate)
+    }
+}
+
+/// Checks that `codes` are well-formed and distinct without regard to ASCII case.
+fn validate_codes<'a>(codes: impl Iterator<Item = &'a String>) -> Result<(), CatalogError> {
+    let mut seen_codes = std::collections::BTreeSet::new();
+    for code in codes {
+        let is_well_formed = code.len() <= MAX_CODE_BYTES
+            && code.starts_with(char::is_alphanumeric)
+            && code.chars().all(|character| character.is_alphanumeric() || "_-.".contains(character));
+        if !is_well_formed {
+            return Err(CatalogError::InvalidCode(code.clone()));
+        }
+        if !seen_codes.insert(code.to_ascii_lowercase()) {
+            return Err(CatalogError::DuplicateCode(code.clone()));
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,153 @@
+//! Commit certificates.
+
+use serde::{Deserialize, Serialize};
+use slotledger_crypto::{Aggregate, Digest, NodeIndex, NodeSet, Scheme, Signature};
+
+use crate::{Block, Committee, DecodeError, block::take_value, state::append_value};
+
+const FINALIZE_DOMAIN: &[u8] = b"slotledger/1/finalize";
+const FORMAT_VERSION: u8 = 1;
+
+/// The finalize votes of a quorum for one block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Certificate {
+    /// The consensus round of the votes.
+    pub round: u64,
+    /// The signatures over [`get_finalize_message`].
+    pub aggregate: Aggregate,
+}
+
+/// A committed block with its proof.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CertifiedBlock {
+    /// The entries.
+    pub block: Block,
+    /// The hash of the block's header.
+    #[serde(with = "crate::compact")]
+    pub block_hash: Digest,
+    /// The root of the state after the block.
+    #[serde(with = "crate::compact")]
+    pub state_root: Digest,
+    /// The proof that `block_hash` and `state_root` are committed.
+    pub certificate: Certificate,
+}
+
+/// A certificate does not prove a commit.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CertificateError {
+    /// A signer is not in the committee.
+    #[error("signer {0} is not a committee member")]
+    NotMember(NodeIndex),
+    /// There are too few signers.
+    #[error("the certificate has {signer_count} signers; the quorum is {quorum}")]
+    NoQuorum {
+        /// The number of signers.
+        signer_count: usize,
+        /// The number required.
+        quorum: usize,
+    },
+    /// The signature does not match the message and the signers' keys.
+    #[error("the certificate's aggregate signature is invalid")]
+    InvalidSignature,
+}
+
+/// Returns the bytes that a finalize vote signs.
+pub fn get_finalize_message(
+    chain_id: &Digest,
+    height: u64,
+    round: u64,
+    block_hash: &Digest,
+    state_root: &Digest,
+) -> Vec<u8> {
+    [FINALIZE_DOMAIN, chain_id, &height.to_be_bytes(), &round.to_be_bytes(), block_hash, state_root].concat()
+}
+
+impl Certificate {
+    /// Checks that a quorum of `committee`, the signers of `height`, signed `block_hash` and `state_root`.
+    pub fn verify(
+        &self,
+        scheme: &Scheme,
+        committee: &Committee,
+        chain_id: &Digest,
+        height: u64,
+        block_hash: &Digest,
+        state_root: &Digest,
+    ) -> Result<(), CertificateError> {
+        let signers = self.aggregate.signers;
+        if let Some(signer) = signers.difference(&committee.members()).iter().next() {
+            return Err(CertificateError::NotMember(signer));
+        }
+        if signers.len() < committee.quorum() {
+            return Err(CertificateError::NoQuorum { signer_count: signers.len(), quorum: committee.quorum() });
+        }
+        let message = get_finalize_message(chain_id, height, self.round, block_hash, state_root);
+        let is_valid = scheme.verify_aggregate(committee.public_keys(), &message, &self.aggregate);
+        is_valid.then_some(()).ok_or(CertificateError::InvalidSignature)
+    }
+
+    /// Appends the compact, self-delimiting form of the certificate to `output`.
+    pub fn write_to(&self, output: &mut Vec<u8>) {
+        append_value(&self.round, output);
+        write_aggregate(&self.aggregate, output);
+    }
+
+    /// Splits the output of [`Certificate::write_to`] at the start of `bytes` from the bytes after it.
+    pub fn split_first(mut bytes: &[u8]) -> Result<(Self, &[u8]), DecodeError> {
+        Ok((Self { round: take_value(&mut bytes, "round")?, aggregate: take_aggregate(&mut bytes)? }, bytes))
+    }
+}
+
+impl CertifiedBlock {
+    /// Checks the certificate against `committee`, the signers of the block's height. Executing the block, or
+    /// rebuilding its header, then shows whether the entries match `block_hash`.
+    pub fn verify_certificate(
+        &self,
+        scheme: &Scheme,
+        committee: &Committee,
+        chain_id: &Digest,
+    ) -> Result<(), CertificateError> {
+        self.certificate.verify(scheme, committee, chain_id, self.block.height, &self.block_hash, &self.state_root)
+    }
+
+    /// Returns the versioned form for disks and archives.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let mut output = vec![FORMAT_VERSION];
+        self.block.write_to(&mut output);
+        append_value(&(self.block_hash, self.state_root), &mut output);
+        self.certificate.write_to(&mut output);
+        output
+    }
+
+    /// Decodes the output of [`CertifiedBlock::to_bytes`]. It does not verify the certificate.
+    pub fn from_bytes(mut bytes: &[u8]) -> Result<Self, DecodeError> {
+        let version = take_value(&mut bytes, "version")?;
+        if version != FORMAT_VERSION {
+            return Err(DecodeError::UnsupportedVersion(version));
+        }
+        let (block, mut bytes) = Block::split_first(bytes)?;
+        let (block_hash, state_root) = take_value(&mut bytes, "block_hash and state_root")?;
+        match Certificate::split_first(bytes)? {
+            (certificate, []) => Ok(Self { block, block_hash, state_root, certificate }),
+            (_, remainder) => Err(DecodeError::TrailingBytes(remainder.len())),
+        }
+    }
+}
+
+/// Appends the signer bitmap, without trailing zero bytes, and the signature.
+pub(crate) fn write_aggregate(aggregate: &Aggregate, output: &mut Vec<u8>) {
+    let bit_count = aggregate.signers.iter().last().map_or(0, |signer| usize::from(signer) + 1);
+    append_value(&aggregate.signers.to_bitmap(bit_count), output);
+    output.extend(aggregate.signature.0);
+}
+
+/// Decodes the output of [`write_aggregate`] and advances `bytes` past it.
+pub(crate) fn take_aggregate(bytes: &mut &[u8]) -> Result<Aggregate, DecodeError> {
+    let bitmap: Vec<u8> = take_value(bytes, "signers")?;
+    if bitmap.last() == Some(&0) {
+        return Err(DecodeError::NonCanonical);
+    }
+    let signers = NodeSet::from_bitmap(&bitmap).ok_or(DecodeError::OutOfRange("signers"))?;
+    let (signature, remainder) = bytes.split_first_chunk().ok_or(DecodeError::Truncated)?;
+    *bytes = remainder;
+    Ok(Aggregate { signers, signature: Signature(*signature) })
+}

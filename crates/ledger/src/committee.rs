@@ -1,0 +1,172 @@
+//! The depots that sign blocks.
+
+use std::collections::HashSet;
+
+use serde::{Deserialize, Serialize};
+use slotledger_crypto::{Digest, MAX_NODE_COUNT, NodeIndex, NodeSet, PublicKey};
+
+/// The largest airtime weight of a depot.
+pub const MAX_WEIGHT: u16 = 1000;
+const MIN_MEMBER_COUNT: usize = 4;
+const HASH_DOMAIN: &[u8] = b"slotledger/1/committee";
+
+/// The signers of one height. A removed depot keeps its index and its last key, with weight 0.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "CommitteeFields", into = "CommitteeFields")]
+pub struct Committee {
+    public_keys: Vec<PublicKey>,
+    weights: Vec<u16>,
+    members: NodeSet,
+    hash: Digest,
+}
+
+#[derive(Serialize, Deserialize)]
+struct CommitteeFields {
+    public_keys: Vec<PublicKey>,
+    weights: Vec<u16>,
+}
+
+/// Keys and weights do not form a committee.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CommitteeError {
+    /// There is no member, or there are too many depots.
+    #[error("a committee has 1 to {MAX_NODE_COUNT} depots, each with one key and one weight")]
+    InvalidSize,
+    /// This depot has the key of a depot with a lower index.
+    #[error("the public key of depot {0} is also another depot's")]
+    DuplicateKey(usize),
+    /// This depot's weight is out of range.
+    #[error("the weight of depot {0} must be 1 to {MAX_WEIGHT}")]
+    InvalidWeight(usize),
+    /// This depot does not exist or was removed.
+    #[error("depot {0} is not a committee member")]
+    NotMember(NodeIndex),
+    /// A removal would leave a committee that tolerates no fault.
+    #[error("at least {MIN_MEMBER_COUNT} depots must remain")]
+    TooFewMembers,
+}
+
+impl Committee {
+    /// Returns the committee with these keys and weights by depot. Weight 0 marks a removed depot.
+    pub fn new(public_keys: Vec<PublicKey>, weights: Vec<u16>) -> Result<Self, CommitteeError> {
+        if public_keys.len() > MAX_NODE_COUNT
+            || public_keys.len() != weights.len()
+            || weights.iter().all(|&weight| weight == 0)
+        {
+            return Err(CommitteeError::InvalidSize);
+        }
+        let mut seen_keys = HashSet::new();
+        let mut members = NodeSet::new();
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(HASH_DOMAIN);
+        for (depot, (public_key, &weight)) in public_keys.iter().zip(&weights).enumerate() {
+            if !seen_keys.insert(public_key) {
+                return Err(CommitteeError::DuplicateKey(depot));
+            }
+            if weight > MAX_WEIGHT {
+                return Err(CommitteeError::InvalidWeight(depot));
+            }
+            if weight > 0 {
+                members.insert(depot as NodeIndex);
+            }
+            hasher.update(&public_key.to_bytes()).update(&weight.to_be_bytes());
+        }
+        Ok(Self { public_keys, weights, members, hash: hasher.finalize().into() })
+    }
+
+    /// Returns the size of the slot ring, removed depots included.
+    pub fn node_count(&self) -> usize {
+        self.public_keys.len()
+    }
+
+    /// Returns the depots that may sign and submit.
+    pub fn members(&self) -> NodeSet {
+        self.members
+    }
+
+    /// Returns the keys by depot, removed depots included.
+    pub fn public_keys(&self) -> &[PublicKey] {
+        &self.public_keys
+    }
+
+    /// Returns the airtime weights by depot.
+    pub fn weights(&self) -> &[u16] {
+        &self.weights
+    }
+
+    /// Returns the number of faulty members that the committee tolerates.
+    pub fn max_faulty(&self) -> usize {
+        (self.members.len() - 1) / 3
+    }
+
+    /// Returns the smallest number of signers for which any two such sets share an honest member.
+    pub fn quorum(&self) -> usize {
+        (self.members.len() + self.max_faulty()) / 2 + 1
+    }
+
+    /// Returns `depot`'s share of spare airtime relative to other depots, or 0 if it is not a member.
+    pub fn get_weight(&self, depot: NodeIndex) -> u16 {
+        self.weights.get(usize::from(depot)).copied().unwrap_or(0)
+    }
+
+    /// Returns the hash by which a block header commits to the committee.
+    pub fn hash(&self) -> Digest {
+        self.hash
+    }
+
+    /// Returns the committee in which `depot` has `weight`.
+    pub fn set_weight(&self, depot: NodeIndex, weight: u16) -> Result<Self, CommitteeError> {
+        let index = self.get_member_index(depot)?;
+        if weight == 0 {
+            return Err(CommitteeError::InvalidWeight(index));
+        }
+        self.derive(|_, weights| weights[index] = weight)
+    }
+
+    /// Returns the committee in which `depot` has `public_key`.
+    pub fn replace_key(&self, depot: NodeIndex, public_key: PublicKey) -> Result<Self, CommitteeError> {
+        let index = self.get_member_index(depot)?;
+        self.derive(|public_keys, _| public_keys[index] = public_key)
+    }
+
+    /// Returns the committee with a further depot of weight 1.
+    pub fn add_depot(&self, public_key: PublicKey) -> Result<Self, CommitteeError> {
+        self.derive(|public_keys, weights| {
+            public_keys.push(public_key);
+            weights.push(1);
+        })
+    }
+
+    /// Returns the committee without `depot`.
+    pub fn remove_depot(&self, depot: NodeIndex) -> Result<Self, CommitteeError> {
+        let index = self.get_member_index(depot)?;
+        if self.members.len() <= MIN_MEMBER_COUNT {
+            return Err(CommitteeError::TooFewMembers);
+        }
+        self.derive(|_, weights| weights[index] = 0)
+    }
+
+    fn get_member_index(&self, depot: NodeIndex) -> Result<usize, CommitteeError> {
+        self.members.contains(depot).then_some(depot.into()).ok_or(CommitteeError::NotMember(depot))
+    }
+
+    fn derive(&self, change: impl FnOnce(&mut Vec<PublicKey>, &mut Vec<u16>)) -> Result<Self, CommitteeError> {
+        let (mut public_keys, mut weights) = (self.public_keys.clone(), self.weights.clone());
+        change(&mut public_keys, &mut weights);
+        Self::new(public_keys, weights)
+    }
+}
+
+impl TryFrom<CommitteeFields> for Committee {
+    type Error = CommitteeError;
+
+    fn try_from(fields: CommitteeFields) -> Result<Self, CommitteeError> {
+        Self::new(fields.public_keys, fields.weights)
+    }
+}
+
+impl From<Committee> for CommitteeFields {
+    fn from(committee: Committee) -> Self {
+        Self { public_keys: committee.public_keys, weights: committee.weights }
+    }
+}

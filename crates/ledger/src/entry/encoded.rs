@@ -1,0 +1,125 @@
+//! The validated byte form of an entry.
+
+use std::{fmt, sync::Arc};
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use super::{Entry, MAX_BASKET_LINES, MAX_ENTRY_BYTES, MAX_FRAGMENT_BYTES, MAX_QUANTITY, codec};
+
+/// The canonical encoding of one entry: self-delimiting, byte-aligned and independent of the ledger's state.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct EncodedEntry(Arc<[u8]>);
+
+/// An entry has no encoding.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum EncodeError {
+    /// A quantity is zero where it must be positive, or too large.
+    #[error("quantity {quantity} is outside the range {minimum} to {MAX_QUANTITY}")]
+    QuantityOutOfRange {
+        /// The quantity in base units.
+        quantity: u64,
+        /// The smallest quantity that the kind allows.
+        minimum: u64,
+    },
+    /// A basket is empty or too long.
+    #[error("a basket has 1 to {MAX_BASKET_LINES} lines, not {0}")]
+    LineCountOutOfRange(usize),
+    /// A confirmation declares a loss without naming the waybill.
+    #[error("loss_reason requires waybill")]
+    LossWithoutWaybill,
+    /// A fragment is too long or its index is past the last.
+    #[error("a fragment has at most {MAX_FRAGMENT_BYTES} bytes of data and an index of at most last_index")]
+    InvalidFragment,
+    /// The encoding is too long.
+    #[error("the entry needs {0} bytes, and the limit is {MAX_ENTRY_BYTES}")]
+    TooLong(usize),
+}
+
+/// Bytes are not a valid encoding.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DecodeError {
+    /// The bytes end inside a value.
+    #[error("the encoding is truncated")]
+    Truncated,
+    /// The named field has a value outside its range.
+    #[error("field {0} is out of range")]
+    OutOfRange(&'static str),
+    /// The fields do not form a valid entry.
+    #[error(transparent)]
+    InvalidEntry(#[from] EncodeError),
+    /// The value has another, canonical encoding.
+    #[error("the encoding is not canonical")]
+    NonCanonical,
+    /// This many bytes follow the value.
+    #[error("{0} bytes follow the end of the encoding")]
+    TrailingBytes(usize),
+    /// The format version is not supported by this release.
+    #[error("format version {0} is not supported")]
+    UnsupportedVersion(u8),
+}
+
+impl Entry {
+    /// Validates and encodes the entry.
+    pub fn encode(&self) -> Result<EncodedEntry, EncodeError> {
+        codec::validate_entry(self)?;
+        let bytes = codec::encode_entry(self);
+        if bytes.len() > MAX_ENTRY_BYTES {
+            Err(EncodeError::TooLong(bytes.len()))
+        } else {
+            Ok(EncodedEntry(bytes.into()))
+        }
+    }
+}
+
+impl EncodedEntry {
+    /// Returns the entry that announces the start of a node.
+    pub fn boot(boot_id: u64) -> Self {
+        Entry::Boot { boot_id }.encode().expect("every boot entry is valid")
+    }
+
+    /// Splits the entry at the start of `bytes` from the bytes after it.
+    pub fn split_first(bytes: &[u8]) -> Result<(Self, &[u8]), DecodeError> {
+        let (entry, remainder) = codec::decode_entry(bytes)?;
+        let encoded_entry = entry.encode()?;
+        if encoded_entry.as_bytes() != &bytes[..bytes.len() - remainder.len()] {
+            return Err(DecodeError::NonCanonical);
+        }
+        Ok((encoded_entry, remainder))
+    }
+
+    /// Validates `bytes` as exactly one entry.
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
+        match Self::split_first(bytes)? {
+            (entry, []) => Ok(entry),
+            (_, remainder) => Err(DecodeError::TrailingBytes(remainder.len())),
+        }
+    }
+
+    /// Returns the encoding.
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.0
+    }
+
+    /// Returns the entry's fields.
+    pub fn decode(&self) -> Entry {
+        codec::decode_entry(&self.0).expect("an EncodedEntry is validated on construction").0
+    }
+}
+
+impl fmt::Debug for EncodedEntry {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.decode().fmt(formatter)
+    }
+}
+
+impl Serialize for EncodedEntry {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        crate::compact::serialize(self, serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for EncodedEntry {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        crate::compact::deserialize(deserializer)
+    }
+}

@@ -1,0 +1,189 @@
+//! Ledger entries and their radio encoding.
+
+mod bits;
+mod codec;
+mod encoded;
+mod lot_code;
+
+use serde::{Deserialize, Serialize};
+use slotledger_crypto::NodeIndex;
+
+pub use self::{
+    encoded::{DecodeError, EncodeError, EncodedEntry},
+    lot_code::{LotCode, LotCodeError},
+};
+use crate::{Date, ItemIndex, RecipientIndex};
+
+/// The largest encoded entry.
+pub const MAX_ENTRY_BYTES: usize = 128;
+/// The largest quantity in one entry, in base units.
+pub const MAX_QUANTITY: u64 = 1_000_000_000_000;
+/// The largest number of lines in a basket.
+pub const MAX_BASKET_LINES: usize = 8;
+/// The largest payload of one fragment of an administrative operation.
+pub const MAX_FRAGMENT_BYTES: usize = 123;
+
+/// The number on a household's ration card.
+pub type CardNumber = u32;
+
+/// Why stock was written off, lost in transit or corrected.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    Hash,
+    Serialize,
+    Deserialize,
+    strum::Display,
+    strum::EnumString,
+    strum::VariantArray,
+)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case", ascii_case_insensitive)]
+pub enum ReasonCode {
+    /// Past its expiry date.
+    Expired,
+    /// Spoiled or broken.
+    Damaged,
+    /// Known to be stolen.
+    Stolen,
+    /// Absent without a known cause.
+    Missing,
+    /// Present although not in the ledger.
+    Found,
+    /// The cold chain was interrupted.
+    ColdChain,
+    /// Lost when bulk goods were portioned.
+    ScoopingLoss,
+    /// An earlier entry was wrong.
+    EntryError,
+    /// The lot was recalled.
+    Recalled,
+    /// The first count of a depot's stock.
+    Opening,
+    /// Any other cause.
+    Other,
+}
+
+/// A quantity of one item.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Line {
+    /// The item.
+    pub item: ItemIndex,
+    /// The quantity in base units. Zero only in a count and in a confirmation that closes a waybill.
+    pub quantity: u64,
+    /// The lot. Without it, a lot-tracked item is drawn in order of expiry.
+    pub lot: Option<LotCode>,
+}
+
+/// The party that receives an issue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Beneficiary {
+    /// A household, identified by its card.
+    Household(CardNumber),
+    /// A clinic, generator or other recipient in the catalog.
+    Recipient(RecipientIndex),
+}
+
+/// One part of a signed administrative operation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fragment {
+    /// The position in the operation. Index 0 discards the depot's incomplete operation, if any.
+    pub index: u8,
+    /// The index of the operation's last fragment.
+    pub last_index: u8,
+    /// The payload, at most [`MAX_FRAGMENT_BYTES`].
+    #[serde(with = "hex")]
+    pub data: Vec<u8>,
+}
+
+/// A decoded entry. The submitting depot is given by the batch that contains it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Entry {
+    /// Stock arrives from outside the ledger.
+    Receive {
+        /// The goods.
+        line: Line,
+        /// The last date on which the lot may be issued.
+        expires_on: Option<Date>,
+    },
+    /// Stock is handed over. With several lines it is a basket, which applies completely or not at all.
+    Issue {
+        /// Who receives the goods.
+        beneficiary: Beneficiary,
+        /// 1 to [`MAX_BASKET_LINES`] lines.
+        lines: Vec<Line>,
+    },
+    /// Stock moves into transit. The entry's sequence number is the waybill number.
+    Transfer {
+        /// The goods.
+        line: Line,
+        /// The destination depot.
+        counterparty: NodeIndex,
+    },
+    /// Stock in transit arrives.
+    Confirm {
+        /// The goods that arrived.
+        line: Line,
+        /// The sending depot.
+        counterparty: NodeIndex,
+        /// The waybill. Without it, the oldest waybills are confirmed first.
+        waybill: Option<u64>,
+        /// If present, the remainder of the waybill is closed as a transit loss with this reason.
+        loss_reason: Option<ReasonCode>,
+    },
+    /// Stock is lost or destroyed.
+    WriteOff {
+        /// The goods.
+        line: Line,
+        /// The cause.
+        reason: Option<ReasonCode>,
+    },
+    /// A physical count corrects the stock.
+    Count {
+        /// The counted goods.
+        line: Line,
+        /// The ledger's stock when the count was taken. Without it, the stock when the entry is executed.
+        book_quantity: Option<u64>,
+        /// The expiry date of a lot that the depot does not hold yet.
+        expires_on: Option<Date>,
+        /// The cause of the difference.
+        reason: Option<ReasonCode>,
+    },
+    /// Undoes an earlier entry of the same depot.
+    Reverse {
+        /// The sequence number of that entry.
+        sequence: u64,
+        /// The cause.
+        reason: Option<ReasonCode>,
+    },
+    /// Blocks a card and moves its household, with the allowance that it used, to a new card.
+    ReplaceCard {
+        /// The card to block.
+        old_card: CardNumber,
+        /// The unused card that replaces it.
+        new_card: CardNumber,
+    },
+    /// The depot reports the date on its own calendar.
+    Calendar {
+        /// That date.
+        date: Date,
+    },
+    /// The depot's node has started.
+    Boot {
+        /// The random identifier of that start.
+        boot_id: u64,
+    },
+    /// A part of an administrative operation.
+    Admin(Fragment),
+}
+
+impl Entry {
+    /// Returns whether a node generates entries of this kind by itself, without a client's request.
+    pub fn is_system(&self) -> bool {
+        matches!(self, Self::Calendar { .. } | Self::Boot { .. })
+    }
+}

@@ -1,0 +1,78 @@
+//! The result of executing a block.
+
+use serde::{Deserialize, Serialize};
+use slotledger_crypto::{Digest, NodeIndex};
+
+use crate::{Committee, Date, Header, ItemIndex, LotCode, Outcome, state::State};
+
+/// Everything that follows from one block. [`crate::Ledger::apply`] adopts it.
+#[derive(Clone, Debug)]
+pub struct Execution {
+    /// The hash of `header`.
+    pub block_hash: Digest,
+    /// The root of the state after the block.
+    pub state_root: Digest,
+    /// The block's header.
+    pub header: Header,
+    /// The outcomes by entry index.
+    pub outcomes: Vec<Outcome>,
+    /// By entry index, the entry's sequence number at its depot: what `reverse` targets, and a transfer's waybill.
+    pub sequences: Vec<u64>,
+    /// The stock movements of the applied entries, in entry order.
+    pub movements: Vec<Movement>,
+    pub(crate) state: State,
+}
+
+impl Execution {
+    /// Returns the agreed date after the block.
+    pub fn date(&self) -> Date {
+        self.state.globals.date
+    }
+
+    /// Returns the signers of the next height.
+    pub fn next_committee(&self) -> &Committee {
+        &self.state.committee
+    }
+}
+
+/// The cause of a stock movement.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, strum::Display)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum MovementKind {
+    /// Goods arrived from outside the ledger.
+    Receive,
+    /// Goods were handed over.
+    Issue,
+    /// Goods left in a transfer.
+    TransferOut,
+    /// Goods arrived in a transfer.
+    TransferIn,
+    /// Goods were written off.
+    WriteOff,
+    /// A count corrected the stock. The quantity is 0 if the count matched.
+    CountAdjustment,
+    /// Goods in transit to the depot were lost. This reduces the stock in transit, not the depot's stock.
+    TransitLoss,
+}
+
+/// One change to the stock of one item and lot.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Movement {
+    /// The index of the entry in its block.
+    pub entry_index: usize,
+    /// The depot that submitted the entry.
+    pub depot: NodeIndex,
+    /// The item.
+    pub item: ItemIndex,
+    /// The cause; for a reversal, that of the original movement.
+    pub kind: MovementKind,
+    /// Whether the movement undoes an earlier one, with the opposite sign.
+    pub is_reversal: bool,
+    /// The change in base units: positive for an increase, negative for a decrease or a loss.
+    pub quantity: i64,
+    /// The lot, if the item is tracked by lot.
+    pub lot: Option<LotCode>,
+    /// The other depot of a transfer.
+    pub counterparty: Option<NodeIndex>,
+}

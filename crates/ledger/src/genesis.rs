@@ -1,0 +1,197 @@
+//! The genesis file: the initial state and the root of trust of one ledger.
+
+use std::{collections::HashSet, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+use slotledger_crypto::{Digest, PublicKey};
+
+use crate::{
+    AdminError, CardNumber, Catalog, CatalogError, Committee, CommitteeError, Date, Item, Officers, Recipient,
+    Registration, state::encode_value,
+};
+
+const FORMAT_VERSION: u32 = 1;
+const CHAIN_ID_DOMAIN: &[u8] = b"slotledger/1/genesis";
+
+/// One depot at genesis.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GenesisNode {
+    /// The node's key. The author of the genesis must check its proof of possession.
+    #[serde(with = "crate::compact")]
+    pub public_key: PublicKey,
+    /// The depot's share of spare airtime.
+    pub weight: u16,
+}
+
+/// The content of a genesis, before validation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct GenesisParameters {
+    /// A label that distinguishes ledgers with otherwise equal parameters.
+    pub name: String,
+    /// The first day of every item's first ration period.
+    pub start_date: Date,
+    /// The depots by index.
+    pub nodes: Vec<GenesisNode>,
+    /// The items and recipients.
+    pub catalog: Catalog,
+    /// The signers of administrative operations. Without officers, the settings never change.
+    pub officers: Officers,
+    /// The initial register. While it is empty, every card number is a household of size 1.
+    pub households: Vec<Registration>,
+}
+
+/// A validated genesis. It serializes as `genesis.json` and is cheap to clone.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "GenesisFile", into = "GenesisFile")]
+pub struct Genesis {
+    parameters: Arc<GenesisParameters>,
+    committee: Arc<Committee>,
+    chain_id: Digest,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct GenesisFile {
+    version: u32,
+    #[serde(with = "hex")]
+    chain_id: Digest,
+    quorum: usize,
+    name: String,
+    start_date: Date,
+    items: Vec<Item>,
+    recipients: Vec<Recipient>,
+    officers: Officers,
+    nodes: Vec<GenesisNode>,
+    households: Vec<Registration>,
+}
+
+/// A genesis is invalid.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum GenesisError {
+    /// The file has an unknown format version.
+    #[error("genesis version {0} is not supported; expected {FORMAT_VERSION}")]
+    UnsupportedVersion(u32),
+    /// The file was edited after it was generated.
+    #[error("{0} does not match the content of the genesis; generate the file again instead of editing it")]
+    DerivedFieldMismatch(&'static str),
+    /// The register lists a card twice.
+    #[error("card {0} appears twice in households")]
+    DuplicateCard(CardNumber),
+    /// The catalog is invalid.
+    #[error(transparent)]
+    Catalog(#[from] CatalogError),
+    /// The nodes are invalid.
+    #[error(transparent)]
+    Committee(#[from] CommitteeError),
+    /// The officers or a registration are invalid.
+    #[error(transparent)]
+    Admin(#[from] AdminError),
+}
+
+impl GenesisParameters {
+    /// The `start_date` of [`GenesisParameters::new`]: 2025-01-01. A deployment sets its own.
+    pub const DEFAULT_START_DATE: Date = Date::from_epoch_days(20_089);
+
+    /// Returns parameters with equal weights and without officers, recipients or register.
+    pub fn new(items: Vec<Item>, public_keys: impl IntoIterator<Item = PublicKey>) -> Self {
+        Self {
+            name: String::new(),
+            start_date: Self::DEFAULT_START_DATE,
+            nodes: public_keys.into_iter().map(|public_key| GenesisNode { public_key, weight: 1 }).collect(),
+            catalog: Catalog { items, recipients: Vec::new() },
+            officers: Officers::default(),
+            households: Vec::new(),
+        }
+    }
+}
+
+impl Genesis {
+    /// Returns the genesis of [`GenesisParameters::new`].
+    pub fn new(items: Vec<Item>, public_keys: impl IntoIterator<Item = PublicKey>) -> Result<Self, GenesisError> {
+        Self::from_parameters(GenesisParameters::new(items, public_keys))
+    }
+
+    /// Validates `parameters` and derives the chain id from them.
+    pub fn from_parameters(parameters: GenesisParameters) -> Result<Self, GenesisError> {
+        parameters.catalog.validate()?;
+        parameters.officers.validate()?;
+        if let Some(depot) = parameters.nodes.iter().position(|node| node.weight == 0) {
+            return Err(CommitteeError::InvalidWeight(depot).into());
+        }
+        let (public_keys, weights) = parameters.nodes.iter().map(|node| (node.public_key, node.weight)).unzip();
+        let committee = Committee::new(public_keys, weights)?;
+        let mut seen_cards = HashSet::new();
+        for registration in &parameters.households {
+            registration.validate(&committee)?;
+            if !seen_cards.insert(registration.card) {
+                return Err(GenesisError::DuplicateCard(registration.card));
+            }
+        }
+        let chain_id =
+            blake3::Hasher::new().update(CHAIN_ID_DOMAIN).update(&encode_value(&parameters)).finalize().into();
+        Ok(Self { parameters: Arc::new(parameters), committee: Arc::new(committee), chain_id })
+    }
+
+    /// Returns the hash of the parameters. Every signature covers it.
+    pub fn chain_id(&self) -> Digest {
+        self.chain_id
+    }
+
+    /// Returns the signers of height 1.
+    pub fn committee(&self) -> &Committee {
+        &self.committee
+    }
+
+    /// Returns the initial catalog.
+    pub fn catalog(&self) -> &Catalog {
+        &self.parameters.catalog
+    }
+
+    /// Returns the parameters.
+    pub fn parameters(&self) -> &GenesisParameters {
+        &self.parameters
+    }
+}
+
+impl TryFrom<GenesisFile> for Genesis {
+    type Error = GenesisError;
+
+    fn try_from(file: GenesisFile) -> Result<Self, GenesisError> {
+        let GenesisFile { version, chain_id, quorum, name, start_date, items, recipients, officers, nodes, households } =
+            file;
+        if version != FORMAT_VERSION {
+            return Err(GenesisError::UnsupportedVersion(version));
+        }
+        let catalog = Catalog { items, recipients };
+        let genesis =
+            Self::from_parameters(GenesisParameters { name, start_date, nodes, catalog, officers, households })?;
+        if genesis.chain_id != chain_id {
+            return Err(GenesisError::DerivedFieldMismatch("chain_id"));
+        }
+        if genesis.committee.quorum() != quorum {
+            return Err(GenesisError::DerivedFieldMismatch("quorum"));
+        }
+        Ok(genesis)
+    }
+}
+
+impl From<Genesis> for GenesisFile {
+    fn from(genesis: Genesis) -> Self {
+        let (chain_id, quorum) = (genesis.chain_id, genesis.committee.quorum());
+        let GenesisParameters { name, start_date, nodes, catalog: Catalog { items, recipients }, officers, households } =
+            Arc::unwrap_or_clone(genesis.parameters);
+        Self {
+            version: FORMAT_VERSION,
+            chain_id,
+            quorum,
+            name,
+            start_date,
+            items,
+            recipients,
+            officers,
+            nodes,
+            households,
+        }
+    }
+}

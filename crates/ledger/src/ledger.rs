@@ -1,0 +1,179 @@
+//! The ledger at one height.
+
+use std::{
+    collections::VecDeque,
+    sync::{Arc, Mutex, PoisonError},
+};
+
+use slotledger_crypto::{Digest, LinkKeyEnvelope, NodeIndex, Scheme};
+
+use crate::{
+    Block, BlockError, Catalog, Committee, Date, EncodedEntry, Execution, Genesis, Header, Outcome, hash_effects,
+    hash_outcomes,
+    rules::{self, Executor},
+    state::{DepotRecord, State},
+};
+
+const SHARED_EXECUTION_COUNT: usize = 16;
+
+/// The state after a chain of blocks. A clone takes constant time and shares all unchanged memory.
+#[derive(Clone, Debug)]
+pub struct Ledger {
+    pub(crate) chain_id: Digest,
+    pub(crate) header: Header,
+    pub(crate) state: State,
+    block_hash: Digest,
+    scheme: Scheme,
+    shared_executions: Option<Arc<Mutex<VecDeque<Execution>>>>,
+}
+
+impl Ledger {
+    /// Returns the ledger at height 0.
+    pub fn new(genesis: &Genesis) -> Self {
+        let state = rules::create_genesis_state(genesis);
+        let header =
+            Header { state_root: state.trie.root(), next_committee_hash: state.committee.hash(), ..Header::default() };
+        Self::from_parts(genesis.chain_id(), header, state)
+    }
+
+    pub(crate) fn from_parts(chain_id: Digest, header: Header, state: State) -> Self {
+        let block_hash = header.compute_block_hash(&chain_id);
+        Self { chain_id, header, state, block_hash, scheme: Scheme::bls(), shared_executions: None }
+    }
+
+    /// Makes all clones of this ledger share their recent executions, so that a block is executed once for all of
+    /// them and their states share memory. It is off by default, because it gains nothing with one node per process;
+    /// turn it on in simulations. See `journal/state-root.md`.
+    pub fn with_shared_executions(self) -> Self {
+        Self { shared_executions: Some(Arc::default()), ..self }
+    }
+
+    /// Returns the hash of the genesis.
+    pub fn chain_id(&self) -> Digest {
+        self.chain_id
+    }
+
+    /// Returns the height of the last applied block.
+    pub fn height(&self) -> u64 {
+        self.header.height
+    }
+
+    /// Returns the hash of the last applied block, or the chain id at height 0.
+    pub fn block_hash(&self) -> Digest {
+        self.block_hash
+    }
+
+    /// Returns the root of the state.
+    pub fn state_root(&self) -> Digest {
+        self.header.state_root
+    }
+
+    /// Returns the header of the last applied block.
+    pub fn header(&self) -> &Header {
+        &self.header
+    }
+
+    /// Returns the signers of the next height.
+    pub fn committee(&self) -> &Committee {
+        &self.state.committee
+    }
+
+    /// Returns the items and recipients.
+    pub fn catalog(&self) -> &Catalog {
+        &self.state.catalog
+    }
+
+    /// Returns the date on which the depots agree.
+    pub fn date(&self) -> Date {
+        self.state.globals.date
+    }
+
+    /// Returns the number of `depot`'s committed entries, of every kind and outcome.
+    pub fn get_next_sequence(&self, depot: NodeIndex) -> u64 {
+        self.state.get::<DepotRecord>(depot).map_or(0, |record| record.next_sequence)
+    }
+
+    /// Returns `depot`'s envelope of the latest link key rotation, with the height of the block that applied it.
+    pub fn get_link_key_envelope(&self, depot: NodeIndex) -> Option<(u64, LinkKeyEnvelope)> {
+        let record = self.state.link_key.as_ref()?;
+        // Every change of membership rotates the key, so the ciphertexts are in the order of the current members.
+        let member_rank = self.committee().members().iter().position(|member| member == depot)?;
+        Some((record.height, record.rotation.get_envelope(member_rank)?))
+    }
+
+    /// Executes `block` as the next block, without changing the ledger.
+    pub fn execute(&self, block: &Block) -> Result<Execution, BlockError> {
+        self.validate_block(block)?;
+        let entries_hash = block.hash_entries();
+        let Some(shared_executions) = &self.shared_executions else {
+            return Ok(self.compute_execution(block, entries_hash));
+        };
+        let mut executions = shared_executions.lock().unwrap_or_else(PoisonError::into_inner);
+        let is_match = |header: &Header| header.parent_hash == self.block_hash && header.entries_hash == entries_hash;
+        if let Some(execution) = executions.iter().find(|execution| is_match(&execution.header)) {
+            return Ok(execution.clone());
+        }
+        let execution = self.compute_execution(block, entries_hash);
+        executions.truncate(SHARED_EXECUTION_COUNT - 1);
+        executions.push_front(execution.clone());
+        Ok(execution)
+    }
+
+    /// Advances the ledger by the block that `execution` came from.
+    ///
+    /// # Panics
+    /// If `execution` was computed on another parent block.
+    pub fn apply(&mut self, execution: Execution) {
+        assert_eq!(execution.header.parent_hash, self.block_hash, "execution does not extend this ledger");
+        self.header = execution.header;
+        self.block_hash = execution.block_hash;
+        self.state = execution.state;
+    }
+
+    /// Returns the outcome that `entry` would have as the first entry of the next block. Other depots' entries may
+    /// commit first, so only a committed outcome is final.
+    pub fn predict_outcome(&self, depot: NodeIndex, entry: &EncodedEntry) -> Outcome {
+        self.create_executor().predict_outcome(depot, entry)
+    }
+
+    fn validate_block(&self, block: &Block) -> Result<(), BlockError> {
+        if block.height != self.height() + 1 {
+            return Err(BlockError::WrongHeight { expected: self.height() + 1, actual: block.height });
+        }
+        let mut previous_depot = None;
+        for batch in &block.batches {
+            if batch.entries.is_empty() {
+                return Err(BlockError::EmptyBatch(batch.depot));
+            }
+            if previous_depot.replace(batch.depot) >= Some(batch.depot) {
+                return Err(BlockError::UnorderedBatch(batch.depot));
+            }
+            if !self.committee().members().contains(batch.depot) {
+                return Err(BlockError::NotMember(batch.depot));
+            }
+        }
+        Ok(())
+    }
+
+    fn create_executor(&self) -> Executor<'_> {
+        Executor::new(&self.state, self.chain_id, self.height() + 1, &self.scheme)
+    }
+
+    fn compute_execution(&self, block: &Block, entries_hash: Digest) -> Execution {
+        let rules::BlockResult { state, outcomes, sequences, movements } = self.create_executor().execute_block(block);
+        let is_catalog_unchanged =
+            Arc::ptr_eq(&state.catalog, &self.state.catalog) || state.catalog == self.state.catalog;
+        let new_catalog = (!is_catalog_unchanged).then_some(&*state.catalog);
+        let header = Header {
+            height: block.height,
+            parent_hash: self.block_hash,
+            entries_hash,
+            outcomes_hash: hash_outcomes(outcomes.iter().map(Outcome::is_applied)),
+            effects_hash: hash_effects(state.globals.date, &movements, new_catalog),
+            state_root: state.trie.root(),
+            next_committee_hash: state.committee.hash(),
+        };
+        let block_hash = header.compute_block_hash(&self.chain_id);
+        Execution { block_hash, state_root: header.state_root, header, outcomes, sequences, movements, state }
+    }
+}

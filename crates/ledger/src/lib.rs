@@ -1,0 +1,54 @@
+//! The replicated state machine of slotledger. `docs/ledger.md` specifies its rules and `docs/ledger-formats.md`
+//! its bytes.
+//!
+//! A client's [`EntryRequest`] resolves against the [`Catalog`] to an [`EncodedEntry`]. Consensus orders entries into
+//! a [`Block`]. [`Ledger::execute`] computes the block's [`Outcome`]s and state root without changing the ledger, a
+//! quorum signs the result as a [`Certificate`], and [`Ledger::apply`] adopts it. Nothing here performs I/O or reads
+//! a clock.
+
+mod admin;
+mod block;
+mod calendar;
+mod catalog;
+mod certificate;
+mod committee;
+mod compact;
+mod date;
+mod entry;
+mod execution;
+mod genesis;
+mod ledger;
+mod outcome;
+mod query;
+mod request;
+mod rules;
+mod snapshot;
+mod state;
+
+pub use admin::{
+    AdminError, LinkKeyRotation, MAX_OPERATION_BYTES, Officers, Operation, OperationResult, Proposal, ProvenKey,
+    Registration, SignedProposal,
+};
+pub use block::{Batch, Block, BlockError, Header, hash_effects, hash_outcomes};
+pub use calendar::DepotCalendar;
+pub use catalog::{
+    Catalog, CatalogError, Category, Item, ItemIndex, MAX_ITEM_COUNT, MAX_RECIPIENT_COUNT, Recipient, RecipientIndex,
+    RecipientKind,
+};
+pub use certificate::{Certificate, CertificateError, CertifiedBlock, get_finalize_message};
+pub use committee::{Committee, CommitteeError, MAX_WEIGHT};
+pub use date::{Date, DateError};
+pub use entry::{
+    Beneficiary, CardNumber, DecodeError, EncodeError, EncodedEntry, Entry, Fragment, Line, LotCode, LotCodeError,
+    MAX_BASKET_LINES, MAX_ENTRY_BYTES, MAX_FRAGMENT_BYTES, MAX_QUANTITY, ReasonCode,
+};
+pub use execution::{Execution, Movement, MovementKind};
+pub use genesis::{Genesis, GenesisError, GenesisNode, GenesisParameters};
+pub use ledger::Ledger;
+pub use outcome::{Amount, Collection, Outcome, Rejection};
+pub use query::{AdminView, AllowanceView, Balance, CardStatus, HouseholdView, LotView, TransferView};
+pub use request::{EntryKind, EntryRequest, LineRequest, Quantity, QuantityError, RequestError};
+pub use snapshot::SnapshotError;
+
+/// The largest stock of one item at one depot: the largest integer that every JSON parser reads exactly.
+pub const MAX_STOCK: u64 = (1 << 53) - 1;

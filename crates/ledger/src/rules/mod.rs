@@ -1,0 +1,190 @@
+//! The state transition: one file for each group of rules.
+
+mod authorization;
+mod calendar;
+mod households;
+mod operations;
+mod reversal;
+mod stock;
+mod transfers;
+
+use std::sync::Arc;
+
+use slotledger_crypto::{Digest, NodeIndex, Scheme};
+
+pub(crate) use self::households::Allowance;
+use crate::{
+    Block, Catalog, Committee, EncodedEntry, Entry, Genesis, Item, ItemIndex, Movement, Outcome, Rejection,
+    state::{DepotRecord, Globals, LinkKeyRecord, Parcel, QuotaUsage, State, Stock, Transaction, Trie},
+};
+
+/// The part of an execution that the rules determine.
+pub(crate) struct BlockResult {
+    pub state: State,
+    pub outcomes: Vec<Outcome>,
+    pub sequences: Vec<u64>,
+    pub movements: Vec<Movement>,
+}
+
+/// The working state of one block.
+///
+/// A rule may write to `transaction`, `globals` and `movements` before it rejects, because those are rolled back. It
+/// changes any other field only after its last check.
+pub(crate) struct Executor<'a> {
+    parent: &'a State,
+    chain_id: Digest,
+    height: u64,
+    scheme: &'a Scheme,
+    transaction: Transaction<'a>,
+    globals: Globals,
+    catalog: Arc<Catalog>,
+    committee: Arc<Committee>,
+    link_key: Option<Arc<LinkKeyRecord>>,
+    movements: Vec<Movement>,
+    entry_index: usize,
+    /// The depot whose batch is executing.
+    depot: NodeIndex,
+    /// That depot's record, whose `next_sequence` is the sequence number of the executing entry.
+    depot_record: DepotRecord,
+    /// Whether an operation in the executing batch has failed authorization.
+    has_failed_authorization: bool,
+}
+
+/// Returns the state at height 0.
+pub(crate) fn create_genesis_state(genesis: &Genesis) -> State {
+    // Bounds the memory of the uncommitted writes for a large register.
+    const REGISTRATIONS_PER_COMMIT: usize = 4096;
+    let parameters = genesis.parameters();
+    let globals = Globals { start_date: parameters.start_date, date: parameters.start_date, ..Globals::default() };
+    let empty_trie = Trie::default();
+    let mut transaction = Transaction::new(&empty_trie);
+    transaction.put((), &globals);
+    transaction.put((), genesis.catalog());
+    transaction.put((), genesis.committee());
+    transaction.put((), &parameters.officers);
+    for (index, item) in (0..).zip(&genesis.catalog().items).filter(|(_, item)| item.opening_stock > 0) {
+        let stock = Stock { parcels: vec![Parcel { lot: None, quantity: item.opening_stock }], ..Stock::default() };
+        for depot in genesis.committee().members().iter() {
+            transaction.put((depot, index), &stock);
+        }
+    }
+    let (catalog, committee) = (Arc::new(genesis.catalog().clone()), Arc::new(genesis.committee().clone()));
+    let state = State { trie: transaction.commit(), globals, catalog, committee, link_key: None };
+    let scheme = Scheme::bls();
+    parameters.households.chunks(REGISTRATIONS_PER_COMMIT).fold(state, |state, registrations| {
+        let mut executor = Executor::new(&state, genesis.chain_id(), 0, &scheme);
+        registrations.iter().for_each(|registration| executor.register_household(registration));
+        executor.commit_state()
+    })
+}
+
+impl<'a> Executor<'a> {
+    pub fn new(parent: &'a State, chain_id: Digest, height: u64, scheme: &'a Scheme) -> Self {
+        Self {
+            parent,
+            chain_id,
+            height,
+            scheme,
+            transaction: Transaction::new(&parent.trie),
+            globals: parent.globals,
+            catalog: parent.catalog.clone(),
+            committee: parent.committee.clone(),
+            link_key: parent.link_key.clone(),
+            movements: Vec::new(),
+            entry_index: 0,
+            depot: 0,
+            depot_record: DepotRecord::default(),
+            has_failed_authorization: false,
+        }
+    }
+
+    /// Executes a block whose structure is valid.
+    pub fn execute_block(mut self, block: &Block) -> BlockResult {
+        let entry_count = block.count_entries();
+        let (mut outcomes, mut sequences) = (Vec::with_capacity(entry_count), Vec::with_capacity(entry_count));
+        self.collect_expired_households(entry_count);
+        for batch in &block.batches {
+            self.start_batch(batch.depot);
+            for entry in &batch.entries {
+                sequences.push(self.depot_record.next_sequence);
+                outcomes.push(self.execute_entry(entry));
+            }
+            self.transaction.put(batch.depot, &self.depot_record);
+        }
+        self.apply_scheduled_operations();
+        let movements = std::mem::take(&mut self.movements);
+        BlockResult { state: self.commit_state(), outcomes, sequences, movements }
+    }
+
+    pub fn predict_outcome(mut self, depot: NodeIndex, entry: &EncodedEntry) -> Outcome {
+        self.start_batch(depot);
+        self.execute_entry(entry)
+    }
+
+    fn start_batch(&mut self, depot: NodeIndex) {
+        self.depot = depot;
+        self.depot_record = self.transaction.get(depot).unwrap_or_default();
+        self.has_failed_authorization = false;
+    }
+
+    fn execute_entry(&mut self, entry: &EncodedEntry) -> Outcome {
+        let result = self.run_atomically(|executor| executor.dispatch_entry(entry.decode()));
+        self.entry_index += 1;
+        self.depot_record.next_sequence += 1;
+        result.map_or_else(Outcome::Rejected, |()| Outcome::Applied)
+    }
+
+    fn dispatch_entry(&mut self, entry: Entry) -> Result<(), Rejection> {
+        match entry {
+            Entry::Receive { line, expires_on } => self.execute_receive(&line, expires_on),
+            Entry::Issue { beneficiary, lines } => self.execute_issue(beneficiary, &lines),
+            Entry::Transfer { line, counterparty } => self.execute_transfer(&line, counterparty),
+            Entry::Confirm { line, counterparty, waybill, loss_reason } => {
+                self.execute_confirm(&line, counterparty, waybill, loss_reason.is_some())
+            }
+            Entry::WriteOff { line, .. } => self.execute_write_off(&line),
+            Entry::Count { line, book_quantity, expires_on, .. } => {
+                self.execute_count(&line, book_quantity, expires_on)
+            }
+            Entry::Reverse { sequence, .. } => self.execute_reverse(sequence),
+            Entry::ReplaceCard { old_card, new_card } => self.execute_replace_card(old_card, new_card),
+            Entry::Admin(fragment) => Ok(self.execute_fragment(fragment)?),
+            Entry::Calendar { date } => {
+                self.record_date_report(date);
+                Ok(())
+            }
+            Entry::Boot { .. } => Ok(()),
+        }
+    }
+
+    /// Runs `rule` and discards its writes if it fails.
+    fn run_atomically<E>(&mut self, rule: impl FnOnce(&mut Self) -> Result<(), E>) -> Result<(), E> {
+        self.transaction.set_savepoint();
+        let (globals, movement_count) = (self.globals, self.movements.len());
+        rule(self).inspect_err(|_| {
+            self.transaction.roll_back();
+            self.globals = globals;
+            self.movements.truncate(movement_count);
+        })
+    }
+
+    fn commit_state(mut self) -> State {
+        if self.globals != self.parent.globals {
+            self.transaction.put((), &self.globals);
+        }
+        let Self { transaction, globals, catalog, committee, link_key, .. } = self;
+        State { trie: transaction.commit(), globals, catalog, committee, link_key }
+    }
+
+    fn get_item(&self, index: ItemIndex) -> Result<&Item, Rejection> {
+        self.catalog.get_item(index).ok_or(Rejection::UnknownItem(index))
+    }
+
+    /// Changes `depot`'s quota usage and returns the new value.
+    fn update_quota_usage(&mut self, depot: NodeIndex, change: impl FnOnce(&mut QuotaUsage)) -> QuotaUsage {
+        let mut usage = self.transaction.get(depot).unwrap_or_default();
+        change(&mut usage);
+        self.transaction.put(depot, &usage);
+        usage
+    }
+}

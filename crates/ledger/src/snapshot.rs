@@ -1,0 +1,65 @@
+//! The full state as bytes.
+
+use slotledger_crypto::Digest;
+
+use crate::{
+    DecodeError, Genesis, Header, Ledger,
+    block::take_value,
+    state::{State, Trie, append_value},
+};
+
+const FORMAT_VERSION: u8 = 1;
+
+/// Bytes are not a snapshot of this ledger.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SnapshotError {
+    /// The framing is invalid.
+    #[error("invalid snapshot: {0}")]
+    Decode(#[from] DecodeError),
+    /// The snapshot belongs to another genesis.
+    #[error("the snapshot belongs to chain {}", hex::encode(.0))]
+    WrongChain(Digest),
+    /// The header does not hash to the stated block hash.
+    #[error("the snapshot's header does not match its block hash")]
+    BlockHashMismatch,
+    /// The records do not hash to the header's state root.
+    #[error("the snapshot's records do not match its state root")]
+    StateRootMismatch,
+}
+
+impl Ledger {
+    /// Returns the versioned encoding of the whole state. Equal ledgers give equal bytes.
+    pub fn to_snapshot(&self) -> Vec<u8> {
+        let mut output = Vec::new();
+        append_value(&(FORMAT_VERSION, self.chain_id, self.block_hash(), self.header), &mut output);
+        self.state.trie.write_to(&mut output);
+        output
+    }
+
+    /// Decodes the output of [`Ledger::to_snapshot`] and checks it against the state root and block hash in it.
+    ///
+    /// That detects corruption, not forgery. If `bytes` come from another party, check a certificate for the
+    /// result's [`Ledger::block_hash`] with a committee that is already trusted, before any other use.
+    pub fn from_snapshot(genesis: &Genesis, mut bytes: &[u8]) -> Result<Self, SnapshotError> {
+        let version = take_value(&mut bytes, "version")?;
+        if version != FORMAT_VERSION {
+            return Err(DecodeError::UnsupportedVersion(version).into());
+        }
+        let (chain_id, block_hash, header): (Digest, Digest, Header) = take_value(&mut bytes, "header")?;
+        if chain_id != genesis.chain_id() {
+            return Err(SnapshotError::WrongChain(chain_id));
+        }
+        // The block hash of height 0 does not cover the header, so that header is compared with the genesis.
+        if header.compute_block_hash(&chain_id) != block_hash
+            || header.height == 0 && header != Self::new(genesis).header
+        {
+            return Err(SnapshotError::BlockHashMismatch);
+        }
+        let trie = Trie::from_bytes(bytes)?;
+        if trie.root() != header.state_root {
+            return Err(SnapshotError::StateRootMismatch);
+        }
+        let state = State::from_trie(trie).ok_or(DecodeError::OutOfRange("settings"))?;
+        Ok(Self::from_parts(chain_id, header, state))
+    }
+}

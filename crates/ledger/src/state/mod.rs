@@ -1,0 +1,133 @@
+//! The ledger's state: typed records in one authenticated trie.
+
+mod records;
+mod transaction;
+mod trie;
+
+use std::{ops::RangeInclusive, sync::Arc};
+
+use serde::{Serialize, de::DeserializeOwned};
+
+use self::trie::Key;
+pub(crate) use self::{records::*, transaction::Transaction, trie::Trie};
+use crate::{Catalog, Committee};
+
+/// A type of record, stored in postcard form in its own range of keys.
+pub(crate) trait Record: Serialize + DeserializeOwned {
+    /// What distinguishes the records of this type.
+    type Id: RecordId;
+    /// The key's highest bits.
+    const TABLE: Table;
+
+    fn to_key(id: Self::Id) -> Key {
+        (Self::TABLE as Key) << ID_BITS | id.pack()
+    }
+}
+
+const ID_BITS: u32 = 112;
+
+/// An identifier that packs into at most [`ID_BITS`] bits, in order.
+pub(crate) trait RecordId: Copy {
+    const BITS: u32;
+    fn pack(self) -> Key;
+    fn unpack(key: Key) -> Self;
+}
+
+macro_rules! implement_record_id {
+    ($($integer:ty),*) => {$(
+        impl RecordId for $integer {
+            const BITS: u32 = <$integer>::BITS;
+
+            fn pack(self) -> Key {
+                self.into()
+            }
+
+            fn unpack(key: Key) -> Self {
+                key as Self
+            }
+        }
+    )*};
+}
+
+implement_record_id!(u8, u16, u32, u64);
+
+impl RecordId for () {
+    const BITS: u32 = 0;
+
+    fn pack(self) -> Key {
+        0
+    }
+
+    fn unpack(_: Key) {}
+}
+
+impl<High: RecordId, Low: RecordId> RecordId for (High, Low) {
+    const BITS: u32 = High::BITS + Low::BITS;
+
+    fn pack(self) -> Key {
+        self.0.pack() << Low::BITS | self.1.pack()
+    }
+
+    fn unpack(key: Key) -> Self {
+        (High::unpack(key >> Low::BITS), Low::unpack(key))
+    }
+}
+
+/// The state at one height. The fields beside `trie` are decoded copies of records that every block reads.
+#[derive(Clone, Debug)]
+pub(crate) struct State {
+    pub trie: Trie,
+    pub globals: Globals,
+    pub catalog: Arc<Catalog>,
+    pub committee: Arc<Committee>,
+    pub link_key: Option<Arc<LinkKeyRecord>>,
+}
+
+impl State {
+    /// Returns `None` if a record that every state has is absent or malformed.
+    pub fn from_trie(trie: Trie) -> Option<Self> {
+        fn read<R: Record<Id = ()>>(trie: &Trie) -> Option<R> {
+            postcard::from_bytes(trie.get(R::to_key(()))?).ok()
+        }
+        Some(Self {
+            globals: read(&trie)?,
+            catalog: Arc::new(read(&trie)?),
+            committee: Arc::new(read(&trie)?),
+            link_key: read(&trie).map(Arc::new),
+            trie,
+        })
+    }
+
+    pub fn get<R: Record>(&self, id: R::Id) -> Option<R> {
+        self.trie.get(R::to_key(id)).map(decode_value)
+    }
+
+    /// Iterates in ascending order over the records whose identifier is in `ids`.
+    pub fn scan<R: Record>(&self, ids: RangeInclusive<R::Id>) -> impl Iterator<Item = (R::Id, R)> {
+        decode_range(self.trie.iter_from(R::to_key(*ids.start())), *ids.end())
+    }
+}
+
+fn decode_range<'a, R: Record>(
+    records: impl Iterator<Item = (Key, &'a [u8])>,
+    last_id: R::Id,
+) -> impl Iterator<Item = (R::Id, R)> {
+    let last_key = R::to_key(last_id);
+    records.take_while(move |&(key, _)| key <= last_key).map(|(key, value)| (R::Id::unpack(key), decode_value(value)))
+}
+
+fn decode_value<R: Record>(bytes: &[u8]) -> R {
+    postcard::from_bytes(bytes).expect("the state holds only records that the ledger encoded")
+}
+
+/// Appends the postcard form of `value` to `output`.
+pub(crate) fn append_value(value: &impl Serialize, output: &mut Vec<u8>) {
+    postcard::to_io(value, output).expect("ledger types are representable in postcard");
+}
+
+/// Returns the postcard form of `value`.
+pub(crate) fn encode_value(value: &impl Serialize) -> Vec<u8> {
+    let mut output = Vec::with_capacity(64);
+    append_value(value, &mut output);
+    output
+}

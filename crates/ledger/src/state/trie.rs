@@ -1,0 +1,254 @@
+//! A persistent Merkle radix trie from integer keys to byte strings.
+//!
+//! The shape depends only on the content: a set of records is a leaf if it is small, and otherwise a branch on the
+//! highest digit in which its keys differ. Keys are not hashed, so ranges can be scanned and neighbouring keys share
+//! a leaf; the depth is still at most the number of digits. An update copies and rehashes only the paths it touches.
+
+use std::{fmt, sync::Arc};
+
+use slotledger_crypto::Digest;
+
+use super::append_value;
+use crate::DecodeError;
+
+/// The key of a record.
+pub(crate) type Key = u128;
+/// A record's new value, or `None` to delete it.
+pub(crate) type Write<'a> = (Key, Option<&'a [u8]>);
+type Record<'a> = (Key, &'a [u8]);
+type Children = [Option<Arc<Node>>; CHILD_COUNT];
+
+const DIGIT_BITS: u32 = 2;
+const CHILD_COUNT: usize = 1 << DIGIT_BITS;
+const MAX_LEAF_RECORDS: usize = 16;
+/// With this limit, one leaf is about one BLAKE3 chunk, and a large value is never rehashed for a neighbour's change.
+const MAX_LEAF_VALUE_BYTES: usize = 960;
+/// Branch hashes use BLAKE3's keyed mode, which separates them from leaf hashes without a third compression.
+const BRANCH_HASH_KEY: &[u8; 32] = b"slotledger/1/state trie branch..";
+
+/// An immutable map with a collision-resistant root hash.
+#[derive(Clone, Default)]
+pub(crate) struct Trie(Option<Arc<Node>>);
+
+struct Node {
+    hash: Digest,
+    first_key: Key,
+    record_count: usize,
+    value_bytes: usize,
+    body: Body,
+}
+
+enum Body {
+    /// The records, as written by [`append_records`]. The hash covers exactly these bytes.
+    Leaf(Box<[u8]>),
+    /// At least two subtrees, by the digit at bit `shift`. Their keys agree in all higher bits.
+    Branch { shift: u32, children: Children },
+}
+
+impl Trie {
+    /// Returns the hash of the content; all zeros if it is empty.
+    pub fn root(&self) -> Digest {
+        get_hash(&self.0)
+    }
+
+    pub fn get(&self, key: Key) -> Option<&[u8]> {
+        let mut node = self.0.as_deref()?;
+        loop {
+            match &node.body {
+                Body::Branch { shift, children } => node = children[get_digit(key, *shift)].as_deref()?,
+                Body::Leaf(bytes) => {
+                    let record = Records::new(bytes).find(|&(record_key, _)| record_key >= key);
+                    return record.filter(|&(record_key, _)| record_key == key).map(|(_, value)| value);
+                }
+            }
+        }
+    }
+
+    /// Iterates in ascending order over the records whose key is at least `start`.
+    pub fn iter_from(&self, start: Key) -> impl Iterator<Item = Record<'_>> {
+        iter_records(self.0.as_deref(), start)
+    }
+
+    /// Returns the trie after `writes`, which are strictly ascending by key.
+    pub fn update(&self, writes: &[Write]) -> Self {
+        Self(update_node(self.0.as_ref(), writes))
+    }
+
+    /// Appends all records to `output`.
+    pub fn write_to(&self, output: &mut Vec<u8>) {
+        output.reserve(self.0.as_ref().map_or(0, |node| node.value_bytes + 3 * node.record_count));
+        append_records(self.iter_from(0), output);
+    }
+
+    /// Rebuilds a trie from the output of [`Trie::write_to`].
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
+        // Loading in chunks bounds the temporary memory; each chunk only rehashes the trie's rightmost path.
+        const CHUNK_RECORDS: usize = 4096;
+        let mut records = Records::new(bytes);
+        let mut trie = Self::default();
+        loop {
+            let writes: Vec<Write> =
+                records.by_ref().take(CHUNK_RECORDS).map(|(key, value)| (key, Some(value))).collect();
+            if writes.is_empty() {
+                return records.bytes.is_empty().then_some(trie).ok_or(DecodeError::OutOfRange("state record"));
+            }
+            trie = trie.update(&writes);
+        }
+    }
+}
+
+impl fmt::Debug for Trie {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Trie({})", hex::encode(self.root()))
+    }
+}
+
+/// Appends, for each record, the number of keys skipped since the previous record and the length-prefixed value.
+fn append_records<'a>(records: impl Iterator<Item = Record<'a>>, output: &mut Vec<u8>) {
+    let mut next_key = 0;
+    for (key, value) in records {
+        append_value(&(key - next_key, value.len()), output);
+        output.extend_from_slice(value);
+        next_key = key + 1;
+    }
+}
+
+/// Reads the output of [`append_records`]. It stops before a malformed record.
+struct Records<'a> {
+    bytes: &'a [u8],
+    next_key: Key,
+}
+
+impl<'a> Records<'a> {
+    fn new(bytes: &'a [u8]) -> Self {
+        Self { bytes, next_key: 0 }
+    }
+}
+
+impl<'a> Iterator for Records<'a> {
+    type Item = Record<'a>;
+
+    fn next(&mut self) -> Option<Record<'a>> {
+        let ((skipped_count, value), remainder) = postcard::take_from_bytes::<(Key, &[u8])>(self.bytes).ok()?;
+        let key = self.next_key.checked_add(skipped_count)?;
+        self.next_key = key.checked_add(1)?;
+        self.bytes = remainder;
+        Some((key, value))
+    }
+}
+
+fn iter_records(root: Option<&Node>, start: Key) -> impl Iterator<Item = Record<'_>> {
+    let mut stack = Vec::from_iter(root);
+    let leaves = std::iter::from_fn(move || {
+        loop {
+            match &stack.pop()?.body {
+                Body::Leaf(bytes) => return Some(Records::new(bytes)),
+                Body::Branch { shift, children } => {
+                    let children = children.iter().rev().filter_map(Option::as_deref);
+                    stack.extend(children.filter(|child| child.first_key >> shift >= start >> shift));
+                }
+            }
+        }
+    });
+    leaves.flatten().skip_while(move |&(key, _)| key < start)
+}
+
+fn get_hash(node: &Option<Arc<Node>>) -> Digest {
+    node.as_ref().map_or([0; 32], |node| node.hash)
+}
+
+fn get_digit(key: Key, shift: u32) -> usize {
+    (key >> shift) as usize % CHILD_COUNT
+}
+
+/// Returns the position of the highest digit that is not zero in `difference`.
+fn get_highest_shift(difference: Key) -> u32 {
+    difference.checked_ilog2().unwrap_or(0) / DIGIT_BITS * DIGIT_BITS
+}
+
+fn fits_in_leaf(record_count: usize, value_bytes: usize) -> bool {
+    record_count == 1 || record_count <= MAX_LEAF_RECORDS && value_bytes <= MAX_LEAF_VALUE_BYTES
+}
+
+/// Splits `items`, which are sorted and agree above the digit at `shift`, by that digit.
+fn split_by_digit<T>(mut items: &[(Key, T)], shift: u32) -> [&[(Key, T)]; CHILD_COUNT] {
+    std::array::from_fn(|digit| {
+        let group;
+        (group, items) = items.split_at(items.partition_point(|(key, _)| get_digit(*key, shift) <= digit));
+        group
+    })
+}
+
+fn update_node(node: Option<&Arc<Node>>, writes: &[Write]) -> Option<Arc<Node>> {
+    let (Some((lowest_key, _)), Some((highest_key, _))) = (writes.first(), writes.last()) else {
+        return node.cloned();
+    };
+    let (node, shift, children) = match node.map(|node| (node, &node.body)) {
+        None => return build_node(&merge_writes(std::iter::empty(), writes.iter().copied()).collect::<Vec<_>>()),
+        Some((node, Body::Leaf(bytes))) => {
+            let mut records = Vec::with_capacity(node.record_count + writes.len());
+            records.extend(merge_writes(Records::new(bytes), writes.iter().copied()));
+            return build_node(&records);
+        }
+        Some((node, Body::Branch { shift, children })) => (node, *shift, children),
+    };
+    // A write outside the branch's prefix turns the branch into one child of a new, higher branch.
+    let new_shift = shift.max(get_highest_shift((lowest_key ^ node.first_key) | (highest_key ^ node.first_key)));
+    let groups = split_by_digit(writes, new_shift);
+    let new_children = std::array::from_fn(|digit| {
+        let child = match new_shift == shift {
+            true => children[digit].as_ref(),
+            false => (digit == get_digit(node.first_key, new_shift)).then_some(node),
+        };
+        update_node(child, groups[digit])
+    });
+    join_children(new_shift, new_children)
+}
+
+/// Applies `writes` to `records`. Both are strictly ascending by key, and so is the result.
+pub(super) fn merge_writes<'a>(
+    records: impl Iterator<Item = Record<'a>>,
+    writes: impl Iterator<Item = Write<'a>>,
+) -> impl Iterator<Item = Record<'a>> {
+    let (mut records, mut writes) = (records.peekable(), writes.peekable());
+    std::iter::from_fn(move || {
+        loop {
+            let Some((key, value)) = writes.next_if(|write| records.peek().is_none_or(|record| write.0 <= record.0))
+            else {
+                return records.next();
+            };
+            records.next_if(|record| record.0 == key);
+            if let Some(value) = value {
+                return Some((key, value));
+            }
+        }
+    })
+}
+
+fn build_node(records: &[Record]) -> Option<Arc<Node>> {
+    let (first_key, last_key) = (records.first()?.0, records.last()?.0);
+    let value_bytes = records.iter().map(|(_, value)| value.len()).sum();
+    if !fits_in_leaf(records.len(), value_bytes) {
+        let shift = get_highest_shift(first_key ^ last_key);
+        return join_children(shift, split_by_digit(records, shift).map(build_node));
+    }
+    let mut bytes = Vec::with_capacity(value_bytes + 3 * records.len() + size_of::<Key>());
+    append_records(records.iter().copied(), &mut bytes);
+    let hash = blake3::hash(&bytes).into();
+    Some(Arc::new(Node { hash, first_key, record_count: records.len(), value_bytes, body: Body::Leaf(bytes.into()) }))
+}
+
+fn join_children(shift: u32, children: Children) -> Option<Arc<Node>> {
+    let iter_children = || children.iter().flatten();
+    if iter_children().count() <= 1 {
+        return children.into_iter().flatten().next();
+    }
+    let record_count = iter_children().map(|child| child.record_count).sum();
+    let value_bytes = iter_children().map(|child| child.value_bytes).sum();
+    if fits_in_leaf(record_count, value_bytes) {
+        return build_node(&iter_children().flat_map(|child| iter_records(Some(child), 0)).collect::<Vec<_>>());
+    }
+    let first_key = iter_children().next()?.first_key;
+    let hash = blake3::keyed_hash(BRANCH_HASH_KEY, children.each_ref().map(get_hash).as_flattened()).into();
+    Some(Arc::new(Node { hash, first_key, record_count, value_bytes, body: Body::Branch { shift, children } }))
+}
