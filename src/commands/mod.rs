@@ -2,6 +2,9 @@
 
 mod balance;
 mod completions;
+mod genesis;
+mod keygen;
+mod medium;
 mod scenario;
 mod status;
 mod submit;
@@ -10,6 +13,9 @@ use clap::Subcommand;
 
 #[derive(Subcommand)]
 pub enum Command {
+    Medium(medium::Arguments),
+    Keygen(keygen::Arguments),
+    Genesis(genesis::Arguments),
     Submit(submit::Arguments),
     Balance(balance::Arguments),
     Status(status::Arguments),
@@ -20,6 +26,9 @@ pub enum Command {
 impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
+            Self::Medium(arguments) => medium::run(arguments),
+            Self::Keygen(arguments) => keygen::run(arguments),
+            Self::Genesis(arguments) => genesis::run(arguments),
             Self::Submit(arguments) => submit::run(arguments),
             Self::Balance(arguments) => balance::run(arguments),
             Self::Status(arguments) => status::run(arguments),

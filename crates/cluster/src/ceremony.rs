@@ -1,0 +1,137 @@
+//! The key ceremony. Only public keys travel to the coordinator, and only an encrypted link key travels back.
+//!
+//! 1. Each depot and each officer runs [`generate_key`].
+//! 2. The coordinator runs [`publish_genesis`] on the public key files.
+//! 3. Each depot runs [`create_node_directory`] with the result and its own secret key.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use serde::{Deserialize, Serialize};
+use slotledger_crypto::{Digest, LinkKey, NodeIndex, PublicKey, SecretKey, open_link_key};
+use slotledger_ledger::{Committee, Genesis, LinkKeyRotation, ProvenKey};
+use slotledger_node::{Config, Limits, Role, Token};
+
+use crate::files::{Access, create_file, format_json, read_json, read_text};
+
+/// The name of the genesis file.
+pub const GENESIS_FILE: &str = "genesis.json";
+/// The name of the [`SealedLinkKey`] file.
+pub const SEALED_LINK_KEY_FILE: &str = "link-keys.json";
+/// The name of a node's configuration file.
+pub const NODE_CONFIG_FILE: &str = "node.toml";
+const LINK_KEY_FILE: &str = "link.key";
+const SEALED_LINK_KEY_VERSION: u32 = 1;
+
+/// The link key, encrypted to each member of a committee. It is not secret.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SealedLinkKey {
+    version: u32,
+    committee: Committee,
+    rotation: LinkKeyRotation,
+}
+
+impl SealedLinkKey {
+    /// Pairs `rotation` with the committee to which it was sealed.
+    pub fn new(committee: Committee, rotation: LinkKeyRotation) -> Self {
+        Self { version: SEALED_LINK_KEY_VERSION, committee, rotation }
+    }
+
+    /// Returns the depot index of `secret_key` and the link key.
+    pub fn open(&self, secret_key: &SecretKey) -> anyhow::Result<(NodeIndex, LinkKey)> {
+        let version = self.version;
+        ensure!(version == SEALED_LINK_KEY_VERSION, "version is {version}; expected {SEALED_LINK_KEY_VERSION}");
+        let is_own_index = |index| self.committee.public_keys()[usize::from(index)] == secret_key.public_key();
+        let (member_rank, index) =
+            (self.committee.members().iter().enumerate().find(|&(_, index)| is_own_index(index)))
+                .context("the secret key belongs to no depot of the committee")?;
+        let envelope =
+            self.rotation.get_envelope(member_rank).with_context(|| format!("depot {index} has no envelope"))?;
+        Ok((index, open_link_key(&envelope, secret_key)))
+    }
+}
+
+/// What a depot chooses for its node. Relative paths start at the node's directory.
+#[derive(Clone, Debug)]
+#[allow(missing_docs, reason = "the fields are those of the node's configuration file")]
+pub struct NodeSettings {
+    pub genesis_file: PathBuf,
+    pub secret_key_file: PathBuf,
+    pub data_dir: PathBuf,
+    pub listen_address: SocketAddr,
+    pub medium_address: String,
+}
+
+/// Creates `STEM.key` (mode 0600) and `STEM.pub`, the public key with its proof of possession. Overwrites neither.
+pub fn generate_key(stem: &Path) -> anyhow::Result<SecretKey> {
+    let (secret_key_path, public_key_path) = get_key_paths(stem);
+    ensure!(!public_key_path.exists(), "{} exists already", public_key_path.display());
+    let secret_key = SecretKey::from_seed(&rand::random());
+    create_file(&secret_key_path, &(hex::encode(secret_key.to_bytes()) + "\n"), Access::Secret)?;
+    create_file(&public_key_path, &format_json(&ProvenKey::new(&secret_key))?, Access::Public)?;
+    Ok(secret_key)
+}
+
+/// Returns the paths of the secret and the public file of [`generate_key`].
+pub fn get_key_paths(stem: &Path) -> (PathBuf, PathBuf) {
+    (stem.with_added_extension("key"), stem.with_added_extension("pub"))
+}
+
+/// Reads a secret key file.
+pub fn read_secret_key(path: &Path) -> anyhow::Result<SecretKey> {
+    let secret_key = hex::decode(read_text(path)?.trim()).ok().and_then(|bytes| SecretKey::from_bytes(&bytes).ok());
+    secret_key.with_context(|| format!("{} is not a secret key file written by `keygen`", path.display()))
+}
+
+/// Reads a public key file and checks its proof of possession.
+pub fn read_public_key(path: &Path) -> anyhow::Result<PublicKey> {
+    read_json::<ProvenKey>(path)?.verify().with_context(|| format!("{} is invalid", path.display()))
+}
+
+/// Writes `genesis` and a new sealed link key into `output_directory`, and returns the link key.
+pub fn publish_genesis(genesis: &Genesis, output_directory: &Path) -> anyhow::Result<LinkKey> {
+    let link_key = LinkKey(rand::random());
+    let rotation = LinkKeyRotation::seal(&link_key, &SecretKey::from_seed(&rand::random()), genesis.committee());
+    let sealed_link_key = SealedLinkKey::new(genesis.committee().clone(), rotation);
+    create_file(&output_directory.join(GENESIS_FILE), &format_json(genesis)?, Access::Public)?;
+    create_file(&output_directory.join(SEALED_LINK_KEY_FILE), &format_json(&sealed_link_key)?, Access::Public)?;
+    Ok(link_key)
+}
+
+/// Returns a short digest that a depot and the coordinator compare by voice, to detect a substituted file.
+pub fn compute_fingerprint(chain_id: &Digest, link_key: &LinkKey) -> String {
+    let digest = blake3::derive_key("slotledger 1 ceremony fingerprint", &[&chain_id[..], &link_key.0].concat());
+    digest[..16].chunks(2).map(hex::encode).collect::<Vec<_>>().join("-")
+}
+
+/// Writes the link key and a configuration file with one new token for each role, both with mode 0600.
+pub fn create_node_directory(
+    directory: &Path,
+    index: NodeIndex,
+    link_key: &LinkKey,
+    settings: NodeSettings,
+) -> anyhow::Result<()> {
+    let NodeSettings { genesis_file, secret_key_file, data_dir, listen_address, medium_address } = settings;
+    let roles = [("supervisor", Role::Supervisor), ("clerk", Role::Clerk), ("auditor", Role::Auditor)];
+    let create_token = |(name, role): (&str, Role)| Token {
+        name: name.to_owned(),
+        role,
+        token: hex::encode(rand::random::<[u8; 16]>()),
+    };
+    let config = Config {
+        index,
+        genesis_file,
+        secret_key_file,
+        link_key_file: LINK_KEY_FILE.into(),
+        data_dir,
+        listen_address,
+        medium_address,
+        commit_log_file: None,
+        limits: Limits::default(),
+        tokens: roles.map(create_token).into(),
+    };
+    create_file(&directory.join(NODE_CONFIG_FILE), &toml::to_string(&config)?, Access::Secret)?;
+    create_file(&directory.join(LINK_KEY_FILE), &(hex::encode(link_key.0) + "\n"), Access::Secret)
+}

@@ -1,0 +1,69 @@
+//! `slotledger genesis create`.
+
+use std::path::PathBuf;
+
+use anyhow::ensure;
+use serde_json::json;
+use slotledger_cluster::ceremony::{compute_fingerprint, publish_genesis, read_public_key};
+use slotledger_cluster::files::read_toml;
+use slotledger_ledger::{Date, Genesis, GenesisParameters, Officers};
+
+use crate::output::{print_json, print_table};
+
+/// As the coordinator, write genesis.json and link-keys.json; neither is secret
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// A TOML file of [[items]] and [[recipients]]
+    #[arg(long = "catalog", value_name = "FILE")]
+    catalog_path: PathBuf,
+    /// The depots' .pub files; the first is depot 0
+    #[arg(long = "depots", value_name = "FILE", num_args = 1.., required = true)]
+    depot_key_paths: Vec<PathBuf>,
+    /// The officers' .pub files
+    #[arg(long = "officers", value_name = "FILE", num_args = 1.., required = true)]
+    officer_key_paths: Vec<PathBuf>,
+    /// The number of officers who must sign an administrative operation
+    #[arg(long, value_name = "COUNT")]
+    threshold: usize,
+    /// The first day of the first ration period
+    #[arg(long, value_name = "YYYY-MM-DD")]
+    start_date: Date,
+    /// A label for the ledger
+    #[arg(long, default_value = "")]
+    name: String,
+    /// The directory for the two files
+    #[arg(long = "output", value_name = "DIR")]
+    output_directory: PathBuf,
+    /// Print the result as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let read_public_keys =
+        |paths: &[PathBuf]| paths.iter().map(|path| read_public_key(path)).collect::<Result<Vec<_>, _>>();
+    let depot_count = arguments.depot_key_paths.len();
+    ensure!(depot_count >= 4, "--depots names {depot_count} files; tolerating one faulty node needs at least 4");
+    let genesis = Genesis::from_parameters(GenesisParameters {
+        name: arguments.name,
+        start_date: arguments.start_date,
+        catalog: read_toml(&arguments.catalog_path)?,
+        officers: Officers {
+            threshold: arguments.threshold,
+            public_keys: read_public_keys(&arguments.officer_key_paths)?,
+        },
+        ..GenesisParameters::new(Vec::new(), read_public_keys(&arguments.depot_key_paths)?)
+    })?;
+    let link_key = publish_genesis(&genesis, &arguments.output_directory)?;
+    let fingerprint = compute_fingerprint(&genesis.chain_id(), &link_key);
+    let (chain_id, quorum) = (hex::encode(genesis.chain_id()), genesis.committee().quorum());
+    let depot_files: Vec<_> = arguments.depot_key_paths.iter().map(|path| path.display().to_string()).collect();
+    if arguments.json {
+        return print_json(
+            &json!({"chain_id": chain_id, "quorum": quorum, "fingerprint": fingerprint, "depots": depot_files}),
+        );
+    }
+    let depot_rows = depot_files.into_iter().enumerate().map(|(index, file)| [format!("depot {index}"), file]);
+    let rows = [("quorum", format!("{quorum} of {depot_count}")), ("chain id", chain_id), ("fingerprint", fingerprint)];
+    print_table(depot_rows.chain(rows.map(|(name, value)| [name.to_owned(), value])))
+}

@@ -1,0 +1,67 @@
+//! `slotledger genesis join`.
+
+use std::net::SocketAddr;
+use std::path::{PathBuf, absolute};
+
+use anyhow::Context;
+use serde_json::json;
+use slotledger_cluster::ceremony::{
+    NODE_CONFIG_FILE, NodeSettings, SealedLinkKey, compute_fingerprint, create_node_directory, read_secret_key,
+};
+use slotledger_cluster::files::read_json;
+use slotledger_ledger::Genesis;
+
+use crate::output::{print_json, print_table};
+
+/// At a depot, decrypt the link key and write node.toml with a new token for each role
+///
+/// Compare the printed fingerprint with the coordinator's before you start the node.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The coordinator's genesis.json; the node reads it from this path
+    #[arg(long = "genesis", value_name = "FILE")]
+    genesis_path: PathBuf,
+    /// The coordinator's link-keys.json
+    #[arg(long = "link-keys", value_name = "FILE")]
+    sealed_link_key_path: PathBuf,
+    /// This depot's .key file; the node reads it from this path
+    #[arg(long = "secret-key", value_name = "FILE")]
+    secret_key_path: PathBuf,
+    /// The medium's UDP address
+    #[arg(long, value_name = "HOST:PORT")]
+    medium_address: String,
+    /// The address of the HTTP API and the console
+    #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:7001")]
+    listen_address: SocketAddr,
+    /// The directory for ledger state [default: data in the output directory]
+    #[arg(long = "data-dir", value_name = "DIR")]
+    data_directory: Option<PathBuf>,
+    /// The directory for node.toml and link.key
+    #[arg(long = "output", value_name = "DIR")]
+    output_directory: PathBuf,
+    /// Print the result as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let genesis: Genesis = read_json(&arguments.genesis_path)?;
+    let sealed_link_key: SealedLinkKey = read_json(&arguments.sealed_link_key_path)?;
+    let (index, link_key) = (sealed_link_key.open(&read_secret_key(&arguments.secret_key_path)?))
+        .with_context(|| format!("cannot open {}", arguments.sealed_link_key_path.display()))?;
+    let settings = NodeSettings {
+        genesis_file: absolute(&arguments.genesis_path)?,
+        secret_key_file: absolute(&arguments.secret_key_path)?,
+        data_dir: arguments.data_directory.map_or(Ok("data".into()), absolute)?,
+        listen_address: arguments.listen_address,
+        medium_address: arguments.medium_address,
+    };
+    create_node_directory(&arguments.output_directory, index, &link_key, settings)?;
+    let fingerprint = compute_fingerprint(&genesis.chain_id(), &link_key);
+    let config_file = arguments.output_directory.join(NODE_CONFIG_FILE).display().to_string();
+    if arguments.json {
+        return print_json(&json!({"depot": index, "fingerprint": fingerprint, "config_file": config_file}));
+    }
+    let rows = [("depot", index.to_string()), ("fingerprint", fingerprint), ("configuration", config_file)];
+    print_table(rows.map(|(name, value)| [name.to_owned(), value]))
+}

@@ -1,0 +1,22 @@
+//! `slotledger medium`.
+
+use std::path::PathBuf;
+
+use slotledger_cluster::files::read_toml;
+use slotledger_medium::{MediumConfig, MediumServer};
+
+/// Run the simulated radio channel behind a UDP socket
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The medium's TOML configuration file
+    #[arg(long = "config", value_name = "FILE")]
+    config_path: PathBuf,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let mut config: MediumConfig = read_toml(&arguments.config_path)?;
+    config.frame_log = config.frame_log.map(|path| arguments.config_path.with_file_name("").join(path));
+    let server = MediumServer::start(&config)?;
+    eprintln!("medium for {} nodes listening on UDP {}", config.node_count, server.local_address());
+    Ok(server.wait()?)
+}
