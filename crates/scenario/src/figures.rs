@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::time::{SECOND_US, to_seconds};
-use crate::{NodeIndex, RunRecord, Scenario};
+use crate::{CommitRow, NodeIndex, RunRecord, Scenario};
 
 /// Latency excludes a faulty depot's own entries from this long before its fault ...
 const FAULT_MARGIN_BEFORE_US: i64 = 30 * SECOND_US;
@@ -84,6 +84,9 @@ pub struct Figures {
     pub channel_use: f64,
     /// The largest share of the run during which one honest node transmitted.
     pub max_duty_cycle: f64,
+    /// For each fault, the time from its end until each of its nodes has committed a new block as the newest one of
+    /// the cluster. `None` if that never happened.
+    pub recovery_s: Vec<Option<f64>>,
 }
 
 /// Whether `time_us` is so long before the end of the run that nothing from then may still be in flight.
@@ -124,8 +127,23 @@ impl Figures {
             max_stall_s: max_stall_us.map_or(f64::INFINITY, to_seconds),
             channel_use: get_share(airtimes_us.values().sum()),
             max_duty_cycle: get_share(airtimes_us.values().copied().max().unwrap_or(0)),
+            recovery_s: (record.get_faults(scenario))
+                .map(|(fault, nodes)| compute_recovery_us(&record.commits, nodes, fault.until_us?).map(to_seconds))
+                .collect(),
         }
     }
+}
+
+fn compute_recovery_us(commits: &[CommitRow], nodes: &[NodeIndex], until_us: i64) -> Option<i64> {
+    let (earlier_commits, later_commits) =
+        commits.split_at(commits.partition_point(|commit| commit.time_us <= until_us));
+    let mut newest_height = earlier_commits.iter().map(|commit| commit.height).max().unwrap_or(0) + 1;
+    let mut lagging_nodes = nodes.to_vec();
+    later_commits.iter().find_map(|commit| {
+        newest_height = newest_height.max(commit.height);
+        lagging_nodes.retain(|&node| (node, newest_height) != (commit.node, commit.height));
+        lagging_nodes.is_empty().then_some(commit.time_us - until_us)
+    })
 }
 
 /// Returns the selected rows' latencies from submission, and from acceptance.

@@ -5,6 +5,7 @@
 
 mod check;
 mod client;
+mod convert;
 mod error;
 mod fault;
 mod figures;
@@ -17,7 +18,7 @@ mod template;
 mod time;
 mod workload;
 
-pub use check::check_record;
+pub use check::{check_ledger, check_record};
 pub use client::{DepotClient, RETRY_INTERVAL_US, Reply, Submission};
 pub use error::FileError;
 pub use fault::{Fault, FaultKind, FaultNodes, Strategy};
@@ -25,7 +26,8 @@ pub use figures::{Distribution, Figures, Selection};
 pub use limits::{Figure, Level, Limits};
 pub use load::{LoadPhase, Skew, create_catalog, generate_workload};
 pub use record::{BalanceRow, Commit, CommitRow, EntryRow, FrameRow, LedgerRow, Mode, Outcome, RunMetadata, RunRecord};
-pub use scenario::{Category, Item, Scenario};
+pub use scenario::Scenario;
+pub use slotledger_ledger::{Category, Item};
 pub use slotledger_medium::NodeIndex;
 pub use template::Template;
 pub use time::{SECOND_US, to_seconds};

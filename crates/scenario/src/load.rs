@@ -51,22 +51,13 @@ impl Skew {
 
 /// Returns the catalog of the generated scenarios: three rations, a fuel and forty medicines.
 pub fn create_catalog() -> Vec<Item> {
-    let create_item = |code: &str, category, unit: &str, opening_stock, limit: Option<(u64, u32)>| Item {
-        code: code.to_owned(),
-        category,
-        unit: unit.to_owned(),
-        opening_stock,
-        household_limit: limit.map(|(household_limit, _)| household_limit),
-        period_days: limit.map(|(_, period_days)| period_days),
-    };
     let staples = [
-        create_item("maize", Category::Ration, "kg", 200_000, Some((60, 30))),
-        create_item("beans", Category::Ration, "g", 20_000_000, Some((9_000, 30))),
-        create_item("oil", Category::Ration, "ml", 9_000_000, Some((4_500, 30))),
-        create_item("kerosene", Category::Fuel, "l", 900, Some((10, 7))),
+        Item::new("maize", Category::Ration, "kg", 200_000).with_limit(60, 30),
+        Item::new("beans", Category::Ration, "g", 20_000_000).with_limit(9_000, 30),
+        Item::new("oil", Category::Ration, "ml", 9_000_000).with_limit(4_500, 30),
+        Item::new("kerosene", Category::Fuel, "l", 900).with_limit(10, 7),
     ];
-    let medicines =
-        (0..40).map(|index| create_item(&format!("drug_{index:02}"), Category::Medicine, "dose", 4_000, None));
+    let medicines = (0..40).map(|index| Item::new(&format!("drug_{index:02}"), Category::Medicine, "dose", 4_000));
     staples.into_iter().chain(medicines).collect()
 }
 

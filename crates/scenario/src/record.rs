@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
+use slotledger_medium::FrameRecord;
 
 use crate::files::{CsvRow, create_directory, read_csv, read_json, write_csv, write_json};
 use crate::time::{milliseconds, optional_milliseconds};
@@ -133,6 +134,12 @@ pub struct FrameRow {
     pub sender: NodeIndex,
     pub payload_bytes: usize,
     pub receiver_count: usize,
+}
+
+impl From<FrameRecord> for FrameRow {
+    fn from(FrameRecord { start_us, sender, payload_bytes, receiver_count }: FrameRecord) -> Self {
+        Self { start_us, sender, payload_bytes: payload_bytes.into(), receiver_count: receiver_count.into() }
+    }
 }
 
 impl FrameRow {

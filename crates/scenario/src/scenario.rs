@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
+use slotledger_ledger::Item;
 use slotledger_medium::{ChannelConfig, MAX_NODE_COUNT};
 
 use crate::error::ensure;
@@ -30,34 +31,6 @@ pub struct Scenario {
     pub faults: Vec<Fault>,
     /// What the clients submit, in time order.
     pub workload: Vec<WorkloadRow>,
-}
-
-/// One item of the catalog.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Item {
-    /// The name that entries use.
-    pub code: String,
-    /// What kind of goods it is.
-    pub category: Category,
-    /// The base unit of its quantities.
-    pub unit: String,
-    /// The stock of every depot at genesis.
-    pub opening_stock: u64,
-    /// The most that one household may collect in a period.
-    pub household_limit: Option<u64>,
-    /// The length of that period.
-    pub period_days: Option<u32>,
-}
-
-/// What kind of goods an item is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-#[allow(missing_docs)]
-pub enum Category {
-    Ration,
-    Fuel,
-    Medicine,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -109,25 +82,13 @@ impl ScenarioFile {
         let duration_us = to_microseconds("duration_s", self.duration_s)?;
         ensure!(duration_us > 0, "duration_s must be above 0");
         medium.validate(node_count).map_err(|error| format!("medium: {error}"))?;
-        validate_items(&items)?;
         let faults = (self.faults.into_iter().enumerate())
             .map(|(index, table)| {
                 table.parse(node_count, duration_us).map_err(|cause| format!("faults[{index}]: {cause}"))
             })
             .collect::<Result<_, _>>()?;
-        Ok(Scenario { node_count, duration_us, items, medium, faults, workload: Vec::new() })
+        let scenario = Scenario { node_count, duration_us, items, medium, faults, workload: Vec::new() };
+        scenario.create_catalog().validate().map_err(|error| format!("items: {error}"))?;
+        Ok(scenario)
     }
-}
-
-fn validate_items(items: &[Item]) -> Result<(), String> {
-    ensure!(!items.is_empty(), "items is empty");
-    for (index, item) in items.iter().enumerate() {
-        let code = &item.code;
-        ensure!(items[..index].iter().all(|other| other.code != *code), "items has code {code:?} twice");
-        ensure!(
-            item.household_limit.is_some() == item.period_days.is_some(),
-            "item {code:?} needs both household_limit and period_days, or neither"
-        );
-    }
-    Ok(())
 }

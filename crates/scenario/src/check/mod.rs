@@ -11,6 +11,19 @@ use crate::{FaultNodes, NodeIndex, RunRecord, Scenario};
 
 /// Returns one message for each way in which `record` is wrong, or shows a kinder run than `scenario` states.
 pub fn check_record(scenario: &Scenario, record: &RunRecord) -> Vec<String> {
+    let mut checker = run_ledger_checks(scenario, record);
+    checker.check_medium();
+    checker.check_causality();
+    checker.check_faults();
+    checker.failures
+}
+
+/// As [`check_record`], without the checks on the frame log, some of which are statistical and need a long run.
+pub fn check_ledger(scenario: &Scenario, record: &RunRecord) -> Vec<String> {
+    run_ledger_checks(scenario, record).failures
+}
+
+fn run_ledger_checks<'a>(scenario: &'a Scenario, record: &'a RunRecord) -> Checker<'a> {
     let mut checker = Checker {
         scenario,
         record,
@@ -23,10 +36,7 @@ pub fn check_record(scenario: &Scenario, record: &RunRecord) -> Vec<String> {
     checker.check_agreement();
     checker.check_state_machine();
     checker.check_answers();
-    checker.check_medium();
-    checker.check_causality();
-    checker.check_faults();
-    checker.failures
+    checker
 }
 
 struct Checker<'a> {
