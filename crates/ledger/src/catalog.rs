@@ -19,7 +19,7 @@ const MAX_CODE_BYTES: usize = 32;
 const MAX_PACK_COUNT: usize = 8;
 
 /// The class of an item.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display, utoipa::ToSchema)]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
 pub enum Category {
@@ -32,7 +32,7 @@ pub enum Category {
 }
 
 /// One catalog item. All quantities are in the base unit.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Item {
     /// The identifier in requests, matched without regard to ASCII case.
@@ -59,7 +59,9 @@ pub struct Item {
 }
 
 /// The class of a recipient that is not a household.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display, strum::EnumString)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display, strum::EnumString, utoipa::ToSchema,
+)]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case", ascii_case_insensitive)]
 pub enum RecipientKind {
@@ -74,7 +76,7 @@ pub enum RecipientKind {
 }
 
 /// A recipient that is not a household. Household limits do not apply to it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Recipient {
     /// The identifier in requests, matched without regard to ASCII case.
@@ -87,7 +89,7 @@ pub struct Recipient {
 }
 
 /// The items and recipients, against which requests are resolved.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct Catalog {
     /// The items by [`ItemIndex`].
     pub items: Vec<Item>,

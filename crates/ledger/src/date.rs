@@ -8,7 +8,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 const SECONDS_PER_DAY: i64 = 86_400;
 
 /// A date from 1970-01-01 to 2149-06-06. Its text form is `YYYY-MM-DD`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, utoipa::ToSchema)]
+#[schema(value_type = String, format = Date)]
 pub struct Date(u16);
 
 /// The text is not a supported date.

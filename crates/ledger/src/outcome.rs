@@ -61,9 +61,10 @@ impl fmt::Display for Amount {
 }
 
 /// Where and when a household last collected an item.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct Collection {
     /// The issuing depot.
+    #[schema(value_type = u16)]
     pub depot: NodeIndex,
     /// The ledger's date at the time.
     pub date: Date,

@@ -12,9 +12,10 @@ use crate::{
 };
 
 /// One depot's stock of one item.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct Balance {
     /// The depot.
+    #[schema(value_type = u16)]
     pub depot: NodeIndex,
     /// The item's code.
     pub item: String,
@@ -23,9 +24,10 @@ pub struct Balance {
 }
 
 /// A quantity of one lot, at a depot or on a waybill.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct LotView {
     /// The depot that holds or will receive it.
+    #[schema(value_type = u16)]
     pub depot: NodeIndex,
     /// The item's code.
     pub item: String,
@@ -42,11 +44,13 @@ pub struct LotView {
 }
 
 /// An open waybill.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct TransferView {
     /// The sending depot.
+    #[schema(value_type = u16)]
     pub sender: NodeIndex,
     /// The receiving depot.
+    #[schema(value_type = u16)]
     pub receiver: NodeIndex,
     /// The transfer's sequence number at the sender.
     pub waybill: u64,
@@ -63,7 +67,7 @@ pub struct TransferView {
 }
 
 /// Whether a card may collect.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum CardStatus {
     /// The card is in the register.
@@ -79,7 +83,7 @@ pub enum CardStatus {
 }
 
 /// A household's entitlement to one limited item in the current period.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct AllowanceView {
     /// The item's code.
     pub item: String,
@@ -98,26 +102,30 @@ pub struct AllowanceView {
 }
 
 /// What the ledger records about a card.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct HouseholdView {
     /// The card.
+    #[schema(value_type = u32)]
     pub card: CardNumber,
     /// Whether it may collect.
     pub status: CardStatus,
     /// The number of people; 0 if the card may not collect.
     pub size: u8,
     /// The depot that may replace the card.
+    #[schema(value_type = Option<u16>)]
     pub home_depot: Option<NodeIndex>,
     /// The card that replaced it.
+    #[schema(value_type = Option<u32>)]
     pub replaced_by: Option<CardNumber>,
     /// One for each limited item; empty if the card may not collect.
     pub allowances: Vec<AllowanceView>,
 }
 
 /// The state of administration.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct AdminView {
     /// The signers of operations.
+    #[schema(value_type = Object)]
     pub officers: Officers,
     /// The nonce that the next proposal must have.
     pub next_nonce: u64,
@@ -126,6 +134,7 @@ pub struct AdminView {
     /// The number of households in the register.
     pub registered_count: u64,
     /// The authorized proposals that are not effective yet.
+    #[schema(value_type = Vec<Object>)]
     pub scheduled: Vec<Proposal>,
     /// The results of the latest operations, in order of nonce.
     pub results: Vec<OperationResult>,

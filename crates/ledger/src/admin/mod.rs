@@ -56,7 +56,7 @@ impl From<CommitteeError> for AdminError {
 }
 
 /// What became of an authorized operation.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct OperationResult {
     /// The proposal's nonce.
     pub nonce: u64,

@@ -39,6 +39,7 @@ pub type CardNumber = u32;
     strum::Display,
     strum::EnumString,
     strum::VariantArray,
+    utoipa::ToSchema,
 )]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case", ascii_case_insensitive)]
@@ -88,7 +89,7 @@ pub enum Beneficiary {
 }
 
 /// One part of a signed administrative operation.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Fragment {
     /// The position in the operation. Index 0 discards the depot's incomplete operation, if any.
@@ -97,6 +98,7 @@ pub struct Fragment {
     pub last_index: u8,
     /// The payload, at most [`MAX_FRAGMENT_BYTES`].
     #[serde(with = "hex")]
+    #[schema(value_type = String)]
     pub data: Vec<u8>,
 }
 

@@ -27,6 +27,7 @@ use crate::{CardNumber, Date, Fragment, LotCode, ReasonCode};
     strum::EnumString,
     strum::IntoStaticStr,
     strum::VariantArray,
+    utoipa::ToSchema,
 )]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case", ascii_case_insensitive)]
@@ -58,7 +59,7 @@ pub enum EntryKind {
 }
 
 /// One line of a basket.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct LineRequest {
     /// The item's code.
@@ -73,7 +74,7 @@ pub struct LineRequest {
 /// An entry as clients write and read it. [`EntryKind`] lists the fields of each kind; any other field is an error.
 ///
 /// One request is always one entry. Two requests have the same content if they resolve to the same bytes.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct EntryRequest {
     /// The kind.
@@ -86,9 +87,11 @@ pub struct EntryRequest {
     pub quantity: Option<Quantity>,
     /// The household's card number.
     #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u32>)]
     pub household: Option<CardNumber>,
     /// The other depot of a transfer.
     #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u16>)]
     pub counterparty: Option<NodeIndex>,
     /// The code of a clinic, generator or other recipient.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -119,6 +122,7 @@ pub struct EntryRequest {
     pub target_sequence: Option<u64>,
     /// The card that replaces `household`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u32>)]
     pub new_card: Option<CardNumber>,
     /// A part of a signed administrative operation.
     #[serde(default, skip_serializing_if = "Option::is_none")]

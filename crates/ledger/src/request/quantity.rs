@@ -15,7 +15,7 @@ const METRIC_UNITS: [&[(&str, u128)]; 2] = [
 const MAX_DIGIT_COUNT: usize = 24;
 
 /// A quantity in a request: a JSON integer in base units, or a string with a decimal number and an optional unit.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, utoipa::ToSchema)]
 #[serde(untagged)]
 pub enum Quantity {
     /// A number of base units.
