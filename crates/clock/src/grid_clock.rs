@@ -11,6 +11,7 @@ use crate::{Beacon, SECOND_US, SLOT_US};
 
 const MIN_LISTEN_US: i64 = 1_500_000;
 const LISTEN_RANGE_US: f64 = 3e6;
+const MIN_LISTEN_RANK: f64 = 0.25;
 const COMMIT_TIMEOUT_US: i64 = 40 * SECOND_US;
 /// Longer than the interval between commits, so that a node on a working grid does not probe.
 const INITIAL_PROBE_TIMEOUT_US: i64 = 12 * SECOND_US;
@@ -40,7 +41,9 @@ struct OwnGrid {
     last_commit_us: Option<i64>,
     /// The time of the last commit, or else of joining.
     progress_us: i64,
-    stall_timeout_us: i64,
+    /// When fewer than f + 1 nodes were last seen on other grids.
+    split_start_us: i64,
+    split_timeout_us: i64,
     next_own_sample_us: i64,
 }
 
@@ -56,6 +59,8 @@ pub struct GridClock {
     generation: u64,
     /// When the node founds a grid, unless it is synchronized by then.
     listen_until_us: i64,
+    /// The expected number of earlier deadlines, if all nodes started to listen together.
+    listen_rank: f64,
     probe_timeout_us: i64,
     last_poll_us: i64,
     last_beacon_slot: Option<u32>,
@@ -75,6 +80,7 @@ impl GridClock {
             own_grid: None,
             generation: 0,
             listen_until_us: now_us,
+            listen_rank: 1.0,
             probe_timeout_us: INITIAL_PROBE_TIMEOUT_US,
             last_poll_us: now_us,
             last_beacon_slot: None,
@@ -174,9 +180,10 @@ impl GridClock {
         let own_id = self.own_grid.map(|own| own.id);
         let is_on_own_grid = self.get_grid().is_some_and(|grid| grid.tracker.matches_sample(&sample));
         // C7
-        let ignores_foreign_grids = self.is_established(now_us)
+        let is_beacon = is_established.is_some();
+        let ignores_foreign_beacons = self.is_established(now_us)
             && self.get_grid().is_some_and(|grid| is_majority(grid.support, self.table.node_count()));
-        if !is_on_own_grid && ignores_foreign_grids {
+        if !is_on_own_grid && is_beacon && ignores_foreign_beacons {
             return;
         }
         let grid_id = if is_on_own_grid { own_id } else { self.table.find_grid(&sample) };
@@ -203,17 +210,21 @@ impl GridClock {
 
     fn update_membership(&mut self, now_us: i64) {
         self.table.remove_unsupported_grids(self.own_grid.map(|own| own.id));
+        if let Some(own) = &mut self.own_grid
+            && self.table.count_foreign_supporters(own.id) < get_confirmation_count(self.table.node_count())
+        {
+            own.split_start_us = now_us;
+        }
         let membership = self.own_grid.map(|own| Membership {
             grid_id: own.id,
             is_synchronized: own.is_synchronized,
             is_established: self.is_established(now_us),
             is_probe_due: now_us - own.progress_us >= self.probe_timeout_us,
-            is_stalled: now_us - own.progress_us >= own.stall_timeout_us,
+            is_split_overdue: now_us - own.progress_us.max(own.split_start_us) >= own.split_timeout_us,
         });
         let Some(Move { grid_id, is_abandoning }) = select_grid(&self.table, now_us, membership) else { return };
         if let Some(own) = self.own_grid.filter(|_| is_abandoning) {
-            self.table.spend_supporters(now_us, own.id);
-            self.table.get_grid_mut(own.id).is_abandoned = true;
+            self.table.get_grid_mut(own.id).abandoned_until_us = self.table.spend_supporters(now_us, own.id);
             self.probe_timeout_us = (2 * self.probe_timeout_us).min(MAX_PROBE_TIMEOUT_US);
         }
         self.table.spend_supporters(now_us, grid_id);
@@ -222,14 +233,15 @@ impl GridClock {
     }
 
     fn join_grid(&mut self, now_us: i64, id: GridId) {
-        let stall_timeout_us = COMMIT_TIMEOUT_US + self.rng.random_range(0..=self.table.get_rotation_us());
+        let split_timeout_us = COMMIT_TIMEOUT_US + self.rng.random_range(0..=self.table.get_rotation_us());
         self.own_grid = Some(OwnGrid {
             id,
             is_synchronized: false,
             founded_us: None,
             last_commit_us: None,
             progress_us: now_us,
-            stall_timeout_us,
+            split_start_us: now_us,
+            split_timeout_us,
             next_own_sample_us: now_us,
         });
         self.generation += 1;
@@ -252,8 +264,9 @@ impl GridClock {
 
     /// The density of the deadline rises exponentially, so that of many listeners only one or two expire first (C5).
     fn restart_listen_timer(&mut self, now_us: i64) {
-        let odds = 4.0 * self.table.node_count() as f64;
-        let fraction = self.rng.random_range(1.0..odds).ln() / odds.ln();
+        let max_rank = self.table.node_count() as f64;
+        self.listen_rank = self.rng.random_range(MIN_LISTEN_RANK..max_rank);
+        let fraction = (self.listen_rank / MIN_LISTEN_RANK).ln() / (max_rank / MIN_LISTEN_RANK).ln();
         self.listen_until_us = now_us + MIN_LISTEN_US + (fraction * LISTEN_RANGE_US) as i64;
     }
 
@@ -273,10 +286,12 @@ impl GridClock {
         let age_us = now_us - self.own_grid.filter(|own| own.is_synchronized)?.founded_us?;
         let support = self.get_grid()?.support;
         let max_support = MAX_FOUNDER_SUPPORT.min(get_confirmation_count(self.table.node_count()));
-        let probability = 0.5 * (BEACON_BURST_US / age_us as f64).min(1.0) / (1 + support) as f64;
+        // A late founder may have heard nothing because the earlier founders' beacons collide, so it beacons less.
+        let contender_count = (self.listen_rank / 2.0).max(1.0) + support as f64;
+        let probability = 0.5 * (BEACON_BURST_US / age_us as f64).min(1.0) / contender_count;
         let slot = u32::try_from(self.to_grid_us(now_us + BEACON_LEAD_US)? / SLOT_US + 1).ok()?;
         let is_needed = support < max_support && !self.is_established(now_us) && Some(slot) > self.last_beacon_slot;
-        if !is_needed || (age_us > 0 && self.rng.random::<f64>() >= probability) {
+        if !is_needed || self.rng.random::<f64>() >= probability {
             return None;
         }
         self.last_beacon_slot = Some(slot);

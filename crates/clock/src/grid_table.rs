@@ -16,8 +16,8 @@ pub struct Grid {
     pub tracker: Tracker,
     /// The number of other nodes that were last heard on this grid.
     pub support: usize,
-    /// Whether this node left the grid because nothing committed on it.
-    pub is_abandoned: bool,
+    /// Until then only unspent senders count for the grid, because this node left it for lack of commits.
+    pub abandoned_until_us: i64,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -75,7 +75,10 @@ impl GridTable {
 
     pub fn create_grid(&mut self, sample: Sample) -> GridId {
         self.next_grid_id += 1;
-        self.grids.insert(self.next_grid_id, Grid { tracker: Tracker::new(sample), support: 0, is_abandoned: false });
+        self.grids.insert(
+            self.next_grid_id,
+            Grid { tracker: Tracker::new(sample), support: 0, abandoned_until_us: i64::MIN },
+        );
         self.next_grid_id
     }
 
@@ -110,12 +113,13 @@ impl GridTable {
         self.grids.retain(|grid_id, grid| grid.support > 0 || Some(*grid_id) == own_grid_id);
     }
 
-    /// Marks the grid's present supporters as spent.
-    pub fn spend_supporters(&mut self, now_us: i64, grid_id: GridId) {
+    /// Marks the grid's present supporters as spent, and returns until when.
+    pub fn spend_supporters(&mut self, now_us: i64, grid_id: GridId) -> i64 {
         let spent_until_us = now_us + SPENT_ROTATIONS * self.get_rotation_us();
         for peer in self.peers.iter_mut().filter(|peer| peer.claim.is_some_and(|claim| claim.grid_id == grid_id)) {
             peer.spent_until_us = spent_until_us;
         }
+        spent_until_us
     }
 
     /// Returns the attraction of each grid that has any, except `own_grid_id`.
@@ -128,6 +132,15 @@ impl GridTable {
             attraction.established_count += usize::from(claim.is_established);
         }
         attractions
+    }
+
+    pub fn count_foreign_supporters(&self, own_grid_id: GridId) -> usize {
+        self.grids.iter().filter(|(grid_id, _)| **grid_id != own_grid_id).map(|(_, grid)| grid.support).sum()
+    }
+
+    pub fn count_unestablished_supporters(&self, grid_id: GridId) -> usize {
+        let claims = self.peers.iter().filter_map(|peer| peer.claim);
+        claims.filter(|claim| claim.grid_id == grid_id && !claim.is_established).count()
     }
 
     fn remove_claim(&mut self, sender: usize) -> Option<Claim> {

@@ -5,6 +5,7 @@
 
 mod grid_clock;
 mod grid_table;
+mod line_fit;
 mod selection;
 mod tracker;
 

@@ -14,7 +14,8 @@ pub struct Membership {
     pub is_synchronized: bool,
     pub is_established: bool,
     pub is_probe_due: bool,
-    pub is_stalled: bool,
+    /// Whether f + 1 nodes have been on other grids for long, without a commit.
+    pub is_split_overdue: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -61,20 +62,28 @@ pub fn select_grid(table: &GridTable, now_us: i64, membership: Option<Membership
     } else {
         (own_grid.support + usize::from(own.is_synchronized)).min(confirmation_count - 1)
     };
-    if best.rank.0 > 0 && best.rank > (own_count, own_grid.tracker.to_grid_us(now_us)) {
+    let own_grid_us = own_grid.tracker.to_grid_us(now_us);
+    if best.rank.0 > 0 && best.rank > (own_count, own_grid_us) {
         return Some(create_move(best, false));
     }
     // C8
     let probe_target = candidates.iter().max_by_key(|candidate| candidate.attraction.established_count)?;
     if own.is_probe_due
         && !is_majority(own_grid.support, table.node_count())
+        && table.count_unestablished_supporters(own.grid_id) < confirmation_count
         && probe_target.attraction.established_count >= MIN_PROBE_SENDER_COUNT
     {
         return Some(create_move(probe_target, true));
     }
     // C9
-    let foreign_support: usize = candidates.iter().map(|candidate| candidate.support).sum();
-    (own.is_stalled && foreign_support >= confirmation_count).then(|| create_move(best, true))
+    if !own.is_split_overdue {
+        return None;
+    }
+    let is_eligible = |candidate: &&Candidate| {
+        let required_count = if candidate.rank.1 > own_grid_us { 1 } else { confirmation_count };
+        candidate.attraction.sender_count >= required_count
+    };
+    candidates.iter().filter(is_eligible).max_by_key(|candidate| candidate.rank).map(|target| create_move(target, true))
 }
 
 fn list_candidates(table: &GridTable, now_us: i64, own_grid_id: Option<GridId>) -> Vec<Candidate> {
@@ -85,7 +94,8 @@ fn list_candidates(table: &GridTable, now_us: i64, own_grid_id: Option<GridId>) 
         .filter_map(|(grid_id, grid)| {
             let attraction = attractions.get(grid_id).copied().unwrap_or_default();
             let is_confirmed = grid.support >= confirmation_count;
-            let sender_count = if is_confirmed && !grid.is_abandoned { grid.support } else { attraction.sender_count };
+            let is_abandoned = now_us < grid.abandoned_until_us;
+            let sender_count = if is_confirmed && !is_abandoned { grid.support } else { attraction.sender_count };
             let grid_us = grid.tracker.to_grid_us(now_us);
             let rank = (sender_count.min(confirmation_count), grid_us);
             let candidate = Candidate { grid_id: *grid_id, support: grid.support, attraction, rank };

@@ -1,9 +1,10 @@
-//! Fits one grid's offset and rate to recent samples (rules C1 to C3).
+//! Tracks one grid's offset and rate from recent samples (rules C1 to C3).
 
 use std::collections::VecDeque;
 
 use slotledger_crypto::NodeIndex;
 
+use crate::line_fit::{Correction, Point, fit_correction};
 use crate::{SECOND_US, SLOT_US};
 
 const MAX_SAMPLE_COUNT: usize = 256;
@@ -11,15 +12,16 @@ const MAX_SAMPLE_AGE_US: i64 = 180 * SECOND_US;
 /// A sample further than this from a well-known line belongs to another grid.
 const MIN_GATE_US: f64 = 500.0;
 const MAX_GATE_US: f64 = 20_000.0;
-/// The largest rate difference between a grid and a crystal that the gate allows for.
-const MAX_RATE: f64 = 1e-3;
+/// The largest rate difference between a grid and a crystal.
+const MAX_RATE: f64 = 600e-6;
 /// The line is delayed by this time multiplied by its rate. Propagation delay and liars bias every sample, and without
 /// this leak toward the own crystal the grid's rate would integrate that bias without bound.
 const RATE_LEAK_US: f64 = 150_000.0;
 /// The line is fitted again when one in this many samples is new.
 const REFIT_DIVISOR: usize = 32;
-const FIT_ITERATION_COUNT: usize = 3;
 const MIN_ACCURATE_SAMPLE_COUNT: usize = 5;
+/// Until all honest nodes transmit, liars can have half of the samples, so no share is required beyond this count.
+const SUFFICIENT_INLIER_COUNT: usize = 16;
 const MIN_ACCURATE_SPAN_US: i64 = 600_000;
 const MAX_ACCURATE_RESIDUAL_US: f64 = 80.0;
 
@@ -116,7 +118,7 @@ impl Tracker {
             (self.get_residual_us(sample) - self.rate * RATE_LEAK_US).abs() <= MAX_ACCURATE_RESIDUAL_US
         };
         let inlier_count = self.samples.iter().filter(is_inlier).count();
-        inlier_count >= MIN_ACCURATE_SAMPLE_COUNT.max(self.samples.len() * 3 / 5)
+        inlier_count >= (self.samples.len() * 3 / 5).clamp(MIN_ACCURATE_SAMPLE_COUNT, SUFFICIENT_INLIER_COUNT)
             && self.get_span_us() >= MIN_ACCURATE_SPAN_US
     }
 
@@ -132,36 +134,17 @@ impl Tracker {
         (0..self.samples.len()).rev().filter(|index| self.samples[*index].sender == sender).nth(max_per_sender - 1)
     }
 
-    /// Tukey's resistant line: the rate at which the older and the newer half have equal median residuals.
     fn fit_line(&mut self, now_us: i64) {
         self.offset_us = self.to_grid_us(now_us) - now_us;
         self.reference_us = now_us;
-        let count = self.samples.len();
-        let (older, newer) = (0..count.div_ceil(2), count / 2..count);
-        let get_median_time_us = |half: &std::ops::Range<usize>| {
-            let middle_samples = [(half.start + half.end - 1) / 2, (half.start + half.end) / 2];
-            middle_samples.iter().map(|index| (self.samples[*index].local_us - now_us) as f64).sum::<f64>() / 2.0
+        let to_point = |sample: &Sample| Point {
+            sender: sample.sender,
+            time_us: (sample.local_us - now_us) as f64,
+            residual_us: self.get_residual_us(sample) - self.rate * RATE_LEAK_US,
         };
-        let (older_us, newer_us) = (get_median_time_us(&older), get_median_time_us(&newer));
-        for _ in 0..FIT_ITERATION_COUNT {
-            let [older_residual_us, newer_residual_us] =
-                [older.clone(), newer.clone()].map(|half| self.get_median_residual_us(half));
-            let rate_step = (newer_residual_us - older_residual_us) / (newer_us - older_us).max(SLOT_US as f64);
-            let rate = (self.rate + rate_step).clamp(-2.0 * MAX_RATE, 2.0 * MAX_RATE);
-            self.offset_us += (newer_residual_us - (rate - self.rate) * newer_us).round() as i64;
-            self.rate = rate;
-        }
-        self.offset_us -= (self.rate * RATE_LEAK_US).round() as i64;
-    }
-
-    fn get_median_residual_us(&self, range: std::ops::Range<usize>) -> f64 {
-        let mut buffer = [0; MAX_SAMPLE_COUNT.div_ceil(2)];
-        let residuals_ns = &mut buffer[..range.len()];
-        for (residual_ns, sample) in residuals_ns.iter_mut().zip(self.samples.range(range.clone())) {
-            *residual_ns = (self.get_residual_us(sample) * 1e3) as i64;
-        }
-        let (lower_values, upper_median, _) = residuals_ns.select_nth_unstable(range.len() / 2);
-        let lower_median = lower_values.iter().max().filter(|_| range.len().is_multiple_of(2)).unwrap_or(upper_median);
-        (*lower_median + *upper_median) as f64 / 2e3
+        let Correction { offset_us, rate } = fit_correction(self.samples.iter().map(to_point).collect());
+        let rate = (self.rate + rate).clamp(-MAX_RATE, MAX_RATE);
+        self.offset_us += (offset_us - (rate - self.rate) * RATE_LEAK_US).round() as i64;
+        self.rate = rate;
     }
 }

@@ -43,8 +43,8 @@ fn lone_node_listens_then_founds_a_grid_and_beacons_ever_less() {
         }
     }
     assert!((1_500_000..=4_500_000).contains(&beacon_times_us[0]));
-    // C5: 10 + 10 ln(3600 / 2) = 85 are expected in an hour.
-    assert!((60..110).contains(&beacon_times_us.len()), "{} beacons", beacon_times_us.len());
+    // C5: 10 + 10 ln(3600 / 2) = 85 are expected in an hour, divided by 1 to 5 for a late founder.
+    assert!((10..110).contains(&beacon_times_us.len()), "{} beacons", beacon_times_us.len());
 }
 
 #[test]
