@@ -1,0 +1,238 @@
+//! The values that cross the boundary between the core and its driver.
+
+use serde::{Deserialize, Serialize};
+use slotledger_crypto::{LinkKey, NodeIndex, NodeSet, Scheme, SecretKey};
+use slotledger_ledger::{CertifiedBlock, EncodedEntry, Ledger, Outcome};
+
+/// The driver's name for a submitted entry. Tickets of pending entries must be distinct.
+pub type Ticket = u64;
+
+/// Identifies a [`Write`]. Identifiers increase by one for each write of a [`Node`](crate::Node), starting at 1.
+pub type WriteId = u64;
+
+/// Read access to the committed blocks on the node's disk, for serving nodes that lag.
+pub trait BlockStore: Send {
+    /// Returns the block at `height`, or `None` if it is not on disk.
+    fn get_block(&self, height: u64) -> Option<CertifiedBlock>;
+}
+
+/// Everything that a node knows when it boots.
+pub struct Setup {
+    /// This node's index in the committee.
+    pub index: NodeIndex,
+    /// This node's signing key.
+    pub secret_key: SecretKey,
+    /// The link key that the operator installed. The core follows rotations that the ledger records.
+    pub link_key: LinkKey,
+    /// The signature scheme.
+    pub scheme: Scheme,
+    /// The state after the last [`Write::Commit`] on disk.
+    pub ledger: Ledger,
+    /// The last [`Write::VotingState`] on disk.
+    pub voting_state: Option<Vec<u8>>,
+    /// The entries of each [`Write::Pending`] on disk that no [`Write::Commit`] has resolved, in submission order.
+    pub pending_entries: Vec<(Ticket, EncodedEntry)>,
+    /// The committed blocks.
+    pub block_store: Box<dyn BlockStore>,
+    /// Secret randomness that is new on every boot.
+    pub seed: [u8; 32],
+    /// Design switches.
+    pub options: Options,
+}
+
+/// Design switches. Nodes with different options work together.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Options {
+    /// Signs every batch instead of authenticating it by the depot's notarize vote. A block then never waits for a
+    /// particular depot's vote. It is off because it costs 48 bytes per batch and so lengthens every block; turn it
+    /// on at a depot whose votes are often lost. See `journal/batch-authentication.md`.
+    pub always_sign_batches: bool,
+}
+
+/// A request from the core to its driver. The driver handles outputs in order.
+#[derive(Clone, Debug)]
+pub enum Output {
+    /// Hand `payload` to the radio now.
+    Transmit {
+        /// The start of the transmission on this node's clock.
+        start_us: i64,
+        /// The frame.
+        payload: Vec<u8>,
+    },
+    /// Append `write` to the disk atomically and in order, sync it, then call
+    /// [`Node::handle_synced`](crate::Node::handle_synced). One sync may cover several writes.
+    Write {
+        /// The argument for `handle_synced`, which also confirms all earlier writes.
+        id: WriteId,
+        /// The data.
+        write: Write,
+    },
+    /// Something happened that is worth logging or measuring. It needs no action.
+    Event(Event),
+}
+
+/// Data that must survive a power cut.
+#[derive(Clone, Debug)]
+pub enum Write {
+    /// Replaces the node's votes and lock. The bytes are versioned and opaque to the driver.
+    VotingState(Vec<u8>),
+    /// Appends an accepted entry to the queue. Tell the client `pending` only after the sync.
+    Pending(Ticket, EncodedEntry),
+    /// Appends the next block. Tell clients `committed` only after the sync.
+    Commit(Box<Commit>),
+}
+
+/// A committed block with its results.
+#[derive(Clone, Debug)]
+pub struct Commit {
+    /// The block and its proof.
+    pub block: CertifiedBlock,
+    /// One outcome for each entry, in block order.
+    pub outcomes: Vec<Outcome>,
+    /// This depot's entries in the block, without this boot's own boot entry.
+    pub own_entries: Vec<OwnEntry>,
+}
+
+/// One of this depot's entries in a committed block.
+#[derive(Clone, Debug)]
+pub struct OwnEntry {
+    /// The entry's index in the block.
+    pub index: usize,
+    /// The entry.
+    pub entry: EncodedEntry,
+    /// The pending entry that this resolves. `None` means that the disk which knew the entry is lost: a retry with
+    /// equal bytes and a `first_tried_height` below this block's height must then be answered `unknown`.
+    pub ticket: Option<Ticket>,
+}
+
+/// Milestones of the protocol, as this node observes them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// The node follows a new leader.
+    LeaderChanged(NodeIndex),
+    /// The node's boot entry committed, so it now answers reads and accepts entries.
+    Recovered,
+    /// The first `entry_count` pending entries are on air for the block at `height`.
+    EntriesSent {
+        /// The height of the block being collected.
+        height: u64,
+        /// The number of entries, counted from the head of the queue.
+        entry_count: usize,
+    },
+    /// As leader, the node issued a directive.
+    StepStarted {
+        /// The height of the block in progress.
+        height: u64,
+        /// The directive's purpose.
+        step: StepKind,
+        /// The channel time that the directive plans.
+        duration_us: i64,
+        /// The number of windows in which one node may send one signature.
+        window_count: usize,
+    },
+}
+
+/// The purpose of a leader's directive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum StepKind {
+    /// Gather endorsements for a new leader.
+    Elect,
+    /// Gather entries.
+    Collect,
+    /// Spread the proposal and gather notarize votes.
+    Notarize,
+    /// Gather finalize votes.
+    Finalize,
+    /// Send committed blocks or a lock to nodes that lack them.
+    Serve,
+    /// Leave the channel unused.
+    Idle,
+}
+
+/// The reason why [`Node::submit`](crate::Node::submit) refused an entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SubmitError {
+    /// The node has not passed its recovery point (HTTP 503).
+    #[error("the node has not caught up since it started")]
+    NotRecovered,
+    /// The queue holds all that the depot's share of airtime can commit in time (HTTP 429).
+    #[error("the depot's share of airtime is used up; retry after {retry_after_s} s")]
+    QueueFull {
+        /// The value for `Retry-After`.
+        retry_after_s: u32,
+    },
+}
+
+/// Whether entries commit at this node and, if not, why.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum State {
+    /// The node is recovered and blocks commit.
+    Ready,
+    /// The node's key is not in the committee at its height.
+    NotAMember,
+    /// The node has not found the slot grid.
+    Synchronizing,
+    /// Other nodes report a greater height.
+    CatchingUp,
+    /// The node waits for its boot entry to commit.
+    Recovering,
+    /// Fewer nodes than a quorum are heard.
+    NoQuorum,
+    /// The leader failed and no successor is elected yet.
+    Electing,
+    /// A quorum is heard and a leader is known, but nothing commits.
+    Stalled,
+}
+
+/// A snapshot of the core for `/v1/status`, `/metrics` and the console.
+#[derive(Clone, Debug, Serialize)]
+pub struct Status {
+    /// The summary.
+    pub state: State,
+    /// Whether the node passed its recovery point. Until then it must not answer reads.
+    pub is_recovered: bool,
+    /// Whether the node's clock follows the slot grid.
+    pub is_clock_synchronized: bool,
+    /// The current slot and its owner, if the node has a grid.
+    pub slot: Option<(u32, NodeIndex)>,
+    /// The leader that the node follows.
+    pub leader: Option<NodeIndex>,
+    /// The purpose of the directive in force.
+    pub step: Option<StepKind>,
+    /// The nodes whose vote in the current phase this node has heard, directly or in a token; not all are verified.
+    pub voters: NodeSet,
+    /// The nodes heard during the last two rotations, this one included.
+    pub heard_nodes: NodeSet,
+    /// The time since the last commit, or since the boot.
+    pub commit_age_us: i64,
+    /// The number of accepted entries that are not committed.
+    pub pending_count: usize,
+    /// Whether frames arrive that no member sent on schedule, at a rate that suggests jamming.
+    pub is_jamming_suspected: bool,
+    /// The nodes that signed two conflicting directives.
+    pub offenders: NodeSet,
+    /// The nodes in whose windows invalid signatures or repair data arrived recently. This is no proof.
+    pub suspects: NodeSet,
+    /// Counters since the boot.
+    pub counters: Counters,
+}
+
+/// Frame counters.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Counters {
+    /// Frames handed to the radio.
+    pub transmitted_frames: u64,
+    /// The airtime of those frames.
+    pub transmitted_us: u64,
+    /// Frames that decrypted and decoded.
+    pub received_frames: u64,
+    /// Frames that failed authentication or decoding.
+    pub invalid_frames: u64,
+    /// Valid frames that arrived outside their sender's window.
+    pub unscheduled_frames: u64,
+    /// Windows that the node left unused because it was woken too late.
+    pub missed_windows: u64,
+}

@@ -1,0 +1,206 @@
+//! The entries that a collection has received, and the body that they make.
+
+use std::collections::BTreeMap;
+
+use slotledger_crypto::{Aggregate, NodeIndex, NodeSet, Signature};
+use slotledger_ledger::{Batch, EncodedEntry};
+
+use crate::leader::Context;
+use crate::leader::demand::compute_fair_share;
+use crate::leader::roster::Roster;
+use crate::queue::{count_entry_bytes, take_fitting};
+use crate::tally::Verifier;
+use crate::wire::{BatchSignatures, Batches, Body, Chunk, EntryChunk, MAX_CHUNK_BYTES, SignedBatch, SizeClass};
+
+/// Signed batches and single large entries cannot be cut to the fair share, so a body may exceed the block's budget up
+/// to this size.
+const MAX_BODY_ENTRY_BYTES: usize = 8_000;
+/// A smaller grant would not hold a typical entry.
+const MIN_GRANT_BYTES: usize = 5;
+
+#[derive(Default)]
+struct DepotInbox {
+    /// The unsigned entries by offset. There may be gaps.
+    entries: BTreeMap<u16, EncodedEntry>,
+    /// The signed batch, which is not verified yet.
+    signed: Option<SignedBatch>,
+    /// The number of the depot's latest received window, and the backlog that it reported there.
+    backlog: (u16, SizeClass),
+    reported_height: Option<u64>,
+    was_asked_after_commit: bool,
+}
+
+impl DepotInbox {
+    fn count_bytes(&self) -> usize {
+        let unsigned_bytes: usize = self.entries.values().map(|entry| entry.as_bytes().len()).sum();
+        unsigned_bytes.max(self.signed.as_ref().map_or(0, |signed| count_entry_bytes(&signed.batch.entries)))
+    }
+
+    /// Returns the unsigned entries up to the first gap.
+    fn get_prefix(&self) -> Vec<EncodedEntry> {
+        (0..)
+            .zip(&self.entries)
+            .take_while(|(index, (offset, _))| index == *offset)
+            .map(|(_, (_, entry))| entry.clone())
+            .collect()
+    }
+}
+
+pub struct Inbox {
+    depots: BTreeMap<NodeIndex, DepotInbox>,
+    /// Batches from open windows. Their claimed sender is unproven until the signature is verified.
+    open_batches: Vec<SignedBatch>,
+    open_heights: BTreeMap<NodeIndex, u64>,
+    resending_depots: NodeSet,
+    signing_depots: NodeSet,
+}
+
+fn get_signed_batch(depot: NodeIndex, chunk: &EntryChunk) -> Option<SignedBatch> {
+    Some(SignedBatch { batch: Batch { depot, entries: chunk.entries.clone() }, signature: chunk.signature? })
+}
+
+impl Inbox {
+    pub fn new(signing_depots: NodeSet) -> Self {
+        Self {
+            depots: BTreeMap::new(),
+            open_batches: Vec::new(),
+            open_heights: BTreeMap::new(),
+            resending_depots: NodeSet::new(),
+            signing_depots,
+        }
+    }
+
+    pub fn signing_depots(&self) -> NodeSet {
+        self.signing_depots
+    }
+
+    pub fn add_chunk(&mut self, depot: NodeIndex, window_number: u16, chunk: Chunk) {
+        let inbox = self.depots.entry(depot).or_default();
+        let is_latest = window_number >= inbox.backlog.0;
+        match chunk {
+            Chunk::Height(height) if is_latest => {
+                (inbox.reported_height, inbox.backlog) = (Some(height), (window_number, SizeClass::default()))
+            }
+            Chunk::Height(_) => {}
+            Chunk::Entries(chunk) => {
+                if is_latest {
+                    (inbox.reported_height, inbox.backlog) = (None, (window_number, chunk.backlog));
+                }
+                match get_signed_batch(depot, &chunk) {
+                    Some(signed) => inbox.signed = Some(signed),
+                    None if self.signing_depots.contains(depot) => {}
+                    None => inbox.entries.extend((chunk.offset..=u16::MAX).zip(chunk.entries)),
+                }
+            }
+        }
+    }
+
+    pub fn add_open_chunk(&mut self, sender: NodeIndex, chunk: &Chunk) {
+        match chunk {
+            Chunk::Entries(chunk) => self.open_batches.extend(get_signed_batch(sender, chunk)),
+            Chunk::Height(height) => drop(self.open_heights.insert(sender, *height)),
+        }
+    }
+
+    pub fn get_heard_depots(&self) -> NodeSet {
+        self.depots.keys().copied().collect()
+    }
+
+    pub fn count_bytes(&self, depot: NodeIndex) -> usize {
+        self.depots.get(&depot).map_or(0, DepotInbox::count_bytes)
+    }
+
+    pub fn count_received_bytes(&self) -> usize {
+        self.depots.values().map(DepotInbox::count_bytes).sum()
+    }
+
+    /// Returns the bytes that each depot at the leader's height has queued.
+    pub fn get_demands(&self) -> Vec<(NodeIndex, usize)> {
+        let current = self.depots.iter().filter(|(_, inbox)| inbox.reported_height.is_none());
+        current.map(|(&depot, inbox)| (depot, inbox.count_bytes() + inbox.backlog.1.bytes())).collect()
+    }
+
+    pub fn get_reported_heights(&self) -> BTreeMap<NodeIndex, u64> {
+        let scheduled = self.depots.iter().filter_map(|(&depot, inbox)| Some((depot, inbox.reported_height?)));
+        let open = self.open_heights.iter().filter(|(depot, _)| !self.depots.contains_key(depot));
+        scheduled.chain(open.map(|(&depot, &height)| (depot, height))).collect()
+    }
+
+    pub fn set_awaits_resend(&mut self, depot: NodeIndex, awaits_resend: bool) {
+        if awaits_resend {
+            self.resending_depots.insert(depot);
+        } else {
+            self.resending_depots.remove(depot);
+        }
+    }
+
+    pub fn awaits_resend(&self, depot: NodeIndex) -> bool {
+        self.resending_depots.contains(depot)
+    }
+
+    /// Returns, once, whether `depot` lacked only the last block. Then its certificate has probably arrived by now.
+    pub fn take_late_commit(&mut self, depot: NodeIndex, committed_height: u64) -> bool {
+        self.depots.get_mut(&depot).is_some_and(|inbox| {
+            inbox.reported_height.is_some_and(|height| Some(height) == committed_height.checked_sub(1))
+                && !std::mem::replace(&mut inbox.was_asked_after_commit, true)
+        })
+    }
+
+    /// Returns the grant for the backlog of `depot` within its `limit_bytes`. Its first entry fits whatever its size.
+    pub fn compute_backlog_grant(&self, depot: NodeIndex, limit_bytes: usize) -> Option<SizeClass> {
+        let inbox = self.depots.get(&depot).filter(|inbox| inbox.signed.is_none())?;
+        let room_bytes = match inbox.count_bytes() {
+            0 => limit_bytes.max(MAX_CHUNK_BYTES),
+            received_bytes => limit_bytes.saturating_sub(received_bytes),
+        };
+        let is_worthwhile = inbox.backlog.1.bytes() <= room_bytes || room_bytes >= limit_bytes / 3;
+        Some(inbox.backlog.1.min(SizeClass::within(room_bytes)))
+            .filter(|grant| is_worthwhile && grant.bytes() >= MIN_GRANT_BYTES)
+    }
+
+    /// Chooses each depot's batch. An unsigned one is cheaper to verify and may be longer, but needs the depot's vote.
+    fn choose_batch(
+        &self,
+        depot: NodeIndex,
+        limit_bytes: usize,
+        context: &Context,
+        roster: &Roster,
+    ) -> Option<(Batch, Option<Signature>)> {
+        let inbox = self.depots.get(&depot);
+        let mut entries = inbox.map(DepotInbox::get_prefix).unwrap_or_default();
+        entries.truncate(take_fitting(&entries, limit_bytes).len().max(1));
+        let verifier = Verifier::new(context.ledger, context.scheme);
+        let received = inbox.and_then(|inbox| inbox.signed.as_ref()).into_iter().chain(&self.open_batches);
+        let valid = received.filter(|signed| signed.batch.depot == depot && verifier.verify_batch(signed));
+        let signed = valid.chain(context.appeals.get(depot)).max_by_key(|signed| signed.batch.entries.len());
+        match signed.filter(|signed| {
+            signed.batch.entries.len() >= entries.len() || roster.was_lately_excluded(depot, context.get_height())
+        }) {
+            Some(signed) => Some((signed.batch.clone(), Some(signed.signature))),
+            None => (!entries.is_empty()).then_some((Batch { depot, entries }, None)),
+        }
+    }
+
+    pub fn build_body(&self, context: &Context, roster: &Roster) -> Body {
+        let committee = context.ledger.committee();
+        let received: Vec<_> = self.depots.iter().map(|(&depot, inbox)| (depot, inbox.count_bytes())).collect();
+        let share_bytes = compute_fair_share(committee, &received);
+        let choose =
+            |depot| self.choose_batch(depot, share_bytes * usize::from(committee.get_weight(depot)), context, roster);
+        let mut batches: Vec<_> = committee.members().iter().filter_map(choose).collect();
+        batches.sort_by_key(|(batch, _)| count_entry_bytes(&batch.entries));
+        let mut total_bytes = 0;
+        batches.retain(|(batch, _)| {
+            total_bytes += count_entry_bytes(&batch.entries);
+            total_bytes <= MAX_BODY_ENTRY_BYTES
+        });
+        batches.sort_by_key(|(batch, _)| batch.depot);
+        let signers =
+            batches.iter().filter(|(_, signature)| signature.is_some()).map(|(batch, _)| batch.depot).collect();
+        let signature = context.scheme.add(batches.iter().filter_map(|(_, signature)| signature.as_ref()));
+        Body {
+            signatures: signature.map(|signature| BatchSignatures(Aggregate { signers, signature })),
+            batches: Batches::new(batches.into_iter().map(|(batch, _)| batch).collect()),
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! Predicts how much each depot will send, and shares a block's bytes max-min fairly (rule F1).
+
+use slotledger_crypto::{MAX_NODE_COUNT, NodeIndex};
+use slotledger_ledger::Committee;
+
+/// The bytes of entries in a full block. More would raise capacity, and with it every depot's wait under overload.
+pub const BLOCK_BUDGET_BYTES: usize = 4_400;
+const TYPICAL_ENTRY_BYTES: f64 = 4.5;
+/// The margin of a first grant, in standard deviations of a Poisson arrival count.
+const GRANT_DEVIATIONS: f64 = 2.0;
+/// The rate that is assumed even of a depot that has sent nothing, in bytes per second.
+const MIN_RATE: f64 = 0.01;
+
+pub struct Demand {
+    /// Each depot's running arrival rate in bytes per second.
+    rates: Vec<f64>,
+    /// The bytes that each depot had beyond the last proposal.
+    backlogs: Vec<usize>,
+    last_collection_us: i64,
+}
+
+/// What one depot is expected to have queued.
+#[derive(Clone, Copy)]
+pub struct Forecast {
+    pub mean_bytes: f64,
+    /// The bytes that it exceeds about once in a hundred blocks.
+    pub high_bytes: usize,
+}
+
+impl Demand {
+    pub fn new(now_us: i64) -> Self {
+        Self { rates: vec![0.0; MAX_NODE_COUNT], backlogs: vec![0; MAX_NODE_COUNT], last_collection_us: now_us }
+    }
+
+    fn get_elapsed_s(&self, now_us: i64) -> f64 {
+        ((now_us - self.last_collection_us) as f64 / 1e6).clamp(0.5, 15.0)
+    }
+
+    pub fn forecast_depots(&self, node_count: usize, now_us: i64) -> Vec<Forecast> {
+        // A depot's own history says little if it is short of entries, so the median depot's rate is added in part.
+        let mut sorted_rates = self.rates[..node_count].to_vec();
+        sorted_rates.sort_by(f64::total_cmp);
+        let base_rate = MIN_RATE + 0.3 * sorted_rates[node_count / 2];
+        let forecast_depot = |(rate, &backlog): (&f64, &usize)| {
+            let arrival_bytes = (rate + base_rate) * self.get_elapsed_s(now_us);
+            let margin_bytes = GRANT_DEVIATIONS * (arrival_bytes * TYPICAL_ENTRY_BYTES).sqrt() + 2.0;
+            Forecast {
+                mean_bytes: backlog as f64 + arrival_bytes,
+                high_bytes: backlog + (arrival_bytes + margin_bytes) as usize,
+            }
+        };
+        self.rates.iter().zip(&self.backlogs).take(node_count).map(forecast_depot).collect()
+    }
+
+    /// Records that `depot` had `queued_bytes` in the collection that started at `started_us`, of which
+    /// `proposed_bytes` are proposed.
+    pub fn record_depot(&mut self, depot: NodeIndex, queued_bytes: usize, proposed_bytes: usize, started_us: i64) {
+        let (index, elapsed_s) = (usize::from(depot), self.get_elapsed_s(started_us));
+        let rate = queued_bytes.saturating_sub(self.backlogs[index]) as f64 / elapsed_s;
+        self.rates[index] += (elapsed_s / 20.0).min(0.5) * (rate - self.rates[index]);
+        self.backlogs[index] = queued_bytes.saturating_sub(proposed_bytes);
+    }
+
+    pub fn finish_collection(&mut self, started_us: i64) {
+        self.last_collection_us = started_us;
+    }
+}
+
+/// Returns the most bytes per unit of weight that each depot can have while the block stays within its budget.
+pub fn compute_fair_share(committee: &Committee, demands: &[(NodeIndex, usize)]) -> usize {
+    let get_total = |share: usize| -> usize {
+        demands.iter().map(|&(depot, bytes)| bytes.min(share * usize::from(committee.get_weight(depot)))).sum()
+    };
+    let (mut low, mut high) = (1, BLOCK_BUDGET_BYTES);
+    while low < high {
+        let middle = (low + high).div_ceil(2);
+        if get_total(middle) <= BLOCK_BUDGET_BYTES {
+            low = middle;
+        } else {
+            high = middle - 1;
+        }
+    }
+    low
+}

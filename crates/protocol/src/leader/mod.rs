@@ -1,0 +1,292 @@
+//! The leader's policy: which step comes next, and how much airtime it gets.
+//!
+//! Nothing here is trusted by other nodes. A wrong decision costs time, never safety.
+
+mod channel;
+mod collecting;
+mod demand;
+mod polling;
+mod roster;
+mod serving;
+
+use rand_chacha::ChaCha8Rng;
+use slotledger_crypto::{Aggregate, NodeIndex, NodeSet, Scheme};
+use slotledger_ledger::Ledger;
+use slotledger_voting::Round;
+
+use crate::appeals::Appeals;
+use crate::pacemaker::get_election_threshold;
+use crate::plan::{Plan, Purpose, Window};
+use crate::proposal::Candidate;
+use crate::ring::SLOT_US;
+use crate::wire::{Body, Claim, Directive, Frame, MAX_DIRECTIVE_BYTES, NotarizedBody, Poll, Step, encode};
+use channel::Channel;
+use collecting::Collection;
+use demand::Demand;
+use polling::{PollOutcome, Polling};
+use roster::Roster;
+use serving::{Reach, Serving};
+
+/// A leader with nothing to propose collects again after this pause, until `EMPTY_BLOCK_DELAY_US` has passed. Then it
+/// commits an empty block, so that followers need no knowledge of pending entries to judge its progress.
+const IDLE_SLOTS: u8 = 5;
+const EMPTY_BLOCK_DELAY_US: i64 = 2_500_000;
+/// In a small ring, this keeps the leader's duty cycle and the number of blocks down.
+const MIN_BLOCK_INTERVAL_US: i64 = 1_500_000;
+const MAX_ELECTION_PASSES: usize = 4;
+
+/// What the leader may read of its node.
+pub struct Context<'a> {
+    pub ledger: &'a Ledger,
+    pub scheme: &'a Scheme,
+    pub rng: &'a mut ChaCha8Rng,
+    pub now_us: i64,
+    pub is_elected: bool,
+    pub heard_nodes: NodeSet,
+    pub suspects: NodeSet,
+    pub appeals: &'a Appeals,
+    pub highest_round: Round,
+    pub notarized: Option<&'a NotarizedBody>,
+    /// The block of the latest valid proposal.
+    pub candidate: Option<&'a Candidate>,
+    /// The valid votes of the latest poll.
+    pub aggregate: Option<Aggregate>,
+    /// Returns the size and the block count of the object that serves from a height on, within a size limit.
+    pub measure_blocks: &'a dyn Fn(u64, usize) -> Option<(usize, u64)>,
+}
+
+impl Context<'_> {
+    fn get_height(&self) -> u64 {
+        self.ledger.height() + 1
+    }
+
+    fn get_signers(&self) -> NodeSet {
+        self.aggregate.map_or_else(NodeSet::new, |aggregate| aggregate.signers)
+    }
+}
+
+enum Stage {
+    Electing {
+        pass_count: usize,
+    },
+    /// Between two collections or blocks.
+    Starting,
+    Collecting(Box<Collection>),
+    Polling(Box<Polling>),
+}
+
+/// The state of one candidacy and its term.
+pub struct Leader {
+    claim: Claim,
+    stage: Stage,
+    height: u64,
+    height_started_us: i64,
+    /// Whether the next directive also announces the latest aggregate.
+    has_news: bool,
+    collection_number: u8,
+    channel: Channel,
+    roster: Roster,
+    demand: Demand,
+    serving: Serving,
+}
+
+impl Leader {
+    pub fn new(claim: Claim, now_us: i64) -> Self {
+        Self {
+            claim,
+            stage: Stage::Electing { pass_count: 0 },
+            height: 0,
+            height_started_us: now_us - MIN_BLOCK_INTERVAL_US,
+            has_news: false,
+            collection_number: 0,
+            channel: Channel::default(),
+            roster: Roster::new(claim.candidate),
+            demand: Demand::new(now_us),
+            serving: Serving::default(),
+        }
+    }
+
+    pub fn claim(&self) -> Claim {
+        self.claim
+    }
+
+    /// Returns the body that the leader is proposing.
+    pub fn get_body(&self) -> Option<&Body> {
+        let Stage::Polling(polling) = &self.stage else { return None };
+        Some(polling.body())
+    }
+
+    /// Learns the windows of the directive that [`Leader::plan_next_step`] returned.
+    pub fn start_plan(&mut self, plan: &Plan) {
+        self.roster.start_plan(plan);
+        if let (Stage::Collecting(collection), Step::Collect(_)) = (&mut self.stage, plan.step()) {
+            collection.start_pass(plan);
+        }
+    }
+
+    /// Takes note of a frame that was received in its window.
+    pub fn record_frame(&mut self, sender: NodeIndex, frame: &Frame, window: &Window) {
+        self.roster.record_frame(window);
+        match (&mut self.stage, frame, window.purpose) {
+            (Stage::Collecting(collection), Frame::Chunk(chunk), Purpose::Chunk { number }) => {
+                collection.record_chunk(sender, number, chunk, window.sender.is_none());
+            }
+            (Stage::Collecting(collection), Frame::Forward(chunks), _) => collection.record_forward(sender, chunks),
+            (Stage::Polling(polling), Frame::Abstention(abstention), _) if window.sender.is_some() => {
+                polling.record_abstention(sender, *abstention);
+            }
+            (_, Frame::Vote(_), _) if window.sender.is_none() => self.roster.record_open_vote(self.height),
+            _ => {}
+        }
+    }
+
+    /// Returns the next directive, or `None` if the candidacy has failed.
+    pub fn plan_next_step(&mut self, context: &mut Context) -> Option<Directive> {
+        self.roster.finish_plan();
+        let step = if let Stage::Electing { pass_count } = self.stage {
+            self.plan_election(context, pass_count)?
+        } else {
+            if self.height != context.get_height() {
+                self.start_height(context);
+            }
+            self.plan_work(context)
+        };
+        let has_news = std::mem::take(&mut self.has_news);
+        let announce_count = match &step {
+            Step::Vote { .. } => u8::from(matches!(&self.stage, Stage::Polling(polling) if polling.is_retry())),
+            _ if has_news => self.channel.get_announce_count(),
+            _ => 0,
+        };
+        let directive = Directive {
+            leader: self.claim.candidate,
+            node_count: context.ledger.committee().node_count() as u16,
+            height: context.get_height(),
+            relays: self.roster.shuffle_relays(context),
+            copy_count: self.channel.get_copy_count(),
+            echo_count: self.channel.get_echo_count(&step),
+            announce_count,
+            step,
+        };
+        Some(shrink_to_fit(directive))
+    }
+
+    fn plan_election(&mut self, context: &mut Context, pass_count: usize) -> Option<Step> {
+        let members = context.ledger.committee().members();
+        let endorsers = if pass_count == 0 { self.roster.get_leader_set() } else { context.get_signers() };
+        let claim_slot = self.claim.slot;
+        self.roster.start_term(if pass_count == 0 { context.heard_nodes } else { endorsers }, context);
+        if context.is_elected {
+            (self.stage, self.has_news) = (Stage::Starting, true);
+            return Some(Step::Elect { claim_slot, poll: Poll::default() });
+        }
+        // With this few endorsers, most nodes still trust their leader.
+        let is_hopeless = pass_count > 0 && 3 * endorsers.len() < get_election_threshold(members.len());
+        if is_hopeless || pass_count == MAX_ELECTION_PASSES {
+            return None;
+        }
+        self.stage = Stage::Electing { pass_count: pass_count + 1 };
+        let voters = members.difference(&endorsers);
+        Some(Step::Elect { claim_slot, poll: self.channel.build_poll(voters, false) })
+    }
+
+    fn start_height(&mut self, context: &mut Context) {
+        if let Stage::Polling(polling) = &self.stage {
+            polling.record_commit(context, &mut self.roster);
+            self.has_news = true;
+        }
+        self.height = context.get_height();
+        self.stage = Stage::Starting;
+        self.roster.renew_relays(context);
+        self.serving.allow(Reach::Far);
+    }
+
+    fn plan_work(&mut self, context: &mut Context) -> Step {
+        loop {
+            if let Some(step) = self.serving.plan_step(context, &self.roster, &self.channel) {
+                return step;
+            }
+            let step = match std::mem::replace(&mut self.stage, Stage::Starting) {
+                Stage::Electing { .. } | Stage::Starting => self.start_work(context),
+                Stage::Collecting(collection) => self.continue_collection(collection, context),
+                Stage::Polling(polling) => self.continue_polling(polling, context),
+            };
+            if let Some(step) = step {
+                return step;
+            }
+        }
+    }
+
+    /// Proposes the notarized block again if there is one, since nodes may be locked on it. Otherwise collects.
+    fn start_work(&mut self, context: &mut Context) -> Option<Step> {
+        if let Some(notarized) = context.notarized {
+            self.stage =
+                Stage::Polling(Box::new(Polling::new(notarized.body.clone(), Some(notarized.notarization.clone()))));
+            return None;
+        }
+        if self.has_news {
+            let wait_slots = (self.height_started_us + MIN_BLOCK_INTERVAL_US - context.now_us) / SLOT_US;
+            self.height_started_us = context.now_us + wait_slots.max(0) * SLOT_US;
+            if wait_slots > 0 {
+                return Some(Step::Idle { slot_count: wait_slots as u8 });
+            }
+        }
+        self.collection_number = self.collection_number.wrapping_add(1);
+        self.stage =
+            Stage::Collecting(Box::new(Collection::new(self.collection_number, context, &self.roster, &self.demand)));
+        None
+    }
+
+    fn continue_collection(&mut self, mut collection: Box<Collection>, context: &mut Context) -> Option<Step> {
+        if let Some(collect) = collection.plan_pass(context, &mut self.roster, &self.channel) {
+            self.stage = Stage::Collecting(collection);
+            return Some(Step::Collect(collect));
+        }
+        let body = collection.finish(context, &mut self.roster, &mut self.demand, &mut self.channel, &mut self.serving);
+        let is_quorum_lagging =
+            self.serving.has_requests() && self.roster.count_current_nodes() < context.ledger.committee().quorum();
+        if is_quorum_lagging {
+            self.serving.allow(Reach::Urgent);
+            if let Some(step) = self.serving.plan_step(context, &self.roster, &self.channel) {
+                return Some(step);
+            }
+        }
+        if body.batches.depots.is_empty() && context.now_us - self.height_started_us < EMPTY_BLOCK_DELAY_US {
+            self.serving.allow(Reach::Urgent);
+            return self
+                .serving
+                .plan_step(context, &self.roster, &self.channel)
+                .or(Some(Step::Idle { slot_count: IDLE_SLOTS }));
+        }
+        self.serving.allow(Reach::Near);
+        self.stage = Stage::Polling(Box::new(Polling::new(body, None)));
+        None
+    }
+
+    fn continue_polling(&mut self, mut polling: Box<Polling>, context: &mut Context) -> Option<Step> {
+        let step = match polling.plan_step(context, &mut self.roster, &self.channel) {
+            PollOutcome::Step(step) => Some(step),
+            PollOutcome::ServeLaggards(heights) => {
+                self.serving.set_requests(heights);
+                self.serving.allow(Reach::Urgent);
+                None
+            }
+        };
+        self.stage = Stage::Polling(polling);
+        step
+    }
+}
+
+/// In a ring of about 300, a directive with several dense sets can exceed a frame. It then does with fewer relays and
+/// voters, and a later pass invites the rest.
+fn shrink_to_fit(mut directive: Directive) -> Directive {
+    while encode(&directive).len() > MAX_DIRECTIVE_BYTES {
+        match &mut directive.step {
+            Step::Vote { poll, .. } if directive.relays.len() <= 3 && !poll.voters.is_empty() => {
+                poll.voters = poll.voters.iter().take(poll.voters.len() - 1).collect();
+            }
+            _ if directive.relays.pop().is_none() => break,
+            _ => {}
+        }
+    }
+    directive
+}

@@ -1,0 +1,251 @@
+//! Takes one body through the notarize and finalize polls, repeating them for the votes that are missing.
+
+use std::collections::BTreeMap;
+
+use rand::seq::IteratorRandom;
+use slotledger_crypto::{NodeIndex, NodeSet};
+use slotledger_voting::{MAX_ROUND_STEP, Round};
+
+use super::Context;
+use super::channel::Channel;
+use super::roster::Roster;
+use crate::erasure::compute_checksum;
+use crate::wire::{Abstention, Body, Justification, Notarization, Proposal, Step, Transfer, encode};
+
+/// The probability that a node cannot decode a body from its first transfer.
+const BODY_FAILURE_PROBABILITY: f64 = 0.003;
+/// The voters that a pass invites beyond those that it needs.
+const SPARE_VOTERS: usize = 3;
+/// The most passes that wait for depots' votes on their own batches.
+const MAX_OWNER_PASSES: usize = 5;
+/// So many missing depots have crashed or collude, and another pass would not bring them.
+const MANY_MISSING_OWNERS: usize = 15;
+/// A proposal after a change of leader skips the rounds that the leader may have missed.
+const ROUND_GAP: Round = 4;
+
+pub enum PollOutcome {
+    Step(Step),
+    /// The quorum needs these nodes, which are at these heights.
+    ServeLaggards(BTreeMap<NodeIndex, u64>),
+}
+
+pub struct Polling {
+    body: Body,
+    shape: Transfer,
+    /// Its round is 0 before the first pass.
+    proposal: Proposal,
+    is_body_sent: bool,
+    /// The number of passes in the proposal's phase.
+    pass_count: usize,
+    /// The voters of the last pass, until their result is recorded.
+    invited: NodeSet,
+    /// The nodes that are known to have the body.
+    holders: NodeSet,
+    missing_owner_count: usize,
+    abstentions: BTreeMap<NodeIndex, Abstention>,
+    fetched_from: NodeSet,
+    /// Whether the last step was not a poll, so that the next one should be.
+    is_after_detour: bool,
+}
+
+impl Polling {
+    pub fn new(body: Body, notarization: Option<Notarization>) -> Self {
+        let object = encode(&body);
+        let justification = notarization.map_or(Justification::None, Justification::Notarized);
+        Self {
+            shape: Transfer::sized_for(object.len()),
+            proposal: Proposal { round: 0, body_checksum: compute_checksum(&object), justification },
+            body,
+            is_body_sent: false,
+            pass_count: 0,
+            invited: NodeSet::new(),
+            holders: NodeSet::new(),
+            missing_owner_count: usize::MAX,
+            abstentions: BTreeMap::new(),
+            fetched_from: NodeSet::new(),
+            is_after_detour: false,
+        }
+    }
+
+    pub fn body(&self) -> &Body {
+        &self.body
+    }
+
+    pub fn is_retry(&self) -> bool {
+        self.pass_count > 1
+    }
+
+    pub fn record_abstention(&mut self, node: NodeIndex, abstention: Abstention) {
+        self.abstentions.insert(node, abstention);
+    }
+
+    /// Scores the voters of the pass that committed the block. Those whose votes came after the quorum lose nothing.
+    pub fn record_commit(&self, context: &Context, roster: &mut Roster) {
+        roster.record_votes(&self.invited.intersection(&context.get_signers()), &context.get_signers());
+    }
+
+    pub fn plan_step(&mut self, context: &mut Context, roster: &mut Roster, channel: &Channel) -> PollOutcome {
+        let own_round = match &self.proposal.justification {
+            Justification::Notarized(notarization) => notarization.round,
+            _ => 0,
+        };
+        if let Some(notarized) = context.notarized.filter(|notarized| notarized.notarization.round > own_round) {
+            let fetched_from = self.fetched_from;
+            *self = Self { fetched_from, ..Self::new(notarized.body.clone(), Some(notarized.notarization.clone())) };
+        }
+        if self.proposal.round == 0 {
+            let gap = if context.highest_round == 0 { 1 } else { ROUND_GAP };
+            self.start_round(context.highest_round.saturating_add(gap));
+        } else if let Some(outcome) = self.review_pass(context, roster, channel) {
+            return outcome;
+        }
+        PollOutcome::Step(self.plan_pass(context, roster, channel))
+    }
+
+    fn start_round(&mut self, round: Round) {
+        self.proposal.round = round;
+        self.pass_count = 0;
+        self.abstentions.clear();
+    }
+
+    /// Moves to the next phase or round if the last pass calls for it. Returns a step that has to come before any poll.
+    fn review_pass(&mut self, context: &mut Context, roster: &mut Roster, channel: &Channel) -> Option<PollOutcome> {
+        let (counted, round) = (context.get_signers(), self.proposal.round);
+        let invited = std::mem::take(&mut self.invited);
+        // A pass in which hardly anyone voted says more about its directive than about the voters.
+        let is_informative = self.pass_count == 1 && 3 * invited.intersection(&counted).len() >= invited.len();
+        roster.record_votes(&if is_informative { invited } else { invited.intersection(&counted) }, &counted);
+        self.holders = self.holders.union(&counted);
+        if let (false, Some(candidate), Some(aggregate)) =
+            (self.proposal.is_notarized(), context.candidate, context.aggregate)
+        {
+            if candidate.is_notarized_by(context.ledger, &counted) {
+                let (needs_owners, excluded_depots) = (candidate.needs_owners, candidate.excluded_depots);
+                self.proposal.justification =
+                    Justification::Notarized(Notarization { round, needs_owners, excluded_depots, aggregate });
+                self.start_round(round);
+                return None;
+            }
+            let missing_owners = candidate.get_required_voters().difference(&counted);
+            if self.should_exclude(&missing_owners, context, channel) {
+                tracing::debug!(?missing_owners, "repeating the round without some depots");
+                roster.record_offences(&missing_owners, context.get_height());
+                self.proposal.justification = Justification::Acknowledged { round, aggregate };
+                self.start_round(round.saturating_add(1));
+                return None;
+            }
+        }
+        let lacks_quorum = counted.len() < context.ledger.committee().quorum();
+        let is_stuck = lacks_quorum && self.pass_count >= 2 && !std::mem::take(&mut self.is_after_detour);
+        self.abstentions.retain(|&node, _| !counted.contains(node));
+        let detour = is_stuck.then(|| self.plan_detour(context, channel)).flatten();
+        self.is_after_detour = detour.is_some();
+        detour
+    }
+
+    /// Returns whether to stop waiting for `missing_owners`, and repeat the round without their batches (rule B3).
+    fn should_exclude(&mut self, missing_owners: &NodeSet, context: &Context, channel: &Channel) -> bool {
+        let missing_count = missing_owners.len();
+        let has_progress = missing_count < std::mem::replace(&mut self.missing_owner_count, missing_count);
+        let has_declined =
+            missing_owners.iter().any(|owner| self.abstentions.get(&owner) == Some(&Abstention::Declined));
+        let is_pass_heard = 3 * context.get_signers().len() >= context.ledger.committee().quorum();
+        let is_mass_failure = missing_count >= MANY_MISSING_OWNERS && channel.get_common_loss() < 0.04;
+        let is_hopeless = match self.pass_count {
+            1 => false,
+            2 => has_declined || is_mass_failure,
+            pass_count => has_declined || !has_progress || pass_count >= MAX_OWNER_PASSES,
+        };
+        missing_count > 0 && is_pass_heard && is_hopeless
+    }
+
+    /// Acts on the reasons that nodes gave for not voting. Any of them may be a lie, so this happens only without a quorum.
+    fn plan_detour(&mut self, context: &mut Context, channel: &Channel) -> Option<PollOutcome> {
+        let (mut laggards, mut offers, mut highest_round) = (BTreeMap::new(), Vec::new(), None);
+        for (node, abstention) in std::mem::take(&mut self.abstentions) {
+            match abstention {
+                _ if context.suspects.contains(node) => {}
+                Abstention::Behind(height) => drop(laggards.insert(node, height)),
+                Abstention::HasNewer(bytes) if !self.fetched_from.contains(node) => offers.push((node, bytes)),
+                Abstention::StaleRound(round) if round >= self.proposal.round => {
+                    highest_round = highest_round.max(Some(round))
+                }
+                _ => {}
+            }
+        }
+        // The reasons take turns, so that lies of one kind cannot hide the truth of another.
+        for turn in self.pass_count..self.pass_count + 3 {
+            match (turn % 3, highest_round) {
+                (2, _) if !offers.is_empty() => {
+                    let (origin, bytes) = offers.into_iter().choose(context.rng)?;
+                    self.fetched_from.insert(origin);
+                    let transfer = channel.add_all_symbols(Transfer::sized_for(bytes.into()), 0.02);
+                    return Some(PollOutcome::Step(Step::Serve {
+                        origin,
+                        first_height: context.get_height(),
+                        transfer,
+                    }));
+                }
+                (0, _) if !laggards.is_empty() => return Some(PollOutcome::ServeLaggards(laggards)),
+                (1, Some(round)) if self.pass_count >= 3 => {
+                    self.start_round(
+                        round.min(self.proposal.round.saturating_add(MAX_ROUND_STEP / 2)).saturating_add(1),
+                    );
+                    return None;
+                }
+                _ => {}
+            }
+        }
+        None
+    }
+
+    fn plan_pass(&mut self, context: &mut Context, roster: &Roster, channel: &Channel) -> Step {
+        let is_retry = self.pass_count > 0;
+        let counted = if is_retry { context.get_signers() } else { roster.get_leader_set() };
+        let voters = self.pick_voters(&counted, context, roster, channel);
+        let mut poll = channel.build_poll(voters, is_retry);
+        let lacks_quorum = counted.len() < context.ledger.committee().quorum();
+        if lacks_quorum && (self.pass_count >= 3 || is_retry && roster.needs_open_windows(context.get_height())) {
+            poll.open_count = 12;
+        }
+        let symbol_count = usize::from(self.shape.symbol_count);
+        let transfer = if !std::mem::replace(&mut self.is_body_sent, true) {
+            channel.add_all_symbols(self.shape, BODY_FAILURE_PROBABILITY)
+        } else if !is_retry || voters.intersection(&roster.responsive_nodes()).is_subset(&self.holders) {
+            self.shape
+        } else if self.pass_count == 1 && 2 * self.holders.len() >= context.ledger.committee().quorum() {
+            channel.add_coded_symbols(self.shape, 2 + symbol_count / 5)
+        } else {
+            channel.add_all_symbols(self.shape, 0.1)
+        };
+        self.invited = voters;
+        self.pass_count += 1;
+        Step::Vote { proposal: self.proposal.clone(), transfer, poll }
+    }
+
+    /// Invites the depots whose votes are required, and enough likely voters. Later passes invite more nodes.
+    fn pick_voters(&self, counted: &NodeSet, context: &mut Context, roster: &Roster, channel: &Channel) -> NodeSet {
+        let committee = context.ledger.committee();
+        let uncounted = committee.members().difference(counted);
+        let needs_owners = self.proposal.justification == Justification::None;
+        let owners = if needs_owners { self.body.get_unsigned_depots().difference(counted) } else { NodeSet::new() };
+        let needed_count = committee.quorum().saturating_sub(counted.len());
+        if needed_count == 0 {
+            return owners;
+        }
+        let target_count =
+            (needed_count as f64 / (1.0 - channel.get_common_loss())) as usize + SPARE_VOTERS * (1 + self.pass_count);
+        let others = roster.pick_voters(
+            &uncounted.difference(&owners),
+            &self.holders,
+            target_count.saturating_sub(owners.len()),
+            context,
+        );
+        let likely_voters = owners.union(&others);
+        match self.pass_count {
+            0..=2 if likely_voters.len() >= needed_count => likely_voters,
+            pass_count if pass_count > 2 && pass_count % 2 == 1 => uncounted,
+            _ => likely_voters.union(&uncounted.intersection(&roster.responsive_nodes().union(&context.heard_nodes))),
+        }
+    }
+}

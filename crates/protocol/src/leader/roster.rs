@@ -1,0 +1,230 @@
+//! The leader's record of each node's conduct: whom it invites to vote, who relays, and who must sign its batches.
+
+use std::collections::BTreeMap;
+
+use rand::seq::{IteratorRandom, SliceRandom};
+use slotledger_crypto::{MAX_NODE_COUNT, NodeIndex, NodeSet};
+
+use super::Context;
+use crate::plan::{Plan, Purpose, Window};
+
+const RELAY_COUNT: usize = 8;
+/// One relay is replaced after this many blocks, to spread the duty and to reach nodes that the others cannot.
+const RELAY_ROTATION_BLOCKS: u64 = 8;
+/// Each new relay may be hostile, so rotation pauses this long after one was caught.
+const ROTATION_PAUSE_BLOCKS: u64 = 200;
+/// A relay is replaced when the leader hears less than this fraction of its windows.
+const MIN_RELAY_SCORE: f64 = 0.3;
+/// A node is invited to a first pass while it delivers at least this fraction of its votes.
+const MIN_VOTER_SCORE: f64 = 0.3;
+/// A depot that withholds its vote from its own batch twice within this many blocks must sign its batches.
+const OFFENCE_MEMORY_BLOCKS: u64 = 32;
+/// After a vote in an open window, retries keep open windows for this many blocks.
+const OPEN_WINDOW_BLOCKS: u64 = 20;
+
+struct Relay {
+    node: NodeIndex,
+    since_height: u64,
+    /// The running fraction of the relay's windows in which the leader heard it.
+    score: f64,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Offences {
+    count: u32,
+    last_height: u64,
+    signs_until_height: u64,
+}
+
+pub struct Roster {
+    leader: NodeIndex,
+    /// The nodes that answered in the last collection, and those of them that were at the leader's height.
+    responsive_nodes: NodeSet,
+    current_nodes: NodeSet,
+    /// The running fraction of each node's invitations that ended with its vote in the tally.
+    voter_scores: Vec<f64>,
+    relays: Vec<Relay>,
+    dismissed_relays: NodeSet,
+    next_rotation_height: u64,
+    /// The relay windows of the current plan by start time, and whether each was heard.
+    relay_windows: BTreeMap<i64, (NodeIndex, bool)>,
+    offences: BTreeMap<NodeIndex, Offences>,
+    open_windows_until_height: u64,
+}
+
+impl Roster {
+    pub fn new(leader: NodeIndex) -> Self {
+        Self {
+            leader,
+            responsive_nodes: NodeSet::new(),
+            current_nodes: NodeSet::new(),
+            voter_scores: vec![0.8; MAX_NODE_COUNT],
+            relays: Vec::new(),
+            dismissed_relays: NodeSet::new(),
+            next_rotation_height: 0,
+            relay_windows: BTreeMap::new(),
+            offences: BTreeMap::new(),
+            open_windows_until_height: 0,
+        }
+    }
+
+    /// Starts from `live_nodes`, which are all that a candidate knows to be working.
+    pub fn start_term(&mut self, live_nodes: NodeSet, context: &mut Context) {
+        self.set_responsive_nodes(live_nodes, live_nodes);
+        self.relays.clear();
+        self.next_rotation_height = context.get_height() + RELAY_ROTATION_BLOCKS;
+        self.renew_relays(context);
+    }
+
+    pub fn set_responsive_nodes(&mut self, responsive_nodes: NodeSet, current_nodes: NodeSet) {
+        (self.responsive_nodes, self.current_nodes) = (responsive_nodes, current_nodes);
+    }
+
+    pub fn responsive_nodes(&self) -> NodeSet {
+        self.responsive_nodes
+    }
+
+    /// Returns the set of only the leader, whose own vote needs no window.
+    pub fn get_leader_set(&self) -> NodeSet {
+        NodeSet::from_iter([self.leader])
+    }
+
+    pub fn count_current_nodes(&self) -> usize {
+        self.current_nodes.len()
+    }
+
+    pub fn start_plan(&mut self, plan: &Plan) {
+        let is_helping = |window: &&Window| {
+            matches!(window.purpose, Purpose::Directive | Purpose::Token | Purpose::Forward | Purpose::CodedSymbol)
+        };
+        let windows = plan.windows.iter().filter(is_helping);
+        self.relay_windows = windows.filter_map(|window| Some((window.start_us, (window.sender?, false)))).collect();
+    }
+
+    pub fn record_frame(&mut self, window: &Window) {
+        if let Some((_, is_heard)) = self.relay_windows.get_mut(&window.start_us) {
+            *is_heard = true;
+        }
+    }
+
+    pub fn finish_plan(&mut self) {
+        for (node, is_heard) in std::mem::take(&mut self.relay_windows).into_values() {
+            if let Some(relay) = self.relays.iter_mut().find(|relay| relay.node == node) {
+                relay.score += 0.1 * (f64::from(is_heard) - relay.score);
+            }
+        }
+    }
+
+    /// Stops using `node` as a relay, because data that it forwarded was wrong.
+    pub fn dismiss_relay(&mut self, node: NodeIndex, height: u64) {
+        self.dismissed_relays.insert(node);
+        self.next_rotation_height = height + ROTATION_PAUSE_BLOCKS;
+    }
+
+    /// Returns a weight for the word of `node`, which grows with the time for which it has relayed without fault.
+    pub fn get_relay_trust(&self, node: NodeIndex, height: u64) -> u64 {
+        self.relays.iter().find(|relay| relay.node == node).map_or(0, |relay| 4 + (height - relay.since_height).min(3))
+    }
+
+    /// Replaces the relays that failed, and now and then the one that has served longest.
+    pub fn renew_relays(&mut self, context: &mut Context) {
+        let height = context.get_height();
+        let is_caught = |relay: &Relay| context.suspects.contains(relay.node) || relay.score < MIN_RELAY_SCORE;
+        let caught: Vec<_> = self.relays.iter().filter(|relay| is_caught(relay)).map(|relay| relay.node).collect();
+        caught.into_iter().for_each(|node| self.dismiss_relay(node, height));
+        let mut peers =
+            self.current_nodes.intersection(&context.ledger.committee().members()).difference(&context.suspects);
+        peers.remove(self.leader);
+        if peers.difference(&self.dismissed_relays).len() < RELAY_COUNT.min(peers.len().div_ceil(2)) {
+            self.dismissed_relays = NodeSet::new();
+        }
+        let eligible = peers.difference(&self.dismissed_relays);
+        self.relays.retain(|relay| eligible.contains(relay.node));
+        if height >= self.next_rotation_height && self.relays.len() == RELAY_COUNT {
+            self.next_rotation_height = height + RELAY_ROTATION_BLOCKS;
+            self.relays.remove(0);
+        }
+        let serving: NodeSet = self.relays.iter().map(|relay| relay.node).collect();
+        let mut newcomers: Vec<_> = eligible.difference(&serving).iter().collect();
+        newcomers.shuffle(context.rng);
+        newcomers.sort_by_key(|&node| self.voter_scores[usize::from(node)] < 0.75);
+        let vacancy_count = RELAY_COUNT - self.relays.len();
+        self.relays.extend(newcomers.into_iter().take(vacancy_count).map(|node| Relay {
+            node,
+            since_height: height,
+            score: 0.7,
+        }));
+    }
+
+    pub fn shuffle_relays(&mut self, context: &mut Context) -> Vec<NodeIndex> {
+        let is_lost = |relay: &Relay| {
+            context.suspects.contains(relay.node)
+                || self.dismissed_relays.contains(relay.node)
+                || !self.responsive_nodes.contains(relay.node)
+        };
+        if self.relays.iter().any(is_lost) {
+            self.renew_relays(context);
+        }
+        let mut nodes: Vec<_> = self.relays.iter().map(|relay| relay.node).collect();
+        nodes.shuffle(context.rng);
+        nodes
+    }
+
+    /// Returns a node that should have all committed blocks.
+    pub fn pick_server(&self, context: &mut Context) -> NodeIndex {
+        self.relays.iter().choose(context.rng).map_or(self.leader, |relay| relay.node)
+    }
+
+    pub fn record_votes(&mut self, invited: &NodeSet, counted: &NodeSet) {
+        for node in invited.iter() {
+            let score = &mut self.voter_scores[usize::from(node)];
+            *score += 0.3 * (f64::from(counted.contains(node)) - *score);
+        }
+        self.responsive_nodes = self.responsive_nodes.union(counted);
+        self.current_nodes = self.current_nodes.union(counted);
+    }
+
+    /// Returns up to `count` of `nodes` that are likely to vote, those in `preferred` first.
+    pub fn pick_voters(&self, nodes: &NodeSet, preferred: &NodeSet, count: usize, context: &mut Context) -> NodeSet {
+        let get_score = |node: NodeIndex| self.voter_scores[usize::from(node)];
+        let candidates =
+            nodes.intersection(&self.current_nodes).difference(&context.suspects).union(&nodes.intersection(preferred));
+        let mut voters: Vec<_> =
+            candidates.iter().filter(|&node| preferred.contains(node) || get_score(node) >= MIN_VOTER_SCORE).collect();
+        voters.shuffle(context.rng);
+        voters.sort_by_key(|&node| (!preferred.contains(node), ((1.0 - get_score(node)) * 4.0) as u8));
+        voters.into_iter().take(count).collect()
+    }
+
+    pub fn record_open_vote(&mut self, height: u64) {
+        self.open_windows_until_height = height + OPEN_WINDOW_BLOCKS;
+    }
+
+    /// Returns whether votes have lately needed open windows, which suggests aimed jamming.
+    pub fn needs_open_windows(&self, height: u64) -> bool {
+        height < self.open_windows_until_height
+    }
+
+    /// Records that a round had to be repeated for lack of the votes of `depots` on their own batches.
+    pub fn record_offences(&mut self, depots: &NodeSet, height: u64) {
+        for depot in depots.iter() {
+            let offences = self.offences.entry(depot).or_default();
+            let is_repeated = offences.count > 0 && height <= offences.signs_until_height + OFFENCE_MEMORY_BLOCKS;
+            offences.count = if is_repeated { offences.count + 1 } else { 1 };
+            let penalty_blocks = if is_repeated { 8 << (2 * (offences.count - 2).min(4)) } else { 0 };
+            (offences.last_height, offences.signs_until_height) = (height, height + penalty_blocks);
+        }
+    }
+
+    pub fn get_signing_depots(&self, height: u64) -> NodeSet {
+        self.offences
+            .iter()
+            .filter(|(_, offences)| height <= offences.signs_until_height)
+            .map(|(&depot, _)| depot)
+            .collect()
+    }
+
+    pub fn was_lately_excluded(&self, depot: NodeIndex, height: u64) -> bool {
+        self.offences.get(&depot).is_some_and(|offences| height <= offences.last_height + 3)
+    }
+}

@@ -1,0 +1,23 @@
+//! The node core: a deterministic state machine with no I/O, clock or threads.
+//!
+//! A driver gives a [`Node`] received frames, timer expiries, submitted entries and completed disk syncs, and after
+//! each of them drains [`Node::poll_output`]. The real node and the simulator are such drivers. Rule numbers in
+//! comments refer to `docs/protocol.md`.
+
+mod api;
+mod appeals;
+pub mod erasure;
+mod leader;
+mod node;
+mod pacemaker;
+mod peers;
+pub mod plan;
+pub mod proposal;
+mod queue;
+pub mod ring;
+pub mod statement;
+mod tally;
+pub mod wire;
+
+pub use api::*;
+pub use node::{Node, SetupError};

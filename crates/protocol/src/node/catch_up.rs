@@ -1,0 +1,126 @@
+//! Sends and receives committed blocks and locks in serve steps (rule S1).
+
+use slotledger_crypto::{NodeIndex, NodeSet};
+use slotledger_ledger::{Certificate, get_finalize_message};
+
+use super::Node;
+use crate::erasure::Assembler;
+use crate::proposal::Candidate;
+use crate::wire::{Justification, NotarizedBody, Proposal, Served, ServedBlock, Symbol, Transfer, decode, encode};
+
+/// The size up to which a node offers several blocks to a leader that lags.
+pub(super) const MAX_FETCH_BYTES: usize = 4_000;
+/// The bytes that a list of blocks needs beside the blocks, and the longest list for which that holds.
+const BLOCK_LIST_HEADER_BYTES: usize = 2;
+const MAX_SERVED_BLOCKS: usize = 127;
+
+/// A served object on its way in or out.
+pub struct ServeTransfer {
+    first_height: u64,
+    capacity_bytes: usize,
+    assembler: Assembler,
+}
+
+impl Node {
+    pub(super) fn follow_serve(
+        &mut self,
+        leader_height: u64,
+        origin: NodeIndex,
+        first_height: u64,
+        transfer: &Transfer,
+    ) {
+        let is_continued = !transfer.has_sources
+            && self.serve_transfer.as_ref().is_some_and(|served| {
+                (served.assembler.origin(), served.first_height) == (origin, first_height)
+                    && served.assembler.has_shape(transfer)
+            });
+        if !is_continued {
+            let needs_object = self.get_next_height() < leader_height || self.get_next_height() == first_height;
+            self.serve_transfer = (needs_object || !self.own_windows.is_empty()).then(|| ServeTransfer {
+                first_height,
+                capacity_bytes: transfer.get_capacity_bytes(),
+                assembler: Assembler::new(origin, transfer, None),
+            });
+        }
+    }
+
+    /// Returns the assembler of the served object. An origin fills it as late as possible, since the certificate of the
+    /// last block may arrive after the directive.
+    pub(super) fn prepare_served_object(&mut self) -> Option<&Assembler> {
+        let served = self.serve_transfer.as_ref()?;
+        if served.assembler.origin() == self.index && served.assembler.object().is_none() {
+            let (object, _) = self.build_served_object(served.first_height, served.capacity_bytes)?;
+            self.serve_transfer.as_mut()?.assembler.set_object(object);
+        }
+        self.serve_transfer.as_ref().map(|served| &served.assembler)
+    }
+
+    /// Encodes at least one block from `first_height` on, and more up to `max_bytes`, or else the notarized block at
+    /// that height. Also returns the number of committed blocks in the object.
+    pub(super) fn build_served_object(&self, first_height: u64, max_bytes: usize) -> Option<(Vec<u8>, u64)> {
+        if first_height == self.get_next_height() {
+            let notarized = self.height_state.durable.notarized.clone()?;
+            return Some((encode(&Served::Notarized(Box::new(notarized))), 0));
+        }
+        let (mut blocks, mut total_bytes) = (Vec::new(), BLOCK_LIST_HEADER_BYTES);
+        for height in (first_height..=self.ledger.height()).take(MAX_SERVED_BLOCKS) {
+            let last_block = self.last_commit.block.as_ref().filter(|certified| certified.block.height == height);
+            let Some(block) = last_block.cloned().or_else(|| self.block_store.get_block(height)).map(ServedBlock::from)
+            else {
+                break;
+            };
+            total_bytes += encode(&block).len();
+            if total_bytes > max_bytes && !blocks.is_empty() {
+                break;
+            }
+            blocks.push(block);
+        }
+        let block_count = blocks.len() as u64;
+        (block_count > 0).then(|| (encode(&Served::Blocks(blocks)), block_count))
+    }
+
+    pub(super) fn handle_served_symbol(&mut self, sender: NodeIndex, symbol: &Symbol, window_start_us: i64) {
+        let Some(served) = self.serve_transfer.as_mut().filter(|served| served.assembler.object().is_none()) else {
+            return;
+        };
+        // An origin that is not the leader could frame the relays, so wrong symbols here make nobody a suspect.
+        served.assembler.add_symbol(sender, window_start_us, symbol, &self.peers.suspects());
+        let first_height = served.first_height;
+        match served.assembler.object().map(decode) {
+            Some(Ok(Served::Blocks(blocks))) => {
+                let known_count =
+                    self.get_next_height().checked_sub(first_height).map_or(usize::MAX, |count| count as usize);
+                blocks.into_iter().skip(known_count).try_for_each(|block| self.commit_served_block(block));
+            }
+            Some(Ok(Served::Notarized(notarized))) if first_height == self.get_next_height() => {
+                self.adopt_notarized(*notarized)
+            }
+            _ => {}
+        }
+    }
+
+    /// Commits `served` as the next block. Returns `None` if it is not, or its certificate is invalid.
+    fn commit_served_block(&mut self, served: ServedBlock) -> Option<()> {
+        let ServedBlock { batches, round, aggregate } = served;
+        let block = batches.to_block(self.get_next_height(), &NodeSet::new());
+        let execution = self.ledger.execute(&block).ok()?;
+        let message = get_finalize_message(
+            &self.ledger.chain_id(),
+            block.height,
+            round,
+            &execution.block_hash,
+            &execution.state_root,
+        );
+        let is_certified = aggregate.signers.len() >= self.ledger.committee().quorum()
+            && self.get_verifier().verify_aggregate(&message, &aggregate);
+        is_certified.then(|| self.commit_block(block, execution, Certificate { round, aggregate }))
+    }
+
+    fn adopt_notarized(&mut self, notarized: NotarizedBody) {
+        let justification = Justification::Notarized(notarized.notarization.clone());
+        let proposal = Proposal { round: notarized.notarization.round, body_checksum: [0; 8], justification };
+        if Candidate::evaluate(&self.ledger, &self.scheme, notarized.body.clone(), &proposal).is_ok() {
+            self.height_state.keep_if_latest(notarized);
+        }
+    }
+}

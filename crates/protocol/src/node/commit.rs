@@ -1,0 +1,94 @@
+//! Commits a block and moves to the next height (rule V6).
+
+use slotledger_crypto::Aggregate;
+use slotledger_ledger::{Block, Certificate, CertifiedBlock, Execution};
+
+use super::Node;
+use crate::queue::count_entry_bytes;
+use crate::wire::{ShortHeight, Token};
+use crate::{Commit, OwnEntry, Write};
+
+pub struct LastCommit {
+    /// The time of the last commit, or of the boot.
+    pub time_us: i64,
+    /// The block, which may not be on disk yet.
+    pub block: Option<CertifiedBlock>,
+    /// Its certificate as a token, if this node took part in its round.
+    pub token: Option<Token>,
+}
+
+impl LastCommit {
+    pub fn new(boot_us: i64) -> Self {
+        Self { time_us: boot_us, block: None, token: None }
+    }
+}
+
+impl Node {
+    /// Commits the ballot's block. The caller has verified that `aggregate` is a quorum's finalize votes on it.
+    pub(super) fn commit_ballot(&mut self, aggregate: Aggregate) {
+        let Some(ballot) = self.height_state.ballot.take() else { return };
+        let height = ballot.candidate.block.height;
+        let proposed_us = self
+            .height_state
+            .body_transfer
+            .as_ref()
+            .filter(|body| body.height == height)
+            .and_then(|body| body.proposed_us);
+        if proposed_us.is_some_and(|proposed_us| self.appeals.judge_block(&ballot.candidate, proposed_us)) {
+            tracing::warn!(height, "the leader ignored an appeal");
+            self.pacemaker.condemn_leader(self.now_us);
+        }
+        let certificate = Certificate { round: ballot.proposal.round, aggregate };
+        self.commit_block(ballot.candidate.block, ballot.candidate.execution, certificate);
+        self.last_commit.token =
+            Some(Token { statement_tag: ballot.finalize_tally.tag(), height: ShortHeight::new(height), aggregate });
+    }
+
+    /// Applies `block`, whose certificate the caller has verified, and asks for it to be stored.
+    pub(super) fn commit_block(&mut self, block: Block, execution: Execution, certificate: Certificate) {
+        let (block_hash, state_root, outcomes) =
+            (execution.block_hash, execution.state_root, execution.outcomes.clone());
+        let committee = self.ledger.committee().clone();
+        self.ledger.apply(execution);
+        if *self.ledger.committee() != committee {
+            // Appeals may be signed with keys that no longer count.
+            self.appeals.clear();
+            self.pacemaker.set_node_count(&self.ledger.chain_id(), self.ledger.committee().node_count());
+        }
+        self.link_keys.follow_ledger(&self.ledger, self.index, &self.secret_key);
+        block.batches.iter().for_each(|batch| self.appeals.remove(batch.depot));
+
+        let (own_entries, has_boot_entry) = self.resolve_own_entries(&block);
+        self.record_inclusion(block.batches.iter().any(|batch| batch.depot == self.index));
+        self.pacemaker
+            .record_commit(self.now_us, block.batches.iter().map(|batch| count_entry_bytes(&batch.entries)).sum());
+        self.clock.handle_commit(self.now_us);
+        self.peers.expire_suspects(self.now_us);
+
+        let block = CertifiedBlock { block, block_hash, state_root, certificate };
+        self.last_commit = LastCommit { time_us: self.now_us, block: Some(block.clone()), token: None };
+        self.request_write(Write::Commit(Box::new(Commit { block, outcomes, own_entries })));
+        self.height_state.advance_past(self.ledger.height());
+        if has_boot_entry {
+            self.complete_recovery();
+        }
+        self.collection.expects_inclusion = !self.get_sendable_entries().is_empty();
+        self.update_ballot();
+    }
+
+    /// Matches this depot's entries in `block` with its queue. Also returns whether the block has its boot entry.
+    fn resolve_own_entries(&mut self, block: &Block) -> (Vec<OwnEntry>, bool) {
+        let first_index =
+            block.batches.iter().take_while(|batch| batch.depot < self.index).map(|batch| batch.entries.len()).sum();
+        let entries =
+            block.batches.iter().find(|batch| batch.depot == self.index).map_or(&[][..], |batch| &batch.entries);
+        let tickets = self.queue.resolve_batch(entries);
+        let own_entries: Vec<_> = (first_index..)
+            .zip(entries.iter().zip(tickets))
+            .filter(|(_, (entry, _))| Some(*entry) != self.recovery.boot_entry())
+            .map(|(index, (entry, ticket))| OwnEntry { index, entry: entry.clone(), ticket })
+            .collect();
+        let has_boot_entry = own_entries.len() < entries.len();
+        (own_entries, has_boot_entry)
+    }
+}

@@ -1,0 +1,96 @@
+//! Connects the [`Leader`](crate::leader::Leader) to its node: reports each step's result, and signs the next directive.
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use slotledger_crypto::Aggregate;
+
+use super::Node;
+use crate::Event;
+use crate::leader::Context;
+use crate::plan::{Plan, Purpose};
+use crate::ring::{BYTE_US, LEAD_US};
+use crate::statement::get_directive_message;
+use crate::wire::{Directive, SignedDirective, Step};
+
+/// The time after a plan's end by which its last frame has reached the leader.
+const DELIVERY_US: i64 = 1_500;
+/// The time that the leader allows itself for verifying votes and building the next directive.
+const DECISION_US: i64 = 4_000;
+
+impl Node {
+    /// Returns the time at which this node, if it leads, decides on the next step.
+    pub(super) fn get_leader_decision_us(&self) -> Option<i64> {
+        self.leader.as_ref()?;
+        Some(
+            self.plan
+                .as_ref()
+                .and_then(|plan| self.clock.to_local_us(plan.end_us + DELIVERY_US))
+                .unwrap_or(self.now_us),
+        )
+    }
+
+    pub(super) fn lead_next_step(&mut self) {
+        let aggregate = self.sum_step_votes();
+        let Some(mut leader) = self.leader.take() else { return };
+        let is_elected = self.pacemaker.is_term_of(&leader.claim());
+        let may_lead = match is_elected {
+            true => !self.pacemaker.is_deposed(self.now_us),
+            false => self
+                .get_current_slot()
+                .is_some_and(|slot| self.pacemaker.may_continue(&leader.claim(), slot.wrapping_add(4))),
+        };
+        if !may_lead || !self.is_member() || !self.clock.is_synchronized() {
+            tracing::debug!("stepping down");
+            return;
+        }
+        let mut rng = ChaCha8Rng::from_seed(self.rng.random());
+        let directive = leader.plan_next_step(&mut Context {
+            ledger: &self.ledger,
+            scheme: &self.scheme,
+            rng: &mut rng,
+            now_us: self.now_us,
+            is_elected,
+            heard_nodes: self.get_heard_nodes(self.now_us),
+            suspects: self.peers.suspects(),
+            appeals: &self.appeals,
+            highest_round: self.height_state.durable.voter.highest_round(),
+            notarized: self.height_state.durable.notarized.as_ref(),
+            candidate: self.height_state.get_candidate(),
+            aggregate,
+            measure_blocks: &|first_height, max_bytes| {
+                self.build_served_object(first_height, max_bytes)
+                    .map(|(object, block_count)| (object.len(), block_count))
+            },
+        });
+        if let Some(plan) = directive.and_then(|directive| self.sign_directive(directive)) {
+            let (height, step, duration_us) =
+                (plan.signed.directive.height, plan.step().kind(), plan.end_us - plan.start_us);
+            let window_count = plan.windows.iter().filter(|window| window.purpose == Purpose::Vote).count();
+            tracing::debug!(height, ?step, duration_us, window_count, "issued a directive");
+            self.emit_event(Event::StepStarted { height, step, duration_us, window_count });
+            leader.start_plan(&plan);
+            self.leader = Some(leader);
+            self.install_plan(plan);
+        }
+    }
+
+    fn sign_directive(&self, directive: Directive) -> Option<Plan> {
+        let start_tick = (self.clock.to_grid_us(self.now_us)? + LEAD_US + DECISION_US).div_euclid(BYTE_US);
+        let signature = self.sign(&get_directive_message(&self.ledger.chain_id(), &directive, start_tick * BYTE_US));
+        let plan =
+            Plan::new(SignedDirective { start_tick: start_tick as u16, directive, signature }, start_tick * BYTE_US);
+        if plan.is_none() {
+            tracing::error!("the plan is too large to transmit; stepping down");
+        }
+        plan
+    }
+
+    /// Sums the votes of the step that has just ended, and commits or starts the term if they suffice.
+    fn sum_step_votes(&mut self) -> Option<Aggregate> {
+        let statement_tag = match self.plan.as_ref()?.step() {
+            Step::Elect { .. } => self.election.as_ref()?.tally.tag(),
+            _ => self.height_state.ballot.as_mut()?.get_current_tally().tag(),
+        };
+        self.sum_votes(statement_tag)
+    }
+}

@@ -1,0 +1,300 @@
+//! One node: its state and the calls that a driver makes. The submodules each add one of its duties.
+
+mod aggregation;
+mod catch_up;
+mod collection;
+mod commit;
+mod election;
+mod leading;
+mod link;
+mod receive;
+mod recovery;
+mod status;
+mod transmit;
+mod voting;
+
+use std::collections::VecDeque;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use slotledger_clock::GridClock;
+use slotledger_crypto::{NodeIndex, NodeSet, Scheme, SecretKey, Signature};
+use slotledger_ledger::{EncodedEntry, Ledger};
+
+use crate::appeals::Appeals;
+use crate::leader::Leader;
+use crate::pacemaker::Pacemaker;
+use crate::peers::Peers;
+use crate::plan::{Plan, Window};
+use crate::queue::Queue;
+use crate::ring::{LEAD_US, Ring, SLOT_US, get_slot};
+use crate::tally::Verifier;
+use crate::{BlockStore, Counters, Event, Options, Output, Setup, SubmitError, Ticket, Write, WriteId};
+use catch_up::ServeTransfer;
+use collection::Collection;
+use commit::LastCommit;
+use election::Election;
+use link::LinkKeys;
+use recovery::Recovery;
+use voting::HeightState;
+
+/// The reason why a node cannot start from its disk.
+#[derive(Debug, thiserror::Error)]
+pub enum SetupError {
+    /// The voting state is from a later release.
+    #[error("the stored voting state has format version {0}, which this release cannot read")]
+    UnknownVersion(u8),
+    /// The voting state does not decode.
+    #[error("the stored voting state is corrupt: {0}")]
+    CorruptVotingState(#[from] crate::wire::WireError),
+    /// The voting state is ahead of the blocks, so blocks are missing from the disk.
+    #[error("the stored voting state is for height {voting_height}, but the stored ledger ends at {ledger_height}")]
+    MissingBlocks {
+        /// The height of the stored votes.
+        voting_height: u64,
+        /// The height of the last stored block.
+        ledger_height: u64,
+    },
+}
+
+/// The deterministic core of one depot's node. All `_us` arguments are times on the node's own clock.
+pub struct Node {
+    index: NodeIndex,
+    secret_key: SecretKey,
+    scheme: Scheme,
+    options: Options,
+    rng: ChaCha8Rng,
+    ledger: Ledger,
+    block_store: Box<dyn BlockStore>,
+    link_keys: LinkKeys,
+
+    /// The time of the latest call.
+    now_us: i64,
+    clock: GridClock,
+    /// The clock's generation when the state that depends on the grid was last reset.
+    grid_generation: u64,
+    grid_joined_us: i64,
+    ring: Ring,
+    /// The time of the next wake-up, which comes once per slot.
+    next_tick_us: i64,
+    /// The last slot whose owner's window this node has decided on.
+    last_ticked_slot: Option<u32>,
+    extra_beacon_slot: Option<u32>,
+
+    plan: Option<Plan>,
+    /// This node's windows in `plan` that are still to come.
+    own_windows: VecDeque<Window>,
+    pacemaker: Pacemaker,
+    election: Option<Election>,
+    /// Present while this node leads or asks to.
+    leader: Option<Box<Leader>>,
+    peers: Peers,
+    offenders: NodeSet,
+
+    recovery: Recovery,
+    queue: Queue,
+    collection: Collection,
+    appeals: Appeals,
+    height_state: HeightState,
+    last_commit: LastCommit,
+    serve_transfer: Option<ServeTransfer>,
+
+    outputs: VecDeque<Output>,
+    last_write_id: WriteId,
+    synced_id: WriteId,
+    counters: Counters,
+}
+
+impl Node {
+    /// Boots a node.
+    pub fn new(setup: Setup, now_us: i64) -> Result<Self, SetupError> {
+        let Setup {
+            index,
+            secret_key,
+            link_key,
+            scheme,
+            ledger,
+            voting_state,
+            pending_entries,
+            block_store,
+            seed,
+            options,
+        } = setup;
+        let mut rng = ChaCha8Rng::from_seed(seed);
+        let node_count = ledger.committee().node_count();
+        let clock = GridClock::new(now_us, index, node_count, rng.random());
+        Ok(Self {
+            height_state: HeightState::restore(voting_state.as_deref(), ledger.height())?,
+            recovery: Recovery::new(rng.random(), voting_state.is_some()),
+            link_keys: LinkKeys::new(link_key, &ledger, index, &secret_key),
+            grid_generation: clock.generation(),
+            grid_joined_us: now_us,
+            ring: Ring::new(ledger.chain_id()),
+            pacemaker: Pacemaker::new(&ledger.chain_id(), node_count, now_us),
+            queue: Queue::new(pending_entries),
+            last_commit: LastCommit::new(now_us),
+            index,
+            secret_key,
+            scheme,
+            options,
+            rng,
+            ledger,
+            block_store,
+            now_us,
+            clock,
+            next_tick_us: now_us,
+            last_ticked_slot: None,
+            extra_beacon_slot: None,
+            plan: None,
+            own_windows: VecDeque::new(),
+            election: None,
+            leader: None,
+            peers: Peers::new(),
+            offenders: NodeSet::new(),
+            collection: Collection::default(),
+            appeals: Appeals::default(),
+            serve_transfer: None,
+            outputs: VecDeque::new(),
+            last_write_id: 0,
+            synced_id: 0,
+            counters: Counters::default(),
+        })
+    }
+
+    /// Returns the time at which [`Node::handle_timer`] is next due. Any call may change it.
+    pub fn next_timer_us(&self) -> i64 {
+        let window_us = self.own_windows.front().and_then(|window| self.clock.to_local_us(window.start_us - LEAD_US));
+        [window_us, self.get_leader_decision_us()]
+            .into_iter()
+            .flatten()
+            .fold(self.next_tick_us, i64::min)
+            .max(self.now_us + 1)
+    }
+
+    /// Does the work that is due at `now_us`. An early call is harmless.
+    pub fn handle_timer(&mut self, now_us: i64) {
+        self.now_us = now_us;
+        if now_us >= self.next_tick_us {
+            self.handle_tick();
+        }
+        if self.get_leader_decision_us().is_some_and(|decision_us| now_us >= decision_us) {
+            self.lead_next_step();
+        }
+        self.transmit_due_windows();
+    }
+
+    /// Accepts an entry of this depot. The node emits [`Write::Pending`] for it at once.
+    pub fn submit(&mut self, ticket: Ticket, entry: EncodedEntry) -> Result<(), SubmitError> {
+        if !self.is_recovered() {
+            return Err(SubmitError::NotRecovered);
+        }
+        self.queue.check_room(&entry)?;
+        let write_id = self.request_write(Write::Pending(ticket, entry.clone()));
+        self.queue.push(ticket, entry, write_id);
+        Ok(())
+    }
+
+    /// Reports that the write `id` and all earlier ones are on disk.
+    pub fn handle_synced(&mut self, id: WriteId) {
+        self.synced_id = self.synced_id.max(id);
+        self.release_synced_vote();
+    }
+
+    /// Returns the next request to the driver.
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+
+    /// Returns the committed state. It is ahead of the disk by the commits that are not synced yet.
+    pub fn ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+
+    /// Returns the node's view of the slot grid.
+    pub fn clock(&self) -> &GridClock {
+        &self.clock
+    }
+
+    /// Returns the latest plan that the node follows.
+    pub fn plan(&self) -> Option<&Plan> {
+        self.plan.as_ref()
+    }
+
+    /// Runs once per slot, one lead time before the slot starts.
+    fn handle_tick(&mut self) {
+        self.extra_beacon_slot = self.clock.poll(self.now_us).or(self.extra_beacon_slot);
+        self.check_grid_generation();
+        let Some(grid_us) = self.clock.to_grid_us(self.now_us) else {
+            self.next_tick_us = self.now_us + SLOT_US;
+            return;
+        };
+        let slot_start_us = (grid_us + LEAD_US + SLOT_US / 10).div_euclid(SLOT_US) * SLOT_US;
+        self.next_tick_us = self.now_us + slot_start_us + SLOT_US - LEAD_US - grid_us;
+        let slot = get_slot(slot_start_us);
+        if self.last_ticked_slot.replace(slot) != Some(slot) && slot_start_us > grid_us {
+            self.transmit_in_owner_window(slot, slot_start_us);
+        }
+        self.update_recovery();
+        self.start_candidacy_if_due(slot);
+    }
+
+    /// Plans and terms are times on one grid, so they mean nothing on another.
+    fn check_grid_generation(&mut self) {
+        if self.grid_generation != self.clock.generation() {
+            (self.grid_generation, self.grid_joined_us) = (self.clock.generation(), self.now_us);
+            self.pacemaker = Pacemaker::new(&self.ledger.chain_id(), self.ledger.committee().node_count(), self.now_us);
+            (self.plan, self.election, self.leader) = (None, None, None);
+            self.own_windows.clear();
+            self.next_tick_us = self.now_us;
+        }
+    }
+
+    fn request_write(&mut self, write: Write) -> WriteId {
+        self.last_write_id += 1;
+        self.outputs.push_back(Output::Write { id: self.last_write_id, write });
+        self.last_write_id
+    }
+
+    fn emit_event(&mut self, event: Event) {
+        self.outputs.push_back(Output::Event(event));
+    }
+
+    fn sign(&self, message: &[u8]) -> Signature {
+        self.scheme.sign(&self.secret_key, message)
+    }
+
+    fn get_verifier(&self) -> Verifier<'_> {
+        Verifier::new(&self.ledger, &self.scheme)
+    }
+
+    /// Returns the height that the node is working on.
+    fn get_next_height(&self) -> u64 {
+        self.ledger.height() + 1
+    }
+
+    fn get_current_slot(&self) -> Option<u32> {
+        self.clock.to_grid_us(self.now_us).map(get_slot)
+    }
+
+    fn is_lagging(&self) -> bool {
+        self.peers.is_ahead_of(self.ledger.height())
+    }
+
+    /// Returns whether the committee at this node's height has this node with its key.
+    fn is_member(&self) -> bool {
+        let committee = self.ledger.committee();
+        committee.members().contains(self.index)
+            && committee.public_keys()[usize::from(self.index)] == self.secret_key.public_key()
+    }
+
+    /// Returns the members that were heard during the last two rotations, this node included.
+    fn get_heard_nodes(&self, now_us: i64) -> NodeSet {
+        let mut heard_nodes = self.peers.get_heard_nodes(now_us - self.get_hearing_period_us());
+        heard_nodes.insert(self.index);
+        heard_nodes.intersection(&self.ledger.committee().members())
+    }
+
+    fn get_hearing_period_us(&self) -> i64 {
+        (2 * self.ledger.committee().node_count() as i64 + 50) * SLOT_US
+    }
+}

@@ -1,0 +1,132 @@
+//! Decides what to send in each of the node's windows.
+
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use super::Node;
+use crate::Output;
+use crate::plan::{Purpose, Window};
+use crate::ring::{LEAD_US, get_airtime_us, get_owner_payload_bytes, get_slot};
+use crate::statement::get_beacon_message;
+use crate::wire::{BeaconFrame, Frame, ShortHeight, Step};
+
+/// The radio drops a frame that it gets less than 15 ms ahead.
+pub(super) const MIN_LEAD_US: i64 = 15_500;
+/// For this long after a commit, owners pass on its certificate.
+const COMMIT_RELAY_US: i64 = 700_000;
+/// One in this many owners with no token to pass on sends the term instead of a beacon.
+const TERM_RELAY_PERIOD: u32 = 3;
+/// The number of open windows in which a node sends the same frame.
+const OPEN_WINDOW_PICKS: usize = 2;
+
+impl Node {
+    /// Sends the owner's frame if this node owns `slot`, or an extra beacon if the clock asked for one.
+    pub(super) fn transmit_in_owner_window(&mut self, slot: u32, slot_start_us: i64) {
+        let ring_size = self.get_ring_size();
+        let frame = if self.extra_beacon_slot.take_if(|beacon_slot| *beacon_slot == slot).is_some() {
+            self.build_beacon(slot)
+        } else if self.clock.is_synchronized() && self.ring.get_owner(slot, ring_size) == self.index {
+            self.build_owner_frame(slot)
+        } else {
+            return;
+        };
+        self.transmit(&frame, slot_start_us, get_owner_payload_bytes(ring_size));
+    }
+
+    /// Chooses the most useful content for the owner's window (rule G2).
+    fn build_owner_frame(&mut self, slot: u32) -> Frame {
+        if let Some(appeal) = self.build_own_appeal() {
+            return appeal;
+        }
+        let is_polling =
+            self.plan.as_ref().is_some_and(|plan| plan.step().poll().is_some() && get_slot(plan.end_us) + 1 >= slot);
+        let has_token = is_polling || self.now_us - self.last_commit.time_us < COMMIT_RELAY_US;
+        let relays_appeal = !has_token || self.rng.random_bool(0.5);
+        let appeal = relays_appeal.then(|| self.build_relayed_appeal()).flatten();
+        let frame = appeal.or_else(|| has_token.then(|| self.build_token()).flatten());
+        let has_live_term = slot.is_multiple_of(TERM_RELAY_PERIOD) && !self.pacemaker.has_failed(self.now_us);
+        let term = self.pacemaker.term().filter(|_| has_live_term).map(|term| Frame::Term(*term));
+        frame.or(term).unwrap_or_else(|| self.build_beacon(slot))
+    }
+
+    fn build_beacon(&self, slot: u32) -> Frame {
+        let is_established = self.clock.is_established(self.now_us);
+        let signature = self.sign(&get_beacon_message(&self.ledger.chain_id(), self.index, slot, is_established));
+        Frame::Beacon(BeaconFrame { slot, is_established, height: ShortHeight::new(self.ledger.height()), signature })
+    }
+
+    /// Returns the aggregate that the current step needs: its running token, or else the last commit's certificate.
+    fn build_token(&mut self) -> Option<Frame> {
+        let directive = &self.plan.as_ref()?.signed.directive;
+        match directive.step {
+            Step::Elect { .. } => self.build_election_token(),
+            Step::Vote { .. } if directive.height >= self.get_next_height() => self.build_vote_token(),
+            _ => self.last_commit.token.clone().map(Frame::Token),
+        }
+    }
+
+    /// Picks some of the plan's open windows with the node's secret randomness, so that no jammer can aim at them.
+    pub(super) fn pick_open_windows(&mut self) {
+        let Some(plan) = &self.plan else { return };
+        let is_invited =
+            plan.step().poll().map_or_else(|| self.needs_open_chunk_window(), |poll| poll.voters.contains(self.index));
+        if is_invited {
+            let open_windows: Vec<_> = plan.windows.iter().filter(|window| window.sender.is_none()).copied().collect();
+            self.own_windows.extend(open_windows.choose_multiple(&mut self.rng, OPEN_WINDOW_PICKS));
+            self.own_windows.make_contiguous().sort_by_key(|window| window.start_us);
+        }
+    }
+
+    pub(super) fn transmit_due_windows(&mut self) {
+        let Some(grid_us) = self.clock.to_grid_us(self.now_us) else { return };
+        // The margin covers rounding between the two time scales.
+        while let Some(window) = self.own_windows.pop_front_if(|window| window.start_us - LEAD_US <= grid_us + 50) {
+            if let Some(frame) = self.build_window_frame(&window).filter(|_| self.clock.is_synchronized()) {
+                self.transmit(&frame, window.start_us, window.payload_bytes);
+                if window.purpose != Purpose::Token {
+                    self.handle_planned_frame(self.index, frame, window);
+                }
+            }
+        }
+    }
+
+    fn build_window_frame(&mut self, window: &Window) -> Option<Frame> {
+        let plan = self.plan.as_ref()?;
+        match window.purpose {
+            Purpose::Directive => Some(Frame::Directive(Box::new(plan.signed.clone()))),
+            Purpose::Token => self.build_token(),
+            Purpose::Vote if matches!(plan.step(), Step::Elect { .. }) => self.build_endorsement(),
+            Purpose::Vote => {
+                self.build_vote().filter(|frame| window.sender.is_some() || matches!(frame, Frame::Vote(_)))
+            }
+            Purpose::Chunk { number } => self.build_chunk(number, window).map(Frame::Chunk),
+            Purpose::Forward => self.build_forward(window),
+            Purpose::SourceSymbol(index) => self.build_symbol(window, Some(index)),
+            Purpose::CodedSymbol => self.build_symbol(window, None),
+        }
+    }
+
+    fn build_symbol(&mut self, window: &Window, source_index: Option<u8>) -> Option<Frame> {
+        let assembler = match self.plan.as_ref()?.step() {
+            Step::Serve { .. } => self.prepare_served_object()?,
+            _ => &self.height_state.body_transfer.as_ref()?.assembler,
+        };
+        assembler.encode_symbol(window.start_us, source_index).map(Frame::Symbol)
+    }
+
+    /// Hands `frame` to the radio, unless it would overrun its window or is too late for it.
+    fn transmit(&mut self, frame: &Frame, start_grid_us: i64, max_payload_bytes: usize) {
+        let payload = frame.seal(self.link_keys.current(), self.index, get_slot(start_grid_us));
+        match self.clock.to_local_us(start_grid_us) {
+            Some(start_us) if start_us - self.now_us >= MIN_LEAD_US && payload.len() <= max_payload_bytes => {
+                self.counters.transmitted_frames += 1;
+                self.counters.transmitted_us += get_airtime_us(payload.len()) as u64;
+                self.outputs.push_back(Output::Transmit { start_us, payload });
+            }
+            _ => {
+                tracing::debug!(kind = ?frame.kind(), payload_bytes = payload.len(), max_payload_bytes, "missed a window");
+                self.counters.missed_windows += 1;
+            }
+        }
+    }
+}

@@ -1,0 +1,89 @@
+//! What a node has observed of the others. None of it is proof, and none of it affects safety.
+
+use std::collections::VecDeque;
+
+use slotledger_crypto::{MAX_NODE_COUNT, NodeIndex, NodeSet};
+
+use crate::wire::ShortHeight;
+
+/// How long a node that sent invalid data is distrusted.
+const SUSPICION_US: i64 = 600_000_000;
+/// The number of recent height reports that decide whether this node lags.
+const HEIGHT_REPORT_COUNT: usize = 31;
+/// This many invalid frames within `JAMMING_PERIOD_US` suggest a babbler.
+const JAMMING_FRAME_COUNT: usize = 8;
+const JAMMING_PERIOD_US: i64 = 60_000_000;
+
+#[derive(Clone, Debug)]
+pub struct Peers {
+    last_heard_us: Vec<i64>,
+    suspected_until_us: Vec<i64>,
+    suspects: NodeSet,
+    height_reports: VecDeque<ShortHeight>,
+    invalid_frame_times_us: VecDeque<i64>,
+}
+
+impl Peers {
+    pub fn new() -> Self {
+        Self {
+            last_heard_us: vec![i64::MIN; MAX_NODE_COUNT],
+            suspected_until_us: vec![i64::MIN; MAX_NODE_COUNT],
+            suspects: NodeSet::new(),
+            height_reports: VecDeque::new(),
+            invalid_frame_times_us: VecDeque::new(),
+        }
+    }
+
+    pub fn record_frame(&mut self, sender: NodeIndex, now_us: i64) {
+        self.last_heard_us[usize::from(sender)] = now_us;
+    }
+
+    /// Returns the nodes that were heard in their own windows since `since_us`.
+    pub fn get_heard_nodes(&self, since_us: i64) -> NodeSet {
+        (0..).zip(&self.last_heard_us).filter(|(_, heard_us)| **heard_us >= since_us).map(|(node, _)| node).collect()
+    }
+
+    pub fn add_suspects(&mut self, nodes: &NodeSet, now_us: i64) {
+        nodes.iter().for_each(|node| self.suspected_until_us[usize::from(node)] = now_us + SUSPICION_US);
+        self.suspects = self.suspects.union(nodes);
+    }
+
+    pub fn suspects(&self) -> NodeSet {
+        self.suspects
+    }
+
+    pub fn expire_suspects(&mut self, now_us: i64) {
+        self.suspects =
+            self.suspects.iter().filter(|&node| self.suspected_until_us[usize::from(node)] > now_us).collect();
+    }
+
+    /// A hostile leader can make honest nodes look guilty, so suspicion ends with its term.
+    pub fn clear_suspects(&mut self) {
+        self.suspects = NodeSet::new();
+    }
+
+    pub fn record_height(&mut self, height: ShortHeight) {
+        push_bounded(&mut self.height_reports, height, HEIGHT_REPORT_COUNT);
+    }
+
+    /// Returns whether most slot owners lately reported a height above `own_height`.
+    pub fn is_ahead_of(&self, own_height: u64) -> bool {
+        2 * self.height_reports.iter().filter(|report| report.is_above(own_height)).count() > self.height_reports.len()
+    }
+
+    pub fn record_invalid_frame(&mut self, now_us: i64) {
+        push_bounded(&mut self.invalid_frame_times_us, now_us, JAMMING_FRAME_COUNT);
+    }
+
+    pub fn has_many_invalid_frames(&self, now_us: i64) -> bool {
+        self.invalid_frame_times_us.iter().filter(|&&time_us| now_us - time_us < JAMMING_PERIOD_US).count()
+            == JAMMING_FRAME_COUNT
+    }
+}
+
+fn push_bounded<T>(values: &mut VecDeque<T>, value: T, max_count: usize) {
+    if values.len() == max_count {
+        values.pop_front();
+    }
+    values.push_back(value);
+}

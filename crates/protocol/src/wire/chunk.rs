@@ -1,0 +1,113 @@
+//! A depot's frame in a collection. Every node sends one per block, so its header is a single byte.
+
+use slotledger_crypto::Signature;
+use slotledger_ledger::EncodedEntry;
+
+use super::fields::{join_entries, split_entries};
+use super::{WireError, decode, encode};
+
+/// The most bytes of entries and signature in one chunk. A relay can forward such a chunk in one frame.
+pub const MAX_CHUNK_BYTES: usize = 200;
+
+const CLASS_BYTES: [usize; 16] = [0, 5, 10, 15, 20, 28, 38, 52, 72, 100, 140, 200, 400, 800, 1600, 3200];
+
+/// A byte count on a roughly geometric scale of 16 steps.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SizeClass(u8);
+
+impl SizeClass {
+    /// Returns the smallest class that holds `bytes`, or the largest class.
+    pub fn covering(bytes: usize) -> Self {
+        Self(CLASS_BYTES.partition_point(|&class_bytes| class_bytes < bytes).min(15) as u8)
+    }
+
+    /// Returns the largest class that is no larger than `bytes`.
+    pub fn within(bytes: usize) -> Self {
+        Self(CLASS_BYTES.partition_point(|&class_bytes| class_bytes <= bytes) as u8 - 1)
+    }
+
+    /// Returns the class in the four low bits of `byte`.
+    pub fn from_nibble(byte: u8) -> Self {
+        Self(byte & 15)
+    }
+
+    /// Returns the class's number, which is below 16.
+    pub fn to_nibble(self) -> u8 {
+        self.0
+    }
+
+    /// Returns the class's byte count.
+    pub fn bytes(self) -> usize {
+        CLASS_BYTES[usize::from(self.0)]
+    }
+}
+
+/// What a depot sends in a collection window.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Chunk {
+    /// Consecutive entries of the depot, possibly none.
+    Entries(EntryChunk),
+    /// The depot's committed height, when it is not the one that the directive assumes.
+    Height(u64),
+}
+
+/// Consecutive entries of one depot.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct EntryChunk {
+    /// The number of the depot's uncommitted entries that precede these.
+    pub offset: u16,
+    /// The entries.
+    pub entries: Vec<EncodedEntry>,
+    /// The depot's signature on the entries as a batch. A signed chunk has offset 0.
+    pub signature: Option<Signature>,
+    /// The bytes that the depot still has to send after this chunk.
+    pub backlog: SizeClass,
+}
+
+const HEIGHT_FLAG: u8 = 1 << 4;
+const OFFSET_FLAG: u8 = 1 << 5;
+const SIGNATURE_FLAG: u8 = 1 << 6;
+
+impl Chunk {
+    /// The bytes that a chunk needs beside its entries and signature, unless it has an offset or a height.
+    pub const HEADER_BYTES: usize = 1;
+    /// The bytes that an offset adds.
+    pub const OFFSET_BYTES: usize = 2;
+
+    /// Returns the chunk's bytes.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let chunk = match self {
+            Self::Height(height) => return encode(&(HEIGHT_FLAG, height)),
+            Self::Entries(chunk) => chunk,
+        };
+        let mut bytes = vec![chunk.backlog.to_nibble()];
+        if chunk.offset > 0 {
+            bytes[0] |= OFFSET_FLAG;
+            bytes.extend(chunk.offset.to_le_bytes());
+        }
+        if let Some(signature) = &chunk.signature {
+            bytes[0] |= SIGNATURE_FLAG;
+            bytes.extend(signature.0);
+        }
+        bytes.extend(join_entries(&chunk.entries));
+        bytes
+    }
+
+    /// Parses the output of [`Chunk::to_bytes`].
+    pub fn from_bytes(mut bytes: &[u8]) -> Result<Self, WireError> {
+        let [flags] = take_array(&mut bytes)?;
+        if flags & HEIGHT_FLAG != 0 {
+            return decode(bytes).map(Self::Height);
+        }
+        let offset = if flags & OFFSET_FLAG != 0 { u16::from_le_bytes(take_array(&mut bytes)?) } else { 0 };
+        let signature = if flags & SIGNATURE_FLAG != 0 { Some(Signature(take_array(&mut bytes)?)) } else { None };
+        let backlog = SizeClass::from_nibble(flags);
+        Ok(Self::Entries(EntryChunk { offset, entries: split_entries(bytes)?, signature, backlog }))
+    }
+}
+
+fn take_array<const LENGTH: usize>(bytes: &mut &[u8]) -> Result<[u8; LENGTH], WireError> {
+    let (array, rest) = bytes.split_first_chunk().ok_or(postcard::Error::DeserializeUnexpectedEnd)?;
+    *bytes = rest;
+    Ok(*array)
+}

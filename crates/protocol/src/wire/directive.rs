@@ -1,0 +1,241 @@
+//! The leader's orders. `plan` turns one into windows.
+
+use serde::{Deserialize, Serialize};
+use slotledger_crypto::{Aggregate, NodeIndex, NodeSet, Signature};
+use slotledger_voting::Round;
+
+use super::fields::{CompactAggregate, node_set, signature};
+use super::{FRAME_OVERHEAD_BYTES, SizeClass};
+use crate::StepKind;
+use crate::ring::{BYTE_US, MAX_PAYLOAD_BYTES};
+
+/// The largest encoded [`Directive`] that fits in a frame with its start time and signature.
+pub const MAX_DIRECTIVE_BYTES: usize = MAX_PAYLOAD_BYTES - FRAME_OVERHEAD_BYTES - 2 - Signature::BYTES;
+
+/// A directive with its start time and its leader's signature.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignedDirective {
+    /// The plan's start on the grid in byte times, modulo 2^16 (about 10 s).
+    #[serde(with = "postcard::fixint::le")]
+    pub start_tick: u16,
+    /// The content.
+    pub directive: Directive,
+    /// The signature, which covers the full start time.
+    #[serde(with = "signature")]
+    pub signature: Signature,
+}
+
+impl SignedDirective {
+    /// Returns the plan's start on the grid, given that a copy of the directive started at `frame_grid_us`.
+    pub fn get_start_us(&self, frame_grid_us: i64) -> i64 {
+        let frame_tick = frame_grid_us.div_euclid(BYTE_US);
+        (frame_tick + i64::from(self.start_tick.wrapping_sub(frame_tick as u16) as i16)) * BYTE_US
+    }
+}
+
+/// One step of work and the nodes that help with it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Directive {
+    /// The signer.
+    pub leader: NodeIndex,
+    /// The size of the ring at `height`.
+    pub node_count: u16,
+    /// The height that the leader is working on: its committed height plus one.
+    pub height: u64,
+    /// The nodes that take the helping windows in turn.
+    pub relays: Vec<NodeIndex>,
+    /// How often the leader transmits this directive.
+    pub copy_count: u8,
+    /// How often relays repeat it.
+    pub echo_count: u8,
+    /// How often the latest aggregate is transmitted before the step's own windows, by the leader and then by relays.
+    pub announce_count: u8,
+    /// The work.
+    pub step: Step,
+}
+
+/// The work of a directive.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Step {
+    /// The signer asks to become leader.
+    Elect {
+        /// The slot in which it first asked.
+        claim_slot: u32,
+        /// The windows for endorsements.
+        poll: Poll,
+    },
+    /// Depots send entries.
+    Collect(Collect),
+    /// Nodes vote on a proposal.
+    Vote {
+        /// What they vote on.
+        proposal: Proposal,
+        /// The proposal's body. The leader is its origin.
+        transfer: Transfer,
+        /// The windows for votes.
+        poll: Poll,
+    },
+    /// `origin` sends its blocks from `first_height` on or, if it has none, its lock at that height.
+    Serve {
+        /// The node that has the data.
+        origin: NodeIndex,
+        /// The lowest height to send.
+        first_height: u64,
+        /// The data.
+        transfer: Transfer,
+    },
+    /// Nobody transmits in lent time.
+    Idle {
+        /// The duration in slots.
+        slot_count: u8,
+    },
+}
+
+impl Step {
+    /// Returns the step's purpose.
+    pub fn kind(&self) -> StepKind {
+        match self {
+            Self::Elect { .. } => StepKind::Elect,
+            Self::Collect(_) => StepKind::Collect,
+            Self::Vote { proposal, .. } if proposal.is_notarized() => StepKind::Finalize,
+            Self::Vote { .. } => StepKind::Notarize,
+            Self::Serve { .. } => StepKind::Serve,
+            Self::Idle { .. } => StepKind::Idle,
+        }
+    }
+
+    /// Returns the step's vote windows, if it has any.
+    pub fn poll(&self) -> Option<&Poll> {
+        match self {
+            Self::Elect { poll, .. } | Self::Vote { poll, .. } => Some(poll),
+            _ => None,
+        }
+    }
+}
+
+/// The windows of one voting pass.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Poll {
+    /// The nodes that get a window.
+    #[serde(with = "node_set")]
+    pub voters: NodeSet,
+    /// The number of windows for each voter.
+    pub repeat_count: u8,
+    /// The number of windows among which each voter picks one privately at random (rule J1).
+    pub open_count: u8,
+    /// The number of tokens that relays send after the votes.
+    pub token_count: u8,
+}
+
+/// One pass of a collection.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Collect {
+    /// Increases by one with each of the leader's collections. In a new one, depots start again at their first
+    /// uncommitted entry.
+    pub collection_number: u8,
+    /// The number of chunk windows in the collection's earlier passes.
+    pub first_window_number: u16,
+    /// The bytes per block that a busy depot of weight 1 can count on, as a [`SizeClass`] number.
+    pub share: u8,
+    /// The depots that get windows.
+    #[serde(with = "node_set")]
+    pub depots: NodeSet,
+    /// One [`SizeClass`] for each of `depots`, two to a byte, low bits first.
+    pub grants: Vec<u8>,
+    /// The depots whose batches the leader accepts only with a signature.
+    #[serde(with = "node_set")]
+    pub signing_depots: NodeSet,
+    /// How often the list of windows is repeated.
+    pub repeat_count: u8,
+    /// The number of windows among which unheard depots pick privately at random (rule J1).
+    pub open_count: u8,
+    /// The numbers of the chunk windows of earlier passes that the leader has not received.
+    #[serde(with = "node_set")]
+    pub missed_windows: NodeSet,
+    /// The number of frames in which relays forward those windows' chunks.
+    pub forward_count: u8,
+    /// The payload size of those frames.
+    pub forward_bytes: u8,
+}
+
+impl Collect {
+    /// Sets `depots` and `grants`. The depots must be in ascending order.
+    pub fn set_grants(&mut self, grants: &[(NodeIndex, SizeClass)]) {
+        self.depots = grants.iter().map(|&(depot, _)| depot).collect();
+        let pack_pair =
+            |pair: &[(NodeIndex, SizeClass)]| pair.iter().rfold(0, |byte, grant| byte << 4 | grant.1.to_nibble());
+        self.grants = grants.chunks(2).map(pack_pair).collect();
+    }
+
+    /// Returns each depot with its grant.
+    pub fn get_grants(&self) -> impl Iterator<Item = (NodeIndex, SizeClass)> {
+        self.depots.iter().zip(self.grants.iter().flat_map(|&byte| [byte, byte >> 4]).map(SizeClass::from_nibble))
+    }
+}
+
+/// The windows that carry one erasure-coded object.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Transfer {
+    /// The number of source symbols that the object is split into.
+    pub symbol_count: u8,
+    /// The size of each symbol.
+    pub symbol_bytes: u8,
+    /// Whether the origin first sends each source symbol once.
+    pub has_sources: bool,
+    /// The number of coded symbols that the origin sends.
+    pub origin_count: u8,
+    /// The number of coded symbols that relays send.
+    pub relay_count: u8,
+}
+
+/// A leader's candidate for the next block.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Proposal {
+    /// The round.
+    pub round: Round,
+    /// The checksum of the encoded [`Body`](super::Body). Votes cover the block's full hash, so this need only be hard
+    /// to match within seconds.
+    pub body_checksum: [u8; 8],
+    /// Earlier votes on the body.
+    pub justification: Justification,
+}
+
+impl Proposal {
+    /// Returns whether the proposal carries its own round's notarization, and so asks for finalize votes.
+    pub fn is_notarized(&self) -> bool {
+        matches!(&self.justification, Justification::Notarized(notarization) if notarization.round == self.round)
+    }
+}
+
+/// Earlier votes that a proposal rests on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Justification {
+    /// The body is new.
+    None,
+    /// Notarize votes on the whole body. The block omits the unsigned batches of depots that are not among the
+    /// signers (rule B3).
+    Acknowledged {
+        /// The round of the votes.
+        round: Round,
+        /// The votes.
+        #[serde(with = "CompactAggregate")]
+        aggregate: Aggregate,
+    },
+    /// A quorum notarized the block.
+    Notarized(Notarization),
+}
+
+/// A quorum's notarize votes on a block.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Notarization {
+    /// The round of the votes.
+    pub round: Round,
+    /// See [`get_notarize_message`](crate::statement::get_notarize_message).
+    pub needs_owners: bool,
+    /// The depots whose batches in the body are not part of the block.
+    #[serde(with = "node_set")]
+    pub excluded_depots: NodeSet,
+    /// The votes.
+    #[serde(with = "CompactAggregate")]
+    pub aggregate: Aggregate,
+}
