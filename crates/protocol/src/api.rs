@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use slotledger_crypto::{LinkKey, NodeIndex, NodeSet, Scheme, SecretKey};
-use slotledger_ledger::{CertifiedBlock, EncodedEntry, Ledger, Outcome};
+use slotledger_ledger::{CertifiedBlock, Committee, EncodedEntry, Header, Ledger, Outcome};
 
 /// The driver's name for a submitted entry. Tickets of pending entries must be distinct.
 pub type Ticket = u64;
@@ -88,6 +88,10 @@ pub enum Write {
 pub struct Commit {
     /// The block and its proof.
     pub block: CertifiedBlock,
+    /// The block's header, for receipts.
+    pub header: Header,
+    /// The committee that signs the next height.
+    pub next_committee: Committee,
     /// One outcome for each entry, in block order.
     pub outcomes: Vec<Outcome>,
     /// This depot's entries in the block, without this boot's own boot entry.

@@ -48,12 +48,14 @@ impl Node {
     pub(super) fn commit_block(&mut self, block: Block, execution: Execution, certificate: Certificate) {
         let (block_hash, state_root, outcomes) =
             (execution.block_hash, execution.state_root, execution.outcomes.clone());
-        let committee = self.ledger.committee().clone();
+        let (header, next_committee) = (execution.header, execution.next_committee().clone());
+        let is_committee_changed = next_committee != *self.ledger.committee();
         self.ledger.apply(execution);
-        if *self.ledger.committee() != committee {
+        if is_committee_changed {
             // Appeals may be signed with keys that no longer count.
             self.appeals.clear();
-            self.pacemaker.set_node_count(&self.ledger.chain_id(), self.ledger.committee().node_count());
+            self.clock.grow_node_count(next_committee.node_count());
+            self.pacemaker.set_node_count(&self.ledger.chain_id(), next_committee.node_count());
         }
         self.link_keys.follow_ledger(&self.ledger, self.index, &self.secret_key);
         block.batches.iter().for_each(|batch| self.appeals.remove(batch.depot));
@@ -67,7 +69,7 @@ impl Node {
 
         let block = CertifiedBlock { block, block_hash, state_root, certificate };
         self.last_commit = LastCommit { time_us: self.now_us, block: Some(block.clone()), token: None };
-        self.request_write(Write::Commit(Box::new(Commit { block, outcomes, own_entries })));
+        self.request_write(Write::Commit(Box::new(Commit { block, header, next_committee, outcomes, own_entries })));
         self.height_state.advance_past(self.ledger.height());
         if has_boot_entry {
             self.complete_recovery();
