@@ -126,13 +126,13 @@ pub enum Rejection {
     RecalledLot(LotCode),
     #[error("a depot holds at most {0} lots of one item")]
     TooManyLots(usize),
-    #[error("entry {0} is not a recent applied receive, issue, transfer or write_off of this depot")]
+    #[error("entry {0} is not a recent applied issue, receive or write_off, nor an open transfer, of this depot")]
     NotReversible(u64),
     #[error("entry {sequence} was already reversed by entry {reversed_by}")]
     AlreadyReversed { sequence: u64, reversed_by: u64 },
     #[error("the count in entry {0} has already corrected this stock")]
     CorrectedByCount(u64),
-    #[error("transfer {0} has been confirmed in whole or in part")]
+    #[error("transfer {0} has been confirmed in part")]
     TransferConfirmed(u64),
     #[error(transparent)]
     Admin(#[from] AdminError),

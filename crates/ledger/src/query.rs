@@ -7,7 +7,7 @@ use crate::{
     CardNumber, Collection, Date, ItemIndex, Ledger, LotCode, Officers, OperationResult, Proposal,
     rules::Allowance,
     state::{
-        Card, Household, HouseholdStatus, Parcel, RecalledLots, ScheduledOperation, Stock, Waybill, sum_quantities,
+        Card, Household, HouseholdStatus, Parcel, RecalledLots, ScheduledProposal, Stock, Waybill, sum_quantities,
     },
 };
 
@@ -236,7 +236,7 @@ impl Ledger {
 
     /// Returns the officers, the next nonce and the scheduled and latest operations.
     pub fn get_admin_view(&self) -> AdminView {
-        let scheduled = self.state.scan((0, 0)..=(u64::MAX, u64::MAX));
+        let scheduled = self.state.scan((0, 0)..=(u64::MAX, u32::MAX));
         let mut results: Vec<OperationResult> = self.state.scan(0..=u64::MAX).map(|(_, result)| result).collect();
         results.sort_by_key(|result| result.nonce);
         AdminView {
@@ -244,13 +244,7 @@ impl Ledger {
             next_nonce: self.state.globals.next_nonce,
             is_register_required: self.state.globals.is_register_required,
             registered_count: self.state.globals.registered_count,
-            scheduled: scheduled
-                .map(|((effective_height, nonce), ScheduledOperation(operation))| Proposal {
-                    nonce,
-                    effective_height,
-                    operation,
-                })
-                .collect(),
+            scheduled: scheduled.map(|(_, ScheduledProposal(proposal))| proposal).collect(),
             results,
         }
     }

@@ -3,7 +3,7 @@
 use super::Executor;
 use crate::{
     AdminError, Fragment, Officers, OperationResult, Proposal, SignedProposal,
-    state::{FragmentRecord, ScheduledOperation},
+    state::{FragmentRecord, ScheduledProposal},
 };
 
 const MAX_SCHEDULED_OPERATIONS: usize = 64;
@@ -16,81 +16,82 @@ impl Executor<'_> {
         if index > 0 && expected_fragment != Some((index, last_index)) {
             return Err(AdminError::UnexpectedFragment(index));
         }
-        let mut bytes = Vec::new();
-        if index == 0 || index == last_index {
-            for stored_index in 0..expected_fragment.map_or(0, |(expected_index, _)| expected_index) {
-                if index > 0 {
-                    let record = self.transaction.get::<FragmentRecord>((self.depot, stored_index));
-                    bytes.extend(record.expect("every fragment below the expected index is stored").0);
-                }
-                self.transaction.delete::<FragmentRecord>((self.depot, stored_index));
-            }
-        }
+        let stored_count = expected_fragment.map_or(0, |(expected_index, _)| expected_index);
         if index < last_index {
+            if index == 0 {
+                self.delete_fragments(stored_count);
+            }
             self.transaction.put((self.depot, index), &FragmentRecord(data));
             self.depot_record.expected_fragment = Some((index + 1, last_index));
             return Ok(());
         }
-        bytes.extend(data);
+        // Reassembling an operation and verifying its signature take milliseconds, so a depot gets one failure per block.
+        if std::mem::replace(&mut self.has_failed_authorization, true) {
+            return Err(AdminError::EarlierFailure);
+        }
+        let stored_fragments = self.transaction.scan::<FragmentRecord>((self.depot, 0)..=(self.depot, u8::MAX));
+        let bytes: Vec<u8> = stored_fragments.take(index.into()).flat_map(|(_, record)| record.0).chain(data).collect();
         self.execute_proposal(&bytes)?;
+        self.delete_fragments(stored_count);
         self.depot_record.expected_fragment = None;
+        self.has_failed_authorization = false;
         Ok(())
     }
 
     /// Applies the operations that take effect at the next height.
     pub(super) fn apply_scheduled_operations(&mut self) {
-        let next_height = self.height + 1;
-        let get_first_due =
-            |executor: &Self| executor.transaction.scan((next_height, 0)..=(next_height, u64::MAX)).next();
-        while let Some((id @ (_, nonce), ScheduledOperation(operation))) = get_first_due(self) {
-            self.transaction.delete::<ScheduledOperation>(id);
-            let result = self.run_atomically(|executor| executor.apply_operation(&operation));
-            self.record_result(nonce, operation.name(), result.err());
+        let due_ids = (self.height + 1, 0)..=(self.height + 1, u32::MAX);
+        let get_first_due = |executor: &Self| executor.transaction.scan(due_ids.clone()).next();
+        while let Some((id, ScheduledProposal(proposal))) = get_first_due(self) {
+            self.transaction.delete::<ScheduledProposal>(id);
+            let result = self.run_atomically(|executor| executor.apply_operation(&proposal.operation));
+            self.record_result(&proposal, result.err());
         }
     }
 
     pub(super) fn cancel_operation(&mut self, nonce: u64, effective_height: u64) -> Result<(), AdminError> {
-        let ScheduledOperation(operation) = self.transaction.get((effective_height, nonce)).ok_or_else(|| {
+        let id = (effective_height, nonce as u32);
+        let record = self.transaction.get(id).filter(|ScheduledProposal(proposal)| proposal.nonce == nonce);
+        let ScheduledProposal(proposal) = record.ok_or_else(|| {
             AdminError::Invalid(format!("no operation with nonce {nonce} is scheduled for height {effective_height}"))
         })?;
-        self.transaction.delete::<ScheduledOperation>((effective_height, nonce));
-        self.record_result(nonce, operation.name(), Some(AdminError::Cancelled));
+        self.transaction.delete::<ScheduledProposal>(id);
+        self.record_result(&proposal, Some(AdminError::Cancelled));
         Ok(())
     }
 
     fn execute_proposal(&mut self, bytes: &[u8]) -> Result<(), AdminError> {
-        // Decoding keys and verifying a signature take milliseconds, so a depot gets one failure per block.
-        if std::mem::replace(&mut self.has_failed_authorization, true) {
-            return Err(AdminError::EarlierFailure);
-        }
-        let signed_proposal = SignedProposal::decode_authorized(bytes, |aggregate, body| {
+        let SignedProposal { proposal, .. } = SignedProposal::decode_authorized(bytes, |aggregate, body| {
             let officers: Officers = self.transaction.get(()).unwrap_or_default();
             officers.verify_aggregate(self.scheme, &Proposal::create_message(&self.chain_id, body), aggregate)
         })?;
-        let Proposal { nonce, effective_height, operation } = signed_proposal.proposal;
-        if nonce != self.globals.next_nonce {
-            return Err(AdminError::WrongNonce { expected: self.globals.next_nonce, actual: nonce });
+        if proposal.nonce != self.globals.next_nonce {
+            return Err(AdminError::WrongNonce { expected: self.globals.next_nonce, actual: proposal.nonce });
         }
-        if effective_height <= self.height {
-            self.apply_operation(&operation)?;
-            self.record_result(nonce, operation.name(), None);
+        if proposal.effective_height <= self.height {
+            self.apply_operation(&proposal.operation)?;
+            self.record_result(&proposal, None);
         } else {
-            let scheduled_count = self.transaction.scan::<ScheduledOperation>((0, 0)..=(u64::MAX, u64::MAX)).count();
+            let scheduled_count = self.transaction.scan::<ScheduledProposal>((0, 0)..=(u64::MAX, u32::MAX)).count();
             if scheduled_count >= MAX_SCHEDULED_OPERATIONS {
                 return Err(AdminError::Invalid(format!(
                     "{MAX_SCHEDULED_OPERATIONS} operations are already scheduled"
                 )));
             }
-            self.transaction.put((effective_height, nonce), &ScheduledOperation(operation));
+            self.transaction.put((proposal.effective_height, proposal.nonce as u32), &ScheduledProposal(proposal));
         }
         self.globals.next_nonce += 1;
-        self.has_failed_authorization = false;
         Ok(())
     }
 
-    fn record_result(&mut self, nonce: u64, operation: &str, error: Option<AdminError>) {
+    fn delete_fragments(&mut self, stored_count: u8) {
+        (0..stored_count).for_each(|index| self.transaction.delete::<FragmentRecord>((self.depot, index)));
+    }
+
+    fn record_result(&mut self, proposal: &Proposal, error: Option<AdminError>) {
+        let (nonce, operation) = (proposal.nonce, proposal.operation.name().to_owned());
         let error = error.map(|error| error.to_string());
-        let result = OperationResult { nonce, operation: operation.to_owned(), height: self.height, error };
+        let result = OperationResult { nonce, operation, height: self.height, error };
         self.transaction.put(nonce % RETAINED_RESULT_COUNT, &result);
     }
 }

@@ -167,8 +167,9 @@ impl Executor<'_> {
         if entry_count == 0 || self.globals.quota_card_count == 0 {
             return;
         }
-        let parent = self.parent;
-        let mut cards = parent.scan::<Card>(self.globals.collection_cursor..=CardNumber::MAX);
+        let (parent, cursor) = (self.parent, self.globals.collection_cursor);
+        let wrapped_cards = parent.scan::<Card>(0..=cursor).take_while(|(card, _)| *card < cursor);
+        let mut cards = parent.scan::<Card>(cursor..=CardNumber::MAX).chain(wrapped_cards);
         for (card, record) in cards.by_ref().take(entry_count * COLLECTED_CARDS_PER_ENTRY) {
             if let Card::Active(household) = record
                 && let HouseholdStatus::Unregistered { sponsor } = household.status

@@ -8,7 +8,7 @@ use super::{
 };
 use crate::{
     Amount, Line, MovementKind, Rejection,
-    state::{Route, UndoRecord, Waybill, sum_quantities},
+    state::{Route, Waybill, WaybillRoute, sum_quantities},
 };
 
 /// Bounds the state that one depot's unconfirmed transfers occupy. A waybill has one parcel for each lot on it.
@@ -28,8 +28,9 @@ impl Executor<'_> {
             return Err(Rejection::TransitQuotaExceeded(MAX_TRANSIT_PARCELS));
         }
         let waybill = Waybill { sent_on: self.globals.date, sent_quantity: line.quantity, parcels };
-        self.transaction.put((((receiver, self.depot), line.item), self.depot_record.next_sequence), &waybill);
-        self.append_undo_record(&UndoRecord::Transfer { item: line.item, receiver });
+        let (route, number) = (((receiver, self.depot), line.item), self.depot_record.next_sequence);
+        self.transaction.put((route, number), &waybill);
+        self.transaction.put((self.depot, number), &WaybillRoute(route));
         Ok(())
     }
 
@@ -81,11 +82,12 @@ impl Executor<'_> {
 
     /// Stores `waybill`, or deletes it if it is empty, and returns the quota of its removed parcels to the sender.
     pub(super) fn update_waybill(&mut self, id: (Route, u64), waybill: &Waybill, previous_parcel_count: usize) {
-        let (((_, sender), _), _) = id;
+        let (((_, sender), _), number) = id;
         let removed_count = (previous_parcel_count - waybill.parcels.len()) as u32;
         self.update_quota_usage(sender, |usage| usage.transit_parcel_count -= removed_count);
         if waybill.parcels.is_empty() {
             self.transaction.delete::<Waybill>(id);
+            self.transaction.delete::<WaybillRoute>((sender, number));
         } else {
             self.transaction.put(id, waybill);
         }

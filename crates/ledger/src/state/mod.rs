@@ -20,6 +20,7 @@ pub(crate) trait Record: Serialize + DeserializeOwned {
     const TABLE: Table;
 
     fn to_key(id: Self::Id) -> Key {
+        const { assert!(Self::Id::BITS <= ID_BITS) };
         (Self::TABLE as Key) << ID_BITS | id.pack()
     }
 }

@@ -7,8 +7,8 @@ use slotledger_crypto::NodeIndex;
 
 use super::Record;
 use crate::{
-    CardNumber, Catalog, Collection, Committee, Date, ItemIndex, LinkKeyRotation, LotCode, Officers, Operation,
-    OperationResult,
+    CardNumber, Catalog, Collection, Committee, Date, ItemIndex, LinkKeyRotation, LotCode, Officers, OperationResult,
+    Proposal,
 };
 
 /// The receiving depot, the sending depot and the item of a transfer.
@@ -35,6 +35,7 @@ define_tables! {
     Stock: (NodeIndex, ItemIndex),
     Card: CardNumber,
     Waybill: (Route, u64),
+    WaybillRoute: (NodeIndex, u64),
     UndoRecord: (NodeIndex, u64),
     RecalledLots: ItemIndex,
     CalendarRecord: (),
@@ -43,7 +44,7 @@ define_tables! {
     Officers: (),
     LinkKeyRecord: (),
     FragmentRecord: (NodeIndex, u8),
-    ScheduledOperation: (u64, u64),
+    ScheduledProposal: (u64, u32),
     OperationResult: u64,
 }
 
@@ -64,8 +65,10 @@ pub(crate) struct Globals {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct DepotRecord {
     pub next_sequence: u64,
-    /// The encoded size of the depot's [`UndoRecord`]s.
+    /// The memory that the depot's [`UndoRecord`]s are charged.
     pub undo_log_bytes: usize,
+    /// No [`UndoRecord`] has a lower sequence number. Eviction starts here, past the records that the block deleted.
+    pub undo_log_start: u64,
     /// The index and last index of the fragment that continues the depot's incomplete operation.
     pub expected_fragment: Option<(u8, u8)>,
 }
@@ -157,13 +160,16 @@ pub(crate) struct Waybill {
     pub parcels: Vec<Parcel>,
 }
 
+/// The route of the open waybill with this sender and number. It keeps a transfer reversible however old it is.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct WaybillRoute(pub Route);
+
 /// What `reverse` needs to undo the entry with this depot and sequence number.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum UndoRecord {
     Issue { card: Option<CardNumber>, date: Date, lines: Vec<IssuedLine> },
     Receive { item: ItemIndex, parcel: Parcel },
     WriteOff { item: ItemIndex, parcels: Vec<Parcel> },
-    Transfer { item: ItemIndex, receiver: NodeIndex },
     Reversed { reversed_by: u64 },
 }
 
@@ -201,6 +207,6 @@ pub(crate) struct LinkKeyRecord {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct FragmentRecord(pub Vec<u8>);
 
-/// An authorized operation, identified by its effective height and its nonce.
+/// An authorized proposal, identified by its effective height and the low half of its nonce.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct ScheduledOperation(pub Operation);
+pub(crate) struct ScheduledProposal(pub Proposal);

@@ -20,7 +20,7 @@ type Children = [Option<Arc<Node>>; CHILD_COUNT];
 
 const DIGIT_BITS: u32 = 2;
 const CHILD_COUNT: usize = 1 << DIGIT_BITS;
-const MAX_LEAF_RECORDS: usize = 16;
+const MAX_LEAF_RECORDS: usize = 64;
 /// With this limit, one leaf is about one BLAKE3 chunk, and a large value is never rehashed for a neighbour's change.
 const MAX_LEAF_VALUE_BYTES: usize = 960;
 /// Branch hashes use BLAKE3's keyed mode, which separates them from leaf hashes without a third compression.
@@ -251,4 +251,53 @@ fn join_children(shift: u32, children: Children) -> Option<Arc<Node>> {
     let first_key = iter_children().next()?.first_key;
     let hash = blake3::keyed_hash(BRANCH_HASH_KEY, children.each_ref().map(get_hash).as_flattened()).into();
     Some(Arc::new(Node { hash, first_key, record_count, value_bytes, body: Body::Branch { shift, children } }))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use proptest::prelude::*;
+
+    use super::*;
+
+    /// Dense clusters at several scales, so that leaves split and merge and branches gain higher parents.
+    fn generate_key() -> impl Strategy<Value = Key> {
+        (0..3_u128, 0..3_u128, 0..200_u128).prop_map(|(high, middle, low)| high << 113 | middle << 37 | low)
+    }
+
+    fn generate_value() -> impl Strategy<Value = Vec<u8>> {
+        (prop_oneof![100 => 0..8_usize, 1 => 400..1200_usize], any::<u8>())
+            .prop_map(|(length, byte)| vec![byte; length])
+    }
+
+    proptest! {
+        #[test]
+        fn content_matches_a_map_and_determines_the_root(
+            batches in prop::collection::vec(
+                prop::collection::btree_map(generate_key(), prop::option::of(generate_value()), 0..600),
+                1..8,
+            ),
+            start in generate_key(),
+        ) {
+            let (mut trie, mut expected) = (Trie::default(), BTreeMap::new());
+            for batch in &batches {
+                let (previous_trie, previous_expected) = (trie.clone(), expected.clone());
+                trie = trie.update(&batch.iter().map(|(&key, value)| (key, value.as_deref())).collect::<Vec<_>>());
+                for (&key, value) in batch {
+                    match value {
+                        Some(value) => expected.insert(key, value.as_slice()),
+                        None => expected.remove(&key),
+                    };
+                    prop_assert_eq!(trie.get(key), value.as_deref());
+                }
+                prop_assert!(trie.iter_from(start).eq(expected.range(start..).map(|(&key, &value)| (key, value))));
+                prop_assert_eq!(trie.root() == previous_trie.root(), expected == previous_expected);
+                prop_assert!(previous_trie.iter_from(0).eq(previous_expected));
+                let mut bytes = Vec::new();
+                trie.write_to(&mut bytes);
+                prop_assert_eq!(Trie::from_bytes(&bytes).unwrap().root(), trie.root());
+            }
+        }
+    }
 }

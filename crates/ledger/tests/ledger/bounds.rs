@@ -1,0 +1,77 @@
+//! The limits that keep one depot from growing the state or the execution time without bound.
+
+use serde_json::json;
+use slotledger_ledger::{
+    AdminError, Beneficiary, Entry, Execution, Fragment, Line, MAX_QUANTITY, MAX_STOCK, Outcome, Rejection,
+};
+
+use crate::fixture::{Fixture, create_issue, create_reverse};
+
+fn count_applied(execution: &Execution) -> u64 {
+    execution.outcomes.iter().filter(|outcome| outcome.is_applied()).count() as u64
+}
+
+fn create_beans_line(quantity: u64) -> Line {
+    Line { item: 1, quantity, lot: None }
+}
+
+fn issue_to_cards(fixture: &mut Fixture, depot: u16, cards: std::ops::Range<u32>) -> u64 {
+    let create_entry =
+        |card| Entry::Issue { beneficiary: Beneficiary::Household(card), lines: vec![create_beans_line(1)] };
+    count_applied(&fixture.commit_entries(cards.map(|card| (depot, create_entry(card)))))
+}
+
+#[test]
+fn invented_cards_exhaust_only_the_shared_quota_and_expire() {
+    let mut fixture = Fixture::new();
+    assert_eq!(issue_to_cards(&mut fixture, 0, 0..260_000), 250_000);
+    assert_eq!(issue_to_cards(&mut fixture, 1, 300_000..350_000), 300_000 / 7);
+    fixture.assert_applied(0, create_issue(5, 1));
+    fixture.advance_date("2027-03-31");
+    assert_eq!(issue_to_cards(&mut fixture, 0, 400_000..600_000), 200_000);
+}
+
+#[test]
+fn undo_log_keeps_recent_entries_and_open_transfers() {
+    let mut fixture = Fixture::new();
+    let transfer =
+        fixture.assert_applied(0, json!({"kind": "transfer", "item": "rice", "quantity": 1, "counterparty": 1}));
+    let old_issue = fixture.assert_applied(0, create_issue(1, 1));
+    issue_to_cards(&mut fixture, 0, 200_000..205_000);
+    fixture.assert_rejected(0, create_reverse(old_issue), "not_reversible");
+    fixture.assert_applied(0, create_reverse(3000));
+    fixture.assert_applied(0, create_reverse(transfer));
+    fixture.assert_rejected(0, create_reverse(transfer), "already_reversed");
+}
+
+#[test]
+fn open_waybills_are_limited_per_sender() {
+    let mut fixture = Fixture::new();
+    let transfer = Entry::Transfer { line: create_beans_line(1), counterparty: 1 };
+    assert_eq!(count_applied(&fixture.commit_entries(vec![(0, transfer.clone()); 5000])), 4096);
+    let create_confirm =
+        |quantity: u64| json!({"kind": "confirm", "item": "beans", "quantity": quantity, "counterparty": 0});
+    fixture.assert_rejected(1, create_confirm(65), "too_many_waybills");
+    fixture.assert_applied(1, create_confirm(64));
+    assert_eq!(count_applied(&fixture.commit_entries(vec![(0, transfer); 100])), 64);
+}
+
+#[test]
+fn stock_and_lots_are_limited() {
+    let mut fixture = Fixture::new();
+    let receive = Entry::Receive { line: create_beans_line(MAX_QUANTITY), expires_on: None };
+    assert_eq!(count_applied(&fixture.commit_entries(vec![(0, receive); 10_000])), MAX_STOCK / MAX_QUANTITY);
+    let create_receive = |lot: u32| json!({"kind": "receive", "item": "amoxicillin", "quantity": 1, "lot": lot.to_string(), "expires_on": "2030-01-01"});
+    for lot in 0..32 {
+        fixture.assert_applied(0, create_receive(lot));
+    }
+    fixture.assert_rejected(0, create_receive(32), "too_many_lots");
+}
+
+#[test]
+fn depot_gets_one_failed_authorization_per_block() {
+    let entry = Entry::Admin(Fragment { index: 0, last_index: 0, data: vec![1, 2, 3] });
+    let execution = Fixture::new().commit_entries([0, 0, 1].map(|depot| (depot, entry.clone())));
+    let expected_errors = [AdminError::Malformed, AdminError::EarlierFailure, AdminError::Malformed];
+    assert_eq!(execution.outcomes, expected_errors.map(|error| Outcome::Rejected(Rejection::Admin(error))));
+}

@@ -1,0 +1,109 @@
+//! The radio encoding of entries.
+
+use proptest::{collection::vec, option, prelude::*};
+use slotledger_ledger::{
+    Beneficiary, Date, DecodeError, EncodeError, EncodedEntry, Entry, Fragment, Line, MAX_ENTRY_BYTES, MAX_QUANTITY,
+    ReasonCode,
+};
+use strum::VariantArray;
+
+use crate::workload::Workload;
+
+/// Returns integers of every bit length up to `bit_count`.
+fn generate_integer(bit_count: u32) -> impl Strategy<Value = u64> + Clone {
+    (any::<u64>(), 64 - bit_count..64).prop_map(|(value, shift)| value >> shift)
+}
+
+fn generate_entry() -> impl Strategy<Value = Entry> {
+    let quantity = (generate_integer(40), 0..6_u32)
+        .prop_map(|(value, exponent)| (value * 10_u64.pow(exponent)).clamp(1, MAX_QUANTITY));
+    let index = generate_integer(16).prop_map(|value| value as u16);
+    let card = generate_integer(32).prop_map(|value| value as u32);
+    let line = (index.clone(), quantity.clone(), option::weighted(0.3, "[0-9A-Z/._-]{1,20}"))
+        .prop_map(|(item, quantity, lot)| Line { item, quantity, lot: lot.map(|lot| lot.parse().unwrap()) })
+        .boxed();
+    let date = any::<u16>().prop_map(Date::from_epoch_days);
+    let reason = option::of(prop::sample::select(ReasonCode::VARIANTS));
+    let beneficiary =
+        prop_oneof![card.clone().prop_map(Beneficiary::Household), index.clone().prop_map(Beneficiary::Recipient)];
+    prop_oneof![
+        (line.clone(), option::of(date.clone())).prop_map(|(line, expires_on)| Entry::Receive { line, expires_on }),
+        (beneficiary, prop_oneof![vec(line.clone(), 1), vec(line.clone(), 2..=8)])
+            .prop_map(|(beneficiary, lines)| Entry::Issue { beneficiary, lines }),
+        (line.clone(), index.clone()).prop_map(|(line, counterparty)| Entry::Transfer { line, counterparty }),
+        (line.clone(), index, option::of(generate_integer(64)), reason.clone()).prop_map(
+            |(line, counterparty, waybill, reason)| {
+                Entry::Confirm { line, counterparty, waybill, loss_reason: waybill.and(reason) }
+            }
+        ),
+        (line.clone(), reason.clone()).prop_map(|(line, reason)| Entry::WriteOff { line, reason }),
+        (line, option::of(quantity), option::of(date.clone()), reason.clone()).prop_map(
+            |(line, book_quantity, expires_on, reason)| Entry::Count { line, book_quantity, expires_on, reason }
+        ),
+        (generate_integer(64), reason).prop_map(|(sequence, reason)| Entry::Reverse { sequence, reason }),
+        (card.clone(), card).prop_map(|(old_card, new_card)| Entry::ReplaceCard { old_card, new_card }),
+        date.prop_map(|date| Entry::Calendar { date }),
+        any::<u64>().prop_map(|boot_id| Entry::Boot { boot_id }),
+        (any::<u8>(), vec(any::<u8>(), 0..=123)).prop_map(|(last_index, data)| Entry::Admin(Fragment {
+            index: last_index / 2,
+            last_index,
+            data
+        })),
+    ]
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(10_000))]
+
+    #[test]
+    fn entry_round_trips_and_is_self_delimiting(entry in generate_entry(), suffix in vec(any::<u8>(), 0..4)) {
+        prop_assume!(!matches!(entry.encode(), Err(EncodeError::TooLong(_))));
+        let encoded_entry = entry.encode().unwrap();
+        prop_assert_eq!(encoded_entry.decode(), entry);
+        let bytes = [encoded_entry.as_bytes(), &suffix].concat();
+        prop_assert_eq!(EncodedEntry::split_first(&bytes), Ok((encoded_entry.clone(), &suffix[..])));
+        let truncated_bytes = &bytes[..encoded_entry.as_bytes().len() - 1];
+        prop_assert_eq!(EncodedEntry::split_first(truncated_bytes), Err(DecodeError::Truncated));
+    }
+
+    #[test]
+    fn arbitrary_bytes_decode_canonically_or_fail(bytes in vec(prop_oneof![any::<u8>(), Just(0), Just(255)], 0..300)) {
+        if let Ok((entry, remainder)) = EncodedEntry::split_first(&bytes) {
+            prop_assert!(entry.as_bytes().len() <= MAX_ENTRY_BYTES);
+            prop_assert_eq!([entry.decode().encode().unwrap().as_bytes(), remainder].concat(), bytes.clone());
+        }
+    }
+
+    #[test]
+    fn flipped_bit_never_gives_the_same_entry(entry in generate_entry(), bit_index in any::<prop::sample::Index>()) {
+        prop_assume!(entry.encode().is_ok());
+        let mut bytes = entry.encode().unwrap().as_bytes().to_vec();
+        let bit_index = bit_index.index(bytes.len() * 8);
+        bytes[bit_index / 8] ^= 1 << (bit_index % 8);
+        prop_assert_ne!(EncodedEntry::split_first(&bytes).map(|(entry, _)| entry.decode()), Ok(entry));
+    }
+}
+
+#[test]
+fn issue_has_the_documented_bits() {
+    let entry =
+        Entry::Issue { beneficiary: Beneficiary::Household(17), lines: vec![Line { item: 0, quantity: 5, lot: None }] };
+    // The short form, card 17, item 0, exponent 0, mantissa rank 4 and two bits of padding.
+    let expected_bits = concat!("0", "000000000000010001", "000", "00", "000100", "00");
+    assert_eq!(entry.encode().unwrap().as_bytes(), u32::from_str_radix(expected_bits, 2).unwrap().to_be_bytes());
+    assert_eq!(hex::encode(EncodedEntry::boot(1).as_bytes()), "c80000000000000008");
+}
+
+#[test]
+fn issue_averages_about_four_bytes() {
+    let entries: Vec<_> = Workload::new(150, 1).take(100_000).map(|(_, entry)| entry).collect();
+    let compute_mean_bytes = |is_included: fn(&&Entry) -> bool| {
+        let lengths: Vec<_> =
+            entries.iter().filter(is_included).map(|entry| entry.encode().unwrap().as_bytes().len()).collect();
+        lengths.iter().sum::<usize>() as f64 / lengths.len() as f64
+    };
+    let (issue_bytes, entry_bytes) =
+        (compute_mean_bytes(|entry| matches!(entry, Entry::Issue { .. })), compute_mean_bytes(|_| true));
+    println!("{issue_bytes:.3} bytes per issue, {entry_bytes:.3} per entry");
+    assert!(issue_bytes < 4.2 && entry_bytes < 4.2);
+}

@@ -1,0 +1,135 @@
+//! A seven-depot ledger with the sample catalog and two-of-three officers.
+
+use serde_json::{Value, json};
+use slotledger_crypto::{NodeIndex, Scheme, SecretKey};
+use slotledger_ledger::{
+    Batch, Block, Catalog, Date, EncodedEntry, Entry, EntryRequest, Execution, Genesis, GenesisParameters, Ledger,
+    Officers, Operation, Outcome, Proposal, Rejection, SignedProposal,
+};
+
+use crate::workload::{create_block, create_key};
+
+pub const DEPOT_COUNT: u16 = 7;
+
+pub fn parse_date(text: &str) -> Date {
+    text.parse().unwrap()
+}
+
+pub fn create_officer_key(index: u16) -> SecretKey {
+    create_key(1000 + index)
+}
+
+pub fn create_parameters() -> GenesisParameters {
+    GenesisParameters {
+        start_date: parse_date("2027-03-01"),
+        catalog: Catalog::create_sample(),
+        officers: Officers {
+            threshold: 2,
+            public_keys: (0..3).map(|index| create_officer_key(index).public_key()).collect(),
+        },
+        ..GenesisParameters::new(Vec::new(), (0..DEPOT_COUNT).map(|index| create_key(index).public_key()))
+    }
+}
+
+pub fn create_issue(card: u32, quantity: u64) -> Value {
+    json!({"kind": "issue", "item": "rice", "quantity": quantity, "household": card})
+}
+
+pub fn create_reverse(sequence: u64) -> Value {
+    json!({"kind": "reverse", "target_sequence": sequence})
+}
+
+pub struct Fixture {
+    pub genesis: Genesis,
+    pub ledger: Ledger,
+}
+
+impl Fixture {
+    pub fn new() -> Self {
+        let genesis = Genesis::from_parameters(create_parameters()).unwrap();
+        Self { ledger: Ledger::new(&genesis), genesis }
+    }
+
+    pub fn commit_block(&mut self, block: &Block) -> Execution {
+        let execution = self.ledger.execute(block).unwrap();
+        self.ledger.apply(execution.clone());
+        execution
+    }
+
+    pub fn commit_entries(&mut self, entries: impl IntoIterator<Item = (NodeIndex, Entry)>) -> Execution {
+        self.commit_block(&create_block(self.ledger.height() + 1, entries))
+    }
+
+    pub fn commit_requests(&mut self, depot: NodeIndex, requests: &[EntryRequest]) -> Execution {
+        let entries = requests.iter().map(|request| request.resolve(self.ledger.catalog()).unwrap()).collect();
+        self.commit_block(&Block { height: self.ledger.height() + 1, batches: vec![Batch { depot, entries }] })
+    }
+
+    pub fn resolve_request(&self, request: Value) -> EncodedEntry {
+        serde_json::from_value::<EntryRequest>(request).unwrap().resolve(self.ledger.catalog()).unwrap()
+    }
+
+    pub fn submit_request(&mut self, depot: NodeIndex, request: Value) -> Execution {
+        self.commit_entries([(depot, self.resolve_request(request).decode())])
+    }
+
+    /// Returns the entry's sequence number.
+    #[track_caller]
+    pub fn assert_applied(&mut self, depot: NodeIndex, request: Value) -> u64 {
+        let execution = self.submit_request(depot, request);
+        assert_eq!(execution.outcomes, [Outcome::Applied]);
+        execution.sequences[0]
+    }
+
+    /// Also checks that no stock moved.
+    #[track_caller]
+    pub fn assert_rejected(&mut self, depot: NodeIndex, request: Value, expected_code: &str) -> String {
+        let (balances, transfers) = (self.ledger.get_balances(None), self.ledger.get_transfers(None));
+        let execution = self.submit_request(depot, request);
+        assert_eq!(execution.outcomes[0].rejection().map(Rejection::code), Some(expected_code));
+        assert_eq!((self.ledger.get_balances(None), self.ledger.get_transfers(None)), (balances, transfers));
+        assert_eq!(execution.movements, []);
+        execution.outcomes[0].rejection().unwrap().to_string()
+    }
+
+    pub fn get_stock(&self, depot: NodeIndex, code: &str) -> u64 {
+        self.ledger.get_stock(depot, self.ledger.catalog().find_item(code).unwrap())
+    }
+
+    /// Signs with the given officers, whether or not they reach the threshold.
+    pub fn sign_proposal(&self, proposal: Proposal, officer_indexes: &[u16]) -> SignedProposal {
+        let (scheme, message) = (Scheme::bls(), proposal.get_message(&self.ledger.chain_id()));
+        let signatures: Vec<_> =
+            officer_indexes.iter().map(|&index| scheme.sign(&create_officer_key(index), &message)).collect();
+        let signature = scheme.add(&signatures).unwrap();
+        let aggregate = slotledger_crypto::Aggregate { signers: officer_indexes.iter().copied().collect(), signature };
+        SignedProposal { proposal, aggregate }
+    }
+
+    pub fn create_proposal(&self, operation: Operation) -> Proposal {
+        Proposal { nonce: self.ledger.get_admin_view().next_nonce, effective_height: 0, operation }
+    }
+
+    /// Returns the reason if the operation is rejected.
+    pub fn submit_proposal(&mut self, signed_proposal: &SignedProposal) -> Result<(), String> {
+        let execution = self.commit_requests(0, &signed_proposal.to_requests().unwrap());
+        execution.outcomes.last().unwrap().rejection().map_or(Ok(()), |rejection| Err(rejection.to_string()))
+    }
+
+    pub fn submit_operation(&mut self, operation: Operation) -> Result<(), String> {
+        self.submit_proposal(&self.sign_proposal(self.create_proposal(operation), &[0, 2]))
+    }
+
+    #[track_caller]
+    pub fn apply_operation(&mut self, operation: Value) {
+        self.submit_operation(serde_json::from_value(operation).unwrap()).unwrap();
+    }
+
+    pub fn report_date(&mut self, depots: std::ops::Range<NodeIndex>, date: &str) {
+        self.commit_entries(depots.map(|depot| (depot, Entry::Calendar { date: parse_date(date) })));
+    }
+
+    pub fn advance_date(&mut self, date: &str) {
+        self.report_date(0..DEPOT_COUNT, date);
+    }
+}

@@ -1,0 +1,13 @@
+//! Tests of the ledger through its public API.
+
+mod administration;
+mod blocks;
+mod bounds;
+mod calendar;
+mod encoding;
+mod fixture;
+mod households;
+mod invariants;
+mod requests;
+mod stock;
+mod workload;
