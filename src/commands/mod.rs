@@ -6,6 +6,8 @@ mod genesis;
 mod keygen;
 mod medium;
 mod scenario;
+mod search;
+mod sim;
 mod status;
 mod submit;
 
@@ -19,6 +21,8 @@ pub enum Command {
     Submit(submit::Arguments),
     Balance(balance::Arguments),
     Status(status::Arguments),
+    Sim(sim::Arguments),
+    Search(search::Arguments),
     Scenario(scenario::Arguments),
     Completions(completions::Arguments),
 }
@@ -32,6 +36,8 @@ impl Command {
             Self::Submit(arguments) => submit::run(arguments),
             Self::Balance(arguments) => balance::run(arguments),
             Self::Status(arguments) => status::run(arguments),
+            Self::Sim(arguments) => sim::run(arguments),
+            Self::Search(arguments) => search::run(arguments),
             Self::Scenario(arguments) => scenario::run(arguments),
             Self::Completions(arguments) => completions::run(arguments),
         }

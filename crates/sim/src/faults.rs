@@ -1,0 +1,118 @@
+//! Starting and ending a scenario's faults. Faults may overlap on a node.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use rand::Rng;
+use slotledger_crypto::NodeIndex;
+use slotledger_scenario::{Fault, FaultKind, FaultNodes, to_seconds};
+
+use crate::Simulation;
+use crate::disk::Disk;
+use crate::interceptor::create_interceptor;
+use crate::queue::{Event, EventQueue};
+
+/// The progress of one fault.
+pub struct FaultState {
+    /// Empty until a `"proposer"` is resolved.
+    pub nodes: Vec<NodeIndex>,
+    is_active: bool,
+    /// For a rollback, the disks to restore.
+    snapshots: BTreeMap<NodeIndex, Disk>,
+}
+
+impl FaultState {
+    /// Queues the events of `fault`, the scenario's fault at `index`.
+    pub fn schedule(index: usize, fault: &Fault, events: &mut EventQueue) -> Self {
+        events.push(fault.at_us, Event::StartFault(index));
+        if let Some(until_us) = fault.until_us {
+            events.push(until_us, Event::EndFault(index));
+        }
+        if let FaultKind::Rollback { snapshot_at_us } = fault.kind {
+            events.push(snapshot_at_us, Event::SnapshotDisks(index));
+        }
+        let nodes = match &fault.nodes {
+            FaultNodes::Listed(nodes) => nodes.clone(),
+            FaultNodes::Proposer => {
+                events.push(fault.at_us, Event::ResolveProposer(index));
+                Vec::new()
+            }
+        };
+        Self { nodes, is_active: false, snapshots: BTreeMap::new() }
+    }
+}
+
+impl Simulation<'_> {
+    /// Picks the leader that most running honest nodes follow, or node 0 if they follow none.
+    pub(crate) fn resolve_proposer(&mut self, index: usize) {
+        let mut follower_counts = BTreeMap::<NodeIndex, usize>::new();
+        let honest_hosts = self.hosts.iter().filter(|host| host.is_honest);
+        for leader in honest_hosts.filter_map(|host| host.get_status(&self.world)?.0.leader) {
+            *follower_counts.entry(leader).or_default() += 1;
+        }
+        let leader = follower_counts.into_iter().min_by_key(|&(_, count)| Reverse(count));
+        self.faults[index].nodes = vec![leader.map_or(0, |(leader, _)| leader)];
+    }
+
+    /// Copies the fault's disks, or all disks while its proposer is unknown.
+    pub(crate) fn snapshot_disks(&mut self, index: usize) {
+        let state = &mut self.faults[index];
+        state.snapshots = ((0..).zip(&self.hosts))
+            .filter(|(node, _)| state.nodes.is_empty() || state.nodes.contains(node))
+            .map(|(node, host)| (node, host.disk.take_snapshot()))
+            .collect();
+    }
+
+    pub(crate) fn set_fault_active(&mut self, index: usize, is_active: bool) {
+        self.faults[index].is_active = is_active;
+        let (kind, nodes) = (&self.scenario.faults[index].kind, self.faults[index].nodes.clone());
+        tracing::info!(time_s = to_seconds(self.world.now_us), ?kind, ?nodes, is_active, "fault");
+        if *kind == FaultKind::Partition {
+            let partitions = self.get_active_faults().filter(|(kind, _)| **kind == FaultKind::Partition);
+            let partitions: Vec<_> = partitions.map(|(_, nodes)| nodes.to_vec()).collect();
+            return self.world.channel.set_partitions(&partitions);
+        }
+        let mut snapshots = std::mem::take(&mut self.faults[index].snapshots);
+        for node in nodes {
+            if kind.is_hostile() {
+                self.update_interceptor(node);
+            } else {
+                self.update_process(node);
+            }
+            if is_active && kind.loses_disk() {
+                self.hosts[usize::from(node)].disk = snapshots.remove(&node).unwrap_or_default();
+            }
+        }
+    }
+
+    fn get_active_faults(&self) -> impl Iterator<Item = (&FaultKind, &[NodeIndex])> {
+        let faults = self.scenario.faults.iter().zip(&self.faults).filter(|(_, state)| state.is_active);
+        faults.map(|(fault, state)| (&fault.kind, state.nodes.as_slice()))
+    }
+
+    /// Powers, pauses or resumes `node` as the active faults require.
+    fn update_process(&mut self, node: NodeIndex) {
+        let get_kinds = || self.get_active_faults().filter(|(_, nodes)| nodes.contains(&node)).map(|(kind, _)| kind);
+        let is_off = get_kinds().any(|kind| kind.is_outage() && *kind != FaultKind::Pause);
+        let is_paused = get_kinds().any(|kind| *kind == FaultKind::Pause);
+        let (host, world) = (&mut self.hosts[usize::from(node)], &mut self.world);
+        if is_off {
+            world.channel.power_off(world.now_us, node);
+            host.crash(world);
+        } else if !is_paused && !host.is_powered() {
+            world.channel.power_on(world.now_us, node);
+            host.boot(world);
+        }
+        host.set_paused(world, is_paused);
+    }
+
+    /// Gives `node` the behaviour of its last active hostile fault.
+    fn update_interceptor(&mut self, node: NodeIndex) {
+        let seed = self.world.rng.random();
+        let interceptor = (self.get_active_faults().filter(|(kind, _)| kind.is_hostile()))
+            .filter_map(|(kind, nodes)| Some((kind, nodes.iter().position(|&other| other == node)?)))
+            .last()
+            .and_then(|(kind, position)| create_interceptor(kind, position, seed));
+        self.hosts[usize::from(node)].set_interceptor(&mut self.world, interceptor);
+    }
+}

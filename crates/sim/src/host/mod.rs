@@ -1,0 +1,253 @@
+//! One depot's computer: the driver that connects the core to the simulated radio, disk and client.
+
+mod requests;
+mod storage;
+
+use std::collections::VecDeque;
+
+use rand::Rng;
+use slotledger_crypto::{NodeIndex, SecretKey};
+use slotledger_medium::TransmitError;
+use slotledger_protocol::{Event as ProtocolEvent, Node, Output, Setup, Status, Ticket, WriteId};
+use slotledger_scenario::{DepotClient, to_seconds};
+use tracing::span::EnteredSpan;
+
+use crate::disk::{Disk, WriteBuffer};
+use crate::interceptor::{Interceptor, Transmission};
+use crate::queue::Event;
+use crate::world::World;
+
+/// A paused process's socket keeps this many frames and drops later ones.
+const SOCKET_BUFFER_FRAMES: usize = 256;
+/// A core whose timer is still due after this many calls at one instant would spin on a real machine.
+const MAX_TIMER_CALLS: usize = 1000;
+
+/// Whether the node answers clients.
+#[derive(Clone, Copy, PartialEq)]
+enum Readiness {
+    Recovering,
+    /// The core has recovered, and this write must be synced before the disk reflects that.
+    AwaitingSync(WriteId),
+    Ready,
+}
+
+/// What a power cut destroys.
+struct Process {
+    node: Node,
+    write_buffer: WriteBuffer,
+    /// The height of the last commit that the core wrote, synced or not.
+    written_height: u64,
+    /// The greatest height that any honest node had committed when this process started.
+    cluster_height_at_boot: u64,
+    readiness: Readiness,
+    /// The tickets in the core's queue, in order.
+    queued_tickets: VecDeque<Ticket>,
+    /// The submission that is answered once its write is synced.
+    unanswered_ticket: Option<Ticket>,
+    /// The local time of the earliest queued timer event.
+    armed_timer_us: Option<i64>,
+    /// The timestamps and bytes of the frames that arrived during a pause.
+    buffered_frames: Vec<(i64, Vec<u8>)>,
+}
+
+pub struct Host {
+    index: NodeIndex,
+    secret_key: SecretKey,
+    pub disk: Disk,
+    pub client: DepotClient,
+    /// The time of the queued submit event.
+    armed_submit_us: Option<i64>,
+    process: Option<Process>,
+    is_paused: bool,
+    interceptor: Option<Box<dyn Interceptor>>,
+    /// Whether the node has never been hostile.
+    pub is_honest: bool,
+}
+
+impl Host {
+    /// Creates a host that is powered off.
+    pub fn new(index: NodeIndex, secret_key: SecretKey, client: DepotClient) -> Self {
+        Self {
+            index,
+            secret_key,
+            disk: Disk::default(),
+            client,
+            armed_submit_us: None,
+            process: None,
+            is_paused: false,
+            interceptor: None,
+            is_honest: true,
+        }
+    }
+
+    pub fn is_powered(&self) -> bool {
+        self.process.is_some()
+    }
+
+    /// Returns the core's status and height, if its process runs.
+    pub fn get_status(&self, world: &World) -> Option<(Status, u64)> {
+        let node = &self.process.as_ref().filter(|_| !self.is_paused)?.node;
+        Some((node.get_status(world.get_local_us(self.index)), node.ledger().height()))
+    }
+
+    /// Starts the process from the disk.
+    pub fn boot(&mut self, world: &mut World) {
+        let _span = self.enter_span(world);
+        let ledger = self.load_ledger(world);
+        let written_height = ledger.height();
+        let setup = Setup {
+            index: self.index,
+            secret_key: self.secret_key.clone(),
+            link_key: world.link_key.clone(),
+            scheme: world.scheme.clone(),
+            ledger,
+            voting_state: self.disk.voting_state.clone(),
+            pending_entries: self.disk.pending_entries.iter().cloned().collect(),
+            block_store: Box::new(self.disk.blocks.clone()),
+            seed: world.rng.random(),
+            options: world.options,
+        };
+        tracing::info!(height = written_height, "boot");
+        let node = match Node::new(setup, world.get_local_us(self.index)) {
+            Ok(node) => node,
+            Err(error) => return world.report_violation(self.index, format!("cannot start: {error}")),
+        };
+        self.process = Some(Process {
+            node,
+            write_buffer: WriteBuffer::default(),
+            written_height,
+            cluster_height_at_boot: world.safety.get_height(),
+            readiness: Readiness::Recovering,
+            queued_tickets: self.disk.pending_entries.iter().map(|(ticket, _)| *ticket).collect(),
+            unanswered_ticket: None,
+            armed_timer_us: None,
+            buffered_frames: Vec::new(),
+        });
+        self.handle_outputs(world);
+        self.arm_submit(world);
+    }
+
+    /// Ends the process and drops its unsynced writes.
+    pub fn crash(&mut self, world: &mut World) {
+        if let Some(ticket) = self.process.take().and_then(|process| process.unanswered_ticket) {
+            self.reply_failed(world, ticket, None);
+        }
+    }
+
+    pub fn set_paused(&mut self, world: &mut World, is_paused: bool) {
+        self.is_paused = is_paused;
+        let Some(process) = self.process.as_mut().filter(|_| !is_paused) else { return };
+        for (frame_start_us, payload) in std::mem::take(&mut process.buffered_frames) {
+            self.handle_frame(world, frame_start_us, &payload);
+        }
+        self.handle_sync(world);
+        self.handle_timer(world);
+    }
+
+    /// Makes the node hostile, or with `None` lets it follow the protocol again.
+    pub fn set_interceptor(&mut self, world: &mut World, interceptor: Option<Box<dyn Interceptor>>) {
+        self.is_honest &= interceptor.is_none();
+        self.interceptor = interceptor;
+        self.handle_timer(world);
+    }
+
+    pub fn handle_frame(&mut self, world: &mut World, frame_start_us: i64, payload: &[u8]) {
+        let _span = self.enter_span(world);
+        let Some(process) = &mut self.process else { return };
+        if self.is_paused {
+            if process.buffered_frames.len() < SOCKET_BUFFER_FRAMES {
+                process.buffered_frames.push((frame_start_us, payload.to_vec()));
+            }
+            return;
+        }
+        let now_us = world.get_local_us(self.index);
+        match &mut self.interceptor {
+            Some(interceptor) => interceptor.handle_frame(&mut process.node, now_us, frame_start_us, payload),
+            None => process.node.handle_frame(now_us, frame_start_us, payload),
+        }
+        self.handle_outputs(world);
+    }
+
+    pub fn handle_timer(&mut self, world: &mut World) {
+        let _span = self.enter_span(world);
+        let now_us = world.get_local_us(self.index);
+        let Some(process) = self.process.as_mut().filter(|_| !self.is_paused) else { return };
+        process.armed_timer_us.take_if(|armed_us| *armed_us <= now_us);
+        for _ in 0..MAX_TIMER_CALLS {
+            if process.node.next_timer_us() > now_us {
+                return self.handle_outputs(world);
+            }
+            process.node.handle_timer(now_us);
+        }
+        world.report_violation(self.index, format!("has a timer that is still due after {MAX_TIMER_CALLS} calls"));
+    }
+
+    fn enter_span(&self, world: &World) -> EnteredSpan {
+        tracing::error_span!("node", index = self.index, time_s = to_seconds(world.now_us)).entered()
+    }
+
+    /// Carries out everything that the core and the interceptor ask for after an input.
+    fn handle_outputs(&mut self, world: &mut World) {
+        let now_us = world.get_local_us(self.index);
+        while let Some(process) = &mut self.process {
+            match (process.node.poll_output(), &mut self.interceptor) {
+                (Some(Output::Transmit { start_us, payload, .. }), Some(interceptor)) => {
+                    interceptor.handle_transmit(&mut process.node, now_us, start_us, payload);
+                }
+                (Some(Output::Transmit { start_us, payload, .. }), None) => {
+                    world.profile.record_frame(&payload);
+                    match world.channel.transmit(world.now_us, self.index, start_us, payload) {
+                        Ok(_) => {}
+                        Err(error @ TransmitError::Late(_)) => tracing::warn!(%error, "frame dropped"),
+                        Err(error) => world.report_violation(self.index, format!("sent an invalid frame: {error}")),
+                    }
+                }
+                (Some(Output::Write { id, write }), _) => self.queue_write(world, id, write),
+                (Some(Output::Event(event)), _) => self.handle_event(world, &event),
+                (None, interceptor) => {
+                    let transmission =
+                        interceptor.as_mut().and_then(|it| it.poll_transmission(&mut process.node, now_us));
+                    let Some(Transmission { start_us, variants }) = transmission else { break };
+                    if let Err(error) = world.channel.transmit_variants(world.now_us, self.index, start_us, variants) {
+                        tracing::warn!(%error, "hostile frame dropped");
+                    }
+                }
+            }
+        }
+        self.arm_events(world);
+    }
+
+    /// Queues the end of the next sync, and the next timer unless an earlier one is queued.
+    fn arm_events(&mut self, world: &mut World) {
+        let Some(process) = &mut self.process else { return };
+        if let Some(end_us) = process.write_buffer.start_sync(world.now_us) {
+            world.events.push(end_us, Event::Sync(self.index));
+        }
+        let hostile_timer_us = self.interceptor.as_ref().and_then(|interceptor| interceptor.next_timer_us());
+        let timer_us = process.node.next_timer_us().min(hostile_timer_us.unwrap_or(i64::MAX));
+        if process.armed_timer_us.is_none_or(|armed_us| timer_us < armed_us) {
+            process.armed_timer_us = Some(timer_us);
+            world
+                .events
+                .push(world.channel.to_true_us(self.index, timer_us).max(world.now_us), Event::Timer(self.index));
+        }
+    }
+
+    fn handle_event(&mut self, world: &mut World, event: &ProtocolEvent) {
+        let Some(process) = &mut self.process else { return };
+        tracing::debug!(?event);
+        world.profile.record_event(world.now_us, self.index, event, &process.queued_tickets);
+        if *event != ProtocolEvent::Recovered {
+            return;
+        }
+        let (height, expected_height) = (process.node.ledger().height(), process.cluster_height_at_boot);
+        if self.is_honest && height < expected_height {
+            let cause = format!("serves reads at height {height}, but {expected_height} was committed before its boot");
+            world.report_violation(self.index, cause);
+        }
+        match process.write_buffer.get_last_id() {
+            Some(id) => process.readiness = Readiness::AwaitingSync(id),
+            None => self.start_serving(world),
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! The path of the core's writes to the disk, and back at boot.
+
+use slotledger_ledger::Ledger;
+use slotledger_protocol::{Commit, Write, WriteId};
+use slotledger_scenario::{CommitRow, Reply};
+
+use super::{Host, Readiness};
+use crate::world::World;
+
+impl Host {
+    /// Replays the disk's blocks, and records the height at which the node restarts.
+    pub(super) fn load_ledger(&self, world: &mut World) -> Ledger {
+        let mut ledger = world.genesis_ledger.clone();
+        for block in self.disk.blocks.lock().iter() {
+            match ledger.execute(&block.block) {
+                Ok(execution) => ledger.apply(execution),
+                Err(error) => world.report_violation(self.index, format!("stored an invalid block: {error}")),
+            }
+        }
+        if ledger.height() > 0 {
+            let (height, block_hash, state_root) = (ledger.height(), ledger.block_hash(), ledger.state_root());
+            world.commits.push(CommitRow { node: self.index, time_us: world.now_us, height, block_hash, state_root });
+        }
+        ledger
+    }
+
+    pub(super) fn queue_write(&mut self, world: &mut World, id: WriteId, write: Write) {
+        let Some(process) = &mut self.process else { return };
+        match &write {
+            Write::VotingState(_) => {}
+            Write::Pending(ticket, _) => process.queued_tickets.push_back(*ticket),
+            Write::Commit(commit) => {
+                if self.is_honest
+                    && let Err(cause) = world.safety.check_commit(process.written_height, &commit.block)
+                {
+                    return world.report_violation(self.index, cause);
+                }
+                process.written_height = commit.block.block.height;
+                world.profile.record_commit(world.now_us, process.written_height);
+                process
+                    .queued_tickets
+                    .retain(|&ticket| commit.own_entries.iter().all(|own| own.ticket != Some(ticket)));
+            }
+        }
+        process.write_buffer.push(id, write);
+    }
+
+    /// Makes the writes of a finished sync durable, and tells the client and the core.
+    pub fn handle_sync(&mut self, world: &mut World) {
+        let _span = self.enter_span(world);
+        let Some(process) = self.process.as_mut().filter(|_| !self.is_paused) else { return };
+        let writes = process.write_buffer.finish_sync(world.now_us);
+        let Some(&(last_id, _)) = writes.last() else { return };
+        let is_recovery_synced = matches!(process.readiness, Readiness::AwaitingSync(id) if id <= last_id);
+        process.node.handle_synced(last_id);
+        for (_, write) in writes {
+            match write {
+                Write::VotingState(state) => self.disk.voting_state = Some(state),
+                Write::Pending(ticket, entry) => {
+                    self.disk.pending_entries.push_back((ticket, entry));
+                    self.reply(world, ticket, Reply::Pending);
+                }
+                Write::Commit(commit) => self.store_commit(world, *commit),
+            }
+        }
+        if is_recovery_synced {
+            self.start_serving(world);
+        }
+        self.handle_outputs(world);
+    }
+
+    fn store_commit(&mut self, world: &mut World, Commit { block, outcomes, own_entries }: Commit) {
+        let (height, block_hash, state_root) = (block.block.height, block.block_hash, block.state_root);
+        world.commits.push(CommitRow { node: self.index, time_us: world.now_us, height, block_hash, state_root });
+        self.disk.blocks.lock().push(world.safety.intern_block(block));
+        for own in own_entries {
+            let Some(ticket) = own.ticket else {
+                self.disk.orphan_heights.insert(own.entry, height);
+                continue;
+            };
+            let pending_entries = &mut self.disk.pending_entries;
+            let position = pending_entries.iter().position(|pending| (pending.0, &pending.1) == (ticket, &own.entry));
+            if position.and_then(|position| pending_entries.remove(position)).is_none() {
+                return world
+                    .report_violation(self.index, format!("resolved ticket {ticket} with another entry, or twice"));
+            }
+            let outcome = (&outcomes[own.index]).into();
+            let result = slotledger_scenario::Commit { height, index: own.index as u32, outcome };
+            self.disk.results.insert(ticket, result);
+            if self.is_serving() {
+                self.reply(world, ticket, Reply::Committed(result));
+            }
+        }
+    }
+}

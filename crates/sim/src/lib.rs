@@ -1,0 +1,18 @@
+//! Plays a scenario in one thread on a virtual clock, with the real protocol core and the real channel model.
+//!
+//! The same scenario and [`Settings`] give the same record, byte for byte. [`search`] draws random scenarios.
+
+mod disk;
+mod faults;
+mod host;
+mod interceptor;
+mod profile;
+mod queue;
+mod report;
+mod safety;
+pub mod search;
+mod simulation;
+mod world;
+
+pub use safety::Violation;
+pub use simulation::{Run, Settings, SetupError, Simulation, simulate};

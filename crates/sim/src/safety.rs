@@ -1,0 +1,81 @@
+//! Checks every commit of every honest node as it happens, from outside the core.
+
+use std::sync::Arc;
+
+use slotledger_crypto::{Digest, NodeIndex, PublicKey, Scheme};
+use slotledger_ledger::{CertifiedBlock, Ledger, get_finalize_message};
+
+/// The history that the honest nodes have committed so far.
+pub struct SafetyChecker {
+    scheme: Scheme,
+    chain_id: Digest,
+    public_keys: Vec<PublicKey>,
+    /// The first commit seen at each height, from height 1.
+    blocks: Vec<Arc<CertifiedBlock>>,
+}
+
+impl SafetyChecker {
+    pub fn new(genesis_ledger: &Ledger, scheme: Scheme) -> Self {
+        let public_keys = genesis_ledger.committee().public_keys().to_vec();
+        Self { scheme, chain_id: genesis_ledger.chain_id(), public_keys, blocks: Vec::new() }
+    }
+
+    /// Returns the greatest height that an honest node has committed.
+    pub fn get_height(&self) -> u64 {
+        self.blocks.len() as u64
+    }
+
+    /// Checks that `block` follows `previous_height` on its node, has a valid certificate and agrees with every other
+    /// commit at its height.
+    pub fn check_commit(&mut self, previous_height: u64, block: &CertifiedBlock) -> Result<(), String> {
+        let height = block.block.height;
+        if height != previous_height + 1 {
+            return Err(format!("committed height {height} after height {previous_height}"));
+        }
+        let first = self.blocks.get(height as usize - 1);
+        if first.is_some_and(|first| {
+            (first.block_hash, first.state_root, &first.block) != (block.block_hash, block.state_root, &block.block)
+        }) {
+            return Err(format!("committed another block than other nodes at height {height}"));
+        }
+        if first.is_none_or(|first| first.certificate != block.certificate) {
+            self.check_certificate(block)?;
+        }
+        if height == self.get_height() + 1 {
+            self.blocks.push(Arc::new(block.clone()));
+        }
+        Ok(())
+    }
+
+    /// Returns `block` behind the pointer that other disks hold, if it is equal, so that long runs fit in memory.
+    pub fn intern_block(&self, block: CertifiedBlock) -> Arc<CertifiedBlock> {
+        let first = self.blocks.get(block.block.height as usize - 1);
+        first.filter(|first| ***first == block).cloned().unwrap_or_else(|| Arc::new(block))
+    }
+
+    fn check_certificate(&self, block: &CertifiedBlock) -> Result<(), String> {
+        let (height, round, aggregate) = (block.block.height, block.certificate.round, &block.certificate.aggregate);
+        // Two signer sets must share more than the f nodes that may be faulty.
+        let (node_count, signer_count) = (self.public_keys.len(), aggregate.signers.len());
+        if 2 * signer_count <= node_count + (node_count - 1) / 3 {
+            return Err(format!("committed height {height} with only {signer_count} signers of {node_count}"));
+        }
+        let message = get_finalize_message(&self.chain_id, height, round, &block.block_hash, &block.state_root);
+        if !self.scheme.verify_aggregate(&self.public_keys, &message, aggregate) {
+            return Err(format!("committed height {height} with an invalid certificate"));
+        }
+        Ok(())
+    }
+}
+
+/// A broken invariant.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("at {time_us} us, node {node} {cause}")]
+pub struct Violation {
+    /// The channel time.
+    pub time_us: i64,
+    /// The node that broke it.
+    pub node: NodeIndex,
+    /// What the node did.
+    pub cause: String,
+}

@@ -1,0 +1,171 @@
+//! Setup and the event loop.
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use slotledger_crypto::{LinkKey, NodeIndex, Scheme, SecretKey};
+use slotledger_ledger::{Genesis, GenesisError, Ledger, RequestError};
+use slotledger_medium::{Channel, ConfigError, Delivery};
+use slotledger_protocol::{Options, Status};
+use slotledger_scenario::{DepotClient, FaultKind, FrameRow, RunRecord, Scenario};
+
+use crate::faults::FaultState;
+use crate::host::Host;
+use crate::interceptor::is_implemented;
+use crate::profile::Profile;
+use crate::queue::{Event, EventQueue};
+use crate::safety::{SafetyChecker, Violation};
+use crate::world::World;
+
+/// What determines a run, beside its scenario.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Settings {
+    /// The seed of the keys, the channel and the nodes' randomness.
+    pub seed: u64,
+    /// Replaces BLS with a fast, forgeable scheme whose signatures have the same size.
+    pub uses_stand_in_signatures: bool,
+    /// Makes every node execute each block itself and hold its own ledger state. The record is the same and the run
+    /// is slower; turn it on to measure a node's memory. See `journal/simulator.md`.
+    pub isolates_ledgers: bool,
+    /// Every node's design switches.
+    pub options: Options,
+}
+
+/// Why a scenario cannot be simulated.
+#[derive(Debug, thiserror::Error)]
+pub enum SetupError {
+    /// The channel's parameters are out of range.
+    #[error("medium: {0}")]
+    Medium(#[from] ConfigError),
+    /// The items do not form a valid genesis.
+    #[error("items: {0}")]
+    Genesis(#[from] GenesisError),
+    /// A node would refuse the workload row at this index as malformed.
+    #[error("workload row {0}: {1}")]
+    Row(usize, RequestError),
+    /// The simulator has no such hostile behaviour.
+    #[error("the fault {0:?} is not implemented")]
+    UnimplementedFault(FaultKind),
+}
+
+/// The result of a run.
+pub struct Run {
+    /// What happened.
+    pub record: RunRecord,
+    /// The broken invariant that ended the run early, if any.
+    pub violation: Option<Violation>,
+    /// The workload rows that were answered `unknown`.
+    pub unknown_rows: Vec<usize>,
+}
+
+/// Plays `scenario` to its end.
+pub fn simulate(scenario: &Scenario, settings: &Settings) -> Result<Run, SetupError> {
+    Ok(Simulation::new(scenario, settings)?.finish())
+}
+
+/// A run in progress.
+pub struct Simulation<'a> {
+    pub(crate) scenario: &'a Scenario,
+    pub(crate) settings: Settings,
+    pub(crate) world: World,
+    pub(crate) hosts: Vec<Host>,
+    pub(crate) faults: Vec<FaultState>,
+    pub(crate) frames: Vec<FrameRow>,
+    /// The probability of dropping a frame that the channel delivered. The fault search raises it for a while.
+    pub(crate) extra_loss: f64,
+}
+
+impl<'a> Simulation<'a> {
+    /// Creates the keys and the genesis, and powers all nodes on at time 0.
+    pub fn new(scenario: &'a Scenario, settings: &Settings) -> Result<Self, SetupError> {
+        if let Some(fault) = scenario.faults.iter().find(|it| it.kind.is_hostile() && !is_implemented(&it.kind)) {
+            return Err(SetupError::UnimplementedFault(fault.kind.clone()));
+        }
+        let mut rng = ChaCha8Rng::seed_from_u64(settings.seed);
+        let channel = Channel::new(&scenario.medium, scenario.node_count, rng.random())?;
+        let secret_keys: Vec<_> = (0..scenario.node_count).map(|_| SecretKey::from_seed(&rng.random())).collect();
+        let genesis = Genesis::new(scenario.items.clone(), secret_keys.iter().map(SecretKey::public_key))?;
+        let ledger = Ledger::new(&genesis);
+        let genesis_ledger = if settings.isolates_ledgers { ledger } else { ledger.with_shared_executions() };
+        let entries = (scenario.workload.iter().enumerate())
+            .map(|(index, row)| {
+                row.to_request().resolve(genesis_ledger.catalog()).map_err(|it| SetupError::Row(index, it))
+            })
+            .collect::<Result<_, _>>()?;
+        let scheme = if settings.uses_stand_in_signatures { Scheme::stand_in() } else { Scheme::bls() };
+        let mut world = World {
+            now_us: 0,
+            channel,
+            events: EventQueue::default(),
+            link_key: LinkKey(rng.random()),
+            rng,
+            safety: SafetyChecker::new(&genesis_ledger, scheme.clone()),
+            genesis_ledger,
+            scheme,
+            options: settings.options,
+            entries,
+            violation: None,
+            commits: Vec::new(),
+            profile: Profile::default(),
+        };
+        let faults = (scenario.faults.iter().enumerate())
+            .map(|(index, fault)| FaultState::schedule(index, fault, &mut world.events))
+            .collect();
+        let mut hosts: Vec<_> = ((0..).zip(secret_keys))
+            .map(|(index, secret_key)| Host::new(index, secret_key, DepotClient::new(index, &scenario.workload)))
+            .collect();
+        hosts.iter_mut().for_each(|host| host.boot(&mut world));
+        Ok(Self { scenario, settings: *settings, world, hosts, faults, frames: Vec::new(), extra_loss: 0.0 })
+    }
+
+    /// Advances channel time to `until_us`, or to the first violation.
+    pub fn run_until(&mut self, until_us: i64) {
+        while self.world.violation.is_none() {
+            let delivery_us = self.world.channel.next_delivery_us().unwrap_or(i64::MAX);
+            let next_us = delivery_us.min(self.world.events.next_time_us().unwrap_or(i64::MAX));
+            self.world.now_us = self.world.now_us.max(next_us.min(until_us));
+            if next_us > until_us {
+                break;
+            }
+            if let Some(delivery) = self.world.channel.poll_delivery(next_us) {
+                self.handle_delivery(delivery);
+            } else if let Some(event) = self.world.events.pop() {
+                self.handle_event(event);
+            }
+        }
+    }
+
+    /// Returns the status and height of `node`, if its process runs.
+    pub fn get_status(&self, node: NodeIndex) -> Option<(Status, u64)> {
+        self.hosts[usize::from(node)].get_status(&self.world)
+    }
+
+    /// Plays the rest of the scenario.
+    pub fn finish(mut self) -> Run {
+        self.run_until(self.scenario.duration_us);
+        let record = self.create_record();
+        Run { record, violation: self.world.violation, unknown_rows: self.world.profile.unknown_rows }
+    }
+
+    fn handle_delivery(&mut self, mut delivery: Delivery) {
+        if self.extra_loss > 0.0 {
+            delivery.receptions.retain(|_| !self.world.rng.random_bool(self.extra_loss));
+        }
+        self.frames.push(FrameRow { receiver_count: delivery.receptions.len(), ..delivery.record.into() });
+        for reception in &delivery.receptions {
+            let host = &mut self.hosts[usize::from(reception.receiver)];
+            host.handle_frame(&mut self.world, reception.timestamp_us, delivery.get_payload(reception));
+        }
+    }
+
+    fn handle_event(&mut self, event: Event) {
+        match event {
+            Event::ResolveProposer(index) => self.resolve_proposer(index),
+            Event::SnapshotDisks(index) => self.snapshot_disks(index),
+            Event::StartFault(index) => self.set_fault_active(index, true),
+            Event::EndFault(index) => self.set_fault_active(index, false),
+            Event::Sync(node) => self.hosts[usize::from(node)].handle_sync(&mut self.world),
+            Event::Timer(node) => self.hosts[usize::from(node)].handle_timer(&mut self.world),
+            Event::Submit(node) => self.hosts[usize::from(node)].handle_submit(&mut self.world),
+        }
+    }
+}

@@ -1,0 +1,85 @@
+//! One seed of every template in `scenarios/` meets its promise-level limits.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use slotledger_scenario::{Level, Template};
+use slotledger_sim::{Settings, simulate};
+
+const SEED: u64 = 1;
+
+fn get_template_directory() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios")
+}
+
+fn check_scenario(name: &str) {
+    let template = Template::load(&get_template_directory().join(format!("{name}.toml"))).unwrap();
+    let (scenario, limits) = template.generate(SEED).unwrap();
+    // The main job and the small cluster cover BLS. The stand-in shortens the other runs.
+    let uses_stand_in_signatures = !matches!(name, "burst" | "small");
+    let run = simulate(&scenario, &Settings { seed: SEED, uses_stand_in_signatures, ..Settings::default() }).unwrap();
+    assert_eq!(run.violation, None, "{name} with seed {SEED}");
+    let (figures, failures) = limits.check(&scenario, &run.record, Level::Promise);
+    let first_failures = &failures[..failures.len().min(10)];
+    assert!(failures.is_empty(), "{name} with seed {SEED}: {first_failures:#?}\n{figures:?}");
+}
+
+macro_rules! define_tests {
+    ($($(#[$attribute:meta])* $name:ident,)*) => {
+        const NAMES: &[&str] = &[$(stringify!($name)),*];
+        $(
+            #[test]
+            $(#[$attribute])*
+            fn $name() {
+                check_scenario(stringify!($name));
+            }
+        )*
+    };
+}
+
+define_tests! {
+    babble,
+    #[ignore = "its hostile strategy is not implemented"]
+    babble_aimed,
+    blackout,
+    burst,
+    burst_loss,
+    burst_zipf,
+    capacity,
+    common_loss,
+    #[ignore = "its hostile strategy is not implemented"]
+    equivocate,
+    #[ignore = "its hostile strategy is not implemented"]
+    fork_attempt,
+    #[ignore = "its hostile strategy is not implemented"]
+    garbage,
+    #[ignore = "its hostile strategy is not implemented"]
+    hostile_proposer,
+    hot_depot,
+    #[ignore = "its hostile strategy is not implemented"]
+    mixed,
+    partition,
+    pause,
+    quiet,
+    scale,
+    silent,
+    #[ignore = "its hostile strategy is not implemented"]
+    small,
+    #[ignore = "its hostile strategy is not implemented"]
+    spam,
+    sudden_crash,
+    #[ignore = "its hostile strategy is not implemented"]
+    time_lie,
+    valley,
+    #[ignore = "its hostile strategy is not implemented"]
+    withhold,
+}
+
+#[test]
+fn every_template_has_a_test() {
+    let file_names = fs::read_dir(get_template_directory()).unwrap().map(|entry| entry.unwrap().file_name());
+    let mut names: Vec<_> =
+        file_names.filter_map(|name| Some(name.to_str()?.strip_suffix(".toml")?.to_owned())).collect();
+    names.sort();
+    assert_eq!(names, NAMES);
+}

@@ -1,0 +1,23 @@
+//! A slice of the random fault search. `slotledger search` runs any number of seeds.
+
+use slotledger_sim::search::{Case, Size};
+
+fn check_seeds(size: Size, seeds: impl IntoIterator<Item = u64>) {
+    let failures: Vec<_> = (seeds.into_iter())
+        .filter_map(|seed| Some(format!("seed {seed}: {}", Case::draw(size, seed).play().1.first()?)))
+        .collect();
+    assert!(
+        failures.is_empty(),
+        "replay with `slotledger search --size {size:?} --seed N --output DIR`: {failures:#?}"
+    );
+}
+
+#[test]
+fn small_clusters_survive_random_faults() {
+    check_seeds(Size::Small, 0..100);
+}
+
+#[test]
+fn large_cluster_survives_random_faults() {
+    check_seeds(Size::Large, [0]);
+}
