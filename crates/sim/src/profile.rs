@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use serde::Serialize;
+use slotledger_clock::SLOT_US;
 use slotledger_crypto::NodeIndex;
 use slotledger_medium::get_airtime_us;
 use slotledger_protocol::wire::FrameKind;
@@ -70,6 +71,8 @@ pub struct Profile {
     pub unknown_rows: Vec<usize>,
     sendings: BTreeMap<Ticket, Sending>,
     first_step_times_us: BTreeMap<(u64, StepKind), i64>,
+    /// The planned vote windows, used or not, spread evenly over their directive's duration.
+    vote_window_times_us: Vec<i64>,
     first_commit_times_us: BTreeMap<u64, i64>,
 }
 
@@ -99,7 +102,9 @@ impl Profile {
                     }
                 }
             }
-            Event::StepStarted { height, step, duration_us, .. } => {
+            Event::StepStarted { height, step, duration_us, window_count } => {
+                self.vote_window_times_us
+                    .extend((0..window_count as i64).map(|index| now_us + duration_us * index / window_count as i64));
                 self.leader_change_count += u64::from(self.last_leader.replace(node).is_some_and(|last| last != node));
                 self.steps.entry(step).or_default().add(duration_us);
                 self.first_step_times_us.entry((height, step)).or_insert(now_us);
@@ -110,6 +115,18 @@ impl Profile {
 
     pub fn record_commit(&mut self, now_us: i64, height: u64) {
         self.first_commit_times_us.entry(height).or_insert(now_us);
+    }
+
+    /// Returns how many signature windows passed during each committed entry's wait: the vote windows that leaders
+    /// planned, and the owner's window of every slot.
+    pub fn count_signature_windows(&self, scenario: &Scenario, entries: &[EntryRow]) -> Distribution {
+        let mut times_us = self.vote_window_times_us.clone();
+        times_us.sort_unstable();
+        let count_before =
+            |end_us: i64| times_us.partition_point(|&time_us| time_us < end_us) as i64 + end_us / SLOT_US;
+        let counts = (scenario.workload.iter().zip(entries))
+            .filter_map(|(row, entry)| Some((count_before(entry.commit_us?) - count_before(row.time_us)) as f64));
+        Distribution::new(counts.collect())
     }
 
     /// Returns the seconds that committed entries spent in each stage. The means add up to their mean latency.

@@ -5,18 +5,10 @@ use std::cmp::Reverse;
 use serde_json::json;
 use slotledger_clock::SLOT_US;
 use slotledger_ledger::EntryRequest;
-use slotledger_medium::get_airtime_us;
-use slotledger_protocol::ring::GUARD_US;
-use slotledger_protocol::wire::VOTE_PAYLOAD_BYTES;
-use slotledger_scenario::{
-    BalanceRow, EntryRow, Figures, LedgerRow, Mode, RunMetadata, RunRecord, Selection, to_seconds,
-};
+use slotledger_scenario::{BalanceRow, EntryRow, Figures, LedgerRow, Mode, RunMetadata, RunRecord, Selection};
 
 use crate::Simulation;
 use crate::profile::to_usage;
-
-/// The channel time that one vote takes.
-const SIGNATURE_WINDOW_US: i64 = get_airtime_us(VOTE_PAYLOAD_BYTES) + GUARD_US;
 
 impl Simulation<'_> {
     pub(crate) fn create_record(&mut self) -> RunRecord {
@@ -64,8 +56,7 @@ impl Simulation<'_> {
             ("signatures", json!(if self.settings.uses_stand_in_signatures { "stand_in" } else { "bls" })),
             ("options", json!(self.settings.options)),
             ("height", json!(self.world.safety.get_height())),
-            ("signature_window_us", json!(SIGNATURE_WINDOW_US)),
-            ("latency_signature_windows", json!(figures.latency_s.divide_by(to_seconds(SIGNATURE_WINDOW_US)))),
+            ("latency_signature_windows", json!(profile.count_signature_windows(self.scenario, &record.entries))),
             ("figures", json!(figures)),
             ("wait_s_by_stage", json!(profile.compute_waits(self.scenario, &record.entries))),
             ("airtime_by_frame_kind", json!(to_usage(&profile.frames, duration_us))),

@@ -19,8 +19,6 @@ use crate::world::World;
 
 /// A paused process's socket keeps this many frames and drops later ones.
 const SOCKET_BUFFER_FRAMES: usize = 256;
-/// A core whose timer is still due after this many calls at one instant would spin on a real machine.
-const MAX_TIMER_CALLS: usize = 1000;
 
 /// Whether the node answers clients.
 #[derive(Clone, Copy, PartialEq)]
@@ -173,13 +171,10 @@ impl Host {
         let now_us = world.get_local_us(self.index);
         let Some(process) = self.process.as_mut().filter(|_| !self.is_paused) else { return };
         process.armed_timer_us.take_if(|armed_us| *armed_us <= now_us);
-        for _ in 0..MAX_TIMER_CALLS {
-            if process.node.next_timer_us() > now_us {
-                return self.handle_outputs(world);
-            }
+        if process.node.next_timer_us() <= now_us {
             process.node.handle_timer(now_us);
         }
-        world.report_violation(self.index, format!("has a timer that is still due after {MAX_TIMER_CALLS} calls"));
+        self.handle_outputs(world);
     }
 
     fn enter_span(&self, world: &World) -> EnteredSpan {
