@@ -5,7 +5,7 @@
 //! nodes remain: every other node must catch up and commit every entry of its client.
 
 use std::any::Any;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Mutex;
@@ -97,11 +97,17 @@ impl Case {
         simulation.extra_loss = 1.0 - (1.0 - self.safety_phase_loss) / (1.0 - scenario.medium.loss);
         simulation.run_until(SAFETY_PHASE_US);
         simulation.extra_loss = 0.0;
+        simulation.run_until(scenario.duration_us);
+        let node_summaries: Vec<_> =
+            (0..scenario.node_count as NodeIndex).map(|node| describe_node(&simulation, node)).collect();
         let run = simulation.finish();
-        let failures = match &run.violation {
+        let mut failures: Vec<_> = match &run.violation {
             Some(violation) => vec![violation.to_string()],
-            None => check_ledger(scenario, &run.record).into_iter().chain(check_liveness(scenario, &run)).collect(),
+            None => check_liveness(scenario, &run).into_iter().chain(check_ledger(scenario, &run.record)).collect(),
         };
+        if let Some(first_failure) = failures.first_mut() {
+            *first_failure += &summarize_nodes(node_summaries);
+        }
         Ok((run, failures))
     }
 }
@@ -116,6 +122,21 @@ fn check_liveness(scenario: &Scenario, run: &Run) -> Option<String> {
         .map(|(_, (row, _))| row.depot)
         .collect();
     (!stuck_depots.is_empty()).then(|| format!("depots {stuck_depots:?} have rows that never committed"))
+}
+
+fn describe_node(simulation: &Simulation, node: NodeIndex) -> String {
+    simulation.get_status(node).map_or("down".to_owned(), |(status, height)| {
+        format!("{:?} at height {height} with leader {:?}", status.state, status.leader)
+    })
+}
+
+/// Returns one indented line for each distinct summary, with the nodes that have it.
+fn summarize_nodes(node_summaries: Vec<String>) -> String {
+    let mut nodes_by_summary = BTreeMap::<String, Vec<usize>>::new();
+    for (node, summary) in node_summaries.into_iter().enumerate() {
+        nodes_by_summary.entry(summary).or_default().push(node);
+    }
+    nodes_by_summary.into_iter().map(|(summary, nodes)| format!("\n    {summary}: nodes {nodes:?}")).collect()
 }
 
 fn get_panic_message(panic: &(dyn Any + Send)) -> &str {

@@ -69,7 +69,7 @@ impl Host {
         self.handle_outputs(world);
     }
 
-    fn store_commit(&mut self, world: &mut World, Commit { block, outcomes, own_entries }: Commit) {
+    fn store_commit(&mut self, world: &mut World, Commit { block, outcomes, own_entries, .. }: Commit) {
         let (height, block_hash, state_root) = (block.block.height, block.block_hash, block.state_root);
         world.commits.push(CommitRow { node: self.index, time_us: world.now_us, height, block_hash, state_root });
         self.disk.blocks.lock().push(world.safety.intern_block(block));
