@@ -1,6 +1,7 @@
 //! The node's configuration file and the secrets that it names.
 
 use std::net::SocketAddr;
+use std::num::{NonZeroU16, NonZeroU32};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
@@ -9,6 +10,7 @@ use serde::de::DeserializeOwned;
 use serde::de::value::{Error as ValueError, StrDeserializer};
 use serde::{Deserialize, Serialize};
 use slotledger_crypto::{LinkKey, NodeIndex, SecretKey};
+use slotledger_ledger::Genesis;
 
 const MIN_TOKEN_LENGTH: usize = 16;
 
@@ -51,12 +53,17 @@ fn get_default_listen_address() -> SocketAddr {
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
     /// The sustained rate, and the largest burst, of requests with one token.
-    pub requests_per_s: std::num::NonZeroU32,
+    pub requests_per_s: NonZeroU32,
+    /// The number of open connections. Further ones get 503 and are closed.
+    pub connection_count: NonZeroU16,
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { requests_per_s: 2000.try_into().expect("2000 is not zero") }
+        Self {
+            requests_per_s: const { NonZeroU32::new(2000).unwrap() },
+            connection_count: const { NonZeroU16::new(512).unwrap() },
+        }
     }
 }
 
@@ -73,7 +80,7 @@ pub struct Token {
 }
 
 /// A level of permissions. Each role includes those before it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Role {
     /// Reads everything and submits nothing.
@@ -132,6 +139,13 @@ impl Config {
             *path = directory.join(&path);
         }
         Ok(config)
+    }
+
+    /// Reads `genesis_file`.
+    pub fn load_genesis(&self) -> Result<Genesis, ConfigError> {
+        let path = &self.genesis_file;
+        let json = fs::read(path).map_err(|cause| ConfigError::Read { path: path.clone(), cause })?;
+        serde_json::from_slice(&json).map_err(|error| ConfigError::invalid(path, error))
     }
 
     /// Reads `secret_key_file`.

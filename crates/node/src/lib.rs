@@ -1,5 +1,32 @@
 //! The node process: storage, radio driver and HTTP API around the protocol core.
+//!
+//! Four threads run. `radio` and `timer` give the core its frames and timeouts. `storage` makes the core's writes
+//! durable, confirms them to the core and publishes the durable view. The main thread serves HTTP from that view.
+//!
+//! An entry goes from `http::entries` through `admission` and `driver` into the core, and its block comes back through
+//! `write_queue`, `persister` and `storage`.
 
+mod admission;
+mod calendar;
 mod config;
+mod driver;
+mod error;
+mod http;
+mod link;
+mod metrics;
+mod persister;
+mod restore;
+mod runtime;
+mod status;
+mod storage;
+#[cfg(test)]
+mod tests;
+mod write_queue;
 
 pub use config::{Config, ConfigError, Limits, Role, Token};
+pub use error::NodeError;
+pub use http::decode_history;
+pub use link::{DirectLink, Link};
+pub use restore::{RestoreError, RestoreSummary, restore};
+pub use runtime::{Server, run, wait_for_signal};
+pub use storage::{StorageError, StorageFault};

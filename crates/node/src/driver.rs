@@ -1,0 +1,189 @@
+//! Runs the core against the radio's frames and clock.
+//!
+//! The core sits behind a mutex, and the thread that has an input calls it directly: no input waits for a second
+//! wake-up. No thread waits for a sync while it holds the mutex.
+
+use std::net::ToSocketAddrs;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use parking_lot::{Condvar, Mutex};
+use slotledger_medium::{Radio, RadioError, RadioStatus, UdpRadio};
+use slotledger_protocol::{Event, Node, Output, Setup, Status, SubmitError, WriteId};
+
+use crate::error::FailureSender;
+use crate::storage::Submission;
+use crate::write_queue::{WriteBatch, WriteQueue};
+use crate::{Link, NodeError};
+
+/// The longest time for which a thread blocks before it checks for a stop request.
+const STOP_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The core and its radio. Both exist only once the radio has answered, because the core needs its clock.
+pub(crate) struct Driver {
+    session: OnceLock<Session>,
+    write_queue: Arc<WriteQueue>,
+    failures: FailureSender,
+    is_stopping: AtomicBool,
+}
+
+struct Session {
+    radio: UdpRadio,
+    state: Mutex<CoreState>,
+    deadline_advanced: Condvar,
+}
+
+struct CoreState {
+    core: Node,
+    link: Box<dyn Link>,
+    /// The earlier of the core's and the link's next timer.
+    deadline_us: i64,
+}
+
+impl Driver {
+    pub fn new(write_queue: Arc<WriteQueue>, failures: FailureSender) -> Self {
+        Self { session: OnceLock::new(), write_queue, failures, is_stopping: AtomicBool::new(false) }
+    }
+
+    /// Waits for the radio and boots the core. Returns `false` if the node was stopped first.
+    pub fn boot_core(&self, medium_address: &str, setup: Setup, link: Box<dyn Link>) -> Result<bool, NodeError> {
+        let Some(radio) = self.connect_radio(medium_address, setup.index)? else { return Ok(false) };
+        let now_us = radio.read_clock_us();
+        let state = Mutex::new(CoreState { core: Node::new(setup, now_us)?, link, deadline_us: now_us });
+        tracing::info!(medium_address, time_scale = radio.get_time_scale(), "radio connected");
+        Ok(self.session.set(Session { radio, state, deadline_advanced: Condvar::new() }).is_ok())
+    }
+
+    fn connect_radio(&self, medium_address: &str, index: u16) -> Result<Option<UdpRadio>, RadioError> {
+        let mut has_warned = false;
+        while !self.is_stopping() {
+            let result = match medium_address.to_socket_addrs().map(|mut addresses| addresses.next()) {
+                Ok(Some(address)) => UdpRadio::connect(address, index, STOP_CHECK_INTERVAL),
+                Ok(None) => Err(std::io::Error::other("the host has no address").into()),
+                Err(error) => Err(error.into()),
+            };
+            match result {
+                Err(error @ (RadioError::Timeout(_) | RadioError::Io(_))) => {
+                    if !std::mem::replace(&mut has_warned, true) {
+                        tracing::warn!(medium_address, %error, "the radio does not answer; retrying");
+                    }
+                    if matches!(error, RadioError::Io(_)) {
+                        std::thread::sleep(STOP_CHECK_INTERVAL);
+                    }
+                }
+                result => return result.map(Some),
+            }
+        }
+        Ok(None)
+    }
+
+    /// Delivers frames until the node stops. Requires a successful [`Self::boot_core`].
+    pub fn run_receiver(&self) -> Result<(), NodeError> {
+        let session = self.session.wait();
+        while !self.is_stopping() {
+            if let Some(frame) = session.radio.receive(STOP_CHECK_INTERVAL)? {
+                let state = &mut *session.state.lock();
+                let now_us = session.radio.read_clock_us();
+                state.link.deliver_frame(&mut state.core, now_us, frame.start_us, &frame.payload);
+                self.try_drain_outputs(session, state)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Fires timers until the node stops. Requires a successful [`Self::boot_core`].
+    ///
+    /// A socket's receive timeout is rounded up to scheduler ticks of up to 10 ms, so the receiver cannot do this.
+    pub fn run_timers(&self) -> Result<(), NodeError> {
+        let session = self.session.wait();
+        let mut state = session.state.lock();
+        while !self.is_stopping() {
+            let now_us = session.radio.read_clock_us();
+            if now_us >= state.deadline_us {
+                if now_us >= state.core.next_timer_us() {
+                    state.core.handle_timer(now_us);
+                }
+                self.try_drain_outputs(session, &mut state)?;
+            }
+            let timeout = session.radio.get_wall_time_until(state.deadline_us).min(STOP_CHECK_INTERVAL);
+            session.deadline_advanced.wait_for(&mut state, timeout);
+        }
+        Ok(())
+    }
+
+    /// Offers an entry to the core and, if the core accepts it, queues `submission` for the disk.
+    pub fn submit_entry(&self, submission: Submission) -> Result<(), SubmitError> {
+        let session = self.session.get().ok_or(SubmitError::NotRecovered)?;
+        let state = &mut *session.state.lock();
+        state.core.submit(submission.ticket, submission.entry.clone())?;
+        self.write_queue.push_submission(submission);
+        self.drain_outputs(session, state);
+        Ok(())
+    }
+
+    /// Tells the core that every write up to `write_id` is durable.
+    pub fn confirm_sync(&self, write_id: WriteId) {
+        let session = self.session.wait();
+        let state = &mut *session.state.lock();
+        state.core.handle_synced(write_id);
+        self.drain_outputs(session, state);
+    }
+
+    /// Returns the status of the core and of the radio, or `None` before the radio's first answer.
+    pub fn get_status(&self) -> Option<(Status, RadioStatus)> {
+        let Session { radio, state, .. } = self.session.get()?;
+        let status = state.lock().core.get_status(radio.read_clock_us());
+        Some((status, radio.get_status()))
+    }
+
+    /// Makes the `run_` methods return.
+    pub fn request_stop(&self) {
+        self.is_stopping.store(true, Ordering::Relaxed);
+    }
+
+    fn is_stopping(&self) -> bool {
+        self.is_stopping.load(Ordering::Relaxed)
+    }
+
+    fn drain_outputs(&self, session: &Session, state: &mut CoreState) {
+        if let Err(error) = self.try_drain_outputs(session, state) {
+            self.failures.report_failure(error);
+        }
+    }
+
+    fn try_drain_outputs(&self, session: &Session, state: &mut CoreState) -> Result<(), RadioError> {
+        let CoreState { core, link, deadline_us } = state;
+        let mut batch = WriteBatch::default();
+        let mut events = Vec::new();
+        let mut frames = Vec::new();
+        while let Some(output) = core.poll_output() {
+            match output {
+                Output::Transmit { start_us, payload } => frames.push((start_us, payload)),
+                Output::Write { id, write } => batch.push_write(id, write),
+                Output::Event(event) => events.push(event),
+            }
+        }
+        batch.is_recovered = events.contains(&Event::Recovered);
+        batch.ledger = batch.has_commit().then(|| core.ledger().clone());
+        self.write_queue.push_batch(batch);
+        for (start_us, payload) in frames {
+            link.send_frame(core, &session.radio, start_us, payload)?;
+        }
+        let link_timer_us = link.flush_frames(core, &session.radio)?.unwrap_or(i64::MAX);
+        let next_deadline_us = core.next_timer_us().min(link_timer_us);
+        if next_deadline_us < std::mem::replace(deadline_us, next_deadline_us) {
+            session.deadline_advanced.notify_one();
+        }
+        events.iter().for_each(log_event);
+        Ok(())
+    }
+}
+
+fn log_event(event: &Event) {
+    match event {
+        Event::LeaderChanged(leader) => tracing::info!(leader, "leader changed"),
+        Event::Recovered => tracing::info!("caught up; reads and submissions are enabled"),
+        event => tracing::debug!(?event, "protocol event"),
+    }
+}

@@ -1,0 +1,167 @@
+//! Reads of committed blocks and of what is needed to verify them.
+
+use axum::Json;
+use axum::extract::State;
+use axum::response::IntoResponse;
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use slotledger_crypto::NodeIndex;
+use slotledger_ledger::{Certificate, CertifiedBlock, DecodeError, EntryRequest, Header};
+use utoipa::{IntoParams, ToSchema};
+
+use super::SharedState;
+use super::entries::Verdict;
+use super::extract::{PathParameter, QueryParameters};
+use super::problem::{Problem, query_storage};
+use super::reading::{AtHeight, ReadParameters, Reading};
+
+const MAX_HISTORY_BLOCKS: u64 = 10_000;
+/// A reply ends with the block that reaches this size.
+const MAX_HISTORY_BYTES: usize = 1 << 20;
+/// The number of blocks that an export reads before it lets other requests run.
+const HISTORY_YIELD_INTERVAL: u64 = 256;
+
+/// A committed block.
+#[derive(Serialize, ToSchema)]
+struct BlockReply {
+    height: u64,
+    block_hash: String,
+    state_root: String,
+    /// Whether the node has not caught up since it started. The block is final in either case.
+    stale: bool,
+    /// The fields that `block_hash` covers.
+    #[schema(value_type = Object)]
+    header: Header,
+    entries: Vec<BlockEntry>,
+    /// `round`, and `aggregate` with `signers` and `signature`.
+    #[schema(value_type = Object)]
+    certificate: Certificate,
+}
+
+#[derive(Serialize, ToSchema)]
+struct BlockEntry {
+    index: usize,
+    /// The submitting depot.
+    #[schema(value_type = u16)]
+    depot: NodeIndex,
+    /// The bytes that `entries_hash` covers, in hexadecimal.
+    encoded: String,
+    #[serde(flatten)]
+    #[schema(value_type = Object)]
+    entry: EntryRequest,
+    #[serde(flatten)]
+    verdict: Verdict,
+}
+
+/// Get a block with its certificate
+///
+/// Each of `entries` also has the fields of an `EntryRequest`.
+#[utoipa::path(get, path = "/v1/blocks/{height}", params(("height" = u64, Path), ReadParameters), responses(
+    (status = 200, description = "The block", body = BlockReply),
+    (status = 404, description = "The node has no block at this height"),
+))]
+pub(super) async fn get_block(
+    State(shared): SharedState,
+    PathParameter(height): PathParameter<u64>,
+    reading: Reading,
+) -> Result<impl IntoResponse, Problem> {
+    let ledger = &reading.ledger;
+    if !(1..=ledger.height()).contains(&height) {
+        return Err(Problem::not_found(format!("no block {height}; the node has heights 1 to {}", ledger.height())));
+    }
+    let stored = query_storage(&shared, |reader| reader.get_existing_block(height))?;
+    let entries = stored.block.block.iter_entries().enumerate().map(|(index, (depot, entry))| BlockEntry {
+        index,
+        depot,
+        encoded: hex::encode(entry.as_bytes()),
+        entry: EntryRequest::from_entry(entry, ledger.catalog()),
+        verdict: stored.get_outcome(index).into(),
+    });
+    let reply = BlockReply {
+        height,
+        block_hash: hex::encode(stored.block.block_hash),
+        state_root: hex::encode(stored.block.state_root),
+        stale: reading.is_stale,
+        header: query_storage(&shared, |reader| reader.get_header(&stored, &ledger.chain_id()))?,
+        entries: entries.collect(),
+        certificate: stored.block.certificate,
+    };
+    Ok((reading.get_height_header(), Json(reply)))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct HistoryParameters {
+    /// The first height: 1 by default.
+    from_height: Option<u64>,
+    /// The largest number of blocks. The default and the maximum are 10,000.
+    limit: Option<u64>,
+}
+
+/// Export consecutive blocks
+///
+/// For each block the body has a 32-bit big-endian length and the block's binary encoding. It ends at `limit`, at
+/// about 1 MiB or at the node's height, which is in the header `Slotledger-Height`.
+#[utoipa::path(get, path = "/v1/history", params(HistoryParameters, ReadParameters), responses(
+    (status = 200, description = "The blocks", content_type = "application/octet-stream"),
+))]
+pub(super) async fn get_history(
+    State(shared): SharedState,
+    QueryParameters(HistoryParameters { from_height, limit }): QueryParameters<HistoryParameters>,
+    reading: Reading,
+) -> Result<impl IntoResponse, Problem> {
+    let heights = from_height.unwrap_or(1).max(1)..=reading.ledger.height();
+    let mut body = Vec::new();
+    for height in heights.take(limit.unwrap_or(u64::MAX).min(MAX_HISTORY_BLOCKS) as usize) {
+        let bytes = query_storage(&shared, |reader| reader.get_existing_block(height))?.block.to_bytes();
+        body.extend((bytes.len() as u32).to_be_bytes());
+        body.extend(bytes);
+        if body.len() >= MAX_HISTORY_BYTES {
+            break;
+        }
+        if height % HISTORY_YIELD_INTERVAL == 0 {
+            tokio::task::yield_now().await;
+        }
+    }
+    Ok((reading.get_height_header(), body))
+}
+
+/// Decodes a reply of `GET /v1/history`. It does not verify the blocks.
+pub fn decode_history(mut body: &[u8]) -> Result<Vec<CertifiedBlock>, DecodeError> {
+    let mut blocks = Vec::new();
+    while !body.is_empty() {
+        let (length, remainder) = body.split_first_chunk().ok_or(DecodeError::Truncated)?;
+        let bytes;
+        (bytes, body) =
+            remainder.split_at_checked(u32::from_be_bytes(*length) as usize).ok_or(DecodeError::Truncated)?;
+        blocks.push(CertifiedBlock::from_bytes(bytes)?);
+    }
+    Ok(blocks)
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct CommitteeChanges {
+    changes: Vec<CommitteeChange>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct CommitteeChange {
+    /// The block that changed the committee. The previous committee signed it.
+    height: u64,
+    /// `public_keys` and `weights`, by depot. Weight 0 marks a removed depot.
+    #[schema(value_type = Object)]
+    committee: Box<RawValue>,
+}
+
+/// List every change of the committee since the genesis
+#[utoipa::path(get, path = "/v1/committee/changes", params(ReadParameters), responses(
+    (status = 200, description = "The changes by ascending height", body = AtHeight<CommitteeChanges>),
+))]
+pub(super) async fn get_committee_changes(
+    State(shared): SharedState,
+    reading: Reading,
+) -> Result<AtHeight<CommitteeChanges>, Problem> {
+    let changes = query_storage(&shared, |reader| reader.get_committee_changes(reading.ledger.height()))?;
+    let changes = changes.into_iter().map(|(height, committee)| CommitteeChange { height, committee }).collect();
+    Ok(reading.create_reply(CommitteeChanges { changes }))
+}

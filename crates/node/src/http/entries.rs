@@ -1,0 +1,312 @@
+//! Submitting entries and following them to their commit.
+
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::response::IntoResponse;
+use axum::{Extension, Json};
+use serde::{Deserialize, Serialize};
+use slotledger_ledger::{EntryKind, EntryRequest, Outcome};
+use slotledger_protocol::{SubmitError, Ticket};
+use tokio::time::Instant;
+use utoipa::openapi::{RefOr, Schema};
+use utoipa::{IntoParams, PartialSchema, ToSchema};
+
+use super::SharedState;
+use super::auth::Session;
+use super::extract::{JsonObject, PathParameter, QueryParameters};
+use super::problem::{Problem, query_storage};
+use super::reading::{AtHeight, ReadParameters, Reading};
+use crate::Role;
+use crate::admission::{AdmissionError, Candidate};
+use crate::runtime::Shared;
+use crate::storage::{Submission, SubmissionState};
+
+const MAX_ID_LENGTH: usize = 256;
+const MAX_WAIT: Duration = Duration::from_secs(300);
+const DEFAULT_LIST_LIMIT: u32 = 50;
+const MAX_LIST_LIMIT: u32 = 1000;
+
+/// The fields that a submission has beside those of its entry.
+#[derive(Deserialize, ToSchema)]
+struct Envelope {
+    /// The client's name for the entry, unique at this depot.
+    #[schema(min_length = 1, max_length = 256)]
+    id: String,
+    /// Marks a retry: the highest height that the client knew before its first try.
+    first_tried_height: Option<u64>,
+}
+
+/// The schema of the body: an entry and its [`Envelope`] in one object.
+struct SubmitRequest;
+
+impl PartialSchema for SubmitRequest {
+    fn schema() -> RefOr<Schema> {
+        let (RefOr::T(Schema::Object(mut object)), RefOr::T(Schema::Object(envelope))) =
+            (EntryRequest::schema(), Envelope::schema())
+        else {
+            unreachable!("structs have object schemas");
+        };
+        object.properties.extend(envelope.properties);
+        object.required.extend(envelope.required);
+        object.into()
+    }
+}
+
+impl ToSchema for SubmitRequest {}
+
+#[derive(Default, Deserialize, IntoParams)]
+#[serde(default)]
+#[into_params(parameter_in = Query)]
+pub(super) struct WaitParameters {
+    /// The number of seconds to wait for the commit. Values above 300 count as 300.
+    #[param(minimum = 0)]
+    wait_s: f64,
+}
+
+impl WaitParameters {
+    fn get_deadline(&self) -> Result<Instant, Problem> {
+        if self.wait_s.is_nan() || self.wait_s < 0.0 {
+            return Err(Problem::new(
+                StatusCode::BAD_REQUEST,
+                format!("wait_s is {}, expected at least 0", self.wait_s),
+            ));
+        }
+        Ok(Instant::now() + Duration::from_secs_f64(self.wait_s.min(MAX_WAIT.as_secs_f64())))
+    }
+}
+
+/// `pending`: on this node's disk only. `committed`: signed by a quorum. `unknown`: the node lost the disk that could
+/// tell whether an earlier try was recorded.
+#[derive(Clone, Copy, PartialEq, Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum SubmissionStatus {
+    Pending,
+    Committed,
+    Unknown,
+}
+
+/// The effect of an entry.
+#[derive(Default, Serialize, ToSchema)]
+pub(super) struct Verdict {
+    /// `applied` or `rejected`; null before the commit.
+    outcome: Option<&'static str>,
+    /// The cause of a rejection, in words.
+    reason: Option<String>,
+    /// The cause of a rejection as a stable identifier, such as `household_limit`.
+    rejection_code: Option<&'static str>,
+}
+
+impl From<&Outcome> for Verdict {
+    fn from(outcome: &Outcome) -> Self {
+        Self {
+            outcome: Some(outcome.as_str()),
+            reason: outcome.rejection().map(ToString::to_string),
+            rejection_code: outcome.rejection().map(|rejection| rejection.code()),
+        }
+    }
+}
+
+/// An entry that was submitted at this depot.
+#[derive(Serialize, ToSchema)]
+struct SubmissionReply {
+    id: String,
+    status: SubmissionStatus,
+    #[serde(flatten)]
+    verdict: Verdict,
+    /// The height of the entry's block.
+    height: Option<u64>,
+    /// The entry's index in its block.
+    index: Option<usize>,
+    /// The entry's number at this depot: the `target_sequence` of a reversal, and the `waybill` of a transfer.
+    sequence: Option<u64>,
+    /// The order of submission on this node's disk.
+    #[schema(value_type = u64)]
+    ticket: Ticket,
+    /// The name of the token that submitted the entry.
+    submitted_by: String,
+    /// The time of submission on this node's wall clock.
+    submitted_unix_ms: u64,
+    /// Whether the node has not caught up since it started.
+    stale: bool,
+    entry: EntryRequest,
+}
+
+impl SubmissionReply {
+    fn new(submission: Submission, reading: &Reading) -> Self {
+        let (status, position, verdict) = match &submission.state {
+            // The database is ahead of the reading while the storage thread publishes a block.
+            SubmissionState::Committed(position, outcome) if position.height <= reading.ledger.height() => {
+                (SubmissionStatus::Committed, Some(position), outcome.into())
+            }
+            SubmissionState::Unknown => (SubmissionStatus::Unknown, None, Verdict::default()),
+            _ => (SubmissionStatus::Pending, None, Verdict::default()),
+        };
+        Self {
+            id: submission.id.unwrap_or_default(),
+            status,
+            verdict,
+            height: position.map(|position| position.height),
+            index: position.map(|position| position.index),
+            sequence: position.map(|position| position.sequence),
+            ticket: submission.ticket,
+            submitted_by: submission.submitted_by,
+            submitted_unix_ms: submission.submitted_unix_ms,
+            stale: reading.is_stale,
+            entry: EntryRequest::from_entry(&submission.entry, reading.ledger.catalog()),
+        }
+    }
+}
+
+fn check_permission(session: &Session, kind: EntryKind) -> Result<(), Problem> {
+    use EntryKind::{Basket, Confirm, Issue, Receive, Transfer};
+    let (role, role_name) = match kind {
+        Receive | Issue | Basket | Transfer | Confirm => (Role::Clerk, "clerk or supervisor"),
+        _ => (Role::Supervisor, "supervisor"),
+    };
+    (session.role >= role)
+        .then_some(())
+        .ok_or_else(|| Problem::new(StatusCode::FORBIDDEN, format!("kind {kind} requires a {role_name} token")))
+}
+
+/// Submit an entry
+///
+/// The same `id` with the same content returns the first result.
+#[utoipa::path(post, path = "/v1/entries", params(WaitParameters), request_body = inline(SubmitRequest), responses(
+    (status = 200, description = "The entry is committed, or its status is unknown", body = SubmissionReply),
+    (status = 202, description = "The entry is on this node's disk", body = SubmissionReply),
+    (status = 403, description = "The token's role may not submit this kind"),
+    (status = 409, description = "The id was used with other content"),
+))]
+pub(super) async fn submit_entry(
+    State(shared): SharedState,
+    Extension(session): Extension<Session>,
+    QueryParameters(wait): QueryParameters<WaitParameters>,
+    mut body: JsonObject,
+) -> Result<impl IntoResponse, Problem> {
+    let deadline = wait.get_deadline()?;
+    let Envelope { id, first_tried_height } = body.split_fields(&["id", "first_tried_height"]).parse_fields()?;
+    if !(1..=MAX_ID_LENGTH).contains(&id.chars().count()) {
+        return Err(Problem::unprocessable(format!("id must have 1 to {MAX_ID_LENGTH} characters")));
+    }
+    let request: EntryRequest = body.parse_fields()?;
+    check_permission(&session, request.kind)?;
+    let entry = {
+        let reading = Reading::from(&*shared.view.borrow());
+        // An old catalog could make a valid request look malformed.
+        if reading.is_stale {
+            return Err(Problem::not_recovered(&shared));
+        }
+        request.resolve(reading.ledger.catalog()).map_err(Problem::unprocessable)?
+    };
+    let candidate =
+        Candidate { id: Some(id.clone()), entry: entry.clone(), submitted_by: session.name, first_tried_height };
+    let ticket = shared.admission.admit_entry(&shared, candidate).map_err(|error| match error {
+        AdmissionError::Refused(SubmitError::NotRecovered) => Problem::not_recovered(&shared),
+        AdmissionError::Refused(error @ SubmitError::QueueFull { retry_after_s }) => {
+            Problem::too_many_requests(error, retry_after_s)
+        }
+        AdmissionError::Storage(error) => Problem::from_storage_failure(&shared, error),
+    })?;
+    let _ = shared.view.subscribe().wait_for(|view| view.last_ticket >= ticket).await;
+    if load_submission(&shared, &id)?.entry != entry {
+        return Err(Problem::new(StatusCode::CONFLICT, format!("id {id:?} was already used with other content")));
+    }
+    let (reading, reply) = wait_for_commit(&shared, &id, deadline).await?;
+    let status = if reply.status == SubmissionStatus::Pending { StatusCode::ACCEPTED } else { StatusCode::OK };
+    Ok((status, reading.get_height_header(), Json(reply)))
+}
+
+/// Get a submission
+#[utoipa::path(get, path = "/v1/entries/{id}", params(("id" = String, Path), WaitParameters, ReadParameters), responses(
+    (status = 200, description = "The submission", body = SubmissionReply),
+    (status = 404, description = "This node's disk has no such id"),
+))]
+pub(super) async fn get_submission(
+    State(shared): SharedState,
+    PathParameter(id): PathParameter<String>,
+    QueryParameters(wait): QueryParameters<WaitParameters>,
+    initial_reading: Reading,
+) -> Result<impl IntoResponse, Problem> {
+    // A waiting request must not keep an old state in memory.
+    drop(initial_reading);
+    let (reading, reply) = wait_for_commit(&shared, &id, wait.get_deadline()?).await?;
+    Ok((reading.get_height_header(), Json(reply)))
+}
+
+fn load_submission(shared: &Shared, id: &str) -> Result<Submission, Problem> {
+    query_storage(shared, |reader| reader.find_submission(id))?
+        .ok_or_else(|| Problem::not_found(format!("this node has no entry with id {id:?}")))
+}
+
+async fn wait_for_commit(shared: &Shared, id: &str, deadline: Instant) -> Result<(Reading, SubmissionReply), Problem> {
+    let mut views = shared.view.subscribe();
+    loop {
+        let height = {
+            let reading = Reading::from(&*views.borrow());
+            let reply = SubmissionReply::new(load_submission(shared, id)?, &reading);
+            if reply.status != SubmissionStatus::Pending || Instant::now() >= deadline {
+                return Ok((reading, reply));
+            }
+            reading.ledger.height()
+        };
+        let _ = tokio::time::timeout_at(deadline, views.wait_for(|view| view.ledger.height() > height)).await;
+    }
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum StatusFilter {
+    Pending,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct ListParameters {
+    /// Lists only the submissions with this status.
+    #[param(inline)]
+    status: Option<StatusFilter>,
+    /// Lists only the submissions with a lower `ticket`.
+    #[param(value_type = Option<u64>)]
+    before: Option<Ticket>,
+    /// The largest number of submissions: 50 by default. Values above 1000 count as 1000.
+    limit: Option<u32>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct Submissions {
+    entries: Vec<SubmissionReply>,
+}
+
+/// List this depot's submissions, newest first
+#[utoipa::path(get, path = "/v1/entries", params(ListParameters, ReadParameters), responses(
+    (status = 200, description = "The submissions", body = AtHeight<Submissions>),
+))]
+pub(super) async fn list_submissions(
+    State(shared): SharedState,
+    QueryParameters(ListParameters { status, before, limit }): QueryParameters<ListParameters>,
+    reading: Reading,
+) -> Result<AtHeight<Submissions>, Problem> {
+    let (before, limit) = (before.unwrap_or(Ticket::MAX), limit.unwrap_or(DEFAULT_LIST_LIMIT).min(MAX_LIST_LIMIT));
+    let submissions = query_storage(&shared, |reader| reader.list_submissions(status.is_some(), before, limit))?;
+    let entries = submissions.into_iter().map(|submission| SubmissionReply::new(submission, &reading)).collect();
+    Ok(reading.create_reply(Submissions { entries }))
+}
+
+/// Predict an entry's outcome
+///
+/// Executes the entry against the current state, without recording or transmitting it. Pending entries of this and
+/// other depots may change the outcome, so it is no basis for handing over goods.
+#[utoipa::path(post, path = "/v1/predictions", params(ReadParameters), request_body = EntryRequest, responses(
+    (status = 200, description = "The outcome if the entry committed next", body = AtHeight<Verdict>),
+))]
+pub(super) async fn predict_outcome(
+    State(shared): SharedState,
+    reading: Reading,
+    body: JsonObject,
+) -> Result<AtHeight<Verdict>, Problem> {
+    let entry =
+        body.parse_fields::<EntryRequest>()?.resolve(reading.ledger.catalog()).map_err(Problem::unprocessable)?;
+    Ok(reading.create_reply(Verdict::from(&reading.ledger.predict_outcome(shared.config.index, &entry))))
+}

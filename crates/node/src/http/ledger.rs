@@ -1,0 +1,143 @@
+//! Reads of the current state.
+
+use serde::{Deserialize, Serialize};
+use slotledger_crypto::{NodeIndex, PublicKey};
+use slotledger_ledger::{AdminView, Balance, CardNumber, Catalog, HouseholdView, LotView, TransferView};
+use utoipa::{IntoParams, ToSchema};
+
+use super::extract::{PathParameter, QueryParameters};
+use super::problem::Problem;
+use super::reading::{AtHeight, ReadParameters, Reading};
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct DepotFilter {
+    /// Restricts the reply to this depot.
+    #[param(value_type = Option<u16>)]
+    depot: Option<NodeIndex>,
+}
+
+impl DepotFilter {
+    fn resolve_depot(self, reading: &Reading) -> Result<Option<NodeIndex>, Problem> {
+        let node_count = reading.ledger.committee().node_count();
+        match self.depot {
+            Some(depot) if usize::from(depot) >= node_count => {
+                Err(Problem::not_found(format!("depot {depot} does not exist; expected 0 to {}", node_count - 1)))
+            }
+            depot => Ok(depot),
+        }
+    }
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct Balances {
+    balances: Vec<Balance>,
+}
+
+/// Get the stock of each item
+#[utoipa::path(get, path = "/v1/balances", params(DepotFilter, ReadParameters), responses(
+    (status = 200, description = "One row for each depot and item", body = AtHeight<Balances>),
+    (status = 404, description = "No such depot"),
+))]
+pub(super) async fn get_balances(
+    QueryParameters(filter): QueryParameters<DepotFilter>,
+    reading: Reading,
+) -> Result<AtHeight<Balances>, Problem> {
+    Ok(reading.create_reply(Balances { balances: reading.ledger.get_balances(filter.resolve_depot(&reading)?) }))
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct Transfers {
+    transfers: Vec<TransferView>,
+}
+
+/// List the transfers in transit
+#[utoipa::path(get, path = "/v1/transfers", params(DepotFilter, ReadParameters), responses(
+    (status = 200, description = "The open waybills from or to the depot", body = AtHeight<Transfers>),
+    (status = 404, description = "No such depot"),
+))]
+pub(super) async fn get_transfers(
+    QueryParameters(filter): QueryParameters<DepotFilter>,
+    reading: Reading,
+) -> Result<AtHeight<Transfers>, Problem> {
+    Ok(reading.create_reply(Transfers { transfers: reading.ledger.get_transfers(filter.resolve_depot(&reading)?) }))
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct Lots {
+    lots: Vec<LotView>,
+}
+
+/// List the lots in stock
+#[utoipa::path(get, path = "/v1/lots", params(DepotFilter, ReadParameters), responses(
+    (status = 200, description = "The lots by depot, item and expiry date", body = AtHeight<Lots>),
+    (status = 404, description = "No such depot"),
+))]
+pub(super) async fn get_lots(
+    QueryParameters(filter): QueryParameters<DepotFilter>,
+    reading: Reading,
+) -> Result<AtHeight<Lots>, Problem> {
+    Ok(reading.create_reply(Lots { lots: reading.ledger.get_lots(filter.resolve_depot(&reading)?) }))
+}
+
+/// Get the items and recipients
+#[utoipa::path(get, path = "/v1/catalog", params(ReadParameters), responses(
+    (status = 200, description = "The catalog", body = AtHeight<Catalog>),
+))]
+pub(super) async fn get_catalog(reading: Reading) -> AtHeight<Catalog> {
+    reading.create_reply(reading.ledger.catalog().clone())
+}
+
+/// Get a card's status and allowances
+#[utoipa::path(get, path = "/v1/households/{card}", params(("card" = u32, Path), ReadParameters), responses(
+    (status = 200, description = "The household; `status` says if the card is unknown", body = AtHeight<HouseholdView>),
+))]
+pub(super) async fn get_household(
+    PathParameter(card): PathParameter<CardNumber>,
+    reading: Reading,
+) -> AtHeight<HouseholdView> {
+    reading.create_reply(reading.ledger.get_household(card))
+}
+
+/// Get the officers, the next nonce and the latest administrative operations
+#[utoipa::path(get, path = "/v1/admin", params(ReadParameters), responses(
+    (status = 200, description = "The state of administration", body = AtHeight<AdminView>),
+))]
+pub(super) async fn get_administration(reading: Reading) -> AtHeight<AdminView> {
+    reading.create_reply(reading.ledger.get_admin_view())
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct Signers {
+    /// The number of signers that a commit needs.
+    quorum: usize,
+    nodes: Vec<Signer>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Signer {
+    #[schema(value_type = u16)]
+    index: NodeIndex,
+    /// A compressed BLS12-381 G2 point, in hexadecimal.
+    #[schema(value_type = String)]
+    public_key: PublicKey,
+    /// False for a removed depot.
+    is_member: bool,
+    /// The depot's share of spare airtime.
+    weight: u16,
+}
+
+/// Get the signers of the next height
+#[utoipa::path(get, path = "/v1/committee", params(ReadParameters), responses(
+    (status = 200, description = "The committee", body = AtHeight<Signers>),
+))]
+pub(super) async fn get_committee(reading: Reading) -> AtHeight<Signers> {
+    let committee = reading.ledger.committee();
+    let nodes = (0..).zip(committee.public_keys()).map(|(index, &public_key)| Signer {
+        index,
+        public_key,
+        is_member: committee.members().contains(index),
+        weight: committee.get_weight(index),
+    });
+    reading.create_reply(Signers { quorum: committee.quorum(), nodes: nodes.collect() })
+}

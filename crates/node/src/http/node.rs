@@ -1,0 +1,47 @@
+//! The endpoints that answer in every state of the node.
+
+use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
+
+use super::SharedState;
+use super::auth::Session;
+use super::extract::QueryParameters;
+use super::problem::Problem;
+use super::reading::ReadParameters;
+use crate::status::NodeStatus;
+
+const OPENMETRICS_MEDIA_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// Get the node's status
+#[utoipa::path(get, path = "/v1/status",
+    params(("min_height" = Option<u64>, Query, description = "Sets `stale` if the node is below this height")),
+    responses((status = 200, description = "The status", body = NodeStatus)),
+)]
+pub(super) async fn get_status(
+    State(shared): SharedState,
+    QueryParameters(parameters): QueryParameters<ReadParameters>,
+) -> Result<Json<NodeStatus>, Problem> {
+    Ok(Json(NodeStatus::collect_from(&shared, parameters.min_height)))
+}
+
+/// Get the holder of the request's token
+#[utoipa::path(get, path = "/v1/session", responses((status = 200, description = "The holder", body = Session)))]
+pub(super) async fn get_session(Extension(session): Extension<Session>) -> Json<Session> {
+    Json(session)
+}
+
+/// Get the genesis file
+#[utoipa::path(get, path = "/v1/genesis", responses((status = 200, description = "The genesis", body = Object)))]
+pub(super) async fn get_genesis(State(shared): SharedState) -> Response {
+    Json(&shared.genesis).into_response()
+}
+
+/// Get Prometheus metrics
+#[utoipa::path(get, path = "/metrics", security(()), responses(
+    (status = 200, description = "The metrics", body = String, content_type = "application/openmetrics-text"),
+))]
+pub(super) async fn get_metrics(State(shared): SharedState) -> impl IntoResponse {
+    ([(CONTENT_TYPE, OPENMETRICS_MEDIA_TYPE)], shared.metrics.encode_text(&NodeStatus::collect_from(&shared, 0)))
+}

@@ -1,0 +1,47 @@
+//! The parts of the OpenAPI description that all operations share.
+
+use utoipa::openapi::path::Operation;
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
+use utoipa::openapi::{Content, Info, OpenApi, Ref, RefOr, Response};
+use utoipa::{PartialSchema, ToSchema};
+
+use super::problem::{PROBLEM_MEDIA_TYPE, Problem};
+
+const SECURITY_SCHEME: &str = "bearer";
+const COMMON_ERRORS: [(&str, &str); 4] = [
+    ("400", "A parameter or the body is malformed"),
+    ("401", "The request has no valid token"),
+    ("429", "The token's request rate or the depot's airtime is used up; see Retry-After"),
+    ("503", "The node has not caught up, is below min_height or has no free connection; see Retry-After"),
+];
+const BODY_ERRORS: [(&str, &str); 3] = [
+    ("408", "The body did not arrive within 10 s"),
+    ("413", "The body exceeds 16 KiB"),
+    ("422", "The body is not a valid entry"),
+];
+
+/// Adds the title, the token and the common errors to `description`, and returns it as JSON.
+pub(super) fn complete_description(mut description: OpenApi) -> String {
+    description.info = Info::new("slotledger node", env!("CARGO_PKG_VERSION"));
+    description.security = Some(vec![SecurityRequirement::new(SECURITY_SCHEME, [""; 0])]);
+    let components = description.components.get_or_insert_default();
+    components.add_security_scheme(SECURITY_SCHEME, SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer)));
+    components.schemas.insert(Problem::name().into(), Problem::schema());
+    let api_paths = description.paths.paths.iter_mut().filter(|(path, _)| path.starts_with("/v1/"));
+    api_paths.flat_map(|(_, item)| item.get.iter_mut().chain(&mut item.post)).for_each(add_error_responses);
+    description.to_json().expect("the description is serializable")
+}
+
+fn add_error_responses(operation: &mut Operation) {
+    let responses = &mut operation.responses.responses;
+    let body_errors = operation.request_body.iter().flat_map(|_| BODY_ERRORS);
+    for (status, description) in COMMON_ERRORS.into_iter().chain(body_errors) {
+        responses.insert(status.into(), Response::new(description).into());
+    }
+    for (_, response) in responses.iter_mut().filter(|(status, _)| !status.starts_with('2')) {
+        if let RefOr::T(response) = response {
+            let content = Content::new(Some(Ref::from_schema_name(Problem::name())));
+            response.content.insert(PROBLEM_MEDIA_TYPE.into(), content.into());
+        }
+    }
+}

@@ -1,0 +1,85 @@
+//! Error replies as RFC 9457 problem documents.
+
+use axum::Json;
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use crate::runtime::Shared;
+use crate::status::NodeStatus;
+use crate::storage::{Reader, StorageError};
+
+pub(super) const PROBLEM_MEDIA_TYPE: &str = "application/problem+json";
+
+/// An RFC 9457 problem document.
+#[derive(Debug, Serialize, ToSchema)]
+pub(super) struct Problem {
+    /// Always `about:blank`: `status` identifies the class of the problem.
+    r#type: &'static str,
+    /// The reason phrase of `status`.
+    title: &'static str,
+    /// The HTTP status code.
+    status: u16,
+    /// The cause.
+    detail: String,
+    #[serde(skip)]
+    retry_after_s: Option<u32>,
+}
+
+impl Problem {
+    pub fn new(status: StatusCode, detail: impl ToString) -> Self {
+        let title = status.canonical_reason().unwrap_or_default();
+        Self { r#type: "about:blank", title, status: status.as_u16(), detail: detail.to_string(), retry_after_s: None }
+    }
+
+    pub fn not_found(detail: impl ToString) -> Self {
+        Self::new(StatusCode::NOT_FOUND, detail)
+    }
+
+    pub fn unprocessable(detail: impl ToString) -> Self {
+        Self::new(StatusCode::UNPROCESSABLE_ENTITY, detail)
+    }
+
+    pub fn too_many_requests(detail: impl ToString, retry_after_s: u32) -> Self {
+        Self { retry_after_s: Some(retry_after_s), ..Self::new(StatusCode::TOO_MANY_REQUESTS, detail) }
+    }
+
+    pub fn unavailable(detail: impl ToString) -> Self {
+        Self { retry_after_s: Some(1), ..Self::new(StatusCode::SERVICE_UNAVAILABLE, detail) }
+    }
+
+    pub fn not_recovered(shared: &Shared) -> Self {
+        let explanation = NodeStatus::collect_from(shared, 0).into_explanation();
+        Self::unavailable(format!("the node has not caught up since it started. {explanation}"))
+    }
+
+    /// Stops the node, since its disk can no longer be trusted.
+    pub fn from_storage_failure(shared: &Shared, error: StorageError) -> Self {
+        let problem = Self::unavailable(format!("the node is stopping: {}", error.cause));
+        shared.failures.report_failure(error);
+        problem
+    }
+}
+
+impl IntoResponse for Problem {
+    fn into_response(self) -> Response {
+        let status = StatusCode::from_u16(self.status).expect("status came from a StatusCode");
+        let mut response = (status, [(header::CONTENT_TYPE, PROBLEM_MEDIA_TYPE)], Json(&self)).into_response();
+        if let Some(retry_after_s) = self.retry_after_s {
+            response.headers_mut().insert(header::RETRY_AFTER, retry_after_s.into());
+        }
+        if status == StatusCode::UNAUTHORIZED {
+            response.headers_mut().insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+        }
+        response
+    }
+}
+
+/// Runs `query` on the database. A failure stops the node.
+pub(super) fn query_storage<T>(
+    shared: &Shared,
+    query: impl FnOnce(&Reader) -> Result<T, StorageError>,
+) -> Result<T, Problem> {
+    query(&shared.reader.lock()).map_err(|error| Problem::from_storage_failure(shared, error))
+}

@@ -1,0 +1,91 @@
+//! The rules of every read: no answer before recovery unless it is marked stale, and none below `min_height`.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::FromRequestParts;
+use axum::http::request::Parts;
+use axum::http::{HeaderName, HeaderValue};
+use axum::response::{IntoResponse, Response};
+use serde::{Deserialize, Serialize};
+use slotledger_ledger::Ledger;
+use utoipa::{IntoParams, ToSchema};
+
+use super::extract::QueryParameters;
+use super::problem::Problem;
+use crate::runtime::{Shared, View};
+
+const HEIGHT_HEADER: HeaderName = HeaderName::from_static("slotledger-height");
+const MIN_HEIGHT_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Default, Deserialize, IntoParams)]
+#[serde(default)]
+#[into_params(parameter_in = Query)]
+pub(super) struct ReadParameters {
+    /// The lowest acceptable height. The node waits up to 2 s for it, then answers 503.
+    pub min_height: u64,
+    /// Whether a node that has not caught up since it started may answer from its disk, with `stale` set.
+    allow_stale: bool,
+}
+
+/// A durable state that satisfies the request's [`ReadParameters`].
+pub(super) struct Reading {
+    pub ledger: Arc<Ledger>,
+    pub is_stale: bool,
+}
+
+impl From<&View> for Reading {
+    fn from(view: &View) -> Self {
+        Self { ledger: Arc::clone(&view.ledger), is_stale: !view.is_recovered }
+    }
+}
+
+impl FromRequestParts<Arc<Shared>> for Reading {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, shared: &Arc<Shared>) -> Result<Self, Problem> {
+        let QueryParameters(ReadParameters { min_height, allow_stale }) =
+            QueryParameters::from_request_parts(parts, shared).await?;
+        let mut views = shared.view.subscribe();
+        if !allow_stale && !views.borrow().is_recovered {
+            return Err(Problem::not_recovered(shared));
+        }
+        let _ =
+            tokio::time::timeout(MIN_HEIGHT_TIMEOUT, views.wait_for(|view| view.ledger.height() >= min_height)).await;
+        let reading = Self::from(&*views.borrow());
+        match reading.ledger.height() {
+            height if height < min_height => {
+                Err(Problem::unavailable(format!("the node is at height {height}, below min_height {min_height}")))
+            }
+            _ => Ok(reading),
+        }
+    }
+}
+
+/// A part of the state, with the height that it reflects.
+#[derive(Serialize, ToSchema)]
+pub(super) struct AtHeight<Content> {
+    /// The last block that the reply reflects.
+    height: u64,
+    /// Whether the node has not caught up since it started, so that later blocks may be missing.
+    stale: bool,
+    #[serde(flatten)]
+    content: Content,
+}
+
+impl Reading {
+    pub fn get_height_header(&self) -> [(HeaderName, HeaderValue); 1] {
+        [(HEIGHT_HEADER, self.ledger.height().into())]
+    }
+
+    pub fn create_reply<Content>(&self, content: Content) -> AtHeight<Content> {
+        AtHeight { height: self.ledger.height(), stale: self.is_stale, content }
+    }
+}
+
+impl<Content: Serialize> IntoResponse for AtHeight<Content> {
+    fn into_response(self) -> Response {
+        ([(HEIGHT_HEADER, self.height)], Json(self)).into_response()
+    }
+}

@@ -1,0 +1,35 @@
+//! The boundary between the core and the radio.
+
+use slotledger_medium::{Radio, RadioError, UdpRadio};
+use slotledger_protocol::Node;
+
+/// Carries frames between the core and the radio. Times are on the radio's clock.
+///
+/// The provided methods pass every frame unchanged. Fault injection overrides them.
+pub trait Link: Send {
+    /// Delivers a received frame to `core`.
+    fn deliver_frame(&mut self, core: &mut Node, now_us: i64, frame_start_us: i64, payload: &[u8]) {
+        core.handle_frame(now_us, frame_start_us, payload);
+    }
+
+    /// Sends a frame that the core emitted.
+    fn send_frame(
+        &mut self,
+        _core: &mut Node,
+        radio: &UdpRadio,
+        start_us: i64,
+        payload: Vec<u8>,
+    ) -> Result<(), RadioError> {
+        radio.transmit(start_us, &payload)
+    }
+
+    /// Sends the link's own frames, and returns the time by which to call this again. It also runs after every input.
+    fn flush_frames(&mut self, _core: &mut Node, _radio: &UdpRadio) -> Result<Option<i64>, RadioError> {
+        Ok(None)
+    }
+}
+
+/// The link of an honest node.
+pub struct DirectLink;
+
+impl Link for DirectLink {}

@@ -1,0 +1,114 @@
+//! Appends blocks from an archive to a stopped node's data directory.
+
+use std::collections::VecDeque;
+
+use slotledger_crypto::{NodeIndex, Scheme};
+use slotledger_ledger::{Block, CertifiedBlock, Committee, Ledger};
+use slotledger_protocol::{Commit, OwnEntry};
+
+use crate::storage::{Reader, Storage, StorageError, Submission, write_snapshot};
+use crate::write_queue::WriteBatch;
+use crate::{Config, ConfigError};
+
+/// The blocks plus entries of one transaction, which costs one sync and one signature check.
+const BATCH_SIZE: usize = 20_000;
+
+/// The heights of the data directory before and after [`restore`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
+pub struct RestoreSummary {
+    /// The height before.
+    pub previous_height: u64,
+    /// The height after.
+    pub height: u64,
+}
+
+/// The reason why [`restore`] stopped. The blocks that it stored until then are certified and stay.
+#[derive(Debug, thiserror::Error)]
+pub enum RestoreError<E> {
+    /// The genesis file is unusable.
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    /// The data directory is unusable, or its node is running.
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+    /// The source of the blocks failed.
+    #[error(transparent)]
+    Source(E),
+    /// A block does not extend the chain or is not certified.
+    #[error("block {height} is invalid: {cause}")]
+    InvalidBlock {
+        /// The height that the block claims.
+        height: u64,
+        /// The failed check.
+        cause: String,
+    },
+}
+
+/// Executes and stores those of `blocks` that are above the height of `config`'s data directory.
+///
+/// The hash chain links each block to a later one whose certificate is checked: the last of its transaction, or one
+/// that changes the committee. The other certificates are stored unchecked.
+pub fn restore<E>(
+    config: &Config,
+    blocks: impl IntoIterator<Item = Result<CertifiedBlock, E>>,
+) -> Result<RestoreSummary, RestoreError<E>> {
+    let Storage { mut writer, mut ledger, .. } =
+        Storage::open(&config.data_dir, &config.load_genesis()?, config.index)?;
+    let mut pending_submissions = Reader::open(&config.data_dir)?.get_pending_submissions()?.into();
+    let previous_height = ledger.height();
+    let scheme = Scheme::bls();
+    let mut blocks = blocks
+        .into_iter()
+        .skip_while(|block| block.as_ref().is_ok_and(|block| block.block.height <= previous_height))
+        .peekable();
+    let (mut batch, mut batch_size) = (WriteBatch::default(), 0);
+    while let Some(block) = blocks.next().transpose().map_err(RestoreError::Source)? {
+        batch_size += 1 + block.block.count_entries();
+        let is_last = batch_size >= BATCH_SIZE || blocks.peek().is_none();
+        let height = block.block.height;
+        let mut commit = apply_block(&mut ledger, block, &scheme, is_last)
+            .map_err(|cause| RestoreError::InvalidBlock { height, cause })?;
+        commit.own_entries = match_own_entries(&commit.block.block, config.index, &mut pending_submissions);
+        batch.commits.push(commit);
+        if is_last {
+            writer.write_batch(&std::mem::take(&mut batch))?;
+            batch_size = 0;
+        }
+    }
+    if ledger.height() > previous_height {
+        write_snapshot(&config.data_dir, &ledger)?;
+    }
+    Ok(RestoreSummary { previous_height, height: ledger.height() })
+}
+
+fn apply_block(ledger: &mut Ledger, block: CertifiedBlock, scheme: &Scheme, is_last: bool) -> Result<Commit, String> {
+    let execution = ledger.execute(&block.block).map_err(|error| error.to_string())?;
+    if (execution.block_hash, execution.state_root) != (block.block_hash, block.state_root) {
+        return Err("its entries do not yield its block_hash and state_root".into());
+    }
+    let next_committee: Committee = execution.next_committee().clone();
+    if is_last || next_committee.hash() != ledger.committee().hash() {
+        block.verify_certificate(scheme, ledger.committee(), &ledger.chain_id()).map_err(|error| error.to_string())?;
+    }
+    let commit = Commit {
+        block,
+        header: execution.header,
+        outcomes: execution.outcomes.clone(),
+        own_entries: Vec::new(),
+        next_committee,
+    };
+    ledger.apply(execution);
+    Ok(commit)
+}
+
+/// Pairs each of `depot`'s entries with the oldest equal pending submission, as the core does.
+fn match_own_entries(block: &Block, depot: NodeIndex, pending_submissions: &mut VecDeque<Submission>) -> Vec<OwnEntry> {
+    let own_entries = block.iter_entries().enumerate().filter(|(_, (sender, _))| *sender == depot);
+    own_entries
+        .map(|(index, (_, entry))| {
+            let queue_index = pending_submissions.iter().position(|submission| submission.entry == *entry);
+            let submission = queue_index.and_then(|queue_index| pending_submissions.remove(queue_index));
+            OwnEntry { index, entry: entry.clone(), ticket: submission.map(|submission| submission.ticket) }
+        })
+        .collect()
+}

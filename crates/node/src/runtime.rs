@@ -1,0 +1,187 @@
+//! Startup, the threads and shutdown.
+
+use std::io;
+use std::net::{SocketAddr, TcpListener};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::thread::{self, Scope, ScopedJoinHandle};
+use std::time::{Duration, SystemTime};
+
+use parking_lot::Mutex;
+use slotledger_crypto::Scheme;
+use slotledger_ledger::{Genesis, Ledger};
+use slotledger_protocol::{Options, Setup, Ticket};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::{mpsc, watch};
+
+use crate::admission::Admission;
+use crate::driver::Driver;
+use crate::error::FailureSender;
+use crate::metrics::Metrics;
+use crate::persister::{CommitLog, CoreBlockStore, Persister};
+use crate::storage::{Reader, Storage};
+use crate::write_queue::WriteQueue;
+use crate::{Config, DirectLink, Link, NodeError, calendar, http};
+
+/// What is durable on this node's disk. Clients are answered from it, never from the core's newer state.
+#[derive(Clone)]
+pub(crate) struct View {
+    pub ledger: Arc<Ledger>,
+    /// Whether `ledger` includes this boot's recovery point.
+    pub is_recovered: bool,
+    /// The highest ticket of a submission on disk.
+    pub last_ticket: Ticket,
+}
+
+/// The state that the threads share.
+pub(crate) struct Shared {
+    pub config: Config,
+    pub genesis: Genesis,
+    pub view: watch::Sender<View>,
+    /// The HTTP thread's connection.
+    pub reader: Mutex<Reader>,
+    pub admission: Admission,
+    pub driver: Driver,
+    pub write_queue: Arc<WriteQueue>,
+    pub metrics: Metrics,
+    pub failures: FailureSender,
+}
+
+/// Runs an honest node until SIGTERM, SIGINT or a failure.
+pub fn run(config: Config) -> Result<(), NodeError> {
+    Server::open(config)?.run_until(Box::new(DirectLink), wait_for_signal())
+}
+
+/// Completes when the process receives SIGTERM or SIGINT. It is meant for [`Server::run_until`].
+pub async fn wait_for_signal() -> io::Result<()> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    tokio::select! {
+        _ = terminate.recv() => Ok(()),
+        _ = interrupt.recv() => Ok(()),
+    }
+}
+
+/// A node that has loaded its data directory and opened its HTTP port.
+pub struct Server {
+    shared: Arc<Shared>,
+    setup: Setup,
+    persister: Persister,
+    listener: TcpListener,
+    local_address: SocketAddr,
+    failure_receiver: mpsc::Receiver<NodeError>,
+}
+
+impl Server {
+    /// Loads the files that `config` names. It does not touch the radio, so a refused second process cannot disturb
+    /// the first.
+    pub fn open(config: Config) -> Result<Self, NodeError> {
+        let genesis = config.load_genesis()?;
+        let (secret_key, link_key) = (config.load_secret_key()?, config.load_link_key()?);
+        let Storage { writer, ledger, snapshot_schedule } = Storage::open(&config.data_dir, &genesis, config.index)?;
+        let reader = Reader::open(&config.data_dir)?;
+        let (failure_sender, failure_receiver) = mpsc::channel(1);
+        let failures = FailureSender(failure_sender);
+        let mut seed = [0; 32];
+        getrandom::fill(&mut seed).map_err(|error| NodeError::System(io::Error::other(error)))?;
+        let pending_submissions = reader.get_pending_submissions()?.into_iter();
+        let setup = Setup {
+            index: config.index,
+            secret_key,
+            link_key,
+            scheme: Scheme::bls(),
+            ledger: ledger.clone(),
+            voting_state: reader.get_voting_state()?,
+            pending_entries: pending_submissions.map(|submission| (submission.ticket, submission.entry)).collect(),
+            block_store: Box::new(CoreBlockStore {
+                reader: Reader::open(&config.data_dir)?,
+                failures: failures.clone(),
+            }),
+            seed,
+            options: Options::default(),
+        };
+        let address = config.listen_address;
+        let to_listen_error = |cause| NodeError::Listen { address, cause };
+        let listener = TcpListener::bind(address).map_err(to_listen_error)?;
+        listener.set_nonblocking(true).map_err(to_listen_error)?;
+        let local_address = listener.local_addr().map_err(to_listen_error)?;
+        let commit_log = config.commit_log_file.clone().map(|path| CommitLog::open(path, &ledger)).transpose()?;
+        tracing::info!(depot = config.index, height = ledger.height(), address = %local_address, "node started");
+        let last_ticket = reader.get_last_ticket()?;
+        let write_queue = Arc::new(WriteQueue::new());
+        let shared = Arc::new(Shared {
+            config,
+            genesis,
+            view: watch::Sender::new(View { ledger: ledger.into(), is_recovered: false, last_ticket }),
+            reader: Mutex::new(reader),
+            admission: Admission::new(last_ticket),
+            driver: Driver::new(Arc::clone(&write_queue), failures.clone()),
+            write_queue,
+            metrics: Metrics::new(),
+            failures,
+        });
+        let persister = Persister { writer, snapshot_schedule, commit_log };
+        Ok(Self { shared, setup, persister, listener, local_address, failure_receiver })
+    }
+
+    /// Returns the address of the HTTP API, which differs from `listen_address` if that has port 0.
+    pub fn local_address(&self) -> SocketAddr {
+        self.local_address
+    }
+
+    /// Runs the node until `shutdown` completes or the node fails. The calling thread serves HTTP.
+    pub fn run_until(
+        self,
+        link: Box<dyn Link>,
+        shutdown: impl Future<Output = io::Result<()>>,
+    ) -> Result<(), NodeError> {
+        let Self { shared, setup, mut persister, listener, mut failure_receiver, .. } = self;
+        let Shared { config, driver, failures, .. } = &*shared;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().max_blocking_threads(2).build();
+        let runtime = runtime.map_err(NodeError::System)?;
+        thread::scope(|scope| {
+            spawn_thread(scope, "storage", failures, || persister.persist_batches(&shared, scope));
+            spawn_thread(scope, "radio", failures, || {
+                if driver.boot_core(&config.medium_address, setup, link)? {
+                    spawn_thread(scope, "timer", failures, || driver.run_timers());
+                    driver.run_receiver()?;
+                }
+                Ok(())
+            });
+            let serve = async {
+                tokio::select! {
+                    result = shutdown => result.map_err(NodeError::System),
+                    Some(error) = failure_receiver.recv() => Err(error),
+                    Err(cause) = http::serve_connections(listener, Arc::clone(&shared)) => Err(NodeError::System(cause)),
+                    Err(error) = calendar::report_dates(&shared) => Err(error.into()),
+                }
+            };
+            let result = catch_unwind(AssertUnwindSafe(|| runtime.block_on(serve)));
+            driver.request_stop();
+            shared.write_queue.close_queue();
+            drop(runtime);
+            tracing::info!(height = shared.view.borrow().ledger.height(), "node stopping");
+            result.unwrap_or(Err(NodeError::Panic("HTTP")))
+        })
+    }
+}
+
+/// Runs `task` on a thread called `name`. An error, a panic or a failure to start the thread stops the node.
+pub(crate) fn spawn_thread<'scope>(
+    scope: &'scope Scope<'scope, '_>,
+    name: &'static str,
+    failures: &'scope FailureSender,
+    task: impl FnOnce() -> Result<(), NodeError> + Send + 'scope,
+) -> Option<ScopedJoinHandle<'scope, ()>> {
+    let guarded_task = move || {
+        if let Err(error) = catch_unwind(AssertUnwindSafe(task)).unwrap_or(Err(NodeError::Panic(name))) {
+            failures.report_failure(error);
+        }
+    };
+    let result = thread::Builder::new().name(name.into()).spawn_scoped(scope, guarded_task);
+    result.map_err(|error| failures.report_failure(NodeError::System(error))).ok()
+}
+
+/// Returns the host's wall clock, or zero if it is set before 1970.
+pub(crate) fn get_unix_time() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}

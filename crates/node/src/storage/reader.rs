@@ -1,0 +1,146 @@
+//! Queries. In WAL mode they neither wait for the writer nor see a transaction before its sync.
+
+use std::path::{Path, PathBuf};
+
+use rusqlite::{Connection, OpenFlags, OptionalExtension, Params};
+use serde_json::value::RawValue;
+use slotledger_crypto::Digest;
+use slotledger_ledger::{EncodedEntry, Header, hash_outcomes};
+use slotledger_protocol::Ticket;
+
+use super::rows::{StoredBlock, Submission, strip_checksum};
+use super::{DATABASE_FILE, StorageError, StorageFault, run_in_directory};
+
+/// A read-only connection.
+pub(crate) struct Reader {
+    directory: PathBuf,
+    connection: Connection,
+}
+
+impl Reader {
+    pub fn open(directory: &Path) -> Result<Self, StorageError> {
+        run_in_directory(directory, || {
+            let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+            let connection = Connection::open_with_flags(directory.join(DATABASE_FILE), flags)?;
+            connection.execute_batch("PRAGMA cell_size_check = ON; PRAGMA cache_size = -512;")?;
+            Ok(Self { directory: directory.into(), connection })
+        })
+    }
+
+    pub fn get_height(&self) -> Result<u64, StorageError> {
+        Ok(self.query_value("SELECT height FROM blocks ORDER BY height DESC LIMIT 1", [])?.unwrap_or(0))
+    }
+
+    pub fn get_last_ticket(&self) -> Result<Ticket, StorageError> {
+        Ok(self.query_value("SELECT ticket FROM submissions ORDER BY ticket DESC LIMIT 1", [])?.unwrap_or(0))
+    }
+
+    pub fn get_voting_state(&self) -> Result<Option<Vec<u8>>, StorageError> {
+        let Some(data) = self.query_value::<Vec<u8>>("SELECT data FROM voting_state", [])? else { return Ok(None) };
+        run_in_directory(&self.directory, || {
+            let bytes = strip_checksum(&[], &data);
+            Ok(Some(bytes.ok_or(StorageFault::Corrupt("the voting state fails its checksum".into()))?.to_vec()))
+        })
+    }
+
+    pub fn get_block(&self, height: u64) -> Result<Option<StoredBlock>, StorageError> {
+        let Ok(key) = i64::try_from(height) else { return Ok(None) };
+        let data = self.query_value::<Vec<u8>>("SELECT data FROM blocks WHERE height = ?1", [key])?;
+        run_in_directory(&self.directory, || data.map(|data| StoredBlock::decode_row(height, &data)).transpose())
+    }
+
+    /// Returns the block at a `height` that is known to be committed.
+    pub fn get_existing_block(&self, height: u64) -> Result<StoredBlock, StorageError> {
+        let block = self.get_block(height)?;
+        run_in_directory(&self.directory, || {
+            block.ok_or_else(|| StorageFault::Corrupt(format!("block {height} is missing")))
+        })
+    }
+
+    /// Rebuilds the header of `stored` and checks it against the block hash.
+    pub fn get_header(&self, stored: &StoredBlock, chain_id: &Digest) -> Result<Header, StorageError> {
+        let block = &stored.block.block;
+        let height = block.height;
+        let committee_query = "SELECT hash FROM committees WHERE height <= ?1 ORDER BY height DESC LIMIT 1";
+        let header = Header {
+            height,
+            parent_hash: if height == 1 { *chain_id } else { self.get_existing_block(height - 1)?.block.block_hash },
+            entries_hash: block.hash_entries(),
+            outcomes_hash: hash_outcomes(
+                (0..block.count_entries()).map(|index| stored.get_outcome(index).is_applied()),
+            ),
+            effects_hash: stored.effects_hash,
+            state_root: stored.block.state_root,
+            next_committee_hash: self.query_value(committee_query, [height])?.unwrap_or_default(),
+        };
+        run_in_directory(&self.directory, || {
+            (header.compute_block_hash(chain_id) == stored.block.block_hash)
+                .then_some(header)
+                .ok_or_else(|| StorageFault::Corrupt(format!("the header of block {height} does not yield its hash")))
+        })
+    }
+
+    /// Returns each height up to `last_height` whose block changed the committee, with the new committee's JSON.
+    pub fn get_committee_changes(&self, last_height: u64) -> Result<Vec<(u64, Box<RawValue>)>, StorageError> {
+        run_in_directory(&self.directory, || {
+            self.connection
+                .prepare_cached("SELECT height, data FROM committees WHERE height BETWEEN 1 AND ?1 ORDER BY height")?
+                .query_and_then([last_height], |row| {
+                    let (height, data): (u64, Vec<u8>) = row.try_into()?;
+                    strip_checksum(&height.to_le_bytes(), &data)
+                        .and_then(|json| Some((height, serde_json::from_slice(json).ok()?)))
+                        .ok_or_else(|| StorageFault::Corrupt(format!("committee {height} fails its checksum")))
+                })?
+                .collect()
+        })
+    }
+
+    /// Returns the last height at which this depot committed `entry` without a submission on this disk.
+    pub fn get_orphan_height(&self, entry: &EncodedEntry) -> Result<Option<u64>, StorageError> {
+        self.query_value("SELECT height FROM orphans WHERE entry = ?1", [entry.as_bytes()])
+    }
+
+    pub fn find_submission(&self, id: &str) -> Result<Option<Submission>, StorageError> {
+        run_in_directory(&self.directory, || Ok(select_submissions(&self.connection, "id = ?1", [id])?.pop()))
+    }
+
+    /// Returns every pending submission in ticket order.
+    pub fn get_pending_submissions(&self) -> Result<Vec<Submission>, StorageError> {
+        run_in_directory(&self.directory, || select_submissions(&self.connection, "is_pending ORDER BY ticket", []))
+    }
+
+    /// Returns up to `limit` of the clients' submissions below `before_ticket`, newest first.
+    pub fn list_submissions(
+        &self,
+        only_pending: bool,
+        before_ticket: Ticket,
+        limit: u32,
+    ) -> Result<Vec<Submission>, StorageError> {
+        let filter = if only_pending { "is_pending AND" } else { "" };
+        // The unary plus keeps SQLite from scanning the index on `id`.
+        let clause = format!("{filter} +id NOT NULL AND ticket < ?1 ORDER BY ticket DESC LIMIT ?2");
+        let before_ticket = i64::try_from(before_ticket).unwrap_or(i64::MAX);
+        run_in_directory(&self.directory, || select_submissions(&self.connection, &clause, (before_ticket, limit)))
+    }
+
+    fn query_value<T: rusqlite::types::FromSql>(
+        &self,
+        query: &str,
+        parameters: impl Params,
+    ) -> Result<Option<T>, StorageError> {
+        run_in_directory(&self.directory, || {
+            Ok(self.connection.prepare_cached(query)?.query_row(parameters, |row| row.get(0)).optional()?)
+        })
+    }
+}
+
+pub(super) fn select_submissions(
+    connection: &Connection,
+    clause: &str,
+    parameters: impl Params,
+) -> Result<Vec<Submission>, StorageFault> {
+    connection
+        .prepare_cached(&format!("SELECT ticket, id, data FROM submissions WHERE {clause}"))?
+        .query_and_then(parameters, |row| Submission::decode_row(row.get(0)?, row.get(1)?, &row.get::<_, Vec<u8>>(2)?))?
+        .collect()
+}

@@ -1,0 +1,113 @@
+//! Transactions.
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+
+use rusqlite::Connection;
+use slotledger_crypto::{Digest, NodeIndex};
+use slotledger_ledger::{Committee, Ledger};
+use slotledger_protocol::Commit;
+
+use super::reader::select_submissions;
+use super::rows::{StoredBlock, append_checksum};
+use super::{Position, StorageError, StorageFault, Submission, SubmissionState, run_in_directory};
+use crate::write_queue::WriteBatch;
+
+/// The only connection that writes.
+pub(crate) struct Writer {
+    directory: PathBuf,
+    connection: Connection,
+    depot: NodeIndex,
+    /// The sequence number of this depot's next committed entry.
+    next_sequence: u64,
+    committee_hash: Digest,
+    /// Declared after `connection`, so that the lock is released only once the database is closed.
+    _directory_lock: File,
+}
+
+impl Writer {
+    pub(super) fn new(
+        directory: &Path,
+        directory_lock: File,
+        connection: Connection,
+        depot: NodeIndex,
+        ledger: &Ledger,
+    ) -> Self {
+        Self {
+            directory: directory.into(),
+            connection,
+            depot,
+            next_sequence: ledger.get_next_sequence(depot),
+            committee_hash: ledger.committee().hash(),
+            _directory_lock: directory_lock,
+        }
+    }
+
+    /// Writes `batch` atomically and syncs it. After an error the writer must not be used again: the kernel may have
+    /// discarded the data of a failed sync, and a second sync would then succeed without it.
+    pub fn write_batch(&mut self, batch: &WriteBatch) -> Result<(), StorageError> {
+        run_in_directory(&self.directory, || {
+            let transaction = self.connection.transaction()?;
+            for submission in &batch.submissions {
+                let is_pending = matches!(submission.state, SubmissionState::Pending);
+                let row = (submission.ticket, &submission.id, is_pending, submission.encode_row());
+                transaction.prepare_cached("INSERT INTO submissions VALUES (?1, ?2, ?3, ?4)")?.execute(row)?;
+            }
+            for commit in &batch.commits {
+                self.next_sequence += insert_commit(&transaction, commit, self.depot, self.next_sequence)?;
+                if commit.next_committee.hash() != self.committee_hash {
+                    self.committee_hash = commit.next_committee.hash();
+                    insert_committee(&transaction, commit.block.block.height, &commit.next_committee)?;
+                }
+            }
+            if let Some(voting_state) = &batch.voting_state {
+                let data = append_checksum(&[], voting_state.clone());
+                transaction.prepare_cached("REPLACE INTO voting_state VALUES (0, ?1)")?.execute([data])?;
+            }
+            Ok(transaction.commit()?)
+        })
+    }
+}
+
+/// Stores `committee` as JSON, which can be served without validating each key again.
+pub(super) fn insert_committee(
+    connection: &Connection,
+    height: u64,
+    committee: &Committee,
+) -> Result<(), StorageFault> {
+    let json = serde_json::to_vec(committee).expect("a committee is serializable");
+    let row = (height, committee.hash(), append_checksum(&height.to_le_bytes(), json));
+    connection.execute("INSERT INTO committees VALUES (?1, ?2, ?3)", row)?;
+    Ok(())
+}
+
+/// Stores the block and resolves the submissions in it. Returns the number of its entries that are from `depot`.
+fn insert_commit(
+    connection: &Connection,
+    commit: &Commit,
+    depot: NodeIndex,
+    first_sequence: u64,
+) -> Result<u64, StorageFault> {
+    let block = &commit.block.block;
+    let height = block.height;
+    let row = (height, StoredBlock::encode_row(commit));
+    connection.prepare_cached("INSERT INTO blocks VALUES (?1, ?2)")?.execute(row)?;
+    let first_index: usize =
+        block.batches.iter().take_while(|batch| batch.depot < depot).map(|batch| batch.entries.len()).sum();
+    for own_entry in &commit.own_entries {
+        let index = own_entry.index;
+        if let Some(ticket) = own_entry.ticket {
+            let submission = select_submissions(connection, "ticket = ?1", [ticket])?.pop();
+            let submission = submission.ok_or_else(|| StorageFault::Corrupt(format!("submission {ticket} is missing")));
+            let position = Position { height, index, sequence: first_sequence + (index - first_index) as u64 };
+            let state = SubmissionState::Committed(position, commit.outcomes[index].clone());
+            connection
+                .prepare_cached("UPDATE submissions SET is_pending = 0, data = ?2 WHERE ticket = ?1")?
+                .execute((ticket, Submission { state, ..submission? }.encode_row()))?;
+        } else if !own_entry.entry.decode().is_system() {
+            let row = (own_entry.entry.as_bytes(), height);
+            connection.prepare_cached("REPLACE INTO orphans VALUES (?1, ?2)")?.execute(row)?;
+        }
+    }
+    Ok(block.batches.iter().find(|batch| batch.depot == depot).map_or(0, |batch| batch.entries.len() as u64))
+}

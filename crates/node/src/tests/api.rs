@@ -1,0 +1,163 @@
+//! The API of a node without a radio, which can answer only from its disk.
+
+use std::net::TcpStream;
+
+use serde_json::json;
+use slotledger_crypto::Scheme;
+use slotledger_ledger::{Certificate, Genesis, Header};
+
+use super::fixture::{AUDITOR, CLERK, Depot, RunningNode, SUPERVISOR, create_issue, wait_until};
+use super::storage::create_depot_with_history;
+use crate::decode_history;
+
+const READ_PATHS: [&str; 12] = [
+    "/v1/balances",
+    "/v1/catalog",
+    "/v1/households/17",
+    "/v1/transfers",
+    "/v1/lots",
+    "/v1/committee",
+    "/v1/committee/changes",
+    "/v1/admin",
+    "/v1/entries",
+    "/v1/blocks/3",
+    "/v1/history",
+    "/v1/entries/absent",
+];
+
+#[test]
+fn reads_before_recovery_are_refused_unless_marked_stale() {
+    let depot = create_depot_with_history();
+    let node = RunningNode::start(&depot.config);
+    for path in READ_PATHS {
+        let reply = node.send_get(path);
+        reply.assert_problem(503, "has not caught up since it started. The radio does not answer.");
+        assert_eq!(reply.headers["retry-after"], "1");
+    }
+    for path in &READ_PATHS[..10] {
+        let reply = node.send_get(&format!("{path}?allow_stale=true&min_height=3"));
+        assert_eq!((&reply.json["height"], &reply.json["stale"]), (&json!(3), &json!(true)), "{path}");
+        assert_eq!(reply.headers["slotledger-height"], "3");
+    }
+    node.send_get("/v1/balances?allow_stale=true&min_height=4").assert_problem(503, "height 3, below min_height 4");
+    let status = node.send_get("/v1/status?min_height=4").json;
+    assert_eq!([&status["state"], &status["height"], &status["stale"]], [&json!("no_radio"), &json!(3), &json!(true)]);
+}
+
+#[test]
+fn reads_reflect_the_stored_blocks() {
+    let depot = create_depot_with_history();
+    let node = RunningNode::start(&depot.config);
+    let balances = node.send_get("/v1/balances?depot=1&allow_stale=true").json;
+    assert_eq!(balances["balances"][0], json!({"depot": 1, "item": "rice", "stock": 99_970}));
+    assert_eq!(node.send_get("/v1/households/17?allow_stale=true").json["allowances"][0]["remaining"], 20);
+    let changes = node.send_get("/v1/committee/changes?allow_stale=true").json;
+    assert_eq!(changes["changes"], json!([{"height": 3, "committee": depot.ledger.committee()}]));
+    let prediction =
+        node.send_request("POST", "/v1/predictions?allow_stale=true", AUDITOR, &create_issue(21).to_string());
+    assert_eq!(prediction.json["rejection_code"], "household_limit");
+    let history = node.send_get("/v1/history?from_height=2&limit=1&allow_stale=true").bytes;
+    assert_eq!(decode_history(&history).unwrap(), depot.blocks[1..2]);
+    assert!(decode_history(&history[..history.len() - 1]).is_err());
+    assert!(node.send_get("/v1/history?from_height=4&allow_stale=true").bytes.is_empty());
+    node.send_get("/v1/balances?depot=4&allow_stale=true").assert_problem(404, "depot 4 does not exist");
+    node.send_get("/v1/blocks/4?allow_stale=true").assert_problem(404, "heights 1 to 3");
+}
+
+#[test]
+fn block_reply_verifies_against_the_genesis_alone() {
+    let depot = create_depot_with_history();
+    let node = RunningNode::start(&depot.config);
+    let genesis: Genesis = serde_json::from_value(node.send_get("/v1/genesis").json).unwrap();
+    let block = node.send_get("/v1/blocks/1?allow_stale=true").json;
+    let header: Header = serde_json::from_value(block["header"].clone()).unwrap();
+    let certificate: Certificate = serde_json::from_value(block["certificate"].clone()).unwrap();
+    let (chain_id, block_hash) = (genesis.chain_id(), header.compute_block_hash(&genesis.chain_id()));
+    certificate.verify(&Scheme::bls(), genesis.committee(), &chain_id, 1, &block_hash, &header.state_root).unwrap();
+    let entries = &block["entries"];
+    assert_eq!([&entries[0]["outcome"], &entries[1]["outcome"], &entries[1]["kind"]], ["applied", "rejected", "issue"]);
+    assert!(entries[1]["reason"].as_str().unwrap().contains("depot 1"), "{entries}");
+}
+
+#[test]
+fn tokens_limit_what_their_holders_may_do() {
+    let depot = Depot::new();
+    let node = RunningNode::start(&depot.config);
+    for path in READ_PATHS.iter().chain(&["/v1/status", "/v1/genesis", "/v1/session"]) {
+        node.send_request("GET", path, "wrong-token-000000", "").assert_problem(401, "Authorization");
+    }
+    assert_eq!(
+        node.send_request("GET", "/v1/session", CLERK, "").json,
+        json!({"name": "carl", "role": "clerk", "depot": 1})
+    );
+    let issue = r#"{"id": "a", "kind": "issue", "item": "rice", "quantity": 1, "household": 17}"#;
+    let reversal = r#"{"id": "b", "kind": "reverse", "target_sequence": 1}"#;
+    node.send_request("POST", "/v1/entries", AUDITOR, issue).assert_problem(403, "clerk or supervisor");
+    node.send_request("POST", "/v1/entries", CLERK, reversal).assert_problem(403, "requires a supervisor");
+    node.send_request("POST", "/v1/entries", CLERK, issue).assert_problem(503, "not caught up");
+    node.send_request("POST", "/v1/entries", SUPERVISOR, reversal).assert_problem(503, "not caught up");
+}
+
+#[test]
+fn malformed_requests_get_problem_documents_that_name_the_cause() {
+    let depot = Depot::new();
+    let node = RunningNode::start(&depot.config);
+    for (body, status, detail) in [
+        ("{", 400, "not a JSON object"),
+        (&"[".repeat(5000), 400, "not a JSON object"),
+        (&" ".repeat(16 * 1024 + 1), 413, "exceeds 16384 bytes"),
+        (r#"{"kind": "receive"}"#, 422, "missing field `id`"),
+        (r#"{"id": "", "kind": "receive"}"#, 422, "id must have 1 to 256"),
+        (r#"{"id": "a", "kind": "issue", "household": -1}"#, 422, "household: invalid value"),
+        (r#"{"id": "a", "kind": "issue", "amount": 1}"#, 422, "unknown field `amount`"),
+    ] {
+        node.send_request("POST", "/v1/entries", CLERK, body).assert_problem(status, detail);
+    }
+    node.send_request("POST", "/v1/entries?wait_s=NaN", CLERK, "{}").assert_problem(400, "wait_s is NaN");
+    node.send_get("/v1/balances?min_height=x").assert_problem(400, "min_height");
+    node.send_get("/v1/households/4294967296").assert_problem(400, "4294967296");
+    node.send_get("/v1/absent").assert_problem(404, "no route for GET /v1/absent");
+    node.send_request("PUT", "/v1/status", CLERK, "").assert_problem(405, "Allow");
+}
+
+#[test]
+fn request_rate_is_limited_for_each_token() {
+    let mut depot = Depot::new();
+    depot.config.limits.requests_per_s = 1.try_into().unwrap();
+    let node = RunningNode::start(&depot.config);
+    let refusal = (0..100).map(|_| node.send_get("/v1/session")).find(|reply| reply.status != 200).unwrap();
+    refusal.assert_problem(429, "exceeds 1 requests per second");
+    assert_eq!(refusal.headers["retry-after"], "1");
+    assert_eq!(node.send_request("GET", "/v1/session", CLERK, "").status, 200);
+}
+
+#[test]
+fn connection_past_the_limit_is_refused_at_once() {
+    let mut depot = Depot::new();
+    depot.config.limits.connection_count = 1.try_into().unwrap();
+    let node = RunningNode::start(&depot.config);
+    let first_connection = TcpStream::connect(node.address).unwrap();
+    let refusal = std::io::read_to_string(TcpStream::connect(node.address).unwrap()).unwrap();
+    assert!(refusal.starts_with("HTTP/1.1 503") && refusal.contains("all 1 connections are in use"), "{refusal}");
+    drop(first_connection);
+    wait_until(|| ureq::get(format!("http://{}/metrics", node.address)).config().proxy(None).build().call().is_ok());
+}
+
+#[test]
+fn console_description_and_metrics_need_no_token() {
+    let depot = create_depot_with_history();
+    let node = RunningNode::start(&depot.config);
+    let send_get = |path| node.send_request("GET", path, "", "");
+    for (path, media_type) in [("/", "text/html"), ("/pages/counter.js", "text/javascript")] {
+        let reply = send_get(path);
+        assert_eq!((reply.status, reply.headers["content-type"].to_str().unwrap()), (200, media_type));
+        assert!(reply.headers["content-security-policy"].to_str().unwrap().starts_with("default-src 'self'"));
+    }
+    let metrics = String::from_utf8(send_get("/metrics").bytes).unwrap();
+    assert!(metrics.contains("slotledger_height 3") && metrics.contains("slotledger_state{state=\"no_radio\"} 1"));
+    let description = send_get("/openapi.json");
+    for reference in String::from_utf8(description.bytes).unwrap().split("\"$ref\":\"#").skip(1) {
+        let pointer = reference.split('"').next().unwrap();
+        assert!(description.json.pointer(pointer).is_some(), "{pointer} is not defined");
+    }
+}

@@ -1,0 +1,160 @@
+//! Four nodes with the real core, on the UDP medium.
+
+use std::fs;
+
+use serde_json::{Value, json};
+use slotledger_ledger::{Date, Genesis, GenesisParameters};
+use slotledger_medium::{ChannelConfig, MediumConfig, MediumServer};
+use tempfile::TempDir;
+
+use super::fixture::{
+    CLERK, NODE_COUNT, Reply, RunningNode, copy_directory, create_config, create_issue, create_parameters, wait_until,
+};
+use crate::Config;
+use crate::runtime::get_unix_time;
+
+pub struct Cluster {
+    pub nodes: Vec<RunningNode>,
+    pub configs: Vec<Config>,
+    pub medium: MediumServer,
+    directory: TempDir,
+}
+
+pub fn get_today() -> Date {
+    Date::from_unix_seconds(get_unix_time().as_secs() as i64)
+}
+
+pub fn start_medium() -> MediumServer {
+    let config = MediumConfig {
+        listen_address: ([127, 0, 0, 1], 0).into(),
+        node_count: NODE_COUNT.into(),
+        seed: 1,
+        time_scale: 1.0,
+        frame_log: None,
+        channel: ChannelConfig { loss: 0.1, ..ChannelConfig::default() },
+    };
+    MediumServer::start(&config).unwrap()
+}
+
+impl Cluster {
+    pub fn start(start_date: Date) -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let medium = start_medium();
+        let genesis =
+            Genesis::from_parameters(GenesisParameters { start_date, ..create_parameters(NODE_COUNT) }).unwrap();
+        let configs = Vec::from_iter((0..NODE_COUNT).map(|index| {
+            let node_directory = directory.path().join(index.to_string());
+            let config = create_config(&node_directory, &genesis, index, medium.local_address());
+            Config { commit_log_file: Some(node_directory.join("commits.csv")), ..config }
+        }));
+        let nodes = Vec::from_iter(configs.iter().map(RunningNode::start));
+        nodes.iter().for_each(RunningNode::wait_until_ready);
+        Self { nodes, configs, medium, directory }
+    }
+
+    /// Stops node 0, calls `change_disk` with its configuration, and starts it again.
+    pub fn restart_first_node(&mut self, change_disk: impl FnOnce(&Config)) {
+        self.nodes.remove(0).stop_node();
+        change_disk(&self.configs[0]);
+        self.nodes.insert(0, RunningNode::start(&self.configs[0]));
+    }
+
+    pub fn submit_issue(&self, id: &str, quantity: u64, wait_s: u32, first_tried_height: Option<u64>) -> Reply {
+        let mut body = create_issue(quantity);
+        body["id"] = id.into();
+        body["first_tried_height"] = first_tried_height.into();
+        self.nodes[0].send_request("POST", &format!("/v1/entries?wait_s={wait_s}"), CLERK, &body.to_string())
+    }
+
+    pub fn commit_issue(&self, id: &str, quantity: u64, first_tried_height: Option<u64>) -> Value {
+        let reply = self.submit_issue(id, quantity, 180, first_tried_height);
+        assert_eq!((reply.status, &reply.json["status"]), (200, &json!("committed")), "{}", reply.json);
+        reply.json
+    }
+
+    fn get_issued_quantity(&self) -> Value {
+        self.nodes[0].send_get("/v1/households/17").json["allowances"][0]["used"].clone()
+    }
+}
+
+#[test]
+fn equal_ids_apply_once_and_keep_their_first_result() {
+    let mut cluster = Cluster::start(get_today());
+    let replies = std::thread::scope(|scope| {
+        [(); 8].map(|()| scope.spawn(|| cluster.commit_issue("till/1", 30, None))).map(|thread| thread.join().unwrap())
+    });
+    assert!(replies.iter().all(|reply| *reply == replies[0]));
+    assert_eq!([&replies[0]["outcome"], &replies[0]["submitted_by"]], ["applied", "carl"]);
+    cluster.submit_issue("till/1", 31, 0, None).assert_problem(409, "other content");
+    let rejection = cluster.commit_issue("till/2", 30, None);
+    assert_eq!([&rejection["outcome"], &rejection["rejection_code"]], ["rejected", "household_limit"]);
+    assert_eq!(rejection["sequence"].as_u64(), replies[0]["sequence"].as_u64().map(|sequence| sequence + 1));
+
+    let commit_log = fs::read_to_string(cluster.configs[0].commit_log_file.as_ref().unwrap()).unwrap();
+    let block = cluster.nodes[0].send_get(&format!("/v1/blocks/{}", rejection["height"])).json;
+    assert!(commit_log.contains(&format!(",{},{},", block["height"], block["block_hash"].as_str().unwrap())));
+
+    cluster.restart_first_node(|_| {});
+    cluster.nodes[0].wait_until_ready();
+    assert_eq!(cluster.commit_issue("till/1", 30, Some(0)), replies[0]);
+    assert_eq!(cluster.nodes[0].send_get("/v1/entries/till%2F2").json, rejection);
+    assert_eq!(cluster.nodes[0].send_get("/v1/entries").json["entries"], json!([rejection, replies[0]]));
+    assert_eq!(cluster.get_issued_quantity(), 30);
+}
+
+#[test]
+fn pending_entry_survives_a_restart_and_a_full_queue_refuses() {
+    let mut cluster = Cluster::start(get_today());
+    cluster.medium.set_partitions(&[vec![0]]);
+    let reply = cluster.submit_issue("first", 5, 1, None);
+    assert_eq!((reply.status, &reply.json["status"], &reply.json["height"]), (202, &json!("pending"), &Value::Null));
+    let refusal =
+        (0..2000).map(|index| cluster.submit_issue(&index.to_string(), 51, 0, None)).find(|reply| reply.status != 202);
+    refusal.unwrap().assert_problem(429, "airtime");
+    wait_until(|| cluster.nodes[0].send_get("/v1/status").json["state"] != "ready");
+
+    cluster.restart_first_node(|_| {});
+    cluster.nodes[0].send_get("/v1/entries/first").assert_problem(503, "not caught up");
+    cluster.medium.set_partitions(&[]);
+    cluster.nodes[0].wait_until_ready();
+    assert_eq!(cluster.nodes[0].send_get("/v1/entries/first?wait_s=180").json["outcome"], "applied");
+    assert_eq!(cluster.get_issued_quantity(), 5);
+}
+
+#[test]
+fn retry_after_a_lost_disk_is_unknown_and_never_applies_twice() {
+    let mut cluster = Cluster::start(get_today());
+    let backup = cluster.directory.path().join("backup");
+    cluster.commit_issue("before-backup", 1, None);
+    cluster.restart_first_node(|config| copy_directory(&config.data_dir, &backup));
+    cluster.nodes[0].wait_until_ready();
+    let height = cluster.commit_issue("after-backup", 2, None)["height"].as_u64().unwrap();
+
+    cluster.restart_first_node(|config| {
+        fs::remove_dir_all(&config.data_dir).unwrap();
+        copy_directory(&backup, &config.data_dir);
+    });
+    cluster.nodes[0].wait_until_ready();
+    assert_eq!(cluster.commit_issue("before-backup", 1, Some(0))["outcome"], "applied");
+    cluster.nodes[0].send_get("/v1/entries/after-backup").assert_problem(404, "no entry");
+    for first_tried_height in [Some(height - 1), None] {
+        assert_eq!(cluster.submit_issue("after-backup", 2, 0, first_tried_height).json["status"], "unknown");
+    }
+
+    cluster.restart_first_node(|config| fs::remove_dir_all(&config.data_dir).unwrap());
+    cluster.nodes[0].wait_until_ready();
+    assert_eq!(cluster.submit_issue("before-backup", 1, 0, Some(0)).json["status"], "unknown");
+    assert_eq!(cluster.get_issued_quantity(), 3);
+    // An equal entry at or below `first_tried_height` cannot be an earlier try.
+    cluster.commit_issue("later", 2, Some(height));
+    assert_eq!(cluster.get_issued_quantity(), 5);
+}
+
+#[test]
+fn depots_advance_the_date_to_their_calendars() {
+    let today = get_today();
+    let cluster = Cluster::start(Date::from_epoch_days(today.to_epoch_days() - 3));
+    let get_date = || serde_json::from_value::<Date>(cluster.nodes[0].send_get("/v1/status").json["date"].take());
+    wait_until(|| get_date().unwrap() >= today);
+    assert_eq!(cluster.nodes[0].send_get("/v1/entries").json["entries"], json!([]));
+}

@@ -1,0 +1,134 @@
+use std::fs;
+
+use rusqlite::Connection;
+use slotledger_ledger::Genesis;
+
+use super::fixture::{Depot, RunningNode, assert_error_contains, copy_directory, create_parameters};
+use crate::storage::{Reader, Storage, StorageError, StorageFault};
+use crate::write_queue::WriteBatch;
+use crate::{Server, storage};
+
+pub fn open_storage(depot: &Depot) -> Result<Storage, StorageError> {
+    Storage::open(&depot.config.data_dir, &depot.genesis, depot.config.index)
+}
+
+pub fn create_depot_with_history() -> Depot {
+    let mut depot = Depot::new();
+    depot.append_sample_blocks();
+    depot.restore_blocks().unwrap();
+    depot
+}
+
+fn execute_sql(depot: &Depot, sql: &str) {
+    Connection::open(depot.config.data_dir.join("ledger.db")).unwrap().execute_batch(sql).unwrap();
+}
+
+/// Inverts the fifth byte of `data` in every row of `table`.
+fn damage_rows(depot: &Depot, table: &str) {
+    let connection = Connection::open(depot.config.data_dir.join("ledger.db")).unwrap();
+    let mut statement = connection.prepare(&format!("SELECT rowid, data FROM {table}")).unwrap();
+    let rows: Vec<(i64, Vec<u8>)> =
+        statement.query_map([], |row| row.try_into()).unwrap().map(Result::unwrap).collect();
+    for (row_id, mut data) in rows {
+        data[4] ^= 0xff;
+        connection.execute(&format!("UPDATE {table} SET data = ?2 WHERE rowid = ?1"), (row_id, data)).unwrap();
+    }
+}
+
+#[test]
+fn second_process_is_refused_until_the_first_stops() {
+    let depot = Depot::new();
+    let node = RunningNode::start(&depot.config);
+    assert_error_contains(Server::open(depot.config.clone()), "another process is using it");
+    assert_error_contains(depot.restore_blocks(), "another process is using it");
+    node.stop_node();
+    open_storage(&depot).unwrap();
+}
+
+#[test]
+fn directory_of_another_depot_chain_or_version_is_refused() {
+    let depot = create_depot_with_history();
+    let other_genesis = Genesis::from_parameters(create_parameters(5)).unwrap();
+    assert_error_contains(Storage::open(&depot.config.data_dir, &depot.genesis, 2), "belongs to depot 1 of chain");
+    assert_error_contains(Storage::open(&depot.config.data_dir, &other_genesis, 1), "belongs to depot 1 of chain");
+    execute_sql(&depot, "PRAGMA user_version = 99");
+    assert_error_contains(open_storage(&depot), "format version 99");
+}
+
+#[test]
+fn missing_damaged_or_newer_snapshot_is_rebuilt_from_blocks() {
+    let mut depot = create_depot_with_history();
+    let snapshot_path = depot.config.data_dir.join("state.snapshot");
+    let expected_hash = depot.ledger.block_hash();
+    let mut damaged_snapshot = fs::read(&snapshot_path).unwrap();
+    *damaged_snapshot.last_mut().unwrap() ^= 1;
+    depot.append_block(Vec::new());
+    for snapshot in [damaged_snapshot, depot.ledger.to_snapshot()] {
+        fs::write(&snapshot_path, snapshot).unwrap();
+        assert_eq!(open_storage(&depot).unwrap().ledger.block_hash(), expected_hash);
+    }
+    fs::remove_file(&snapshot_path).unwrap();
+    assert_eq!(open_storage(&depot).unwrap().ledger.block_hash(), expected_hash);
+}
+
+#[test]
+fn restart_replays_only_the_blocks_after_the_snapshot() {
+    let mut depot = create_depot_with_history();
+    let snapshot_ledger = depot.ledger.clone();
+    depot.append_block(Vec::new());
+    depot.restore_blocks().unwrap();
+    storage::write_snapshot(&depot.config.data_dir, &snapshot_ledger).unwrap();
+    execute_sql(&depot, "DELETE FROM blocks WHERE height = 2");
+    assert_eq!(open_storage(&depot).unwrap().ledger.block_hash(), depot.ledger.block_hash());
+    fs::remove_file(depot.config.data_dir.join("state.snapshot")).unwrap();
+    assert_error_contains(open_storage(&depot), "the database is corrupt (block 2 is missing)");
+}
+
+#[test]
+fn synced_batch_survives_without_a_clean_shutdown() {
+    let depot = Depot::new();
+    let mut storage = open_storage(&depot).unwrap();
+    storage.writer.write_batch(&WriteBatch { voting_state: Some(b"votes".into()), ..WriteBatch::default() }).unwrap();
+    let copy = depot.directory.path().join("copy");
+    copy_directory(&depot.config.data_dir, &copy);
+    Storage::open(&copy, &depot.genesis, 1).unwrap();
+    assert_eq!(Reader::open(&copy).unwrap().get_voting_state().unwrap().unwrap(), b"votes");
+}
+
+#[test]
+fn damaged_votes_or_database_file_prevent_the_start() {
+    let depot = Depot::new();
+    let batch = WriteBatch { voting_state: Some(b"votes".into()), ..WriteBatch::default() };
+    open_storage(&depot).unwrap().writer.write_batch(&batch).unwrap();
+    damage_rows(&depot, "voting_state");
+    assert_error_contains(Server::open(depot.config.clone()), "corrupt (the voting state fails its checksum)");
+    fs::write(depot.config.data_dir.join("ledger.db"), [0x5a; 8192]).unwrap();
+    assert_error_contains(Server::open(depot.config), "corrupt (file is not a database)");
+}
+
+#[test]
+fn damaged_block_stops_a_running_node_instead_of_being_served() {
+    let depot = create_depot_with_history();
+    let node = RunningNode::start(&depot.config);
+    damage_rows(&depot, "blocks");
+    // The reply is lost if the node stops first.
+    let mut stream = std::net::TcpStream::connect(node.address).unwrap();
+    let token = super::fixture::AUDITOR;
+    let request = format!("GET /v1/blocks/1?allow_stale=true HTTP/1.1\r\nAuthorization: Bearer {token}\r\n\r\n");
+    std::io::Write::write_all(&mut stream, request.as_bytes()).unwrap();
+    assert!(node.wait_for_failure().to_string().contains("corrupt (block 1 fails its checksum)"));
+    let reply = std::io::read_to_string(stream).unwrap_or_default();
+    assert!(reply.is_empty() || reply.starts_with("HTTP/1.1 503"), "{reply}");
+}
+
+#[test]
+fn full_disk_is_named() {
+    let connection = Connection::open_in_memory().unwrap();
+    let sql = "PRAGMA max_page_count = 3; CREATE TABLE filler (data); INSERT INTO filler VALUES (zeroblob(100000))";
+    assert!(matches!(connection.execute_batch(sql).unwrap_err().into(), StorageFault::DiskFull));
+
+    let depot = create_depot_with_history();
+    std::os::unix::fs::symlink("/dev/full", depot.config.data_dir.join("state.snapshot.tmp")).unwrap();
+    assert_error_contains(storage::write_snapshot(&depot.config.data_dir, &depot.ledger), "the disk is full");
+    assert_eq!(open_storage(&depot).unwrap().ledger.height(), 3);
+}
