@@ -3,6 +3,7 @@
 mod commands;
 mod connection;
 mod output;
+mod shutdown;
 
 use std::io;
 use std::process::ExitCode;

@@ -1,10 +1,13 @@
 //! The subcommands. The doc comment of each `Arguments` type is its help text.
 
 mod balance;
+mod cluster;
 mod completions;
+mod demo;
 mod genesis;
 mod keygen;
 mod medium;
+mod node;
 mod scenario;
 mod search;
 mod sim;
@@ -15,6 +18,9 @@ use clap::Subcommand;
 
 #[derive(Subcommand)]
 pub enum Command {
+    Demo(demo::Arguments),
+    Cluster(cluster::Arguments),
+    Node(node::Arguments),
     Medium(medium::Arguments),
     Keygen(keygen::Arguments),
     Genesis(genesis::Arguments),
@@ -30,6 +36,9 @@ pub enum Command {
 impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
+            Self::Demo(arguments) => demo::run(arguments),
+            Self::Cluster(arguments) => cluster::run(arguments),
+            Self::Node(arguments) => node::run(arguments),
             Self::Medium(arguments) => medium::run(arguments),
             Self::Keygen(arguments) => keygen::run(arguments),
             Self::Genesis(arguments) => genesis::run(arguments),

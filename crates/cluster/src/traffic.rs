@@ -4,9 +4,8 @@ use std::sync::Arc;
 use std::thread;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use serde::Serialize;
 use slotledger_client::{Client, ClientError, EntryReply, EntryStatus};
-use slotledger_scenario::{Commit, DepotClient, EntryKind, EntryRow, Outcome, RETRY_INTERVAL_US, Reply, WorkloadRow};
+use slotledger_scenario::{Commit, DepotClient, EntryRow, Outcome, RETRY_INTERVAL_US, Reply, WorkloadRow};
 
 use crate::Cluster;
 use crate::clock::ChannelClock;
@@ -33,17 +32,6 @@ struct DepotState {
     is_stopped: bool,
     /// A reply that no retry can fix, and that a node must never give to a valid workload.
     failure: Option<String>,
-}
-
-#[derive(Serialize)]
-struct EntryRequest<'a> {
-    kind: EntryKind,
-    item: &'a str,
-    quantity: u64,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    household: Option<u32>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    counterparty: Option<u16>,
 }
 
 impl Traffic {
@@ -98,8 +86,7 @@ impl Depot {
         while !state.is_stopped {
             if let Some(submission) = state.rules.poll_submission(self.clock.get_time_us()) {
                 let row_index = submission.row_index;
-                let WorkloadRow { kind, ref item, quantity, household, counterparty, .. } = self.workload[row_index];
-                let request = EntryRequest { kind, item, quantity, household, counterparty };
+                let request = self.workload[row_index].to_request();
                 // The HTTP client adds `first_tried_height` by itself.
                 let reply =
                     self.send_request(&mut state, row_index, |id| self.client.submit_entry(id, &request, 0).map(Some));

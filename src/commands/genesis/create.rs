@@ -3,10 +3,11 @@
 use std::path::PathBuf;
 
 use anyhow::ensure;
+use serde::Deserialize;
 use serde_json::json;
 use slotledger_cluster::ceremony::{compute_fingerprint, publish_genesis, read_public_key};
 use slotledger_cluster::files::read_toml;
-use slotledger_ledger::{Date, Genesis, GenesisParameters, Officers};
+use slotledger_ledger::{Catalog, Date, Genesis, GenesisParameters, Item, Officers, Recipient};
 
 use crate::output::{print_json, print_table};
 
@@ -39,15 +40,25 @@ pub struct Arguments {
     json: bool,
 }
 
+/// Unlike [`Catalog`], which is also read from HTTP replies, this refuses a misspelled table.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct CatalogFile {
+    items: Vec<Item>,
+    #[serde(default)]
+    recipients: Vec<Recipient>,
+}
+
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let read_public_keys =
         |paths: &[PathBuf]| paths.iter().map(|path| read_public_key(path)).collect::<Result<Vec<_>, _>>();
     let depot_count = arguments.depot_key_paths.len();
     ensure!(depot_count >= 4, "--depots names {depot_count} files; tolerating one faulty node needs at least 4");
+    let CatalogFile { items, recipients } = read_toml(&arguments.catalog_path)?;
     let genesis = Genesis::from_parameters(GenesisParameters {
         name: arguments.name,
         start_date: arguments.start_date,
-        catalog: read_toml(&arguments.catalog_path)?,
+        catalog: Catalog { items, recipients },
         officers: Officers {
             threshold: arguments.threshold,
             public_keys: read_public_keys(&arguments.officer_key_paths)?,

@@ -1,0 +1,29 @@
+//! `slotledger node`.
+
+use std::io;
+use std::path::PathBuf;
+
+use slotledger_node::Config;
+use tracing::Level;
+
+/// Run one depot's node until SIGTERM or Ctrl-C
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The node's TOML configuration file
+    #[arg(long = "config", value_name = "FILE")]
+    config_path: PathBuf,
+    /// The most verbose level of the JSON log on standard error: error, warn, info, debug or trace
+    #[arg(long, env = "SLOTLEDGER_LOG", value_name = "LEVEL", default_value = "info")]
+    log_level: Level,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let config = Config::load(&arguments.config_path)?;
+    tracing_subscriber::fmt()
+        .json()
+        .flatten_event(true)
+        .with_max_level(arguments.log_level)
+        .with_writer(io::stderr)
+        .init();
+    Ok(slotledger_node::run(config)?)
+}
