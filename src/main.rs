@@ -1,9 +1,11 @@
 //! The `slotledger` command. Each subcommand is a file under `commands/` with an `Arguments` type and a `run` function.
 
+mod bulk_submission;
 mod commands;
 mod connection;
 mod output;
 mod shutdown;
+mod progress;
 
 use std::io;
 use std::process::ExitCode;

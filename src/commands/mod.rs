@@ -1,18 +1,22 @@
 //! The subcommands. The doc comment of each `Arguments` type is its help text.
 
+mod admin;
 mod balance;
 mod cluster;
 mod completions;
 mod demo;
 mod genesis;
+mod import;
 mod keygen;
 mod medium;
 mod node;
+mod report;
 mod scenario;
 mod search;
 mod sim;
 mod status;
 mod submit;
+mod verify;
 
 use clap::Subcommand;
 
@@ -29,6 +33,10 @@ pub enum Command {
     Status(status::Arguments),
     Sim(sim::Arguments),
     Search(search::Arguments),
+    Import(import::Arguments),
+    Report(report::Arguments),
+    Verify(verify::Arguments),
+    Admin(admin::Arguments),
     Scenario(scenario::Arguments),
     Completions(completions::Arguments),
 }
@@ -47,6 +55,10 @@ impl Command {
             Self::Status(arguments) => status::run(arguments),
             Self::Sim(arguments) => sim::run(arguments),
             Self::Search(arguments) => search::run(arguments),
+            Self::Import(arguments) => import::run(arguments),
+            Self::Report(arguments) => report::run(arguments),
+            Self::Verify(arguments) => verify::run(arguments),
+            Self::Admin(arguments) => admin::run(arguments),
             Self::Scenario(arguments) => scenario::run(arguments),
             Self::Completions(arguments) => completions::run(arguments),
         }

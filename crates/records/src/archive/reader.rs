@@ -1,0 +1,161 @@
+//! Random access to an archive. It checks checksums, which detect corruption but not forgery.
+
+use std::{
+    cell::RefCell,
+    io::{self, Read, Seek, SeekFrom, Write},
+};
+
+use slotledger_crypto::Digest;
+use slotledger_ledger::{Catalog, Genesis, Ledger};
+
+use super::{
+    ArchiveError, ArchivedBlock, MAGIC, MAX_SEGMENT_BLOCKS, Summary,
+    frame::{Frame, FrameError, FrameKind, Prefix},
+};
+
+/// An archive whose summaries are in memory.
+pub struct Archive<R> {
+    input: RefCell<R>,
+    genesis: Genesis,
+    segments: Vec<Segment>,
+    /// The offset of the first frame after `segments`.
+    end_offset: u64,
+}
+
+/// A summary with the position of its blocks.
+#[derive(Clone, Debug)]
+pub struct Segment {
+    /// The height of the first block.
+    pub first_height: u64,
+    /// The hash of the block before it.
+    pub parent_hash: Digest,
+    /// The summary.
+    pub summary: Summary,
+    blocks_offset: u64,
+}
+
+impl Segment {
+    /// Returns the height of the last block.
+    pub fn get_last_height(&self) -> u64 {
+        self.first_height + self.summary.block_count - 1
+    }
+}
+
+impl<R: Read + Seek> Archive<R> {
+    /// Reads the genesis and every summary.
+    pub fn open(input: R) -> Result<Self, ArchiveError> {
+        let (archive, index_result) = Self::open_valid_prefix(input)?;
+        index_result.map(|()| archive)
+    }
+
+    /// Returns the archive up to its first unreadable summary, and the error at that summary.
+    pub(super) fn open_valid_prefix(mut input: R) -> Result<(Self, Result<(), ArchiveError>), ArchiveError> {
+        let genesis = read_genesis(&mut input).map_err(ArchiveError::InvalidHeader)?;
+        let end_offset = input.stream_position()?;
+        let mut archive = Self { input: RefCell::new(input), genesis, segments: Vec::new(), end_offset };
+        let index_result = archive.index_segments();
+        let index_result = index_result.map_err(|error| ArchiveError::at_height(archive.get_height() + 1, error));
+        Ok((archive, index_result))
+    }
+
+    /// Returns the genesis that the archive names. Verification compares it with a trusted one.
+    pub fn genesis(&self) -> &Genesis {
+        &self.genesis
+    }
+
+    /// Returns the segments in height order.
+    pub fn segments(&self) -> &[Segment] {
+        &self.segments
+    }
+
+    /// Returns the last height.
+    pub fn get_height(&self) -> u64 {
+        self.segments.last().map_or(0, Segment::get_last_height)
+    }
+
+    /// Returns the last catalog. Catalogs only grow, so it names the items of every height.
+    pub fn get_catalog(&self) -> &Catalog {
+        let last_change = self.segments.iter().rev().find_map(|segment| segment.summary.new_catalog.as_ref());
+        last_change.unwrap_or(self.genesis.catalog())
+    }
+
+    /// Returns the blocks of `segment`.
+    pub fn read_blocks(&self, segment: &Segment) -> Result<Vec<ArchivedBlock>, ArchiveError> {
+        let payload = self.read_blocks_frame(segment)?.into_intact_payload();
+        let payload = payload.map_err(|error| ArchiveError::at_height(segment.first_height, error))?;
+        let mut bytes = &payload[..];
+        let take_block = |height| {
+            ArchivedBlock::take_from(&mut bytes, height).map_err(|cause| ArchiveError::at_height(height, cause))
+        };
+        (segment.first_height..=segment.get_last_height()).map(take_block).collect()
+    }
+
+    /// Returns the ledger after the last block, and checks that the file ends there.
+    pub fn read_closing_state(&self) -> Result<Ledger, ArchiveError> {
+        let create_error = |cause: &dyn ToString| ArchiveError::InvalidClosingState {
+            height: self.get_height(),
+            cause: cause.to_string(),
+        };
+        let snapshot = self.read_frame(self.end_offset, FrameKind::ClosingState).and_then(Frame::into_intact_payload);
+        let snapshot = snapshot.map_err(|error| create_error(&error))?;
+        if self.input.borrow_mut().read(&mut [0])? > 0 {
+            return Err(create_error(&"bytes follow the end of the archive"));
+        }
+        let ledger = Ledger::from_snapshot(&self.genesis, &snapshot).map_err(|error| create_error(&error))?;
+        if ledger.block_hash() != self.get_last_block_hash() {
+            return Err(create_error(&"it belongs to another block"));
+        }
+        Ok(ledger)
+    }
+
+    pub(super) fn read_blocks_frame(&self, segment: &Segment) -> Result<Frame, ArchiveError> {
+        let frame = self.read_frame(segment.blocks_offset, FrameKind::Blocks);
+        frame.map_err(|error| ArchiveError::at_height(segment.first_height, error))
+    }
+
+    /// Copies everything before the closing state.
+    pub(super) fn copy_history(&self, output: &mut impl Write) -> io::Result<()> {
+        let input = &mut *self.input.borrow_mut();
+        input.rewind()?;
+        io::copy(&mut input.take(self.end_offset), output).map(drop)
+    }
+
+    fn get_last_block_hash(&self) -> Digest {
+        self.segments.last().map_or(self.genesis.chain_id(), |segment| segment.summary.last_block_hash)
+    }
+
+    fn read_frame(&self, offset: u64, kind: FrameKind) -> Result<Frame, FrameError> {
+        let input = &mut *self.input.borrow_mut();
+        input.seek(SeekFrom::Start(offset))?;
+        Frame::read(input, kind)
+    }
+
+    fn index_segments(&mut self) -> Result<(), FrameError> {
+        loop {
+            let (first_height, parent_hash) = (self.get_height() + 1, self.get_last_block_hash());
+            let input = self.input.get_mut();
+            let prefix = Prefix::read(input, &[FrameKind::Summary, FrameKind::ClosingState])?;
+            if prefix.kind == FrameKind::ClosingState {
+                return Ok(());
+            }
+            let summary: Summary = prefix.read_body(input)?.decode()?;
+            if !(1..=MAX_SEGMENT_BLOCKS).contains(&summary.block_count) {
+                return Err(FrameError::InvalidPrefix);
+            }
+            let blocks_offset = input.stream_position()?;
+            let body_bytes = Prefix::read(input, &[FrameKind::Blocks])?.get_body_bytes();
+            self.end_offset = input.seek(SeekFrom::Current(body_bytes as i64))?;
+            self.segments.push(Segment { first_height, parent_hash, summary, blocks_offset });
+        }
+    }
+}
+
+fn read_genesis(input: &mut impl Read) -> Result<Genesis, String> {
+    let mut magic = Vec::new();
+    input.take(MAGIC.len() as u64).read_to_end(&mut magic).map_err(|error| error.to_string())?;
+    if magic != MAGIC {
+        return Err(format!("the file does not start with {:?}", String::from_utf8_lossy(MAGIC)));
+    }
+    let payload = Frame::read(input, FrameKind::Genesis).and_then(Frame::into_intact_payload);
+    serde_json::from_slice(&payload.map_err(|error| error.to_string())?).map_err(|error| error.to_string())
+}

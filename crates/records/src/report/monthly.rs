@@ -1,0 +1,137 @@
+//! The opening-to-closing report of one month. It reads only summaries.
+
+use std::io::{Read, Seek};
+
+use serde::Serialize;
+use slotledger_crypto::NodeIndex;
+use slotledger_ledger::{Date, Item, ItemIndex, MovementKind};
+
+use super::period::{Month, Period};
+use crate::archive::{Archive, ArchiveError, Totals};
+
+/// The movements of one month.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct MonthlyReport {
+    /// Whether the archive continues into a later month.
+    pub is_complete: bool,
+    /// For each item, one row per depot and then, unless a depot was selected, their sum.
+    pub rows: Vec<MonthlyRow>,
+}
+
+/// One item at one depot, in base units and net of reversals:
+/// `opening + received + transfer_in - transfer_out - issued - written_off + count_adjustment = closing`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[allow(missing_docs, reason = "docs/records.md defines the columns")]
+pub struct MonthlyRow {
+    pub month: Month,
+    /// `None` in the row that sums all depots.
+    pub depot: Option<NodeIndex>,
+    pub item: String,
+    pub unit: String,
+    pub opening: i128,
+    pub received: i128,
+    pub transfer_in: i128,
+    pub transfer_out: i128,
+    pub issued: i128,
+    pub written_off: i128,
+    pub count_adjustment: i128,
+    pub closing: i128,
+    pub transit_loss: i128,
+    pub in_transit: i128,
+    pub reversal_count: i128,
+    pub last_counted_on: Option<Date>,
+    pub closing_height: u64,
+}
+
+impl MonthlyRow {
+    /// The CSV header.
+    pub const COLUMNS: &[&str] = &[
+        "month",
+        "depot",
+        "item",
+        "unit",
+        "opening",
+        "received",
+        "transfer_in",
+        "transfer_out",
+        "issued",
+        "written_off",
+        "count_adjustment",
+        "closing",
+        "transit_loss",
+        "in_transit",
+        "reversal_count",
+        "last_counted_on",
+        "closing_height",
+    ];
+}
+
+/// Returns the report of `month` for `depot`, or for all depots.
+pub fn build_monthly_report(
+    archive: &Archive<impl Read + Seek>,
+    month: Month,
+    depot: Option<NodeIndex>,
+) -> Result<MonthlyReport, ArchiveError> {
+    let period = Period::select(archive, Some(month))?;
+    period.check_depot(depot)?;
+    let totals = Totals::sum(period.segments.iter().map(|segment| &segment.summary.totals));
+    let mut selections = Vec::from_iter((0..period.count_depots()).map(Some).chain([None]));
+    selections.retain(|selection| depot.is_none() || *selection == depot);
+    let builder = RowBuilder { month, period: &period, totals };
+    let items = (0..=ItemIndex::MAX).zip(&archive.get_catalog().items);
+    let rows = items.flat_map(|(index, item)| selections.iter().map(move |&depot| (index, item, depot)));
+    let rows = rows.map(|(index, item, depot)| builder.build_row(index, item, depot)).collect();
+    Ok(MonthlyReport { is_complete: period.is_complete, rows })
+}
+
+struct RowBuilder<'a> {
+    month: Month,
+    period: &'a Period<'a>,
+    totals: Totals,
+}
+
+impl RowBuilder<'_> {
+    fn build_row(&self, index: ItemIndex, item: &Item, depot: Option<NodeIndex>) -> MonthlyRow {
+        use MovementKind::*;
+        let Self { month, period, totals } = self;
+        let depots = depot.map_or(0..period.count_depots(), |depot| depot..depot + 1);
+        let sum_depots = |get_value: &dyn Fn(NodeIndex) -> Option<i128>| sum(depots.clone().filter_map(get_value));
+        let sum_movements =
+            |totals: &Totals, kind| sum_depots(&|depot| totals.movements.get(&(depot, index, kind)).copied());
+        let get_increase = |kind| sum_movements(totals, kind);
+        let get_decrease = |kind| get_increase(kind).saturating_neg();
+        let get_transit_change = |totals: &Totals| {
+            let dispatched = sum_depots(&|depot| totals.dispatches.get(&(depot, index)).copied());
+            sum([dispatched, sum_movements(totals, TransferIn).saturating_neg(), sum_movements(totals, TransitLoss)])
+        };
+        let opening = sum_depots(&|depot| Some(period.get_opening_stock(depot, index)));
+        let changes = [Receive, TransferIn, TransferOut, Issue, WriteOff, CountAdjustment].map(get_increase);
+        let last_count = depot.and_then(|depot| {
+            let key = (depot, index, CountAdjustment);
+            period.segments.iter().rfind(|segment| segment.summary.totals.movements.contains_key(&key))
+        });
+        MonthlyRow {
+            month: *month,
+            depot,
+            item: item.code.clone(),
+            unit: item.unit.clone(),
+            opening,
+            received: get_increase(Receive),
+            transfer_in: get_increase(TransferIn),
+            transfer_out: get_decrease(TransferOut),
+            issued: get_decrease(Issue),
+            written_off: get_decrease(WriteOff),
+            count_adjustment: get_increase(CountAdjustment),
+            closing: sum(changes).saturating_add(opening),
+            transit_loss: get_decrease(TransitLoss),
+            in_transit: sum([&period.earlier_totals, totals].map(get_transit_change)),
+            reversal_count: sum_depots(&|depot| totals.reversal_counts.get(&(depot, index)).map(|&count| count.into())),
+            last_counted_on: last_count.map(|segment| segment.summary.date),
+            closing_height: period.get_closing_height(),
+        }
+    }
+}
+
+fn sum(values: impl IntoIterator<Item = i128>) -> i128 {
+    values.into_iter().fold(0, i128::saturating_add)
+}

@@ -1,0 +1,124 @@
+//! Selects the segments of a calendar month.
+
+use std::{
+    fmt,
+    io::{Read, Seek},
+    str::FromStr,
+};
+
+use chrono::{Datelike, NaiveDate};
+use serde::{Serialize, Serializer};
+use slotledger_crypto::NodeIndex;
+use slotledger_ledger::{Catalog, Date, Genesis, ItemIndex, MovementKind};
+
+use crate::archive::{Archive, ArchiveError, Segment, Totals};
+
+/// A calendar month. Its text form is `YYYY-MM`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Month {
+    year: i32,
+    month: u32,
+}
+
+impl From<Date> for Month {
+    fn from(date: Date) -> Self {
+        let date =
+            NaiveDate::from_epoch_days(date.to_epoch_days().into()).expect("every Date is within chrono's range");
+        Self { year: date.year(), month: date.month() }
+    }
+}
+
+impl FromStr for Month {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        format!("{text}-01").parse::<Date>().map(Self::from).map_err(|_| "expected YYYY-MM, such as 2027-03")
+    }
+}
+
+impl fmt::Display for Month {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}-{:02}", self.year, self.month)
+    }
+}
+
+impl Serialize for Month {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(self)
+    }
+}
+
+/// Consecutive segments, with the sums over all earlier ones.
+pub(super) struct Period<'a> {
+    genesis: &'a Genesis,
+    pub segments: &'a [Segment],
+    pub earlier_segments: &'a [Segment],
+    pub earlier_totals: Totals,
+    /// Whether the archive continues after the period.
+    pub is_complete: bool,
+}
+
+impl<'a> Period<'a> {
+    /// Selects `month`, or the whole archive.
+    ///
+    /// A period starts after the last segment that is dated before it. Months therefore partition the heights even if
+    /// officers set the date back: blocks with a date that was too late belong to the month of the correction.
+    pub fn select(archive: &'a Archive<impl Read + Seek>, month: Option<Month>) -> Result<Self, ArchiveError> {
+        let segments = archive.segments();
+        let find_end = |is_included: &dyn Fn(Month) -> bool| {
+            segments.iter().rposition(|segment| is_included(segment.summary.date.into())).map_or(0, |index| index + 1)
+        };
+        let (start_index, end_index) = match month {
+            Some(month) => (find_end(&|other| other < month), find_end(&|other| other <= month)),
+            None => (0, segments.len()),
+        };
+        let first_month = Month::from(archive.genesis().parameters().start_date);
+        let last_month = segments.last().map_or(first_month, |segment| segment.summary.date.into());
+        if let Some(month) = month.filter(|month| !(first_month..=last_month).contains(month)) {
+            return Err(ArchiveError::NotFound(format!("month {month}; it covers {first_month} to {last_month}")));
+        }
+        let earlier_segments = &segments[..start_index];
+        Ok(Self {
+            genesis: archive.genesis(),
+            segments: &segments[start_index..end_index],
+            earlier_segments,
+            earlier_totals: Totals::sum(earlier_segments.iter().map(|segment| &segment.summary.totals)),
+            is_complete: end_index < segments.len(),
+        })
+    }
+
+    /// Returns the last height of the period, which identifies its closing balances.
+    pub fn get_closing_height(&self) -> u64 {
+        self.segments.last().or(self.earlier_segments.last()).map_or(0, Segment::get_last_height)
+    }
+
+    /// Returns the number of depots that exist at the end of the period, removed ones included.
+    pub fn count_depots(&self) -> NodeIndex {
+        let segments = self.earlier_segments.iter().chain(self.segments);
+        let committee = segments.rev().find_map(|segment| segment.summary.new_committee.as_ref());
+        committee.unwrap_or(self.genesis.committee()).node_count() as NodeIndex
+    }
+
+    /// Returns the stock before the period.
+    pub fn get_opening_stock(&self, depot: NodeIndex, item: ItemIndex) -> i128 {
+        let genesis_item = self.genesis.catalog().get_item(item);
+        let genesis_item = genesis_item.filter(|_| self.genesis.committee().members().contains(depot));
+        let genesis_stock = genesis_item.map_or(0, |item| item.opening_stock.into());
+        let movements = self.earlier_totals.movements.range((depot, item, MovementKind::Receive)..);
+        movements
+            .take_while(|((other_depot, other_item, _), _)| (*other_depot, *other_item) == (depot, item))
+            .filter(|((_, _, kind), _)| *kind != MovementKind::TransitLoss)
+            .fold(genesis_stock, |stock: i128, (_, &quantity)| stock.saturating_add(quantity))
+    }
+
+    pub fn check_depot(&self, depot: Option<NodeIndex>) -> Result<(), ArchiveError> {
+        match depot.filter(|&depot| depot >= self.count_depots()) {
+            Some(depot) => Err(ArchiveError::NotFound(format!("depot {depot} in that period"))),
+            None => Ok(()),
+        }
+    }
+}
+
+pub(super) fn find_item(catalog: &Catalog, code: &str) -> Result<ItemIndex, ArchiveError> {
+    catalog.find_item(code).ok_or_else(|| ArchiveError::NotFound(format!("item {code:?}")))
+}

@@ -1,0 +1,123 @@
+//! Builds archives of real, signed blocks without running consensus.
+
+// Each executable uses a different part of this module.
+#![allow(dead_code)]
+
+use std::io::Write;
+
+use serde_json::Value;
+use slotledger_crypto::{Aggregate, LinkKey, NodeIndex, NodeSet, Scheme, SecretKey, Signature};
+use slotledger_ledger::{
+    Batch, Block, Catalog, Certificate, CertifiedBlock, Committee, EncodedEntry, Entry, EntryRequest, Execution,
+    Genesis, GenesisParameters, Ledger, LinkKeyRotation, Officers, Operation, Proposal, ProvenKey, Registration,
+    get_finalize_message,
+};
+use slotledger_records::archive::ArchiveWriter;
+
+const OFFICER_SEED: u16 = 1000;
+
+pub fn create_key(seed: u16) -> SecretKey {
+    SecretKey::from_seed(blake3::hash(&seed.to_le_bytes()).as_bytes())
+}
+
+/// Returns a genesis that starts on 2025-01-01, with the sample catalog and one officer.
+pub fn create_genesis(node_count: NodeIndex, households: Vec<Registration>) -> Genesis {
+    let public_keys = (0..node_count).map(|index| create_key(index).public_key());
+    let parameters = GenesisParameters {
+        catalog: Catalog::create_sample(),
+        officers: Officers { threshold: 1, public_keys: vec![create_key(OFFICER_SEED).public_key()] },
+        households,
+        ..GenesisParameters::new(Vec::new(), public_keys)
+    };
+    Genesis::from_parameters(parameters).unwrap()
+}
+
+pub struct Chain<W> {
+    pub writer: ArchiveWriter<W>,
+    /// The keys with which depots sign, by index.
+    pub secret_keys: Vec<SecretKey>,
+}
+
+impl<W: Write> Chain<W> {
+    pub fn new(output: W, genesis: &Genesis) -> Self {
+        let secret_keys = genesis.committee().members().iter().map(create_key).collect();
+        Self { writer: ArchiveWriter::create(output, genesis).unwrap(), secret_keys }
+    }
+
+    pub fn ledger(&self) -> &Ledger {
+        self.writer.ledger()
+    }
+
+    /// Appends a block of `entries`. With `is_signed`, the first quorum of depots signs it; otherwise its certificate
+    /// has the same size and an invalid signature.
+    pub fn append_entries(&mut self, mut entries: Vec<(NodeIndex, EncodedEntry)>, is_signed: bool) -> CertifiedBlock {
+        entries.sort_by_key(|(depot, _)| *depot);
+        let batches = entries.chunk_by(|left, right| left.0 == right.0).map(|entries| Batch {
+            depot: entries[0].0,
+            entries: entries.iter().map(|(_, entry)| entry.clone()).collect(),
+        });
+        let block = Block { height: self.ledger().height() + 1, batches: batches.collect() };
+        let execution = self.ledger().execute(&block).unwrap();
+        let signers = NodeSet::full(self.ledger().committee().quorum());
+        let signature = if is_signed { self.sign_execution(&execution, signers) } else { Signature([0; 48]) };
+        let certificate = Certificate { round: 0, aggregate: Aggregate { signers, signature } };
+        let certified =
+            CertifiedBlock { block, block_hash: execution.block_hash, state_root: execution.state_root, certificate };
+        self.writer.append_executed_block(certified.clone(), execution).unwrap();
+        certified
+    }
+
+    /// Appends a signed block with one entry of `depot`.
+    pub fn append_request(&mut self, depot: NodeIndex, request: Value) -> CertifiedBlock {
+        let entry = serde_json::from_value::<EntryRequest>(request).unwrap().resolve(self.ledger().catalog()).unwrap();
+        self.append_entries(vec![(depot, entry)], true)
+    }
+
+    /// Appends a signed block in which every depot reports `date`.
+    pub fn append_date(&mut self, date: slotledger_ledger::Date) {
+        let entry = Entry::Calendar { date }.encode().unwrap();
+        self.append_entries(
+            self.ledger().committee().members().iter().map(|depot| (depot, entry.clone())).collect(),
+            true,
+        );
+    }
+
+    /// Appends a signed block in which depot 0 submits `operation`.
+    pub fn append_operation(&mut self, operation: Operation) {
+        let (view, chain_id) = (self.ledger().get_admin_view(), self.ledger().chain_id());
+        let proposal = Proposal { nonce: view.next_nonce, effective_height: 0, operation };
+        let officer_key = create_key(OFFICER_SEED);
+        let signature = (officer_key.public_key(), Scheme::bls().sign(&officer_key, &proposal.get_message(&chain_id)));
+        let requests =
+            proposal.attach_signatures(&chain_id, &view.officers, &[signature]).unwrap().to_requests().unwrap();
+        let entries = requests.iter().map(|request| (0, request.resolve(self.ledger().catalog()).unwrap())).collect();
+        self.append_entries(entries, true);
+        assert_eq!(self.ledger().get_admin_view().next_nonce, view.next_nonce + 1, "the operation was rejected");
+    }
+
+    /// Replaces `depot`'s key in the ledger, but not in `secret_keys`.
+    pub fn append_key_replacement(&mut self, depot: NodeIndex, secret_key: &SecretKey) {
+        let rotation = create_rotation(&self.ledger().committee().replace_key(depot, secret_key.public_key()).unwrap());
+        self.append_operation(Operation::ReplaceKey { depot, key: ProvenKey::new(secret_key), rotation });
+    }
+
+    /// Adds a depot to the ledger and to `secret_keys`.
+    pub fn append_new_depot(&mut self, secret_key: SecretKey) {
+        let rotation = create_rotation(&self.ledger().committee().add_depot(secret_key.public_key()).unwrap());
+        self.append_operation(Operation::AddDepot { key: ProvenKey::new(&secret_key), rotation });
+        self.secret_keys.push(secret_key);
+    }
+
+    fn sign_execution(&self, execution: &Execution, signers: NodeSet) -> Signature {
+        let Execution { header, block_hash, state_root, .. } = execution;
+        let message = get_finalize_message(&self.ledger().chain_id(), header.height, 0, block_hash, state_root);
+        let scheme = Scheme::bls();
+        let signatures: Vec<_> =
+            signers.iter().map(|signer| scheme.sign(&self.secret_keys[usize::from(signer)], &message)).collect();
+        scheme.add(&signatures).unwrap()
+    }
+}
+
+fn create_rotation(committee: &Committee) -> LinkKeyRotation {
+    LinkKeyRotation::seal(&LinkKey([7; 16]), &create_key(2000), committee)
+}

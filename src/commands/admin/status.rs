@@ -1,0 +1,34 @@
+//! `slotledger admin status`.
+
+use serde_json::Value;
+use slotledger_ledger::AdminView;
+
+use super::documents::describe_proposal;
+use crate::connection::ConnectionArguments;
+use crate::output::{print_json, print_line};
+
+/// Show the officers, the scheduled operations and the latest results
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Print the node's reply as JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let reply: Value = arguments.connection.connect()?.read("/v1/admin", &[])?;
+    if arguments.json {
+        return print_json(&reply);
+    }
+    print_line(format!("height {}", reply["height"]))?;
+    let AdminView { officers, next_nonce, registered_count, scheduled, results, .. } = serde_json::from_value(reply)?;
+    print_line(format!("{} of {} officers must sign", officers.threshold, officers.public_keys.len()))?;
+    print_line(format!("{registered_count} registered households\nnext nonce {next_nonce}"))?;
+    for result in results {
+        let outcome = result.error.map_or("applied".to_owned(), |error| format!("dropped ({error})"));
+        print_line(format!("nonce {}: {} {outcome} at height {}", result.nonce, result.operation, result.height))?;
+    }
+    scheduled.iter().try_for_each(|proposal| print_line(format!("scheduled: {}", describe_proposal(proposal))))
+}

@@ -1,0 +1,115 @@
+//! `slotledger admin submit`.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, bail, ensure};
+use serde_json::json;
+use slotledger_client::{Client, EntryReply, EntryStatus};
+use slotledger_crypto::Scheme;
+use slotledger_ledger::{AdminView, SignedProposal};
+
+use super::documents::{ProposalFile, SignatureFile};
+use crate::bulk_submission::{TimeoutArguments, commit_in_order};
+use crate::connection::ConnectionArguments;
+use crate::output::{print_json, print_line};
+
+/// Submit a proposal file with its officers' signatures, and wait for the commit
+///
+/// Needs a supervisor token. Repeating the command at the same node resumes it and applies nothing twice.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The proposal file
+    #[arg(value_name = "PROPOSAL")]
+    proposal_path: PathBuf,
+    /// One signature file for each officer
+    #[arg(value_name = "SIGNATURE", required = true)]
+    signature_paths: Vec<PathBuf>,
+    /// Print the nonces and heights as JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    timeout: TimeoutArguments,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let file = ProposalFile::read(&arguments.proposal_path)?;
+    let signature_files = read_signature_files(&arguments.signature_paths, &file)?;
+    let client = arguments.connection.connect()?;
+    let chain_id = hex::encode(file.chain_id);
+    ensure!(
+        client.get_status()?.chain_id == chain_id,
+        "the proposal belongs to chain {chain_id}, and the node to another"
+    );
+    let mut results = Vec::new();
+    for (index, proposal) in file.proposals.into_iter().enumerate() {
+        let (nonce, operation, effective_height) =
+            (proposal.nonce, proposal.operation.name(), proposal.effective_height);
+        let view: AdminView =
+            client.retry_until(arguments.timeout.compute_deadline(), |client| client.read("/v1/admin", &[]))?;
+        let signatures: Vec<_> = signature_files.iter().map(|file| (file.public_key, file.signatures[index])).collect();
+        let signed_proposal = proposal.attach_signatures(&file.chain_id, &view.officers, &signatures)?;
+        let reply = commit_proposal(&client, &signed_proposal, view.next_nonce, &arguments.timeout);
+        let height =
+            reply.with_context(|| format!("{operation} with nonce {nonce} is not confirmed"))?.height.unwrap_or(0);
+        if !arguments.json {
+            let schedule = (effective_height > height).then(|| format!(", scheduled for height {effective_height}"));
+            print_line(format!(
+                "nonce {nonce}: {operation} committed at height {height}{}",
+                schedule.unwrap_or_default()
+            ))?;
+        }
+        results.push(
+            json!({"nonce": nonce, "operation": operation, "height": height, "effective_height": effective_height}),
+        );
+    }
+    if arguments.json { print_json(&results) } else { Ok(()) }
+}
+
+/// Verifies each file by itself, so that an error names the file.
+fn read_signature_files(paths: &[PathBuf], proposal_file: &ProposalFile) -> anyhow::Result<Vec<SignatureFile>> {
+    let read_file = |path: &PathBuf| {
+        let file = SignatureFile::read(path)?;
+        let mut pairs = proposal_file.get_messages().zip(&file.signatures);
+        let is_valid = file.signatures.len() == proposal_file.proposals.len()
+            && pairs.all(|(message, signature)| Scheme::bls().verify(&file.public_key, &message, signature));
+        ensure!(is_valid, "{} is not a signature on this proposal file", path.display());
+        Ok(file)
+    };
+    paths.iter().map(read_file).collect()
+}
+
+/// Returns the applied reply of the proposal's last fragment.
+fn commit_proposal(
+    client: &Client,
+    signed_proposal: &SignedProposal,
+    next_nonce: u64,
+    timeout: &TimeoutArguments,
+) -> anyhow::Result<EntryReply> {
+    let requests = signed_proposal.to_requests()?;
+    let content_hash = blake3::hash(&serde_json::to_vec(&requests)?).to_hex();
+    let format_id = |attempt: u32, index: usize| format!("admin-{}/{attempt}/{index}", &content_hash[..16]);
+    // A node remembers a failed id for good, so each attempt after a failure needs new ids.
+    let mut attempt = 0;
+    while let Some(reply) = client.get_entry(&format_id(attempt, requests.len() - 1), 0)? {
+        match reply.status {
+            _ if reply.is_applied() => return Ok(reply),
+            EntryStatus::Pending => break,
+            _ => attempt += 1,
+        }
+    }
+    let nonce = signed_proposal.proposal.nonce;
+    ensure!(
+        nonce == next_nonce,
+        "the ledger expects nonce {next_nonce}; see `admin status`, and propose again if needed"
+    );
+    let ids: Vec<_> = (0..requests.len()).map(|index| format_id(attempt, index)).collect();
+    let entries: Vec<_> = ids.iter().map(String::as_str).zip(&requests).collect();
+    let mut replies = commit_in_order(client, &entries, timeout, |index| format!("fragment {index}"))?;
+    let reply = replies.pop().context("the proposal has no fragments")?.reply;
+    if !reply.is_applied() {
+        bail!("{}", reply.reason.as_deref().unwrap_or("the node lost its disk; see `admin status` for the result"));
+    }
+    Ok(reply)
+}
