@@ -4,8 +4,8 @@ mod bulk_submission;
 mod commands;
 mod connection;
 mod output;
-mod shutdown;
 mod progress;
+mod shutdown;
 
 use std::io;
 use std::process::ExitCode;

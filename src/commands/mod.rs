@@ -5,12 +5,14 @@ mod balance;
 mod cluster;
 mod completions;
 mod demo;
+mod export;
 mod genesis;
 mod import;
 mod keygen;
 mod medium;
 mod node;
 mod report;
+mod restore;
 mod scenario;
 mod search;
 mod sim;
@@ -34,8 +36,10 @@ pub enum Command {
     Sim(sim::Arguments),
     Search(search::Arguments),
     Import(import::Arguments),
+    Export(export::Arguments),
     Report(report::Arguments),
     Verify(verify::Arguments),
+    Restore(restore::Arguments),
     Admin(admin::Arguments),
     Scenario(scenario::Arguments),
     Completions(completions::Arguments),
@@ -56,8 +60,10 @@ impl Command {
             Self::Sim(arguments) => sim::run(arguments),
             Self::Search(arguments) => search::run(arguments),
             Self::Import(arguments) => import::run(arguments),
+            Self::Export(arguments) => export::run(arguments),
             Self::Report(arguments) => report::run(arguments),
             Self::Verify(arguments) => verify::run(arguments),
+            Self::Restore(arguments) => restore::run(arguments),
             Self::Admin(arguments) => admin::run(arguments),
             Self::Scenario(arguments) => scenario::run(arguments),
             Self::Completions(arguments) => completions::run(arguments),

@@ -1,0 +1,48 @@
+//! `slotledger restore`.
+
+use std::path::PathBuf;
+
+use slotledger_node::{Config, RestoreSummary, restore};
+use slotledger_records::archive::CertificateCheck;
+
+use super::report::open_archive;
+use super::verify::verify_archive_file;
+use crate::output::{print_json, print_line};
+use crate::progress::create_progress_bar;
+
+/// Bring a new or long-absent node up to date from an archive
+///
+/// Stop the node first. When it starts, it fetches the blocks after the archive over the radio.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The output of `export archive`
+    #[arg(value_name = "ARCHIVE")]
+    archive_path: PathBuf,
+    /// The node's configuration file
+    #[arg(long = "config", value_name = "FILE")]
+    config_path: PathBuf,
+    /// Print the heights as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let config = Config::load(&arguments.config_path)?;
+    verify_archive_file(&arguments.archive_path, &config.load_genesis()?, CertificateCheck::Checkpoints)?;
+    let archive = open_archive(&arguments.archive_path)?;
+    let bar = create_progress_bar("restoring", archive.get_height());
+    let blocks = archive.segments().iter().flat_map(|segment| {
+        bar.set_position(segment.first_height);
+        match archive.read_blocks(segment) {
+            Ok(blocks) => blocks.into_iter().map(|block| Ok(block.certified)).collect(),
+            Err(error) => vec![Err(error)],
+        }
+    });
+    let summary = restore(&config, blocks)?;
+    drop(bar);
+    if arguments.json {
+        return print_json(&summary);
+    }
+    let RestoreSummary { previous_height, height } = summary;
+    print_line(format!("the node's height was {previous_height} and is now {height}"))
+}
