@@ -1,0 +1,142 @@
+#!/usr/bin/env python3
+"""Issue rice to a household and verify the commit with py_ecc, trusting only the genesis file.
+
+Usage: SLOTLEDGER_URL=... SLOTLEDGER_TOKEN=... SLOTLEDGER_GENESIS=genesis.json verify_commit.py
+Needs `pip install blake3 py_ecc`. The bytes are specified in docs/ledger-formats.md, the requests in docs/http-api.md.
+"""
+
+import hashlib
+import json
+import os
+import sys
+import time
+import urllib.error
+import urllib.request
+import uuid
+from collections.abc import Iterable
+from functools import reduce
+from pathlib import Path
+from typing import Any
+
+from blake3 import blake3
+from py_ecc.bls.g2_primitives import subgroup_check
+from py_ecc.bls.hash_to_curve import hash_to_G1
+from py_ecc.bls.point_compression import decompress_G1, decompress_G2
+from py_ecc.bls.typing import G1Compressed, G2Compressed
+from py_ecc.optimized_bls12_381.optimized_curve import G2, add
+from py_ecc.optimized_bls12_381.optimized_pairing import pairing
+
+Json = dict[str, Any]
+Committee = list[tuple[bytes, int]]  # The public key and the weight of each depot.
+
+SIGNATURE_DOMAIN = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
+HEADER_HASHES = ["parent_hash", "entries_hash", "outcomes_hash", "effects_hash", "state_root", "next_committee_hash"]
+HOUSEHOLD = 17
+TIMEOUT_S = 300
+
+
+def require(condition: bool, failure: str) -> None:
+    if not condition:
+        raise ValueError(failure)
+
+
+def call_node(path: str, body: Json | None = None) -> Json:
+    """Send a request, and repeat it while the node answers 429 or 503."""
+    headers = {"Authorization": f"Bearer {os.environ['SLOTLEDGER_TOKEN']}", "Content-Type": "application/json"}
+    data = None if body is None else json.dumps(body).encode()
+    request = urllib.request.Request(os.environ["SLOTLEDGER_URL"] + path, data, headers)
+    deadline = time.monotonic() + TIMEOUT_S
+    while True:
+        try:
+            with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=150) as response:
+                reply: Json = json.load(response)
+                return reply
+        except urllib.error.HTTPError as error:
+            if error.code not in (429, 503) or time.monotonic() > deadline:
+                raise
+            time.sleep(int(error.headers.get("Retry-After", 1)))
+
+
+def compute_hash(domain: str, parts: Iterable[bytes]) -> bytes:
+    return blake3(f"slotledger/1/{domain}".encode() + b"".join(parts)).digest()
+
+
+def verify_certificate(block: Json, chain_id: bytes, committee: Committee) -> None:
+    """Check that a quorum of `committee` signed `block["header"]`."""
+    header, aggregate = block["header"], block["certificate"]["aggregate"]
+    members = {depot for depot, (_, weight) in enumerate(committee) if weight > 0}
+    signers = set(aggregate["signers"])
+    quorum = (len(members) + (len(members) - 1) // 3) // 2 + 1
+    require(signers <= members and len(signers) >= quorum, "the signers are not a quorum")
+
+    height, voting_round = header["height"].to_bytes(8), block["certificate"]["round"].to_bytes(8)
+    block_hash = compute_hash("header", [chain_id, height, *(bytes.fromhex(header[name]) for name in HEADER_HASHES)])
+    state_root = bytes.fromhex(header["state_root"])
+    message = b"slotledger/1/finalize" + chain_id + height + voting_round + block_hash + state_root
+
+    public_keys = (committee[signer][0] for signer in signers)
+    key_halves = (G2Compressed((int.from_bytes(key[:48]), int.from_bytes(key[48:]))) for key in public_keys)
+    key_sum = reduce(add, map(decompress_G2, key_halves))
+    signature = decompress_G1(G1Compressed(int(aggregate["signature"], 16)))
+    # py_ecc annotates the hash constructor as a hash object.
+    message_point = hash_to_G1(message, SIGNATURE_DOMAIN, hashlib.sha256)  # type: ignore[arg-type]
+    is_valid = subgroup_check(signature) and pairing(G2, signature) == pairing(key_sum, message_point)
+    require(is_valid, "the aggregate signature is invalid")
+
+
+def derive_committee(genesis: Json, height: int) -> Committee:
+    """Return the signers of `height`, following each certified change since the genesis."""
+    committee = [(bytes.fromhex(node["public_key"]), node["weight"]) for node in genesis["nodes"]]
+    for change in call_node("/v1/committee/changes")["changes"]:
+        if change["height"] < height:
+            block = call_node(f"/v1/blocks/{change['height']}")
+            verify_certificate(block, bytes.fromhex(genesis["chain_id"]), committee)
+            public_keys = map(bytes.fromhex, change["committee"]["public_keys"])
+            committee = list(zip(public_keys, change["committee"]["weights"], strict=True))
+            committee_hash = compute_hash("committee", (key + weight.to_bytes(2) for key, weight in committee))
+            require(committee_hash.hex() == block["header"]["next_committee_hash"], "the committee is not certified")
+    return committee
+
+
+def verify_entries(block: Json) -> None:
+    """Check the block's entries and outcomes against its header."""
+    entries = [(entry["depot"], bytes.fromhex(entry["encoded"])) for entry in block["entries"]]
+    entries_hash = compute_hash("entries", (depot.to_bytes(2) + bytes([len(data)]) + data for depot, data in entries))
+    outcomes_hash = compute_hash("outcomes", (bytes([entry["outcome"] == "applied"]) for entry in block["entries"]))
+    require(entries_hash.hex() == block["header"]["entries_hash"], "the entries do not match the header")
+    require(outcomes_hash.hex() == block["header"]["outcomes_hash"], "the outcomes do not match the header")
+
+
+def encode_unit_issue(household: int, item_index: int) -> bytes:
+    """Return the short form of an issue of quantity 1, for a household below 2^18 and an item index below 4."""
+    bits = f"0{household:018b}0{item_index:02b}" + "00" + "000000"
+    return int(bits.ljust(32, "0"), 2).to_bytes(4)
+
+
+def main() -> None:
+    genesis = json.loads(Path(os.environ["SLOTLEDGER_GENESIS"]).read_text())
+    chain_id = bytes.fromhex(genesis["chain_id"])
+    request = {"id": str(uuid.uuid4()), "kind": "issue", "item": "rice", "quantity": 1, "household": HOUSEHOLD}
+    reply = call_node("/v1/entries?wait_s=120", request)
+    require(reply["status"] == "committed", f"the entry is {reply['status']}")
+
+    block = call_node(f"/v1/blocks/{reply['height']}")
+    committee = derive_committee(genesis, reply["height"])
+    verify_certificate(block, chain_id, committee)
+    verify_entries(block)
+    entry = block["entries"][reply["index"]]
+    rice_index = [item["code"] for item in genesis["items"]].index("rice")
+    require(bytes.fromhex(entry["encoded"]) == encode_unit_issue(HOUSEHOLD, rice_index), "the entry is another one")
+    print(f"verified: the entry was {entry['outcome']} at height {block['header']['height']}")
+
+    block["header"]["state_root"] = bytes(32).hex()
+    try:
+        verify_certificate(block, chain_id, committee)
+    except ValueError as error:
+        print(f"with an altered state root: {error}")
+    else:
+        sys.exit("an altered state root was accepted")
+
+
+if __name__ == "__main__":
+    main()
