@@ -23,10 +23,10 @@ const SUCCESSION_TIMEOUT_US: i64 = 20_000_000;
 /// A failed leader's term gives way to any term whose claim is at most this old.
 const RECENT_CLAIM_SLOTS: u32 = 300;
 /// The time that a leader earns for each byte of a block's entries, and for a block with none.
-const ALLOWANCE_PER_BYTE_US: i64 = 900;
+const ALLOWANCE_PER_BYTE_US: i64 = 1_000;
 const EMPTY_BLOCK_ALLOWANCE_US: i64 = 2_000_000;
 /// The most extra time that a leader earns at one height for serving blocks and for repeating a round.
-const MAX_EXTRA_ALLOWANCE_US: i64 = 2_000_000;
+const MAX_EXTRA_ALLOWANCE_US: i64 = 2_500_000;
 const MAX_STRESS: i64 = 8;
 const COMMITS_PER_STRESS_STEP: u32 = 100;
 
@@ -44,6 +44,8 @@ pub struct Pacemaker {
     active_until_us: i64,
     /// The leader has failed if no block commits before this time.
     deadline_us: i64,
+    /// The end of the time to finalize the first block that was notarized at this height, which may outlast the deadline.
+    grace_end_us: Option<i64>,
     extra_allowance_us: i64,
     condemned_at_us: Option<i64>,
     /// The number of recent leaders that missed their deadline. Each lengthens the allowance by a quarter, since the
@@ -62,6 +64,7 @@ impl Pacemaker {
             term: None,
             active_until_us: now_us,
             deadline_us: now_us,
+            grace_end_us: None,
             extra_allowance_us: 0,
             condemned_at_us: None,
             stress: 0,
@@ -102,10 +105,19 @@ impl Pacemaker {
         self.get_base_allowance_us() * (8 + 2 * (self.stress - 2).max(0)) / 4
     }
 
+    fn get_deadline_us(&self) -> i64 {
+        self.deadline_us.max(self.grace_end_us.unwrap_or(i64::MIN))
+    }
+
+    /// Lets the leader finish a notarized block, which takes less time than electing another. It repays that later.
+    pub fn record_notarization(&mut self, now_us: i64) {
+        self.grace_end_us.get_or_insert(now_us + self.get_base_allowance_us() / 2);
+    }
+
     /// Returns the time at which the leader failed, or will fail unless it makes progress.
     fn get_failure_us(&self, now_us: i64) -> i64 {
         let condemned_at_us = self.condemned_at_us.filter(|&at_us| now_us < at_us + CONDEMNATION_US);
-        (self.active_until_us + SILENCE_TIMEOUT_US).min(self.deadline_us).min(condemned_at_us.unwrap_or(i64::MAX))
+        (self.active_until_us + SILENCE_TIMEOUT_US).min(self.get_deadline_us()).min(condemned_at_us.unwrap_or(i64::MAX))
     }
 
     /// Returns whether the leader, if there is one, has failed for any reason.
@@ -115,7 +127,7 @@ impl Pacemaker {
 
     /// Returns whether the leader has lost the right to be obeyed. One that was merely silent has not.
     pub fn is_deposed(&self, now_us: i64) -> bool {
-        now_us >= self.deadline_us || self.condemned_at_us.is_some_and(|at_us| now_us < at_us + CONDEMNATION_US)
+        now_us >= self.get_deadline_us() || self.condemned_at_us.is_some_and(|at_us| now_us < at_us + CONDEMNATION_US)
     }
 
     /// Records that the leader's plan, or some plan that this node missed, runs until `until_us`.
@@ -136,9 +148,10 @@ impl Pacemaker {
             if entry_bytes == 0 { EMPTY_BLOCK_ALLOWANCE_US } else { ALLOWANCE_PER_BYTE_US * entry_bytes as i64 };
         let earned_us = (self.get_base_allowance_us() + work_us) * (4 + self.stress) / 4;
         let max_us = self.get_max_allowance_us().max(earned_us * 5 / 4);
-        self.deadline_us = (self.deadline_us.max(now_us) + earned_us).min(now_us + max_us);
+        self.deadline_us =
+            (self.deadline_us.max(now_us - self.get_base_allowance_us() / 2) + earned_us).min(now_us + max_us);
         self.record_activity(now_us);
-        (self.extra_allowance_us, self.passed_turn_count) = (0, 0);
+        (self.grace_end_us, self.extra_allowance_us, self.passed_turn_count) = (None, 0, 0);
         self.commit_count = (self.commit_count + 1) % COMMITS_PER_STRESS_STEP;
         if self.commit_count == 0 {
             self.stress = (self.stress - 1).max(0);
@@ -168,7 +181,7 @@ impl Pacemaker {
         self.term = Some(term);
         self.record_activity(now_us);
         self.deadline_us = now_us + self.get_max_allowance_us();
-        (self.condemned_at_us, self.extra_allowance_us, self.passed_turn_count) = (None, 0, 0);
+        (self.grace_end_us, self.condemned_at_us, self.extra_allowance_us, self.passed_turn_count) = (None, None, 0, 0);
     }
 
     /// Returns the successor whose turn is `turn_index` turns after the leader's failure.

@@ -10,8 +10,8 @@ use crate::ring::{
     get_owner_window_us,
 };
 use crate::wire::{
-    Chunk, Collect, FRAME_OVERHEAD_BYTES, Frame, MAX_CHUNK_BYTES, Poll, SignedDirective, Step, Transfer,
-    VOTE_PAYLOAD_BYTES, encode,
+    CHUNK_OVERHEAD_BYTES, Chunk, Collect, FRAME_OVERHEAD_BYTES, Frame, MAX_CHUNK_BYTES, Poll, SignedDirective, Step,
+    Transfer, VOTE_PAYLOAD_BYTES, encode,
 };
 
 /// The longest plan that nodes accept.
@@ -22,6 +22,9 @@ pub const OPEN_CHUNK_BYTES: usize = 100;
 const VOTE_PREPARATION_US: i64 = LEAD_US + 14_000;
 /// In a longer pass, the few voters that are late cost less than a wait for all.
 const SHORT_PASS_VOTERS: usize = 24;
+
+/// The leader repeats its list of missed windows during the time that relays need to react to the first copies.
+const MISSED_COPY_COUNT: u8 = 4;
 
 /// What a window is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,7 +40,9 @@ pub enum Purpose {
         /// The window's number among the collection's chunk windows. Repeats share their number.
         number: u16,
     },
-    /// Chunks of earlier passes.
+    /// The leader's list of missed chunk windows.
+    Missed,
+    /// The chunks of those windows.
     Forward,
     /// The source symbol with this index.
     SourceSymbol(u8),
@@ -127,6 +132,7 @@ impl Window {
                 | (Purpose::Token, Frame::Token(_) | Frame::Term(_))
                 | (Purpose::Vote, Frame::Vote(_) | Frame::Abstention(_))
                 | (Purpose::Chunk { .. }, Frame::Chunk(_))
+                | (Purpose::Missed, Frame::Missed(_))
                 | (Purpose::Forward, Frame::Forward(_))
                 | (Purpose::SourceSymbol(_) | Purpose::CodedSymbol, Frame::Symbol(_))
         )
@@ -232,15 +238,19 @@ impl Layout<'_> {
     }
 
     fn add_collect(&mut self, collect: &Collect) -> Option<()> {
-        let header_bytes = FRAME_OVERHEAD_BYTES + Chunk::HEADER_BYTES;
+        let mut grants: Vec<_> = collect.get_grants().collect();
+        grants.sort_by_key(|&(_, grant)| grant);
+        if collect.is_largest_first {
+            grants.reverse();
+        }
         let mut chunk_windows = Vec::new();
-        for (depot, grant) in collect.get_grants() {
+        for (depot, grant) in grants {
             for part in 0..grant.bytes().div_ceil(MAX_CHUNK_BYTES).max(1) {
                 let offset_bytes = if collect.first_window_number == 0 && part == 0 { 0 } else { Chunk::OFFSET_BYTES };
-                chunk_windows.push((depot, header_bytes + offset_bytes + grant.bytes().min(MAX_CHUNK_BYTES)));
+                chunk_windows.push((depot, CHUNK_OVERHEAD_BYTES + offset_bytes + grant.bytes().min(MAX_CHUNK_BYTES)));
             }
         }
-        self.add_relay_windows(collect.forward_count, Purpose::Forward, usize::from(collect.forward_bytes))?;
+
         let first_open_number = collect.first_window_number.checked_add(chunk_windows.len() as u16)?;
         for _ in 0..collect.repeat_count {
             for (number, &(depot, payload_bytes)) in
@@ -249,7 +259,18 @@ impl Layout<'_> {
                 self.add_window(Some(depot), Purpose::Chunk { number }, payload_bytes)?;
             }
         }
-        (first_open_number..first_open_number.checked_add(collect.open_count.into())?)
-            .try_for_each(|number| self.add_window(None, Purpose::Chunk { number }, header_bytes + OPEN_CHUNK_BYTES))
+        for number in first_open_number..first_open_number.checked_add(collect.open_count.into())? {
+            self.add_window(None, Purpose::Chunk { number }, CHUNK_OVERHEAD_BYTES + OPEN_CHUNK_BYTES)?;
+        }
+        let missed_bytes = FRAME_OVERHEAD_BYTES + 1 + usize::from(first_open_number).min(MAX_NODE_COUNT).div_ceil(8);
+        for forwarding in &collect.forwardings {
+            self.wait_for_reaction(self.cursor_us);
+            self.add_window(Some(self.leader), Purpose::Missed, missed_bytes)?;
+            let first_copy_end_us = self.cursor_us;
+            self.add_windows(MISSED_COPY_COUNT - 1, Some(self.leader), Purpose::Missed, missed_bytes)?;
+            self.wait_for_reaction(first_copy_end_us + (self.cursor_us - first_copy_end_us) / 3);
+            self.add_relay_windows(forwarding.frame_count, Purpose::Forward, usize::from(forwarding.payload_bytes))?;
+        }
+        Some(())
     }
 }

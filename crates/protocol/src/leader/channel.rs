@@ -6,105 +6,161 @@ use crate::wire::{Justification, Poll, Step, Transfer};
 
 /// The number of windows over which the estimates average.
 const MEMORY_WINDOWS: f64 = 400.0;
-/// The fraction of windows that relays fail to forward although each receiver loses frames independently.
-const FORWARDING_RESIDUAL: f64 = 0.03;
 /// Above this common loss, relays have mostly missed what the leader has missed.
-const HIGH_COMMON_LOSS: f64 = 0.12;
+const HIGH_COMMON_LOSS: f64 = 0.17;
+/// Above this common loss, a frame cannot be left to relays alone.
+const LOW_COMMON_LOSS: f64 = 0.03;
+/// The most by which observed decoding failures multiply the coded symbols.
+const MAX_SYMBOL_FACTOR: f64 = 3.0;
 
+/// What became of the first windows of the depots that answered in one collection.
+pub struct PassSummary {
+    pub window_count: usize,
+    /// The windows that the leader did not hear itself.
+    pub missed_count: usize,
+    /// Those of them that no relay supplied, if relays were asked.
+    pub unforwarded_count: Option<usize>,
+    /// The most of them that one forward frame carried, if one arrived.
+    pub best_forward_count: Option<usize>,
+}
+
+#[derive(Debug)]
 pub struct Channel {
     /// The fraction of frames that the leader does not receive.
     loss: f64,
-    /// The fraction of frames that no relay receives either.
-    unforwarded: f64,
+    /// The fraction of short frames that reach nobody, as when they collide.
+    common_loss: f64,
+    /// The fraction of windows that are lost for another reason than common loss: the depot missed the directive, or
+    /// has poor links to all relays. Fading and terrain raise it.
+    unevenness: f64,
+    /// The multiplier for coded symbols, which follows the nodes that fail to decode.
+    symbol_factor: f64,
 }
 
 impl Default for Channel {
     fn default() -> Self {
-        Self { loss: 0.3, unforwarded: FORWARDING_RESIDUAL }
+        Self { loss: 0.3, common_loss: 0.0, unevenness: 0.0, symbol_factor: 1.0 }
     }
 }
 
 impl Channel {
-    /// Adds the first windows of the `window_count` depots that answered in one collection.
-    pub fn record_collection(&mut self, window_count: usize, missed_count: usize, unforwarded_count: usize) {
-        let update = |estimate: f64, count: usize| {
-            (estimate * MEMORY_WINDOWS + count as f64) / (MEMORY_WINDOWS + window_count as f64)
-        };
+    pub fn record_collection(&mut self, summary: &PassSummary) {
+        let window_count = summary.window_count as f64;
+        let update = |estimate: f64, count: f64| (estimate * MEMORY_WINDOWS + count) / (MEMORY_WINDOWS + window_count);
+        let missed_count = summary.missed_count as f64;
         self.loss = update(self.loss, missed_count).clamp(0.05, 0.6);
-        self.unforwarded = update(self.unforwarded, unforwarded_count);
+        let Some(unforwarded_count) = summary.unforwarded_count.map(|count| count as f64) else {
+            // Without forwarding there is no evidence, so the estimate decays until forwarding is tried again.
+            self.common_loss *= 0.97;
+            return;
+        };
+        // Under independent loss, the best relay has heard at least as much of the missed windows as the leader has of all.
+        let explained_count = summary.best_forward_count.map_or(missed_count, |count| count as f64 / (1.0 - self.loss));
+        let common_count = (missed_count - explained_count).clamp(0.0, unforwarded_count);
+        let common_count = if 2.0 * common_count > unforwarded_count { unforwarded_count } else { common_count };
+        self.common_loss = update(self.common_loss, common_count).min(0.5);
+        self.unevenness = update(self.unevenness, unforwarded_count - common_count);
     }
 
-    /// Returns the fraction of short frames that reach nobody, as when they collide.
+    /// Records how many of the nodes that were invited to a body's first pass said that they had not decoded it.
+    pub fn record_decoding(&mut self, failure_count: usize) {
+        let change = if failure_count < 2 { -0.04 } else { (0.06 * failure_count as f64).min(1.0) };
+        self.symbol_factor = (self.symbol_factor + change).clamp(1.0, MAX_SYMBOL_FACTOR);
+    }
+
     pub fn get_common_loss(&self) -> f64 {
-        (self.unforwarded - FORWARDING_RESIDUAL).clamp(0.0, 0.5)
+        self.common_loss
+    }
+
+    pub fn has_common_loss(&self) -> bool {
+        self.common_loss > LOW_COMMON_LOSS
     }
 
     pub fn has_high_common_loss(&self) -> bool {
-        self.get_common_loss() > HIGH_COMMON_LOSS
+        self.common_loss > HIGH_COMMON_LOSS
+    }
+
+    pub fn is_uneven(&self) -> bool {
+        self.count_extra_relays() > 0
+    }
+
+    /// Returns the relay windows to add where links are uneven.
+    fn count_extra_relays(&self) -> u8 {
+        (((self.unevenness - 0.012) * 200.0).max(0.0) as u8).max(((self.symbol_factor - 1.0) * 3.0) as u8).min(4)
     }
 
     pub fn get_copy_count(&self) -> u8 {
-        2 + u8::from(self.get_common_loss() > 0.04) + u8::from(self.has_high_common_loss())
+        count_tries(2.0 * self.common_loss.min(0.18), 0.017).max(2)
     }
 
-    /// A node that misses a new body's directive misses all its symbols, so that directive gets one more echo.
-    pub fn get_echo_count(&self, step: &Step) -> u8 {
-        let count = count_tries(self.loss, 0.008).clamp(2, 7);
-        match step {
+    /// Returns the echoes for `step`. `is_for_all` says that the step needs nearly every node that it invites.
+    pub fn get_echo_count(&self, step: &Step, is_for_all: bool) -> u8 {
+        let count = count_tries(self.loss, 0.008).clamp(2, 6);
+        let count = match step {
+            // A node that misses a new body's directive misses all its symbols.
             Step::Vote { proposal, transfer, .. }
                 if transfer.has_sources && proposal.justification == Justification::None =>
             {
                 count + 1
             }
             Step::Elect { .. } => count + 2,
-            Step::Idle { .. } => count / 2,
-            _ => count,
-        }
+            _ if is_for_all => count,
+            _ => count - count / 2,
+        };
+        (count + self.count_extra_relays()).min(8)
     }
 
     pub fn get_announce_count(&self) -> u8 {
-        count_tries(self.loss, 0.03).clamp(2, 6)
+        count_tries(self.loss, 0.03).clamp(2, 6) + self.count_extra_relays()
     }
 
-    /// Returns how many relays should forward a chunk for the leader to get it almost surely.
-    pub fn get_forward_count(&self) -> u8 {
-        count_tries(1.0 - (1.0 - self.loss).powi(2), 0.004 / self.loss).min(8)
+    /// Returns, for each round of forwarding, the fraction of windows missing before it and the copies of each chunk.
+    pub fn get_forwarding_rounds(&self) -> Vec<(f64, u8)> {
+        let failure_probability = 1.0 - (1.0 - self.loss).powi(2);
+        let copy_count = count_tries(failure_probability, 0.004 / self.loss).min(8) + self.count_extra_relays();
+        match copy_count / 2 {
+            0 | 1 => vec![(self.loss, copy_count)],
+            first_count => {
+                let missed_fraction = self.loss * failure_probability.powi(first_count.into()) * 1.5 + self.unevenness;
+                vec![(self.loss, first_count), (missed_fraction, copy_count - first_count)]
+            }
+        }
     }
 
     /// Returns the windows for `voters`. `is_retry` asks for more redundancy, which is cheap when they are few.
     pub fn build_poll(&self, voters: NodeSet, is_retry: bool) -> Poll {
-        let repeat_limit = if self.has_high_common_loss() { 32 } else { 6 };
-        let repeat_count = 1 + u8::from(is_retry && voters.len() <= repeat_limit);
-        Poll { voters, repeat_count, open_count: 0, token_count: count_tries(self.loss, 0.03).clamp(2, 5) }
+        let is_few = voters.len() <= if self.has_common_loss() { 40 } else { 6 };
+        let repeat_count =
+            1 + u8::from(is_retry && is_few) + u8::from(is_retry && self.has_common_loss() && voters.len() <= 10);
+        let token_count =
+            count_tries(self.loss, 0.09).clamp(2, 4) + self.count_extra_relays() / 2 + u8::from(self.has_common_loss());
+        Poll { voters, repeat_count, open_count: 0, token_count }
     }
 
     /// Adds to `transfer` the windows with which a node decodes it, except with probability `failure_probability`.
     pub fn add_all_symbols(&self, transfer: Transfer, failure_probability: f64) -> Transfer {
         let source_count = usize::from(transfer.symbol_count);
         // Symbols are longer than the chunks by which the loss is measured, so they collide more often.
-        let loss = (self.loss + self.get_common_loss().min(0.1)).min(0.7);
-        let mut total_count = source_count + 1;
-        while compute_shortfall_probability(total_count, source_count, loss) > failure_probability
-            && total_count < 4 * source_count + 8
-        {
-            total_count += 1;
-        }
-        // A relay's combination lacks the sources that it missed, which costs about one more symbol.
-        self.add_coded_symbols(Transfer { has_sources: true, ..transfer }, total_count + 1 - source_count)
+        let loss = (self.loss + self.common_loss.min(0.08)).min(0.7);
+        let is_enough =
+            |&count: &usize| compute_shortfall_probability(count, source_count, loss) <= failure_probability;
+        let total_count = (source_count + 1..4 * source_count + 8).find(is_enough).unwrap_or(4 * source_count + 8);
+        self.add_coded_symbols(Transfer { has_sources: true, ..transfer }, total_count - source_count)
     }
 
-    /// Adds `count` coded symbols. Relays cannot supply a source that all of them missed, so the origin sends some.
+    /// Adds `count` coded symbols, or more where links are uneven. Relays cannot supply a source that all of them
+    /// missed, so under common loss the origin sends them.
     pub fn add_coded_symbols(&self, transfer: Transfer, count: usize) -> Transfer {
-        let count = count.min(usize::from(u8::MAX));
-        let origin_count = ((count as f64 * self.get_common_loss() * 8.0).round() as usize)
-            .clamp(usize::from(!transfer.has_sources), count);
+        let count = ((count as f64 * self.symbol_factor) as usize).min(count.max(60));
+        let origin_count =
+            ((count as f64 * self.common_loss * 10.0) as usize).clamp(usize::from(!transfer.has_sources), count);
         Transfer { origin_count: origin_count as u8, relay_count: (count - origin_count) as u8, ..transfer }
     }
 }
 
-/// Returns the fewest tries that all fail with at most `target_probability`.
+/// Returns the fewest tries that all fail with at most about `target_probability`.
 fn count_tries(failure_probability: f64, target_probability: f64) -> u8 {
-    (1..u8::MAX).find(|&count| failure_probability.powi(count.into()) <= target_probability * 1.05).unwrap_or(u8::MAX)
+    ((target_probability.ln() / failure_probability.ln()).round() as u8).max(1)
 }
 
 /// Returns the probability that fewer than `needed_count` of `sent_count` frames arrive.

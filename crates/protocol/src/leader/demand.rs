@@ -4,7 +4,7 @@ use slotledger_crypto::{MAX_NODE_COUNT, NodeIndex};
 use slotledger_ledger::Committee;
 
 /// The bytes of entries in a full block. More would raise capacity, and with it every depot's wait under overload.
-pub const BLOCK_BUDGET_BYTES: usize = 4_400;
+pub const BLOCK_BUDGET_BYTES: usize = 5_200;
 const TYPICAL_ENTRY_BYTES: f64 = 4.5;
 /// The margin of a first grant, in standard deviations of a Poisson arrival count.
 const GRANT_DEVIATIONS: f64 = 2.0;
@@ -16,6 +16,7 @@ pub struct Demand {
     rates: Vec<f64>,
     /// The bytes that each depot had beyond the last proposal.
     backlogs: Vec<usize>,
+    collection_count: u64,
     last_collection_us: i64,
 }
 
@@ -28,12 +29,22 @@ pub struct Forecast {
 }
 
 impl Demand {
-    pub fn new(now_us: i64) -> Self {
-        Self { rates: vec![0.0; MAX_NODE_COUNT], backlogs: vec![0; MAX_NODE_COUNT], last_collection_us: now_us }
+    pub fn new(last_collection_us: i64) -> Self {
+        Self {
+            rates: vec![0.0; MAX_NODE_COUNT],
+            backlogs: vec![0; MAX_NODE_COUNT],
+            collection_count: 0,
+            last_collection_us,
+        }
+    }
+
+    /// Returns the longest that an entry has waited for its first window.
+    pub fn get_wait_us(&self, now_us: i64) -> i64 {
+        now_us - self.last_collection_us
     }
 
     fn get_elapsed_s(&self, now_us: i64) -> f64 {
-        ((now_us - self.last_collection_us) as f64 / 1e6).clamp(0.5, 15.0)
+        (self.get_wait_us(now_us) as f64 / 1e6).clamp(0.5, 15.0)
     }
 
     pub fn forecast_depots(&self, node_count: usize, now_us: i64) -> Vec<Forecast> {
@@ -57,24 +68,28 @@ impl Demand {
     pub fn record_depot(&mut self, depot: NodeIndex, queued_bytes: usize, proposed_bytes: usize, started_us: i64) {
         let (index, elapsed_s) = (usize::from(depot), self.get_elapsed_s(started_us));
         let rate = queued_bytes.saturating_sub(self.backlogs[index]) as f64 / elapsed_s;
-        self.rates[index] += (elapsed_s / 20.0).min(0.5) * (rate - self.rates[index]);
+        // A sample weighs more for a new leader and at the start of a burst, when the past says little.
+        self.rates[index] += (elapsed_s / 30.0)
+            .max(if rate > 3.0 * self.rates[index] + 4.0 || self.collection_count < 2 { 0.6 } else { 0.0 })
+            * (rate - self.rates[index]);
         self.backlogs[index] = queued_bytes.saturating_sub(proposed_bytes);
     }
 
     pub fn finish_collection(&mut self, started_us: i64) {
         self.last_collection_us = started_us;
+        self.collection_count += 1;
     }
 }
 
 /// Returns the most bytes per unit of weight that each depot can have while the block stays within its budget.
-pub fn compute_fair_share(committee: &Committee, demands: &[(NodeIndex, usize)]) -> usize {
+pub fn compute_fair_share(committee: &Committee, demands: &[(NodeIndex, usize)], budget_bytes: usize) -> usize {
     let get_total = |share: usize| -> usize {
         demands.iter().map(|&(depot, bytes)| bytes.min(share * usize::from(committee.get_weight(depot)))).sum()
     };
-    let (mut low, mut high) = (1, BLOCK_BUDGET_BYTES);
+    let (mut low, mut high) = (1, budget_bytes);
     while low < high {
         let middle = (low + high).div_ceil(2);
-        if get_total(middle) <= BLOCK_BUDGET_BYTES {
+        if get_total(middle) <= budget_bytes {
             low = middle;
         } else {
             high = middle - 1;

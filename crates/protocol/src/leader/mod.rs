@@ -22,7 +22,7 @@ use crate::ring::SLOT_US;
 use crate::wire::{Body, Claim, Directive, Frame, MAX_DIRECTIVE_BYTES, NotarizedBody, Poll, Step, encode};
 use channel::Channel;
 use collecting::Collection;
-use demand::Demand;
+use demand::{BLOCK_BUDGET_BYTES, Demand};
 use polling::{PollOutcome, Polling};
 use roster::Roster;
 use serving::{Reach, Serving};
@@ -33,6 +33,8 @@ const IDLE_SLOTS: u8 = 5;
 const EMPTY_BLOCK_DELAY_US: i64 = 2_500_000;
 /// In a small ring, this keeps the leader's duty cycle and the number of blocks down.
 const MIN_BLOCK_INTERVAL_US: i64 = 1_500_000;
+/// A directive for at most this many nodes gets fewer echoes, since all of them will probably hear it anyway.
+const FEW_NODES: usize = 10;
 const MAX_ELECTION_PASSES: usize = 4;
 
 /// What the leader may read of its node.
@@ -91,17 +93,17 @@ pub struct Leader {
 }
 
 impl Leader {
-    pub fn new(claim: Claim, now_us: i64) -> Self {
+    pub fn new(claim: Claim, last_commit_us: i64) -> Self {
         Self {
             claim,
             stage: Stage::Electing { pass_count: 0 },
             height: 0,
-            height_started_us: now_us - MIN_BLOCK_INTERVAL_US,
+            height_started_us: last_commit_us - MIN_BLOCK_INTERVAL_US,
             has_news: false,
             collection_number: 0,
             channel: Channel::default(),
             roster: Roster::new(claim.candidate),
-            demand: Demand::new(now_us),
+            demand: Demand::new(last_commit_us),
             serving: Serving::default(),
         }
     }
@@ -131,13 +133,25 @@ impl Leader {
             (Stage::Collecting(collection), Frame::Chunk(chunk), Purpose::Chunk { number }) => {
                 collection.record_chunk(sender, number, chunk, window.sender.is_none());
             }
-            (Stage::Collecting(collection), Frame::Forward(chunks), _) => collection.record_forward(sender, chunks),
+            (Stage::Collecting(collection), Frame::Forward(chunks), _) => {
+                collection.record_forward(sender, chunks, &mut self.roster)
+            }
             (Stage::Polling(polling), Frame::Abstention(abstention), _) if window.sender.is_some() => {
                 polling.record_abstention(sender, *abstention);
             }
             (_, Frame::Vote(_), _) if window.sender.is_none() => self.roster.record_open_vote(self.height),
             _ => {}
         }
+    }
+
+    /// Returns the chunk windows that relays should forward, if a collection is running.
+    pub fn request_forwarding(&mut self) -> Option<NodeSet> {
+        let Stage::Collecting(collection) = &mut self.stage else { return None };
+        let missed_windows = collection.request_forwarding(&mut self.roster, self.height);
+        if missed_windows.is_empty() {
+            self.roster.excuse_forwarding();
+        }
+        Some(missed_windows)
     }
 
     /// Returns the next directive, or `None` if the candidacy has failed.
@@ -157,13 +171,19 @@ impl Leader {
             _ if has_news => self.channel.get_announce_count(),
             _ => 0,
         };
+        let has_spare_voters = self.roster.count_current_nodes() >= context.ledger.committee().quorum() * 11 / 10;
+        let is_for_all = match &step {
+            Step::Collect(collect) => collect.depots.len() > FEW_NODES,
+            Step::Vote { poll, .. } => poll.voters.len() > FEW_NODES && !has_spare_voters,
+            _ => false,
+        };
         let directive = Directive {
             leader: self.claim.candidate,
             node_count: context.ledger.committee().node_count() as u16,
             height: context.get_height(),
             relays: self.roster.shuffle_relays(context),
             copy_count: self.channel.get_copy_count(),
-            echo_count: self.channel.get_echo_count(&step),
+            echo_count: self.channel.get_echo_count(&step, is_for_all),
             announce_count,
             step,
         };
@@ -231,8 +251,16 @@ impl Leader {
             }
         }
         self.collection_number = self.collection_number.wrapping_add(1);
-        self.stage =
-            Stage::Collecting(Box::new(Collection::new(self.collection_number, context, &self.roster, &self.demand)));
+        // Serving and entries share the airtime above the fixed cost of a block.
+        let budget_bytes =
+            BLOCK_BUDGET_BYTES.saturating_sub(self.serving.take_served_bytes() / 2).max(BLOCK_BUDGET_BYTES / 2);
+        self.stage = Stage::Collecting(Box::new(Collection::new(
+            self.collection_number,
+            budget_bytes,
+            context,
+            &self.roster,
+            &self.demand,
+        )));
         None
     }
 
@@ -263,7 +291,7 @@ impl Leader {
     }
 
     fn continue_polling(&mut self, mut polling: Box<Polling>, context: &mut Context) -> Option<Step> {
-        let step = match polling.plan_step(context, &mut self.roster, &self.channel) {
+        let step = match polling.plan_step(context, &mut self.roster, &mut self.channel) {
             PollOutcome::Step(step) => Some(step),
             PollOutcome::ServeLaggards(heights) => {
                 self.serving.set_requests(heights);

@@ -13,7 +13,7 @@ use crate::erasure::compute_checksum;
 use crate::wire::{Abstention, Body, Justification, Notarization, Proposal, Step, Transfer, encode};
 
 /// The probability that a node cannot decode a body from its first transfer.
-const BODY_FAILURE_PROBABILITY: f64 = 0.003;
+const BODY_FAILURE_PROBABILITY: f64 = 0.0005;
 /// The voters that a pass invites beyond those that it needs.
 const SPARE_VOTERS: usize = 3;
 /// The most passes that wait for depots' votes on their own batches.
@@ -84,7 +84,7 @@ impl Polling {
         roster.record_votes(&self.invited.intersection(&context.get_signers()), &context.get_signers());
     }
 
-    pub fn plan_step(&mut self, context: &mut Context, roster: &mut Roster, channel: &Channel) -> PollOutcome {
+    pub fn plan_step(&mut self, context: &mut Context, roster: &mut Roster, channel: &mut Channel) -> PollOutcome {
         let own_round = match &self.proposal.justification {
             Justification::Notarized(notarization) => notarization.round,
             _ => 0,
@@ -94,8 +94,19 @@ impl Polling {
             *self = Self { fetched_from, ..Self::new(notarized.body.clone(), Some(notarized.notarization.clone())) };
         }
         if self.proposal.round == 0 {
-            let gap = if context.highest_round == 0 { 1 } else { ROUND_GAP };
-            self.start_round(context.highest_round.saturating_add(gap));
+            match &self.proposal.justification {
+                // The last leader's finalize poll can simply go on, unless nodes have moved to a later round.
+                Justification::Notarized(notarization) if notarization.round == context.highest_round => {
+                    (self.holders, self.is_body_sent) =
+                        (notarization.aggregate.signers.intersection(&roster.responsive_nodes()), true);
+                    self.start_round(notarization.round);
+                }
+                _ => self.start_round(context.highest_round.saturating_add(if context.highest_round == 0 {
+                    1
+                } else {
+                    ROUND_GAP
+                })),
+            }
         } else if let Some(outcome) = self.review_pass(context, roster, channel) {
             return outcome;
         }
@@ -109,12 +120,22 @@ impl Polling {
     }
 
     /// Moves to the next phase or round if the last pass calls for it. Returns a step that has to come before any poll.
-    fn review_pass(&mut self, context: &mut Context, roster: &mut Roster, channel: &Channel) -> Option<PollOutcome> {
+    fn review_pass(
+        &mut self,
+        context: &mut Context,
+        roster: &mut Roster,
+        channel: &mut Channel,
+    ) -> Option<PollOutcome> {
         let (counted, round) = (context.get_signers(), self.proposal.round);
         let invited = std::mem::take(&mut self.invited);
         // A pass in which hardly anyone voted says more about its directive than about the voters.
         let is_informative = self.pass_count == 1 && 3 * invited.intersection(&counted).len() >= invited.len();
         roster.record_votes(&if is_informative { invited } else { invited.intersection(&counted) }, &counted);
+        if is_informative && self.holders.is_empty() {
+            channel.record_decoding(
+                self.abstentions.values().filter(|&&abstention| abstention == Abstention::NotReady).count(),
+            );
+        }
         self.holders = self.holders.union(&counted);
         if let (false, Some(candidate), Some(aggregate)) =
             (self.proposal.is_notarized(), context.candidate, context.aggregate)
@@ -150,7 +171,8 @@ impl Polling {
         let has_declined =
             missing_owners.iter().any(|owner| self.abstentions.get(&owner) == Some(&Abstention::Declined));
         let is_pass_heard = 3 * context.get_signers().len() >= context.ledger.committee().quorum();
-        let is_mass_failure = missing_count >= MANY_MISSING_OWNERS && channel.get_common_loss() < 0.04;
+        let is_mass_failure =
+            missing_count >= MANY_MISSING_OWNERS && !channel.has_common_loss() && !channel.is_uneven();
         let is_hopeless = match self.pass_count {
             1 => false,
             2 => has_declined || is_mass_failure,

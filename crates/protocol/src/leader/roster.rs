@@ -15,6 +15,8 @@ const RELAY_ROTATION_BLOCKS: u64 = 8;
 const ROTATION_PAUSE_BLOCKS: u64 = 200;
 /// A relay is replaced when the leader hears less than this fraction of its windows.
 const MIN_RELAY_SCORE: f64 = 0.3;
+/// The least useful relay is replaced when it falls this far behind the best, as happens in uneven terrain.
+const MIN_RELATIVE_USEFULNESS: f64 = 0.5;
 /// A node is invited to a first pass while it delivers at least this fraction of its votes.
 const MIN_VOTER_SCORE: f64 = 0.3;
 /// A depot that withholds its vote from its own batch twice within this many blocks must sign its batches.
@@ -27,6 +29,15 @@ struct Relay {
     since_height: u64,
     /// The running fraction of the relay's windows in which the leader heard it.
     score: f64,
+    /// The running fraction of the windows missed by the leader that the relay had heard.
+    coverage: f64,
+}
+
+impl Relay {
+    /// Links are about symmetric, so this also measures how well the relay reaches the nodes that the leader does not.
+    fn get_usefulness(&self) -> f64 {
+        self.score * (self.coverage + 0.1)
+    }
 }
 
 #[derive(Clone, Copy, Default)]
@@ -110,8 +121,20 @@ impl Roster {
     pub fn finish_plan(&mut self) {
         for (node, is_heard) in std::mem::take(&mut self.relay_windows).into_values() {
             if let Some(relay) = self.relays.iter_mut().find(|relay| relay.node == node) {
-                relay.score += 0.1 * (f64::from(is_heard) - relay.score);
+                relay.score += 0.06 * (f64::from(is_heard) - relay.score);
             }
+        }
+    }
+
+    /// Relays stay silent when there is nothing to forward, which must not count against them.
+    pub fn excuse_forwarding(&mut self) {
+        self.relay_windows.retain(|_, (_, is_heard)| *is_heard);
+    }
+
+    /// Records that `node` forwarded `carried_count` of the `missed_count` chunks that the leader asked for.
+    pub fn record_coverage(&mut self, node: NodeIndex, carried_count: usize, missed_count: usize) {
+        if let Some(relay) = self.relays.iter_mut().find(|relay| relay.node == node) {
+            relay.coverage = ((relay.coverage * 30.0 + carried_count as f64) / (30 + missed_count) as f64).min(1.0);
         }
     }
 
@@ -132,6 +155,11 @@ impl Roster {
         let is_caught = |relay: &Relay| context.suspects.contains(relay.node) || relay.score < MIN_RELAY_SCORE;
         let caught: Vec<_> = self.relays.iter().filter(|relay| is_caught(relay)).map(|relay| relay.node).collect();
         caught.into_iter().for_each(|node| self.dismiss_relay(node, height));
+        let best_usefulness = self.relays.iter().map(Relay::get_usefulness).fold(0.0, f64::max);
+        let worst = self.relays.iter().min_by(|left, right| left.get_usefulness().total_cmp(&right.get_usefulness()));
+        if let Some(relay) = worst.filter(|relay| relay.get_usefulness() < MIN_RELATIVE_USEFULNESS * best_usefulness) {
+            self.dismissed_relays.insert(relay.node);
+        }
         let mut peers =
             self.current_nodes.intersection(&context.ledger.committee().members()).difference(&context.suspects);
         peers.remove(self.leader);
@@ -153,6 +181,7 @@ impl Roster {
             node,
             since_height: height,
             score: 0.7,
+            coverage: 0.7,
         }));
     }
 

@@ -10,9 +10,9 @@ use super::roster::Roster;
 use crate::wire::{Step, Transfer};
 
 /// The size of a transfer between two blocks. It must exceed a block's size for a laggard to gain.
-const SEGMENT_BYTES: usize = 3_300;
+const SEGMENT_BYTES: usize = 5_600;
 /// The size of a transfer when no entry waits for it, or when the quorum does.
-const URGENT_SEGMENT_BYTES: usize = 6_000;
+const URGENT_SEGMENT_BYTES: usize = 7_000;
 /// A node that lacks at most this many blocks is served at once, so that it can vote on the next one.
 const NEAR_BLOCKS: u64 = 2;
 /// A node that asks for the same height this often is probably lying, and is served ever more rarely.
@@ -52,6 +52,7 @@ pub struct Serving {
     /// Whether the requests are newer than the last segment, so that they show who failed to decode it.
     has_feedback: bool,
     segment_count: u32,
+    served_bytes: usize,
 }
 
 impl Serving {
@@ -61,6 +62,11 @@ impl Serving {
 
     pub fn has_requests(&self) -> bool {
         !self.requests.is_empty()
+    }
+
+    /// Returns the bytes of the segments served since the last call.
+    pub fn take_served_bytes(&mut self) -> usize {
+        std::mem::take(&mut self.served_bytes)
     }
 
     /// Allows more symbols of the last segment and one new segment.
@@ -102,7 +108,8 @@ impl Serving {
             transfer,
         };
         self.charge_requesters(&segment, context.now_us);
-        let step = self.serve_segment(&segment, channel.add_all_symbols(transfer, 0.04));
+        self.served_bytes += object_bytes;
+        let step = self.serve_segment(&segment, channel.add_all_symbols(transfer, 0.02));
         (self.last_segment, self.has_feedback) = (Some(segment), false);
         Some(step)
     }

@@ -3,18 +3,18 @@
 use std::collections::BTreeMap;
 
 use rand::seq::SliceRandom;
-use slotledger_crypto::{NodeIndex, Signature};
+use slotledger_crypto::{NodeIndex, NodeSet, Signature};
 use slotledger_ledger::{Batch, EncodedEntry};
 
 use super::Node;
 use crate::Event;
-use crate::plan::{Plan, Window};
+use crate::plan::{Plan, Purpose, Window};
 use crate::queue::{count_entry_bytes, take_fitting};
 use crate::statement::get_batch_message;
 use crate::tally::Verifier;
 use crate::wire::{
-    Appeal, Chunk, Collect, Directive, EntryChunk, FRAME_OVERHEAD_BYTES, Frame, MAX_CHUNK_BYTES, SignedBatch,
-    SizeClass, Step,
+    Appeal, CHUNK_OVERHEAD_BYTES, Chunk, Collect, Directive, EntryChunk, FRAME_OVERHEAD_BYTES, Frame, MAX_CHUNK_BYTES,
+    MissedWindows, SignedBatch, SizeClass, Step,
 };
 
 /// The bytes of entries that fit in an appeal.
@@ -26,13 +26,15 @@ const SMALL_CHUNK_BYTES: usize = 32;
 
 #[derive(Default)]
 pub struct Collection {
-    /// The leader, height and number of the collection that the next three fields belong to.
+    /// The leader, height and number of the collection that the next four fields belong to.
     key: (NodeIndex, u64, u8),
     /// The chunks that this node heard, by window number, if it is a relay.
     heard_chunks: BTreeMap<u16, Vec<u8>>,
     /// The offset at which each of this depot's windows started.
     window_offsets: BTreeMap<u16, usize>,
     next_offset: usize,
+    /// The leader's latest request to forward, and the time on the grid at which it was sent.
+    pub missed_windows: Option<(NodeSet, i64)>,
     /// Whether the next block should carry this depot's entries, because they were queued in time.
     pub expects_inclusion: bool,
     /// Whether a proposal or a block has left them out.
@@ -49,10 +51,9 @@ impl Node {
             collection.window_offsets.clear();
             collection.next_offset = 0;
         }
-        // A new grant to a depot whose last chunk is still missing asks for that chunk again.
-        if let Some((&number, &offset)) = collection.window_offsets.last_key_value()
-            && collect.missed_windows.contains(number)
-            && collect.depots.contains(self.index)
+        collection.missed_windows = None;
+        if let Some((_, &offset)) = collection.window_offsets.last_key_value()
+            && collect.resending_depots.contains(self.index)
         {
             collection.next_offset = offset;
         }
@@ -98,8 +99,7 @@ impl Node {
         } else {
             *self.collection.window_offsets.entry(number).or_insert(self.collection.next_offset)
         };
-        let header_bytes =
-            FRAME_OVERHEAD_BYTES + Chunk::HEADER_BYTES + if offset > 0 { Chunk::OFFSET_BYTES } else { 0 };
+        let header_bytes = CHUNK_OVERHEAD_BYTES + if offset > 0 { Chunk::OFFSET_BYTES } else { 0 };
         let room_bytes = window.payload_bytes.saturating_sub(header_bytes).min(MAX_CHUNK_BYTES);
         let sendable = self.get_sendable_entries();
         let unsent = sendable.get(offset..).unwrap_or_default();
@@ -137,14 +137,28 @@ impl Node {
         self.sign(&get_batch_message(&self.ledger.chain_id(), &batch, self.ledger.get_next_sequence(self.index)))
     }
 
+    /// Returns the leader's request that `window` repeats or answers, if this node has it.
+    fn get_current_request(&self, window: &Window) -> Option<NodeSet> {
+        let (missed_windows, sent_us) = self.collection.missed_windows?;
+        let is_between = |other: &&Window| (sent_us..=window.start_us).contains(&other.start_us);
+        let mut purposes = self.plan.as_ref()?.windows.iter().filter(is_between).map(|other| other.purpose);
+        let is_later_round =
+            purposes.any(|purpose| purpose == Purpose::Forward) && purposes.any(|purpose| purpose == Purpose::Missed);
+        (!is_later_round).then_some(missed_windows)
+    }
+
+    pub(super) fn build_missed_windows(&mut self, window: &Window) -> Option<Frame> {
+        let missed_windows = self.get_current_request(window).or_else(|| self.leader.as_mut()?.request_forwarding())?;
+        (!missed_windows.is_empty()).then_some(Frame::Missed(MissedWindows(missed_windows)))
+    }
+
     /// Forwards as many of the chunks that the leader missed as fit, in random order, so that relays differ.
     pub(super) fn build_forward(&mut self, window: &Window) -> Option<Frame> {
-        let Step::Collect(collect) = self.plan.as_ref()?.step() else { return None };
-        let mut chunks = vec![Vec::new(); collect.missed_windows.len()];
+        let missed_windows = self.get_current_request(window)?;
+        let mut chunks = vec![Vec::new(); missed_windows.len()];
         let mut room_bytes = window.payload_bytes.checked_sub(FRAME_OVERHEAD_BYTES + 2 + chunks.len())?;
         let find_chunk = |(index, number)| Some((index, self.collection.heard_chunks.get(&number)?));
-        let mut heard: Vec<(usize, &Vec<u8>)> =
-            collect.missed_windows.iter().enumerate().filter_map(find_chunk).collect();
+        let mut heard: Vec<(usize, &Vec<u8>)> = missed_windows.iter().enumerate().filter_map(find_chunk).collect();
         heard.shuffle(&mut self.rng);
         heard.sort_by_key(|(_, chunk)| chunk.len() > SMALL_CHUNK_BYTES);
         for (index, chunk) in heard {

@@ -127,6 +127,7 @@ impl Node {
             (Frame::Term(term), _) => self.handle_term(term),
             (Frame::Vote(vote), _) => self.handle_vote(sender, vote, window.sender.is_none()),
             (Frame::Chunk(chunk), Purpose::Chunk { number }) => self.store_chunk(number, &chunk),
+            (Frame::Missed(missed), _) => self.collection.missed_windows = Some((missed.0, window.start_us)),
             (Frame::Symbol(symbol), _) if sender != self.index => match self.plan.as_ref().map(Plan::step) {
                 Some(Step::Serve { .. }) => self.handle_served_symbol(sender, &symbol, window.start_us),
                 _ => self.handle_body_symbol(sender, &symbol, window.start_us),

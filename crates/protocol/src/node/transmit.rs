@@ -100,6 +100,7 @@ impl Node {
                 self.build_vote().filter(|frame| window.sender.is_some() || matches!(frame, Frame::Vote(_)))
             }
             Purpose::Chunk { number } => self.build_chunk(number, window).map(Frame::Chunk),
+            Purpose::Missed => self.build_missed_windows(window),
             Purpose::Forward => self.build_forward(window),
             Purpose::SourceSymbol(index) => self.build_symbol(window, Some(index)),
             Purpose::CodedSymbol => self.build_symbol(window, None),

@@ -171,6 +171,7 @@ impl Node {
             Justification::None => {}
             Justification::Acknowledged { .. } => self.pacemaker.add_allowance(i64::MAX),
             Justification::Notarized(notarization) => {
+                self.pacemaker.record_notarization(self.now_us);
                 self.height_state
                     .keep_if_latest(NotarizedBody { body: candidate.body.clone(), notarization: notarization.clone() });
             }

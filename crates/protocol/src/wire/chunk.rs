@@ -9,7 +9,7 @@ use super::{WireError, decode, encode};
 /// The most bytes of entries and signature in one chunk. A relay can forward such a chunk in one frame.
 pub const MAX_CHUNK_BYTES: usize = 200;
 
-const CLASS_BYTES: [usize; 16] = [0, 5, 10, 15, 20, 28, 38, 52, 72, 100, 140, 200, 400, 800, 1600, 3200];
+const CLASS_BYTES: [usize; 16] = [0, 5, 9, 14, 19, 27, 38, 57, 76, 102, 140, 200, 400, 800, 1600, 3200];
 
 /// A byte count on a roughly geometric scale of 16 steps.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -24,6 +24,12 @@ impl SizeClass {
     /// Returns the largest class that is no larger than `bytes`.
     pub fn within(bytes: usize) -> Self {
         Self(CLASS_BYTES.partition_point(|&class_bytes| class_bytes <= bytes) as u8 - 1)
+    }
+
+    /// Returns the class whose byte count is closest to `bytes`, but not the empty one.
+    pub fn nearest(bytes: usize) -> Self {
+        let (lower, upper) = (Self::within(bytes), Self::covering(bytes));
+        if lower.bytes().abs_diff(bytes) <= upper.bytes().abs_diff(bytes) { lower } else { upper }.max(Self(1))
     }
 
     /// Returns the class in the four low bits of `byte`.

@@ -145,17 +145,26 @@ pub struct Collect {
     /// The depots whose batches the leader accepts only with a signature.
     #[serde(with = "node_set")]
     pub signing_depots: NodeSet,
+    /// The depots that send their last chunk's entries again.
+    #[serde(with = "node_set")]
+    pub resending_depots: NodeSet,
+    /// Whether windows are in descending order of grant, rather than ascending.
+    pub is_largest_first: bool,
     /// How often the list of windows is repeated.
     pub repeat_count: u8,
     /// The number of windows among which unheard depots pick privately at random (rule J1).
     pub open_count: u8,
-    /// The numbers of the chunk windows of earlier passes that the leader has not received.
-    #[serde(with = "node_set")]
-    pub missed_windows: NodeSet,
-    /// The number of frames in which relays forward those windows' chunks.
-    pub forward_count: u8,
-    /// The payload size of those frames.
-    pub forward_bytes: u8,
+    /// The rounds of forwarding that follow the chunks.
+    pub forwardings: Vec<Forwarding>,
+}
+
+/// One round in which the leader names the chunk windows that it missed, and relays forward their chunks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Forwarding {
+    /// The number of forward frames.
+    pub frame_count: u8,
+    /// The payload size of each.
+    pub payload_bytes: u8,
 }
 
 impl Collect {

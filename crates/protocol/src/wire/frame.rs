@@ -1,23 +1,26 @@
 //! Frames: header, encryption and the small bodies.
 
 use serde::{Deserialize, Serialize};
-use slotledger_crypto::{Aggregate, LinkKey, MAX_NODE_COUNT, NodeIndex, Signature};
+use slotledger_crypto::{Aggregate, LinkKey, MAX_NODE_COUNT, NodeIndex, NodeSet, Signature};
 use slotledger_ledger::EncodedEntry;
 use slotledger_voting::Round;
 
-use super::fields::{CompactAggregate, entries, signature};
+use super::fields::{CompactAggregate, entries, node_set, signature};
 use super::{Chunk, SignedDirective, WireError, decode, encode};
 
 /// The version in each frame's header.
 pub const WIRE_VERSION: u16 = 1;
 const HEADER_BYTES: usize = 2;
 const TAG_BYTES: usize = 4;
-/// A vote's signature authenticates it, so its tag only has to filter noise.
-const VOTE_TAG_BYTES: usize = 2;
-/// The bytes that a frame other than a vote adds to its body.
+/// Signatures authenticate votes and, in the end, a chunk's entries. So the tag of these frames, which are by far the
+/// most frequent, only has to filter noise.
+const SHORT_TAG_BYTES: usize = 2;
+/// The bytes that a frame other than a vote or a chunk adds to its body.
 pub const FRAME_OVERHEAD_BYTES: usize = HEADER_BYTES + TAG_BYTES;
+/// The payload size of a chunk without offset, signature or entries.
+pub const CHUNK_OVERHEAD_BYTES: usize = HEADER_BYTES + Chunk::HEADER_BYTES + SHORT_TAG_BYTES;
 /// The payload size of a vote.
-pub const VOTE_PAYLOAD_BYTES: usize = HEADER_BYTES + 1 + Signature::BYTES + VOTE_TAG_BYTES;
+pub const VOTE_PAYLOAD_BYTES: usize = HEADER_BYTES + 1 + Signature::BYTES + SHORT_TAG_BYTES;
 
 /// The sender's committed height modulo 2^24, from which a node learns that it lags.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -123,6 +126,10 @@ pub enum Abstention {
     HasNewer(u16),
 }
 
+/// The numbers of the chunk windows that the leader has not received.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MissedWindows(#[serde(with = "node_set")] pub NodeSet);
+
 /// A linear combination of an object's source symbols.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Symbol(pub Vec<u8>);
@@ -183,6 +190,8 @@ define_frames! {
     Vote(VoteFrame) = 8,
     /// The reason for not voting.
     Abstention(Abstention) = 9,
+    /// The leader's request to forward chunks.
+    Missed(MissedWindows) = 10,
 }
 
 impl FrameKind {
@@ -192,7 +201,7 @@ impl FrameKind {
     }
 
     fn get_tag_bytes(self) -> usize {
-        if self == Self::Vote { VOTE_TAG_BYTES } else { TAG_BYTES }
+        if matches!(self, Self::Vote | Self::Chunk) { SHORT_TAG_BYTES } else { TAG_BYTES }
     }
 
     fn get_context(self, header: &[u8], slot: u32) -> Vec<u8> {
@@ -221,6 +230,7 @@ impl Frame {
             Self::Symbol(symbol) => symbol.0.clone(),
             Self::Vote(body) => encode(body),
             Self::Abstention(body) => encode(body),
+            Self::Missed(body) => encode(body),
         }
     }
 
@@ -237,6 +247,7 @@ impl Frame {
             FrameKind::Symbol => Self::Symbol(Symbol(body.to_vec())),
             FrameKind::Vote => Self::Vote(decode(body)?),
             FrameKind::Abstention => Self::Abstention(decode(body)?),
+            FrameKind::Missed => Self::Missed(decode(body)?),
         })
     }
 

@@ -51,7 +51,6 @@ pub struct Inbox {
     /// Batches from open windows. Their claimed sender is unproven until the signature is verified.
     open_batches: Vec<SignedBatch>,
     open_heights: BTreeMap<NodeIndex, u64>,
-    resending_depots: NodeSet,
     signing_depots: NodeSet,
 }
 
@@ -61,13 +60,7 @@ fn get_signed_batch(depot: NodeIndex, chunk: &EntryChunk) -> Option<SignedBatch>
 
 impl Inbox {
     pub fn new(signing_depots: NodeSet) -> Self {
-        Self {
-            depots: BTreeMap::new(),
-            open_batches: Vec::new(),
-            open_heights: BTreeMap::new(),
-            resending_depots: NodeSet::new(),
-            signing_depots,
-        }
+        Self { depots: BTreeMap::new(), open_batches: Vec::new(), open_heights: BTreeMap::new(), signing_depots }
     }
 
     pub fn signing_depots(&self) -> NodeSet {
@@ -106,10 +99,6 @@ impl Inbox {
         self.depots.keys().copied().collect()
     }
 
-    pub fn count_bytes(&self, depot: NodeIndex) -> usize {
-        self.depots.get(&depot).map_or(0, DepotInbox::count_bytes)
-    }
-
     pub fn count_received_bytes(&self) -> usize {
         self.depots.values().map(DepotInbox::count_bytes).sum()
     }
@@ -124,18 +113,6 @@ impl Inbox {
         let scheduled = self.depots.iter().filter_map(|(&depot, inbox)| Some((depot, inbox.reported_height?)));
         let open = self.open_heights.iter().filter(|(depot, _)| !self.depots.contains_key(depot));
         scheduled.chain(open.map(|(&depot, &height)| (depot, height))).collect()
-    }
-
-    pub fn set_awaits_resend(&mut self, depot: NodeIndex, awaits_resend: bool) {
-        if awaits_resend {
-            self.resending_depots.insert(depot);
-        } else {
-            self.resending_depots.remove(depot);
-        }
-    }
-
-    pub fn awaits_resend(&self, depot: NodeIndex) -> bool {
-        self.resending_depots.contains(depot)
     }
 
     /// Returns, once, whether `depot` lacked only the last block. Then its certificate has probably arrived by now.
@@ -181,10 +158,10 @@ impl Inbox {
         }
     }
 
-    pub fn build_body(&self, context: &Context, roster: &Roster) -> Body {
+    pub fn build_body(&self, context: &Context, roster: &Roster, budget_bytes: usize) -> Body {
         let committee = context.ledger.committee();
         let received: Vec<_> = self.depots.iter().map(|(&depot, inbox)| (depot, inbox.count_bytes())).collect();
-        let share_bytes = compute_fair_share(committee, &received);
+        let share_bytes = compute_fair_share(committee, &received, budget_bytes);
         let choose =
             |depot| self.choose_batch(depot, share_bytes * usize::from(committee.get_weight(depot)), context, roster);
         let mut batches: Vec<_> = committee.members().iter().filter_map(choose).collect();
