@@ -11,9 +11,9 @@ and the current table; this entry has the choices and the tuning runs.
 
 The obvious collision-free schedule is fixed time division. It wastes the windows of nodes with nothing to send, and a
 lost frame waits a rotation. A leader that polls would do better, but how much better depends on its design. So the
-benchmark brackets it: `slotted` is a fixed schedule that could be deployed, and `demand` is an arbiter with zero cost
-that no real schedule can beat. The first run of each, untuned, gave p99 9.2 to 9.8 s and 40 s or more: **the schedule
-matters far more than the engine.** Simplex and Malachite end within 3% of each other, because both put the same 200 or
+benchmark brackets it: `slotted` is a fixed schedule that could be deployed, and `demand` is an arbiter with zero cost,
+the limit that polling approaches. The first run of each, untuned, gave p99 9.2 to 9.8 s and 40 s or more: **the schedule
+matters far more than the engine.** Simplex and Malachite end within 3% of each other in latency, because both put the same 200 or
 so signatures on air per block.
 
 Unless noted, the runs below are Malachite at 150 nodes and 30% loss, on seed 11 (the table uses 1 to 3), with stand-in
@@ -69,6 +69,13 @@ certificates and acknowledgements 5%. About 255 votes go on air per block agains
 Equal windows cap every depot at about 1.5 entries/s, so at 40 entries/s the busiest depots never drain: p50 24 s and
 p99 198 s without faults, 33 s and 169 s with 49 silent. At 15 entries/s it gives 21.0 / 39.8 and 29.3 / 43.2. Windows of
 230 bytes are 1 to 2.5 s faster at that rate, but leave less room for entries, so the table uses full frames.
+
+## First comparison
+
+slotledger's first working core gave p50 / p99 of 9.9 / 15.0 s and 63 entries/s without faults, and 9.5 / 14.9 s and
+71 entries/s with 49 silent. That beat the fixed schedule in latency, lost to it in rate, and lost to the arbiter in both.
+The outside systems' rate comes from the link layer: batches and blocks have no size limit, so the fixed cost of two vote
+passes is spread over blocks that stretch to 10 s and more.
 
 ## Wrong guesses and failures
 

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::{Args, Parser, Subcommand};
-use slotledger_engines::{Goal, Signatures, TunedSystem, scale_scenario};
+use slotledger_engines::{Contender, Goal, Signatures, TunedSystem, build_tables, scale_scenario};
 use slotledger_scenario::{Distribution, Template, to_seconds};
 
 /// Compares slotledger with other consensus engines on the same radio medium and workload.
@@ -16,8 +16,26 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Measures every system and prints the comparison as Markdown. RAYON_NUM_THREADS limits the cores used.
+    Table(TableArguments),
     /// Plays one scenario on one outside system and prints its latency and airtime.
     Run(RunArguments),
+}
+
+#[derive(Args)]
+struct TableArguments {
+    /// The scenario templates.
+    #[arg(default_values = ["../../scenarios/burst.toml", "../../scenarios/silent.toml"])]
+    templates: Vec<PathBuf>,
+    /// Measures only these systems: slotledger, or names from systems.toml.
+    #[arg(long, value_delimiter = ',')]
+    systems: Vec<String>,
+    /// The seeds of the latency runs. The rate search uses the first.
+    #[arg(long, value_delimiter = ',', default_value = "1,2,3")]
+    seeds: Vec<u64>,
+    /// The signature scheme of the latency runs. The rate search always uses the stand-in.
+    #[arg(long, value_enum, default_value = "bls")]
+    signatures: Signatures,
 }
 
 #[derive(Args)]
@@ -43,6 +61,18 @@ struct RunArguments {
     signatures: Signatures,
 }
 
+fn print_tables(arguments: TableArguments) -> Result<()> {
+    let TableArguments { templates, systems, seeds, signatures } = arguments;
+    let contenders = if systems.is_empty() {
+        Contender::load_all()
+    } else {
+        systems.iter().map(|name| Contender::find(name)).collect::<Result<_>>()?
+    };
+    let templates: Vec<_> = templates.iter().map(|path| Template::load(path)).collect::<Result<_, _>>()?;
+    print!("{}", build_tables(&contenders, &templates, signatures, &seeds)?);
+    Ok(())
+}
+
 fn run_system(arguments: RunArguments) -> Result<()> {
     let RunArguments { system, template, seed, rate, nodes, overrides, signatures } = arguments;
     let tuned_system = TunedSystem::find(&system)?;
@@ -62,6 +92,7 @@ fn run_system(arguments: RunArguments) -> Result<()> {
 
 fn main() -> Result<()> {
     match Cli::parse().command {
+        Command::Table(arguments) => print_tables(arguments),
         Command::Run(arguments) => run_system(arguments),
     }
 }

@@ -1,7 +1,7 @@
 //! Ideal on-demand access: a zero-cost arbiter gives the channel to the most urgent queued frame of any node.
 //!
-//! The arbiter sees the senders' queues but no reception, so every acknowledgement and request costs airtime. No
-//! distributed schedule wastes less of the channel: a silent or idle node costs nothing, and no window is padded.
+//! The arbiter sees the senders' queues but no reception, so every acknowledgement and request costs airtime. Unlike
+//! in a real schedule, a silent or idle node costs nothing, no window is padded and no grant is transmitted.
 
 use anyhow::Result;
 use serde::Deserialize;
