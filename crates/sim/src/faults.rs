@@ -4,12 +4,12 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use rand::Rng;
+use slotledger_adversary::{Adversary, Identity, select_coalition};
 use slotledger_crypto::NodeIndex;
 use slotledger_scenario::{Fault, FaultKind, FaultNodes, to_seconds};
 
 use crate::Simulation;
 use crate::disk::Disk;
-use crate::interceptor::create_interceptor;
 use crate::queue::{Event, EventQueue};
 
 /// The progress of one fault.
@@ -75,7 +75,7 @@ impl Simulation<'_> {
         let mut snapshots = std::mem::take(&mut self.faults[index].snapshots);
         for node in nodes {
             if kind.is_hostile() {
-                self.update_interceptor(node);
+                self.update_adversary(node);
             } else {
                 self.update_process(node);
             }
@@ -96,23 +96,35 @@ impl Simulation<'_> {
         let is_off = get_kinds().any(|kind| kind.is_outage() && *kind != FaultKind::Pause);
         let is_paused = get_kinds().any(|kind| *kind == FaultKind::Pause);
         let (host, world) = (&mut self.hosts[usize::from(node)], &mut self.world);
+        let boots = !is_off && !is_paused && !host.is_powered();
         if is_off {
             world.channel.power_off(world.now_us, node);
             host.crash(world);
-        } else if !is_paused && !host.is_powered() {
+        } else if boots {
             world.channel.power_on(world.now_us, node);
             host.boot(world);
         }
         host.set_paused(world, is_paused);
+        // An adversary's timers refer to the clock of the previous boot.
+        if boots && !host.is_honest {
+            self.update_adversary(node);
+        }
     }
 
     /// Gives `node` the behaviour of its last active hostile fault.
-    fn update_interceptor(&mut self, node: NodeIndex) {
+    fn update_adversary(&mut self, node: NodeIndex) {
         let seed = self.world.rng.random();
-        let interceptor = (self.get_active_faults().filter(|(kind, _)| kind.is_hostile()))
+        let get_key = |member: NodeIndex| (member, self.hosts[usize::from(member)].secret_key.clone());
+        let identity = Identity {
+            index: node,
+            secret_keys: select_coalition(node, self.get_active_faults()).iter().map(get_key).collect(),
+            link_key: self.world.link_key.clone(),
+            scheme: self.world.scheme.clone(),
+        };
+        let adversary = (self.get_active_faults().filter(|(kind, _)| kind.is_hostile()))
             .filter_map(|(kind, nodes)| Some((kind, nodes.iter().position(|&other| other == node)?)))
             .last()
-            .and_then(|(kind, position)| create_interceptor(kind, position, seed));
-        self.hosts[usize::from(node)].set_interceptor(&mut self.world, interceptor);
+            .and_then(|(kind, position)| Adversary::new(kind, position, identity, seed));
+        self.hosts[usize::from(node)].set_adversary(&mut self.world, adversary);
     }
 }

@@ -5,7 +5,6 @@
 mod disk;
 mod faults;
 mod host;
-mod interceptor;
 mod profile;
 mod queue;
 mod report;

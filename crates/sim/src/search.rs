@@ -21,7 +21,6 @@ use slotledger_scenario::{
     generate_workload,
 };
 
-use crate::interceptor::is_implemented;
 use crate::{Run, Settings, SetupError, Simulation};
 
 const SAFETY_PHASE_S: u32 = 120;
@@ -177,7 +176,6 @@ fn draw_faults(node_count: usize, rng: &mut impl Rng) -> Vec<Fault> {
         let is_permanent = matches!(kind, FaultKind::Byzantine(_)) && rng.random();
         faults.push(Fault { at_us, until_us: (!is_permanent).then_some(at_us + duration_us as i64), kind, nodes });
     }
-    faults.retain(|fault| !fault.kind.is_hostile() || is_implemented(&fault.kind));
     faults
 }
 

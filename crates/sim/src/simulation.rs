@@ -6,11 +6,10 @@ use slotledger_crypto::{LinkKey, NodeIndex, Scheme, SecretKey};
 use slotledger_ledger::{Genesis, GenesisError, Ledger, RequestError};
 use slotledger_medium::{Channel, ConfigError, Delivery};
 use slotledger_protocol::{Options, Status};
-use slotledger_scenario::{DepotClient, FaultKind, FrameRow, RunRecord, Scenario};
+use slotledger_scenario::{DepotClient, FrameRow, RunRecord, Scenario};
 
 use crate::faults::FaultState;
 use crate::host::Host;
-use crate::interceptor::is_implemented;
 use crate::profile::Profile;
 use crate::queue::{Event, EventQueue};
 use crate::safety::{SafetyChecker, Violation};
@@ -42,9 +41,6 @@ pub enum SetupError {
     /// A node would refuse the workload row at this index as malformed.
     #[error("workload row {0}: {1}")]
     Row(usize, RequestError),
-    /// The simulator has no such hostile behaviour.
-    #[error("the fault {0:?} is not implemented")]
-    UnimplementedFault(FaultKind),
 }
 
 /// The result of a run.
@@ -77,9 +73,6 @@ pub struct Simulation<'a> {
 impl<'a> Simulation<'a> {
     /// Creates the keys and the genesis, and powers all nodes on at time 0.
     pub fn new(scenario: &'a Scenario, settings: &Settings) -> Result<Self, SetupError> {
-        if let Some(fault) = scenario.faults.iter().find(|it| it.kind.is_hostile() && !is_implemented(&it.kind)) {
-            return Err(SetupError::UnimplementedFault(fault.kind.clone()));
-        }
         let mut rng = ChaCha8Rng::seed_from_u64(settings.seed);
         let channel = Channel::new(&scenario.medium, scenario.node_count, rng.random())?;
         let secret_keys: Vec<_> = (0..scenario.node_count).map(|_| SecretKey::from_seed(&rng.random())).collect();

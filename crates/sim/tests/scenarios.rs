@@ -39,7 +39,6 @@ macro_rules! define_tests {
 
 define_tests! {
     babble,
-    #[ignore = "its hostile strategy is not implemented"]
     babble_aimed,
     blackout,
     burst,
@@ -47,31 +46,22 @@ define_tests! {
     burst_zipf,
     capacity,
     common_loss,
-    #[ignore = "its hostile strategy is not implemented"]
     equivocate,
-    #[ignore = "its hostile strategy is not implemented"]
     fork_attempt,
-    #[ignore = "its hostile strategy is not implemented"]
     garbage,
-    #[ignore = "its hostile strategy is not implemented"]
     hostile_proposer,
     hot_depot,
-    #[ignore = "its hostile strategy is not implemented"]
     mixed,
     partition,
     pause,
     quiet,
     scale,
     silent,
-    #[ignore = "its hostile strategy is not implemented"]
     small,
-    #[ignore = "its hostile strategy is not implemented"]
     spam,
     sudden_crash,
-    #[ignore = "its hostile strategy is not implemented"]
     time_lie,
     valley,
-    #[ignore = "its hostile strategy is not implemented"]
     withhold,
 }
 

@@ -6,6 +6,7 @@ mod storage;
 use std::collections::VecDeque;
 
 use rand::Rng;
+use slotledger_adversary::{Adversary, Transmission};
 use slotledger_crypto::{NodeIndex, SecretKey};
 use slotledger_medium::TransmitError;
 use slotledger_protocol::{Event as ProtocolEvent, Node, Output, Setup, Status, Ticket, WriteId};
@@ -13,7 +14,6 @@ use slotledger_scenario::{DepotClient, to_seconds};
 use tracing::span::EnteredSpan;
 
 use crate::disk::{Disk, WriteBuffer};
-use crate::interceptor::{Interceptor, Transmission};
 use crate::queue::Event;
 use crate::world::World;
 
@@ -50,14 +50,14 @@ struct Process {
 
 pub struct Host {
     index: NodeIndex,
-    secret_key: SecretKey,
+    pub secret_key: SecretKey,
     pub disk: Disk,
     pub client: DepotClient,
     /// The time of the queued submit event.
     armed_submit_us: Option<i64>,
     process: Option<Process>,
     is_paused: bool,
-    interceptor: Option<Box<dyn Interceptor>>,
+    adversary: Option<Adversary>,
     /// Whether the node has never been hostile.
     pub is_honest: bool,
 }
@@ -73,7 +73,7 @@ impl Host {
             armed_submit_us: None,
             process: None,
             is_paused: false,
-            interceptor: None,
+            adversary: None,
             is_honest: true,
         }
     }
@@ -143,9 +143,9 @@ impl Host {
     }
 
     /// Makes the node hostile, or with `None` lets it follow the protocol again.
-    pub fn set_interceptor(&mut self, world: &mut World, interceptor: Option<Box<dyn Interceptor>>) {
-        self.is_honest &= interceptor.is_none();
-        self.interceptor = interceptor;
+    pub fn set_adversary(&mut self, world: &mut World, adversary: Option<Adversary>) {
+        self.is_honest &= adversary.is_none();
+        self.adversary = adversary;
         self.handle_timer(world);
     }
 
@@ -159,8 +159,8 @@ impl Host {
             return;
         }
         let now_us = world.get_local_us(self.index);
-        match &mut self.interceptor {
-            Some(interceptor) => interceptor.handle_frame(&mut process.node, now_us, frame_start_us, payload),
+        match &mut self.adversary {
+            Some(adversary) => adversary.handle_frame(&mut process.node, now_us, frame_start_us, payload),
             None => process.node.handle_frame(now_us, frame_start_us, payload),
         }
         self.handle_outputs(world);
@@ -171,8 +171,10 @@ impl Host {
         let now_us = world.get_local_us(self.index);
         let Some(process) = self.process.as_mut().filter(|_| !self.is_paused) else { return };
         process.armed_timer_us.take_if(|armed_us| *armed_us <= now_us);
-        if process.node.next_timer_us() <= now_us {
-            process.node.handle_timer(now_us);
+        match &mut self.adversary {
+            Some(adversary) => adversary.handle_timer(&mut process.node, now_us),
+            None if process.node.next_timer_us() <= now_us => process.node.handle_timer(now_us),
+            None => {}
         }
         self.handle_outputs(world);
     }
@@ -181,13 +183,13 @@ impl Host {
         tracing::error_span!("node", index = self.index, time_s = to_seconds(world.now_us)).entered()
     }
 
-    /// Carries out everything that the core and the interceptor ask for after an input.
+    /// Carries out everything that the core and the adversary ask for after an input.
     fn handle_outputs(&mut self, world: &mut World) {
         let now_us = world.get_local_us(self.index);
         while let Some(process) = &mut self.process {
-            match (process.node.poll_output(), &mut self.interceptor) {
-                (Some(Output::Transmit { start_us, payload, .. }), Some(interceptor)) => {
-                    interceptor.handle_transmit(&mut process.node, now_us, start_us, payload);
+            match (process.node.poll_output(), &mut self.adversary) {
+                (Some(Output::Transmit { start_us, payload, .. }), Some(adversary)) => {
+                    adversary.handle_transmit(&process.node, now_us, start_us, &payload);
                 }
                 (Some(Output::Transmit { start_us, payload, .. }), None) => {
                     world.profile.record_frame(&payload);
@@ -199,9 +201,8 @@ impl Host {
                 }
                 (Some(Output::Write { id, write }), _) => self.queue_write(world, id, write),
                 (Some(Output::Event(event)), _) => self.handle_event(world, &event),
-                (None, interceptor) => {
-                    let transmission =
-                        interceptor.as_mut().and_then(|it| it.poll_transmission(&mut process.node, now_us));
+                (None, adversary) => {
+                    let transmission = adversary.as_mut().and_then(Adversary::poll_transmission);
                     let Some(Transmission { start_us, variants }) = transmission else { break };
                     if let Err(error) = world.channel.transmit_variants(world.now_us, self.index, start_us, variants) {
                         tracing::warn!(%error, "hostile frame dropped");
@@ -218,8 +219,8 @@ impl Host {
         if let Some(end_us) = process.write_buffer.start_sync(world.now_us) {
             world.events.push(end_us, Event::Sync(self.index));
         }
-        let hostile_timer_us = self.interceptor.as_ref().and_then(|interceptor| interceptor.next_timer_us());
-        let timer_us = process.node.next_timer_us().min(hostile_timer_us.unwrap_or(i64::MAX));
+        let hostile_timer_us = self.adversary.as_ref().map(|adversary| adversary.next_timer_us(&process.node));
+        let timer_us = hostile_timer_us.unwrap_or_else(|| process.node.next_timer_us());
         if process.armed_timer_us.is_none_or(|armed_us| timer_us < armed_us) {
             process.armed_timer_us = Some(timer_us);
             world

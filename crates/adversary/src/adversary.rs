@@ -1,0 +1,114 @@
+//! The calls that a driver makes, and their dispatch to a strategy.
+
+use std::collections::VecDeque;
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use slotledger_medium::Variant;
+use slotledger_protocol::Node;
+use slotledger_protocol::ring::{SLOT_US, get_owner_payload_bytes, get_slot};
+use slotledger_protocol::wire::{Frame, Step};
+use slotledger_scenario::FaultKind;
+
+use crate::Identity;
+use crate::context::{Context, Resources, Turn};
+use crate::strategies::{Strategy, create_strategy};
+
+/// A transmission of a hostile node.
+#[derive(Clone, Debug)]
+pub struct Transmission {
+    /// The start on the node's clock.
+    pub start_us: i64,
+    /// The bytes, and who can receive them.
+    pub variants: Vec<Variant>,
+}
+
+/// One hostile node. A driver calls these methods instead of the core's methods of the same names, passes the core's
+/// frames to [`Adversary::handle_transmit`], and then drains [`Adversary::poll_transmission`]. The core's disk writes
+/// are handled as for an honest node. All times are on the node's clock.
+pub struct Adversary {
+    strategy: Box<dyn Strategy>,
+    resources: Resources,
+    /// The start on the grid of the last plan that the strategy was told of.
+    plan_start_us: Option<i64>,
+}
+
+impl Adversary {
+    /// Returns the adversary for the node at `position` in the node list of a fault of `kind`, or `None` if that kind is
+    /// not hostile.
+    pub fn new(kind: &FaultKind, position: usize, identity: Identity, seed: u64) -> Option<Self> {
+        let rng = ChaCha8Rng::seed_from_u64(seed);
+        let resources = Resources { identity, rng, outbox: VecDeque::new(), own_plan_end_us: None };
+        Some(Self { strategy: create_strategy(kind, position)?, resources, plan_start_us: None })
+    }
+
+    /// Handles a received frame.
+    pub fn handle_frame(&mut self, node: &mut Node, now_us: i64, frame_start_us: i64, payload: &[u8]) {
+        let grid_us = node.clock().to_grid_us(frame_start_us).unwrap_or(0);
+        let (link_key, slot) = (self.resources.identity.link_key.clone(), get_slot(grid_us));
+        let Ok((sender, frame)) = Frame::open(&link_key, slot, payload) else {
+            return node.handle_frame(now_us, frame_start_us, payload);
+        };
+        let context = &mut Context::new(node, now_us, &mut self.resources);
+        if let Some(frame) = self.strategy.filter_frame(context, sender, grid_us, frame) {
+            node.handle_frame(now_us, frame_start_us, &frame.seal(&link_key, sender, slot));
+        }
+        self.report_new_plan(node, now_us);
+    }
+
+    /// Returns the time at which [`Adversary::handle_timer`] is next due.
+    pub fn next_timer_us(&self, node: &Node) -> i64 {
+        let timer_us = self.resources.own_plan_end_us.unwrap_or_else(|| node.next_timer_us());
+        timer_us.min(self.strategy.next_timer_us().unwrap_or(i64::MAX))
+    }
+
+    /// Does the work that is due at `now_us`. The core's timer is suspended while a plan of the strategy runs.
+    pub fn handle_timer(&mut self, node: &mut Node, now_us: i64) {
+        let is_own_plan_over = self.resources.own_plan_end_us.take_if(|end_us| now_us >= *end_us).is_some();
+        let context = &mut Context::new(node, now_us, &mut self.resources);
+        self.strategy.handle_timer(context);
+        if context.resources.own_plan_end_us.is_none() && is_directive_due(context, is_own_plan_over) {
+            self.strategy.lead_step(context);
+        }
+        if self.resources.own_plan_end_us.is_none() && now_us >= node.next_timer_us() {
+            node.handle_timer(now_us);
+            self.report_new_plan(node, now_us);
+        }
+    }
+
+    /// Handles a frame that the core emitted for `start_us`.
+    pub fn handle_transmit(&mut self, node: &Node, now_us: i64, start_us: i64, payload: &[u8]) {
+        let Some(grid_us) = node.clock().to_grid_us(start_us) else { return };
+        let Ok((index, frame)) = Frame::open(&self.resources.identity.link_key, get_slot(grid_us), payload) else {
+            return;
+        };
+        let window = node.plan().and_then(|plan| plan.find_window(index, grid_us));
+        let owner_payload_bytes = get_owner_payload_bytes(node.ledger().committee().node_count());
+        let turn = Turn {
+            start_us: window.map_or(grid_us, |window| window.start_us),
+            window,
+            payload_bytes: window.map_or(owner_payload_bytes, |window| window.payload_bytes),
+        };
+        self.strategy.use_turn(&mut Context::new(node, now_us, &mut self.resources), &turn, frame);
+    }
+
+    /// Returns the next frame for the radio.
+    pub fn poll_transmission(&mut self) -> Option<Transmission> {
+        self.resources.outbox.pop_front()
+    }
+
+    fn report_new_plan(&mut self, node: &Node, now_us: i64) {
+        if let Some(plan) = node.plan()
+            && self.plan_start_us.replace(plan.start_us) != Some(plan.start_us)
+        {
+            self.strategy.handle_plan(&mut Context::new(node, now_us, &mut self.resources), plan);
+        }
+    }
+}
+
+/// Returns whether the node is the elected leader and its last plan, the core's or the strategy's, has just ended.
+fn is_directive_due(context: &Context, is_own_plan_over: bool) -> bool {
+    let (Some(plan), Some(grid_us)) = (context.node.plan(), context.get_grid_us()) else { return false };
+    let is_over = is_own_plan_over || (plan.end_us..plan.end_us + SLOT_US).contains(&grid_us);
+    is_over && context.is_leading() && !matches!(plan.step(), Step::Elect { .. })
+}

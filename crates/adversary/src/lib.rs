@@ -1,0 +1,15 @@
+//! Hostile strategies for fault injection. `docs/adversaries.md` describes each one.
+//!
+//! An [`Adversary`] sits between an unmodified [`Node`](slotledger_protocol::Node) and its radio. The core keeps the
+//! clock, the ledger and the schedule; the strategy decides what the core receives and what goes on air in its turns.
+
+mod adversary;
+mod ballot;
+mod context;
+mod entries;
+mod identity;
+mod leading;
+mod strategies;
+
+pub use adversary::{Adversary, Transmission};
+pub use identity::{Identity, select_coalition};

@@ -1,0 +1,170 @@
+//! Sends well-formed frames with wrong content, false requests and random bytes. Each node has one role at a time,
+//! since a node that is caught in one is not trusted with another.
+
+mod leader;
+
+use rand::Rng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use slotledger_crypto::{MAX_NODE_COUNT, NodeSet};
+use slotledger_protocol::plan::{Plan, Purpose, Window};
+use slotledger_protocol::wire::{Abstention, Appeal, Chunk, EntryChunk, Frame, ShortHeight, SizeClass};
+
+use super::Strategy;
+use crate::context::{Context, Turn};
+use crate::entries::{create_receipt, sign_entries};
+use leader::GarbageLeader;
+
+/// The number of blocks after which the nodes exchange roles.
+const ROLE_BLOCKS: u64 = 24;
+/// The number of open windows that an honest node may use in one plan.
+const OPEN_WINDOW_PICKS: usize = 2;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Role {
+    /// Follows the protocol until it is a relay, then sends wrong symbols and forged chunks.
+    Polluter,
+    /// Sends wrong signatures and aggregates.
+    Forger,
+    /// Asks for blocks that it has, and gives false reasons for not voting.
+    FalseLaggard,
+    /// Appeals although it was not left out.
+    FalseAppellant,
+    /// Sends random bytes, and frames with random changes.
+    Fuzzer,
+}
+
+const ROLES: [Role; 5] = [Role::Polluter, Role::Forger, Role::FalseLaggard, Role::FalseAppellant, Role::Fuzzer];
+
+#[derive(Default)]
+pub struct Garbage {
+    leader: GarbageLeader,
+}
+
+fn get_role(context: &Context) -> Role {
+    ROLES[(context.get_rank() + context.get_next_height() / ROLE_BLOCKS) as usize % ROLES.len()]
+}
+
+/// Returns `bytes` with up to three of them replaced, often by a boundary value.
+fn mutate_bytes(mut bytes: Vec<u8>, rng: &mut impl Rng) -> Vec<u8> {
+    for _ in 0..rng.random_range(1..=3) {
+        let values = [0, 1, 0x7f, 0x80, 0xff, rng.random(), rng.random()];
+        if let Some(byte) = bytes.iter_mut().choose(rng) {
+            *byte = values[rng.random_range(0..values.len())];
+        }
+    }
+    bytes
+}
+
+fn pollute_frame(context: &mut Context, mut frame: Frame) -> Frame {
+    match &mut frame {
+        Frame::Symbol(symbol) => symbol.0.iter_mut().skip(6).for_each(|byte| *byte = context.rng().random()),
+        // All polluters forge the same bytes, so that they outvote an honest relay.
+        Frame::Forward(chunks) => {
+            let forged =
+                Chunk::Entries(EntryChunk { entries: vec![create_receipt(1)], ..Default::default() }).to_bytes();
+            let empty = Chunk::Entries(EntryChunk::default()).to_bytes();
+            for chunk in chunks.iter_mut().filter(|chunk| !chunk.is_empty()) {
+                *chunk = if chunk.len() >= forged.len() { forged.clone() } else { empty.clone() };
+            }
+        }
+        _ => {}
+    }
+    frame
+}
+
+/// Replaces signatures by a valid curve point, which only a pairing can refute, and overstates the height.
+fn forge_frame(context: &mut Context, mut frame: Frame) -> Frame {
+    let message: [u8; 8] = context.rng().random();
+    let (members, false_height) = (context.node.ledger().committee().members(), context.get_next_height() + 100);
+    match &mut frame {
+        Frame::Vote(vote) => vote.signature = context.sign(&message),
+        Frame::Token(token) => (token.aggregate.signers, token.height) = (members, ShortHeight::new(false_height)),
+        Frame::Term(term) => term.claim.slot = term.claim.slot.wrapping_add(1),
+        Frame::Beacon(beacon) => beacon.height = ShortHeight::new(false_height),
+        Frame::Directive(signed) => signed.signature = context.sign(&message),
+        Frame::Appeal(appeal) => appeal.signature = context.sign(&message),
+        _ => {}
+    }
+    pollute_frame(context, frame)
+}
+
+/// Returns a height that rises with the true one, so that the node seems to make progress and is served every time.
+fn get_false_height(context: &Context) -> u64 {
+    let lag_blocks = [1, 2, 6, 20][context.get_rank() as usize / ROLES.len() % 4];
+    context.node.ledger().height().saturating_sub(lag_blocks)
+}
+
+fn build_false_abstention(context: &mut Context) -> Frame {
+    let abstentions = [
+        Abstention::NotReady,
+        Abstention::Declined,
+        Abstention::Behind(get_false_height(context)),
+        Abstention::StaleRound(u64::MAX),
+        Abstention::HasNewer(u16::MAX),
+    ];
+    Frame::Abstention(abstentions[context.rng().random_range(0..abstentions.len())])
+}
+
+/// Sends a valid appeal to everyone but the leader, to make an honest leader look like a censor. Each half of the
+/// nodes gets another batch, so that their copies do not add up.
+fn send_false_appeal(context: &mut Context, turn: &Turn) {
+    let leader: NodeSet = context.get_directive().map(|directive| directive.leader).into_iter().collect();
+    let halves = Context::split_nodes(&context.node.ledger().committee().members().difference(&leader));
+    let build_appeal = |(quantity, receivers)| {
+        let (entries, depot) = (vec![create_receipt(quantity)], context.index);
+        let sequence_byte = context.node.ledger().get_next_sequence(depot) as u8;
+        (Frame::Appeal(Appeal { depot, sequence_byte, signature: sign_entries(context, &entries), entries }), receivers)
+    };
+    let frames: Vec<_> = (1..).zip(halves).map(build_appeal).collect();
+    context.send_frames(turn, &frames);
+}
+
+fn send_fuzzed_frame(context: &mut Context, turn: &Turn, frame: &Frame) {
+    let mutated = Frame::decode_body(frame.kind(), &mutate_bytes(frame.encode_body(), context.rng()));
+    match mutated.ok().filter(|_| context.rng().random_ratio(3, 4)) {
+        Some(frame) => context.send_frame(turn, &frame),
+        None => {
+            let payload = context.rng().random_iter().take(turn.payload_bytes).collect();
+            context.send_payload(turn, payload);
+        }
+    }
+}
+
+impl Strategy for Garbage {
+    fn use_turn(&mut self, context: &mut Context, turn: &Turn, frame: Frame) {
+        if context.is_leading() {
+            return context.send_frame(turn, &frame);
+        }
+        let frame = match (get_role(context), turn.purpose()) {
+            (Role::Polluter, _) => pollute_frame(context, frame),
+            (Role::Fuzzer, _) => return send_fuzzed_frame(context, turn, &frame),
+            (Role::FalseAppellant, None) => return send_false_appeal(context, turn),
+            (Role::FalseAppellant, Some(Purpose::Chunk { .. })) => Frame::Chunk(Chunk::Entries(EntryChunk {
+                backlog: SizeClass::covering(usize::MAX),
+                ..Default::default()
+            })),
+            (Role::FalseLaggard, Some(Purpose::Chunk { .. })) => Frame::Chunk(Chunk::Height(get_false_height(context))),
+            (Role::FalseLaggard | Role::FalseAppellant, Some(Purpose::Vote)) => build_false_abstention(context),
+            _ => forge_frame(context, frame),
+        };
+        context.send_frame(turn, &frame);
+    }
+
+    /// Uses the open windows of a collection, in which the sender is unknown, to ask for blocks in other nodes' names.
+    fn handle_plan(&mut self, context: &mut Context, plan: &Plan) {
+        let is_open_chunk = |window: &&_| matches!(window, Window { sender: None, purpose: Purpose::Chunk { .. }, .. });
+        let windows: Vec<_> = plan.windows.iter().filter(is_open_chunk).collect();
+        if get_role(context) != Role::FalseLaggard {
+            return;
+        }
+        for &&window in windows.choose_multiple(context.rng(), OPEN_WINDOW_PICKS) {
+            let (turn, sender) = (Turn::from_window(window), context.rng().random_range(0..MAX_NODE_COUNT as u16));
+            let payload = context.seal_frame(&turn, sender, &Frame::Chunk(Chunk::Height(0)));
+            context.send_payload(&turn, payload);
+        }
+    }
+
+    fn lead_step(&mut self, context: &mut Context) {
+        self.leader.lead_step(context);
+    }
+}
