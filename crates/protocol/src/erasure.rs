@@ -57,6 +57,14 @@ impl Transfer {
     }
 }
 
+impl Symbol {
+    /// Returns the sources that the symbol combines, and its data.
+    pub fn split(&self, source_count: usize) -> Option<(NodeSet, &[u8])> {
+        let (bitmap, data) = self.0.split_at_checked(source_count.div_ceil(8))?;
+        Some((NodeSet::from_bitmap(bitmap)?, data))
+    }
+}
+
 /// A received symbol: its coefficients, then its data.
 #[derive(Clone, Debug)]
 struct Equation {
@@ -138,8 +146,8 @@ impl Assembler {
         suspects: &NodeSet,
     ) -> NodeSet {
         let source_count = self.sources.len();
-        let Some((bitmap, data)) = symbol.0.split_at_checked(source_count.div_ceil(8)) else { return NodeSet::new() };
-        let Some(used_sources) = NodeSet::from_bitmap(bitmap).filter(|_| data.len() == self.symbol_bytes) else {
+        let Some((used_sources, data)) = symbol.split(source_count).filter(|(_, data)| data.len() == self.symbol_bytes)
+        else {
             return NodeSet::new();
         };
         if self.equations.len() >= 3 * source_count + 32 {

@@ -56,7 +56,7 @@ impl Candidate {
                 {
                     return Err(ProposalError::Justification);
                 }
-                let excluded_depots = whole.get_required_voters().difference(&aggregate.signers);
+                let excluded_depots = proposal.get_excluded_depots(&whole.body);
                 Self::execute(ledger, whole.body, excluded_depots, false)
             }
             Justification::Notarized(notarization) => {

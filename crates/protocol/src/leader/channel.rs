@@ -10,6 +10,8 @@ const MEMORY_WINDOWS: f64 = 400.0;
 const HIGH_COMMON_LOSS: f64 = 0.17;
 /// Above this common loss, a frame cannot be left to relays alone.
 const LOW_COMMON_LOSS: f64 = 0.03;
+/// The fraction of windows that relays fail to forward although each receiver loses frames independently.
+const FORWARDING_RESIDUAL: f64 = 0.012;
 /// The most by which observed decoding failures multiply the coded symbols.
 const MAX_SYMBOL_FACTOR: f64 = 3.0;
 
@@ -20,64 +22,65 @@ pub struct PassSummary {
     pub missed_count: usize,
     /// Those of them that no relay supplied, if relays were asked.
     pub unforwarded_count: Option<usize>,
-    /// The most of them that one forward frame carried, if one arrived.
-    pub best_forward_count: Option<usize>,
 }
 
 #[derive(Debug)]
 pub struct Channel {
     /// The fraction of frames that the leader does not receive.
     loss: f64,
-    /// The fraction of short frames that reach nobody, as when they collide.
-    common_loss: f64,
-    /// The fraction of windows that are lost for another reason than common loss: the depot missed the directive, or
-    /// has poor links to all relays. Fading and terrain raise it.
-    unevenness: f64,
+    /// The fraction of short frames that reach no relay either, because they collided or their directive was missed.
+    unforwarded: f64,
+    /// The fraction of source symbols that reach no relay.
+    source_loss: f64,
+    /// The number of windows behind `loss` and `unforwarded`, up to `MEMORY_WINDOWS`.
+    sample_count: f64,
     /// The multiplier for coded symbols, which follows the nodes that fail to decode.
     symbol_factor: f64,
 }
 
 impl Default for Channel {
     fn default() -> Self {
-        Self { loss: 0.3, common_loss: 0.0, unevenness: 0.0, symbol_factor: 1.0 }
+        Self { loss: 0.3, unforwarded: 0.0, source_loss: 0.0, sample_count: 40.0, symbol_factor: 1.0 }
     }
 }
 
 impl Channel {
     pub fn record_collection(&mut self, summary: &PassSummary) {
         let window_count = summary.window_count as f64;
-        let update = |estimate: f64, count: f64| (estimate * MEMORY_WINDOWS + count) / (MEMORY_WINDOWS + window_count);
-        let missed_count = summary.missed_count as f64;
-        self.loss = update(self.loss, missed_count).clamp(0.05, 0.6);
-        let Some(unforwarded_count) = summary.unforwarded_count.map(|count| count as f64) else {
-            // Without forwarding there is no evidence, so the estimate decays until forwarding is tried again.
-            self.common_loss *= 0.97;
-            return;
+        let update = |estimate: f64, count: usize| {
+            (estimate * self.sample_count + count as f64) / (self.sample_count + window_count)
         };
-        // Under independent loss, the best relay has heard at least as much of the missed windows as the leader has of all.
-        let explained_count = summary.best_forward_count.map_or(missed_count, |count| count as f64 / (1.0 - self.loss));
-        let common_count = (missed_count - explained_count).clamp(0.0, unforwarded_count);
-        let common_count = if 2.0 * common_count > unforwarded_count { unforwarded_count } else { common_count };
-        self.common_loss = update(self.common_loss, common_count).min(0.5);
-        self.unevenness = update(self.unevenness, unforwarded_count - common_count);
+        self.loss = update(self.loss, summary.missed_count).clamp(0.05, 0.6);
+        // Without forwarding there is no evidence, so the estimate decays until forwarding is tried again.
+        self.unforwarded =
+            summary.unforwarded_count.map_or(self.unforwarded * 0.97, |count| update(self.unforwarded, count));
+        self.sample_count = (self.sample_count + window_count).min(MEMORY_WINDOWS);
     }
 
-    /// Records how many of the nodes that were invited to a body's first pass said that they had not decoded it.
+    /// Records the fraction of a body's source symbols that no relay's combination included.
+    pub fn record_source_loss(&mut self, fraction: f64) {
+        self.source_loss += if fraction > self.source_loss { 0.7 } else { 0.1 } * (fraction - self.source_loss);
+    }
+
+    /// Records how many nodes have said that they could not decode the last transfer.
     pub fn record_decoding(&mut self, failure_count: usize) {
-        let change = if failure_count < 2 { -0.04 } else { (0.06 * failure_count as f64).min(1.0) };
+        let change = if failure_count == 0 { -0.02 } else { (0.07 * failure_count as f64).min(1.0) };
+        // Where relays lack sources, more of their symbols do not help.
+        let change = if self.source_loss > 0.03 { change.min(0.02) } else { change };
         self.symbol_factor = (self.symbol_factor + change).clamp(1.0, MAX_SYMBOL_FACTOR);
     }
 
+    /// Returns the fraction of short frames that reach nobody.
     pub fn get_common_loss(&self) -> f64 {
-        self.common_loss
+        (self.unforwarded - FORWARDING_RESIDUAL).clamp(0.0, 0.5)
     }
 
     pub fn has_common_loss(&self) -> bool {
-        self.common_loss > LOW_COMMON_LOSS
+        self.get_common_loss() > LOW_COMMON_LOSS
     }
 
     pub fn has_high_common_loss(&self) -> bool {
-        self.common_loss > HIGH_COMMON_LOSS
+        self.get_common_loss() > HIGH_COMMON_LOSS
     }
 
     pub fn is_uneven(&self) -> bool {
@@ -86,11 +89,11 @@ impl Channel {
 
     /// Returns the relay windows to add where links are uneven.
     fn count_extra_relays(&self) -> u8 {
-        (((self.unevenness - 0.012) * 200.0).max(0.0) as u8).max(((self.symbol_factor - 1.0) * 3.0) as u8).min(4)
+        (((self.symbol_factor - 1.0) * 3.0) as u8).min(4)
     }
 
     pub fn get_copy_count(&self) -> u8 {
-        count_tries(2.0 * self.common_loss.min(0.18), 0.017).max(2)
+        count_tries(2.0 * self.get_common_loss().min(0.18), 0.017).max(2)
     }
 
     /// Returns the echoes for `step`. `is_for_all` says that the step needs nearly every node that it invites.
@@ -121,19 +124,22 @@ impl Channel {
         match copy_count / 2 {
             0 | 1 => vec![(self.loss, copy_count)],
             first_count => {
-                let missed_fraction = self.loss * failure_probability.powi(first_count.into()) * 1.5 + self.unevenness;
+                let missed_fraction =
+                    self.loss * failure_probability.powi(first_count.into()) * 1.5 + self.get_common_loss();
                 vec![(self.loss, first_count), (missed_fraction, copy_count - first_count)]
             }
         }
     }
 
-    /// Returns the windows for `voters`. `is_retry` asks for more redundancy, which is cheap when they are few.
-    pub fn build_poll(&self, voters: NodeSet, is_retry: bool) -> Poll {
+    /// Returns the windows for `voters`. A retry for a few of them repeats their windows. `needs_all` adds tokens, which
+    /// pick up the last votes.
+    pub fn build_poll(&self, voters: NodeSet, is_retry: bool, needs_all: bool) -> Poll {
         let is_few = voters.len() <= if self.has_common_loss() { 40 } else { 6 };
         let repeat_count =
             1 + u8::from(is_retry && is_few) + u8::from(is_retry && self.has_common_loss() && voters.len() <= 10);
-        let token_count =
-            count_tries(self.loss, 0.09).clamp(2, 4) + self.count_extra_relays() / 2 + u8::from(self.has_common_loss());
+        let token_count = count_tries(self.loss, if needs_all && !is_few { 0.01 } else { 0.09 }).clamp(2, 5)
+            + self.count_extra_relays() / 2
+            + u8::from(self.has_common_loss());
         Poll { voters, repeat_count, open_count: 0, token_count }
     }
 
@@ -141,7 +147,7 @@ impl Channel {
     pub fn add_all_symbols(&self, transfer: Transfer, failure_probability: f64) -> Transfer {
         let source_count = usize::from(transfer.symbol_count);
         // Symbols are longer than the chunks by which the loss is measured, so they collide more often.
-        let loss = (self.loss + self.common_loss.min(0.08)).min(0.7);
+        let loss = (self.loss + (self.source_loss - self.get_common_loss()).max(0.0)).min(0.7);
         let is_enough =
             |&count: &usize| compute_shortfall_probability(count, source_count, loss) <= failure_probability;
         let total_count = (source_count + 1..4 * source_count + 8).find(is_enough).unwrap_or(4 * source_count + 8);
@@ -151,9 +157,9 @@ impl Channel {
     /// Adds `count` coded symbols, or more where links are uneven. Relays cannot supply a source that all of them
     /// missed, so under common loss the origin sends them.
     pub fn add_coded_symbols(&self, transfer: Transfer, count: usize) -> Transfer {
-        let count = ((count as f64 * self.symbol_factor) as usize).min(count.max(60));
+        let count = ((count as f64 * self.symbol_factor) as usize).min(count.max(48));
         let origin_count =
-            ((count as f64 * self.common_loss * 10.0) as usize).clamp(usize::from(!transfer.has_sources), count);
+            ((count as f64 * self.source_loss * 5.0) as usize).clamp(usize::from(!transfer.has_sources), count);
         Transfer { origin_count: origin_count as u8, relay_count: (count - origin_count) as u8, ..transfer }
     }
 }

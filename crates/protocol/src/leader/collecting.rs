@@ -223,8 +223,10 @@ impl Collection {
                 ((expected_bytes + window_count) * missed_fraction + self.windows.count_gap_bytes() as f64) * 0.75;
             let content_bytes = (mean_bytes + 2.0 * mean_bytes.sqrt()).max(largest_bytes as f64);
             let payload_bytes = (header_bytes + content_bytes).min(MAX_FORWARD_BYTES as f64);
-            let frames_per_copy = (mean_bytes / (payload_bytes - header_bytes).max(1.0)).max(1.0);
-            let frame_count = (f64::from(copy_count) * frames_per_copy).round().min(MAX_FORWARD_FRAMES);
+            // Frames that cannot hold everything overlap little, so they need fewer copies.
+            let frames_per_copy = mean_bytes / (payload_bytes - header_bytes).max(1.0);
+            let frame_count =
+                (f64::from(copy_count) * frames_per_copy.max(1.0).powf(0.75)).round().min(MAX_FORWARD_FRAMES);
             Forwarding { frame_count: frame_count as u8, payload_bytes: payload_bytes as u8 }
         };
         channel.get_forwarding_rounds().into_iter().map(size_round).collect()

@@ -4,10 +4,10 @@ use slotledger_crypto::{MAX_NODE_COUNT, NodeIndex};
 use slotledger_ledger::Committee;
 
 /// The bytes of entries in a full block. More would raise capacity, and with it every depot's wait under overload.
-pub const BLOCK_BUDGET_BYTES: usize = 5_200;
+pub const BLOCK_BUDGET_BYTES: usize = 5_400;
 const TYPICAL_ENTRY_BYTES: f64 = 4.5;
 /// The margin of a first grant, in standard deviations of a Poisson arrival count.
-const GRANT_DEVIATIONS: f64 = 2.0;
+const GRANT_DEVIATIONS: f64 = 1.3;
 /// The rate that is assumed even of a depot that has sent nothing, in bytes per second.
 const MIN_RATE: f64 = 0.01;
 
@@ -24,7 +24,7 @@ pub struct Demand {
 #[derive(Clone, Copy)]
 pub struct Forecast {
     pub mean_bytes: f64,
-    /// The bytes that it exceeds about once in a hundred blocks.
+    /// The bytes that it exceeds in few blocks.
     pub high_bytes: usize,
 }
 

@@ -139,6 +139,9 @@ impl Leader {
             (Stage::Polling(polling), Frame::Abstention(abstention), _) if window.sender.is_some() => {
                 polling.record_abstention(sender, *abstention);
             }
+            (Stage::Polling(polling), Frame::Symbol(symbol), _) if sender != self.claim.candidate => {
+                polling.record_relayed_symbol(symbol)
+            }
             (_, Frame::Vote(_), _) if window.sender.is_none() => self.roster.record_open_vote(self.height),
             _ => {}
         }
@@ -175,6 +178,7 @@ impl Leader {
         let is_for_all = match &step {
             Step::Collect(collect) => collect.depots.len() > FEW_NODES,
             Step::Vote { poll, .. } => poll.voters.len() > FEW_NODES && !has_spare_voters,
+            Step::Serve { .. } => true,
             _ => false,
         };
         let directive = Directive {
@@ -206,7 +210,7 @@ impl Leader {
         }
         self.stage = Stage::Electing { pass_count: pass_count + 1 };
         let voters = members.difference(&endorsers);
-        Some(Step::Elect { claim_slot, poll: self.channel.build_poll(voters, false) })
+        Some(Step::Elect { claim_slot, poll: self.channel.build_poll(voters, false, false) })
     }
 
     fn start_height(&mut self, context: &mut Context) {
@@ -222,7 +226,7 @@ impl Leader {
 
     fn plan_work(&mut self, context: &mut Context) -> Step {
         loop {
-            if let Some(step) = self.serving.plan_step(context, &self.roster, &self.channel) {
+            if let Some(step) = self.serving.plan_step(context, &self.roster, &mut self.channel) {
                 return step;
             }
             let step = match std::mem::replace(&mut self.stage, Stage::Starting) {
@@ -274,7 +278,7 @@ impl Leader {
             self.serving.has_requests() && self.roster.count_current_nodes() < context.ledger.committee().quorum();
         if is_quorum_lagging {
             self.serving.allow(Reach::Urgent);
-            if let Some(step) = self.serving.plan_step(context, &self.roster, &self.channel) {
+            if let Some(step) = self.serving.plan_step(context, &self.roster, &mut self.channel) {
                 return Some(step);
             }
         }
@@ -282,7 +286,7 @@ impl Leader {
             self.serving.allow(Reach::Urgent);
             return self
                 .serving
-                .plan_step(context, &self.roster, &self.channel)
+                .plan_step(context, &self.roster, &mut self.channel)
                 .or(Some(Step::Idle { slot_count: IDLE_SLOTS }));
         }
         self.serving.allow(Reach::Near);

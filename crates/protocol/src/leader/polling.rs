@@ -10,7 +10,7 @@ use super::Context;
 use super::channel::Channel;
 use super::roster::Roster;
 use crate::erasure::compute_checksum;
-use crate::wire::{Abstention, Body, Justification, Notarization, Proposal, Step, Transfer, encode};
+use crate::wire::{Abstention, Body, Justification, Notarization, Proposal, Step, Symbol, Transfer, encode};
 
 /// The probability that a node cannot decode a body from its first transfer.
 const BODY_FAILURE_PROBABILITY: f64 = 0.0005;
@@ -35,6 +35,8 @@ pub struct Polling {
     /// Its round is 0 before the first pass.
     proposal: Proposal,
     is_body_sent: bool,
+    /// During the body's first transfer, the source symbols that relays' combinations include.
+    relayed_sources: Option<NodeSet>,
     /// The number of passes in the proposal's phase.
     pass_count: usize,
     /// The voters of the last pass, until their result is recorded.
@@ -57,6 +59,7 @@ impl Polling {
             proposal: Proposal { round: 0, body_checksum: compute_checksum(&object), justification },
             body,
             is_body_sent: false,
+            relayed_sources: None,
             pass_count: 0,
             invited: NodeSet::new(),
             holders: NodeSet::new(),
@@ -77,6 +80,14 @@ impl Polling {
 
     pub fn record_abstention(&mut self, node: NodeIndex, abstention: Abstention) {
         self.abstentions.insert(node, abstention);
+    }
+
+    pub fn record_relayed_symbol(&mut self, symbol: &Symbol) {
+        if let (Some(sources), Some((used_sources, _))) =
+            (&mut self.relayed_sources, symbol.split(self.shape.symbol_count.into()))
+        {
+            *sources = sources.union(&used_sources);
+        }
     }
 
     /// Scores the voters of the pass that committed the block. Those whose votes came after the quorum lose nothing.
@@ -131,7 +142,11 @@ impl Polling {
         // A pass in which hardly anyone voted says more about its directive than about the voters.
         let is_informative = self.pass_count == 1 && 3 * invited.intersection(&counted).len() >= invited.len();
         roster.record_votes(&if is_informative { invited } else { invited.intersection(&counted) }, &counted);
-        if is_informative && self.holders.is_empty() {
+        if let Some(relayed_sources) = self.relayed_sources.take().filter(|sources| !sources.is_empty()) {
+            let missing_sources = NodeSet::full(self.shape.symbol_count.into()).difference(&relayed_sources);
+            channel.record_source_loss(missing_sources.len() as f64 / f64::from(self.shape.symbol_count));
+        }
+        if self.pass_count == 1 && self.holders.is_empty() {
             channel.record_decoding(
                 self.abstentions.values().filter(|&&abstention| abstention == Abstention::NotReady).count(),
             );
@@ -171,8 +186,10 @@ impl Polling {
         let has_declined =
             missing_owners.iter().any(|owner| self.abstentions.get(&owner) == Some(&Abstention::Declined));
         let is_pass_heard = 3 * context.get_signers().len() >= context.ledger.committee().quorum();
-        let is_mass_failure =
-            missing_count >= MANY_MISSING_OWNERS && !channel.has_common_loss() && !channel.is_uneven();
+        let is_mass_failure = missing_count >= MANY_MISSING_OWNERS
+            && !channel.has_common_loss()
+            && !channel.is_uneven()
+            && !self.abstentions.values().any(|&abstention| abstention == Abstention::NotReady);
         let is_hopeless = match self.pass_count {
             1 => false,
             2 => has_declined || is_mass_failure,
@@ -225,18 +242,27 @@ impl Polling {
         let is_retry = self.pass_count > 0;
         let counted = if is_retry { context.get_signers() } else { roster.get_leader_set() };
         let voters = self.pick_voters(&counted, context, roster, channel);
-        let mut poll = channel.build_poll(voters, is_retry);
+        let needs_all = self.proposal.justification == Justification::None
+            || counted.len() + voters.len() < context.ledger.committee().quorum() + SPARE_VOTERS;
+        let mut poll = channel.build_poll(voters, is_retry, needs_all);
         let lacks_quorum = counted.len() < context.ledger.committee().quorum();
         if lacks_quorum && (self.pass_count >= 3 || is_retry && roster.needs_open_windows(context.get_height())) {
             poll.open_count = 12;
         }
         let symbol_count = usize::from(self.shape.symbol_count);
         let transfer = if !std::mem::replace(&mut self.is_body_sent, true) {
-            channel.add_all_symbols(self.shape, BODY_FAILURE_PROBABILITY)
+            self.relayed_sources = Some(NodeSet::new());
+            // Symbols of a large body cost more, and a retry for the nodes that fail costs the same.
+            channel.add_all_symbols(
+                self.shape,
+                BODY_FAILURE_PROBABILITY * (self.shape.get_capacity_bytes() as f64 / 1_200.0).max(1.0),
+            )
         } else if !is_retry || voters.intersection(&roster.responsive_nodes()).is_subset(&self.holders) {
             self.shape
-        } else if self.pass_count == 1 && 2 * self.holders.len() >= context.ledger.committee().quorum() {
-            channel.add_coded_symbols(self.shape, 2 + symbol_count / 5)
+        } else if self.pass_count == 1 && self.holders.len() > 1 {
+            channel.add_coded_symbols(self.shape, 2 + symbol_count / 6)
+        } else if self.pass_count <= 2 {
+            channel.add_coded_symbols(self.shape, 2 + symbol_count)
         } else {
             channel.add_all_symbols(self.shape, 0.1)
         };

@@ -9,14 +9,18 @@ use super::channel::Channel;
 use super::roster::Roster;
 use crate::wire::{Step, Transfer};
 
-/// The size of a transfer between two blocks. It must exceed a block's size for a laggard to gain.
-const SEGMENT_BYTES: usize = 5_600;
+/// The size of a transfer between two blocks. It takes about 2 s.
+const SEGMENT_BYTES: usize = 4_800;
 /// The size of a transfer when no entry waits for it, or when the quorum does.
 const URGENT_SEGMENT_BYTES: usize = 7_000;
 /// A node that lacks at most this many blocks is served at once, so that it can vote on the next one.
 const NEAR_BLOCKS: u64 = 2;
 /// A node that asks for the same height this often is probably lying, and is served ever more rarely.
 const FREE_REPEATS: u32 = 2;
+/// The most transfers by which one requester may be ahead of another, so that liars cannot starve a laggard.
+const MAX_SERVICE_LEAD: u32 = 4;
+const MAX_TOP_UPS: usize = 2;
+const CERTIFICATE_SLACK_BYTES: usize = 14;
 
 /// How much airtime serving may take at this point of the cycle.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -28,7 +32,7 @@ pub enum Reach {
 
 #[derive(Clone, Copy, Default)]
 struct Requester {
-    /// A count of the transfers chosen for this node, which halves with time. The node with the lowest is served first.
+    /// A count of the transfers chosen for this node, which halves with time.
     service_count: u32,
     last_height: u64,
     repeat_count: u32,
@@ -40,6 +44,9 @@ struct Segment {
     first_height: u64,
     last_height: u64,
     transfer: Transfer,
+    /// The number of nodes that the segment was for, and of the times that more symbols of it were sent.
+    requester_count: usize,
+    top_up_count: usize,
 }
 
 #[derive(Default)]
@@ -74,7 +81,7 @@ impl Serving {
         self.allowed_reach = Some(reach);
     }
 
-    pub fn plan_step(&mut self, context: &mut Context, roster: &Roster, channel: &Channel) -> Option<Step> {
+    pub fn plan_step(&mut self, context: &mut Context, roster: &Roster, channel: &mut Channel) -> Option<Step> {
         let reach = self.allowed_reach.take()?;
         let committed_height = context.ledger.height();
         self.requests.retain(|_, height| *height < committed_height);
@@ -85,32 +92,52 @@ impl Serving {
         };
         let eligible: Vec<_> =
             self.requests.iter().filter(is_eligible).map(|(&node, &height)| (node, height)).collect();
-        let is_short = |segment: &mut Segment| eligible.iter().any(|(_, height)| segment.covers(*height));
-        if self.has_feedback
-            && let Some(segment) = self.last_segment.take_if(is_short)
+        if std::mem::take(&mut self.has_feedback)
+            && let Some(mut segment) = self.last_segment.take()
         {
-            self.allowed_reach = Some(reach);
-            let transfer =
-                channel.add_coded_symbols(segment.transfer, 3 + usize::from(segment.transfer.symbol_count) / 4);
-            return Some(self.serve_segment(&segment, transfer));
+            let failure_count = eligible.iter().filter(|(_, height)| segment.covers(*height)).count();
+            if 3 * failure_count > segment.requester_count {
+                channel.record_decoding(2);
+            }
+            if failure_count > 0 && segment.top_up_count < MAX_TOP_UPS {
+                segment.top_up_count += 1;
+                let transfer = channel.add_coded_symbols(
+                    segment.transfer,
+                    3 + usize::from(segment.transfer.symbol_count) * segment.top_up_count / 4,
+                );
+                let step = self.serve_segment(&segment, transfer);
+                (self.allowed_reach, self.last_segment) = (Some(reach), Some(segment));
+                return Some(step);
+            }
         }
-        let get_priority = |&(node, height): &(NodeIndex, u64)| {
-            (self.requesters.get(&node).map_or(0, |requester| requester.service_count), height)
-        };
-        let (_, height) = eligible.into_iter().min_by_key(get_priority)?;
+        // Serving the lowest height first merges the laggards into one group, which one transfer serves.
+        let get_service_count = |node| self.requesters.get(&node).map_or(0, |requester| requester.service_count);
+        let max_service_count = eligible.iter().map(|&(node, _)| get_service_count(node)).min()? + MAX_SERVICE_LEAD;
+        let height = eligible
+            .iter()
+            .filter(|&&(node, _)| get_service_count(node) <= max_service_count)
+            .map(|&(_, height)| height)
+            .min()?;
+        if reach == Reach::Near {
+            channel.record_decoding(1);
+        }
         let max_bytes = if reach == Reach::Urgent { URGENT_SEGMENT_BYTES } else { SEGMENT_BYTES };
         let (object_bytes, block_count) = (context.measure_blocks)(height + 1, max_bytes)?;
-        let transfer = Transfer::sized_for(object_bytes);
-        let segment = Segment {
+        // The origin's certificates may have other signers than the leader's, and so take a few more bytes.
+        let transfer = Transfer::sized_for(object_bytes + CERTIFICATE_SLACK_BYTES + block_count as usize);
+        let mut segment = Segment {
+            requester_count: 0,
+            top_up_count: 0,
             origin: roster.pick_server(context),
             first_height: height + 1,
             last_height: height + block_count,
             transfer,
         };
+        segment.requester_count = eligible.iter().filter(|(_, height)| segment.covers(*height)).count();
         self.charge_requesters(&segment, context.now_us);
         self.served_bytes += object_bytes;
         let step = self.serve_segment(&segment, channel.add_all_symbols(transfer, 0.02));
-        (self.last_segment, self.has_feedback) = (Some(segment), false);
+        self.last_segment = Some(segment);
         Some(step)
     }
 

@@ -67,6 +67,9 @@ impl Node {
 
     pub(super) fn handle_token(&mut self, sender: NodeIndex, Token { statement_tag, aggregate, .. }: Token) {
         let is_decisive = self.is_decisive(statement_tag, &aggregate);
+        if is_decisive && Phase::of_tag(statement_tag) == Phase::Finalize && !self.peers.suspects().contains(sender) {
+            self.overhear_certificate(aggregate);
+        }
         let Some(tally) = find_tally(&mut self.height_state, &mut self.election, statement_tag) else { return };
         tally.add_token(sender, aggregate);
         if is_decisive && Verifier::new(&self.ledger, &self.scheme).verify_aggregate(tally.message(), &aggregate) {

@@ -1,18 +1,32 @@
 //! Sends and receives committed blocks and locks in serve steps (rule S1).
 
-use slotledger_crypto::{NodeIndex, NodeSet};
+use slotledger_crypto::{Aggregate, NodeIndex, NodeSet};
 use slotledger_ledger::{Certificate, get_finalize_message};
+use slotledger_voting::Round;
 
 use super::Node;
 use crate::erasure::Assembler;
 use crate::proposal::Candidate;
-use crate::wire::{Justification, NotarizedBody, Proposal, Served, ServedBlock, Symbol, Transfer, decode, encode};
+use crate::wire::{
+    Batches, Body, Justification, NotarizedBody, Proposal, Served, ServedBlock, Symbol, Transfer, decode, encode,
+};
 
 /// The size up to which a node offers several blocks to a leader that lags.
 pub(super) const MAX_FETCH_BYTES: usize = 4_000;
 /// The bytes that a list of blocks needs beside the blocks, and the longest list for which that holds.
 const BLOCK_LIST_HEADER_BYTES: usize = 2;
 const MAX_SERVED_BLOCKS: usize = 127;
+
+/// The most blocks that a lagging node keeps from overhearing, and the most certificates that it keeps for each.
+const MAX_OVERHEARD_BLOCKS: usize = 128;
+const MAX_OVERHEARD_CERTIFICATES: usize = 4;
+
+/// A block above the node's height, with aggregates that claim to finalize it. It is checked when its turn comes.
+pub struct OverheardBlock {
+    batches: Batches,
+    round: Round,
+    aggregates: Vec<Aggregate>,
+}
 
 /// A served object on its way in or out.
 pub struct ServeTransfer {
@@ -91,11 +105,42 @@ impl Node {
                 let known_count =
                     self.get_next_height().checked_sub(first_height).map_or(usize::MAX, |count| count as usize);
                 blocks.into_iter().skip(known_count).try_for_each(|block| self.commit_served_block(block));
+                self.commit_overheard_blocks();
             }
             Some(Ok(Served::Notarized(notarized))) if first_height == self.get_next_height() => {
                 self.adopt_notarized(*notarized)
             }
             _ => {}
+        }
+    }
+
+    /// Keeps the current proposal if it is ahead of this node and `aggregate` may be its certificate. Catching up then
+    /// needs only the blocks from before the node returned.
+    pub(super) fn overhear_certificate(&mut self, aggregate: Aggregate) -> Option<()> {
+        let body_transfer =
+            self.height_state.body_transfer.as_ref().filter(|body| body.height > self.get_next_height())?;
+        let (height, proposal) = (body_transfer.height, &body_transfer.proposal);
+        if self.overheard_blocks.get(&height).is_none_or(|block| block.round != proposal.round) {
+            let body: Body = decode(body_transfer.assembler.object()?).ok()?;
+            let batches = Batches::new(body.batches.to_block(height, &proposal.get_excluded_depots(&body)).batches);
+            self.overheard_blocks
+                .insert(height, OverheardBlock { batches, round: proposal.round, aggregates: Vec::new() });
+        }
+        let aggregates = &mut self.overheard_blocks.get_mut(&height)?.aggregates;
+        if aggregates.len() < MAX_OVERHEARD_CERTIFICATES && !aggregates.contains(&aggregate) {
+            aggregates.push(aggregate);
+        }
+        (self.overheard_blocks.len() > MAX_OVERHEARD_BLOCKS).then(|| drop(self.overheard_blocks.pop_first()))
+    }
+
+    fn commit_overheard_blocks(&mut self) {
+        self.overheard_blocks = self.overheard_blocks.split_off(&self.get_next_height());
+        while let Some(OverheardBlock { batches, round, aggregates }) =
+            self.overheard_blocks.remove(&self.get_next_height())
+        {
+            aggregates.into_iter().find_map(|aggregate| {
+                self.commit_served_block(ServedBlock { batches: batches.clone(), round, aggregate })
+            });
         }
     }
 

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use rand::seq::SliceRandom;
 use slotledger_crypto::{NodeIndex, NodeSet, Signature};
 use slotledger_ledger::{Batch, EncodedEntry};
 
@@ -14,15 +13,13 @@ use crate::statement::get_batch_message;
 use crate::tally::Verifier;
 use crate::wire::{
     Appeal, CHUNK_OVERHEAD_BYTES, Chunk, Collect, Directive, EntryChunk, FRAME_OVERHEAD_BYTES, Frame, MAX_CHUNK_BYTES,
-    MissedWindows, SignedBatch, SizeClass, Step,
+    MissedWindows, SMALL_CHUNK_BYTES, SignedBatch, SizeClass, Step,
 };
 
 /// The bytes of entries that fit in an appeal.
 const APPEAL_ENTRY_BYTES: usize = 21;
 /// For this many blocks after an omission, a depot also uses open windows, since its own may be jammed.
 const OPEN_WINDOW_BLOCKS: u64 = 12;
-/// Relays forward chunks up to this size first, so that busy depots cannot crowd out the others.
-const SMALL_CHUNK_BYTES: usize = 32;
 
 #[derive(Default)]
 pub struct Collection {
@@ -152,15 +149,21 @@ impl Node {
         (!missed_windows.is_empty()).then_some(Frame::Missed(MissedWindows(missed_windows)))
     }
 
-    /// Forwards as many of the chunks that the leader missed as fit, in random order, so that relays differ.
+    /// Forwards as many of the chunks that the leader missed as fit.
     pub(super) fn build_forward(&mut self, window: &Window) -> Option<Frame> {
         let missed_windows = self.get_current_request(window)?;
         let mut chunks = vec![Vec::new(); missed_windows.len()];
         let mut room_bytes = window.payload_bytes.checked_sub(FRAME_OVERHEAD_BYTES + 2 + chunks.len())?;
         let find_chunk = |(index, number)| Some((index, self.collection.heard_chunks.get(&number)?));
         let mut heard: Vec<(usize, &Vec<u8>)> = missed_windows.iter().enumerate().filter_map(find_chunk).collect();
-        heard.shuffle(&mut self.rng);
-        heard.sort_by_key(|(_, chunk)| chunk.len() > SMALL_CHUNK_BYTES);
+        // Successive frames start at evenly spread chunks, by the golden ratio, so that they overlap little.
+        let frame_number = self.plan.as_ref()?.windows.partition_point(|other| other.start_us < window.start_us);
+        let first_index = (frame_number * 618 % 1000) * chunks.len() / 1000;
+        // With many frames to a round, a small chunk needs to be in only some of them.
+        let small_bytes: usize =
+            heard.iter().map(|(_, chunk)| chunk.len()).filter(|&bytes| bytes <= SMALL_CHUNK_BYTES).sum();
+        let prefers_small = frame_number % 3 != 0 || 4 * small_bytes < room_bytes;
+        heard.sort_by_key(|&(index, chunk)| ((chunk.len() > SMALL_CHUNK_BYTES) == prefers_small, index < first_index));
         for (index, chunk) in heard {
             // The length of a chunk of 128 bytes or more takes a second byte.
             if let Some(rest_bytes) = room_bytes.checked_sub(chunk.len() + chunk.len() / 128) {

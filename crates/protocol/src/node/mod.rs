@@ -13,7 +13,7 @@ mod status;
 mod transmit;
 mod voting;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -30,7 +30,7 @@ use crate::queue::Queue;
 use crate::ring::{LEAD_US, Ring, SLOT_US, get_slot};
 use crate::tally::Verifier;
 use crate::{BlockStore, Counters, Event, Options, Output, Setup, SubmitError, Ticket, Write, WriteId};
-use catch_up::ServeTransfer;
+use catch_up::{OverheardBlock, ServeTransfer};
 use collection::Collection;
 use commit::LastCommit;
 use election::Election;
@@ -98,6 +98,7 @@ pub struct Node {
     height_state: HeightState,
     last_commit: LastCommit,
     serve_transfer: Option<ServeTransfer>,
+    overheard_blocks: BTreeMap<u64, OverheardBlock>,
 
     outputs: VecDeque<Output>,
     last_write_id: WriteId,
@@ -154,6 +155,7 @@ impl Node {
             collection: Collection::default(),
             appeals: Appeals::default(),
             serve_transfer: None,
+            overheard_blocks: BTreeMap::new(),
             outputs: VecDeque::new(),
             last_write_id: 0,
             synced_id: 0,

@@ -41,7 +41,8 @@ pub struct HeightState {
 /// A proposal's body on its way in.
 pub struct BodyTransfer {
     pub height: u64,
-    checksum: [u8; 8],
+    /// The latest proposal of the body.
+    pub proposal: Proposal,
     pub assembler: Assembler,
     /// When the body was first proposed, unless its leader inherited it.
     pub proposed_us: Option<i64>,
@@ -107,14 +108,17 @@ impl Node {
 
     pub(super) fn follow_vote(&mut self, directive: &Directive, proposal: &Proposal, transfer: &Transfer) {
         let (height, checksum) = (directive.height, proposal.body_checksum);
-        let previous =
-            self.height_state.body_transfer.take().filter(|body| (body.height, body.checksum) == (height, checksum));
+        let previous = self
+            .height_state
+            .body_transfer
+            .take()
+            .filter(|body| (body.height, body.proposal.body_checksum) == (height, checksum));
         let body_transfer = match previous {
             Some(body)
                 if body.assembler.has_shape(transfer)
                     && (body.assembler.object().is_some() || body.assembler.origin() == directive.leader) =>
             {
-                body
+                BodyTransfer { proposal: proposal.clone(), ..body }
             }
             _ => {
                 let mut assembler = Assembler::new(directive.leader, transfer, Some(checksum));
@@ -125,7 +129,12 @@ impl Node {
                     assembler.set_object(object);
                 }
                 let is_new = previous.is_none() && proposal.justification == Justification::None;
-                BodyTransfer { height, checksum, assembler, proposed_us: is_new.then_some(self.now_us) }
+                BodyTransfer {
+                    height,
+                    proposal: proposal.clone(),
+                    assembler,
+                    proposed_us: is_new.then_some(self.now_us),
+                }
             }
         };
         self.height_state.body_transfer = Some(body_transfer);

@@ -9,6 +9,9 @@ use super::{WireError, decode, encode};
 /// The most bytes of entries and signature in one chunk. A relay can forward such a chunk in one frame.
 pub const MAX_CHUNK_BYTES: usize = 200;
 
+/// Relays forward chunks up to this size first, so that busy depots cannot crowd out the others.
+pub const SMALL_CHUNK_BYTES: usize = 32;
+
 const CLASS_BYTES: [usize; 16] = [0, 5, 9, 14, 19, 27, 38, 57, 76, 102, 140, 200, 400, 800, 1600, 3200];
 
 /// A byte count on a roughly geometric scale of 16 steps.

@@ -5,7 +5,7 @@ use slotledger_crypto::{Aggregate, NodeIndex, NodeSet, Signature};
 use slotledger_voting::Round;
 
 use super::fields::{CompactAggregate, node_set, signature};
-use super::{FRAME_OVERHEAD_BYTES, SizeClass};
+use super::{Body, FRAME_OVERHEAD_BYTES, SizeClass};
 use crate::StepKind;
 use crate::ring::{BYTE_US, MAX_PAYLOAD_BYTES};
 
@@ -210,6 +210,15 @@ pub struct Proposal {
 }
 
 impl Proposal {
+    /// Returns the depots whose batches in `body` are not part of the proposed block.
+    pub fn get_excluded_depots(&self, body: &Body) -> NodeSet {
+        match &self.justification {
+            Justification::None => NodeSet::new(),
+            Justification::Acknowledged { aggregate, .. } => body.get_unsigned_depots().difference(&aggregate.signers),
+            Justification::Notarized(notarization) => notarization.excluded_depots,
+        }
+    }
+
     /// Returns whether the proposal carries its own round's notarization, and so asks for finalize votes.
     pub fn is_notarized(&self) -> bool {
         matches!(&self.justification, Justification::Notarized(notarization) if notarization.round == self.round)
