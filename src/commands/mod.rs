@@ -7,6 +7,7 @@ mod completions;
 mod demo;
 mod export;
 mod genesis;
+mod hostile_node;
 mod import;
 mod keygen;
 mod medium;
@@ -27,6 +28,8 @@ pub enum Command {
     Demo(demo::Arguments),
     Cluster(cluster::Arguments),
     Node(node::Arguments),
+    #[command(hide = true)]
+    HostileNode(hostile_node::Arguments),
     Medium(medium::Arguments),
     Keygen(keygen::Arguments),
     Genesis(genesis::Arguments),
@@ -51,6 +54,7 @@ impl Command {
             Self::Demo(arguments) => demo::run(arguments),
             Self::Cluster(arguments) => cluster::run(arguments),
             Self::Node(arguments) => node::run(arguments),
+            Self::HostileNode(arguments) => hostile_node::run(arguments),
             Self::Medium(arguments) => medium::run(arguments),
             Self::Keygen(arguments) => keygen::run(arguments),
             Self::Genesis(arguments) => genesis::run(arguments),

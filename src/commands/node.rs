@@ -17,13 +17,19 @@ pub struct Arguments {
     log_level: Level,
 }
 
+impl Arguments {
+    pub fn load_config_and_start_log(&self) -> anyhow::Result<Config> {
+        let config = Config::load(&self.config_path)?;
+        tracing_subscriber::fmt()
+            .json()
+            .flatten_event(true)
+            .with_max_level(self.log_level)
+            .with_writer(io::stderr)
+            .init();
+        Ok(config)
+    }
+}
+
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let config = Config::load(&arguments.config_path)?;
-    tracing_subscriber::fmt()
-        .json()
-        .flatten_event(true)
-        .with_max_level(arguments.log_level)
-        .with_writer(io::stderr)
-        .init();
-    Ok(slotledger_node::run(config)?)
+    Ok(slotledger_node::run(arguments.load_config_and_start_log()?)?)
 }

@@ -27,3 +27,12 @@ pub fn select_coalition<'a>(
     let colludes = |kind: &FaultKind| matches!(kind, FaultKind::Byzantine(strategy) if *strategy != Strategy::Silent);
     active_faults.filter(|(kind, _)| colludes(kind)).flat_map(|(_, nodes)| nodes).copied().chain([node]).collect()
 }
+
+/// Returns the kind of the last of `active_faults` that makes `node` hostile, and its position in that fault's nodes.
+pub fn find_hostile_fault<'a>(
+    node: NodeIndex,
+    active_faults: impl Iterator<Item = (&'a FaultKind, &'a [NodeIndex])>,
+) -> Option<(&'a FaultKind, usize)> {
+    let hostile_faults = active_faults.filter(|(kind, _)| kind.is_hostile());
+    hostile_faults.filter_map(|(kind, nodes)| Some((kind, nodes.iter().position(|&other| other == node)?))).last()
+}

@@ -12,4 +12,4 @@ mod leading;
 mod strategies;
 
 pub use adversary::{Adversary, Transmission};
-pub use identity::{Identity, select_coalition};
+pub use identity::{Identity, find_hostile_fault, select_coalition};

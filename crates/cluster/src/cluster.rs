@@ -14,6 +14,7 @@ use slotledger_node::{Config, Role};
 
 use crate::ceremony::NODE_CONFIG_FILE;
 use crate::files::{Access, format_json, read_toml, replace_file};
+use crate::hostile::{ASSIGNMENT_FILE, write_assignment};
 use crate::ports::{choose_node_addresses, get_loopback_address};
 use crate::process::NodeProcess;
 use crate::{ClusterDirectory, Manifest, ManifestNode};
@@ -167,6 +168,17 @@ impl Cluster {
         let process = &mut self.processes[usize::from(index)];
         process.start()?;
         self.manifest.nodes[usize::from(index)].pid = process.get_process_id();
+        Ok(())
+    }
+
+    /// Makes the node at `index` run as a `hostile-node`, with no fault yet, from its next start on.
+    pub(crate) fn enable_hostile_faults(&mut self, index: NodeIndex) -> anyhow::Result<()> {
+        let node_directory = self.directory.get_node_directory(index);
+        write_assignment(&node_directory, None)?;
+        let command = &mut self.manifest.nodes[usize::from(index)].command;
+        command[1] = "hostile-node".to_owned();
+        command.extend(["--fault".to_owned(), node_directory.join(ASSIGNMENT_FILE).display().to_string()]);
+        self.processes[usize::from(index)].set_command(command.clone());
         Ok(())
     }
 

@@ -3,11 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::PathBuf;
 
-use anyhow::bail;
+use slotledger_adversary::{find_hostile_fault, select_coalition};
 use slotledger_crypto::NodeIndex;
 use slotledger_scenario::{Fault, FaultKind, FaultNodes, Strategy};
 
 use crate::Cluster;
+use crate::ceremony::NODE_CONFIG_FILE;
+use crate::hostile::{Assignment, write_assignment};
 
 /// The number of nodes that are asked who leads.
 const LEADER_SAMPLE_SIZE: usize = 9;
@@ -27,15 +29,19 @@ pub(crate) struct FaultSchedule<'a> {
     events: VecDeque<(i64, Event, usize)>,
     active_faults: BTreeSet<usize>,
     fault_nodes: Vec<Vec<NodeIndex>>,
+    /// The last assignment written for each node that may become hostile.
+    assignments: BTreeMap<NodeIndex, Option<Assignment>>,
 }
 
 impl<'a> FaultSchedule<'a> {
-    pub(crate) fn new(faults: &'a [Fault]) -> anyhow::Result<Self> {
+    /// Schedules `faults` on `cluster`, whose nodes must not be started yet.
+    pub(crate) fn new(faults: &'a [Fault], cluster: &mut Cluster) -> anyhow::Result<Self> {
+        let hostile_faults = faults.iter().filter(|fault| fault.kind.is_hostile() && !is_power_off(&fault.kind));
+        let assignments: BTreeMap<_, _> =
+            hostile_faults.flat_map(|fault| list_possible_nodes(fault, cluster)).map(|node| (node, None)).collect();
+        assignments.keys().try_for_each(|&node| cluster.enable_hostile_faults(node))?;
         let mut events = Vec::new();
         for (index, fault) in faults.iter().enumerate() {
-            if fault.kind.is_hostile() && !is_power_off(&fault.kind) {
-                bail!("faults[{index}]: real processes do not support {:?}", fault.kind);
-            }
             events.push((fault.at_us, Event::Start, index));
             events.extend(fault.until_us.map(|until_us| (until_us, Event::End, index)));
             if let FaultKind::Rollback { snapshot_at_us } = fault.kind {
@@ -44,7 +50,7 @@ impl<'a> FaultSchedule<'a> {
         }
         events.sort_unstable();
         let fault_nodes = vec![Vec::new(); faults.len()];
-        Ok(Self { faults, events: events.into(), active_faults: BTreeSet::new(), fault_nodes })
+        Ok(Self { faults, events: events.into(), active_faults: BTreeSet::new(), fault_nodes, assignments })
     }
 
     pub(crate) fn next_event_us(&self) -> Option<i64> {
@@ -65,12 +71,31 @@ impl<'a> FaultSchedule<'a> {
                 Event::End => drop(self.active_faults.remove(&index)),
             }
         }
+        self.update_assignments(cluster)?;
         let partitions: Vec<_> = self.get_active_node_lists(|kind| *kind == FaultKind::Partition).cloned().collect();
         cluster.medium().set_partitions(&partitions);
         for node in cluster.get_node_indexes() {
             if !self.is_node_hit(node, is_power_off) {
                 cluster.start_node(node)?;
                 cluster.set_node_paused(node, self.is_node_hit(node, |kind| *kind == FaultKind::Pause))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives each node the behaviour of its last active hostile fault.
+    fn update_assignments(&mut self, cluster: &Cluster) -> anyhow::Result<()> {
+        let active_faults =
+            self.active_faults.iter().map(|&index| (&self.faults[index].kind, &self.fault_nodes[index][..]));
+        let get_config_path = |node| cluster.directory().get_node_directory(node).join(NODE_CONFIG_FILE);
+        for (&node, written) in &mut self.assignments {
+            let assignment = find_hostile_fault(node, active_faults.clone()).map(|(kind, position)| {
+                let others = select_coalition(node, active_faults.clone()).iter().filter(|&other| other != node);
+                Assignment { kind: kind.clone(), position, coalition_configs: others.map(get_config_path).collect() }
+            });
+            if assignment != *written {
+                write_assignment(&cluster.directory().get_node_directory(node), assignment.as_ref())?;
+                *written = assignment;
             }
         }
         Ok(())
@@ -86,11 +111,7 @@ impl<'a> FaultSchedule<'a> {
     }
 
     fn take_snapshots(&self, cluster: &mut Cluster, index: usize) -> anyhow::Result<()> {
-        let nodes = match &self.faults[index].nodes {
-            FaultNodes::Listed(nodes) => nodes.clone(),
-            // Any node may lead by the time that the fault starts.
-            FaultNodes::Proposer => cluster.get_node_indexes().collect(),
-        };
+        let nodes = list_possible_nodes(&self.faults[index], cluster);
         nodes.into_iter().try_for_each(|node| cluster.back_up_node(node, &get_snapshot_directory(cluster, index, node)))
     }
 
@@ -118,6 +139,14 @@ impl<'a> FaultSchedule<'a> {
 /// Returns whether the fault's nodes have no process while it lasts.
 fn is_power_off(kind: &FaultKind) -> bool {
     kind.loses_disk() || matches!(kind, FaultKind::Crash | FaultKind::Byzantine(Strategy::Silent))
+}
+
+fn list_possible_nodes(fault: &Fault, cluster: &Cluster) -> Vec<NodeIndex> {
+    match &fault.nodes {
+        FaultNodes::Listed(nodes) => nodes.clone(),
+        // Any node may lead by the time that the fault starts.
+        FaultNodes::Proposer => cluster.get_node_indexes().collect(),
+    }
 }
 
 fn get_snapshot_directory(cluster: &Cluster, fault_index: usize, node: NodeIndex) -> PathBuf {

@@ -9,6 +9,7 @@ mod cluster;
 mod directory;
 mod faults;
 pub mod files;
+mod hostile;
 mod manifest;
 mod play;
 mod ports;
@@ -19,6 +20,7 @@ mod usage;
 
 pub use cluster::{Cluster, ClusterOptions};
 pub use directory::ClusterDirectory;
+pub use hostile::HostileLink;
 pub use manifest::{Manifest, ManifestNode};
 pub use play::play_scenario;
 pub use ports::find_free_addresses;

@@ -23,8 +23,8 @@ pub fn play_scenario(
     options: &ClusterOptions,
     mut report_progress: impl FnMut(i64, &[EntryRow]) -> anyhow::Result<()>,
 ) -> anyhow::Result<RunRecord> {
-    let mut schedule = FaultSchedule::new(&scenario.faults)?;
     let mut cluster = Cluster::start_medium(directory.clone(), options)?;
+    let mut schedule = FaultSchedule::new(&scenario.faults, &mut cluster)?;
     let clock = ChannelClock::new(&cluster)?;
     schedule.apply_events(&mut cluster, 0)?;
     let traffic = Traffic::start(&cluster, &scenario.workload)?;

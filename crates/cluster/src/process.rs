@@ -25,6 +25,11 @@ impl NodeProcess {
         Self { command, log_path, child: None, is_paused: false }
     }
 
+    /// Sets the command of later starts.
+    pub(crate) fn set_command(&mut self, command: Vec<String>) {
+        self.command = command;
+    }
+
     pub(crate) fn get_process_id(&self) -> Option<u32> {
         self.child.as_ref().map(Child::id)
     }

@@ -37,7 +37,7 @@ struct Session {
 struct CoreState {
     core: Node,
     link: Box<dyn Link>,
-    /// The earlier of the core's and the link's next timer.
+    /// The time of the next timer.
     deadline_us: i64,
 }
 
@@ -101,9 +101,8 @@ impl Driver {
         while !self.is_stopping() {
             let now_us = session.radio.read_clock_us();
             if now_us >= state.deadline_us {
-                if now_us >= state.core.next_timer_us() {
-                    state.core.handle_timer(now_us);
-                }
+                let CoreState { core, link, .. } = &mut *state;
+                link.fire_timer(core, now_us);
                 self.try_drain_outputs(session, &mut state)?;
             }
             let timeout = session.radio.get_wall_time_until(state.deadline_us).min(STOP_CHECK_INTERVAL);
@@ -168,10 +167,10 @@ impl Driver {
         batch.ledger = batch.has_commit().then(|| core.ledger().clone());
         self.write_queue.push_batch(batch);
         for (start_us, payload) in frames {
-            link.send_frame(core, &session.radio, start_us, payload)?;
+            link.send_frame(core, &session.radio, start_us, &payload)?;
         }
-        let link_timer_us = link.flush_frames(core, &session.radio)?.unwrap_or(i64::MAX);
-        let next_deadline_us = core.next_timer_us().min(link_timer_us);
+        link.flush_frames(&session.radio)?;
+        let next_deadline_us = link.next_timer_us(core);
         if next_deadline_us < std::mem::replace(deadline_us, next_deadline_us) {
             session.deadline_advanced.notify_one();
         }

@@ -12,20 +12,26 @@ pub trait Link: Send {
         core.handle_frame(now_us, frame_start_us, payload);
     }
 
-    /// Sends a frame that the core emitted.
-    fn send_frame(
-        &mut self,
-        _core: &mut Node,
-        radio: &UdpRadio,
-        start_us: i64,
-        payload: Vec<u8>,
-    ) -> Result<(), RadioError> {
-        radio.transmit(start_us, &payload)
+    /// Does the work that is due at `now_us`.
+    fn fire_timer(&mut self, core: &mut Node, now_us: i64) {
+        if now_us >= core.next_timer_us() {
+            core.handle_timer(now_us);
+        }
     }
 
-    /// Sends the link's own frames, and returns the time by which to call this again. It also runs after every input.
-    fn flush_frames(&mut self, _core: &mut Node, _radio: &UdpRadio) -> Result<Option<i64>, RadioError> {
-        Ok(None)
+    /// Returns the time at which [`Link::fire_timer`] is next due.
+    fn next_timer_us(&self, core: &Node) -> i64 {
+        core.next_timer_us()
+    }
+
+    /// Sends a frame that the core emitted.
+    fn send_frame(&mut self, _core: &Node, radio: &UdpRadio, start_us: i64, payload: &[u8]) -> Result<(), RadioError> {
+        radio.transmit(start_us, payload)
+    }
+
+    /// Sends the link's own frames. It runs after every input.
+    fn flush_frames(&mut self, _radio: &UdpRadio) -> Result<(), RadioError> {
+        Ok(())
     }
 }
 

@@ -24,7 +24,7 @@ pub struct Fault {
 }
 
 /// What a fault does to its nodes.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum FaultKind {
     /// A power cut: memory, clock and unsynced writes are lost.
     Crash,

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use rand::Rng;
-use slotledger_adversary::{Adversary, Identity, select_coalition};
+use slotledger_adversary::{Adversary, Identity, find_hostile_fault, select_coalition};
 use slotledger_crypto::NodeIndex;
 use slotledger_scenario::{Fault, FaultKind, FaultNodes, to_seconds};
 
@@ -121,9 +121,7 @@ impl Simulation<'_> {
             link_key: self.world.link_key.clone(),
             scheme: self.world.scheme.clone(),
         };
-        let adversary = (self.get_active_faults().filter(|(kind, _)| kind.is_hostile()))
-            .filter_map(|(kind, nodes)| Some((kind, nodes.iter().position(|&other| other == node)?)))
-            .last()
+        let adversary = find_hostile_fault(node, self.get_active_faults())
             .and_then(|(kind, position)| Adversary::new(kind, position, identity, seed));
         self.hosts[usize::from(node)].set_adversary(&mut self.world, adversary);
     }

@@ -1,0 +1,23 @@
+//! `slotledger hostile-node`.
+
+use std::path::PathBuf;
+
+use slotledger_cluster::HostileLink;
+use slotledger_node::{Server, wait_for_signal};
+
+/// Run a node that a scenario can make hostile; only `cluster run` starts it
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Arguments {
+    #[command(flatten)]
+    node: super::node::Arguments,
+    /// The JSON file that names the node's current fault
+    #[arg(long = "fault", value_name = "FILE")]
+    assignment_path: PathBuf,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let config = arguments.node.load_config_and_start_log()?;
+    let link = HostileLink::new(config.clone(), arguments.assignment_path)?;
+    Ok(Server::open(config)?.run_until(Box::new(link), wait_for_signal())?)
+}
