@@ -3,7 +3,7 @@
 use slotledger_crypto::Signature;
 use slotledger_ledger::{Batch, EncodedEntry, Entry, Line};
 use slotledger_protocol::statement::get_batch_message;
-use slotledger_protocol::wire::{Chunk, EntryChunk, FRAME_OVERHEAD_BYTES, MAX_CHUNK_BYTES, Step};
+use slotledger_protocol::wire::{CHUNK_OVERHEAD_BYTES, Chunk, EntryChunk, MAX_CHUNK_BYTES, Step};
 
 use crate::context::{Context, Turn};
 
@@ -31,8 +31,7 @@ pub fn fill_chunk(
     is_signed: bool,
 ) -> EntryChunk {
     let offset = if is_signed { 0 } else { offset };
-    let header_bytes =
-        FRAME_OVERHEAD_BYTES + Chunk::Entries(EntryChunk { offset, ..Default::default() }).to_bytes().len();
+    let header_bytes = CHUNK_OVERHEAD_BYTES + if offset > 0 { Chunk::OFFSET_BYTES } else { 0 };
     let room_bytes = turn.payload_bytes.saturating_sub(header_bytes).min(MAX_CHUNK_BYTES);
     let entry_bytes = room_bytes.saturating_sub(if is_signed { Signature::BYTES } else { 0 });
     let entries = vec![entry.clone(); (entry_bytes / entry.as_bytes().len()).min(max_count)];

@@ -21,6 +21,8 @@ pub struct Censor {
     victims: NodeSet,
     /// The depot of each chunk window of the current collection.
     window_depots: BTreeMap<u16, NodeIndex>,
+    /// The windows that this node, as leader, last asked the relays for.
+    missed_windows: NodeSet,
     /// The height of this node's first plan as leader.
     first_led_height: Option<u64>,
 }
@@ -35,8 +37,7 @@ impl Censor {
     }
 
     fn truncate_forwarded(&self, context: &Context, chunks: &mut [Vec<u8>]) {
-        let Some(Step::Collect(collect)) = context.node.plan().map(Plan::step) else { return };
-        for (number, bytes) in collect.missed_windows.iter().zip(chunks) {
+        for (number, bytes) in self.missed_windows.iter().zip(chunks) {
             if self.window_depots.get(&number).is_some_and(|&depot| self.victims.contains(depot))
                 && let Ok(chunk) = Chunk::from_bytes(bytes)
             {
@@ -61,6 +62,9 @@ impl Strategy for Censor {
     }
 
     fn use_turn(&mut self, context: &mut Context, turn: &Turn, frame: Frame) {
+        if let Frame::Missed(missed) = &frame {
+            self.missed_windows = missed.0;
+        }
         let mut receivers = context.node.ledger().committee().members();
         let leader = context.get_directive().map(|directive| directive.leader);
         let is_relayed = matches!(frame, Frame::Directive(_) | Frame::Symbol(_) | Frame::Token(_));
