@@ -2,9 +2,10 @@
 
 mod fixture;
 
+use std::process::{Command, Stdio};
 use std::time::Instant;
 
-use fixture::{TIMEOUT, TestCluster, commit_entry, get_stock, wait_until};
+use fixture::{TIMEOUT, TestCluster, commit_entry, expect_failure, get_stock, wait_until};
 use serde_json::{Value, json};
 use slotledger_client::{EntryReply, EntryStatus};
 use slotledger_crypto::NodeIndex;
@@ -92,4 +93,29 @@ fn retry_after_a_wiped_or_rolled_back_disk_never_applies_twice() {
         expected_stock += 1000;
         assert_eq!(get_stock(&client, 1, "rice"), expected_stock);
     }
+}
+
+#[test]
+fn failed_write_stops_the_node_and_loses_no_accepted_entry() {
+    let mut cluster = TestCluster::start(4);
+    cluster.kill_node(0).unwrap();
+    // With SIGXFSZ ignored, a write past the file size limit of 1 MiB fails with an error, as on a failing disk.
+    let mut command = Command::new("sh");
+    command.args(["-c", r#"trap '' XFSZ; ulimit -f 2048; exec "$@""#, "sh"]).args(&cluster.manifest().nodes[0].command);
+    let mut process = command.stderr(Stdio::piped()).spawn().unwrap();
+    let client = cluster.get_client(0);
+    let mut accepted_count = 0;
+    wait_until("the node stops", || {
+        while client.submit_entry(&accepted_count.to_string(), &create_receipt(1), 0).is_ok() {
+            accepted_count += 1;
+        }
+        process.try_wait().unwrap()
+    });
+    expect_failure(process.wait_with_output().unwrap(), "a disk operation failed");
+    assert!(accepted_count > 0);
+
+    cluster.start_node(0).unwrap();
+    (0..accepted_count).for_each(|id| drop(await_commits(&cluster, &[0], &id.to_string())));
+    let height = commit_entry(&client, &accepted_count.to_string(), &create_receipt(1)).height.unwrap();
+    assert_eq!(cluster.get_stock(1, 0, "rice", height), OPENING_RICE + accepted_count + 1);
 }

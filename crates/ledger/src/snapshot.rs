@@ -1,11 +1,13 @@
 //! The full state as bytes.
 
+use std::io;
+
 use slotledger_crypto::Digest;
 
 use crate::{
     DecodeError, Genesis, Header, Ledger,
     block::take_value,
-    state::{State, Trie, append_value},
+    state::{State, Trie, encode_value},
 };
 
 const FORMAT_VERSION: u8 = 1;
@@ -31,9 +33,14 @@ impl Ledger {
     /// Returns the versioned encoding of the whole state. Equal ledgers give equal bytes.
     pub fn to_snapshot(&self) -> Vec<u8> {
         let mut output = Vec::new();
-        append_value(&(FORMAT_VERSION, self.chain_id, self.block_hash(), self.header), &mut output);
-        self.state.trie.write_to(&mut output);
+        self.write_snapshot(&mut output).expect("writing to a vector cannot fail");
         output
+    }
+
+    /// Writes [`Ledger::to_snapshot`] in small pieces, without holding it in memory. `output` should be buffered.
+    pub fn write_snapshot(&self, output: &mut impl io::Write) -> io::Result<()> {
+        output.write_all(&encode_value(&(FORMAT_VERSION, self.chain_id, self.block_hash(), self.header)))?;
+        self.state.trie.write_to(output)
     }
 
     /// Decodes the output of [`Ledger::to_snapshot`] and checks it against the state root and block hash in it.

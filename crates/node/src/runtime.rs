@@ -9,7 +9,7 @@ use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
 use slotledger_crypto::Scheme;
-use slotledger_ledger::{Genesis, Ledger};
+use slotledger_ledger::Ledger;
 use slotledger_protocol::{Options, Setup, Ticket};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, watch};
@@ -36,7 +36,6 @@ pub(crate) struct View {
 /// The state that the threads share.
 pub(crate) struct Shared {
     pub config: Config,
-    pub genesis: Genesis,
     pub view: watch::Sender<View>,
     /// The HTTP thread's connection.
     pub reader: Mutex<Reader>,
@@ -49,7 +48,21 @@ pub(crate) struct Shared {
 
 /// Runs an honest node until SIGTERM, SIGINT or a failure.
 pub fn run(config: Config) -> Result<(), NodeError> {
+    configure_allocator();
     Server::open(config)?.run_until(Box::new(DirectLink), wait_for_signal())
+}
+
+/// Makes glibc keep one heap for all threads, and return large buffers to the system.
+///
+/// The state is copied on write by whichever thread runs the core. With a heap for each thread, each heap grows
+/// towards the size of the whole state. See `journal/node-memory.md`.
+fn configure_allocator() {
+    // SAFETY: `mallopt` takes no pointers and locks the allocator's state.
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    unsafe {
+        libc::mallopt(libc::M_ARENA_MAX, 1);
+        libc::mallopt(libc::M_MMAP_THRESHOLD, 128 * 1024);
+    }
 }
 
 /// Completes when the process receives SIGTERM or SIGINT. It is meant for [`Server::run_until`].
@@ -110,7 +123,6 @@ impl Server {
         let write_queue = Arc::new(WriteQueue::new());
         let shared = Arc::new(Shared {
             config,
-            genesis,
             view: watch::Sender::new(View { ledger: ledger.into(), is_recovered: false, last_ticket }),
             reader: Mutex::new(reader),
             admission: Admission::new(last_ticket),

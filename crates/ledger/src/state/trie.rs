@@ -4,11 +4,10 @@
 //! highest digit in which its keys differ. Keys are not hashed, so ranges can be scanned and neighbouring keys share
 //! a leaf; the depth is still at most the number of digits. An update copies and rehashes only the paths it touches.
 
-use std::{fmt, sync::Arc};
+use std::{fmt, io, sync::Arc};
 
 use slotledger_crypto::Digest;
 
-use super::append_value;
 use crate::DecodeError;
 
 /// The key of a record.
@@ -23,6 +22,8 @@ const CHILD_COUNT: usize = 1 << DIGIT_BITS;
 const MAX_LEAF_RECORDS: usize = 64;
 /// With this limit, one leaf is about one BLAKE3 chunk, and a large value is never rehashed for a neighbour's change.
 const MAX_LEAF_VALUE_BYTES: usize = 960;
+/// The longest varints of a key and of a length.
+const MAX_RECORD_PREFIX_BYTES: usize = 19 + 10;
 /// Branch hashes use BLAKE3's keyed mode, which separates them from leaf hashes without a third compression.
 const BRANCH_HASH_KEY: &[u8; 32] = b"slotledger/1/state trie branch..";
 
@@ -39,7 +40,7 @@ struct Node {
 }
 
 enum Body {
-    /// The records, as written by [`append_records`]. The hash covers exactly these bytes.
+    /// The records, as written by [`write_records`]. The hash covers exactly these bytes.
     Leaf(Box<[u8]>),
     /// At least two subtrees, by the digit at bit `shift`. Their keys agree in all higher bits.
     Branch { shift: u32, children: Children },
@@ -74,10 +75,9 @@ impl Trie {
         Self(update_node(self.0.as_ref(), writes))
     }
 
-    /// Appends all records to `output`.
-    pub fn write_to(&self, output: &mut Vec<u8>) {
-        output.reserve(self.0.as_ref().map_or(0, |node| node.value_bytes + 3 * node.record_count));
-        append_records(self.iter_from(0), output);
+    /// Writes all records to `output`.
+    pub fn write_to(&self, output: &mut impl io::Write) -> io::Result<()> {
+        write_records(self.iter_from(0), output)
     }
 
     /// Rebuilds a trie from the output of [`Trie::write_to`].
@@ -103,17 +103,19 @@ impl fmt::Debug for Trie {
     }
 }
 
-/// Appends, for each record, the number of keys skipped since the previous record and the length-prefixed value.
-fn append_records<'a>(records: impl Iterator<Item = Record<'a>>, output: &mut Vec<u8>) {
+/// Writes, for each record, the number of keys skipped since the previous record and the length-prefixed value.
+fn write_records<'a>(records: impl Iterator<Item = Record<'a>>, output: &mut impl io::Write) -> io::Result<()> {
     let mut next_key = 0;
+    let mut prefix = [0; MAX_RECORD_PREFIX_BYTES];
     for (key, value) in records {
-        append_value(&(key - next_key, value.len()), output);
-        output.extend_from_slice(value);
+        output.write_all(postcard::to_slice(&(key - next_key, value.len()), &mut prefix).expect("the prefix fits"))?;
+        output.write_all(value)?;
         next_key = key + 1;
     }
+    Ok(())
 }
 
-/// Reads the output of [`append_records`]. It stops before a malformed record.
+/// Reads the output of [`write_records`]. It stops before a malformed record.
 struct Records<'a> {
     bytes: &'a [u8],
     next_key: Key,
@@ -233,7 +235,7 @@ fn build_node(records: &[Record]) -> Option<Arc<Node>> {
         return join_children(shift, split_by_digit(records, shift).map(build_node));
     }
     let mut bytes = Vec::with_capacity(value_bytes + 3 * records.len() + size_of::<Key>());
-    append_records(records.iter().copied(), &mut bytes);
+    write_records(records.iter().copied(), &mut bytes).expect("writing to a vector cannot fail");
     let hash = blake3::hash(&bytes).into();
     Some(Arc::new(Node { hash, first_key, record_count: records.len(), value_bytes, body: Body::Leaf(bytes.into()) }))
 }
@@ -295,7 +297,7 @@ mod tests {
                 prop_assert_eq!(trie.root() == previous_trie.root(), expected == previous_expected);
                 prop_assert!(previous_trie.iter_from(0).eq(previous_expected));
                 let mut bytes = Vec::new();
-                trie.write_to(&mut bytes);
+                trie.write_to(&mut bytes).unwrap();
                 prop_assert_eq!(Trie::from_bytes(&bytes).unwrap().root(), trie.root());
             }
         }

@@ -7,6 +7,7 @@ use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use axum::{Extension, Json};
 use serde::{Deserialize, Serialize};
+use serde_json::json;
 use slotledger_ledger::{EntryKind, EntryRequest, Outcome};
 use slotledger_protocol::{SubmitError, Ticket};
 use tokio::time::Instant;
@@ -50,6 +51,8 @@ impl PartialSchema for SubmitRequest {
         };
         object.properties.extend(envelope.properties);
         object.required.extend(envelope.required);
+        object.examples =
+            vec![json!({"id": "till-2-0041", "kind": "issue", "item": "rice", "quantity": 5, "household": 17})];
         object.into()
     }
 }
@@ -219,7 +222,7 @@ pub(super) async fn submit_entry(
 }
 
 /// Get a submission
-#[utoipa::path(get, path = "/v1/entries/{id}", params(("id" = String, Path), WaitParameters, ReadParameters), responses(
+#[utoipa::path(get, path = "/v1/entries/{id}", params(("id" = String, Path, example = "till-2-0041"), WaitParameters, ReadParameters), responses(
     (status = 200, description = "The submission", body = SubmissionReply),
     (status = 404, description = "This node's disk has no such id"),
 ))]

@@ -1,9 +1,11 @@
 //! The endpoints that answer in every state of the node.
 
+use axum::body::Body;
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
-use axum::response::{IntoResponse, Response};
+use axum::response::IntoResponse;
 use axum::{Extension, Json};
+use tokio_util::io::ReaderStream;
 
 use super::SharedState;
 use super::auth::Session;
@@ -12,6 +14,7 @@ use super::problem::Problem;
 use super::reading::ReadParameters;
 use crate::status::NodeStatus;
 
+const CHUNK_BYTES: usize = 32 * 1024;
 const OPENMETRICS_MEDIA_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 /// Get the node's status
@@ -34,8 +37,11 @@ pub(super) async fn get_session(Extension(session): Extension<Session>) -> Json<
 
 /// Get the genesis file
 #[utoipa::path(get, path = "/v1/genesis", responses((status = 200, description = "The genesis", body = Object)))]
-pub(super) async fn get_genesis(State(shared): SharedState) -> Response {
-    Json(&shared.genesis).into_response()
+pub(super) async fn get_genesis(State(shared): SharedState) -> Result<impl IntoResponse, Problem> {
+    // With a household register the file has many megabytes, so it is streamed.
+    let file = tokio::fs::File::open(&shared.config.genesis_file).await;
+    let file = file.map_err(|error| Problem::unavailable(format!("cannot read genesis_file: {error}")))?;
+    Ok(([(CONTENT_TYPE, "application/json")], Body::from_stream(ReaderStream::with_capacity(file, CHUNK_BYTES))))
 }
 
 /// Get Prometheus metrics

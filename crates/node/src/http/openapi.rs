@@ -1,5 +1,6 @@
 //! The parts of the OpenAPI description that all operations share.
 
+use serde_json::Value;
 use utoipa::openapi::path::Operation;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
 use utoipa::openapi::{Content, Info, OpenApi, Ref, RefOr, Response};
@@ -29,7 +30,25 @@ pub(super) fn complete_description(mut description: OpenApi) -> String {
     components.schemas.insert(Problem::name().into(), Problem::schema());
     let api_paths = description.paths.paths.iter_mut().filter(|(path, _)| path.starts_with("/v1/"));
     api_paths.flat_map(|(_, item)| item.get.iter_mut().chain(&mut item.post)).for_each(add_error_responses);
-    description.to_json().expect("the description is serializable")
+    let mut json = serde_json::to_value(description).expect("the description is serializable");
+    describe_unsigned_integers(&mut json);
+    json.to_string()
+}
+
+/// Gives each unsigned integer its registered format, which utoipa spells `u-int32`, and an explicit maximum.
+fn describe_unsigned_integers(json: &mut Value) {
+    match json {
+        Value::Array(values) => values.iter_mut().for_each(describe_unsigned_integers),
+        Value::Object(object) => {
+            object.values_mut().for_each(describe_unsigned_integers);
+            let get_bit_count = || object.get("format")?.as_str()?.strip_prefix("u-int")?.parse::<u32>().ok();
+            if let Some(bit_count) = get_bit_count() {
+                object.insert("format".into(), format!("uint{bit_count}").into());
+                object.entry("maximum").or_insert((u64::MAX >> (u64::BITS - bit_count)).into());
+            }
+        }
+        _ => {}
+    }
 }
 
 fn add_error_responses(operation: &mut Operation) {

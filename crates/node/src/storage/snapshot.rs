@@ -3,7 +3,7 @@
 //! It is a file beside the database, so that writing megabytes of state never delays the sync of a vote.
 
 use std::fs::{self, File};
-use std::io::{ErrorKind, Write};
+use std::io::{BufWriter, ErrorKind, Write};
 use std::path::Path;
 
 use slotledger_crypto::NodeIndex;
@@ -13,6 +13,7 @@ use super::{Reader, StorageError, run_in_directory};
 
 const SNAPSHOT_FILE: &str = "state.snapshot";
 const TEMPORARY_FILE: &str = "state.snapshot.tmp";
+const BUFFER_BYTES: usize = 64 * 1024;
 /// The replay work after which a snapshot is due, in entries.
 const SNAPSHOT_INTERVAL_ENTRIES: usize = 30_000;
 /// Staggers the snapshots of nodes that share a disk.
@@ -49,9 +50,10 @@ impl SnapshotSchedule {
 /// Replaces the snapshot atomically. `ledger`'s last block must be durable.
 pub(crate) fn write_snapshot(directory: &Path, ledger: &Ledger) -> Result<(), StorageError> {
     run_in_directory(directory, || {
-        let mut file = File::create(directory.join(TEMPORARY_FILE))?;
-        file.write_all(&ledger.to_snapshot())?;
-        file.sync_all()?;
+        let mut output = BufWriter::with_capacity(BUFFER_BYTES, File::create(directory.join(TEMPORARY_FILE))?);
+        ledger.write_snapshot(&mut output)?;
+        output.flush()?;
+        output.get_ref().sync_all()?;
         fs::rename(directory.join(TEMPORARY_FILE), directory.join(SNAPSHOT_FILE))?;
         Ok(File::open(directory)?.sync_all()?)
     })?;
