@@ -79,6 +79,8 @@ enum Stage {
 
 /// The state of one candidacy and its term.
 pub struct Leader {
+    /// The result of [`Leader::plan_next_step`], until the node gives it a start time and signs it.
+    pub unsigned_directive: Option<Directive>,
     claim: Claim,
     stage: Stage,
     height: u64,
@@ -95,6 +97,7 @@ pub struct Leader {
 impl Leader {
     pub fn new(claim: Claim, last_commit_us: i64) -> Self {
         Self {
+            unsigned_directive: None,
             claim,
             stage: Stage::Electing { pass_count: 0 },
             height: 0,

@@ -8,19 +8,22 @@ use super::Node;
 use crate::Event;
 use crate::leader::Context;
 use crate::plan::{Plan, Purpose};
+use crate::proposal::Candidate;
 use crate::ring::{BYTE_US, LEAD_US};
 use crate::statement::get_directive_message;
 use crate::wire::{Directive, SignedDirective, Step};
 
 /// The time after a plan's end by which its last frame has reached the leader.
 const DELIVERY_US: i64 = 1_500;
-/// The time that the leader allows itself for verifying votes and building the next directive.
+/// The time that the leader allows itself for signing a directive and starting to follow it.
 const DECISION_US: i64 = 4_000;
 
 impl Node {
     /// Returns the time at which this node, if it leads, decides on the next step.
     pub(super) fn get_leader_decision_us(&self) -> Option<i64> {
-        self.leader.as_ref()?;
+        if self.leader.as_ref()?.unsigned_directive.is_some() {
+            return Some(self.now_us);
+        }
         Some(
             self.plan
                 .as_ref()
@@ -29,7 +32,16 @@ impl Node {
         )
     }
 
+    /// Decides on a step in one call and issues it in the next. Deciding verifies signatures, which takes from 2 ms to
+    /// 300 ms of real time, so a start time derived from the same `now_us` could be in the past.
     pub(super) fn lead_next_step(&mut self) {
+        match self.leader.as_mut().and_then(|leader| leader.unsigned_directive.take()) {
+            Some(directive) => self.issue_directive(directive),
+            None => self.decide_next_step(),
+        }
+    }
+
+    fn decide_next_step(&mut self) {
         let aggregate = self.sum_step_votes();
         let Some(mut leader) = self.leader.take() else { return };
         let is_elected = self.pacemaker.is_term_of(&leader.claim());
@@ -62,7 +74,17 @@ impl Node {
                     .map(|(object, block_count)| (object.len(), block_count))
             },
         });
-        if let Some(plan) = directive.and_then(|directive| self.sign_directive(directive)) {
+        let Some(directive) = directive else { return };
+        if let (Step::Vote { proposal, .. }, Some(body)) = (&directive.step, leader.get_body()) {
+            // This fills the verification cache, so that the leader's own vote does not delay the plan's first frames.
+            let _ = Candidate::evaluate(&self.ledger, &self.scheme, body.clone(), proposal);
+        }
+        leader.unsigned_directive = Some(directive);
+        self.leader = Some(leader);
+    }
+
+    fn issue_directive(&mut self, directive: Directive) {
+        if let (Some(mut leader), Some(plan)) = (self.leader.take(), self.sign_directive(directive)) {
             let (height, step, duration_us) =
                 (plan.signed.directive.height, plan.step().kind(), plan.end_us - plan.start_us);
             let window_count = plan.windows.iter().filter(|window| window.purpose == Purpose::Vote).count();
