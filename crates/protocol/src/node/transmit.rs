@@ -16,6 +16,9 @@ pub(super) const MIN_LEAD_US: i64 = 15_500;
 const COMMIT_RELAY_US: i64 = 700_000;
 /// One in this many owners with no token to pass on sends the term instead of a beacon.
 const TERM_RELAY_PERIOD: u32 = 3;
+/// After this long without a commit, half of the owners' frames are beacons whatever else there is to send. The nodes
+/// may be split between grids, and only beacons are readable from another grid.
+const STALL_BEACON_DELAY_US: i64 = 20_000_000;
 /// The number of open windows in which a node sends the same frame.
 const OPEN_WINDOW_PICKS: usize = 2;
 
@@ -35,6 +38,9 @@ impl Node {
 
     /// Chooses the most useful content for the owner's window (rule G2).
     fn build_owner_frame(&mut self, slot: u32) -> Frame {
+        if self.now_us - self.last_commit.time_us > STALL_BEACON_DELAY_US && self.rng.random_bool(0.5) {
+            return self.build_beacon(slot);
+        }
         if let Some(appeal) = self.build_own_appeal() {
             return appeal;
         }
