@@ -15,6 +15,7 @@ pub mod plan;
 pub mod proposal;
 mod queue;
 pub mod ring;
+pub mod rounds;
 pub mod statement;
 mod tally;
 pub mod wire;

@@ -46,6 +46,8 @@ pub struct Pacemaker {
     deadline_us: i64,
     /// The end of the time to finalize the first block that was notarized at this height, which may outlast the deadline.
     grace_end_us: Option<i64>,
+    /// The time credited for the size of this height's largest proposal.
+    body_allowance_us: i64,
     extra_allowance_us: i64,
     condemned_at_us: Option<i64>,
     /// The number of recent leaders that missed their deadline. Each lengthens the allowance by a quarter, since the
@@ -65,6 +67,7 @@ impl Pacemaker {
             active_until_us: now_us,
             deadline_us: now_us,
             grace_end_us: None,
+            body_allowance_us: 0,
             extra_allowance_us: 0,
             condemned_at_us: None,
             stress: 0,
@@ -102,10 +105,10 @@ impl Pacemaker {
 
     /// Returns the most time that a leader can save up.
     fn get_max_allowance_us(&self) -> i64 {
-        self.get_base_allowance_us() * (8 + 2 * (self.stress - 2).max(0)) / 4
+        self.get_base_allowance_us() * (7 + self.stress + (self.stress - 2).max(0)) / 4
     }
 
-    fn get_deadline_us(&self) -> i64 {
+    pub fn get_deadline_us(&self) -> i64 {
         self.deadline_us.max(self.grace_end_us.unwrap_or(i64::MIN))
     }
 
@@ -142,14 +145,22 @@ impl Pacemaker {
         self.deadline_us += credit_us;
     }
 
+    /// Credits the leader for a proposal of `entry_bytes` now, since it takes that time before it can commit.
+    pub fn record_proposal(&mut self, entry_bytes: usize) {
+        let credit_us = (ALLOWANCE_PER_BYTE_US * entry_bytes as i64 - self.body_allowance_us).max(0);
+        self.body_allowance_us += credit_us;
+        self.deadline_us += credit_us;
+    }
+
     /// Moves the deadline by what a block of `entry_bytes` may take, so a leader that is steadily slow runs out of time.
     pub fn record_commit(&mut self, now_us: i64, entry_bytes: usize) {
-        let work_us =
-            if entry_bytes == 0 { EMPTY_BLOCK_ALLOWANCE_US } else { ALLOWANCE_PER_BYTE_US * entry_bytes as i64 };
-        let earned_us = (self.get_base_allowance_us() + work_us) * (4 + self.stress) / 4;
-        let max_us = self.get_max_allowance_us().max(earned_us * 5 / 4);
-        self.deadline_us =
-            (self.deadline_us.max(now_us - self.get_base_allowance_us() / 2) + earned_us).min(now_us + max_us);
+        self.record_proposal(entry_bytes);
+        let work_us = if entry_bytes == 0 { EMPTY_BLOCK_ALLOWANCE_US } else { 0 };
+        let earned_us =
+            (self.get_base_allowance_us() + work_us) * (4 + self.stress) / 4 + self.body_allowance_us * self.stress / 4;
+        let earliest_us = self.deadline_us.max(now_us - self.get_base_allowance_us() / 2);
+        self.deadline_us = (earliest_us + earned_us).min(now_us + self.get_max_allowance_us());
+        self.body_allowance_us = 0;
         self.record_activity(now_us);
         (self.grace_end_us, self.extra_allowance_us, self.passed_turn_count) = (None, 0, 0);
         self.commit_count = (self.commit_count + 1) % COMMITS_PER_STRESS_STEP;
@@ -178,7 +189,7 @@ impl Pacemaker {
         {
             self.stress = (self.stress + 1).min(MAX_STRESS);
         }
-        self.term = Some(term);
+        (self.term, self.body_allowance_us) = (Some(term), 0);
         self.record_activity(now_us);
         self.deadline_us = now_us + self.get_max_allowance_us();
         (self.grace_end_us, self.condemned_at_us, self.extra_allowance_us, self.passed_turn_count) = (None, None, 0, 0);
@@ -231,7 +242,7 @@ impl Pacemaker {
         is_accepted
     }
 
-    /// Returns whether the election for `claim` may go on with another plan. The limit stops a hostile candidate from
+    /// Returns whether the election for `claim` may still run in `slot`. The limit stops a hostile candidate from
     /// holding the channel.
     pub fn may_continue(&self, claim: &Claim, slot: u32) -> bool {
         i64::from(slot.wrapping_sub(claim.slot)) * SLOT_US <= self.get_base_allowance_us() * 3 / 4

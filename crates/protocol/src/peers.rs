@@ -1,6 +1,6 @@
 //! What a node has observed of the others. None of it is proof, and none of it affects safety.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use slotledger_crypto::{MAX_NODE_COUNT, NodeIndex, NodeSet};
 
@@ -8,8 +8,8 @@ use crate::wire::ShortHeight;
 
 /// How long a node that sent invalid data is distrusted.
 const SUSPICION_US: i64 = 600_000_000;
-/// The number of recent height reports that decide whether this node lags.
-const HEIGHT_REPORT_COUNT: usize = 31;
+/// After a boot, this many height reports show that the node lags if nearly all agree.
+const MIN_HEIGHT_REPORT_COUNT: usize = 12;
 /// This many invalid frames within `JAMMING_PERIOD_US` suggest a babbler.
 const JAMMING_FRAME_COUNT: usize = 8;
 const JAMMING_PERIOD_US: i64 = 60_000_000;
@@ -19,7 +19,7 @@ pub struct Peers {
     last_heard_us: Vec<i64>,
     suspected_until_us: Vec<i64>,
     suspects: NodeSet,
-    height_reports: VecDeque<ShortHeight>,
+    height_reports: BTreeMap<NodeIndex, ShortHeight>,
     invalid_frame_times_us: VecDeque<i64>,
 }
 
@@ -29,7 +29,7 @@ impl Peers {
             last_heard_us: vec![i64::MIN; MAX_NODE_COUNT],
             suspected_until_us: vec![i64::MIN; MAX_NODE_COUNT],
             suspects: NodeSet::new(),
-            height_reports: VecDeque::new(),
+            height_reports: BTreeMap::new(),
             invalid_frame_times_us: VecDeque::new(),
         }
     }
@@ -62,28 +62,26 @@ impl Peers {
         self.suspects = NodeSet::new();
     }
 
-    pub fn record_height(&mut self, height: ShortHeight) {
-        push_bounded(&mut self.height_reports, height, HEIGHT_REPORT_COUNT);
+    pub fn record_height(&mut self, sender: NodeIndex, height: ShortHeight) {
+        self.height_reports.insert(sender, height);
     }
 
-    /// Returns whether most slot owners lately reported a height above `own_height`.
-    pub fn is_ahead_of(&self, own_height: u64) -> bool {
-        2 * self.height_reports.iter().filter(|report| report.is_above(own_height)).count() > self.height_reports.len()
+    /// Returns whether more nodes than can lie, or nearly all that were heard, report a height above `own_height`.
+    pub fn is_ahead_of(&self, own_height: u64, max_faulty: usize) -> bool {
+        let ahead_count = self.height_reports.values().filter(|report| report.is_above(own_height)).count();
+        ahead_count > max_faulty
+            || ahead_count >= MIN_HEIGHT_REPORT_COUNT && 8 * ahead_count >= 7 * self.height_reports.len()
     }
 
     pub fn record_invalid_frame(&mut self, now_us: i64) {
-        push_bounded(&mut self.invalid_frame_times_us, now_us, JAMMING_FRAME_COUNT);
+        if self.invalid_frame_times_us.len() == JAMMING_FRAME_COUNT {
+            self.invalid_frame_times_us.pop_front();
+        }
+        self.invalid_frame_times_us.push_back(now_us);
     }
 
     pub fn has_many_invalid_frames(&self, now_us: i64) -> bool {
         self.invalid_frame_times_us.iter().filter(|&&time_us| now_us - time_us < JAMMING_PERIOD_US).count()
             == JAMMING_FRAME_COUNT
     }
-}
-
-fn push_bounded<T>(values: &mut VecDeque<T>, value: T, max_count: usize) {
-    if values.len() == max_count {
-        values.pop_front();
-    }
-    values.push_back(value);
 }

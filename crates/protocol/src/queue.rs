@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use slotledger_ledger::EncodedEntry;
+use slotledger_ledger::{Block, EncodedEntry};
 
 use crate::{SubmitError, Ticket, WriteId};
 
@@ -45,6 +45,10 @@ impl Queue {
 
     pub fn len(&self) -> usize {
         self.entries.len()
+    }
+
+    pub fn share_bytes(&self) -> usize {
+        self.share_bytes
     }
 
     pub fn set_share(&mut self, share_bytes: usize) {
@@ -92,6 +96,11 @@ impl Queue {
 /// Returns the encoded size of `entries`.
 pub fn count_entry_bytes(entries: &[EncodedEntry]) -> usize {
     entries.iter().map(|entry| entry.as_bytes().len()).sum()
+}
+
+/// Returns the encoded size of the entries of `block`.
+pub fn count_block_bytes(block: &Block) -> usize {
+    block.batches.iter().map(|batch| count_entry_bytes(&batch.entries)).sum()
 }
 
 /// Returns the longest prefix of `entries` that fits in `room_bytes`.

@@ -30,6 +30,11 @@ pub fn get_endorse_message(chain_id: &Digest, claim: &Claim) -> Vec<u8> {
     build_message("endorse", chain_id, claim)
 }
 
+/// "The leader of this term admits too few of my entries, and should be replaced after this height."
+pub fn get_complaint_message(chain_id: &Digest, claim: &Claim, height: u64) -> Vec<u8> {
+    build_message("complaint", chain_id, (claim, height))
+}
+
 /// "These are my entries, from sequence number `first_sequence` on."
 pub fn get_batch_message(chain_id: &Digest, batch: &Batch, first_sequence: u64) -> Vec<u8> {
     let entries: Vec<_> = batch.entries.iter().map(|entry| entry.as_bytes()).collect();

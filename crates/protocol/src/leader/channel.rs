@@ -40,7 +40,7 @@ pub struct Channel {
 
 impl Default for Channel {
     fn default() -> Self {
-        Self { loss: 0.3, unforwarded: 0.0, source_loss: 0.0, sample_count: 40.0, symbol_factor: 1.0 }
+        Self { loss: 0.3, unforwarded: 0.0, source_loss: 0.03, sample_count: 40.0, symbol_factor: 1.0 }
     }
 }
 
@@ -66,7 +66,7 @@ impl Channel {
     pub fn record_decoding(&mut self, failure_count: usize) {
         let change = if failure_count == 0 { -0.02 } else { (0.07 * failure_count as f64).min(1.0) };
         // Where relays lack sources, more of their symbols do not help.
-        let change = if self.source_loss > 0.03 { change.min(0.02) } else { change };
+        let change = if self.source_loss > 0.04 { change.min(0.02) } else { change };
         self.symbol_factor = (self.symbol_factor + change).clamp(1.0, MAX_SYMBOL_FACTOR);
     }
 

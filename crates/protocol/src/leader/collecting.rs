@@ -44,6 +44,8 @@ pub struct Collection {
     max_missing_fraction: f64,
     budget_bytes: usize,
     share_bytes: usize,
+    /// The largest share that a directive of this collection has announced.
+    announced_share_bytes: usize,
     forecasts: Vec<Forecast>,
     first_grants: BTreeMap<NodeIndex, SizeClass>,
     /// Grants that no directive has carried yet, with the bytes that each is expected to bring.
@@ -64,13 +66,19 @@ impl Collection {
         let demands: Vec<_> =
             depots.iter().map(|depot| (depot, forecasts[usize::from(depot)].mean_bytes as usize)).collect();
         let share_bytes = compute_fair_share(committee, &demands, budget_bytes);
-        let signing_depots = roster.get_signing_depots(context.get_height());
+        let is_busy = |depot: NodeIndex| {
+            forecasts[usize::from(depot)].high_bytes.min(share_bytes) > MAX_CHUNK_BYTES - Signature::BYTES
+        };
+        let signing_depots: NodeSet =
+            depots.iter().filter(|&depot| roster.must_sign(depot, is_busy(depot), context.get_height())).collect();
         let compute_grant = |depot: NodeIndex| {
             let limit_bytes = share_bytes * usize::from(committee.get_weight(depot));
             let Forecast { mean_bytes, high_bytes } = forecasts[usize::from(depot)];
-            let (grant, bytes) = if signing_depots.contains(depot) && mean_bytes >= 2.0 {
-                let grant_bytes = (Signature::BYTES + high_bytes.min(limit_bytes).max(24)).min(MAX_CHUNK_BYTES);
+            let (grant, bytes) = if signing_depots.contains(depot) && mean_bytes >= 3.0 {
+                let grant_bytes = (Signature::BYTES + high_bytes.min(limit_bytes)).min(MAX_CHUNK_BYTES);
                 (SizeClass::covering(grant_bytes), mean_bytes + Signature::BYTES as f64)
+            } else if signing_depots.contains(depot) {
+                (SizeClass::default(), 0.0)
             } else {
                 (SizeClass::covering(high_bytes).min(SizeClass::nearest(limit_bytes)), mean_bytes)
             };
@@ -85,6 +93,7 @@ impl Collection {
             max_missing_fraction: if is_overdue { 0.0 } else { MAX_MISSING_FRACTION },
             budget_bytes,
             share_bytes,
+            announced_share_bytes: 0,
             forecasts,
             first_grants: unsent_grants.iter().map(|(&depot, &(grant, _))| (depot, grant)).collect(),
             unsent_grants,
@@ -98,34 +107,41 @@ impl Collection {
         self.windows.start_pass(plan);
     }
 
-    pub fn record_chunk(&mut self, sender: NodeIndex, number: u16, chunk: &Chunk, is_open_window: bool) {
+    pub fn record_chunk(
+        &mut self,
+        sender: NodeIndex,
+        number: u16,
+        chunk: &Chunk,
+        is_open_window: bool,
+        roster: &Roster,
+    ) {
         if is_open_window {
             self.inbox.add_open_chunk(sender, chunk);
         } else {
-            self.windows.record_direct(number);
+            self.windows.record_direct(number, chunk, roster);
             self.inbox.add_chunk(sender, number, chunk.clone());
         }
     }
 
-    pub fn record_forward(&mut self, relay: NodeIndex, chunks: &[Vec<u8>], roster: &mut Roster) {
-        self.windows.record_forward(relay, chunks, roster);
+    pub fn record_forward(&mut self, relay: NodeIndex, chunks: &[Vec<u8>], roster: &mut Roster, height: u64) {
+        self.windows.record_forward(relay, chunks, roster, height);
     }
 
     /// Returns the windows that relays should forward next.
-    pub fn request_forwarding(&mut self, roster: &mut Roster, height: u64) -> NodeSet {
-        self.accept_forwarded_chunks(roster, height);
+    pub fn request_forwarding(&mut self, roster: &Roster) -> NodeSet {
+        self.accept_forwarded_chunks(roster);
         self.windows.request_missed()
     }
 
-    fn accept_forwarded_chunks(&mut self, roster: &mut Roster, height: u64) {
-        for (depot, number, chunk) in self.windows.resolve_forwards(roster, height) {
+    fn accept_forwarded_chunks(&mut self, roster: &Roster) {
+        for (depot, number, chunk) in self.windows.resolve_forwards(roster) {
             self.inbox.add_chunk(depot, number, chunk);
         }
     }
 
     /// Returns the next pass, or `None` if the collection is complete enough.
-    pub fn plan_pass(&mut self, context: &Context, roster: &mut Roster, channel: &Channel) -> Option<Collect> {
-        self.accept_forwarded_chunks(roster, context.get_height());
+    pub fn plan_pass(&mut self, context: &Context, roster: &Roster, channel: &Channel) -> Option<Collect> {
+        self.accept_forwarded_chunks(roster);
         let is_first_pass = self.windows.pass_count() == 0;
         if self.unsent_grants.is_empty() && !self.plan_repair(context, roster) {
             return None;
@@ -149,6 +165,7 @@ impl Collection {
             open_count,
             ..Collect::default()
         };
+        self.announced_share_bytes = self.announced_share_bytes.max(SizeClass::from_nibble(collect.share).bytes());
         let expected_bytes = self.take_grants(&mut collect);
         let window_bytes: usize = collect.get_grants().map(|(_, grant)| grant.bytes() + 20).sum();
         let is_short = !is_first_pass && window_bytes < SHORT_PASS_BYTES;
@@ -202,7 +219,9 @@ impl Collection {
                 Some(first_grant)
             } else {
                 let limit_bytes = self.share_bytes * usize::from(committee.get_weight(depot));
-                self.inbox.compute_backlog_grant(depot, limit_bytes).map(|grant| (grant, grant.bytes() as f64 * 0.8))
+                self.inbox
+                    .compute_backlog_grant(depot, limit_bytes, context.get_height())
+                    .map(|grant| (grant, grant.bytes() as f64 * 0.8))
             };
             self.unsent_grants.extend(grant.map(|grant| (depot, grant)));
         }
@@ -246,7 +265,7 @@ impl Collection {
         let heights = self.inbox.get_reported_heights();
         roster.set_responsive_nodes(heard_depots, heard_depots.difference(&heights.keys().copied().collect()));
         serving.set_requests(heights);
-        let body = self.inbox.build_body(context, roster, self.budget_bytes);
+        let body = self.inbox.build_body(context, roster, self.budget_bytes, self.announced_share_bytes);
         let proposed_bytes: BTreeMap<_, _> = body
             .batches
             .depots

@@ -12,13 +12,13 @@ mod serving;
 use rand_chacha::ChaCha8Rng;
 use slotledger_crypto::{Aggregate, NodeIndex, NodeSet, Scheme};
 use slotledger_ledger::Ledger;
-use slotledger_voting::Round;
 
 use crate::appeals::Appeals;
 use crate::pacemaker::get_election_threshold;
 use crate::plan::{Plan, Purpose, Window};
 use crate::proposal::Candidate;
 use crate::ring::SLOT_US;
+use crate::rounds::Rounds;
 use crate::wire::{Body, Claim, Directive, Frame, MAX_DIRECTIVE_BYTES, NotarizedBody, Poll, Step, encode};
 use channel::Channel;
 use collecting::Collection;
@@ -35,6 +35,9 @@ const EMPTY_BLOCK_DELAY_US: i64 = 2_500_000;
 const MIN_BLOCK_INTERVAL_US: i64 = 1_500_000;
 /// A directive for at most this many nodes gets fewer echoes, since all of them will probably hear it anyway.
 const FEW_NODES: usize = 10;
+/// If this many windows of other nodes stay empty from the start of a plan, all copies of its directive were lost.
+const SILENT_WINDOW_COUNT: usize = 13;
+const MAX_DIRECTIVE_REPEATS: u8 = 3;
 const MAX_ELECTION_PASSES: usize = 4;
 
 /// What the leader may read of its node.
@@ -47,7 +50,7 @@ pub struct Context<'a> {
     pub heard_nodes: NodeSet,
     pub suspects: NodeSet,
     pub appeals: &'a Appeals,
-    pub highest_round: Round,
+    pub rounds: Rounds,
     pub notarized: Option<&'a NotarizedBody>,
     /// The block of the latest valid proposal.
     pub candidate: Option<&'a Candidate>,
@@ -87,6 +90,10 @@ pub struct Leader {
     height_started_us: i64,
     /// Whether the next directive also announces the latest aggregate.
     has_news: bool,
+    /// While nobody has been heard in the current plan, the time on the grid by which somebody should be.
+    silence_check_us: Option<i64>,
+    /// How often the current directive has been issued again because nobody heard it.
+    repeat_count: u8,
     collection_number: u8,
     channel: Channel,
     roster: Roster,
@@ -103,6 +110,8 @@ impl Leader {
             height: 0,
             height_started_us: last_commit_us - MIN_BLOCK_INTERVAL_US,
             has_news: false,
+            silence_check_us: None,
+            repeat_count: 0,
             collection_number: 0,
             channel: Channel::default(),
             roster: Roster::new(claim.candidate),
@@ -124,20 +133,41 @@ impl Leader {
     /// Learns the windows of the directive that [`Leader::plan_next_step`] returned.
     pub fn start_plan(&mut self, plan: &Plan) {
         self.roster.start_plan(plan);
-        if let (Stage::Collecting(collection), Step::Collect(_)) = (&mut self.stage, plan.step()) {
+        if let (Stage::Collecting(collection), Step::Collect(_), 0) = (&mut self.stage, plan.step(), self.repeat_count)
+        {
             collection.start_pass(plan);
         }
+        let others_windows = plan
+            .windows
+            .iter()
+            .filter(|window| window.sender.is_some_and(|sender| self.roster.is_responsive_peer(sender)));
+        let may_repeat = self.repeat_count < MAX_DIRECTIVE_REPEATS && !matches!(plan.step(), Step::Elect { .. });
+        self.silence_check_us =
+            others_windows.map(|window| window.start_us).nth(SILENT_WINDOW_COUNT).filter(|_| may_repeat);
+    }
+
+    pub fn get_silence_check_us(&self) -> Option<i64> {
+        self.silence_check_us
+    }
+
+    /// Prepares to issue the directive of `plan` again, if nobody seems to have heard it. Returns whether it does.
+    pub fn repeat_if_unheard(&mut self, plan: &Plan) -> bool {
+        let is_unheard = self.silence_check_us.take().is_some();
+        self.repeat_count = if is_unheard { self.repeat_count + 1 } else { 0 };
+        self.unsigned_directive = is_unheard.then(|| plan.signed.directive.clone());
+        is_unheard
     }
 
     /// Takes note of a frame that was received in its window.
     pub fn record_frame(&mut self, sender: NodeIndex, frame: &Frame, window: &Window) {
         self.roster.record_frame(window);
+        self.silence_check_us.take_if(|_| sender != self.claim.candidate);
         match (&mut self.stage, frame, window.purpose) {
             (Stage::Collecting(collection), Frame::Chunk(chunk), Purpose::Chunk { number }) => {
-                collection.record_chunk(sender, number, chunk, window.sender.is_none());
+                collection.record_chunk(sender, number, chunk, window.sender.is_none(), &self.roster);
             }
             (Stage::Collecting(collection), Frame::Forward(chunks), _) => {
-                collection.record_forward(sender, chunks, &mut self.roster)
+                collection.record_forward(sender, chunks, &mut self.roster, self.height)
             }
             (Stage::Polling(polling), Frame::Abstention(abstention), _) if window.sender.is_some() => {
                 polling.record_abstention(sender, *abstention);
@@ -153,7 +183,7 @@ impl Leader {
     /// Returns the chunk windows that relays should forward, if a collection is running.
     pub fn request_forwarding(&mut self) -> Option<NodeSet> {
         let Stage::Collecting(collection) = &mut self.stage else { return None };
-        let missed_windows = collection.request_forwarding(&mut self.roster, self.height);
+        let missed_windows = collection.request_forwarding(&self.roster);
         if missed_windows.is_empty() {
             self.roster.excuse_forwarding();
         }
@@ -272,7 +302,7 @@ impl Leader {
     }
 
     fn continue_collection(&mut self, mut collection: Box<Collection>, context: &mut Context) -> Option<Step> {
-        if let Some(collect) = collection.plan_pass(context, &mut self.roster, &self.channel) {
+        if let Some(collect) = collection.plan_pass(context, &self.roster, &self.channel) {
             self.stage = Stage::Collecting(collection);
             return Some(Step::Collect(collect));
         }

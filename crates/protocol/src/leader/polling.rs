@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use rand::seq::IteratorRandom;
 use slotledger_crypto::{NodeIndex, NodeSet};
-use slotledger_voting::{MAX_ROUND_STEP, Round};
+use slotledger_voting::Round;
 
 use super::Context;
 use super::channel::Channel;
@@ -22,6 +22,9 @@ const MAX_OWNER_PASSES: usize = 5;
 const MANY_MISSING_OWNERS: usize = 15;
 /// A proposal after a change of leader skips the rounds that the leader may have missed.
 const ROUND_GAP: Round = 4;
+
+/// A leader that skips ahead keeps this many rounds below the limit for later use.
+const SPARE_ROUNDS: Round = 64;
 
 pub enum PollOutcome {
     Step(Step),
@@ -45,6 +48,7 @@ pub struct Polling {
     holders: NodeSet,
     missing_owner_count: usize,
     abstentions: BTreeMap<NodeIndex, Abstention>,
+    stale_round_count: usize,
     fetched_from: NodeSet,
     /// Whether the last step was not a poll, so that the next one should be.
     is_after_detour: bool,
@@ -65,6 +69,7 @@ impl Polling {
             holders: NodeSet::new(),
             missing_owner_count: usize::MAX,
             abstentions: BTreeMap::new(),
+            stale_round_count: 0,
             fetched_from: NodeSet::new(),
             is_after_detour: false,
         }
@@ -107,12 +112,12 @@ impl Polling {
         if self.proposal.round == 0 {
             match &self.proposal.justification {
                 // The last leader's finalize poll can simply go on, unless nodes have moved to a later round.
-                Justification::Notarized(notarization) if notarization.round == context.highest_round => {
+                Justification::Notarized(notarization) if notarization.round == context.rounds.highest() => {
                     (self.holders, self.is_body_sent) =
                         (notarization.aggregate.signers.intersection(&roster.responsive_nodes()), true);
                     self.start_round(notarization.round);
                 }
-                _ => self.start_round(context.highest_round.saturating_add(if context.highest_round == 0 {
+                _ => self.start_round(context.rounds.highest().saturating_add(if context.rounds.highest() == 0 {
                     1
                 } else {
                     ROUND_GAP
@@ -147,9 +152,10 @@ impl Polling {
             channel.record_source_loss(missing_sources.len() as f64 / f64::from(self.shape.symbol_count));
         }
         if self.pass_count == 1 && self.holders.is_empty() {
-            channel.record_decoding(
-                self.abstentions.values().filter(|&&abstention| abstention == Abstention::NotReady).count(),
-            );
+            let has_failed = |(node, abstention): &(&NodeIndex, &Abstention)| {
+                **abstention == Abstention::NotReady && roster.is_reliable_voter(**node)
+            };
+            channel.record_decoding(self.abstentions.iter().filter(has_failed).count());
         }
         self.holders = self.holders.union(&counted);
         if let (false, Some(candidate), Some(aggregate)) =
@@ -186,10 +192,8 @@ impl Polling {
         let has_declined =
             missing_owners.iter().any(|owner| self.abstentions.get(&owner) == Some(&Abstention::Declined));
         let is_pass_heard = 3 * context.get_signers().len() >= context.ledger.committee().quorum();
-        let is_mass_failure = missing_count >= MANY_MISSING_OWNERS
-            && !channel.has_common_loss()
-            && !channel.is_uneven()
-            && !self.abstentions.values().any(|&abstention| abstention == Abstention::NotReady);
+        let is_mass_failure =
+            missing_count >= MANY_MISSING_OWNERS && !channel.has_common_loss() && !channel.is_uneven();
         let is_hopeless = match self.pass_count {
             1 => false,
             2 => has_declined || is_mass_failure,
@@ -226,10 +230,10 @@ impl Polling {
                     }));
                 }
                 (0, _) if !laggards.is_empty() => return Some(PollOutcome::ServeLaggards(laggards)),
-                (1, Some(round)) if self.pass_count >= 3 => {
-                    self.start_round(
-                        round.min(self.proposal.round.saturating_add(MAX_ROUND_STEP / 2)).saturating_add(1),
-                    );
+                (1, Some(round)) if self.pass_count >= 3 || self.stale_round_count == 0 => {
+                    self.stale_round_count += 1;
+                    let highest_round = context.rounds.limit().saturating_sub(SPARE_ROUNDS);
+                    self.start_round(round.min(highest_round).max(self.proposal.round).saturating_add(1));
                     return None;
                 }
                 _ => {}
@@ -283,13 +287,16 @@ impl Polling {
         }
         let target_count =
             (needed_count as f64 / (1.0 - channel.get_common_loss())) as usize + SPARE_VOTERS * (1 + self.pass_count);
+        // A relay that does not vote is probably hostile, and only an invitation shows that.
+        let fixed_voters =
+            if needs_owners && self.pass_count == 0 { owners.union(&roster.get_relay_set()) } else { owners };
         let others = roster.pick_voters(
-            &uncounted.difference(&owners),
+            &uncounted.difference(&fixed_voters),
             &self.holders,
-            target_count.saturating_sub(owners.len()),
+            target_count.saturating_sub(fixed_voters.len()),
             context,
         );
-        let likely_voters = owners.union(&others);
+        let likely_voters = fixed_voters.union(&others);
         match self.pass_count {
             0..=2 if likely_voters.len() >= needed_count => likely_voters,
             pass_count if pass_count > 2 && pass_count % 2 == 1 => uncounted,

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use rand::Rng;
 use rand::seq::{IteratorRandom, SliceRandom};
 use slotledger_crypto::{MAX_NODE_COUNT, NodeIndex, NodeSet};
 
@@ -19,6 +20,14 @@ const MIN_RELAY_SCORE: f64 = 0.3;
 const MIN_RELATIVE_USEFULNESS: f64 = 0.5;
 /// A node is invited to a first pass while it delivers at least this fraction of its votes.
 const MIN_VOTER_SCORE: f64 = 0.3;
+const RELIABLE_VOTER_SCORE: f64 = 0.6;
+/// A node starts with a score that one missed vote takes below the reliable one, and one vote above the proven one.
+const UNKNOWN_VOTER_SCORE: f64 = 0.8;
+const PROVEN_VOTER_SCORE: f64 = 0.85;
+/// If rounds are repeated in two blocks this close, all depots sign their batches for `DEFENSIVE_BLOCKS`. Otherwise
+/// hostile depots could take turns and make every block repeat its round.
+const EXCLUSION_MEMORY_BLOCKS: u64 = 6;
+const DEFENSIVE_BLOCKS: u64 = 60;
 /// A depot that withholds its vote from its own batch twice within this many blocks must sign its batches.
 const OFFENCE_MEMORY_BLOCKS: u64 = 32;
 /// After a vote in an open window, retries keep open windows for this many blocks.
@@ -26,7 +35,7 @@ const OPEN_WINDOW_BLOCKS: u64 = 20;
 
 struct Relay {
     node: NodeIndex,
-    since_height: u64,
+
     /// The running fraction of the relay's windows in which the leader heard it.
     score: f64,
     /// The running fraction of the windows missed by the leader that the relay had heard.
@@ -60,6 +69,10 @@ pub struct Roster {
     /// The relay windows of the current plan by start time, and whether each was heard.
     relay_windows: BTreeMap<i64, (NodeIndex, bool)>,
     offences: BTreeMap<NodeIndex, Offences>,
+    last_exclusion_height: Option<u64>,
+    defensive_until_height: u64,
+    /// The depots whose chunk a relay has contradicted. Either may have lied, so each depot is believed only once.
+    disputed_depots: NodeSet,
     open_windows_until_height: u64,
 }
 
@@ -69,12 +82,15 @@ impl Roster {
             leader,
             responsive_nodes: NodeSet::new(),
             current_nodes: NodeSet::new(),
-            voter_scores: vec![0.8; MAX_NODE_COUNT],
+            voter_scores: vec![UNKNOWN_VOTER_SCORE; MAX_NODE_COUNT],
             relays: Vec::new(),
             dismissed_relays: NodeSet::new(),
             next_rotation_height: 0,
             relay_windows: BTreeMap::new(),
             offences: BTreeMap::new(),
+            last_exclusion_height: None,
+            defensive_until_height: 0,
+            disputed_depots: NodeSet::new(),
             open_windows_until_height: 0,
         }
     }
@@ -144,15 +160,27 @@ impl Roster {
         self.next_rotation_height = height + ROTATION_PAUSE_BLOCKS;
     }
 
-    /// Returns a weight for the word of `node`, which grows with the time for which it has relayed without fault.
-    pub fn get_relay_trust(&self, node: NodeIndex, height: u64) -> u64 {
-        self.relays.iter().find(|relay| relay.node == node).map_or(0, |relay| 4 + (height - relay.since_height).min(3))
+    /// Returns whether the chunks of `depot` can test a relay.
+    pub fn is_undisputed(&self, depot: NodeIndex) -> bool {
+        !self.disputed_depots.contains(depot) && self.is_reliable_voter(depot)
+    }
+
+    pub fn record_dispute(&mut self, depot: NodeIndex) {
+        self.disputed_depots.insert(depot);
+    }
+
+    pub fn is_dismissed(&self, node: NodeIndex) -> bool {
+        self.dismissed_relays.contains(node)
     }
 
     /// Replaces the relays that failed, and now and then the one that has served longest.
     pub fn renew_relays(&mut self, context: &mut Context) {
         let height = context.get_height();
-        let is_caught = |relay: &Relay| context.suspects.contains(relay.node) || relay.score < MIN_RELAY_SCORE;
+        let is_caught = |relay: &Relay| {
+            context.suspects.contains(relay.node)
+                || relay.score < MIN_RELAY_SCORE
+                || !self.is_reliable_voter(relay.node)
+        };
         let caught: Vec<_> = self.relays.iter().filter(|relay| is_caught(relay)).map(|relay| relay.node).collect();
         caught.into_iter().for_each(|node| self.dismiss_relay(node, height));
         let best_usefulness = self.relays.iter().map(Relay::get_usefulness).fold(0.0, f64::max);
@@ -172,14 +200,14 @@ impl Roster {
             self.next_rotation_height = height + RELAY_ROTATION_BLOCKS;
             self.relays.remove(0);
         }
-        let serving: NodeSet = self.relays.iter().map(|relay| relay.node).collect();
+        let serving = self.get_relay_set();
         let mut newcomers: Vec<_> = eligible.difference(&serving).iter().collect();
         newcomers.shuffle(context.rng);
-        newcomers.sort_by_key(|&node| self.voter_scores[usize::from(node)] < 0.75);
+        newcomers.sort_by_key(|&node| self.voter_scores[usize::from(node)] < PROVEN_VOTER_SCORE);
         let vacancy_count = RELAY_COUNT - self.relays.len();
         self.relays.extend(newcomers.into_iter().take(vacancy_count).map(|node| Relay {
             node,
-            since_height: height,
+
             score: 0.7,
             coverage: 0.7,
         }));
@@ -199,9 +227,24 @@ impl Roster {
         nodes
     }
 
-    /// Returns a node that should have all committed blocks.
-    pub fn pick_server(&self, context: &mut Context) -> NodeIndex {
-        self.relays.iter().choose(context.rng).map_or(self.leader, |relay| relay.node)
+    /// Returns a node that should have all committed blocks. A relay spares the leader's duty cycle, but a node that
+    /// `has_failed` to decode earlier transfers may hear only the leader.
+    pub fn pick_server(&self, has_failed: bool, context: &mut Context) -> NodeIndex {
+        let uses_leader = has_failed && context.rng.random_bool(0.5);
+        self.relays.iter().choose(context.rng).filter(|_| !uses_leader).map_or(self.leader, |relay| relay.node)
+    }
+
+    pub fn get_relay_set(&self) -> NodeSet {
+        self.relays.iter().map(|relay| relay.node).collect()
+    }
+
+    pub fn is_responsive_peer(&self, node: NodeIndex) -> bool {
+        node != self.leader && self.responsive_nodes.contains(node)
+    }
+
+    /// Returns whether `node` has missed at most one of its last few votes.
+    pub fn is_reliable_voter(&self, node: NodeIndex) -> bool {
+        self.voter_scores[usize::from(node)] >= RELIABLE_VOTER_SCORE
     }
 
     pub fn record_votes(&mut self, invited: &NodeSet, counted: &NodeSet) {
@@ -236,6 +279,12 @@ impl Roster {
 
     /// Records that a round had to be repeated for lack of the votes of `depots` on their own batches.
     pub fn record_offences(&mut self, depots: &NodeSet, height: u64) {
+        let last_height = self.last_exclusion_height.replace(height);
+        if last_height
+            .is_some_and(|last_height| height <= last_height.max(self.defensive_until_height) + EXCLUSION_MEMORY_BLOCKS)
+        {
+            self.defensive_until_height = height + DEFENSIVE_BLOCKS;
+        }
         for depot in depots.iter() {
             let offences = self.offences.entry(depot).or_default();
             let is_repeated = offences.count > 0 && height <= offences.signs_until_height + OFFENCE_MEMORY_BLOCKS;
@@ -245,12 +294,13 @@ impl Roster {
         }
     }
 
-    pub fn get_signing_depots(&self, height: u64) -> NodeSet {
-        self.offences
-            .iter()
-            .filter(|(_, offences)| height <= offences.signs_until_height)
-            .map(|(&depot, _)| depot)
-            .collect()
+    /// Returns whether `depot` must sign its batch. One that `is_busy` cannot fit its entries in a signed chunk, so it
+    /// is trusted until its own first offence.
+    pub fn must_sign(&self, depot: NodeIndex, is_busy: bool, height: u64) -> bool {
+        let offences = self.offences.get(&depot);
+        offences.is_some_and(|offences| height <= offences.signs_until_height)
+            || self.voter_scores[usize::from(depot)] < MIN_VOTER_SCORE
+            || height <= self.defensive_until_height && (!is_busy || offences.is_some())
     }
 
     pub fn was_lately_excluded(&self, depot: NodeIndex, height: u64) -> bool {

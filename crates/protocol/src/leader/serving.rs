@@ -2,25 +2,32 @@
 
 use std::collections::BTreeMap;
 
-use slotledger_crypto::NodeIndex;
+use slotledger_crypto::{NodeIndex, NodeSet};
 
 use super::Context;
 use super::channel::Channel;
 use super::roster::Roster;
+use crate::ring::get_airtime_us;
 use crate::wire::{Step, Transfer};
 
 /// The size of a transfer between two blocks. It takes about 2 s.
 const SEGMENT_BYTES: usize = 4_800;
 /// The size of a transfer when no entry waits for it, or when the quorum does.
 const URGENT_SEGMENT_BYTES: usize = 7_000;
+/// The origin's certificates may have other signers than the leader's, and so take a few more bytes.
+const CERTIFICATE_SLACK_BYTES: usize = 14;
 /// A node that lacks at most this many blocks is served at once, so that it can vote on the next one.
 const NEAR_BLOCKS: u64 = 2;
-/// A node that asks for the same height this often is probably lying, and is served ever more rarely.
-const FREE_REPEATS: u32 = 2;
+/// The share of airtime that serving may take while entries wait, and the most that it may save up. Requests cannot be
+/// checked, so this is what liars can cost.
+const AIRTIME_PERCENT: i64 = 13;
+const MAX_CREDIT_US: i64 = 20_000_000;
+/// A node that has been served at most this often lately is served even without credit.
+const FREE_SERVICE_COUNT: u32 = 1;
 /// The most transfers by which one requester may be ahead of another, so that liars cannot starve a laggard.
 const MAX_SERVICE_LEAD: u32 = 4;
 const MAX_TOP_UPS: usize = 2;
-const CERTIFICATE_SLACK_BYTES: usize = 14;
+const MAX_FAILURE_SCORE: usize = 4;
 
 /// How much airtime serving may take at this point of the cycle.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -34,9 +41,9 @@ pub enum Reach {
 struct Requester {
     /// A count of the transfers chosen for this node, which halves with time.
     service_count: u32,
-    last_height: u64,
-    repeat_count: u32,
-    ignored_until_us: Option<i64>,
+    /// Rises when the node fails to decode a segment and falls when it succeeds. Its links may be far worse than the
+    /// leader's, by which transfers are sized.
+    failure_score: usize,
 }
 
 struct Segment {
@@ -44,9 +51,16 @@ struct Segment {
     first_height: u64,
     last_height: u64,
     transfer: Transfer,
-    /// The number of nodes that the segment was for, and of the times that more symbols of it were sent.
-    requester_count: usize,
+    /// The nodes that have yet to report that they decoded it.
+    requesters: NodeSet,
     top_up_count: usize,
+}
+
+impl Segment {
+    /// Returns whether a node at `height` gains from the segment.
+    fn covers(&self, height: u64) -> bool {
+        (self.first_height - 1..self.last_height).contains(&height)
+    }
 }
 
 #[derive(Default)]
@@ -60,6 +74,8 @@ pub struct Serving {
     has_feedback: bool,
     segment_count: u32,
     served_bytes: usize,
+    /// The airtime used beyond the share, and the time at which that was computed.
+    debt: (i64, Option<i64>),
 }
 
 impl Serving {
@@ -83,91 +99,114 @@ impl Serving {
 
     pub fn plan_step(&mut self, context: &mut Context, roster: &Roster, channel: &mut Channel) -> Option<Step> {
         let reach = self.allowed_reach.take()?;
-        let committed_height = context.ledger.height();
-        self.requests.retain(|_, height| *height < committed_height);
-        let is_eligible = |&(node, &height): &(&NodeIndex, &u64)| {
-            let ignored_until_us = self.requesters.get(node).and_then(|requester| requester.ignored_until_us);
-            ignored_until_us.is_none_or(|until_us| context.now_us >= until_us)
-                && (reach != Reach::Near || committed_height - height <= NEAR_BLOCKS)
-        };
-        let eligible: Vec<_> =
-            self.requests.iter().filter(is_eligible).map(|(&node, &height)| (node, height)).collect();
+        let (committed_height, members) = (context.ledger.height(), context.ledger.committee().members());
+        self.requests.retain(|&node, height| *height < committed_height && members.contains(node));
+        let elapsed_us = self.debt.1.map_or(0, |time_us| context.now_us - time_us);
+        self.debt = ((self.debt.0 - elapsed_us * AIRTIME_PERCENT / 100).max(0), Some(context.now_us));
         if std::mem::take(&mut self.has_feedback)
-            && let Some(mut segment) = self.last_segment.take()
+            && let Some(step) = self.review_last_segment(reach, channel)
         {
-            let failure_count = eligible.iter().filter(|(_, height)| segment.covers(*height)).count();
-            if 3 * failure_count > segment.requester_count {
-                channel.record_decoding(2);
-            }
-            if failure_count > 0 && segment.top_up_count < MAX_TOP_UPS {
-                segment.top_up_count += 1;
-                let transfer = channel.add_coded_symbols(
-                    segment.transfer,
-                    3 + usize::from(segment.transfer.symbol_count) * segment.top_up_count / 4,
-                );
-                let step = self.serve_segment(&segment, transfer);
-                (self.allowed_reach, self.last_segment) = (Some(reach), Some(segment));
-                return Some(step);
-            }
+            self.allowed_reach = Some(reach);
+            return Some(step);
         }
-        // Serving the lowest height first merges the laggards into one group, which one transfer serves.
-        let get_service_count = |node| self.requesters.get(&node).map_or(0, |requester| requester.service_count);
-        let max_service_count = eligible.iter().map(|&(node, _)| get_service_count(node)).min()? + MAX_SERVICE_LEAD;
-        let height = eligible
-            .iter()
-            .filter(|&&(node, _)| get_service_count(node) <= max_service_count)
-            .map(|&(_, height)| height)
-            .min()?;
+        let (node, height) = self.choose_requester(reach, committed_height)?;
         if reach == Reach::Near {
             channel.record_decoding(1);
         }
+        // A node that keeps failing gets shorter segments with more redundancy, in the same airtime.
+        let failure_score = self.get_requester(node).failure_score;
         let max_bytes = if reach == Reach::Urgent { URGENT_SEGMENT_BYTES } else { SEGMENT_BYTES };
-        let (object_bytes, block_count) = (context.measure_blocks)(height + 1, max_bytes)?;
-        // The origin's certificates may have other signers than the leader's, and so take a few more bytes.
-        let transfer = Transfer::sized_for(object_bytes + CERTIFICATE_SLACK_BYTES + block_count as usize);
+        let (object_bytes, block_count) = (context.measure_blocks)(height + 1, max_bytes * 2 / (2 + failure_score))?;
+        let shape = Transfer::sized_for(object_bytes + CERTIFICATE_SLACK_BYTES + block_count as usize);
         let mut segment = Segment {
-            requester_count: 0,
-            top_up_count: 0,
-            origin: roster.pick_server(context),
+            origin: roster.pick_server(failure_score > 0, context),
             first_height: height + 1,
             last_height: height + block_count,
-            transfer,
+            transfer: shape,
+            requesters: NodeSet::new(),
+            top_up_count: 0,
         };
-        segment.requester_count = eligible.iter().filter(|(_, height)| segment.covers(*height)).count();
-        self.charge_requesters(&segment, context.now_us);
+        segment.requesters = self.find_requesters(&segment);
+        self.charge_requesters(&segment.requesters);
         self.served_bytes += object_bytes;
-        let step = self.serve_segment(&segment, channel.add_all_symbols(transfer, 0.02));
-        self.last_segment = Some(segment);
-        Some(step)
+        let mut transfer = channel.add_all_symbols(shape, 0.02);
+        let extra_count = (usize::from(shape.symbol_count) * failure_score)
+            .min(2 * max_bytes.saturating_sub(object_bytes) / usize::from(shape.symbol_bytes));
+        transfer.origin_count = transfer.origin_count.saturating_add((extra_count / 2).min(30) as u8);
+        transfer.relay_count = transfer.relay_count.saturating_add((extra_count / 2).min(30) as u8);
+        Some(self.serve_segment(segment, transfer, reach))
     }
 
-    fn serve_segment(&mut self, segment: &Segment, transfer: Transfer) -> Step {
+    fn get_requester(&self, node: NodeIndex) -> Requester {
+        self.requesters.get(&node).copied().unwrap_or_default()
+    }
+
+    fn find_requesters(&self, segment: &Segment) -> NodeSet {
+        self.requests.iter().filter(|(_, height)| segment.covers(**height)).map(|(&node, _)| node).collect()
+    }
+
+    fn is_affordable(&self, node: NodeIndex, reach: Reach) -> bool {
+        reach == Reach::Urgent
+            || self.debt.0 < MAX_CREDIT_US
+            || self.get_requester(node).service_count <= FREE_SERVICE_COUNT
+    }
+
+    /// Scores the requesters of the last segment, and sends more symbols of it if some have failed to decode it.
+    fn review_last_segment(&mut self, reach: Reach, channel: &mut Channel) -> Option<Step> {
+        let mut segment = self.last_segment.take()?;
+        let failed_nodes = self.find_requesters(&segment).intersection(&segment.requesters);
+        if 3 * failed_nodes.len() > segment.requesters.len() {
+            channel.record_decoding(2);
+        }
+        for node in std::mem::replace(&mut segment.requesters, failed_nodes).iter() {
+            let score = &mut self.requesters.entry(node).or_default().failure_score;
+            *score =
+                if failed_nodes.contains(node) { (*score + 1).min(MAX_FAILURE_SCORE) } else { score.saturating_sub(1) };
+        }
+        if segment.top_up_count == MAX_TOP_UPS || !failed_nodes.iter().any(|node| self.is_affordable(node, reach)) {
+            return None;
+        }
+        segment.top_up_count += 1;
+        let count = 3 + usize::from(segment.transfer.symbol_count) * segment.top_up_count / 4;
+        let transfer = channel.add_coded_symbols(segment.transfer, count);
+        Some(self.serve_segment(segment, transfer, reach))
+    }
+
+    /// Serving the lowest height first merges the laggards into one group, which one transfer serves.
+    fn choose_requester(&self, reach: Reach, committed_height: u64) -> Option<(NodeIndex, u64)> {
+        let requests = self.requests.iter().map(|(&node, &height)| (node, height));
+        let is_eligible = |&(node, height): &(NodeIndex, u64)| {
+            self.is_affordable(node, reach) && (reach != Reach::Near || committed_height - height <= NEAR_BLOCKS)
+        };
+        let eligible = requests.filter(is_eligible);
+        let max_service_count =
+            eligible.clone().map(|(node, _)| self.get_requester(node).service_count).min()? + MAX_SERVICE_LEAD;
+        eligible
+            .filter(|&(node, _)| self.get_requester(node).service_count <= max_service_count)
+            .min_by_key(|&(_, height)| height)
+    }
+
+    fn serve_segment(&mut self, segment: Segment, transfer: Transfer, reach: Reach) -> Step {
         self.requests
             .values_mut()
             .filter(|height| segment.covers(**height))
             .for_each(|height| *height = segment.last_height);
-        Step::Serve { origin: segment.origin, first_height: segment.first_height, transfer }
+        if reach != Reach::Urgent {
+            let source_count = if transfer.has_sources { transfer.symbol_count } else { 0 };
+            let frame_count: i64 =
+                [source_count, transfer.origin_count, transfer.relay_count].into_iter().map(i64::from).sum();
+            self.debt.0 += (frame_count + 6) * get_airtime_us(transfer.get_coded_symbol_bytes());
+        }
+        let step = Step::Serve { origin: segment.origin, first_height: segment.first_height, transfer };
+        self.last_segment = Some(segment);
+        step
     }
 
-    fn charge_requesters(&mut self, segment: &Segment, now_us: i64) {
+    fn charge_requesters(&mut self, nodes: &NodeSet) {
         self.segment_count += 1;
-        if self.segment_count.is_multiple_of(64) {
+        if self.segment_count.is_multiple_of(32) {
             self.requesters.values_mut().for_each(|requester| requester.service_count /= 2);
         }
-        for (&node, &height) in self.requests.iter().filter(|(_, height)| segment.covers(**height)) {
-            let requester = self.requesters.entry(node).or_default();
-            let has_advanced = height > std::mem::replace(&mut requester.last_height, height);
-            requester.service_count += 1;
-            requester.repeat_count = if has_advanced { 0 } else { requester.repeat_count + 1 };
-            let excess_count = requester.repeat_count.checked_sub(FREE_REPEATS + 1);
-            requester.ignored_until_us = excess_count.map(|count| now_us + (5_000_000 << count.min(4)));
-        }
-    }
-}
-
-impl Segment {
-    /// Returns whether a node at `height` gains from the segment.
-    fn covers(&self, height: u64) -> bool {
-        (self.first_height - 1..self.last_height).contains(&height)
+        nodes.iter().for_each(|node| self.requesters.entry(node).or_default().service_count += 1);
     }
 }

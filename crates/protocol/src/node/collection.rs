@@ -101,12 +101,19 @@ impl Node {
         let sendable = self.get_sendable_entries();
         let unsent = sendable.get(offset..).unwrap_or_default();
         let signature_bytes = if must_sign { Signature::BYTES } else { 0 };
-        let entries = take_fitting(unsent, room_bytes.saturating_sub(signature_bytes)).to_vec();
+        let mut entries = take_fitting(unsent, room_bytes.saturating_sub(signature_bytes)).to_vec();
+        if must_sign {
+            // The leader cannot cut a signed batch to the depot's share, and would refuse it whole.
+            entries.truncate(take_fitting(&entries, self.queue.share_bytes()).len().max(1));
+        }
         let rest_bytes = count_entry_bytes(&unsent[entries.len()..]);
-        let backlog_bytes = match (must_sign, entries.len()) {
-            (true, 0) if rest_bytes > 0 => (signature_bytes + rest_bytes).min(MAX_CHUNK_BYTES),
-            (true, _) => 0,
-            (false, _) => rest_bytes,
+        let backlog_bytes = match must_sign {
+            // A signed batch cannot be continued, so the depot asks for a window that holds a longer one.
+            true if rest_bytes > 0 && room_bytes < MAX_CHUNK_BYTES => {
+                (signature_bytes + count_entry_bytes(unsent)).min(MAX_CHUNK_BYTES)
+            }
+            true => 0,
+            false => rest_bytes,
         };
         if is_open && entries.is_empty() {
             return None;

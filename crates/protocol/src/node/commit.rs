@@ -4,7 +4,7 @@ use slotledger_crypto::Aggregate;
 use slotledger_ledger::{Block, Certificate, CertifiedBlock, Execution};
 
 use super::Node;
-use crate::queue::count_entry_bytes;
+use crate::queue::count_block_bytes;
 use crate::wire::{ShortHeight, Token};
 use crate::{Commit, OwnEntry, Write};
 
@@ -62,8 +62,9 @@ impl Node {
 
         let (own_entries, has_boot_entry) = self.resolve_own_entries(&block);
         self.record_inclusion(block.batches.iter().any(|batch| batch.depot == self.index));
-        self.pacemaker
-            .record_commit(self.now_us, block.batches.iter().map(|batch| count_entry_bytes(&batch.entries)).sum());
+        let block_bytes = count_block_bytes(&block);
+        self.pacemaker.record_commit(self.now_us, block_bytes);
+        self.review_block_for_complaints(&block, block_bytes);
         self.clock.handle_commit(self.now_us);
         self.peers.expire_suspects(self.now_us);
 

@@ -6,9 +6,10 @@ use super::Node;
 use crate::Event;
 use crate::leader::Leader;
 use crate::pacemaker::get_election_threshold;
+use crate::ring::get_slot;
 use crate::statement::{Phase, get_endorse_message};
 use crate::tally::Tally;
-use crate::wire::{Claim, Frame, Term, VoteFrame};
+use crate::wire::{Claim, Frame, Poll, Term, VoteFrame};
 
 /// The election that a node takes part in.
 pub struct Election {
@@ -36,19 +37,18 @@ impl Node {
         }
     }
 
-    /// Returns whether this node follows the election plan of `candidate`.
-    pub(super) fn join_election(&mut self, candidate: NodeIndex, claim_slot: u32) -> bool {
-        let claim = Claim { candidate, slot: claim_slot };
+    /// Returns whether this node follows the plan for `claim`, which has `poll` and ends at `end_grid_us`.
+    pub(super) fn join_election(&mut self, claim: Claim, poll: &Poll, end_grid_us: i64) -> bool {
         if self.pacemaker.is_term_of(&claim) {
             return !self.pacemaker.is_deposed(self.now_us);
         }
+        let is_known = self.election.as_ref().is_some_and(|election| election.claim == claim);
+        if !self.pacemaker.may_continue(&claim, get_slot(end_grid_us)) || poll.voters.is_empty() && !is_known {
+            return false;
+        }
         // The claim may be for the slot that is about to start.
         let Some(next_slot) = self.get_current_slot().map(|slot| slot.wrapping_add(1)) else { return false };
-        if self.election.as_ref().is_some_and(|election| election.claim == claim) {
-            self.pacemaker.may_continue(&claim, next_slot)
-        } else {
-            self.pacemaker.accept_claim(&claim, self.now_us, next_slot)
-        }
+        is_known || self.pacemaker.accept_claim(&claim, self.now_us, next_slot)
     }
 
     pub(super) fn follow_election(&mut self, candidate: NodeIndex, claim_slot: u32, end_us: i64) {
@@ -111,6 +111,8 @@ impl Node {
         tracing::debug!(leader = term.claim.candidate, "following a new leader");
         self.pacemaker.start_term(term, self.now_us);
         self.peers.clear_suspects();
+        self.complaints.start_term();
+        self.height_state.rounds.start_term();
         self.leader.take_if(|leader| leader.claim() != term.claim);
         match self.plan.as_ref().filter(|plan| plan.signed.directive.leader == term.claim.candidate) {
             Some(plan) => self.pacemaker.record_activity(self.clock.to_local_us(plan.end_us).unwrap_or(self.now_us)),

@@ -24,10 +24,11 @@ impl Node {
         if self.leader.as_ref()?.unsigned_directive.is_some() {
             return Some(self.now_us);
         }
+        let check_us = self.leader.as_ref()?.get_silence_check_us();
         Some(
             self.plan
                 .as_ref()
-                .and_then(|plan| self.clock.to_local_us(plan.end_us + DELIVERY_US))
+                .and_then(|plan| self.clock.to_local_us(check_us.unwrap_or(plan.end_us) + DELIVERY_US))
                 .unwrap_or(self.now_us),
         )
     }
@@ -42,6 +43,11 @@ impl Node {
     }
 
     fn decide_next_step(&mut self) {
+        if let (Some(leader), Some(plan)) = (&mut self.leader, &self.plan)
+            && leader.repeat_if_unheard(plan)
+        {
+            return;
+        }
         let aggregate = self.sum_step_votes();
         let Some(mut leader) = self.leader.take() else { return };
         let is_elected = self.pacemaker.is_term_of(&leader.claim());
@@ -49,7 +55,7 @@ impl Node {
             true => !self.pacemaker.is_deposed(self.now_us),
             false => self
                 .get_current_slot()
-                .is_some_and(|slot| self.pacemaker.may_continue(&leader.claim(), slot.wrapping_add(4))),
+                .is_some_and(|slot| self.pacemaker.may_continue(&leader.claim(), slot.wrapping_add(15))),
         };
         if !may_lead || !self.is_member() || !self.clock.is_synchronized() {
             tracing::debug!("stepping down");
@@ -65,7 +71,7 @@ impl Node {
             heard_nodes: self.get_heard_nodes(self.now_us),
             suspects: self.peers.suspects(),
             appeals: &self.appeals,
-            highest_round: self.height_state.durable.voter.highest_round(),
+            rounds: self.height_state.rounds,
             notarized: self.height_state.durable.notarized.as_ref(),
             candidate: self.height_state.get_candidate(),
             aggregate,

@@ -4,6 +4,7 @@ mod aggregation;
 mod catch_up;
 mod collection;
 mod commit;
+mod complaint;
 mod election;
 mod leading;
 mod link;
@@ -26,13 +27,16 @@ use crate::leader::Leader;
 use crate::pacemaker::Pacemaker;
 use crate::peers::Peers;
 use crate::plan::{Plan, Window};
+use crate::proposal::Candidate;
 use crate::queue::Queue;
 use crate::ring::{LEAD_US, Ring, SLOT_US, get_slot};
 use crate::tally::Verifier;
+use crate::wire::Proposal;
 use crate::{BlockStore, Counters, Event, Options, Output, Setup, SubmitError, Ticket, Write, WriteId};
 use catch_up::{OverheardBlock, ServeTransfer};
 use collection::Collection;
 use commit::LastCommit;
+use complaint::Complaints;
 use election::Election;
 use link::LinkKeys;
 use recovery::Recovery;
@@ -95,6 +99,7 @@ pub struct Node {
     queue: Queue,
     collection: Collection,
     appeals: Appeals,
+    complaints: Complaints,
     height_state: HeightState,
     last_commit: LastCommit,
     serve_transfer: Option<ServeTransfer>,
@@ -154,6 +159,7 @@ impl Node {
             offenders: NodeSet::new(),
             collection: Collection::default(),
             appeals: Appeals::default(),
+            complaints: Complaints::default(),
             serve_transfer: None,
             overheard_blocks: BTreeMap::new(),
             outputs: VecDeque::new(),
@@ -222,6 +228,16 @@ impl Node {
         self.plan.as_ref()
     }
 
+    /// Returns the time at which the node stops following its leader unless a block commits.
+    pub fn leader_deadline_us(&self) -> i64 {
+        self.pacemaker.get_deadline_us()
+    }
+
+    /// Returns the latest valid proposal at the node's height, with its block.
+    pub fn ballot(&self) -> Option<(&Proposal, &Candidate)> {
+        self.height_state.ballot.as_ref().map(|ballot| (&ballot.proposal, &ballot.candidate))
+    }
+
     /// Runs once per slot, one lead time before the slot starts.
     fn handle_tick(&mut self) {
         self.extra_beacon_slot = self.clock.poll(self.now_us).or(self.extra_beacon_slot);
@@ -279,7 +295,7 @@ impl Node {
     }
 
     fn is_lagging(&self) -> bool {
-        self.peers.is_ahead_of(self.ledger.height())
+        self.peers.is_ahead_of(self.ledger.height(), self.ledger.committee().max_faulty())
     }
 
     /// Returns whether the committee at this node's height has this node with its key.

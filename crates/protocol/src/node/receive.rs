@@ -9,7 +9,7 @@ use crate::plan::{Plan, Purpose, Window};
 use crate::ring::{SLOT_US, WINDOW_TOLERANCE_US, get_slot};
 use crate::statement::{get_beacon_message, get_directive_message};
 use crate::tally::Verifier;
-use crate::wire::{BeaconFrame, Frame, SignedDirective, Step};
+use crate::wire::{BeaconFrame, Claim, Frame, SignedDirective, Step};
 
 /// The most by which an owner's frame may be late and still count as being on this node's grid.
 const OWNER_FRAME_TOLERANCE_US: i64 = 2 * WINDOW_TOLERANCE_US;
@@ -64,7 +64,7 @@ impl Node {
                 Frame::Beacon(beacon)
                     if beacon.height.is_above(self.ledger.height()) && self.pacemaker.has_failed(self.now_us) =>
                 {
-                    self.peers.record_height(beacon.height);
+                    self.peers.record_height(sender, beacon.height);
                 }
                 Frame::Term(term) => self.handle_term(term),
                 _ => {}
@@ -74,13 +74,14 @@ impl Node {
         self.clock.handle_sample(sender, slot, frame_start_us);
         self.peers.record_frame(sender, self.now_us);
         match frame {
-            Frame::Beacon(beacon) => self.peers.record_height(beacon.height),
+            Frame::Beacon(beacon) => self.peers.record_height(sender, beacon.height),
             Frame::Token(token) => {
-                self.peers.record_height(token.height);
+                self.peers.record_height(sender, token.height);
                 self.handle_token(sender, token);
             }
             Frame::Term(term) => self.handle_term(term),
             Frame::Appeal(appeal) => self.handle_appeal(appeal),
+            Frame::Complaint(complaint) => self.handle_complaint(complaint),
             _ => self.counters.unscheduled_frames += 1,
         }
     }
@@ -161,8 +162,8 @@ impl Node {
             return;
         }
         let Some(plan) = Plan::new(signed.clone(), start_us) else { return };
-        if let Step::Elect { claim_slot, .. } = plan.step()
-            && !self.join_election(directive.leader, *claim_slot)
+        if let Step::Elect { claim_slot, poll } = plan.step()
+            && !self.join_election(Claim { candidate: directive.leader, slot: *claim_slot }, poll, plan.end_us)
         {
             return;
         }

@@ -16,20 +16,28 @@ pub struct Recovery {
     boot_entry: Option<EncodedEntry>,
     /// Whether the disk has a voting state. An empty disk knows nothing of earlier votes.
     has_voting_state: bool,
-    may_vote: bool,
+    /// Whether nothing has committed for `STALL_TIMEOUT_US`, and the node has not been seen to lag since.
+    has_stalled: bool,
+    is_at_genesis: bool,
 }
 
 impl Recovery {
     pub fn new(boot_id: u64, has_voting_state: bool) -> Self {
-        Self { boot_entry: Some(EncodedEntry::boot(boot_id)), has_voting_state, may_vote: false }
+        Self {
+            boot_entry: Some(EncodedEntry::boot(boot_id)),
+            has_voting_state,
+            has_stalled: false,
+            is_at_genesis: false,
+        }
     }
 
     pub fn boot_entry(&self) -> Option<&EncodedEntry> {
         self.boot_entry.as_ref()
     }
 
-    pub fn may_vote(&self) -> bool {
-        self.may_vote
+    /// A vote stores the voting state.
+    pub fn record_vote(&mut self) {
+        self.has_voting_state = true;
     }
 }
 
@@ -42,27 +50,37 @@ impl Node {
     /// Called when the boot entry has committed.
     pub(super) fn complete_recovery(&mut self) {
         self.recovery.boot_entry = None;
-        self.allow_voting();
+        self.ensure_voting_state();
         self.emit_event(Event::Recovered);
     }
 
-    /// Applies the exception for a stalled ledger (rule R2).
+    /// Returns whether the node may vote: after its recovery point, at genesis (rule R3) or in a stall (rule R2).
+    pub(super) fn may_vote(&self) -> bool {
+        // A node without a committed entry has no voting state, although it lost nothing.
+        let has_nothing_to_lose = || self.ledger.get_next_sequence(self.index) == 0;
+        self.is_recovered()
+            || self.recovery.is_at_genesis
+            || self.recovery.has_stalled && (self.recovery.has_voting_state || has_nothing_to_lose())
+    }
+
     pub(super) fn update_recovery(&mut self) {
-        let is_stalled = self.now_us - self.last_commit.time_us.max(self.grid_joined_us) > STALL_TIMEOUT_US;
-        if !self.recovery.may_vote && self.recovery.has_voting_state && is_stalled && !self.is_lagging() {
-            self.allow_voting();
+        if !self.is_recovered() {
+            let is_stalled = self.now_us - self.last_commit.time_us.max(self.grid_joined_us) > STALL_TIMEOUT_US;
+            let is_lagging = self.is_lagging();
+            self.recovery.has_stalled = (self.recovery.has_stalled || is_stalled) && !is_lagging;
+            self.recovery.is_at_genesis &= !is_lagging;
         }
     }
 
-    /// Applies the exception for genesis (rule R3), when an elected leader works on `height`.
+    /// Applies the exception for genesis, when an elected leader works on `height`.
     pub(super) fn allow_voting_at_genesis(&mut self, height: u64) {
-        if !self.recovery.may_vote && height == 1 && self.ledger.height() == 0 && !self.is_lagging() {
-            self.allow_voting();
+        if height == 1 && self.ledger.height() == 0 && !self.is_lagging() {
+            self.recovery.is_at_genesis = true;
+            self.ensure_voting_state();
         }
     }
 
-    fn allow_voting(&mut self) {
-        self.recovery.may_vote = true;
+    fn ensure_voting_state(&mut self) {
         if !std::mem::replace(&mut self.recovery.has_voting_state, true) {
             self.save_voting_state();
         }

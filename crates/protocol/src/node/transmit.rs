@@ -5,7 +5,7 @@ use rand::seq::IndexedRandom;
 
 use super::Node;
 use crate::Output;
-use crate::plan::{Purpose, Window};
+use crate::plan::{Plan, Purpose, Window};
 use crate::ring::{LEAD_US, get_airtime_us, get_owner_payload_bytes, get_slot};
 use crate::statement::get_beacon_message;
 use crate::wire::{BeaconFrame, Frame, ShortHeight, Step};
@@ -41,8 +41,8 @@ impl Node {
         if self.now_us - self.last_commit.time_us > STALL_BEACON_DELAY_US && self.rng.random_bool(0.5) {
             return self.build_beacon(slot);
         }
-        if let Some(appeal) = self.build_own_appeal() {
-            return appeal;
+        if let Some(frame) = self.build_complaint().or_else(|| self.build_own_appeal()) {
+            return frame;
         }
         let is_polling =
             self.plan.as_ref().is_some_and(|plan| plan.step().poll().is_some() && get_slot(plan.end_us) + 1 >= slot);
@@ -85,6 +85,12 @@ impl Node {
 
     pub(super) fn transmit_due_windows(&mut self) {
         let Some(grid_us) = self.clock.to_grid_us(self.now_us) else { return };
+        // The rest of a deposed leader's plan would collide with the election of its successor.
+        let is_leader_deposed =
+            |plan: &Plan| !matches!(plan.step(), Step::Elect { .. }) && self.pacemaker.is_deposed(self.now_us);
+        if !self.own_windows.is_empty() && self.plan.as_ref().is_some_and(is_leader_deposed) && !self.is_lagging() {
+            self.own_windows.clear();
+        }
         // The margin covers rounding between the two time scales.
         while let Some(window) = self.own_windows.pop_front_if(|window| window.start_us - LEAD_US <= grid_us + 50) {
             if let Some(frame) = self.build_window_frame(&window).filter(|_| self.clock.is_synchronized()) {

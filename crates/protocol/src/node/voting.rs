@@ -9,6 +9,8 @@ use super::{Node, SetupError};
 use crate::erasure::{Assembler, compute_checksum};
 use crate::plan::Plan;
 use crate::proposal::{Candidate, ProposalError};
+use crate::queue::count_block_bytes;
+use crate::rounds::Rounds;
 use crate::statement::Phase;
 use crate::tally::Tally;
 use crate::wire::{
@@ -34,6 +36,7 @@ pub struct HeightState {
     pub durable: VotingState,
     pub body_transfer: Option<BodyTransfer>,
     pub ballot: Option<Ballot>,
+    pub rounds: Rounds,
     /// The last proposal that was found invalid, so that it is evaluated only once.
     invalid_proposal: Option<Proposal>,
 }
@@ -75,7 +78,12 @@ impl HeightState {
         let (_, voting_height, durable): (u8, u64, VotingState) = decode(stored)?;
         match voting_height.cmp(&(ledger_height + 1)) {
             std::cmp::Ordering::Less => Ok(Self::default()),
-            std::cmp::Ordering::Equal => Ok(Self { durable, ..Self::default() }),
+            std::cmp::Ordering::Equal => {
+                let mut rounds = Rounds::default();
+                rounds.record_proven(durable.voter.get_last_voted_round());
+                rounds.record_proven(durable.notarized.as_ref().map_or(0, |notarized| notarized.notarization.round));
+                Ok(Self { durable, rounds, ..Self::default() })
+            }
             std::cmp::Ordering::Greater => Err(SetupError::MissingBlocks { voting_height, ledger_height }),
         }
     }
@@ -94,7 +102,7 @@ impl HeightState {
     pub fn keep_if_latest(&mut self, notarized: NotarizedBody) {
         let round = notarized.notarization.round;
         if self.durable.notarized.as_ref().is_none_or(|known| known.notarization.round < round) {
-            self.durable.voter.observe_round(round);
+            self.rounds.record_proven(round);
             self.durable.notarized = Some(notarized);
         }
     }
@@ -185,6 +193,7 @@ impl Node {
                     .keep_if_latest(NotarizedBody { body: candidate.body.clone(), notarization: notarization.clone() });
             }
         }
+        self.pacemaker.record_proposal(count_block_bytes(&candidate.block));
         self.record_inclusion(candidate.includes(self.index));
         let notarize_message = candidate.get_notarize_message(&self.ledger, proposal.round);
         let finalize_message = candidate.get_finalize_message(&self.ledger, proposal.round);
@@ -203,6 +212,7 @@ impl Node {
         if ballot.unsynced_vote.is_none() && ballot.get_current_tally().get_vote(self.index).is_none() {
             ballot.abstention = self.apply_voting_rules(&ballot).err();
             if ballot.abstention.is_none() {
+                self.recovery.record_vote();
                 ballot.unsynced_vote =
                     Some((self.sign(ballot.get_current_tally().message()), self.save_voting_state()));
             }
@@ -216,7 +226,7 @@ impl Node {
         let is_forged = !proposal.is_notarized()
             && candidate.get_required_voters().contains(self.index)
             && own_batch.is_some_and(|batch| !self.queue.starts_with(&batch.entries));
-        if is_forged || !self.recovery.may_vote() || !self.is_member() {
+        if !self.height_state.rounds.admit(proposal.round) || is_forged || !self.may_vote() || !self.is_member() {
             return Err(Abstention::Declined);
         }
         let vote = Vote { round: proposal.round, value: candidate.execution.block_hash };
@@ -229,7 +239,6 @@ impl Node {
         result.map_err(|refusal| match refusal {
             Refusal::StaleRound(round) => Abstention::StaleRound(round),
             Refusal::Locked(_) => self.offer_newer(self.get_next_height()),
-            Refusal::RoundTooHigh => Abstention::NotReady,
         })
     }
 

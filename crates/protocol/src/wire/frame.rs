@@ -101,6 +101,18 @@ pub struct Appeal {
     pub signature: Signature,
 }
 
+/// A depot's word that the leader admits too few of its entries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Complaint {
+    /// The depot.
+    pub depot: NodeIndex,
+    /// The height after whose commit the leader is replaced.
+    pub height: u64,
+    /// See [`get_complaint_message`](crate::statement::get_complaint_message).
+    #[serde(with = "signature")]
+    pub signature: Signature,
+}
+
 /// One node's signature.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VoteFrame {
@@ -192,6 +204,8 @@ define_frames! {
     Abstention(Abstention) = 9,
     /// The leader's request to forward chunks.
     Missed(MissedWindows) = 10,
+ /// A depot's complaint of the leader, in an owner's window.
+ Complaint(Complaint) = 11,
 }
 
 impl FrameKind {
@@ -231,6 +245,7 @@ impl Frame {
             Self::Vote(body) => encode(body),
             Self::Abstention(body) => encode(body),
             Self::Missed(body) => encode(body),
+            Self::Complaint(body) => encode(body),
         }
     }
 
@@ -248,6 +263,7 @@ impl Frame {
             FrameKind::Vote => Self::Vote(decode(body)?),
             FrameKind::Abstention => Self::Abstention(decode(body)?),
             FrameKind::Missed => Self::Missed(decode(body)?),
+            FrameKind::Complaint => Self::Complaint(decode(body)?),
         })
     }
 

@@ -1,8 +1,8 @@
 //! The plans of a leader that sends garbage. At even heights it drives the rounds of half of the nodes far above those
 //! of the others. At odd heights it signs directives with random changes.
 
+use slotledger_protocol::rounds::FIRST_ROUND_STEP;
 use slotledger_protocol::wire::{Body, Directive, Justification, Poll, Step, decode, encode};
-use slotledger_voting::MAX_ROUND_STEP;
 
 use super::mutate_bytes;
 use crate::context::Context;
@@ -25,7 +25,7 @@ impl GarbageLeader {
         while self.plan_count < PLAN_COUNT && context.resources.own_plan_end_us.is_none() {
             self.plan_count += 1;
             let version = match self.height % 2 {
-                0 => build_high_round(context, self.plan_count * MAX_ROUND_STEP),
+                0 => build_high_round(context, self.plan_count * FIRST_ROUND_STEP),
                 _ => build_mutated_plan(context),
             };
             version.and_then(|version| issue_plan(context, &[version]));

@@ -36,6 +36,13 @@ impl DepotInbox {
         unsigned_bytes.max(self.signed.as_ref().map_or(0, |signed| count_entry_bytes(&signed.batch.entries)))
     }
 
+    fn count_queued_bytes(&self) -> usize {
+        match self.signed {
+            Some(_) => self.count_bytes().max(self.backlog.1.bytes().saturating_sub(Signature::BYTES)),
+            None => self.count_bytes() + self.backlog.1.bytes(),
+        }
+    }
+
     /// Returns the unsigned entries up to the first gap.
     fn get_prefix(&self) -> Vec<EncodedEntry> {
         (0..)
@@ -52,6 +59,13 @@ pub struct Inbox {
     open_batches: Vec<SignedBatch>,
     open_heights: BTreeMap<NodeIndex, u64>,
     signing_depots: NodeSet,
+}
+
+/// An entry that is larger than the fair share gets through in one of this many blocks.
+const OVERSIZE_PERIOD_BLOCKS: u64 = 3;
+
+fn has_oversize_turn(depot: NodeIndex, height: u64) -> bool {
+    (u64::from(depot) + height).is_multiple_of(OVERSIZE_PERIOD_BLOCKS)
 }
 
 fn get_signed_batch(depot: NodeIndex, chunk: &EntryChunk) -> Option<SignedBatch> {
@@ -106,7 +120,7 @@ impl Inbox {
     /// Returns the bytes that each depot at the leader's height has queued.
     pub fn get_demands(&self) -> Vec<(NodeIndex, usize)> {
         let current = self.depots.iter().filter(|(_, inbox)| inbox.reported_height.is_none());
-        current.map(|(&depot, inbox)| (depot, inbox.count_bytes() + inbox.backlog.1.bytes())).collect()
+        current.map(|(&depot, inbox)| (depot, inbox.count_queued_bytes())).collect()
     }
 
     pub fn get_reported_heights(&self) -> BTreeMap<NodeIndex, u64> {
@@ -123,16 +137,21 @@ impl Inbox {
         })
     }
 
-    /// Returns the grant for the backlog of `depot` within its `limit_bytes`. Its first entry fits whatever its size.
-    pub fn compute_backlog_grant(&self, depot: NodeIndex, limit_bytes: usize) -> Option<SizeClass> {
-        let inbox = self.depots.get(&depot).filter(|inbox| inbox.signed.is_none())?;
-        let room_bytes = match inbox.count_bytes() {
-            0 => limit_bytes.max(MAX_CHUNK_BYTES),
-            received_bytes => limit_bytes.saturating_sub(received_bytes),
+    /// Returns the grant for the backlog of `depot` within its `limit_bytes`.
+    pub fn compute_backlog_grant(&self, depot: NodeIndex, limit_bytes: usize, height: u64) -> Option<SizeClass> {
+        let inbox = self.depots.get(&depot)?;
+        let (received_bytes, backlog) = (inbox.count_bytes(), inbox.backlog.1);
+        let room_bytes = limit_bytes.saturating_sub(received_bytes);
+        let is_worthwhile = backlog.bytes() <= room_bytes || room_bytes >= limit_bytes / 3;
+        let grant = if received_bytes == 0 && has_oversize_turn(depot, height) {
+            SizeClass::within(limit_bytes.max(MAX_CHUNK_BYTES))
+        } else if received_bytes == 0 || inbox.signed.is_some() {
+            // The next chunk may have a signature, and replaces any that the leader has.
+            SizeClass::covering(limit_bytes + Signature::BYTES).min(SizeClass::within(limit_bytes.max(MAX_CHUNK_BYTES)))
+        } else {
+            SizeClass::within(room_bytes)
         };
-        let is_worthwhile = inbox.backlog.1.bytes() <= room_bytes || room_bytes >= limit_bytes / 3;
-        Some(inbox.backlog.1.min(SizeClass::within(room_bytes)))
-            .filter(|grant| is_worthwhile && grant.bytes() >= MIN_GRANT_BYTES)
+        Some(backlog.min(grant)).filter(|grant| is_worthwhile && grant.bytes() >= MIN_GRANT_BYTES)
     }
 
     /// Chooses each depot's batch. An unsigned one is cheaper to verify and may be longer, but needs the depot's vote.
@@ -140,15 +159,21 @@ impl Inbox {
         &self,
         depot: NodeIndex,
         limit_bytes: usize,
+        signed_limit_bytes: usize,
         context: &Context,
         roster: &Roster,
     ) -> Option<(Batch, Option<Signature>)> {
         let inbox = self.depots.get(&depot);
         let mut entries = inbox.map(DepotInbox::get_prefix).unwrap_or_default();
-        entries.truncate(take_fitting(&entries, limit_bytes).len().max(1));
+        let min_count = usize::from(has_oversize_turn(depot, context.get_height()));
+        entries.truncate(take_fitting(&entries, limit_bytes).len().max(min_count));
         let verifier = Verifier::new(context.ledger, context.scheme);
         let received = inbox.and_then(|inbox| inbox.signed.as_ref()).into_iter().chain(&self.open_batches);
-        let valid = received.filter(|signed| signed.batch.depot == depot && verifier.verify_batch(signed));
+        let is_fair =
+            |entries: &[EncodedEntry]| entries.len() <= min_count || count_entry_bytes(entries) <= signed_limit_bytes;
+        let valid = received.filter(|signed| {
+            signed.batch.depot == depot && is_fair(&signed.batch.entries) && verifier.verify_batch(signed)
+        });
         let signed = valid.chain(context.appeals.get(depot)).max_by_key(|signed| signed.batch.entries.len());
         match signed.filter(|signed| {
             signed.batch.entries.len() >= entries.len() || roster.was_lately_excluded(depot, context.get_height())
@@ -158,12 +183,26 @@ impl Inbox {
         }
     }
 
-    pub fn build_body(&self, context: &Context, roster: &Roster, budget_bytes: usize) -> Body {
+    pub fn build_body(
+        &self,
+        context: &Context,
+        roster: &Roster,
+        budget_bytes: usize,
+        announced_share_bytes: usize,
+    ) -> Body {
         let committee = context.ledger.committee();
         let received: Vec<_> = self.depots.iter().map(|(&depot, inbox)| (depot, inbox.count_bytes())).collect();
         let share_bytes = compute_fair_share(committee, &received, budget_bytes);
-        let choose =
-            |depot| self.choose_batch(depot, share_bytes * usize::from(committee.get_weight(depot)), context, roster);
+        let choose = |depot| {
+            let weight = usize::from(committee.get_weight(depot));
+            self.choose_batch(
+                depot,
+                share_bytes * weight,
+                share_bytes.max(announced_share_bytes) * weight,
+                context,
+                roster,
+            )
+        };
         let mut batches: Vec<_> = committee.members().iter().filter_map(choose).collect();
         batches.sort_by_key(|(batch, _)| count_entry_bytes(&batch.entries));
         let mut total_bytes = 0;

@@ -9,6 +9,9 @@ use crate::leader::roster::Roster;
 use crate::plan::{Plan, Purpose};
 use crate::wire::{CHUNK_OVERHEAD_BYTES, Chunk, SMALL_CHUNK_BYTES};
 
+const TEST_CHUNK_COUNT: usize = 4;
+const MAX_TEST_CHUNK_BYTES: usize = 64;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Reception {
     Missed,
@@ -43,6 +46,8 @@ pub struct Windows {
     copies: BTreeMap<u16, Vec<(NodeIndex, Vec<u8>)>>,
 
     request_count: usize,
+    /// The first few small chunks that the leader heard itself. It asks for them anyway, to catch relays that forge.
+    test_chunks: BTreeMap<u16, Vec<u8>>,
 }
 
 impl Windows {
@@ -74,19 +79,32 @@ impl Windows {
         }
     }
 
-    pub fn record_direct(&mut self, number: u16) {
-        self.windows.entry(number).and_modify(|window| window.reception = Reception::Direct);
+    pub fn record_direct(&mut self, number: u16, chunk: &Chunk, roster: &Roster) {
+        let Some(window) = self.windows.get_mut(&number) else { return };
+        window.reception = Reception::Direct;
+        let bytes = chunk.to_bytes();
+        // Some of the tests have entries, since a relay may forge only those.
+        let lacks_test = self.test_chunks.len() < TEST_CHUNK_COUNT - 2
+            || self.test_chunks.len() < TEST_CHUNK_COUNT && bytes.len() > Chunk::HEADER_BYTES;
+        let is_suitable =
+            self.request_count == 0 && usize::from(number) < MAX_NODE_COUNT && bytes.len() <= MAX_TEST_CHUNK_BYTES;
+        if lacks_test && is_suitable && roster.is_undisputed(window.depot) {
+            self.test_chunks.insert(number, bytes);
+        }
     }
 
     /// Returns the missed windows that a set can name.
     pub fn request_missed(&mut self) -> NodeSet {
         let nameable = self.windows.range(..MAX_NODE_COUNT as u16);
         self.requested = nameable.filter(|(_, window)| window.is_missed()).map(|(&number, _)| number).collect();
+        if self.request_count == 0 && !self.requested.is_empty() {
+            self.requested = self.requested.union(&self.test_chunks.keys().copied().collect());
+        }
         self.request_count += 1;
         self.requested
     }
 
-    pub fn record_forward(&mut self, relay: NodeIndex, chunks: &[Vec<u8>], roster: &mut Roster) {
+    pub fn record_forward(&mut self, relay: NodeIndex, chunks: &[Vec<u8>], roster: &mut Roster, height: u64) {
         if chunks.len() != self.requested.len() {
             return;
         }
@@ -100,24 +118,24 @@ impl Windows {
             roster.record_coverage(relay, copies.len(), expected.count());
         }
         for (number, bytes) in copies {
+            let depot = self.windows[&number].depot;
+            if self.test_chunks.get(&number).is_some_and(|heard_bytes| heard_bytes != bytes)
+                && roster.is_undisputed(depot)
+            {
+                roster.record_dispute(depot);
+                roster.dismiss_relay(relay, height);
+            }
             self.copies.entry(number).or_default().push((relay, bytes.clone()));
         }
     }
 
-    /// Returns for each forwarded window the copy that the most trusted relays agree on, and dismisses the others.
-    pub fn resolve_forwards(&mut self, roster: &mut Roster, height: u64) -> Vec<(NodeIndex, u16, Chunk)> {
+    /// Returns the forwarded chunks. A window whose copies differ stays missed, since the depot or a relay may have lied.
+    pub fn resolve_forwards(&mut self, roster: &Roster) -> Vec<(NodeIndex, u16, Chunk)> {
         let mut chunks = Vec::new();
-        for (number, copies) in std::mem::take(&mut self.copies) {
-            let get_trust = |bytes: &Vec<u8>| -> u64 {
-                let relays: NodeSet =
-                    copies.iter().filter(|(_, other)| other == bytes).map(|(relay, _)| *relay).collect();
-                relays.iter().map(|relay| roster.get_relay_trust(relay, height)).sum()
-            };
-            let Some((_, bytes)) = copies.iter().max_by_key(|(_, bytes)| get_trust(bytes)) else { continue };
-            let chunk = Chunk::from_bytes(bytes).ok();
-            for (relay, _) in copies.iter().filter(|(_, other)| other != bytes || chunk.is_none()) {
-                roster.dismiss_relay(*relay, height);
-            }
+        for (number, mut copies) in std::mem::take(&mut self.copies) {
+            copies.retain(|(relay, _)| !roster.is_dismissed(*relay));
+            copies.dedup_by(|left, right| left.1 == right.1);
+            let chunk = if let [(_, bytes)] = &copies[..] { Chunk::from_bytes(bytes).ok() } else { None };
             if let (Some(chunk), Some(window)) =
                 (chunk, self.windows.get_mut(&number).filter(|window| window.is_missed()))
             {

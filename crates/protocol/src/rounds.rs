@@ -1,0 +1,53 @@
+//! Limits how far a leader may raise the round, so that a hostile one cannot put votes out of reach (rule V4).
+//!
+//! Each term at a height may raise the round by four times as much as the term before. So an honest leader can always
+//! pass the rounds that its predecessors reached, even with nodes that never saw those rounds.
+
+use slotledger_voting::Round;
+
+/// The most by which the first term at a height may raise the round.
+pub const FIRST_ROUND_STEP: Round = 1 << 16;
+const MAX_ROUND_STEP: Round = 1 << 40;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Rounds {
+    highest: Round,
+    limit: Round,
+    step: Round,
+}
+
+impl Default for Rounds {
+    fn default() -> Self {
+        Self { highest: 0, limit: FIRST_ROUND_STEP, step: FIRST_ROUND_STEP }
+    }
+}
+
+impl Rounds {
+    /// Returns the highest round seen within the limit. A leader proposes above it.
+    pub fn highest(&self) -> Round {
+        self.highest
+    }
+
+    pub fn limit(&self) -> Round {
+        self.limit
+    }
+
+    pub fn start_term(&mut self) {
+        self.step = (self.step * 4).min(MAX_ROUND_STEP);
+        self.limit = self.limit.max(self.highest.saturating_add(self.step));
+    }
+
+    /// Records a proposal's round and returns whether the node may vote in it.
+    pub fn admit(&mut self, round: Round) -> bool {
+        self.highest = self.highest.max(round.min(self.limit));
+        round <= self.limit
+    }
+
+    /// Records a round that is known to be within an honest node's limit: one with a quorum, or of this node's own vote.
+    pub fn record_proven(&mut self, round: Round) {
+        if round > self.limit {
+            self.limit = round.saturating_add(FIRST_ROUND_STEP);
+        }
+        self.highest = self.highest.max(round);
+    }
+}
