@@ -33,7 +33,7 @@ Inferring the decimal mark or the date order from other rows was rejected: sheet
 sources, and a wrong guess is a factor of 1,000. Without a catalog, a dry run cannot tell that `rice.` is no item; the
 real import and `--genesis` do.
 
-Two faults were avoided by reading the `csv` crate's behaviour: its line numbers point before skipped empty lines, and an
+The `csv` crate needs two guards: its line numbers point before skipped empty lines, and an
 unterminated quote silently swallows the rest of the file. Lines are counted from byte offsets, and a sentinel row detects
 the quote.
 

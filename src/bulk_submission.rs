@@ -39,7 +39,8 @@ pub fn commit_in_order(
     timeout: &TimeoutArguments,
     describe_entry: impl Fn(usize) -> String,
 ) -> anyhow::Result<Vec<BulkReply>> {
-    let describe_failure = |index| format!("stopped at {}; repeat the command to resume", describe_entry(index));
+    let describe_failure =
+        |index| format!("stopped at {}; repeating the command applies nothing twice", describe_entry(index));
     let mut replies = Vec::with_capacity(entries.len());
     let bar = create_progress_bar("submitting", entries.len() as u64);
     for (index, (id, request)) in bar.wrap_iter(entries.iter().enumerate()) {

@@ -21,15 +21,16 @@ use crate::connection::ConnectionArguments;
 ///
 /// It holds the ledger's next nonce, so submit it before you propose another.
 #[derive(clap::Args)]
+#[command(mut_args(|argument| argument.global(true)))]
 pub struct Arguments {
     /// The proposal file to create
-    #[arg(long = "output", value_name = "FILE", global = true, default_value = "proposal.json")]
+    #[arg(long = "output", value_name = "FILE", default_value = "proposal.json")]
     output_path: PathBuf,
     /// The first height that the change governs [default: it applies when it commits]
-    #[arg(long, value_name = "HEIGHT", global = true)]
+    #[arg(long, value_name = "HEIGHT")]
     effective_height: Option<u64>,
     /// Print the proposal as JSON
-    #[arg(long, global = true)]
+    #[arg(long)]
     json: bool,
     #[command(subcommand)]
     change: Change,

@@ -1,12 +1,13 @@
 //! `slotledger admin submit`.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use anyhow::{Context, bail, ensure};
 use serde_json::json;
 use slotledger_client::{Client, EntryReply, EntryStatus};
-use slotledger_crypto::Scheme;
-use slotledger_ledger::{AdminView, SignedProposal};
+use slotledger_crypto::{Digest, PublicKey, Scheme, Signature};
+use slotledger_ledger::{AdminView, Proposal};
 
 use super::documents::{ProposalFile, SignatureFile};
 use crate::bulk_submission::{TimeoutArguments, commit_in_order};
@@ -46,11 +47,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     for (index, proposal) in file.proposals.into_iter().enumerate() {
         let (nonce, operation, effective_height) =
             (proposal.nonce, proposal.operation.name(), proposal.effective_height);
-        let view: AdminView =
-            client.retry_until(arguments.timeout.compute_deadline(), |client| client.read("/v1/admin", &[]))?;
         let signatures: Vec<_> = signature_files.iter().map(|file| (file.public_key, file.signatures[index])).collect();
-        let signed_proposal = proposal.attach_signatures(&file.chain_id, &view.officers, &signatures)?;
-        let reply = commit_proposal(&client, &signed_proposal, view.next_nonce, &arguments.timeout);
+        let reply = commit_proposal(&client, &file.chain_id, proposal, &signatures, &arguments.timeout);
         let height =
             reply.with_context(|| format!("{operation} with nonce {nonce} is not confirmed"))?.height.unwrap_or(0);
         if !arguments.json {
@@ -83,28 +81,33 @@ fn read_signature_files(paths: &[PathBuf], proposal_file: &ProposalFile) -> anyh
 /// Returns the applied reply of the proposal's last fragment.
 fn commit_proposal(
     client: &Client,
-    signed_proposal: &SignedProposal,
-    next_nonce: u64,
+    chain_id: &Digest,
+    proposal: Proposal,
+    signatures: &[(PublicKey, Signature)],
     timeout: &TimeoutArguments,
 ) -> anyhow::Result<EntryReply> {
-    let requests = signed_proposal.to_requests()?;
-    let content_hash = blake3::hash(&serde_json::to_vec(&requests)?).to_hex();
-    let format_id = |attempt: u32, index: usize| format!("admin-{}/{attempt}/{index}", &content_hash[..16]);
-    // A node remembers a failed id for good, so each attempt after a failure needs new ids.
+    let view: AdminView = client.retry_until(timeout.compute_deadline(), |client| client.read("/v1/admin", &[]))?;
+    // The ids do not depend on the ledger's officers, because the proposal itself may have replaced them.
+    let distinct_signatures: BTreeSet<_> = signatures.iter().map(|(_, signature)| signature.0).collect();
+    let content_hash = blake3::hash(&Vec::from_iter(distinct_signatures.into_iter().flatten())).to_hex();
+    let format_id =
+        |attempt: u32, remaining_count: usize| format!("admin-{}/{attempt}/{remaining_count}", &content_hash[..16]);
+    // A node remembers a failed id permanently, so each attempt after a failure needs new ids.
     let mut attempt = 0;
-    while let Some(reply) = client.get_entry(&format_id(attempt, requests.len() - 1), 0)? {
+    while let Some(reply) = client.get_entry(&format_id(attempt, 0), 0)? {
         match reply.status {
             _ if reply.is_applied() => return Ok(reply),
             EntryStatus::Pending => break,
             _ => attempt += 1,
         }
     }
-    let nonce = signed_proposal.proposal.nonce;
+    let next_nonce = view.next_nonce;
     ensure!(
-        nonce == next_nonce,
+        proposal.nonce == next_nonce,
         "the ledger expects nonce {next_nonce}; see `admin status`, and propose again if needed"
     );
-    let ids: Vec<_> = (0..requests.len()).map(|index| format_id(attempt, index)).collect();
+    let requests = proposal.attach_signatures(chain_id, &view.officers, signatures)?.to_requests()?;
+    let ids: Vec<_> = (0..requests.len()).rev().map(|remaining_count| format_id(attempt, remaining_count)).collect();
     let entries: Vec<_> = ids.iter().map(String::as_str).zip(&requests).collect();
     let mut replies = commit_in_order(client, &entries, timeout, |index| format!("fragment {index}"))?;
     let reply = replies.pop().context("the proposal has no fragments")?.reply;

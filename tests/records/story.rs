@@ -1,13 +1,10 @@
 //! A distribution day and its audit, on real processes, through the commands that `docs/records.md` and
 //! `docs/administration.md` describe.
 
-mod fixture;
-
 use std::fs;
-use std::process::Output;
 use std::thread;
 
-use fixture::{
+use crate::fixture::{
     BackgroundProcess, TestCluster, commit_entry, create_command, expect_failure, expect_success, get_stock,
     wait_until, wait_until_ready,
 };
@@ -65,10 +62,10 @@ impl Story {
     fn import_register_and_opening_stock(&self) {
         let register = "\u{feff}Household register;;\r\n\r\nName;Card Number;Size\r\n#name;#id;#affected\r\n\
                         Amina;0017;4\r\nBao; 18 ;2\r\nChen;71;1\r\n;;\r\n";
-        self.write_file("register.csv", register);
-        expect_failure(self.run_command(0, "import register.csv"), "--proposal");
-        expect_success(self.run_command(0, "import register.csv --proposal register.json"));
-        self.authorize_proposal("register");
+        self.cluster.write_file("register.csv", register);
+        expect_failure(self.cluster.run_command_line(0, "import register.csv"), "--proposal");
+        expect_success(self.cluster.run_command_line(0, "import register.csv --proposal register.json"));
+        self.cluster.authorize_proposal("register");
         expect_rejected(
             &self.cluster.commit_entry(0, "stranger", &create_issue(99, 1)),
             "not in the household register",
@@ -76,10 +73,16 @@ impl Story {
 
         let opening_stock = "Item;Counted;Lot;Expiry date;Reason code\nRice;40 bags;;;Opening\nDiesel;;;;\n\
                              Amoxicillin;300;AX-7;31/12/2099;opening\n";
-        self.write_file("opening.csv", opening_stock);
-        assert!(expect_success(self.run_command(0, "import opening.csv")).starts_with("2 applied, 0 imported earlier"));
+        self.cluster.write_file("opening.csv", opening_stock);
+        assert!(
+            expect_success(self.cluster.run_command_line(0, "import opening.csv"))
+                .starts_with("2 applied, 0 imported earlier")
+        );
         let reply = expect_applied(self.cluster.commit_entry(0, "first-issue", &create_issue(18, 10)));
-        assert!(expect_success(self.run_command(0, "import opening.csv")).starts_with("0 applied, 2 imported earlier"));
+        assert!(
+            expect_success(self.cluster.run_command_line(0, "import opening.csv"))
+                .starts_with("0 applied, 2 imported earlier")
+        );
         assert_eq!(self.get_rice_stock(0, &reply), 990);
     }
 
@@ -97,11 +100,11 @@ impl Story {
 
     fn retry_after_a_power_cut(&mut self) {
         let command_line = "submit issue rice 7 --household 18 --id before-power-cut --json";
-        expect_success(self.run_command(0, &format!("{command_line} --no-wait")));
+        expect_success(self.cluster.run_command_line(0, &format!("{command_line} --no-wait")));
         self.cluster.get_node_indexes().for_each(|index| self.cluster.kill_node(index).unwrap());
         self.cluster.get_node_indexes().for_each(|index| self.cluster.start_node(index).unwrap());
         self.cluster.get_node_indexes().for_each(|index| self.cluster.wait_until_ready(index));
-        expect_applied(serde_json::from_str(&expect_success(self.run_command(0, command_line))).unwrap());
+        expect_applied(serde_json::from_str(&expect_success(self.cluster.run_command_line(0, command_line))).unwrap());
         // A depot's entries commit in order, so a duplicate would precede this one.
         let reply = expect_applied(self.cluster.commit_entry(0, "after-power-cut", &create_issue(18, 3)));
         assert_eq!(self.get_rice_stock(0, &reply), 980);
@@ -143,13 +146,14 @@ impl Story {
         let issue =
             json!({"kind": "issue", "item": "amoxicillin", "quantity": 10, "recipient": "clinic-1", "lot": "AX-7"});
         expect_applied(self.cluster.commit_entry(0, "before-recall", &issue));
-        self.apply_operation("recall", "recall-lot amoxicillin AX-7");
+        self.cluster.apply_operation("recall", "recall-lot amoxicillin AX-7");
         expect_rejected(&self.cluster.commit_entry(0, "after-recall", &issue), "recalled");
     }
 
     fn replace_a_node_key(&mut self) {
-        expect_success(self.run_offline("keygen --output spare"));
-        let change_height = self.apply_operation("replace", "replace-key 3 spare.pub --link-keys spare-link-keys.json");
+        expect_success(self.cluster.run_offline("keygen --output spare"));
+        let change_height =
+            self.cluster.apply_operation("replace", "replace-key 3 spare.pub --link-keys spare-link-keys.json");
 
         // The stolen node keeps running with the old key. Whatever it answers, the ledger must ignore it.
         let theft = json!({"kind": "write_off", "item": "rice", "quantity": 5000});
@@ -173,8 +177,8 @@ impl Story {
     }
 
     fn add_a_depot(&mut self) {
-        expect_success(self.run_offline("keygen --output fifth"));
-        self.apply_operation("add", "add-depot fifth.pub --link-keys fifth-link-keys.json");
+        expect_success(self.cluster.run_offline("keygen --output fifth"));
+        self.cluster.apply_operation("add", "add-depot fifth.pub --link-keys fifth-link-keys.json");
         let client = self.start_new_node("fifth");
         expect_applied(commit_entry(
             &client,
@@ -187,16 +191,17 @@ impl Story {
     fn cross_a_period_boundary(&self) -> Date {
         // Two more days make it another calendar month as well.
         let date = self.cluster.directory().genesis().parameters().start_date.add_days(RICE_PERIOD_DAYS + 2);
-        self.apply_operation("date", &format!("set-date {date}"));
+        self.cluster.apply_operation("date", &format!("set-date {date}"));
         expect_applied(self.cluster.commit_entry(0, "next-period", &create_issue(REPLACEMENT_CARD, FAMILY_RATION)));
         date
     }
 
     fn count_and_audit(&self, date: Date) {
-        self.write_file("count.csv", "id,kind,item,quantity,reason_code\nclosing,count,rice,675,scooping loss\n");
-        expect_success(self.run_command(0, "import count.csv"));
-        expect_success(self.run_command(0, "export archive ledger.archive"));
-        let receipt = expect_success(self.run_command(0, "export receipt --id next-period"));
+        self.cluster
+            .write_file("count.csv", "id,kind,item,quantity,reason_code\nclosing,count,rice,675,scooping loss\n");
+        expect_success(self.cluster.run_command_line(0, "import count.csv"));
+        expect_success(self.cluster.run_command_line(0, "export archive ledger.archive"));
+        let receipt = expect_success(self.cluster.run_command_line(0, "export receipt --id next-period"));
 
         // The auditor's directory has the files and no access to a node.
         let directory = self.cluster.get_path("auditor");
@@ -239,44 +244,19 @@ impl Story {
         expect_failure(run_audit("verify receipt.json --genesis genesis.json"), &expected_message);
     }
 
-    /// Proposes and authorizes `change`, and returns the height of its commit.
-    fn apply_operation(&self, name: &str, change: &str) -> u64 {
-        expect_success(self.run_command(0, &format!("admin propose {change} --output {name}.json")));
-        self.authorize_proposal(name)
-    }
-
-    /// Signs `NAME.json` offline, checks that one officer is not enough, and submits it twice.
-    fn authorize_proposal(&self, name: &str) -> u64 {
-        for officer in [0, 2] {
-            let secret_key = self.cluster.manifest().officer_keys[officer].display();
-            expect_success(
-                self.run_offline(&format!(
-                    "admin sign {name}.json --secret-key {secret_key} --output {name}.{officer}"
-                )),
-            );
-        }
-        expect_failure(
-            self.run_command(0, &format!("admin submit {name}.json {name}.0 {name}.0")),
-            "the threshold is 2",
-        );
-        let command_line = format!("admin submit {name}.json {name}.0 {name}.2 --json");
-        let results = expect_success(self.run_command(0, &command_line));
-        assert_eq!(expect_success(self.run_command(0, &command_line)), results);
-        serde_json::from_str::<Value>(&results).unwrap()[0]["height"].as_u64().unwrap()
-    }
-
     /// Configures the node with the key `NAME.key`, restores it from an archive, starts it and waits until it is ready.
     fn start_new_node(&mut self, name: &str) -> Client {
         let manifest = self.cluster.manifest();
         let (genesis, medium_address) = (manifest.genesis.display(), manifest.medium_address);
         let listen_address = find_free_addresses(1).unwrap()[0];
-        expect_success(self.run_offline(&format!(
+        expect_success(self.cluster.run_offline(&format!(
             "genesis join --genesis {genesis} --link-keys {name}-link-keys.json --secret-key {name}.key \
              --medium-address {medium_address} --listen-address {listen_address} --output {name}"
         )));
-        expect_success(self.run_command(0, "export archive ledger.archive"));
+        expect_success(self.cluster.run_command_line(0, "export archive ledger.archive"));
         let config_file = format!("{name}/node.toml");
-        let summary = expect_success(self.run_offline(&format!("restore ledger.archive --config {config_file}")));
+        let summary =
+            expect_success(self.cluster.run_offline(&format!("restore ledger.archive --config {config_file}")));
         assert!(summary.contains("was 0 and is now"), "{summary}");
         let mut command = create_command(&self.cluster.get_path(""));
         self.new_nodes.push(BackgroundProcess::start(command.args(["node", "--config", &config_file])));
@@ -297,17 +277,5 @@ impl Story {
 
     fn get_rice_stock(&self, depot: u16, after: &EntryReply) -> u64 {
         self.cluster.get_stock(0, depot, "rice", after.height.unwrap())
-    }
-
-    fn write_file(&self, file_name: &str, text: &str) {
-        fs::write(self.cluster.get_path(file_name), text).unwrap();
-    }
-
-    fn run_command(&self, node_index: u16, command_line: &str) -> Output {
-        self.cluster.run_command(node_index, &command_line.split_whitespace().collect::<Vec<_>>())
-    }
-
-    fn run_offline(&self, command_line: &str) -> Output {
-        create_command(&self.cluster.get_path("")).args(command_line.split_whitespace()).output().unwrap()
     }
 }
