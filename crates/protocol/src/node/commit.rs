@@ -1,7 +1,7 @@
 //! Commits a block and moves to the next height (rule V6).
 
 use slotledger_crypto::Aggregate;
-use slotledger_ledger::{Block, Certificate, CertifiedBlock, Execution};
+use slotledger_ledger::{Block, Certificate, CertifiedBlock, EncodedEntry, Execution};
 
 use super::Node;
 use crate::queue::count_block_bytes;
@@ -60,8 +60,10 @@ impl Node {
         self.link_keys.follow_ledger(&self.ledger, self.index, &self.secret_key);
         block.batches.iter().for_each(|batch| self.appeals.remove(batch.depot));
 
-        let (own_entries, has_boot_entry) = self.resolve_own_entries(&block);
-        self.record_inclusion(block.batches.iter().any(|batch| batch.depot == self.index));
+        let own_batch = block.batches.iter().find(|batch| batch.depot == self.index);
+        let own_batch = own_batch.map_or_else(Vec::new, |batch| batch.entries.clone());
+        let own_entries = self.resolve_own_entries(&block, &own_batch);
+        self.record_inclusion(!own_batch.is_empty());
         let block_bytes = count_block_bytes(&block);
         self.pacemaker.record_commit(self.now_us, block_bytes);
         self.review_block_for_complaints(&block, block_bytes);
@@ -72,26 +74,20 @@ impl Node {
         self.last_commit = LastCommit { time_us: self.now_us, block: Some(block.clone()), token: None };
         self.request_write(Write::Commit(Box::new(Commit { block, header, next_committee, outcomes, own_entries })));
         self.height_state.advance_past(self.ledger.height());
-        if has_boot_entry {
-            self.complete_recovery();
-        }
+        self.advance_recovery(&own_batch);
         self.collection.expects_inclusion = !self.get_sendable_entries().is_empty();
         self.update_ballot();
     }
 
-    /// Matches this depot's entries in `block` with its queue. Also returns whether the block has its boot entry.
-    fn resolve_own_entries(&mut self, block: &Block) -> (Vec<OwnEntry>, bool) {
+    /// Matches `entries`, this depot's batch in `block`, with its queue.
+    fn resolve_own_entries(&mut self, block: &Block, entries: &[EncodedEntry]) -> Vec<OwnEntry> {
         let first_index =
             block.batches.iter().take_while(|batch| batch.depot < self.index).map(|batch| batch.entries.len()).sum();
-        let entries =
-            block.batches.iter().find(|batch| batch.depot == self.index).map_or(&[][..], |batch| &batch.entries);
         let tickets = self.queue.resolve_batch(entries);
-        let own_entries: Vec<_> = (first_index..)
+        (first_index..)
             .zip(entries.iter().zip(tickets))
             .filter(|(_, (entry, _))| Some(*entry) != self.recovery.boot_entry())
             .map(|(index, (entry, ticket))| OwnEntry { index, entry: entry.clone(), ticket })
-            .collect();
-        let has_boot_entry = own_entries.len() < entries.len();
-        (own_entries, has_boot_entry)
+            .collect()
     }
 }

@@ -129,9 +129,11 @@ impl Node {
         let mut rng = ChaCha8Rng::from_seed(seed);
         let node_count = ledger.committee().node_count();
         let clock = GridClock::new(now_us, index, node_count, rng.random());
+        let restored = voting_state.map(|stored| HeightState::restore(&stored, ledger.height())).transpose()?;
+        let (height_state, stored_boot_ids) = restored.unzip();
         Ok(Self {
-            height_state: HeightState::restore(voting_state.as_deref(), ledger.height())?,
-            recovery: Recovery::new(rng.random(), voting_state.is_some()),
+            height_state: height_state.unwrap_or_default(),
+            recovery: Recovery::new(rng.random(), stored_boot_ids),
             link_keys: LinkKeys::new(link_key, &ledger, index, &secret_key),
             grid_generation: clock.generation(),
             grid_joined_us: now_us,

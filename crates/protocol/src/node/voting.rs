@@ -14,8 +14,8 @@ use crate::rounds::Rounds;
 use crate::statement::Phase;
 use crate::tally::Tally;
 use crate::wire::{
-    Abstention, Directive, Frame, Justification, NotarizedBody, Proposal, Step, Symbol, Transfer, VoteFrame, decode,
-    encode,
+    Abstention, Directive, Frame, Justification, NotarizedBody, Proposal, Step, Symbol, Transfer, VoteFrame, WireError,
+    decode, encode,
 };
 use crate::{Write, WriteId};
 
@@ -70,19 +70,21 @@ impl Ballot {
 }
 
 impl HeightState {
-    pub fn restore(stored: Option<&[u8]>, ledger_height: u64) -> Result<Self, SetupError> {
-        let Some(stored) = stored else { return Ok(Self::default()) };
+    /// Also returns the boot ids that follow the votes on a new disk (rule R3).
+    pub fn restore(stored: &[u8], ledger_height: u64) -> Result<(Self, Vec<u64>), SetupError> {
         if let Some(&version) = stored.first().filter(|&&version| version != VOTING_STATE_VERSION) {
             return Err(SetupError::UnknownVersion(version));
         }
-        let (_, voting_height, durable): (u8, u64, VotingState) = decode(stored)?;
+        let ((_, voting_height, durable), rest): ((u8, u64, VotingState), _) =
+            postcard::take_from_bytes(stored).map_err(WireError::from)?;
+        let boot_ids = if rest.is_empty() { Vec::new() } else { decode(rest)? };
         match voting_height.cmp(&(ledger_height + 1)) {
-            std::cmp::Ordering::Less => Ok(Self::default()),
+            std::cmp::Ordering::Less => Ok((Self::default(), boot_ids)),
             std::cmp::Ordering::Equal => {
                 let mut rounds = Rounds::default();
                 rounds.record_proven(durable.voter.get_last_voted_round());
                 rounds.record_proven(durable.notarized.as_ref().map_or(0, |notarized| notarized.notarization.round));
-                Ok(Self { durable, rounds, ..Self::default() })
+                Ok((Self { durable, rounds, ..Self::default() }, boot_ids))
             }
             std::cmp::Ordering::Greater => Err(SetupError::MissingBlocks { voting_height, ledger_height }),
         }
@@ -110,7 +112,10 @@ impl HeightState {
 
 impl Node {
     pub(super) fn save_voting_state(&mut self) -> WriteId {
-        let bytes = encode(&(VOTING_STATE_VERSION, self.get_next_height(), &self.height_state.durable));
+        let mut bytes = encode(&(VOTING_STATE_VERSION, self.get_next_height(), &self.height_state.durable));
+        if let boot_ids @ [_, ..] = self.recovery.new_disk_boot_ids() {
+            bytes.extend(encode(&boot_ids));
+        }
         self.request_write(Write::VotingState(bytes))
     }
 
@@ -212,7 +217,6 @@ impl Node {
         if ballot.unsynced_vote.is_none() && ballot.get_current_tally().get_vote(self.index).is_none() {
             ballot.abstention = self.apply_voting_rules(&ballot).err();
             if ballot.abstention.is_none() {
-                self.recovery.record_vote();
                 ballot.unsynced_vote =
                     Some((self.sign(ballot.get_current_tally().message()), self.save_voting_state()));
             }
