@@ -197,6 +197,16 @@ impl Assembler {
 
     /// Decodes with ever more senders left out, until the checksum holds. Sets without `newest_sender` have been tried.
     fn search_object(&mut self, newest_sender: NodeIndex, suspects: &NodeSet) -> Option<Vec<u8>> {
+        // The search below is limited, so without this attempt enough polluters would block the object for good.
+        let origin_rows: Vec<_> = self.equations.iter().filter(|equation| equation.sender == self.origin).collect();
+        if newest_sender == self.origin && origin_rows.len() >= self.sources.len() {
+            let rows = origin_rows.into_iter().map(|equation| equation.row.clone()).collect();
+            if let Some(object) =
+                solve_equations(rows, self.sources.len()).and_then(|padded| self.unwrap_object(&padded))
+            {
+                return Some(object);
+            }
+        }
         let senders: NodeSet = self.equations.iter().map(|equation| equation.sender).collect();
         let mut optional_senders: Vec<_> =
             senders.iter().filter(|&sender| sender != self.origin && sender != newest_sender).collect();
