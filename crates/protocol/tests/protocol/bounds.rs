@@ -1,0 +1,77 @@
+//! Hostile frames cost bounded memory and work.
+//!
+//! Allocated bytes stand in for CPU time, since they do not depend on the machine. `--nocapture` prints the figures.
+
+use allocation_counter::measure;
+use arbitrary::{Arbitrary, Unstructured};
+use proptest::collection::vec;
+use proptest::prelude::*;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use slotledger_crypto::NodeSet;
+use slotledger_protocol::erasure::{Assembler, MAX_OBJECT_BYTES};
+use slotledger_protocol::wire::{Body, Frame, Served, Transfer, decode};
+
+use crate::properties::decoders::iter_frame_kinds;
+use crate::properties::scripted_node::{Action, ScriptedNode};
+
+/// Returns the heap memory that `value` holds alone.
+fn measure_held_bytes<T>(value: T) -> i64 {
+    -measure(|| drop(value)).bytes_current
+}
+
+proptest! {
+    /// The bytes 0xfe and 0xff make huge length prefixes.
+    #[test]
+    fn decoders_allocate_in_proportion_to_their_input(
+        bytes in vec(prop_oneof![any::<u8>(), 0..4u8, 0xfe..=0xffu8], 0..300),
+    ) {
+        let allocations = measure(|| {
+            iter_frame_kinds().for_each(|kind| drop(Frame::decode_body(kind, &bytes)));
+            drop(decode::<Body>(&bytes));
+            drop(decode::<Served>(&bytes));
+        });
+        prop_assert!(allocations.bytes_max <= 2_000 + 200 * bytes.len() as u64, "{allocations:?}");
+    }
+}
+
+#[test]
+fn endless_pollution_costs_bounded_memory_and_work_per_symbol() {
+    let transfer = Transfer::sized_for(MAX_OBJECT_BYTES);
+    let (mut origin, mut receiver) = (Assembler::new(0, &transfer, None), Assembler::new(0, &transfer, None));
+    origin.set_object(vec![1; MAX_OBJECT_BYTES]);
+    let mut pollute = |window_range: std::ops::Range<i64>| {
+        let allocations = measure(|| {
+            for window_start_us in window_range.clone() {
+                let mut symbol = origin.encode_symbol(window_start_us, None).unwrap();
+                symbol.0[transfer.get_coded_symbol_bytes() / 2..].fill(window_start_us as u8);
+                symbol.0[10] ^= 1;
+                receiver.add_symbol(1 + (window_start_us % 49) as u16, window_start_us, &symbol, &NodeSet::new());
+            }
+        });
+        allocations.bytes_total / window_range.count() as u64
+    };
+    let (early_bytes, late_bytes) = (pollute(0..200), pollute(200..1200));
+    let held_bytes = measure_held_bytes(receiver);
+    println!("allocated per symbol: {early_bytes} B, later {late_bytes} B; held: {held_bytes} B");
+    assert!(early_bytes < 200_000 && late_bytes < 200_000 && held_bytes < 100_000);
+}
+
+#[test]
+fn an_hour_of_hostile_frames_costs_bounded_memory_and_work() {
+    let (mut node, mut rng) = (ScriptedNode::boot(), ChaCha8Rng::seed_from_u64(0));
+    let (end_us, mut max_bytes_per_s) = (node.script.now_us + 3_600_000_000, 0);
+    while node.script.now_us < end_us {
+        let action = Action::arbitrary(&mut Unstructured::new(&rng.random::<[u8; 150]>())).unwrap();
+        if matches!(action, Action::Step { .. } | Action::Appeal { .. } | Action::Term { .. }) {
+            let start_us = node.script.now_us;
+            let allocated_bytes = measure(|| node.apply_action(&action)).bytes_total;
+            max_bytes_per_s = max_bytes_per_s.max(allocated_bytes * 1_000_000 / (node.script.now_us - start_us) as u64);
+        }
+    }
+    // The rest of the script keeps the disk and the ledger's state, which grow with committed blocks, alive.
+    let height = node.script.ledger.height();
+    let held_bytes = measure_held_bytes(node.script.host.node);
+    println!("height {height}; most allocated per second: {max_bytes_per_s} B; held: {held_bytes} B");
+    assert!(height > 100 && max_bytes_per_s < 20_000_000 && held_bytes < 1_000_000);
+}

@@ -1,0 +1,137 @@
+//! One real node with a disk whose syncs the test controls.
+
+use std::sync::{Arc, Mutex};
+
+use slotledger_crypto::NodeIndex;
+use slotledger_ledger::{CertifiedBlock, EncodedEntry};
+use slotledger_protocol::ring::{MAX_PAYLOAD_BYTES, get_slot};
+use slotledger_protocol::wire::Frame;
+use slotledger_protocol::{BlockStore, Node, Options, Output, Setup, Ticket, Write, WriteId};
+
+use super::fixture::{Fixture, LINK_KEY};
+
+#[derive(Clone, Default)]
+struct SharedBlocks(Arc<Mutex<Vec<CertifiedBlock>>>);
+
+impl BlockStore for SharedBlocks {
+    fn get_block(&self, height: u64) -> Option<CertifiedBlock> {
+        self.0.lock().unwrap().get(height.checked_sub(1)? as usize).cloned()
+    }
+}
+
+#[derive(Default)]
+struct Disk {
+    blocks: SharedBlocks,
+    voting_state: Option<Vec<u8>>,
+    pending_entries: Vec<(Ticket, EncodedEntry)>,
+}
+
+/// A frame that a node handed to its radio.
+#[derive(Clone, Debug)]
+pub struct Transmission {
+    /// The start on the node's clock.
+    pub start_us: i64,
+    /// The start on the node's grid.
+    pub grid_us: i64,
+    pub frame: Frame,
+}
+
+pub struct Host {
+    pub node: Node,
+    /// Whether writes are synced as soon as the node requests them.
+    pub is_sync_enabled: bool,
+    pub transmissions: Vec<Transmission>,
+    index: NodeIndex,
+    boot_count: u8,
+    disk: Disk,
+    unsynced_writes: Vec<(WriteId, Write)>,
+}
+
+fn boot_node(fixture: &Fixture, index: NodeIndex, disk: &Disk, boot_count: u8, now_us: i64) -> Node {
+    let mut ledger = fixture.genesis_ledger.clone();
+    for certified in disk.blocks.0.lock().unwrap().iter() {
+        ledger.apply(ledger.execute(&certified.block).unwrap());
+    }
+    let setup = Setup {
+        index,
+        secret_key: fixture.secret_keys[usize::from(index)].clone(),
+        link_key: LINK_KEY,
+        scheme: fixture.scheme.clone(),
+        ledger,
+        voting_state: disk.voting_state.clone(),
+        pending_entries: disk.pending_entries.clone(),
+        block_store: Box::new(disk.blocks.clone()),
+        seed: blake3::hash(&[index as u8, boot_count]).into(),
+        options: Options::default(),
+    };
+    Node::new(setup, now_us).unwrap()
+}
+
+impl Host {
+    pub fn new(fixture: &Fixture, index: NodeIndex, now_us: i64) -> Self {
+        let disk = Disk::default();
+        let node = boot_node(fixture, index, &disk, 0, now_us);
+        let (transmissions, unsynced_writes) = Default::default();
+        Self { node, is_sync_enabled: true, transmissions, index, boot_count: 0, disk, unsynced_writes }
+    }
+
+    /// Cuts the power, which drops the unsynced writes, and boots from the disk.
+    pub fn restart(&mut self, fixture: &Fixture, now_us: i64) {
+        self.unsynced_writes.clear();
+        self.boot_count = self.boot_count.wrapping_add(1);
+        self.node = boot_node(fixture, self.index, &self.disk, self.boot_count, now_us);
+    }
+
+    /// Boots with an empty disk.
+    pub fn wipe(&mut self, fixture: &Fixture, now_us: i64) {
+        self.disk = Disk::default();
+        self.restart(fixture, now_us);
+    }
+
+    pub fn get_blocks(&self) -> Vec<CertifiedBlock> {
+        self.disk.blocks.0.lock().unwrap().clone()
+    }
+
+    pub fn run_timers_until(&mut self, time_us: i64) {
+        while self.node.next_timer_us() <= time_us {
+            self.node.handle_timer(self.node.next_timer_us());
+            self.drain_outputs();
+        }
+    }
+
+    /// Handles the node's outputs. Every transmission must fit the radio and decode.
+    pub fn drain_outputs(&mut self) {
+        while let Some(output) = self.node.poll_output() {
+            match output {
+                Output::Transmit { start_us, payload } => {
+                    assert!(payload.len() <= MAX_PAYLOAD_BYTES, "a payload has {} bytes", payload.len());
+                    let grid_us = self.node.clock().to_grid_us(start_us).unwrap();
+                    let (sender, frame) = Frame::open(&LINK_KEY, get_slot(grid_us), &payload).unwrap();
+                    assert_eq!(sender, self.index);
+                    self.transmissions.push(Transmission { start_us, grid_us, frame });
+                }
+                Output::Write { id, write } => self.unsynced_writes.push((id, write)),
+                Output::Event(_) => {}
+            }
+        }
+        if self.is_sync_enabled {
+            self.sync_writes(self.unsynced_writes.len());
+        }
+    }
+
+    /// Syncs the oldest `write_count` unsynced writes.
+    pub fn sync_writes(&mut self, write_count: usize) {
+        for (id, write) in self.unsynced_writes.drain(..write_count) {
+            match write {
+                Write::VotingState(bytes) => self.disk.voting_state = Some(bytes),
+                Write::Pending(ticket, entry) => self.disk.pending_entries.push((ticket, entry)),
+                Write::Commit(commit) => {
+                    let is_resolved = |ticket| commit.own_entries.iter().any(|own| own.ticket == Some(ticket));
+                    self.disk.pending_entries.retain(|(ticket, _)| !is_resolved(*ticket));
+                    self.disk.blocks.0.lock().unwrap().push(commit.block);
+                }
+            }
+            self.node.handle_synced(id);
+        }
+    }
+}

@@ -1,0 +1,7 @@
+//! Tests the core through its public interface. `docs/testing.md` lists what each module shows.
+
+mod bounds;
+mod harness;
+mod properties;
+mod robustness;
+mod safety;
