@@ -32,6 +32,7 @@ impl Persister {
         let mut snapshot_thread: Option<ScopedJoinHandle<()>> = None;
         while let Some(batch) = shared.write_queue.take_batch() {
             self.persist_batch(shared, batch)?;
+            self.writer.run_due_checkpoint()?;
             if snapshot_thread.as_ref().is_none_or(ScopedJoinHandle::is_finished)
                 && self.snapshot_schedule.take_due_snapshot()
             {

@@ -72,6 +72,7 @@ pub fn restore<E>(
         batch.commits.push(commit);
         if is_last {
             writer.write_batch(&std::mem::take(&mut batch))?;
+            writer.run_due_checkpoint()?;
             batch_size = 0;
         }
     }

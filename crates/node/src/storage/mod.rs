@@ -154,7 +154,7 @@ fn open_database(directory: &Path, genesis: &Genesis, depot: NodeIndex) -> Resul
     // In WAL mode, only `synchronous = FULL` syncs the log at each commit.
     connection.execute_batch(
         "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA cell_size_check = ON;
-         PRAGMA cache_size = -1024; PRAGMA journal_size_limit = 8388608;",
+         PRAGMA wal_autocheckpoint = 0; PRAGMA cache_size = -1024; PRAGMA journal_size_limit = 8388608;",
     )?;
     let transaction = connection.transaction()?;
     let get_pragma = |name| transaction.pragma_query_value(None, name, |row| row.get::<_, i64>(0));

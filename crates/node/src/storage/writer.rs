@@ -13,6 +13,9 @@ use super::rows::{StoredBlock, append_checksum};
 use super::{Position, StorageError, StorageFault, Submission, SubmissionState, run_in_directory};
 use crate::write_queue::WriteBatch;
 
+/// The number of changed rows after which the write-ahead log, about 3 MB by then, is moved into the database file.
+const CHECKPOINT_INTERVAL_ROWS: u64 = 250;
+
 /// The only connection that writes.
 pub(crate) struct Writer {
     directory: PathBuf,
@@ -21,6 +24,8 @@ pub(crate) struct Writer {
     /// The sequence number of this depot's next committed entry.
     next_sequence: u64,
     committee_hash: Digest,
+    /// The connection's count of changed rows at the last checkpoint.
+    checkpoint_row_count: u64,
     /// Declared after `connection`, so that the lock is released only once the database is closed.
     _directory_lock: File,
 }
@@ -39,6 +44,7 @@ impl Writer {
             depot,
             next_sequence: ledger.get_next_sequence(depot),
             committee_hash: ledger.committee().hash(),
+            checkpoint_row_count: 0,
             _directory_lock: directory_lock,
         }
     }
@@ -66,6 +72,17 @@ impl Writer {
             }
             Ok(transaction.commit()?)
         })
+    }
+
+    /// Bounds the write-ahead log. Call it between batches.
+    ///
+    /// SQLite's automatic checkpoint is off, because it delays the commit that triggers it and ignores its own errors.
+    pub fn run_due_checkpoint(&mut self) -> Result<(), StorageError> {
+        if self.connection.total_changes() < self.checkpoint_row_count + CHECKPOINT_INTERVAL_ROWS {
+            return Ok(());
+        }
+        self.checkpoint_row_count = self.connection.total_changes();
+        run_in_directory(&self.directory, || Ok(self.connection.execute_batch("PRAGMA wal_checkpoint(PASSIVE)")?))
     }
 }
 

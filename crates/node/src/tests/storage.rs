@@ -96,6 +96,20 @@ fn synced_batch_survives_without_a_clean_shutdown() {
 }
 
 #[test]
+fn write_ahead_log_stays_bounded() {
+    let depot = Depot::new();
+    let mut writer = open_storage(&depot).unwrap().writer;
+    for round in 0..1000_u32 {
+        writer
+            .write_batch(&WriteBatch { voting_state: Some(round.to_le_bytes().into()), ..WriteBatch::default() })
+            .unwrap();
+        writer.run_due_checkpoint().unwrap();
+    }
+    let log_bytes = fs::metadata(depot.config.data_dir.join("ledger.db-wal")).unwrap().len();
+    assert!(log_bytes < 2_000_000, "{log_bytes}");
+}
+
+#[test]
 fn damaged_votes_or_database_file_prevent_the_start() {
     let depot = Depot::new();
     let batch = WriteBatch { voting_state: Some(b"votes".into()), ..WriteBatch::default() };
