@@ -26,7 +26,7 @@ const RECENT_CLAIM_SLOTS: u32 = 300;
 const ALLOWANCE_PER_BYTE_US: i64 = 1_000;
 const EMPTY_BLOCK_ALLOWANCE_US: i64 = 2_000_000;
 /// The most extra time that a leader earns at one height for serving blocks and for repeating a round.
-const MAX_EXTRA_ALLOWANCE_US: i64 = 2_500_000;
+const MAX_EXTRA_ALLOWANCE_US: i64 = 3_000_000;
 const MAX_STRESS: i64 = 8;
 const COMMITS_PER_STRESS_STEP: u32 = 100;
 
@@ -105,7 +105,7 @@ impl Pacemaker {
 
     /// Returns the most time that a leader can save up.
     fn get_max_allowance_us(&self) -> i64 {
-        self.get_base_allowance_us() * (7 + self.stress + (self.stress - 2).max(0)) / 4
+        self.get_base_allowance_us() * (8 + (self.stress - 1).max(0)) / 4
     }
 
     pub fn get_deadline_us(&self) -> i64 {
@@ -157,7 +157,7 @@ impl Pacemaker {
         self.record_proposal(entry_bytes);
         let work_us = if entry_bytes == 0 { EMPTY_BLOCK_ALLOWANCE_US } else { 0 };
         let earned_us =
-            (self.get_base_allowance_us() + work_us) * (4 + self.stress) / 4 + self.body_allowance_us * self.stress / 4;
+            (self.get_base_allowance_us() + work_us) * (5 + self.stress) / 4 + self.body_allowance_us * self.stress / 4;
         let earliest_us = self.deadline_us.max(now_us - self.get_base_allowance_us() / 2);
         self.deadline_us = (earliest_us + earned_us).min(now_us + self.get_max_allowance_us());
         self.body_allowance_us = 0;

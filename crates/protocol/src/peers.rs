@@ -8,8 +8,8 @@ use crate::wire::ShortHeight;
 
 /// How long a node that sent invalid data is distrusted.
 const SUSPICION_US: i64 = 600_000_000;
-/// After a boot, this many height reports show that the node lags if nearly all agree.
-const MIN_HEIGHT_REPORT_COUNT: usize = 12;
+/// A node lags if three quarters of this many recent reports say so. Liars alone reach that about once in 5,000 times.
+const RECENT_REPORT_COUNT: usize = 24;
 /// This many invalid frames within `JAMMING_PERIOD_US` suggest a babbler.
 const JAMMING_FRAME_COUNT: usize = 8;
 const JAMMING_PERIOD_US: i64 = 60_000_000;
@@ -19,7 +19,9 @@ pub struct Peers {
     last_heard_us: Vec<i64>,
     suspected_until_us: Vec<i64>,
     suspects: NodeSet,
+    /// Each node's latest report, and the latest reports of all.
     height_reports: BTreeMap<NodeIndex, ShortHeight>,
+    recent_height_reports: VecDeque<ShortHeight>,
     invalid_frame_times_us: VecDeque<i64>,
 }
 
@@ -30,6 +32,7 @@ impl Peers {
             suspected_until_us: vec![i64::MIN; MAX_NODE_COUNT],
             suspects: NodeSet::new(),
             height_reports: BTreeMap::new(),
+            recent_height_reports: VecDeque::new(),
             invalid_frame_times_us: VecDeque::new(),
         }
     }
@@ -64,24 +67,29 @@ impl Peers {
 
     pub fn record_height(&mut self, sender: NodeIndex, height: ShortHeight) {
         self.height_reports.insert(sender, height);
+        push_bounded(&mut self.recent_height_reports, height, RECENT_REPORT_COUNT);
     }
 
-    /// Returns whether more nodes than can lie, or nearly all that were heard, report a height above `own_height`.
+    /// Returns whether more nodes than can lie, or most recent reports, report a height above `own_height`.
     pub fn is_ahead_of(&self, own_height: u64, max_faulty: usize) -> bool {
-        let ahead_count = self.height_reports.values().filter(|report| report.is_above(own_height)).count();
-        ahead_count > max_faulty
-            || ahead_count >= MIN_HEIGHT_REPORT_COUNT && 8 * ahead_count >= 7 * self.height_reports.len()
+        let is_ahead = |report: &&ShortHeight| report.is_above(own_height);
+        4 * self.recent_height_reports.iter().filter(is_ahead).count() >= 3 * RECENT_REPORT_COUNT
+            || self.height_reports.values().filter(is_ahead).count() > max_faulty
     }
 
     pub fn record_invalid_frame(&mut self, now_us: i64) {
-        if self.invalid_frame_times_us.len() == JAMMING_FRAME_COUNT {
-            self.invalid_frame_times_us.pop_front();
-        }
-        self.invalid_frame_times_us.push_back(now_us);
+        push_bounded(&mut self.invalid_frame_times_us, now_us, JAMMING_FRAME_COUNT);
     }
 
     pub fn has_many_invalid_frames(&self, now_us: i64) -> bool {
         self.invalid_frame_times_us.iter().filter(|&&time_us| now_us - time_us < JAMMING_PERIOD_US).count()
             == JAMMING_FRAME_COUNT
     }
+}
+
+fn push_bounded<T>(values: &mut VecDeque<T>, value: T, max_count: usize) {
+    if values.len() == max_count {
+        values.pop_front();
+    }
+    values.push_back(value);
 }

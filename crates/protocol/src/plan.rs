@@ -206,12 +206,14 @@ impl Layout<'_> {
             (0..transfer.symbol_count)
                 .try_for_each(|index| self.add_window(Some(origin), Purpose::SourceSymbol(index), payload_bytes))?;
         }
-        let sources_end_us = self.cursor_us;
-        self.add_windows(transfer.origin_count, Some(origin), Purpose::CodedSymbol, payload_bytes)?;
         if transfer.has_sources && transfer.relay_count > 0 && transfer.symbol_count <= 2 {
-            self.wait_for_reaction(sources_end_us);
+            self.wait_for_reaction(self.cursor_us);
         }
-        self.add_relay_windows(transfer.relay_count, Purpose::CodedSymbol, payload_bytes)
+        // Relays go first after the sources, so that their bitmaps tell the origin which sources reached none of them.
+        let early_count = if transfer.has_sources { transfer.relay_count } else { 0 };
+        self.add_relay_windows(early_count, Purpose::CodedSymbol, payload_bytes)?;
+        self.add_windows(transfer.origin_count, Some(origin), Purpose::CodedSymbol, payload_bytes)?;
+        self.add_relay_windows(transfer.relay_count - early_count, Purpose::CodedSymbol, payload_bytes)
     }
 
     /// Each closing token needs time to react to the one before. That time is spent on repeating the last votes, which

@@ -6,6 +6,8 @@ use crate::wire::{Justification, Poll, Step, Transfer};
 
 /// The number of windows over which the estimates average.
 const MEMORY_WINDOWS: f64 = 400.0;
+/// Hostile nodes can hide from the leader to inflate the estimate. Loss beyond this is left to retries.
+const MAX_LOSS: f64 = 0.34;
 /// Above this common loss, relays have mostly missed what the leader has missed.
 const HIGH_COMMON_LOSS: f64 = 0.17;
 /// Above this common loss, a frame cannot be left to relays alone.
@@ -50,7 +52,7 @@ impl Channel {
         let update = |estimate: f64, count: usize| {
             (estimate * self.sample_count + count as f64) / (self.sample_count + window_count)
         };
-        self.loss = update(self.loss, summary.missed_count).clamp(0.05, 0.6);
+        self.loss = update(self.loss, summary.missed_count).clamp(0.05, MAX_LOSS);
         // Without forwarding there is no evidence, so the estimate decays until forwarding is tried again.
         self.unforwarded =
             summary.unforwarded_count.map_or(self.unforwarded * 0.97, |count| update(self.unforwarded, count));
@@ -59,20 +61,21 @@ impl Channel {
 
     /// Records the fraction of a body's source symbols that no relay's combination included.
     pub fn record_source_loss(&mut self, fraction: f64) {
-        self.source_loss += if fraction > self.source_loss { 0.7 } else { 0.1 } * (fraction - self.source_loss);
+        self.source_loss += if fraction > self.source_loss { 0.5 } else { 0.15 } * (fraction - self.source_loss);
     }
 
     /// Records how many nodes have said that they could not decode the last transfer.
     pub fn record_decoding(&mut self, failure_count: usize) {
-        let change = if failure_count == 0 { -0.02 } else { (0.07 * failure_count as f64).min(1.0) };
+        let change = if failure_count == 0 { -0.025 } else { (0.08 * failure_count as f64).min(0.6) };
         // Where relays lack sources, more of their symbols do not help.
         let change = if self.source_loss > 0.04 { change.min(0.02) } else { change };
         self.symbol_factor = (self.symbol_factor + change).clamp(1.0, MAX_SYMBOL_FACTOR);
     }
 
-    /// Returns the fraction of short frames that reach nobody.
+    /// Returns the fraction of short frames that reach nobody. Hostile depots can fake the loss of chunks, and hostile
+    /// relays that of sources, so it takes both.
     pub fn get_common_loss(&self) -> f64 {
-        (self.unforwarded - FORWARDING_RESIDUAL).clamp(0.0, 0.5)
+        (self.unforwarded - FORWARDING_RESIDUAL).min(self.source_loss * 1.3).clamp(0.0, 0.5)
     }
 
     pub fn has_common_loss(&self) -> bool {
@@ -160,6 +163,8 @@ impl Channel {
         let count = ((count as f64 * self.symbol_factor) as usize).min(count.max(48));
         let origin_count =
             ((count as f64 * self.source_loss * 5.0) as usize).clamp(usize::from(!transfer.has_sources), count);
+        // A few symbols of relays are needed to see the source loss fall.
+        let count = if transfer.has_sources { count.max(origin_count + 3) } else { count };
         Transfer { origin_count: origin_count as u8, relay_count: (count - origin_count) as u8, ..transfer }
     }
 }

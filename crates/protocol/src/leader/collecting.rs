@@ -78,7 +78,8 @@ impl Collection {
                 let grant_bytes = (Signature::BYTES + high_bytes.min(limit_bytes)).min(MAX_CHUNK_BYTES);
                 (SizeClass::covering(grant_bytes), mean_bytes + Signature::BYTES as f64)
             } else if signing_depots.contains(depot) {
-                (SizeClass::default(), 0.0)
+                // The smallest window that holds a height.
+                (SizeClass::covering(1), 0.0)
             } else {
                 (SizeClass::covering(high_bytes).min(SizeClass::nearest(limit_bytes)), mean_bytes)
             };
@@ -172,7 +173,7 @@ impl Collection {
         if is_short || !is_first_pass && channel.has_high_common_loss() {
             collect.repeat_count = if is_short { 3 } else { 2 };
         }
-        if !(is_short && !channel.is_uneven() && !self.windows.has_gaps() || channel.has_high_common_loss()) {
+        if (!is_short || channel.is_uneven() || self.windows.has_gaps()) && !channel.has_high_common_loss() {
             collect.forwardings = self.size_forwardings(&collect, expected_bytes, channel);
         }
         Some(collect)
@@ -219,9 +220,18 @@ impl Collection {
                 Some(first_grant)
             } else {
                 let limit_bytes = self.share_bytes * usize::from(committee.get_weight(depot));
-                self.inbox
-                    .compute_backlog_grant(depot, limit_bytes, context.get_height())
-                    .map(|grant| (grant, grant.bytes() as f64 * 0.8))
+                // In a full block, a depot that has some entries in it does not justify another pass.
+                self.inbox.compute_backlog_grant(depot, limit_bytes, context.get_height()).map(|grant| {
+                    (
+                        grant,
+                        grant.bytes() as f64
+                            * if self.share_bytes < self.budget_bytes / 8 && self.inbox.has_entries(depot) {
+                                0.0
+                            } else {
+                                0.8
+                            },
+                    )
+                })
             };
             self.unsent_grants.extend(grant.map(|grant| (depot, grant)));
         }
@@ -263,7 +273,9 @@ impl Collection {
         let heard_depots = self.inbox.get_heard_depots();
         channel.record_collection(&self.windows.summarize_first_pass(&heard_depots));
         let heights = self.inbox.get_reported_heights();
-        roster.set_responsive_nodes(heard_depots, heard_depots.difference(&heights.keys().copied().collect()));
+        let laggards: NodeSet = heights.keys().copied().collect();
+        channel.record_decoding(laggards.intersection(&roster.current_nodes()).len());
+        roster.set_responsive_nodes(heard_depots, heard_depots.difference(&laggards));
         serving.set_requests(heights);
         let body = self.inbox.build_body(context, roster, self.budget_bytes, self.announced_share_bytes);
         let proposed_bytes: BTreeMap<_, _> = body

@@ -4,7 +4,7 @@ use slotledger_crypto::{MAX_NODE_COUNT, NodeIndex};
 use slotledger_ledger::Committee;
 
 /// The bytes of entries in a full block. More would raise capacity, and with it every depot's wait under overload.
-pub const BLOCK_BUDGET_BYTES: usize = 5_400;
+pub const BLOCK_BUDGET_BYTES: usize = 7_000;
 const TYPICAL_ENTRY_BYTES: f64 = 4.5;
 /// The margin of a first grant, in standard deviations of a Poisson arrival count.
 const GRANT_DEVIATIONS: f64 = 1.3;

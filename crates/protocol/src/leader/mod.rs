@@ -90,6 +90,8 @@ pub struct Leader {
     height_started_us: i64,
     /// Whether the next directive also announces the latest aggregate.
     has_news: bool,
+    /// Whether a block of this term has committed. From then on, no honest node is ahead of the leader.
+    has_committed: bool,
     /// While nobody has been heard in the current plan, the time on the grid by which somebody should be.
     silence_check_us: Option<i64>,
     /// How often the current directive has been issued again because nobody heard it.
@@ -110,6 +112,7 @@ impl Leader {
             height: 0,
             height_started_us: last_commit_us - MIN_BLOCK_INTERVAL_US,
             has_news: false,
+            has_committed: false,
             silence_check_us: None,
             repeat_count: 0,
             collection_number: 0,
@@ -207,7 +210,7 @@ impl Leader {
             _ if has_news => self.channel.get_announce_count(),
             _ => 0,
         };
-        let has_spare_voters = self.roster.count_current_nodes() >= context.ledger.committee().quorum() * 11 / 10;
+        let has_spare_voters = self.roster.current_nodes().len() >= context.ledger.committee().quorum() * 11 / 10;
         let is_for_all = match &step {
             Step::Collect(collect) => collect.depots.len() > FEW_NODES,
             Step::Vote { poll, .. } => poll.voters.len() > FEW_NODES && !has_spare_voters,
@@ -233,6 +236,7 @@ impl Leader {
         let claim_slot = self.claim.slot;
         self.roster.start_term(if pass_count == 0 { context.heard_nodes } else { endorsers }, context);
         if context.is_elected {
+            self.roster.score_endorsers(&endorsers);
             (self.stage, self.has_news) = (Stage::Starting, true);
             return Some(Step::Elect { claim_slot, poll: Poll::default() });
         }
@@ -250,11 +254,12 @@ impl Leader {
         if let Stage::Polling(polling) = &self.stage {
             polling.record_commit(context, &mut self.roster);
             self.has_news = true;
+            self.has_committed = true;
         }
         self.height = context.get_height();
         self.stage = Stage::Starting;
         self.roster.renew_relays(context);
-        self.serving.allow(Reach::Far);
+        self.serving.allow(Reach::Limited);
     }
 
     fn plan_work(&mut self, context: &mut Context) -> Step {
@@ -276,8 +281,11 @@ impl Leader {
     /// Proposes the notarized block again if there is one, since nodes may be locked on it. Otherwise collects.
     fn start_work(&mut self, context: &mut Context) -> Option<Step> {
         if let Some(notarized) = context.notarized {
-            self.stage =
-                Stage::Polling(Box::new(Polling::new(notarized.body.clone(), Some(notarized.notarization.clone()))));
+            self.stage = Stage::Polling(Box::new(Polling::new(
+                notarized.body.clone(),
+                Some(notarized.notarization.clone()),
+                true,
+            )));
             return None;
         }
         if self.has_news {
@@ -308,7 +316,7 @@ impl Leader {
         }
         let body = collection.finish(context, &mut self.roster, &mut self.demand, &mut self.channel, &mut self.serving);
         let is_quorum_lagging =
-            self.serving.has_requests() && self.roster.count_current_nodes() < context.ledger.committee().quorum();
+            self.serving.has_requests() && self.roster.current_nodes().len() < context.ledger.committee().quorum();
         if is_quorum_lagging {
             self.serving.allow(Reach::Urgent);
             if let Some(step) = self.serving.plan_step(context, &self.roster, &mut self.channel) {
@@ -322,8 +330,8 @@ impl Leader {
                 .plan_step(context, &self.roster, &mut self.channel)
                 .or(Some(Step::Idle { slot_count: IDLE_SLOTS }));
         }
-        self.serving.allow(Reach::Near);
-        self.stage = Stage::Polling(Box::new(Polling::new(body, None)));
+
+        self.stage = Stage::Polling(Box::new(Polling::new(body, None, !self.has_committed)));
         None
     }
 

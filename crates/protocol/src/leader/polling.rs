@@ -40,6 +40,7 @@ pub struct Polling {
     is_body_sent: bool,
     /// During the body's first transfer, the source symbols that relays' combinations include.
     relayed_sources: Option<NodeSet>,
+    relayed_symbol_count: usize,
     /// The number of passes in the proposal's phase.
     pass_count: usize,
     /// The voters of the last pass, until their result is recorded.
@@ -48,6 +49,8 @@ pub struct Polling {
     holders: NodeSet,
     missing_owner_count: usize,
     abstentions: BTreeMap<NodeIndex, Abstention>,
+    /// Whether an earlier leader may have got further at this height.
+    may_be_behind: bool,
     stale_round_count: usize,
     fetched_from: NodeSet,
     /// Whether the last step was not a poll, so that the next one should be.
@@ -55,7 +58,7 @@ pub struct Polling {
 }
 
 impl Polling {
-    pub fn new(body: Body, notarization: Option<Notarization>) -> Self {
+    pub fn new(body: Body, notarization: Option<Notarization>, may_be_behind: bool) -> Self {
         let object = encode(&body);
         let justification = notarization.map_or(Justification::None, Justification::Notarized);
         Self {
@@ -64,11 +67,13 @@ impl Polling {
             body,
             is_body_sent: false,
             relayed_sources: None,
+            relayed_symbol_count: 0,
             pass_count: 0,
             invited: NodeSet::new(),
             holders: NodeSet::new(),
             missing_owner_count: usize::MAX,
             abstentions: BTreeMap::new(),
+            may_be_behind,
             stale_round_count: 0,
             fetched_from: NodeSet::new(),
             is_after_detour: false,
@@ -92,6 +97,7 @@ impl Polling {
             (&mut self.relayed_sources, symbol.split(self.shape.symbol_count.into()))
         {
             *sources = sources.union(&used_sources);
+            self.relayed_symbol_count += 1;
         }
     }
 
@@ -107,7 +113,8 @@ impl Polling {
         };
         if let Some(notarized) = context.notarized.filter(|notarized| notarized.notarization.round > own_round) {
             let fetched_from = self.fetched_from;
-            *self = Self { fetched_from, ..Self::new(notarized.body.clone(), Some(notarized.notarization.clone())) };
+            *self =
+                Self { fetched_from, ..Self::new(notarized.body.clone(), Some(notarized.notarization.clone()), true) };
         }
         if self.proposal.round == 0 {
             match &self.proposal.justification {
@@ -147,11 +154,11 @@ impl Polling {
         // A pass in which hardly anyone voted says more about its directive than about the voters.
         let is_informative = self.pass_count == 1 && 3 * invited.intersection(&counted).len() >= invited.len();
         roster.record_votes(&if is_informative { invited } else { invited.intersection(&counted) }, &counted);
-        if let Some(relayed_sources) = self.relayed_sources.take().filter(|sources| !sources.is_empty()) {
+        if let Some(relayed_sources) = self.relayed_sources.take().filter(|_| self.relayed_symbol_count >= 2) {
             let missing_sources = NodeSet::full(self.shape.symbol_count.into()).difference(&relayed_sources);
             channel.record_source_loss(missing_sources.len() as f64 / f64::from(self.shape.symbol_count));
         }
-        if self.pass_count == 1 && self.holders.is_empty() {
+        if self.pass_count == 1 && self.holders.is_empty() && !self.abstentions.is_empty() {
             let has_failed = |(node, abstention): &(&NodeIndex, &Abstention)| {
                 **abstention == Abstention::NotReady && roster.is_reliable_voter(**node)
             };
@@ -169,7 +176,7 @@ impl Polling {
                 return None;
             }
             let missing_owners = candidate.get_required_voters().difference(&counted);
-            if self.should_exclude(&missing_owners, context, channel) {
+            if self.should_exclude(&missing_owners, context, roster, channel) {
                 tracing::debug!(?missing_owners, "repeating the round without some depots");
                 roster.record_offences(&missing_owners, context.get_height());
                 self.proposal.justification = Justification::Acknowledged { round, aggregate };
@@ -186,7 +193,13 @@ impl Polling {
     }
 
     /// Returns whether to stop waiting for `missing_owners`, and repeat the round without their batches (rule B3).
-    fn should_exclude(&mut self, missing_owners: &NodeSet, context: &Context, channel: &Channel) -> bool {
+    fn should_exclude(
+        &mut self,
+        missing_owners: &NodeSet,
+        context: &Context,
+        roster: &Roster,
+        channel: &Channel,
+    ) -> bool {
         let missing_count = missing_owners.len();
         let has_progress = missing_count < std::mem::replace(&mut self.missing_owner_count, missing_count);
         let has_declined =
@@ -196,7 +209,11 @@ impl Polling {
             missing_count >= MANY_MISSING_OWNERS && !channel.has_common_loss() && !channel.is_uneven();
         let is_hopeless = match self.pass_count {
             1 => false,
-            2 => has_declined || is_mass_failure,
+            2 => {
+                has_declined
+                    || is_mass_failure
+                    || !channel.has_common_loss() && roster.has_recent_offence(context.get_height())
+            }
             pass_count => has_declined || !has_progress || pass_count >= MAX_OWNER_PASSES,
         };
         missing_count > 0 && is_pass_heard && is_hopeless
@@ -209,6 +226,7 @@ impl Polling {
             match abstention {
                 _ if context.suspects.contains(node) => {}
                 Abstention::Behind(height) => drop(laggards.insert(node, height)),
+                _ if !self.may_be_behind => {}
                 Abstention::HasNewer(bytes) if !self.fetched_from.contains(node) => offers.push((node, bytes)),
                 Abstention::StaleRound(round) if round >= self.proposal.round => {
                     highest_round = highest_round.max(Some(round))
@@ -296,9 +314,10 @@ impl Polling {
             target_count.saturating_sub(fixed_voters.len()),
             context,
         );
+        let probes = if needs_owners && self.pass_count == 0 { roster.pick_probes(context) } else { NodeSet::new() };
         let likely_voters = fixed_voters.union(&others);
         match self.pass_count {
-            0..=2 if likely_voters.len() >= needed_count => likely_voters,
+            0..=2 if likely_voters.len() >= needed_count => likely_voters.union(&probes),
             pass_count if pass_count > 2 && pass_count % 2 == 1 => uncounted,
             _ => likely_voters.union(&uncounted.intersection(&roster.responsive_nodes().union(&context.heard_nodes))),
         }

@@ -24,12 +24,14 @@ const RELIABLE_VOTER_SCORE: f64 = 0.6;
 /// A node starts with a score that one missed vote takes below the reliable one, and one vote above the proven one.
 const UNKNOWN_VOTER_SCORE: f64 = 0.8;
 const PROVEN_VOTER_SCORE: f64 = 0.85;
-/// If rounds are repeated in two blocks this close, all depots sign their batches for `DEFENSIVE_BLOCKS`. Otherwise
-/// hostile depots could take turns and make every block repeat its round.
-const EXCLUSION_MEMORY_BLOCKS: u64 = 6;
-const DEFENSIVE_BLOCKS: u64 = 60;
-/// A depot that withholds its vote from its own batch twice within this many blocks must sign its batches.
-const OFFENCE_MEMORY_BLOCKS: u64 = 32;
+const NON_ENDORSER_SCORE: f64 = 0.29;
+const PROBE_COUNT: usize = 4;
+/// A depot that withholds its vote from its own batch must sign its batches for this many blocks, and four times as
+/// many for each further offence. So hostile depots cannot take turns for long.
+const FIRST_PENALTY_BLOCKS: u64 = 64;
+const MAX_PENALTY_STEPS: u32 = 4;
+/// For this many blocks after an offence, the leader waits less for missing depots.
+const RECENT_OFFENCE_BLOCKS: u64 = 12;
 /// After a vote in an open window, retries keep open windows for this many blocks.
 const OPEN_WINDOW_BLOCKS: u64 = 20;
 
@@ -69,8 +71,7 @@ pub struct Roster {
     /// The relay windows of the current plan by start time, and whether each was heard.
     relay_windows: BTreeMap<i64, (NodeIndex, bool)>,
     offences: BTreeMap<NodeIndex, Offences>,
-    last_exclusion_height: Option<u64>,
-    defensive_until_height: u64,
+
     /// The depots whose chunk a relay has contradicted. Either may have lied, so each depot is believed only once.
     disputed_depots: NodeSet,
     open_windows_until_height: u64,
@@ -88,8 +89,7 @@ impl Roster {
             next_rotation_height: 0,
             relay_windows: BTreeMap::new(),
             offences: BTreeMap::new(),
-            last_exclusion_height: None,
-            defensive_until_height: 0,
+
             disputed_depots: NodeSet::new(),
             open_windows_until_height: 0,
         }
@@ -101,6 +101,21 @@ impl Roster {
         self.relays.clear();
         self.next_rotation_height = context.get_height() + RELAY_ROTATION_BLOCKS;
         self.renew_relays(context);
+    }
+
+    /// An endorsement is a new leader's only evidence of who votes.
+    pub fn score_endorsers(&mut self, endorsers: &NodeSet) {
+        (0..)
+            .zip(&mut self.voter_scores)
+            .filter(|(node, _)| !endorsers.contains(*node))
+            .for_each(|(_, score)| *score = NON_ENDORSER_SCORE);
+    }
+
+    /// Returns a few nodes that have not been voting, to give them a chance to restore their score.
+    pub fn pick_probes(&self, context: &mut Context) -> NodeSet {
+        let unreliable =
+            self.current_nodes.iter().filter(|&node| self.voter_scores[usize::from(node)] < MIN_VOTER_SCORE);
+        unreliable.choose_multiple(context.rng, PROBE_COUNT).into_iter().collect()
     }
 
     pub fn set_responsive_nodes(&mut self, responsive_nodes: NodeSet, current_nodes: NodeSet) {
@@ -116,8 +131,8 @@ impl Roster {
         NodeSet::from_iter([self.leader])
     }
 
-    pub fn count_current_nodes(&self) -> usize {
-        self.current_nodes.len()
+    pub fn current_nodes(&self) -> NodeSet {
+        self.current_nodes
     }
 
     pub fn start_plan(&mut self, plan: &Plan) {
@@ -279,28 +294,27 @@ impl Roster {
 
     /// Records that a round had to be repeated for lack of the votes of `depots` on their own batches.
     pub fn record_offences(&mut self, depots: &NodeSet, height: u64) {
-        let last_height = self.last_exclusion_height.replace(height);
-        if last_height
-            .is_some_and(|last_height| height <= last_height.max(self.defensive_until_height) + EXCLUSION_MEMORY_BLOCKS)
-        {
-            self.defensive_until_height = height + DEFENSIVE_BLOCKS;
-        }
         for depot in depots.iter() {
             let offences = self.offences.entry(depot).or_default();
-            let is_repeated = offences.count > 0 && height <= offences.signs_until_height + OFFENCE_MEMORY_BLOCKS;
-            offences.count = if is_repeated { offences.count + 1 } else { 1 };
-            let penalty_blocks = if is_repeated { 8 << (2 * (offences.count - 2).min(4)) } else { 0 };
-            (offences.last_height, offences.signs_until_height) = (height, height + penalty_blocks);
+            let penalty_blocks = FIRST_PENALTY_BLOCKS << (2 * offences.count.min(MAX_PENALTY_STEPS));
+            *offences = Offences {
+                count: offences.count.saturating_add(1),
+                last_height: height,
+                signs_until_height: height + penalty_blocks,
+            };
         }
     }
 
     /// Returns whether `depot` must sign its batch. One that `is_busy` cannot fit its entries in a signed chunk, so it
-    /// is trusted until its own first offence.
+    /// is forgiven its first offence.
     pub fn must_sign(&self, depot: NodeIndex, is_busy: bool, height: u64) -> bool {
-        let offences = self.offences.get(&depot);
-        offences.is_some_and(|offences| height <= offences.signs_until_height)
-            || self.voter_scores[usize::from(depot)] < MIN_VOTER_SCORE
-            || height <= self.defensive_until_height && (!is_busy || offences.is_some())
+        let is_penalized =
+            |offences: &Offences| height <= offences.signs_until_height && (!is_busy || offences.count > 1);
+        self.offences.get(&depot).is_some_and(is_penalized) || self.voter_scores[usize::from(depot)] < MIN_VOTER_SCORE
+    }
+
+    pub fn has_recent_offence(&self, height: u64) -> bool {
+        self.offences.values().any(|offences| height <= offences.last_height + RECENT_OFFENCE_BLOCKS)
     }
 
     pub fn was_lately_excluded(&self, depot: NodeIndex, height: u64) -> bool {

@@ -16,13 +16,13 @@ const SEGMENT_BYTES: usize = 4_800;
 const URGENT_SEGMENT_BYTES: usize = 7_000;
 /// The origin's certificates may have other signers than the leader's, and so take a few more bytes.
 const CERTIFICATE_SLACK_BYTES: usize = 14;
-/// A node that lacks at most this many blocks is served at once, so that it can vote on the next one.
-const NEAR_BLOCKS: u64 = 2;
+/// A node that lacks at most this many blocks, and has rarely asked, is served first and even without credit.
+const NEAR_BLOCKS: u64 = 3;
 /// The share of airtime that serving may take while entries wait, and the most that it may save up. Requests cannot be
 /// checked, so this is what liars can cost.
-const AIRTIME_PERCENT: i64 = 13;
-const MAX_CREDIT_US: i64 = 20_000_000;
-/// A node that has been served at most this often lately is served even without credit.
+const AIRTIME_PERCENT: i64 = 15;
+const MAX_CREDIT_US: i64 = 12_000_000;
+/// The number of recent transfers up to which a node counts as rarely asking.
 const FREE_SERVICE_COUNT: u32 = 1;
 /// The most transfers by which one requester may be ahead of another, so that liars cannot starve a laggard.
 const MAX_SERVICE_LEAD: u32 = 4;
@@ -32,8 +32,9 @@ const MAX_FAILURE_SCORE: usize = 4;
 /// How much airtime serving may take at this point of the cycle.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Reach {
-    Near,
-    Far,
+    /// Entries wait, so serving keeps to its share.
+    Limited,
+    /// Nothing waits, or the quorum does.
     Urgent,
 }
 
@@ -110,9 +111,7 @@ impl Serving {
             return Some(step);
         }
         let (node, height) = self.choose_requester(reach, committed_height)?;
-        if reach == Reach::Near {
-            channel.record_decoding(1);
-        }
+
         // A node that keeps failing gets shorter segments with more redundancy, in the same airtime.
         let failure_score = self.get_requester(node).failure_score;
         let max_bytes = if reach == Reach::Urgent { URGENT_SEGMENT_BYTES } else { SEGMENT_BYTES };
@@ -145,10 +144,8 @@ impl Serving {
         self.requests.iter().filter(|(_, height)| segment.covers(**height)).map(|(&node, _)| node).collect()
     }
 
-    fn is_affordable(&self, node: NodeIndex, reach: Reach) -> bool {
-        reach == Reach::Urgent
-            || self.debt.0 < MAX_CREDIT_US
-            || self.get_requester(node).service_count <= FREE_SERVICE_COUNT
+    fn has_credit(&self, reach: Reach) -> bool {
+        reach == Reach::Urgent || self.debt.0 < MAX_CREDIT_US
     }
 
     /// Scores the requesters of the last segment, and sends more symbols of it if some have failed to decode it.
@@ -163,7 +160,7 @@ impl Serving {
             *score =
                 if failed_nodes.contains(node) { (*score + 1).min(MAX_FAILURE_SCORE) } else { score.saturating_sub(1) };
         }
-        if segment.top_up_count == MAX_TOP_UPS || !failed_nodes.iter().any(|node| self.is_affordable(node, reach)) {
+        if segment.top_up_count == MAX_TOP_UPS || failed_nodes.is_empty() || !self.has_credit(reach) {
             return None;
         }
         segment.top_up_count += 1;
@@ -175,10 +172,13 @@ impl Serving {
     /// Serving the lowest height first merges the laggards into one group, which one transfer serves.
     fn choose_requester(&self, reach: Reach, committed_height: u64) -> Option<(NodeIndex, u64)> {
         let requests = self.requests.iter().map(|(&node, &height)| (node, height));
-        let is_eligible = |&(node, height): &(NodeIndex, u64)| {
-            self.is_affordable(node, reach) && (reach != Reach::Near || committed_height - height <= NEAR_BLOCKS)
+        let is_privileged = |&(node, height): &(NodeIndex, u64)| {
+            committed_height - height <= NEAR_BLOCKS && self.get_requester(node).service_count <= FREE_SERVICE_COUNT
         };
-        let eligible = requests.filter(is_eligible);
+        if let Some(request) = requests.clone().filter(is_privileged).min_by_key(|&(_, height)| height) {
+            return Some(request);
+        }
+        let eligible = requests.filter(|_| self.has_credit(reach));
         let max_service_count =
             eligible.clone().map(|(node, _)| self.get_requester(node).service_count).min()? + MAX_SERVICE_LEAD;
         eligible

@@ -53,7 +53,8 @@ impl Node {
         let entries =
             block.batches.iter().find(|batch| batch.depot == self.index).map_or(&[][..], |batch| &batch.entries);
         let due_bytes = if block_bytes < UNCONTENDED_BLOCK_BYTES { AMPLE_BYTES } else { GUARANTEED_BYTES };
-        let is_throttled = 2 * entries.len() < self.complaints.queued_count && count_entry_bytes(entries) < due_bytes;
+        let is_throttled =
+            3 * entries.len() + 2 < self.complaints.queued_count && count_entry_bytes(entries) < due_bytes;
         let (is_live, queued_count) = (self.is_recovered() && !self.is_lagging(), self.queue.len());
         let complaints = &mut self.complaints;
         complaints.queued_count = queued_count;

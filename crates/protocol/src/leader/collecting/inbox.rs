@@ -14,7 +14,7 @@ use crate::wire::{BatchSignatures, Batches, Body, Chunk, EntryChunk, MAX_CHUNK_B
 
 /// Signed batches and single large entries cannot be cut to the fair share, so a body may exceed the block's budget up
 /// to this size.
-const MAX_BODY_ENTRY_BYTES: usize = 8_000;
+const MAX_BODY_ENTRY_BYTES: usize = 9_000;
 /// A smaller grant would not hold a typical entry.
 const MIN_GRANT_BYTES: usize = 5;
 
@@ -111,6 +111,10 @@ impl Inbox {
 
     pub fn get_heard_depots(&self) -> NodeSet {
         self.depots.keys().copied().collect()
+    }
+
+    pub fn has_entries(&self, depot: NodeIndex) -> bool {
+        self.depots.get(&depot).is_some_and(|inbox| inbox.count_bytes() > 0)
     }
 
     pub fn count_received_bytes(&self) -> usize {
