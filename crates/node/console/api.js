@@ -117,6 +117,14 @@ export class Api {
   }
 
   /**
+   * @param {EntryRequest} request
+   * @returns {Promise<string | null>} Why the ledger would reject `request` if it committed next.
+   */
+  async predictRejection(request) {
+    return (await this.#send(`predictions?min_height=${this.getKnownHeight()}`, request)).reason;
+  }
+
+  /**
    * @param {string} id
    * @param {EntryRequest} request
    * @param {number | null} firstTriedHeight `null` on the first try.

@@ -35,7 +35,7 @@ export function clearEntry({ queue }, id) {
  * @param {QueueEntry} entry
  * @returns {Verdict}
  */
-function getVerdict({ api, queue }, { state, request, author, reason, submission }) {
+function getVerdict({ api, queue }, { state, request, author, reason, warning, submission }) {
   /** @type {(signal: Verdict["signal"], heading: string, detail: string) => Verdict} */
   const createVerdict = (signal, heading, detail) => ({ signal, heading, detail });
   const stopHeading = isIssue(request) ? "Do not hand over" : state === "unknown" ? "Outcome unknown" : "Not recorded";
@@ -45,7 +45,11 @@ function getVerdict({ api, queue }, { state, request, author, reason, submission
       return createVerdict("wait", "Wait", `Saved on this device until ${condition}.`);
     }
     case "pending":
-      return createVerdict("wait", "Wait", "The other depots have not confirmed it yet.");
+      return createVerdict(
+        "wait",
+        "Wait",
+        warning ? `Likely to be rejected: ${warning}` : "The other depots have not confirmed it yet.",
+      );
     case "applied": {
       const sequence = submission?.sequence;
       if (queue.entries.some((other) => other.request.target_sequence === sequence && !isFinal(other))) {

@@ -12,8 +12,7 @@ import { QueueStore } from "./queue-store.js";
 
 const POLL_INTERVAL_MS = 1000;
 const COMMIT_WAIT_S = 5;
-/** Replies to a POST that prove that the node did not accept the entry, and that a retry cannot change. */
-const REFUSAL_STATUSES = [400, 403, 413, 415, 422];
+const MALFORMED_STATUSES = [400, 413, 415, 422];
 
 /** @returns {string} 128 random bits. `crypto.randomUUID` is unavailable over plain HTTP. */
 function generateId() {
@@ -146,25 +145,30 @@ export class Queue extends EventTarget {
   }
 
   async #sendEntries() {
-    for (const { id, author } of this.entries.filter((entry) => entry.state === "queued")) {
-      // The node records the token's name with an entry, so only the author's token may submit it.
-      if (author === this.#api.session.name) await this.#sendEntry(id);
+    // The node records the token's name with an entry, so only the author's token may submit it.
+    const entries = this.entries.filter(({ state, author }) => state === "queued" && author === this.#api.session.name);
+    for (const entry of entries) {
+      try {
+        await this.#sendEntry(entry);
+      } catch (error) {
+        if (!hasStatus(error, ...MALFORMED_STATUSES, 403, 409)) throw error;
+        // After a change of the token's role or of a pack's size, an earlier try may still have been accepted.
+        const isRefused = hasStatus(error, ...MALFORMED_STATUSES) || entry.firstTriedHeight === null;
+        const state = isRefused ? "refused" : "unknown";
+        await this.#updateEntry(entry.id, () => ({ state, reason: describeError(error) }));
+      }
     }
   }
 
-  /** @param {string} id */
-  async #sendEntry(id) {
+  /** @param {QueueEntry} entry */
+  async #sendEntry({ id, request, firstTriedHeight }) {
+    // The prediction fails while the node is down or catching up, so the entry stays untried and can be cancelled.
+    const prediction = firstTriedHeight === null && { warning: await this.#api.predictRejection(request) };
     const knownHeight = this.#api.getKnownHeight();
-    const entry = await this.#updateEntry(id, (old) => ({ firstTriedHeight: old.firstTriedHeight ?? knownHeight }));
-    if (!entry) return;
-    try {
-      await this.#recordSubmission(id, await this.#api.submitEntry(id, entry.request, entry.firstTriedHeight));
-    } catch (error) {
-      if (!hasStatus(error, 409, ...REFUSAL_STATUSES)) throw error;
-      // A refusal covers this try only: an earlier try, or the entry that caused a 409, may have been accepted.
-      const state = entry.firstTriedHeight === null || hasStatus(error, 400, 422) ? "refused" : "unknown";
-      await this.#updateEntry(id, () => ({ state, reason: describeError(error) }));
-    }
+    const oldEntry = await this.#updateEntry(id, (entry) =>
+      entry.firstTriedHeight === null ? { ...prediction, firstTriedHeight: knownHeight } : {},
+    );
+    if (oldEntry) await this.#recordSubmission(id, await this.#api.submitEntry(id, request, oldEntry.firstTriedHeight));
   }
 
   /** A depot's entries commit in order, so one long poll for the oldest serves all and spares the connection pool. */

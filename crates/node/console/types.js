@@ -103,8 +103,8 @@
 /**
  * @typedef {object} Status
  * @property {number} height
- * @property {"ready" | "not_a_member" | "synchronizing" | "catching_up" | "recovering" | "no_quorum" | "electing"
- *   | "stalled"} state
+ * @property {"ready" | "no_radio" | "not_a_member" | "synchronizing" | "catching_up" | "recovering" | "no_quorum"
+ *   | "electing" | "stalled"} state
  * @property {string} explanation
  * @property {number} node_count
  * @property {number} quorum
@@ -121,6 +121,7 @@
  * @property {number[]} offenders
  * @property {number[]} suspects
  * @property {Record<string, number>} counters
+ * @property {{late_frame_count: number}} radio
  */
 
 /** @typedef {{number: string, unit: string}} Amount A decimal number as it was typed, and its unit. */
@@ -138,6 +139,7 @@
  * @property {number | null} firstTriedHeight `null` until the first try.
  * @property {Submission} [submission] The node's latest reply.
  * @property {string} [reason]
+ * @property {string | null} [warning] The rejection that the node predicted before the first try.
  */
 
 /**

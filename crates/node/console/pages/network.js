@@ -9,8 +9,9 @@ import { createRing } from "../ring.js";
 /** @type {Record<Status["state"], {title: string, advice: string}>} */
 export const STATE_TEXTS = {
   ready: { title: "Committing", advice: "" },
-  not_a_member: { title: "Not a member", advice: "Ask the officers to register this node's key." },
-  synchronizing: { title: "Finding the slot grid", advice: "If this lasts, check the antenna and the radio's power." },
+  no_radio: { title: "No radio", advice: "Check the radio's power and cable." },
+  not_a_member: { title: "Not a member", advice: "" },
+  synchronizing: { title: "Finding the slot grid", advice: "" },
   catching_up: { title: "Catching up", advice: "Leave the node on. It resumes by itself." },
   recovering: { title: "Rejoining", advice: "Leave the node on. It resumes by itself." },
   no_quorum: { title: "No quorum", advice: "Check this antenna, then call the depots that are not heard." },
@@ -110,6 +111,7 @@ export function createNetworkPage({ statusFeed, signal }) {
     updateFacts(counters, [
       ["Clock", status.is_clock_synchronized ? "Synchronized" : "Not synchronized"],
       ["Jamming", status.is_jamming_suspected ? "Suspected" : "Not suspected"],
+      ["Late frames", formatInteger(status.radio.late_frame_count)],
       ...Object.entries(status.counters).map(
         ([name, value]) =>
           /** @type {[string, string]} */ (
