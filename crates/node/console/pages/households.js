@@ -86,7 +86,7 @@ export function createHouseholdsPage(context) {
     updateText(title, `Card ${parseCardNumber(cardText)}`);
     updateText(statusText, describeHousehold(household));
     statusText.className = household.size > 0 ? "hint" : "alert";
-    replaceButton.hidden = household.size === 0 || !hasRole("supervisor");
+    replaceButton.hidden = household.status !== "registered" || !hasRole("supervisor");
     table.update(household.allowances);
     result.hidden = false;
     return household.height;

@@ -1,0 +1,168 @@
+/** @file The queue while replies are lost and nodes fail. The tests run in sequence, because they stop nodes. */
+
+import assert from "node:assert/strict";
+import { rm } from "node:fs/promises";
+import { it } from "node:test";
+import {
+  assertVerdict,
+  clickButton,
+  locateCard,
+  openPage,
+  scanCard,
+  setBasket,
+  signIn,
+  waitForText,
+} from "./browser.js";
+import { waitUntil } from "./cluster.js";
+import { startFixture } from "./fixture.js";
+
+/** @import { Page } from "playwright-core" */
+
+const { cluster, browser, node, getCredentials } = await startFixture();
+
+/**
+ * @param {import("node:test").TestContext} test
+ * @returns {Promise<Page>} A clerk's counter whose basket is 5 kg of rice.
+ */
+async function openCounter(test) {
+  await node.waitUntilReady();
+  const page = await signIn(test, browser, getCredentials("clerk"));
+  await setBasket(page, { rice: "5" });
+  return page;
+}
+
+/**
+ * Scans `card` and lets the entry commit, but drops the reply to its first try and blocks its retries.
+ * @param {Page} page
+ * @param {number} card
+ * @returns {Promise<Record<string, unknown>[]>} The bodies of all tries, including later ones.
+ */
+async function commitWithoutReply(page, card) {
+  /** @type {Record<string, unknown>[]} */
+  const bodies = [];
+  page.on("request", (request) => request.url().endsWith("/v1/entries") && bodies.push(request.postDataJSON()));
+  await page.route("**/v1/entries", async (route) => {
+    if (bodies.length === 1) await route.fetch();
+    await route.abort();
+  });
+  await scanCard(page, card);
+  await waitUntil(async () => assert.equal(await node.getUsedQuantity(card, "rice"), 5));
+  await waitForText(locateCard(page, `Card ${card}`), /^… wait/i);
+  return bodies;
+}
+
+it("retries with the same id after a lost reply and a reload", async (test) => {
+  const page = await openCounter(test);
+  const bodies = await commitWithoutReply(page, 11);
+  assert.equal(await locateCard(page, "Card 11").getByRole("button").count(), 0, "a sent entry cannot be cancelled");
+  await page.reload();
+  await locateCard(page, "Card 11").waitFor();
+  await page.unrouteAll({ behavior: "wait" });
+
+  await assertVerdict(page, "Card 11", "Hand over");
+  const [firstBody, ...retryBodies] = bodies;
+  const firstTriedHeight = retryBodies[0]?.first_tried_height;
+  assert.ok(Number(firstTriedHeight) > 0);
+  assert.equal(firstBody?.first_tried_height, undefined);
+  for (const body of retryBodies) assert.deepEqual(body, { ...firstBody, first_tried_height: firstTriedHeight });
+  assert.equal(await node.getUsedQuantity(11, "rice"), 5);
+});
+
+it("keeps an entry queued through a 429 and waits for Retry-After", async (test) => {
+  const page = await openCounter(test);
+  /** @type {number[]} */
+  const tryTimesMs = [];
+  await page.route("**/v1/entries", async (route) => {
+    if (tryTimesMs.push(performance.now()) > 1) return route.continue();
+    await route.fulfill({ status: 429, headers: { "Retry-After": "3" }, json: { detail: "the airtime is used up" } });
+  });
+  await scanCard(page, 15);
+  await page.getByText("Retrying automatically. the airtime is used up").waitFor();
+  await scanCard(page, 16);
+
+  for (const card of [15, 16]) await assertVerdict(page, `Card ${card}`, "Hand over");
+  const [firstTryMs = NaN, secondTryMs = NaN] = tryTimesMs;
+  assert.ok(secondTryMs - firstTryMs >= 3000, `the retry came after ${secondTryMs - firstTryMs} ms`);
+});
+
+it("does not submit one user's entry with the next user's token", async (test) => {
+  const page = await openCounter(test);
+  await page.route("**/v1/predictions*", (route) => route.abort());
+  await scanCard(page, 17);
+  await locateCard(page, "Card 17").waitFor();
+  await page.goto(`${node.url}/#token=${node.token}`);
+  await locateCard(page, "Card 17").getByText("until amina signs in").waitFor();
+  await page.unrouteAll({ behavior: "wait" });
+  await scanCard(page, 18);
+  await assertVerdict(page, "Card 18", "Hand over");
+  assert.equal(await node.getUsedQuantity(17, "rice"), 0);
+
+  await page.goto(`${node.url}/#token=${getCredentials("clerk").token}`);
+  await assertVerdict(page, "Card 17", "Hand over");
+});
+
+it("accepts scans while its node is down and issues each once, with two tabs open", async (test) => {
+  const page = await openCounter(test);
+  const secondTab = await page.context().newPage();
+  await secondTab.goto(node.url);
+  await secondTab.getByRole("navigation").waitFor();
+  await node.kill();
+  for (const card of [23, 21, 22]) await scanCard(page, card);
+  await page.getByText("No connection").waitFor();
+  await clickButton(locateCard(secondTab, "Card 23"), "Cancel");
+  await locateCard(page, "Card 23").waitFor({ state: "detached" });
+  node.start();
+
+  for (const tab of [page, secondTab]) {
+    for (const card of [21, 22]) await assertVerdict(tab, `Card ${card}`, "Hand over");
+  }
+  assert.deepEqual(await Promise.all([21, 22, 23].map((card) => node.getUsedQuantity(card, "rice"))), [5, 5, 0]);
+});
+
+it("never issues twice when the node loses its disk between two tries", async (test) => {
+  const page = await openCounter(test);
+  await commitWithoutReply(page, 31);
+  await node.kill();
+  await rm(node.dataDirectory, { recursive: true });
+  await page.unrouteAll({ behavior: "wait" });
+  node.start();
+
+  await waitForText(await assertVerdict(page, "Card 31", "Do not hand over"), /may have been recorded/);
+  assert.equal(await node.getUsedQuantity(31, "rice"), 5);
+});
+
+it("keeps an entry waiting and explains the stall while there is no quorum", async (test) => {
+  const page = await openCounter(test);
+  await node.commitEntry({ kind: "issue", item: "rice", quantity: 50, household: 42 });
+  const stoppedNodes = [cluster.getNode(2), cluster.getNode(3)];
+  for (const stoppedNode of stoppedNodes) await stoppedNode.kill();
+  await scanCard(page, 41);
+  await scanCard(page, 42);
+  await page.getByRole("link", { name: "No quorum" }).waitFor();
+  await waitForText(locateCard(page, "Card 41"), /^… wait .*not confirmed/i);
+  await waitForText(locateCard(page, "Card 42"), /^… wait .*Likely to be rejected: collected at depot 0/i);
+
+  await openPage(page, "Network");
+  await waitForText(page.getByRole("region", { name: "State" }), /No quorum .*\b2\b.*\b3\b/);
+  await waitForText(page.getByRole("region", { name: "Consensus" }), /Depots heard 2 \(quorum 3\).*not heard 2, 3/);
+  stoppedNodes.forEach((stoppedNode) => stoppedNode.start());
+  await waitForText(page.getByRole("region", { name: "State" }), /Committing/);
+  await openPage(page, "Counter");
+  await assertVerdict(page, "Card 41", "Hand over");
+  await assertVerdict(page, "Card 42", "Do not hand over");
+});
+
+it("submits a pending entry again, once, after the node lost it with its disk", async (test) => {
+  const page = await openCounter(test);
+  const stoppedNodes = [cluster.getNode(2), cluster.getNode(3)];
+  for (const stoppedNode of stoppedNodes) await stoppedNode.kill();
+  await scanCard(page, 51);
+  await locateCard(page, "Card 51").getByText("not confirmed").waitFor();
+  await node.kill();
+  await rm(node.dataDirectory, { recursive: true });
+  [node, ...stoppedNodes].forEach((stoppedNode) => stoppedNode.start());
+
+  // If the first try reached the air and commits after all, the node cannot tell and answers `unknown`.
+  await waitForText(await assertVerdict(page, "Card 51", /hand over/i), /confirmed in block|may have been recorded/);
+  assert.equal(await node.getUsedQuantity(51, "rice"), 5);
+});
