@@ -24,3 +24,8 @@ were compared by reasoning and by the fault tests in `tests/console/faults.test.
 - Clearing a card moves the next one under the finger, so a double tap would clear an unserved household. A second
   clear within 500 ms is ignored.
 - The first screenshots showed `1 l oil`, which reads as eleven. Litres are now `L`.
+
+## Planted bugs
+
+Three bugs were planted in one run, and four tests failed: omitting `first_tried_height` (the lost-reply and lost-disk
+tests), removing the duplicate check, and removing the double-tap delay.
