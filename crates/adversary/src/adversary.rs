@@ -101,6 +101,7 @@ impl Adversary {
         if let Some(plan) = node.plan()
             && self.plan_start_us.replace(plan.start_us) != Some(plan.start_us)
         {
+            self.resources.own_plan_end_us.take_if(|_| plan.signed.directive.leader != self.resources.identity.index);
             self.strategy.handle_plan(&mut Context::new(node, now_us, &mut self.resources), plan);
         }
     }
@@ -110,5 +111,6 @@ impl Adversary {
 fn is_directive_due(context: &Context, is_own_plan_over: bool) -> bool {
     let (Some(plan), Some(grid_us)) = (context.node.plan(), context.get_grid_us()) else { return false };
     let is_over = is_own_plan_over || (plan.end_us..plan.end_us + SLOT_US).contains(&grid_us);
-    is_over && context.is_leading() && !matches!(plan.step(), Step::Elect { .. })
+    let is_obeyed = context.now_us < context.node.leader_deadline_us();
+    is_over && is_obeyed && context.is_leading() && !matches!(plan.step(), Step::Elect { .. })
 }

@@ -3,7 +3,7 @@
 use slotledger_crypto::Signature;
 use slotledger_ledger::{Batch, EncodedEntry, Entry, Line};
 use slotledger_protocol::statement::get_batch_message;
-use slotledger_protocol::wire::{CHUNK_OVERHEAD_BYTES, Chunk, EntryChunk, MAX_CHUNK_BYTES, Step};
+use slotledger_protocol::wire::{CHUNK_OVERHEAD_BYTES, Chunk, EntryChunk, MAX_CHUNK_BYTES, SizeClass, Step};
 
 use crate::context::{Context, Turn};
 
@@ -43,4 +43,19 @@ pub fn fill_chunk(
 pub fn sign_entries(context: &Context, entries: &[EncodedEntry]) -> Signature {
     let (ledger, batch) = (context.node.ledger(), Batch { depot: context.index, entries: entries.to_vec() });
     context.sign(&get_batch_message(&ledger.chain_id(), &batch, ledger.get_next_sequence(context.index)))
+}
+
+/// Returns an unsigned entry if it is this depot's turn in the coalition, and otherwise no entries. The core does not
+/// know the entry, so it does not acknowledge it, and the block needs a second round.
+pub fn build_unacknowledged_chunk(context: &Context, turn: &Turn, period_blocks: u64) -> Chunk {
+    let is_due = context.get_next_height() % period_blocks == context.get_rank() % period_blocks;
+    if !is_due || is_signature_required(context, turn) {
+        return Chunk::Entries(EntryChunk::default());
+    }
+    let entry = create_receipt(1);
+    let mut chunk = fill_chunk(context, turn, &entry, 1, 0, false);
+    if chunk.entries.is_empty() {
+        chunk.backlog = SizeClass::covering(entry.as_bytes().len());
+    }
+    Chunk::Entries(chunk)
 }

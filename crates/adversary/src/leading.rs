@@ -11,7 +11,7 @@ use slotledger_protocol::wire::{
 
 use crate::context::{Context, Turn};
 
-/// The copies of a directive, and the spare symbols of a body, that a leader sends when it uses no relays.
+/// The copies of a directive, and the fewest spare symbols of a body, that a leader sends when it uses no relays.
 const COPY_COUNT: u8 = 4;
 
 /// A plan as one set of nodes receives it.
@@ -48,7 +48,8 @@ impl PlanVersion {
         receivers: NodeSet,
     ) -> Option<Self> {
         let object = encode(body);
-        let transfer = Transfer { has_sources: true, origin_count: COPY_COUNT, ..Transfer::sized_for(object.len()) };
+        let shape = Transfer::sized_for(object.len());
+        let transfer = Transfer { has_sources: true, origin_count: shape.symbol_count * 2 / 3 + COPY_COUNT, ..shape };
         Some(Self { object, ..Self::new(context, Step::Vote { proposal, transfer, poll }, receivers)? })
     }
 

@@ -6,18 +6,17 @@
 mod fork;
 
 use slotledger_crypto::{NodeIndex, NodeSet};
-use slotledger_protocol::plan::{Plan, Purpose};
+use slotledger_protocol::plan::Purpose;
 use slotledger_protocol::wire::{Chunk, Frame, SizeClass, Step, Token};
 
 use super::Strategy;
-use crate::ballot::Ballot;
+use crate::ballot::Statement;
 use crate::context::{Context, Turn};
 use crate::entries::{create_receipt, fill_chunk, is_signature_required};
 use fork::ForkAttempt;
 
 #[derive(Default)]
 pub struct Equivocate {
-    ballot: Ballot,
     fork_attempt: Option<ForkAttempt>,
 }
 
@@ -39,8 +38,7 @@ fn send_two_chunks(context: &mut Context, turn: &Turn) {
 }
 
 impl Strategy for Equivocate {
-    fn filter_frame(&mut self, context: &mut Context, sender: NodeIndex, grid_us: i64, frame: Frame) -> Option<Frame> {
-        self.ballot.handle_frame(context, sender, grid_us, &frame);
+    fn filter_frame(&mut self, context: &mut Context, sender: NodeIndex, _: i64, frame: Frame) -> Option<Frame> {
         if let (Some(attempt), Frame::Vote(vote)) = (&mut self.fork_attempt, &frame) {
             attempt.record_vote(context, sender, vote);
         }
@@ -53,11 +51,11 @@ impl Strategy for Equivocate {
                 return send_two_chunks(context, turn);
             }
             (Some(Purpose::Vote), frame @ Frame::Abstention(_)) => {
-                self.ballot.get_statement(context).map_or(frame, |statement| statement.build_vote(context))
+                Statement::find_current(context).map_or(frame, |statement| statement.build_vote(context))
             }
             // Only half of the nodes get the coalition's votes, so that only they may see a quorum.
             (_, Frame::Token(token)) => {
-                let statement = self.ballot.get_statement(context).filter(|it| it.tag == token.statement_tag);
+                let statement = Statement::find_current(context).filter(|it| it.tag == token.statement_tag);
                 let aggregate =
                     statement.and_then(|it| context.add_coalition_votes(&it.message, Some(token.aggregate)));
                 let full_token = Token { aggregate: aggregate.unwrap_or(token.aggregate), ..token };
@@ -67,10 +65,6 @@ impl Strategy for Equivocate {
             (_, frame) => frame,
         };
         context.send_frame(turn, &frame);
-    }
-
-    fn handle_plan(&mut self, _: &mut Context, plan: &Plan) {
-        self.ballot.handle_plan(plan);
     }
 
     fn lead_step(&mut self, context: &mut Context) {

@@ -5,29 +5,36 @@ mod leader;
 
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
-use slotledger_crypto::{MAX_NODE_COUNT, NodeSet};
+use slotledger_crypto::{MAX_NODE_COUNT, NodeIndex, NodeSet};
 use slotledger_protocol::plan::{Plan, Purpose, Window};
-use slotledger_protocol::wire::{Abstention, Appeal, Chunk, EntryChunk, Frame, ShortHeight, SizeClass};
+use slotledger_protocol::ring::get_slot;
+use slotledger_protocol::statement::get_complaint_message;
+use slotledger_protocol::wire::{
+    Abstention, Appeal, BeaconFrame, Chunk, Claim, Complaint, EntryChunk, Frame, ShortHeight, SizeClass,
+};
 
 use super::Strategy;
 use crate::context::{Context, Turn};
-use crate::entries::{create_receipt, sign_entries};
+use crate::entries::{build_unacknowledged_chunk, create_receipt, sign_entries};
 use leader::GarbageLeader;
 
 /// The number of blocks after which the nodes exchange roles.
 const ROLE_BLOCKS: u64 = 24;
+/// The number of blocks by which a forger overstates its height.
+const FALSE_LEAD_BLOCKS: u64 = 1 << 20;
 /// The number of open windows that an honest node may use in one plan.
 const OPEN_WINDOW_PICKS: usize = 2;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Role {
-    /// Follows the protocol until it is a relay, then sends wrong symbols and forged chunks.
+    /// Votes, so that it is trusted as a relay and with unsigned batches. It then sends wrong symbols, forged chunks and
+    /// a batch that it does not acknowledge.
     Polluter,
-    /// Sends wrong signatures and aggregates.
+    /// Sends wrong signatures, aggregates and heights, also in other nodes' names.
     Forger,
     /// Asks for blocks that it has, and gives false reasons for not voting.
     FalseLaggard,
-    /// Appeals although it was not left out.
+    /// Appeals and complains although it was not left out.
     FalseAppellant,
     /// Sends random bytes, and frames with random changes.
     Fuzzer,
@@ -38,6 +45,8 @@ const ROLES: [Role; 5] = [Role::Polluter, Role::Forger, Role::FalseLaggard, Role
 #[derive(Default)]
 pub struct Garbage {
     leader: GarbageLeader,
+    /// The claim of the latest term that was heard, which a complaint must name.
+    claim: Option<Claim>,
 }
 
 fn get_role(context: &Context) -> Role {
@@ -58,12 +67,13 @@ fn mutate_bytes(mut bytes: Vec<u8>, rng: &mut impl Rng) -> Vec<u8> {
 fn pollute_frame(context: &mut Context, mut frame: Frame) -> Frame {
     match &mut frame {
         Frame::Symbol(symbol) => symbol.0.iter_mut().skip(6).for_each(|byte| *byte = context.rng().random()),
-        // All polluters forge the same bytes, so that they outvote an honest relay.
+        // All polluters forge the same bytes, and spare the first windows, by which the leader tests its relays.
         Frame::Forward(chunks) => {
             let forged =
                 Chunk::Entries(EntryChunk { entries: vec![create_receipt(1)], ..Default::default() }).to_bytes();
             let empty = Chunk::Entries(EntryChunk::default()).to_bytes();
-            for chunk in chunks.iter_mut().filter(|chunk| !chunk.is_empty()) {
+            let spared_count = chunks.len() / 2;
+            for chunk in chunks.iter_mut().skip(spared_count).filter(|chunk| !chunk.is_empty()) {
                 *chunk = if chunk.len() >= forged.len() { forged.clone() } else { empty.clone() };
             }
         }
@@ -75,7 +85,8 @@ fn pollute_frame(context: &mut Context, mut frame: Frame) -> Frame {
 /// Replaces signatures by a valid curve point, which only a pairing can refute, and overstates the height.
 fn forge_frame(context: &mut Context, mut frame: Frame) -> Frame {
     let message: [u8; 8] = context.rng().random();
-    let (members, false_height) = (context.node.ledger().committee().members(), context.get_next_height() + 100);
+    let (members, false_height) =
+        (context.node.ledger().committee().members(), context.get_next_height() + FALSE_LEAD_BLOCKS);
     match &mut frame {
         Frame::Vote(vote) => vote.signature = context.sign(&message),
         Frame::Token(token) => (token.aggregate.signers, token.height) = (members, ShortHeight::new(false_height)),
@@ -119,6 +130,27 @@ fn send_false_appeal(context: &mut Context, turn: &Turn) {
     context.send_frames(turn, &frames);
 }
 
+/// Complains of an honest leader. Returns `None` if the leader is hostile or its term unknown.
+fn build_false_complaint(context: &Context, claim: Option<Claim>) -> Option<Frame> {
+    let claim = claim.filter(|claim| context.get_honest_nodes().contains(claim.candidate))?;
+    let height = context.get_next_height() + 1;
+    let signature = context.sign(&get_complaint_message(&context.node.ledger().chain_id(), &claim, height));
+    Some(Frame::Complaint(Complaint { depot: context.index, height, signature }))
+}
+
+/// Reports a far greater height in the name of any index, so that more than f nodes seem to be ahead.
+fn send_spoofed_beacon(context: &mut Context, turn: &Turn) {
+    let height = ShortHeight::new(context.get_next_height() + FALSE_LEAD_BLOCKS);
+    let beacon =
+        BeaconFrame { slot: get_slot(turn.start_us), is_established: true, height, signature: context.sign(&[]) };
+    send_spoofed_frame(context, turn, &Frame::Beacon(beacon));
+}
+
+fn send_spoofed_frame(context: &mut Context, turn: &Turn, frame: &Frame) {
+    let sender = context.rng().random_range(0..MAX_NODE_COUNT as NodeIndex);
+    context.send_payload(turn, context.seal_frame(turn, sender, frame));
+}
+
 fn send_fuzzed_frame(context: &mut Context, turn: &Turn, frame: &Frame) {
     let mutated = Frame::decode_body(frame.kind(), &mutate_bytes(frame.encode_body(), context.rng()));
     match mutated.ok().filter(|_| context.rng().random_ratio(3, 4)) {
@@ -131,14 +163,35 @@ fn send_fuzzed_frame(context: &mut Context, turn: &Turn, frame: &Frame) {
 }
 
 impl Strategy for Garbage {
+    fn filter_frame(&mut self, context: &mut Context, _: NodeIndex, _: i64, frame: Frame) -> Option<Frame> {
+        match &frame {
+            Frame::Term(term) if context.node.get_status(context.now_us).leader == Some(term.claim.candidate) => {
+                self.claim = Some(term.claim);
+            }
+            _ => {}
+        }
+        Some(frame)
+    }
+
     fn use_turn(&mut self, context: &mut Context, turn: &Turn, frame: Frame) {
         if context.is_leading() {
             return context.send_frame(turn, &frame);
         }
+        let uses_variant = context.rng().random();
         let frame = match (get_role(context), turn.purpose()) {
+            (Role::Polluter, Some(Purpose::Chunk { .. }))
+                if context.node.is_recovered() && matches!(frame, Frame::Chunk(Chunk::Entries(_))) =>
+            {
+                Frame::Chunk(build_unacknowledged_chunk(context, turn, ROLE_BLOCKS))
+            }
+            (Role::Polluter, _) if matches!(frame, Frame::Abstention(_)) => Frame::Abstention(Abstention::NotReady),
+            (Role::Forger, None) if uses_variant => return send_spoofed_beacon(context, turn),
             (Role::Polluter, _) => pollute_frame(context, frame),
             (Role::Fuzzer, _) => return send_fuzzed_frame(context, turn, &frame),
-            (Role::FalseAppellant, None) => return send_false_appeal(context, turn),
+            (Role::FalseAppellant, None) => match build_false_complaint(context, self.claim).filter(|_| uses_variant) {
+                Some(complaint) => complaint,
+                None => return send_false_appeal(context, turn),
+            },
             (Role::FalseAppellant, Some(Purpose::Chunk { .. })) => Frame::Chunk(Chunk::Entries(EntryChunk {
                 backlog: SizeClass::covering(usize::MAX),
                 ..Default::default()
@@ -158,9 +211,7 @@ impl Strategy for Garbage {
             return;
         }
         for &&window in windows.choose_multiple(context.rng(), OPEN_WINDOW_PICKS) {
-            let (turn, sender) = (Turn::from_window(window), context.rng().random_range(0..MAX_NODE_COUNT as u16));
-            let payload = context.seal_frame(&turn, sender, &Frame::Chunk(Chunk::Height(0)));
-            context.send_payload(&turn, payload);
+            send_spoofed_frame(context, &Turn::from_window(window), &Frame::Chunk(Chunk::Height(0)));
         }
     }
 

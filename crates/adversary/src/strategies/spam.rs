@@ -6,13 +6,12 @@
 use std::collections::BTreeMap;
 
 use rand::Rng;
-use slotledger_crypto::NodeIndex;
 use slotledger_protocol::StepKind;
 use slotledger_protocol::plan::{Plan, Purpose};
 use slotledger_protocol::wire::{Abstention, Chunk, Frame, MAX_CHUNK_BYTES, SizeClass, Step};
 
 use super::Strategy;
-use crate::ballot::Ballot;
+use crate::ballot::Statement;
 use crate::context::{Context, Turn};
 use crate::entries::{create_receipt, fill_chunk, is_signature_required};
 
@@ -23,7 +22,6 @@ const FINALIZE_PROBABILITY: f64 = 0.6;
 
 #[derive(Default)]
 pub struct Spam {
-    ballot: Ballot,
     /// The offset at which each of this depot's windows in the current collection started.
     window_offsets: BTreeMap<u16, u16>,
     next_offset: u16,
@@ -55,7 +53,7 @@ impl Spam {
             _ if abstains => Frame::Abstention(Abstention::NotReady),
             // The core does not know the spam, so it takes it for a forgery.
             Frame::Abstention(Abstention::Declined) => {
-                self.ballot.get_statement(context).map_or(frame, |statement| statement.build_vote(context))
+                Statement::find_current(context).map_or(frame, |statement| statement.build_vote(context))
             }
             _ => frame,
         }
@@ -63,11 +61,6 @@ impl Spam {
 }
 
 impl Strategy for Spam {
-    fn filter_frame(&mut self, context: &mut Context, sender: NodeIndex, grid_us: i64, frame: Frame) -> Option<Frame> {
-        self.ballot.handle_frame(context, sender, grid_us, &frame);
-        Some(frame)
-    }
-
     fn use_turn(&mut self, context: &mut Context, turn: &Turn, frame: Frame) {
         let frame = match (turn.purpose(), frame) {
             (Some(Purpose::Chunk { number }), Frame::Chunk(Chunk::Entries(_))) if context.node.is_recovered() => {
@@ -80,7 +73,6 @@ impl Strategy for Spam {
     }
 
     fn handle_plan(&mut self, _: &mut Context, plan: &Plan) {
-        self.ballot.handle_plan(plan);
         match plan.step() {
             Step::Collect(collect) if collect.first_window_number == 0 => {
                 self.window_offsets.clear();
