@@ -63,7 +63,7 @@ fn an_hour_of_hostile_frames_costs_bounded_memory_and_work() {
     let (end_us, mut max_bytes_per_s) = (node.script.now_us + 3_600_000_000, 0);
     while node.script.now_us < end_us {
         let action = Action::arbitrary(&mut Unstructured::new(&rng.random::<[u8; 150]>())).unwrap();
-        if matches!(action, Action::Step { .. } | Action::Appeal { .. } | Action::Term { .. }) {
+        if !matches!(action, Action::Submit { .. } | Action::Wait { .. } | Action::Restart { .. }) {
             let start_us = node.script.now_us;
             let allocated_bytes = measure(|| node.apply_action(&action)).bytes_total;
             max_bytes_per_s = max_bytes_per_s.max(allocated_bytes * 1_000_000 / (node.script.now_us - start_us) as u64);

@@ -20,7 +20,7 @@ impl BlockStore for SharedBlocks {
 }
 
 #[derive(Default)]
-struct Disk {
+pub struct Disk {
     blocks: SharedBlocks,
     voting_state: Option<Vec<u8>>,
     pending_entries: Vec<(Ticket, EncodedEntry)>,
@@ -82,9 +82,17 @@ impl Host {
         self.node = boot_node(fixture, self.index, &self.disk, self.boot_count, now_us);
     }
 
-    /// Boots with an empty disk.
-    pub fn wipe(&mut self, fixture: &Fixture, now_us: i64) {
-        self.disk = Disk::default();
+    pub fn copy_disk(&self) -> Disk {
+        Disk {
+            blocks: SharedBlocks(Arc::new(Mutex::new(self.get_blocks()))),
+            voting_state: self.disk.voting_state.clone(),
+            pending_entries: self.disk.pending_entries.clone(),
+        }
+    }
+
+    /// Cuts the power and boots from `disk`.
+    pub fn replace_disk(&mut self, disk: Disk, fixture: &Fixture, now_us: i64) {
+        self.disk = disk;
         self.restart(fixture, now_us);
     }
 

@@ -11,7 +11,7 @@ use slotledger_protocol::wire::{
 };
 
 use super::fixture::{Fixture, LINK_KEY};
-use super::host::Host;
+use super::host::{Disk, Host};
 
 /// The real node.
 pub const NODE: NodeIndex = 0;
@@ -49,7 +49,11 @@ impl Script {
     }
 
     pub fn wipe_node(&mut self) {
-        self.host.wipe(&self.fixture, self.now_us);
+        self.replace_disk(Disk::default());
+    }
+
+    pub fn replace_disk(&mut self, disk: Disk) {
+        self.host.replace_disk(disk, &self.fixture, self.now_us);
         self.synchronize_node();
     }
 

@@ -9,10 +9,12 @@ use slotledger_ledger::{Batch, EncodedEntry};
 use slotledger_protocol::erasure::compute_checksum;
 use slotledger_protocol::plan::{Purpose, Window};
 use slotledger_protocol::ring::{MAX_PAYLOAD_BYTES, SLOT_US, get_slot};
-use slotledger_protocol::statement::{Phase, get_batch_message, get_endorse_message, get_statement_tag};
+use slotledger_protocol::statement::{
+    Phase, get_batch_message, get_complaint_message, get_endorse_message, get_statement_tag,
+};
 use slotledger_protocol::wire::{
-    Abstention, Appeal, Body, Chunk, Collect, EntryChunk, FRAME_OVERHEAD_BYTES, Forwarding, Frame, Justification,
-    MissedWindows, NotarizedBody, Proposal, Served, SizeClass, Step, Term, Transfer, VoteFrame, encode,
+    Abstention, Appeal, Body, Chunk, Collect, Complaint, EntryChunk, FRAME_OVERHEAD_BYTES, Forwarding, Frame,
+    Justification, MissedWindows, NotarizedBody, Proposal, Served, SizeClass, Step, Term, Transfer, VoteFrame, encode,
 };
 
 use crate::harness::edit::Edits;
@@ -28,6 +30,7 @@ pub enum Action {
     Step { template: StepTemplate, body: BodyTemplate, directive_edits: Edits, frame_edits: Option<Edits> },
     Appeal { body: BodyTemplate, edits: Edits },
     Term { candidate: u16, edits: Edits },
+    Complaint { depot: u8, edits: Edits },
     Submit { entry_count: u8 },
     Wait { slot_count: u8 },
     Restart { is_wiped: bool },
@@ -111,6 +114,14 @@ impl ScriptedNode {
                 let message = get_endorse_message(&script.ledger.chain_id(), &claim);
                 let aggregate = script.fixture.sign_aggregate(script.get_quorum(), &message);
                 script.send_owner_frame(&Frame::Term(Term { claim, aggregate }));
+            }
+            Action::Complaint { depot, edits } => {
+                let term = script.create_term(LEADER, script.get_quorum());
+                script.send_owner_frame(&Frame::Term(term));
+                let (depot, height) = edits.edit_value((u16::from(depot % NODE_COUNT), script.ledger.height() + 1));
+                let message = get_complaint_message(&script.ledger.chain_id(), &term.claim, height);
+                let signature = script.fixture.sign(depot, &message);
+                script.send_owner_frame(&Frame::Complaint(Complaint { depot, height, signature }));
             }
             Action::Submit { entry_count } => {
                 for _ in 0..*entry_count {

@@ -1,6 +1,7 @@
 //! Real nodes, their leader included, neither panic nor fork when the frames between them are rewritten, and they resume
 //! committing afterwards. The tamperer holds the link key and signs rewritten directives with their leader's key.
 
+use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
 use arbitrary::Arbitrary;
@@ -97,7 +98,7 @@ pub fn check_tampered_cluster(actions: &[Action]) {
 
 /// Each committed entry was submitted, and is committed once.
 fn assert_entries_are_genuine(cluster: &Cluster, last_ticket: u64) {
-    let mut submitted: std::collections::BTreeSet<_> = (1..=last_ticket).map(create_entry).collect();
+    let mut submitted: BTreeSet<_> = (1..=last_ticket).map(create_entry).collect();
     for certified in cluster.hosts[0].get_blocks() {
         for (depot, entry) in certified.block.iter_entries().filter(|(_, entry)| !entry.decode().is_system()) {
             assert!(submitted.remove(entry), "depot {depot} committed the forged or repeated {:?}", entry.decode());

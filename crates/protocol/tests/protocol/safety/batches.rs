@@ -1,7 +1,7 @@
 //! No block gets a finalize vote with a batch that its depot did not send (rules B1 to B3).
 
 use slotledger_crypto::{NodeIndex, NodeSet};
-use slotledger_protocol::statement::Phase;
+use slotledger_protocol::statement::{Phase, get_notarize_message};
 use slotledger_protocol::wire::{Body, Frame, Justification};
 
 use super::boot_recovered_node;
@@ -57,7 +57,7 @@ fn a_repeated_round_omits_the_batches_of_depots_that_did_not_vote() {
     let body = create_body(VICTIM, &[create_entry(1)]);
     let mut aggregate = script.create_notarization(&body, 1, script.get_quorum()).aggregate;
     let frames = script.propose(&body, 2, Justification::Acknowledged { round: 1, aggregate });
-    let message = slotledger_protocol::statement::get_notarize_message(
+    let message = get_notarize_message(
         &script.ledger.chain_id(),
         script.ledger.height() + 1,
         2,

@@ -92,3 +92,10 @@ fn no_finalize_vote_follows_a_later_conflicting_vote() {
     assert!(!script.request_finalize_vote(&first, 1));
     assert!(script.request_finalize_vote(&second, 2));
 }
+
+#[test]
+fn one_proposal_cannot_exhaust_the_rounds() {
+    let mut script = boot_recovered_node();
+    assert!(!script.request_notarize_vote(&script.create_signed_body(1), u64::MAX));
+    assert!(script.request_notarize_vote(&script.create_signed_body(2), 1));
+}

@@ -1,11 +1,12 @@
 //! A node that cannot know its earlier votes does not vote (rules R1 to R3).
 
 use slotledger_protocol::SubmitError;
-use slotledger_protocol::wire::{Served, Step};
+use slotledger_protocol::wire::{Served, ServedBlock, Step};
 
 use super::{boot_node, boot_recovered_node};
 use crate::harness::fixture::{create_body, create_entry};
-use crate::harness::script::NODE;
+use crate::harness::host::Disk;
+use crate::harness::script::{NODE, Script};
 
 #[test]
 fn a_wiped_node_does_not_vote_until_its_new_boot_entry_commits() {
@@ -33,7 +34,17 @@ fn a_wiped_node_does_not_vote_until_its_new_boot_entry_commits() {
     assert!(script.request_notarize_vote(&script.create_signed_body(3), 1));
 }
 
-/// Heights in beacons are not signed, and any former leader can sign a directive for height 1.
+/// Boots the node from `disk` among peers that claim to be at genesis, then serves it `first_block`. Heights in beacons
+/// are not signed, and any former leader can sign a directive for height 1.
+fn boot_at_false_genesis(script: &mut Script, disk: Disk, first_block: ServedBlock) {
+    let true_ledger = std::mem::replace(&mut script.ledger, script.fixture.genesis_ledger.clone());
+    script.replace_disk(disk);
+    script.run_step(Step::Idle { slot_count: 1 }, |_| None);
+    script.serve_object(1, &Served::Blocks(vec![first_block]));
+    script.ledger = true_ledger;
+    assert_eq!(script.host.node.ledger().height(), 1);
+}
+
 #[test]
 fn a_false_genesis_does_not_let_a_wiped_node_vote_at_its_last_height() {
     for restarts_again in [false, true] {
@@ -42,12 +53,7 @@ fn a_false_genesis_does_not_let_a_wiped_node_vote_at_its_last_height() {
         let (first, second) = (script.create_signed_body(1), script.create_signed_body(2));
         assert!(script.request_finalize_vote(&first, 1));
 
-        let true_ledger = std::mem::replace(&mut script.ledger, script.fixture.genesis_ledger.clone());
-        script.wipe_node();
-        script.run_step(Step::Idle { slot_count: 1 }, |_| None);
-        script.ledger = true_ledger;
-        script.serve_object(1, &Served::Blocks(vec![first_block]));
-        assert_eq!(script.host.node.ledger().height(), 1);
+        boot_at_false_genesis(&mut script, Disk::default(), first_block);
         if restarts_again {
             script.restart_node();
         }
@@ -58,6 +64,21 @@ fn a_false_genesis_does_not_let_a_wiped_node_vote_at_its_last_height() {
         script.recover_node();
         assert!(script.request_notarize_vote(&script.create_signed_body(3), 1));
     }
+}
+
+#[test]
+fn a_false_genesis_does_not_let_a_rolled_back_node_vote_at_its_last_height() {
+    let mut script = boot_node();
+    script.run_step(Step::Idle { slot_count: 1 }, |_| None);
+    let genesis_disk = script.host.copy_disk();
+    let first_block = script.recover_node();
+    let (first, second) = (script.create_signed_body(1), script.create_signed_body(2));
+    assert!(script.request_finalize_vote(&first, 1));
+
+    boot_at_false_genesis(&mut script, genesis_disk, first_block);
+    assert!(!script.request_notarize_vote(&second, 2));
+    script.recover_node();
+    assert!(script.request_notarize_vote(&script.create_signed_body(3), 1));
 }
 
 #[test]

@@ -4,10 +4,12 @@ use slotledger_crypto::{Aggregate, NodeSet};
 use slotledger_ledger::Batch;
 use slotledger_protocol::plan::Purpose;
 use slotledger_protocol::ring::{SLOT_US, get_slot};
-use slotledger_protocol::statement::{Phase, get_batch_message, get_beacon_message};
+use slotledger_protocol::statement::{
+    Phase, get_batch_message, get_beacon_message, get_complaint_message, get_directive_message,
+};
 use slotledger_protocol::wire::{
-    Appeal, BeaconFrame, Body, Frame, Justification, NotarizedBody, Served, ServedBlock, ShortHeight, Step, Term,
-    Token, Transfer, VoteFrame, encode,
+    Appeal, BeaconFrame, Body, Complaint, Frame, Justification, NotarizedBody, Served, ServedBlock, ShortHeight, Step,
+    Term, Token, Transfer, VoteFrame, encode,
 };
 
 use super::{boot_node, boot_recovered_node};
@@ -42,11 +44,7 @@ fn a_directive_needs_its_leaders_signature_for_its_start_time() {
         let (step, upload) = script.create_vote_step(&script.create_signed_body(1), 1, Justification::None);
         let (mut directive, start_us) = (script.create_directive(step), script.get_next_start_us());
         directive.leader = claimed_leader;
-        let message = slotledger_protocol::statement::get_directive_message(
-            &script.ledger.chain_id(),
-            &directive,
-            start_us + delay_us,
-        );
+        let message = get_directive_message(&script.ledger.chain_id(), &directive, start_us + delay_us);
         let mut signed = script.fixture.sign_directive(directive, start_us);
         signed.signature = script.fixture.sign(signer, &message);
         let frames = script.run_plan(signed, |window| upload.fill_window(window));
@@ -229,5 +227,21 @@ fn an_invalid_vote_in_an_open_window_blames_nobody() {
         let sender = (!is_open).then_some(LEADER);
         script.run_step(step, |window| (window.sender == sender).then(|| vote.clone()));
         assert_eq!(script.host.node.get_status(script.now_us).suspects.contains(LEADER), !is_open);
+    }
+}
+
+#[test]
+fn only_a_validly_signed_complaint_is_relayed() {
+    let mut script = boot_recovered_node();
+    let (depot, height) = (5, script.ledger.height() + 1);
+    for signer in [LEADER, depot] {
+        let term = script.create_term(LEADER, script.get_quorum());
+        script.send_owner_frame(&Frame::Term(term));
+        let signature =
+            script.fixture.sign(signer, &get_complaint_message(&script.ledger.chain_id(), &term.claim, height));
+        script.send_owner_frame(&Frame::Complaint(Complaint { depot, height, signature }));
+        let directive = script.create_directive(Step::Idle { slot_count: 30 });
+        let frames = script.run_plan(script.fixture.sign_directive(directive, script.get_next_start_us()), |_| None);
+        assert_eq!(frames.iter().any(|frame| matches!(frame, Frame::Complaint(_))), signer == depot);
     }
 }
