@@ -27,6 +27,7 @@ const ALLOWANCE_PER_BYTE_US: i64 = 1_000;
 const EMPTY_BLOCK_ALLOWANCE_US: i64 = 2_000_000;
 /// The most extra time that a leader earns at one height for serving blocks and for repeating a round.
 const MAX_EXTRA_ALLOWANCE_US: i64 = 3_000_000;
+const MAX_TRIES_PER_CANDIDATE: usize = 2;
 const MAX_STRESS: i64 = 8;
 const COMMITS_PER_STRESS_STEP: u32 = 100;
 
@@ -56,6 +57,8 @@ pub struct Pacemaker {
     commit_count: u32,
     /// The number of successors whose turn has passed since the leader failed.
     passed_turn_count: usize,
+    /// The candidates whose elections this node has joined since the leader failed.
+    tried_candidates: Vec<NodeIndex>,
     election_end_us: i64,
 }
 
@@ -73,6 +76,7 @@ impl Pacemaker {
             stress: 0,
             commit_count: 0,
             passed_turn_count: 0,
+            tried_candidates: Vec::new(),
             election_end_us: i64::MIN / 2,
         };
         pacemaker.set_node_count(chain_id, node_count);
@@ -161,6 +165,7 @@ impl Pacemaker {
         let earliest_us = self.deadline_us.max(now_us - self.get_base_allowance_us() / 2);
         self.deadline_us = (earliest_us + earned_us).min(now_us + self.get_max_allowance_us());
         self.body_allowance_us = 0;
+        self.tried_candidates.clear();
         self.record_activity(now_us);
         (self.grace_end_us, self.extra_allowance_us, self.passed_turn_count) = (None, 0, 0);
         self.commit_count = (self.commit_count + 1) % COMMITS_PER_STRESS_STEP;
@@ -190,6 +195,7 @@ impl Pacemaker {
             self.stress = (self.stress + 1).min(MAX_STRESS);
         }
         (self.term, self.body_allowance_us) = (Some(term), 0);
+        self.tried_candidates.clear();
         self.record_activity(now_us);
         self.deadline_us = now_us + self.get_max_allowance_us();
         (self.grace_end_us, self.condemned_at_us, self.extra_allowance_us, self.passed_turn_count) = (None, None, 0, 0);
@@ -233,11 +239,15 @@ impl Pacemaker {
         if self.uses_grid_turns(latest_us) && self.get_grid_candidate(claim.slot) == claim.candidate {
             return true;
         }
-        let mut open_turns = (self.passed_turn_count..=turn_index).take(self.order.len());
+        // Nodes may have seen the leader fail at different times, so a successor whose turn has passed gets another.
+        let try_count = self.tried_candidates.iter().filter(|&&candidate| candidate == claim.candidate).count();
+        let first_turn = if try_count < MAX_TRIES_PER_CANDIDATE { 0 } else { self.passed_turn_count };
+        let mut open_turns = (first_turn..=turn_index).rev().take(self.order.len());
         let turn = open_turns.find(|&turn| self.get_successor(turn) == claim.candidate);
         let is_accepted = turn.is_some() && self.term.is_some() && !self.uses_grid_turns(now_us - 4 * TIMER_SLACK_US);
         if let (true, Some(turn)) = (is_accepted, turn) {
             self.passed_turn_count = turn + 1;
+            self.tried_candidates.push(claim.candidate);
         }
         is_accepted
     }

@@ -10,6 +10,7 @@ use crate::wire::ShortHeight;
 const SUSPICION_US: i64 = 600_000_000;
 /// A node lags if three quarters of this many recent reports say so. Liars alone reach that about once in 5,000 times.
 const RECENT_REPORT_COUNT: usize = 24;
+const MAX_RECEPTION_COUNT: u16 = 64;
 /// This many invalid frames within `JAMMING_PERIOD_US` suggest a babbler.
 const JAMMING_FRAME_COUNT: usize = 8;
 const JAMMING_PERIOD_US: i64 = 60_000_000;
@@ -17,6 +18,8 @@ const JAMMING_PERIOD_US: i64 = 60_000_000;
 #[derive(Clone, Debug)]
 pub struct Peers {
     last_heard_us: Vec<i64>,
+    /// A decaying count of each node's frames of the kinds that all nodes send equally often.
+    reception_counts: Vec<u16>,
     suspected_until_us: Vec<i64>,
     suspects: NodeSet,
     /// Each node's latest report, and the latest reports of all.
@@ -30,6 +33,7 @@ impl Peers {
         Self {
             last_heard_us: vec![i64::MIN; MAX_NODE_COUNT],
             suspected_until_us: vec![i64::MIN; MAX_NODE_COUNT],
+            reception_counts: vec![0; MAX_NODE_COUNT],
             suspects: NodeSet::new(),
             height_reports: BTreeMap::new(),
             recent_height_reports: VecDeque::new(),
@@ -39,6 +43,24 @@ impl Peers {
 
     pub fn record_frame(&mut self, sender: NodeIndex, now_us: i64) {
         self.last_heard_us[usize::from(sender)] = now_us;
+    }
+
+    pub fn record_reception(&mut self, sender: NodeIndex) {
+        self.reception_counts[usize::from(sender)] += 1;
+        if self.reception_counts[usize::from(sender)] == MAX_RECEPTION_COUNT {
+            self.reception_counts.iter_mut().for_each(|count| *count /= 2);
+        }
+    }
+
+    /// Returns the nodes that this node hears nearly as well as the best, among those that report a greater height.
+    pub fn get_best_peers(&self, own_height: u64) -> Vec<NodeIndex> {
+        let ahead = self
+            .height_reports
+            .iter()
+            .filter(|(node, report)| report.is_above(own_height) && !self.suspects.contains(**node));
+        let counts = ahead.map(|(&node, _)| (node, self.reception_counts[usize::from(node)]));
+        let best_count = counts.clone().map(|(_, count)| count).max().unwrap_or(0);
+        counts.filter(|&(_, count)| 10 * count >= 9 * best_count).map(|(node, _)| node).collect()
     }
 
     /// Returns the nodes that were heard in their own windows since `since_us`.

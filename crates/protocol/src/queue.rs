@@ -57,7 +57,7 @@ impl Queue {
 
     /// Refuses `entry` if it would not commit within about three blocks.
     pub fn check_room(&self, entry: &EncodedEntry) -> Result<(), SubmitError> {
-        let limit_bytes = (self.share_bytes * 2).min(INITIAL_QUEUE_BYTES + 3 * self.last_committed_bytes);
+        let limit_bytes = (self.share_bytes * 3 / 2).min(INITIAL_QUEUE_BYTES + 3 * self.last_committed_bytes);
         let has_room = self.entries.is_empty()
             || self.total_bytes + entry.as_bytes().len() <= limit_bytes.max(GUARANTEED_QUEUE_BYTES);
         has_room.then_some(()).ok_or(SubmitError::QueueFull { retry_after_s: RETRY_AFTER_S })

@@ -9,7 +9,7 @@ const MEMORY_WINDOWS: f64 = 400.0;
 /// Hostile nodes can hide from the leader to inflate the estimate. Loss beyond this is left to retries.
 const MAX_LOSS: f64 = 0.34;
 /// Above this common loss, relays have mostly missed what the leader has missed.
-const HIGH_COMMON_LOSS: f64 = 0.17;
+const HIGH_COMMON_LOSS: f64 = 0.13;
 /// Above this common loss, a frame cannot be left to relays alone.
 const LOW_COMMON_LOSS: f64 = 0.03;
 /// The fraction of windows that relays fail to forward although each receiver loses frames independently.
@@ -55,7 +55,7 @@ impl Channel {
         self.loss = update(self.loss, summary.missed_count).clamp(0.05, MAX_LOSS);
         // Without forwarding there is no evidence, so the estimate decays until forwarding is tried again.
         self.unforwarded =
-            summary.unforwarded_count.map_or(self.unforwarded * 0.97, |count| update(self.unforwarded, count));
+            summary.unforwarded_count.map_or(self.unforwarded * 0.985, |count| update(self.unforwarded, count));
         self.sample_count = (self.sample_count + window_count).min(MEMORY_WINDOWS);
     }
 

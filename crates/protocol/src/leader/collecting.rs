@@ -27,15 +27,16 @@ const MAX_MISSING_FRACTION: f64 = 0.005;
 /// Entries that have already waited this long per node in the ring should not miss a block, so no fraction is tolerated.
 const LONG_WAIT_PER_NODE_US: i64 = 52_000;
 const MAX_PASSES: usize = 5;
-/// No pass after the second starts later than this, per node in the ring.
+/// After this long per node in the ring, each pass tolerates `LATE_MISSING_FRACTION` more missing entries.
 const TIME_LIMIT_PER_NODE_US: i64 = 24_000;
+const LATE_MISSING_FRACTION: f64 = 0.01;
 /// The largest forward frame of which two fit in a slot.
 const MAX_FORWARD_BYTES: usize = 252;
 const MAX_FORWARD_FRAMES: f64 = 12.0;
 /// A repair pass with fewer bytes of windows than this repeats them, which takes less time than forwarding.
 const SHORT_PASS_BYTES: usize = 250;
 /// The bytes of a directive that are not its step.
-const DIRECTIVE_HEADER_BYTES: usize = 36;
+const DIRECTIVE_HEADER_BYTES: usize = 42;
 const OPEN_WINDOW_COUNT: u8 = 6;
 
 pub struct Collection {
@@ -71,6 +72,7 @@ impl Collection {
         };
         let signing_depots: NodeSet =
             depots.iter().filter(|&depot| roster.must_sign(depot, is_busy(depot), context.get_height())).collect();
+        let laggards = roster.responsive_nodes().difference(&roster.current_nodes());
         let compute_grant = |depot: NodeIndex| {
             let limit_bytes = share_bytes * usize::from(committee.get_weight(depot));
             let Forecast { mean_bytes, high_bytes } = forecasts[usize::from(depot)];
@@ -83,6 +85,8 @@ impl Collection {
             } else {
                 (SizeClass::covering(high_bytes).min(SizeClass::nearest(limit_bytes)), mean_bytes)
             };
+            // The second smallest window holds a height and a peer.
+            let grant = if laggards.contains(depot) { grant.max(SizeClass::covering(9)) } else { grant };
             (depot, (grant, bytes.min(grant.bytes() as f64)))
         };
         let unsent_grants: BTreeMap<_, _> = depots.iter().map(compute_grant).collect();
@@ -199,8 +203,11 @@ impl Collection {
     fn plan_repair(&mut self, context: &Context, roster: &Roster) -> bool {
         let (committee, pass_count) = (context.ledger.committee(), self.windows.pass_count());
         let time_limit_us = TIME_LIMIT_PER_NODE_US * committee.node_count().max(50) as i64;
-        if pass_count >= MAX_PASSES || pass_count >= 2 && context.now_us - self.started_us > time_limit_us {
+        if pass_count >= MAX_PASSES {
             return false;
+        }
+        if pass_count >= 2 && context.now_us - self.started_us > time_limit_us {
+            self.max_missing_fraction = LATE_MISSING_FRACTION * pass_count as f64;
         }
         self.share_bytes = compute_fair_share(committee, &self.inbox.get_demands(), self.budget_bytes);
         let expected_depots = roster.responsive_nodes().union(&self.inbox.get_heard_depots());
@@ -277,6 +284,7 @@ impl Collection {
         channel.record_decoding(laggards.intersection(&roster.current_nodes()).len());
         roster.set_responsive_nodes(heard_depots, heard_depots.difference(&laggards));
         serving.set_requests(heights);
+        serving.record_best_peers(self.inbox.get_best_peers());
         let body = self.inbox.build_body(context, roster, self.budget_bytes, self.announced_share_bytes);
         let proposed_bytes: BTreeMap<_, _> = body
             .batches

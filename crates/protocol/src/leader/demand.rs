@@ -3,8 +3,9 @@
 use slotledger_crypto::{MAX_NODE_COUNT, NodeIndex};
 use slotledger_ledger::Committee;
 
-/// The bytes of entries in a full block. More would raise capacity, and with it every depot's wait under overload.
-pub const BLOCK_BUDGET_BYTES: usize = 7_000;
+/// The bytes of entries in a full block. More would raise capacity, but under spam it lengthens every depot's
+/// wait past three rotations. See `journal/block-budget.md`.
+pub const BLOCK_BUDGET_BYTES: usize = 4_200;
 const TYPICAL_ENTRY_BYTES: f64 = 4.5;
 /// The margin of a first grant, in standard deviations of a Poisson arrival count.
 const GRANT_DEVIATIONS: f64 = 1.3;

@@ -217,13 +217,20 @@ impl Leader {
             Step::Serve { .. } => true,
             _ => false,
         };
+        let mut relays = self.roster.shuffle_relays(context);
+        let mut echo_count = self.channel.get_echo_count(&step, is_for_all);
+        // Helpers echo last, when they are likeliest to have heard the directive.
+        for helper in self.serving.get_helpers(context).difference(&self.roster.get_relay_set()).iter() {
+            relays.insert(usize::from(echo_count).min(relays.len()), helper);
+            echo_count += 1;
+        }
         let directive = Directive {
             leader: self.claim.candidate,
             node_count: context.ledger.committee().node_count() as u16,
             height: context.get_height(),
-            relays: self.roster.shuffle_relays(context),
+            relays,
             copy_count: self.channel.get_copy_count(),
-            echo_count: self.channel.get_echo_count(&step, is_for_all),
+            echo_count,
             announce_count,
             step,
         };
@@ -255,6 +262,7 @@ impl Leader {
             polling.record_commit(context, &mut self.roster);
             self.has_news = true;
             self.has_committed = true;
+            self.serving.record_commit(context.ledger.height());
         }
         self.height = context.get_height();
         self.stage = Stage::Starting;
@@ -319,11 +327,8 @@ impl Leader {
             self.serving.has_requests() && self.roster.current_nodes().len() < context.ledger.committee().quorum();
         if is_quorum_lagging {
             self.serving.allow(Reach::Urgent);
-            if let Some(step) = self.serving.plan_step(context, &self.roster, &mut self.channel) {
-                return Some(step);
-            }
-        }
-        if body.batches.depots.is_empty() && context.now_us - self.height_started_us < EMPTY_BLOCK_DELAY_US {
+            self.has_news = true;
+        } else if body.batches.depots.is_empty() && context.now_us - self.height_started_us < EMPTY_BLOCK_DELAY_US {
             self.serving.allow(Reach::Urgent);
             return self
                 .serving

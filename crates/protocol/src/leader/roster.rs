@@ -232,7 +232,7 @@ impl Roster {
         let is_lost = |relay: &Relay| {
             context.suspects.contains(relay.node)
                 || self.dismissed_relays.contains(relay.node)
-                || !self.responsive_nodes.contains(relay.node)
+                || !self.current_nodes.contains(relay.node)
         };
         if self.relays.iter().any(is_lost) {
             self.renew_relays(context);
@@ -246,7 +246,12 @@ impl Roster {
     /// `has_failed` to decode earlier transfers may hear only the leader.
     pub fn pick_server(&self, has_failed: bool, context: &mut Context) -> NodeIndex {
         let uses_leader = has_failed && context.rng.random_bool(0.5);
-        self.relays.iter().choose(context.rng).filter(|_| !uses_leader).map_or(self.leader, |relay| relay.node)
+        self.get_relay_set()
+            .intersection(&self.current_nodes)
+            .iter()
+            .choose(context.rng)
+            .filter(|_| !uses_leader)
+            .unwrap_or(self.leader)
     }
 
     pub fn get_relay_set(&self) -> NodeSet {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use rand::Rng;
 use slotledger_crypto::{NodeIndex, NodeSet};
 
 use super::Context;
@@ -16,18 +17,28 @@ const SEGMENT_BYTES: usize = 4_800;
 const URGENT_SEGMENT_BYTES: usize = 7_000;
 /// The origin's certificates may have other signers than the leader's, and so take a few more bytes.
 const CERTIFICATE_SLACK_BYTES: usize = 14;
-/// A node that lacks at most this many blocks, and has rarely asked, is served first and even without credit.
+/// A node that lacks at most this many blocks, and has rarely asked, is served first and on extra credit.
 const NEAR_BLOCKS: u64 = 3;
 /// The share of airtime that serving may take while entries wait, and the most that it may save up. Requests cannot be
 /// checked, so this is what liars can cost.
 const AIRTIME_PERCENT: i64 = 15;
 const MAX_CREDIT_US: i64 = 12_000_000;
 /// The number of recent transfers up to which a node counts as rarely asking.
-const FREE_SERVICE_COUNT: u32 = 1;
+const FREE_SERVICE_COUNT: u32 = 2;
 /// The most transfers by which one requester may be ahead of another, so that liars cannot starve a laggard.
 const MAX_SERVICE_LEAD: u32 = 4;
+/// About the time that a directive with its echoes takes.
+const DIRECTIVE_US: i64 = 200_000;
+/// Among more laggards than this, none gets a segment or a subscription of its own.
+const MAX_HELPED_NODES: usize = 8;
 const MAX_TOP_UPS: usize = 2;
 const MAX_FAILURE_SCORE: usize = 4;
+/// A node that falls behind again within a few blocks has links too poor for proposals. It is served each block for
+/// this long, or it would never be up to date when entries are collected.
+const SUBSCRIPTION_BLOCKS: u64 = 24;
+const RELAPSE_BLOCKS: u64 = 6;
+/// The most segments between two blocks, if they are short.
+const MAX_SEGMENTS: usize = 3;
 
 /// How much airtime serving may take at this point of the cycle.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -45,6 +56,11 @@ struct Requester {
     /// Rises when the node fails to decode a segment and falls when it succeeds. Its links may be far worse than the
     /// leader's, by which transfers are sized.
     failure_score: usize,
+    /// The peer that the node says it hears best.
+    best_peer: Option<NodeIndex>,
+    /// Until this height, the node gets each block from that peer without asking.
+    subscribed_until_height: u64,
+    last_request_height: u64,
 }
 
 struct Segment {
@@ -69,7 +85,8 @@ pub struct Serving {
     /// The committed height of each node that lags, as reported or as expected after a transfer.
     requests: BTreeMap<NodeIndex, u64>,
     requesters: BTreeMap<NodeIndex, Requester>,
-    allowed_reach: Option<Reach>,
+    /// The reach that serving has now, and the number of segments that it may still start.
+    allowance: Option<(Reach, usize)>,
     last_segment: Option<Segment>,
     /// Whether the requests are newer than the last segment, so that they show who failed to decode it.
     has_feedback: bool,
@@ -93,13 +110,45 @@ impl Serving {
         std::mem::take(&mut self.served_bytes)
     }
 
-    /// Allows more symbols of the last segment and one new segment.
+    pub fn record_best_peers(&mut self, best_peers: BTreeMap<NodeIndex, NodeIndex>) {
+        best_peers.into_iter().for_each(|(node, peer)| self.requesters.entry(node).or_default().best_peer = Some(peer));
+    }
+
+    /// Returns the peers that subscribed nodes hear best. They should repeat the directives.
+    pub fn get_helpers(&self, context: &Context) -> NodeSet {
+        let subscribed =
+            self.requesters.values().filter(|requester| requester.subscribed_until_height >= context.get_height());
+        let members = context.ledger.committee().members();
+        subscribed
+            .filter_map(|requester| requester.best_peer)
+            .filter(|&peer| members.contains(peer))
+            .take(MAX_SEGMENTS)
+            .collect()
+    }
+
+    /// Notes that the block at `height` has committed, which subscribed nodes probably lack.
+    pub fn record_commit(&mut self, height: u64) {
+        let request_count = self.requests.len();
+        for &node in self.requests.keys().filter(|_| request_count <= MAX_HELPED_NODES) {
+            let requester = self.requesters.entry(node).or_default();
+            let last_height = std::mem::replace(&mut requester.last_request_height, height);
+            if (2..=RELAPSE_BLOCKS).contains(&(height - last_height)) && last_height > 0 || requester.failure_score > 1
+            {
+                requester.subscribed_until_height = height + SUBSCRIPTION_BLOCKS;
+            }
+        }
+        for (&node, _) in self.requesters.iter().filter(|(_, requester)| requester.subscribed_until_height >= height) {
+            self.requests.entry(node).or_insert(height - 1);
+        }
+    }
+
+    /// Allows more symbols of the last segment, and new segments.
     pub fn allow(&mut self, reach: Reach) {
-        self.allowed_reach = Some(reach);
+        self.allowance = Some((reach, MAX_SEGMENTS));
     }
 
     pub fn plan_step(&mut self, context: &mut Context, roster: &Roster, channel: &mut Channel) -> Option<Step> {
-        let reach = self.allowed_reach.take()?;
+        let (reach, segment_count) = self.allowance.take()?;
         let (committed_height, members) = (context.ledger.height(), context.ledger.committee().members());
         self.requests.retain(|&node, height| *height < committed_height && members.contains(node));
         let elapsed_us = self.debt.1.map_or(0, |time_us| context.now_us - time_us);
@@ -107,32 +156,52 @@ impl Serving {
         if std::mem::take(&mut self.has_feedback)
             && let Some(step) = self.review_last_segment(reach, channel)
         {
-            self.allowed_reach = Some(reach);
+            self.allowance = Some((reach, segment_count));
             return Some(step);
         }
         let (node, height) = self.choose_requester(reach, committed_height)?;
 
-        // A node that keeps failing gets shorter segments with more redundancy, in the same airtime.
-        let failure_score = self.get_requester(node).failure_score;
+        let requester = self.get_requester(node);
+        let group_size = self.requests.values().filter(|&&other| other.abs_diff(height) <= NEAR_BLOCKS).count();
+        let is_weak = group_size <= MAX_HELPED_NODES
+            && (requester.failure_score > 0 || requester.subscribed_until_height >= committed_height);
+        let helper = requester.best_peer.filter(|&peer| is_weak && roster.current_nodes().contains(peer));
         let max_bytes = if reach == Reach::Urgent { URGENT_SEGMENT_BYTES } else { SEGMENT_BYTES };
-        let (object_bytes, block_count) = (context.measure_blocks)(height + 1, max_bytes * 2 / (2 + failure_score))?;
+        // A node that keeps failing gets shorter segments with more redundancy, in the same airtime.
+        let (object_bytes, block_count) =
+            (context.measure_blocks)(height + 1, max_bytes * 3 / (3 + requester.failure_score))?;
         let shape = Transfer::sized_for(object_bytes + CERTIFICATE_SLACK_BYTES + block_count as usize);
+        let mut transfer = channel.add_all_symbols(shape, 0.02);
+        let extra_count = (usize::from(shape.symbol_count) * (1 + requester.failure_score) / 3 + 2).min(30) as u8;
+        if is_weak {
+            transfer.origin_count = transfer.origin_count.saturating_add(extra_count);
+        }
+        // A named peer may be a liar's accomplice, so every other try does without it.
+        let helper = helper.filter(|_| requester.failure_score < 2 || context.rng.random_bool(0.5));
+        if helper.is_some() {
+            transfer.relay_count = transfer.relay_count.min(shape.symbol_count / 3);
+        }
+        tracing::debug!(node, height, block_count, ?helper, failure_score = requester.failure_score, "serving");
+        let origin = helper.unwrap_or_else(|| roster.pick_server(is_weak || reach == Reach::Urgent, context));
         let mut segment = Segment {
-            origin: roster.pick_server(failure_score > 0, context),
+            origin,
             first_height: height + 1,
             last_height: height + block_count,
             transfer: shape,
             requesters: NodeSet::new(),
             top_up_count: 0,
         };
-        segment.requesters = self.find_requesters(&segment);
+        // Another weak node probably hears another peer, and needs a segment of its own.
+        let shares_helper = |other: &NodeIndex| {
+            helper.is_none()
+                || *other == node
+                || self.get_requester(*other).best_peer.is_none_or(|peer| Some(peer) == helper)
+                || segment_count == 1
+        };
+        segment.requesters = self.find_requesters(&segment).iter().filter(shares_helper).collect();
         self.charge_requesters(&segment.requesters);
         self.served_bytes += object_bytes;
-        let mut transfer = channel.add_all_symbols(shape, 0.02);
-        let extra_count = (usize::from(shape.symbol_count) * failure_score)
-            .min(2 * max_bytes.saturating_sub(object_bytes) / usize::from(shape.symbol_bytes));
-        transfer.origin_count = transfer.origin_count.saturating_add((extra_count / 2).min(30) as u8);
-        transfer.relay_count = transfer.relay_count.saturating_add((extra_count / 2).min(30) as u8);
+        self.allowance = (segment_count > 1 && 2 * object_bytes < max_bytes).then_some((reach, segment_count - 1));
         Some(self.serve_segment(segment, transfer, reach))
     }
 
@@ -172,10 +241,21 @@ impl Serving {
     /// Serving the lowest height first merges the laggards into one group, which one transfer serves.
     fn choose_requester(&self, reach: Reach, committed_height: u64) -> Option<(NodeIndex, u64)> {
         let requests = self.requests.iter().map(|(&node, &height)| (node, height));
+        if reach == Reach::Urgent && self.segment_count.is_multiple_of(2) {
+            // The largest group is the likeliest to complete a quorum.
+            return requests
+                .clone()
+                .max_by_key(|&(_, height)| requests.clone().filter(|&(_, other)| other == height).count());
+        }
         let is_privileged = |&(node, height): &(NodeIndex, u64)| {
             committed_height - height <= NEAR_BLOCKS && self.get_requester(node).service_count <= FREE_SERVICE_COUNT
         };
-        if let Some(request) = requests.clone().filter(is_privileged).min_by_key(|&(_, height)| height) {
+        if let Some(request) = requests
+            .clone()
+            .filter(is_privileged)
+            .min_by_key(|&(node, _)| self.get_requester(node).service_count)
+            .filter(|_| self.debt.0 < MAX_CREDIT_US * 3 / 2)
+        {
             return Some(request);
         }
         let eligible = requests.filter(|_| self.has_credit(reach));
@@ -187,15 +267,12 @@ impl Serving {
     }
 
     fn serve_segment(&mut self, segment: Segment, transfer: Transfer, reach: Reach) -> Step {
-        self.requests
-            .values_mut()
-            .filter(|height| segment.covers(**height))
-            .for_each(|height| *height = segment.last_height);
+        self.requests.extend(segment.requesters.iter().map(|node| (node, segment.last_height)));
         if reach != Reach::Urgent {
             let source_count = if transfer.has_sources { transfer.symbol_count } else { 0 };
             let frame_count: i64 =
                 [source_count, transfer.origin_count, transfer.relay_count].into_iter().map(i64::from).sum();
-            self.debt.0 += (frame_count + 6) * get_airtime_us(transfer.get_coded_symbol_bytes());
+            self.debt.0 += DIRECTIVE_US + frame_count * get_airtime_us(transfer.get_coded_symbol_bytes()) * 4 / 3;
         }
         let step = Step::Serve { origin: segment.origin, first_height: segment.first_height, transfer };
         self.last_segment = Some(segment);

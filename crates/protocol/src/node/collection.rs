@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use rand::seq::IndexedRandom;
 use slotledger_crypto::{NodeIndex, NodeSet, Signature};
 use slotledger_ledger::{Batch, EncodedEntry};
 
@@ -83,7 +84,12 @@ impl Node {
         let Step::Collect(collect) = plan.step() else { return None };
         let height = plan.signed.directive.height;
         if height != self.get_next_height() {
-            return Some(Chunk::Height(self.ledger.height()));
+            let peer = self.peers.get_best_peers(self.ledger.height()).choose(&mut self.rng).copied();
+            let chunk = peer.map(|peer| Chunk::HeightAndPeer(self.ledger.height(), peer));
+            let fits = |chunk: &Chunk| {
+                CHUNK_OVERHEAD_BYTES + chunk.to_bytes().len() <= window.payload_bytes + Chunk::HEADER_BYTES
+            };
+            return Some(chunk.filter(fits).unwrap_or(Chunk::Height(self.ledger.height())));
         }
         // Anyone may transmit in an open window, so only a signature shows whose entries they are.
         let is_open = window.sender.is_none();

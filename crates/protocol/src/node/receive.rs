@@ -72,6 +72,7 @@ impl Node {
             return;
         }
         self.clock.handle_sample(sender, slot, frame_start_us);
+        self.peers.record_reception(sender);
         self.peers.record_frame(sender, self.now_us);
         match frame {
             Frame::Beacon(beacon) => self.peers.record_height(sender, beacon.height),

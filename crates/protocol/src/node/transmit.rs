@@ -14,7 +14,8 @@ use crate::wire::{BeaconFrame, Frame, ShortHeight, Step};
 pub(super) const MIN_LEAD_US: i64 = 15_500;
 /// For this long after a commit, owners pass on its certificate.
 const COMMIT_RELAY_US: i64 = 700_000;
-/// One in this many owners with no token to pass on sends the term instead of a beacon.
+/// One in this many owners with no token to pass on sends the term instead of a beacon, and half as many the last
+/// certificate.
 const TERM_RELAY_PERIOD: u32 = 3;
 /// After this long without a commit, half of the owners' frames are beacons whatever else there is to send. The nodes
 /// may be split between grids, and only beacons are readable from another grid.
@@ -46,10 +47,16 @@ impl Node {
         }
         let is_polling =
             self.plan.as_ref().is_some_and(|plan| plan.step().poll().is_some() && get_slot(plan.end_us) + 1 >= slot);
-        let has_token = is_polling || self.now_us - self.last_commit.time_us < COMMIT_RELAY_US;
+        let has_token = is_polling
+            || self.now_us - self.last_commit.time_us < COMMIT_RELAY_US
+            || slot % (2 * TERM_RELAY_PERIOD) == 1;
         let relays_appeal = !has_token || self.rng.random_bool(0.5);
         let appeal = relays_appeal.then(|| self.build_relayed_appeal()).flatten();
-        let frame = appeal.or_else(|| has_token.then(|| self.build_token()).flatten());
+        let frame = appeal.or_else(|| match (is_polling, has_token) {
+            (true, _) => self.build_token(),
+            (false, true) => self.last_commit.token.clone().map(Frame::Token),
+            _ => None,
+        });
         let has_live_term = slot.is_multiple_of(TERM_RELAY_PERIOD) && !self.pacemaker.has_failed(self.now_us);
         let term = self.pacemaker.term().filter(|_| has_live_term).map(|term| Frame::Term(*term));
         frame.or(term).unwrap_or_else(|| self.build_beacon(slot))

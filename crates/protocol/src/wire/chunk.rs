@@ -1,6 +1,6 @@
 //! A depot's frame in a collection. Every node sends one per block, so its header is a single byte.
 
-use slotledger_crypto::Signature;
+use slotledger_crypto::{NodeIndex, Signature};
 use slotledger_ledger::EncodedEntry;
 
 use super::fields::{join_entries, split_entries};
@@ -58,6 +58,8 @@ pub enum Chunk {
     Entries(EntryChunk),
     /// The depot's committed height, when it is not the one that the directive assumes.
     Height(u64),
+    /// The same, with the peer that the depot hears best. It is sent when the window has room.
+    HeightAndPeer(u64, NodeIndex),
 }
 
 /// Consecutive entries of one depot.
@@ -76,6 +78,7 @@ pub struct EntryChunk {
 const HEIGHT_FLAG: u8 = 1 << 4;
 const OFFSET_FLAG: u8 = 1 << 5;
 const SIGNATURE_FLAG: u8 = 1 << 6;
+const PEER_FLAG: u8 = 1 << 7;
 
 impl Chunk {
     /// The bytes that a chunk needs beside its entries and signature, unless it has an offset or a height.
@@ -87,6 +90,7 @@ impl Chunk {
     pub fn to_bytes(&self) -> Vec<u8> {
         let chunk = match self {
             Self::Height(height) => return encode(&(HEIGHT_FLAG, height)),
+            Self::HeightAndPeer(height, peer) => return encode(&(HEIGHT_FLAG | PEER_FLAG, height, peer)),
             Self::Entries(chunk) => chunk,
         };
         let mut bytes = vec![chunk.backlog.to_nibble()];
@@ -106,7 +110,10 @@ impl Chunk {
     pub fn from_bytes(mut bytes: &[u8]) -> Result<Self, WireError> {
         let [flags] = take_array(&mut bytes)?;
         if flags & HEIGHT_FLAG != 0 {
-            return decode(bytes).map(Self::Height);
+            return match flags & PEER_FLAG {
+                0 => decode(bytes).map(Self::Height),
+                _ => decode(bytes).map(|(height, peer)| Self::HeightAndPeer(height, peer)),
+            };
         }
         let offset = if flags & OFFSET_FLAG != 0 { u16::from_le_bytes(take_array(&mut bytes)?) } else { 0 };
         let signature = if flags & SIGNATURE_FLAG != 0 { Some(Signature(take_array(&mut bytes)?)) } else { None };

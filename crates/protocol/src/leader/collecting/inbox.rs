@@ -14,7 +14,8 @@ use crate::wire::{BatchSignatures, Batches, Body, Chunk, EntryChunk, MAX_CHUNK_B
 
 /// Signed batches and single large entries cannot be cut to the fair share, so a body may exceed the block's budget up
 /// to this size.
-const MAX_BODY_ENTRY_BYTES: usize = 9_000;
+const MAX_BODY_ENTRY_BYTES: usize = 7_000;
+const MAX_BACKLOG_RATIO: usize = 8;
 /// A smaller grant would not hold a typical entry.
 const MIN_GRANT_BYTES: usize = 5;
 
@@ -27,6 +28,9 @@ struct DepotInbox {
     /// The number of the depot's latest received window, and the backlog that it reported there.
     backlog: (u16, SizeClass),
     reported_height: Option<u64>,
+    best_peer: Option<NodeIndex>,
+    /// Whether the depot has had a grant for a backlog without having sent any entry.
+    was_granted_on_trust: bool,
     was_asked_after_commit: bool,
 }
 
@@ -38,9 +42,16 @@ impl DepotInbox {
 
     fn count_queued_bytes(&self) -> usize {
         match self.signed {
-            Some(_) => self.count_bytes().max(self.backlog.1.bytes().saturating_sub(Signature::BYTES)),
-            None => self.count_bytes() + self.backlog.1.bytes(),
+            Some(_) => self.count_bytes().max(self.get_credible_backlog().bytes().saturating_sub(Signature::BYTES)),
+            None if self.entries.is_empty() => self.backlog.1.bytes().min(2 * MIN_GRANT_BYTES),
+            None => self.count_bytes() + self.get_credible_backlog().bytes(),
         }
+    }
+
+    /// A claim costs nothing, so it is believed only in proportion to the entries that came with it.
+    fn get_credible_backlog(&self) -> SizeClass {
+        let base_bytes = if self.entries.is_empty() { MAX_CHUNK_BYTES } else { 0 };
+        self.backlog.1.min(SizeClass::covering(base_bytes.max(MAX_BACKLOG_RATIO * self.count_bytes())))
     }
 
     /// Returns the unsigned entries up to the first gap.
@@ -84,11 +95,14 @@ impl Inbox {
     pub fn add_chunk(&mut self, depot: NodeIndex, window_number: u16, chunk: Chunk) {
         let inbox = self.depots.entry(depot).or_default();
         let is_latest = window_number >= inbox.backlog.0;
+        if let Chunk::HeightAndPeer(_, peer) = chunk {
+            inbox.best_peer = Some(peer);
+        }
         match chunk {
-            Chunk::Height(height) if is_latest => {
+            Chunk::Height(height) | Chunk::HeightAndPeer(height, _) if is_latest => {
                 (inbox.reported_height, inbox.backlog) = (Some(height), (window_number, SizeClass::default()))
             }
-            Chunk::Height(_) => {}
+            Chunk::Height(_) | Chunk::HeightAndPeer(..) => {}
             Chunk::Entries(chunk) => {
                 if is_latest {
                     (inbox.reported_height, inbox.backlog) = (None, (window_number, chunk.backlog));
@@ -105,7 +119,7 @@ impl Inbox {
     pub fn add_open_chunk(&mut self, sender: NodeIndex, chunk: &Chunk) {
         match chunk {
             Chunk::Entries(chunk) => self.open_batches.extend(get_signed_batch(sender, chunk)),
-            Chunk::Height(height) => drop(self.open_heights.insert(sender, *height)),
+            Chunk::Height(height) | Chunk::HeightAndPeer(height, _) => drop(self.open_heights.insert(sender, *height)),
         }
     }
 
@@ -127,6 +141,10 @@ impl Inbox {
         current.map(|(&depot, inbox)| (depot, inbox.count_queued_bytes())).collect()
     }
 
+    pub fn get_best_peers(&self) -> BTreeMap<NodeIndex, NodeIndex> {
+        self.depots.iter().filter_map(|(&depot, inbox)| Some((depot, inbox.best_peer?))).collect()
+    }
+
     pub fn get_reported_heights(&self) -> BTreeMap<NodeIndex, u64> {
         let scheduled = self.depots.iter().filter_map(|(&depot, inbox)| Some((depot, inbox.reported_height?)));
         let open = self.open_heights.iter().filter(|(depot, _)| !self.depots.contains_key(depot));
@@ -142,16 +160,19 @@ impl Inbox {
     }
 
     /// Returns the grant for the backlog of `depot` within its `limit_bytes`.
-    pub fn compute_backlog_grant(&self, depot: NodeIndex, limit_bytes: usize, height: u64) -> Option<SizeClass> {
-        let inbox = self.depots.get(&depot)?;
-        let (received_bytes, backlog) = (inbox.count_bytes(), inbox.backlog.1);
+    pub fn compute_backlog_grant(&mut self, depot: NodeIndex, limit_bytes: usize, height: u64) -> Option<SizeClass> {
+        let inbox = self.depots.get_mut(&depot)?;
+        let (received_bytes, backlog) = (inbox.count_bytes(), inbox.get_credible_backlog());
+        if received_bytes == 0 && backlog.bytes() > 0 && std::mem::replace(&mut inbox.was_granted_on_trust, true) {
+            return None;
+        }
         let room_bytes = limit_bytes.saturating_sub(received_bytes);
         let is_worthwhile = backlog.bytes() <= room_bytes || room_bytes >= limit_bytes / 3;
         let grant = if received_bytes == 0 && has_oversize_turn(depot, height) {
-            SizeClass::within(limit_bytes.max(MAX_CHUNK_BYTES))
+            SizeClass::within(MAX_CHUNK_BYTES)
         } else if received_bytes == 0 || inbox.signed.is_some() {
             // The next chunk may have a signature, and replaces any that the leader has.
-            SizeClass::covering(limit_bytes + Signature::BYTES).min(SizeClass::within(limit_bytes.max(MAX_CHUNK_BYTES)))
+            SizeClass::covering(limit_bytes + Signature::BYTES).min(SizeClass::within(MAX_CHUNK_BYTES))
         } else {
             SizeClass::within(room_bytes)
         };
