@@ -7,7 +7,7 @@ use slotledger_crypto::{Aggregate, NodeIndex, NodeSet, Scheme, Signature};
 use slotledger_medium::{MIN_LEAD_US, Variant};
 use slotledger_protocol::Node;
 use slotledger_protocol::plan::{Purpose, Window};
-use slotledger_protocol::ring::get_slot;
+use slotledger_protocol::ring::{SLOT_US, get_slot};
 use slotledger_protocol::wire::{Directive, Frame};
 
 use crate::{Identity, Transmission};
@@ -80,6 +80,11 @@ impl<'a> Context<'a> {
     /// Returns whether the current plan is this node's, as leader or as candidate.
     pub fn is_leading(&self) -> bool {
         self.get_directive().is_some_and(|directive| directive.leader == self.index)
+    }
+
+    /// Returns whether the last plan ended several slots ago.
+    pub fn is_leader_silent(&self) -> bool {
+        self.node.plan().zip(self.get_grid_us()).is_some_and(|(plan, grid_us)| grid_us > plan.end_us + 3 * SLOT_US)
     }
 
     pub fn get_coalition(&self) -> NodeSet {

@@ -177,7 +177,10 @@ impl Strategy for Garbage {
         if context.is_leading() {
             return context.send_frame(turn, &frame);
         }
-        let uses_variant = context.rng().random();
+        // Nodes accept heights from any sender while their leader has failed.
+        if turn.window.is_none() && context.is_leader_silent() {
+            return send_spoofed_beacon(context, turn);
+        }
         let frame = match (get_role(context), turn.purpose()) {
             (Role::Polluter, Some(Purpose::Chunk { .. }))
                 if context.node.is_recovered() && matches!(frame, Frame::Chunk(Chunk::Entries(_))) =>
@@ -185,13 +188,14 @@ impl Strategy for Garbage {
                 Frame::Chunk(build_unacknowledged_chunk(context, turn, ROLE_BLOCKS))
             }
             (Role::Polluter, _) if matches!(frame, Frame::Abstention(_)) => Frame::Abstention(Abstention::NotReady),
-            (Role::Forger, None) if uses_variant => return send_spoofed_beacon(context, turn),
             (Role::Polluter, _) => pollute_frame(context, frame),
             (Role::Fuzzer, _) => return send_fuzzed_frame(context, turn, &frame),
-            (Role::FalseAppellant, None) => match build_false_complaint(context, self.claim).filter(|_| uses_variant) {
-                Some(complaint) => complaint,
-                None => return send_false_appeal(context, turn),
-            },
+            (Role::FalseAppellant, None) => {
+                match build_false_complaint(context, self.claim).filter(|_| context.rng().random()) {
+                    Some(complaint) => complaint,
+                    None => return send_false_appeal(context, turn),
+                }
+            }
             (Role::FalseAppellant, Some(Purpose::Chunk { .. })) => Frame::Chunk(Chunk::Entries(EntryChunk {
                 backlog: SizeClass::covering(usize::MAX),
                 ..Default::default()

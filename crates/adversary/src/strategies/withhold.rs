@@ -7,7 +7,7 @@ mod leader;
 
 use slotledger_crypto::NodeSet;
 use slotledger_protocol::plan::Purpose;
-use slotledger_protocol::ring::{SLOT_US, WINDOW_TOLERANCE_US};
+use slotledger_protocol::ring::WINDOW_TOLERANCE_US;
 use slotledger_protocol::wire::{Abstention, Chunk, Frame, Token};
 
 use super::Strategy;
@@ -28,8 +28,7 @@ impl Strategy for Withhold {
         if context.is_leading() {
             return self.leader.use_turn(context, turn, &frame);
         }
-        let is_leader_silent = context.node.plan().is_some_and(|plan| turn.start_us > plan.end_us + 3 * SLOT_US);
-        if turn.window.is_none() && is_leader_silent && context.now_us < context.node.leader_deadline_us() {
+        if turn.window.is_none() && context.is_leader_silent() && context.now_us < context.node.leader_deadline_us() {
             let late_turn = Turn { start_us: turn.start_us + KEEPALIVE_OFFSET_US, ..*turn };
             return context.send_frame(&late_turn, &Frame::Abstention(Abstention::NotReady));
         }
