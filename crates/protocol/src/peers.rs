@@ -8,8 +8,11 @@ use crate::wire::ShortHeight;
 
 /// How long a node that sent invalid data is distrusted.
 const SUSPICION_US: i64 = 600_000_000;
-/// A node lags if three quarters of this many recent reports say so. Liars alone reach that about once in 5,000 times.
+/// A node lags if so many of the recent reports say so that liars alone reach the number about once in 5,000 times.
+/// Fewer suffice if its leader says so too, since other laggards report low heights.
 const RECENT_REPORT_COUNT: usize = 24;
+const CONVINCING_REPORT_COUNT: usize = 18;
+const CONFIRMING_REPORT_COUNT: usize = 13;
 const MAX_RECEPTION_COUNT: u16 = 64;
 /// This many invalid frames within `JAMMING_PERIOD_US` suggest a babbler.
 const JAMMING_FRAME_COUNT: usize = 8;
@@ -93,9 +96,10 @@ impl Peers {
     }
 
     /// Returns whether more nodes than can lie, or most recent reports, report a height above `own_height`.
-    pub fn is_ahead_of(&self, own_height: u64, max_faulty: usize) -> bool {
+    pub fn is_ahead_of(&self, own_height: u64, max_faulty: usize, is_leader_ahead: bool) -> bool {
         let is_ahead = |report: &&ShortHeight| report.is_above(own_height);
-        4 * self.recent_height_reports.iter().filter(is_ahead).count() >= 3 * RECENT_REPORT_COUNT
+        self.recent_height_reports.iter().filter(is_ahead).count()
+            >= if is_leader_ahead { CONFIRMING_REPORT_COUNT } else { CONVINCING_REPORT_COUNT }
             || self.height_reports.values().filter(is_ahead).count() > max_faulty
     }
 

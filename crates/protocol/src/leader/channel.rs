@@ -1,6 +1,8 @@
 //! Estimates the channel's loss, and sizes redundancy by it.
 
-use slotledger_crypto::NodeSet;
+use std::collections::BTreeMap;
+
+use slotledger_crypto::{NodeIndex, NodeSet};
 
 use crate::wire::{Justification, Poll, Step, Transfer};
 
@@ -14,6 +16,9 @@ const HIGH_COMMON_LOSS: f64 = 0.13;
 const LOW_COMMON_LOSS: f64 = 0.03;
 /// The fraction of windows that relays fail to forward although each receiver loses frames independently.
 const FORWARDING_RESIDUAL: f64 = 0.012;
+const REPORT_INTERVAL_BLOCKS: u64 = 10;
+/// The margin for the error of the loss estimate, to which a transfer's success is very sensitive.
+const LOSS_MARGIN: f64 = 0.02;
 /// The most by which observed decoding failures multiply the coded symbols.
 const MAX_SYMBOL_FACTOR: f64 = 3.0;
 
@@ -26,7 +31,6 @@ pub struct PassSummary {
     pub unforwarded_count: Option<usize>,
 }
 
-#[derive(Debug)]
 pub struct Channel {
     /// The fraction of frames that the leader does not receive.
     loss: f64,
@@ -38,11 +42,19 @@ pub struct Channel {
     sample_count: f64,
     /// The multiplier for coded symbols, which follows the nodes that fail to decode.
     symbol_factor: f64,
+    next_report_heights: BTreeMap<NodeIndex, u64>,
 }
 
 impl Default for Channel {
     fn default() -> Self {
-        Self { loss: 0.3, unforwarded: 0.0, source_loss: 0.03, sample_count: 40.0, symbol_factor: 1.0 }
+        Self {
+            loss: 0.3,
+            unforwarded: 0.0,
+            source_loss: 0.03,
+            sample_count: 40.0,
+            symbol_factor: 1.0,
+            next_report_heights: BTreeMap::new(),
+        }
     }
 }
 
@@ -59,14 +71,28 @@ impl Channel {
         self.sample_count = (self.sample_count + window_count).min(MEMORY_WINDOWS);
     }
 
+    pub fn log_estimates(&self) {
+        tracing::debug!(self.loss, self.unforwarded, self.source_loss, self.symbol_factor, "estimated the channel");
+    }
+
     /// Records the fraction of a body's source symbols that no relay's combination included.
     pub fn record_source_loss(&mut self, fraction: f64) {
         self.source_loss += if fraction > self.source_loss { 0.5 } else { 0.15 } * (fraction - self.source_loss);
     }
 
-    /// Records how many nodes have said that they could not decode the last transfer.
-    pub fn record_decoding(&mut self, failure_count: usize) {
-        let change = if failure_count == 0 { -0.025 } else { (0.08 * failure_count as f64).min(0.6) };
+    /// Records that `nodes` say that they could not decode the body at about `height`. Liars say so all the time, so
+    /// each node is believed only now and then.
+    pub fn record_decoding(&mut self, nodes: &NodeSet, height: u64) {
+        let is_believed = |node: &NodeIndex| {
+            let next_height = self.next_report_heights.entry(*node).or_default();
+            let is_due = height + REPORT_INTERVAL_BLOCKS >= *next_height;
+            *next_height = (*next_height)
+                .max(height)
+                .saturating_add(REPORT_INTERVAL_BLOCKS)
+                .min(height + 3 * REPORT_INTERVAL_BLOCKS);
+            is_due
+        };
+        let change = (0.07 * nodes.iter().filter(is_believed).count() as f64 - 0.02).min(0.6);
         // Where relays lack sources, more of their symbols do not help.
         let change = if self.source_loss > 0.04 { change.min(0.02) } else { change };
         self.symbol_factor = (self.symbol_factor + change).clamp(1.0, MAX_SYMBOL_FACTOR);
@@ -150,7 +176,7 @@ impl Channel {
     pub fn add_all_symbols(&self, transfer: Transfer, failure_probability: f64) -> Transfer {
         let source_count = usize::from(transfer.symbol_count);
         // Symbols are longer than the chunks by which the loss is measured, so they collide more often.
-        let loss = (self.loss + (self.source_loss - self.get_common_loss()).max(0.0)).min(0.7);
+        let loss = (self.loss + LOSS_MARGIN + (self.source_loss - self.get_common_loss()).max(0.0)).min(0.7);
         let is_enough =
             |&count: &usize| compute_shortfall_probability(count, source_count, loss) <= failure_probability;
         let total_count = (source_count + 1..4 * source_count + 8).find(is_enough).unwrap_or(4 * source_count + 8);

@@ -32,7 +32,7 @@ const TIME_LIMIT_PER_NODE_US: i64 = 24_000;
 const LATE_MISSING_FRACTION: f64 = 0.01;
 /// The largest forward frame of which two fit in a slot.
 const MAX_FORWARD_BYTES: usize = 252;
-const MAX_FORWARD_FRAMES: f64 = 12.0;
+const MAX_FORWARD_FRAMES: f64 = 7.0;
 /// A repair pass with fewer bytes of windows than this repeats them, which takes less time than forwarding.
 const SHORT_PASS_BYTES: usize = 250;
 /// The bytes of a directive that are not its step.
@@ -45,8 +45,8 @@ pub struct Collection {
     max_missing_fraction: f64,
     budget_bytes: usize,
     share_bytes: usize,
-    /// The largest share that a directive of this collection has announced.
-    announced_share_bytes: usize,
+    announced_share: SizeClass,
+    false_claimants: NodeSet,
     forecasts: Vec<Forecast>,
     first_grants: BTreeMap<NodeIndex, SizeClass>,
     /// Grants that no directive has carried yet, with the bytes that each is expected to bring.
@@ -57,7 +57,7 @@ pub struct Collection {
 }
 
 impl Collection {
-    pub fn new(number: u8, budget_bytes: usize, context: &Context, roster: &Roster, demand: &Demand) -> Self {
+    pub fn new(number: u8, budget_bytes: usize, context: &Context, roster: &Roster, demand: &mut Demand) -> Self {
         let committee = context.ledger.committee();
         let depots = match number % ROLL_CALL_PERIOD {
             1 => committee.members(),
@@ -98,7 +98,8 @@ impl Collection {
             max_missing_fraction: if is_overdue { 0.0 } else { MAX_MISSING_FRACTION },
             budget_bytes,
             share_bytes,
-            announced_share_bytes: 0,
+            announced_share: SizeClass::nearest(demand.announce_share(share_bytes)),
+            false_claimants: demand.get_false_claimants(),
             forecasts,
             first_grants: unsent_grants.iter().map(|(&depot, &(grant, _))| (depot, grant)).collect(),
             unsent_grants,
@@ -163,14 +164,14 @@ impl Collection {
         let mut collect = Collect {
             collection_number: self.number,
             first_window_number: self.windows.next_number(),
-            share: SizeClass::nearest(self.share_bytes).to_nibble(),
+            share: self.announced_share.to_nibble(),
             // The later an entry is collected, the sooner it commits. Under overload the busy depots wait anyway.
             is_largest_first: self.share_bytes < self.budget_bytes / 4,
             repeat_count: 1,
             open_count,
             ..Collect::default()
         };
-        self.announced_share_bytes = self.announced_share_bytes.max(SizeClass::from_nibble(collect.share).bytes());
+
         let expected_bytes = self.take_grants(&mut collect);
         let window_bytes: usize = collect.get_grants().map(|(_, grant)| grant.bytes() + 20).sum();
         let is_short = !is_first_pass && window_bytes < SHORT_PASS_BYTES;
@@ -228,17 +229,24 @@ impl Collection {
             } else {
                 let limit_bytes = self.share_bytes * usize::from(committee.get_weight(depot));
                 // In a full block, a depot that has some entries in it does not justify another pass.
-                self.inbox.compute_backlog_grant(depot, limit_bytes, context.get_height()).map(|grant| {
-                    (
-                        grant,
-                        grant.bytes() as f64
-                            * if self.share_bytes < self.budget_bytes / 8 && self.inbox.has_entries(depot) {
-                                0.0
-                            } else {
-                                0.8
-                            },
+                self.inbox
+                    .compute_backlog_grant(
+                        depot,
+                        limit_bytes,
+                        !self.false_claimants.contains(depot),
+                        context.get_height(),
                     )
-                })
+                    .map(|grant| {
+                        (
+                            grant,
+                            grant.bytes() as f64
+                                * if self.share_bytes < self.budget_bytes / 8 && self.inbox.has_entries(depot) {
+                                    0.0
+                                } else {
+                                    0.8
+                                },
+                        )
+                    })
             };
             self.unsent_grants.extend(grant.map(|grant| (depot, grant)));
         }
@@ -265,7 +273,9 @@ impl Collection {
                 (f64::from(copy_count) * frames_per_copy.max(1.0).powf(0.75)).round().min(MAX_FORWARD_FRAMES);
             Forwarding { frame_count: frame_count as u8, payload_bytes: payload_bytes as u8 }
         };
-        channel.get_forwarding_rounds().into_iter().map(size_round).collect()
+        // In a full block, a repair pass mostly carries entries that can wait.
+        let round_count = if collect.first_window_number > 0 && collect.is_largest_first { 1 } else { 2 };
+        channel.get_forwarding_rounds().into_iter().take(round_count).map(size_round).collect()
     }
 
     /// Builds the body, and reports to the leader's other parts what the collection showed.
@@ -278,14 +288,18 @@ impl Collection {
         serving: &mut Serving,
     ) -> Body {
         let heard_depots = self.inbox.get_heard_depots();
-        channel.record_collection(&self.windows.summarize_first_pass(&heard_depots));
+        let mut summary = self.windows.summarize_first_pass(&heard_depots);
+        // A new leader's forward frames are sized on a guess.
+        summary.unforwarded_count.take_if(|_| self.number == 1);
+        channel.record_collection(&summary);
         let heights = self.inbox.get_reported_heights();
         let laggards: NodeSet = heights.keys().copied().collect();
-        channel.record_decoding(laggards.intersection(&roster.current_nodes()).len());
+        channel.record_decoding(&laggards.intersection(&roster.current_nodes()), context.get_height());
+        channel.log_estimates();
         roster.set_responsive_nodes(heard_depots, heard_depots.difference(&laggards));
         serving.set_requests(heights);
         serving.record_best_peers(self.inbox.get_best_peers());
-        let body = self.inbox.build_body(context, roster, self.budget_bytes, self.announced_share_bytes);
+        let body = self.inbox.build_body(context, roster, self.budget_bytes, self.announced_share.bytes());
         let proposed_bytes: BTreeMap<_, _> = body
             .batches
             .depots
@@ -303,7 +317,6 @@ impl Collection {
             heard_count = heard_depots.len(),
             batch_count = proposed_bytes.len(),
             entry_bytes = proposed_bytes.values().sum::<usize>(),
-            ?channel,
             "finished a collection"
         );
         body

@@ -1,11 +1,14 @@
 //! Predicts how much each depot will send, and shares a block's bytes max-min fairly (rule F1).
 
-use slotledger_crypto::{MAX_NODE_COUNT, NodeIndex};
-use slotledger_ledger::Committee;
+use slotledger_crypto::{MAX_NODE_COUNT, NodeIndex, NodeSet};
+use slotledger_ledger::{Block, Committee};
+
+use crate::queue::count_entry_bytes;
 
 /// The bytes of entries in a full block. More would raise capacity, but under spam it lengthens every depot's
 /// wait past three rotations. See `journal/block-budget.md`.
 pub const BLOCK_BUDGET_BYTES: usize = 4_200;
+const TYPICAL_BLOCK_S: f64 = 6.0;
 const TYPICAL_ENTRY_BYTES: f64 = 4.5;
 /// The margin of a first grant, in standard deviations of a Poisson arrival count.
 const GRANT_DEVIATIONS: f64 = 1.3;
@@ -17,6 +20,10 @@ pub struct Demand {
     rates: Vec<f64>,
     /// The bytes that each depot had beyond the last proposal.
     backlogs: Vec<usize>,
+    /// How often lately each depot claimed a backlog and then sent nothing.
+    empty_claim_counts: Vec<u8>,
+    /// The share that was last announced.
+    announced_share_bytes: usize,
     collection_count: u64,
     last_collection_us: i64,
 }
@@ -34,9 +41,29 @@ impl Demand {
         Self {
             rates: vec![0.0; MAX_NODE_COUNT],
             backlogs: vec![0; MAX_NODE_COUNT],
+            empty_claim_counts: vec![0; MAX_NODE_COUNT],
+            announced_share_bytes: BLOCK_BUDGET_BYTES,
             collection_count: 0,
             last_collection_us,
         }
+    }
+
+    /// Takes the last block before the leader's term as a first estimate.
+    pub fn assume_rates(&mut self, block: &Block) {
+        block.batches.iter().for_each(|batch| {
+            self.rates[usize::from(batch.depot)] = count_entry_bytes(&batch.entries) as f64 / TYPICAL_BLOCK_S
+        });
+    }
+
+    /// Returns the share to announce. It rises slowly, since depots fill their queues in proportion to it.
+    pub fn announce_share(&mut self, share_bytes: usize) -> usize {
+        self.announced_share_bytes = share_bytes.min(self.announced_share_bytes * 5 / 4 + 5);
+        self.announced_share_bytes
+    }
+
+    /// Returns the depots whose claims of a backlog have lately been empty.
+    pub fn get_false_claimants(&self) -> NodeSet {
+        (0..).zip(&self.empty_claim_counts).filter(|(_, count)| **count >= 2).map(|(depot, _)| depot).collect()
     }
 
     /// Returns the longest that an entry has waited for its first window.
@@ -74,11 +101,17 @@ impl Demand {
             .max(if rate > 3.0 * self.rates[index] + 4.0 || self.collection_count < 2 { 0.6 } else { 0.0 })
             * (rate - self.rates[index]);
         self.backlogs[index] = queued_bytes.saturating_sub(proposed_bytes);
+        if queued_bytes > 0 && proposed_bytes == 0 {
+            self.empty_claim_counts[index] = (self.empty_claim_counts[index] + 1).min(4);
+        }
     }
 
     pub fn finish_collection(&mut self, started_us: i64) {
         self.last_collection_us = started_us;
         self.collection_count += 1;
+        if self.collection_count.is_multiple_of(16) {
+            self.empty_claim_counts.iter_mut().for_each(|count| *count /= 2);
+        }
     }
 }
 

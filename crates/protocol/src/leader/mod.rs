@@ -11,7 +11,7 @@ mod serving;
 
 use rand_chacha::ChaCha8Rng;
 use slotledger_crypto::{Aggregate, NodeIndex, NodeSet, Scheme};
-use slotledger_ledger::Ledger;
+use slotledger_ledger::{Block, Ledger};
 
 use crate::appeals::Appeals;
 use crate::pacemaker::get_election_threshold;
@@ -38,6 +38,8 @@ const FEW_NODES: usize = 10;
 /// If this many windows of other nodes stay empty from the start of a plan, all copies of its directive were lost.
 const SILENT_WINDOW_COUNT: usize = 13;
 const MAX_DIRECTIVE_REPEATS: u8 = 3;
+/// Serving may use the time by which a block took less than this, per node in the ring.
+const TARGET_BLOCK_US_PER_NODE: i64 = 58_000;
 const MAX_ELECTION_PASSES: usize = 4;
 
 /// What the leader may read of its node.
@@ -50,6 +52,7 @@ pub struct Context<'a> {
     pub heard_nodes: NodeSet,
     pub suspects: NodeSet,
     pub appeals: &'a Appeals,
+    pub last_block: Option<&'a Block>,
     pub rounds: Rounds,
     pub notarized: Option<&'a NotarizedBody>,
     /// The block of the latest valid proposal.
@@ -88,6 +91,7 @@ pub struct Leader {
     stage: Stage,
     height: u64,
     height_started_us: i64,
+    collection_started_us: i64,
     /// Whether the next directive also announces the latest aggregate.
     has_news: bool,
     /// Whether a block of this term has committed. From then on, no honest node is ahead of the leader.
@@ -110,6 +114,7 @@ impl Leader {
             claim,
             stage: Stage::Electing { pass_count: 0 },
             height: 0,
+            collection_started_us: last_commit_us,
             height_started_us: last_commit_us - MIN_BLOCK_INTERVAL_US,
             has_news: false,
             has_committed: false,
@@ -244,6 +249,7 @@ impl Leader {
         self.roster.start_term(if pass_count == 0 { context.heard_nodes } else { endorsers }, context);
         if context.is_elected {
             self.roster.score_endorsers(&endorsers);
+            context.last_block.inspect(|block| self.demand.assume_rates(block));
             (self.stage, self.has_news) = (Stage::Starting, true);
             return Some(Step::Elect { claim_slot, poll: Poll::default() });
         }
@@ -263,6 +269,8 @@ impl Leader {
             self.has_news = true;
             self.has_committed = true;
             self.serving.record_commit(context.ledger.height());
+            let target_us = TARGET_BLOCK_US_PER_NODE * context.ledger.committee().node_count().max(50) as i64;
+            self.serving.add_credit(target_us - (context.now_us - self.collection_started_us));
         }
         self.height = context.get_height();
         self.stage = Stage::Starting;
@@ -272,7 +280,7 @@ impl Leader {
 
     fn plan_work(&mut self, context: &mut Context) -> Step {
         loop {
-            if let Some(step) = self.serving.plan_step(context, &self.roster, &mut self.channel) {
+            if let Some(step) = self.serving.plan_step(context, &self.roster, &self.channel) {
                 return step;
             }
             let step = match std::mem::replace(&mut self.stage, Stage::Starting) {
@@ -304,6 +312,7 @@ impl Leader {
             }
         }
         self.collection_number = self.collection_number.wrapping_add(1);
+        self.collection_started_us = context.now_us;
         // Serving and entries share the airtime above the fixed cost of a block.
         let budget_bytes =
             BLOCK_BUDGET_BYTES.saturating_sub(self.serving.take_served_bytes() / 2).max(BLOCK_BUDGET_BYTES / 2);
@@ -312,7 +321,7 @@ impl Leader {
             budget_bytes,
             context,
             &self.roster,
-            &self.demand,
+            &mut self.demand,
         )));
         None
     }
@@ -332,7 +341,7 @@ impl Leader {
             self.serving.allow(Reach::Urgent);
             return self
                 .serving
-                .plan_step(context, &self.roster, &mut self.channel)
+                .plan_step(context, &self.roster, &self.channel)
                 .or(Some(Step::Idle { slot_count: IDLE_SLOTS }));
         }
 

@@ -158,11 +158,14 @@ impl Polling {
             let missing_sources = NodeSet::full(self.shape.symbol_count.into()).difference(&relayed_sources);
             channel.record_source_loss(missing_sources.len() as f64 / f64::from(self.shape.symbol_count));
         }
-        if self.pass_count == 1 && self.holders.is_empty() && !self.abstentions.is_empty() {
+        if self.pass_count == 1 && self.holders.is_empty() {
             let has_failed = |(node, abstention): &(&NodeIndex, &Abstention)| {
                 **abstention == Abstention::NotReady && roster.is_reliable_voter(**node)
             };
-            channel.record_decoding(self.abstentions.iter().filter(has_failed).count());
+            channel.record_decoding(
+                &self.abstentions.iter().filter(has_failed).map(|(&node, _)| node).collect(),
+                context.get_height(),
+            );
         }
         self.holders = self.holders.union(&counted);
         if let (false, Some(candidate), Some(aggregate)) =

@@ -30,7 +30,7 @@ const PROBE_COUNT: usize = 4;
 /// many for each further offence. So hostile depots cannot take turns for long.
 const FIRST_PENALTY_BLOCKS: u64 = 64;
 const MAX_PENALTY_STEPS: u32 = 4;
-/// For this many blocks after an offence, the leader waits less for missing depots.
+/// After several offences within this many blocks, the leader waits less for missing depots.
 const RECENT_OFFENCE_BLOCKS: u64 = 12;
 /// After a vote in an open window, retries keep open windows for this many blocks.
 const OPEN_WINDOW_BLOCKS: u64 = 20;
@@ -319,7 +319,7 @@ impl Roster {
     }
 
     pub fn has_recent_offence(&self, height: u64) -> bool {
-        self.offences.values().any(|offences| height <= offences.last_height + RECENT_OFFENCE_BLOCKS)
+        self.offences.values().filter(|offences| height <= offences.last_height + RECENT_OFFENCE_BLOCKS).count() >= 3
     }
 
     pub fn was_lately_excluded(&self, depot: NodeIndex, height: u64) -> bool {

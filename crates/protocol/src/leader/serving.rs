@@ -19,10 +19,10 @@ const URGENT_SEGMENT_BYTES: usize = 7_000;
 const CERTIFICATE_SLACK_BYTES: usize = 14;
 /// A node that lacks at most this many blocks, and has rarely asked, is served first and on extra credit.
 const NEAR_BLOCKS: u64 = 3;
-/// The share of airtime that serving may take while entries wait, and the most that it may save up. Requests cannot be
+/// The least time that serving earns per block, and the most that it may save up or overdraw. Requests cannot be
 /// checked, so this is what liars can cost.
-const AIRTIME_PERCENT: i64 = 15;
-const MAX_CREDIT_US: i64 = 12_000_000;
+const MIN_CREDIT_PER_BLOCK_US: i64 = 700_000;
+const MAX_CREDIT_US: i64 = 3_000_000;
 /// The number of recent transfers up to which a node counts as rarely asking.
 const FREE_SERVICE_COUNT: u32 = 2;
 /// The most transfers by which one requester may be ahead of another, so that liars cannot starve a laggard.
@@ -92,8 +92,8 @@ pub struct Serving {
     has_feedback: bool,
     segment_count: u32,
     served_bytes: usize,
-    /// The airtime used beyond the share, and the time at which that was computed.
-    debt: (i64, Option<i64>),
+    /// The time that serving may take while entries wait.
+    credit_us: i64,
 }
 
 impl Serving {
@@ -142,17 +142,20 @@ impl Serving {
         }
     }
 
+    pub fn add_credit(&mut self, spare_us: i64) {
+        self.credit_us = (self.credit_us + spare_us.max(MIN_CREDIT_PER_BLOCK_US)).min(MAX_CREDIT_US);
+    }
+
     /// Allows more symbols of the last segment, and new segments.
     pub fn allow(&mut self, reach: Reach) {
         self.allowance = Some((reach, MAX_SEGMENTS));
     }
 
-    pub fn plan_step(&mut self, context: &mut Context, roster: &Roster, channel: &mut Channel) -> Option<Step> {
+    pub fn plan_step(&mut self, context: &mut Context, roster: &Roster, channel: &Channel) -> Option<Step> {
         let (reach, segment_count) = self.allowance.take()?;
         let (committed_height, members) = (context.ledger.height(), context.ledger.committee().members());
         self.requests.retain(|&node, height| *height < committed_height && members.contains(node));
-        let elapsed_us = self.debt.1.map_or(0, |time_us| context.now_us - time_us);
-        self.debt = ((self.debt.0 - elapsed_us * AIRTIME_PERCENT / 100).max(0), Some(context.now_us));
+
         if std::mem::take(&mut self.has_feedback)
             && let Some(step) = self.review_last_segment(reach, channel)
         {
@@ -214,16 +217,14 @@ impl Serving {
     }
 
     fn has_credit(&self, reach: Reach) -> bool {
-        reach == Reach::Urgent || self.debt.0 < MAX_CREDIT_US
+        reach == Reach::Urgent || self.credit_us > 0
     }
 
     /// Scores the requesters of the last segment, and sends more symbols of it if some have failed to decode it.
-    fn review_last_segment(&mut self, reach: Reach, channel: &mut Channel) -> Option<Step> {
+    fn review_last_segment(&mut self, reach: Reach, channel: &Channel) -> Option<Step> {
         let mut segment = self.last_segment.take()?;
         let failed_nodes = self.find_requesters(&segment).intersection(&segment.requesters);
-        if 3 * failed_nodes.len() > segment.requesters.len() {
-            channel.record_decoding(2);
-        }
+
         for node in std::mem::replace(&mut segment.requesters, failed_nodes).iter() {
             let score = &mut self.requesters.entry(node).or_default().failure_score;
             *score =
@@ -254,7 +255,7 @@ impl Serving {
             .clone()
             .filter(is_privileged)
             .min_by_key(|&(node, _)| self.get_requester(node).service_count)
-            .filter(|_| self.debt.0 < MAX_CREDIT_US * 3 / 2)
+            .filter(|_| self.credit_us > -MAX_CREDIT_US)
         {
             return Some(request);
         }
@@ -272,7 +273,7 @@ impl Serving {
             let source_count = if transfer.has_sources { transfer.symbol_count } else { 0 };
             let frame_count: i64 =
                 [source_count, transfer.origin_count, transfer.relay_count].into_iter().map(i64::from).sum();
-            self.debt.0 += DIRECTIVE_US + frame_count * get_airtime_us(transfer.get_coded_symbol_bytes()) * 4 / 3;
+            self.credit_us -= DIRECTIVE_US + frame_count * get_airtime_us(transfer.get_coded_symbol_bytes()) * 4 / 3;
         }
         let step = Step::Serve { origin: segment.origin, first_height: segment.first_height, transfer };
         self.last_segment = Some(segment);

@@ -1,17 +1,21 @@
 //! The defence against a leader that admits only a trickle of a depot's entries (rule C4).
 //!
 //! An appeal proves that a few entries were left out, but nothing short of the entries proves that many were. So a
-//! depot's word alone deposes the leader, and the rate of such depositions is limited instead.
+//! depot's word deposes the leader if it agrees with the chunks that a node overheard. A liar can arrange that too, so
+//! the rate of such depositions is limited.
 
-use slotledger_ledger::Block;
+use std::collections::BTreeMap;
+
+use slotledger_crypto::{NodeIndex, NodeSet};
+use slotledger_ledger::{Batch, Block};
 
 use super::Node;
 use crate::StepKind;
 use crate::queue::count_entry_bytes;
 use crate::statement::get_complaint_message;
-use crate::wire::{Complaint, Frame};
+use crate::wire::{Chunk, Complaint, Frame};
 
-/// The number of consecutive blocks with too few of its entries after which a depot complains.
+/// The number of blocks with too few of its entries after which a depot complains.
 const THROTTLED_BLOCK_COUNT: u32 = 2;
 /// A depot has no cause to complain if it got this many bytes, or the guaranteed ones in a block that may be full.
 const AMPLE_BYTES: usize = 60;
@@ -29,8 +33,12 @@ const MEMORY_US: i64 = 3_600_000_000;
 pub struct Complaints {
     /// The entries that this depot had queued when the current height began.
     queued_count: usize,
+    /// The blocks with some but too few of this depot's entries, since the last one with enough.
     throttled_block_count: u32,
-    has_partial_batch: bool,
+    /// For each depot, the entries that this node has heard it send or announce at the current height.
+    offered_counts: BTreeMap<NodeIndex, usize>,
+    /// For each of the last blocks, the depots that got less than this node heard them offer.
+    shortchanged_depots: [NodeSet; 3],
     /// The complaint against the current leader, with the number of copies heard.
     held: Option<(Complaint, usize)>,
     /// The time of the last deposition by complaint, and the number of doublings of its pause.
@@ -42,6 +50,16 @@ impl Complaints {
         *self = Self { last_effect: self.last_effect, ..Self::default() };
     }
 
+    pub fn record_chunk(&mut self, depot: NodeIndex, chunk: &Chunk) {
+        if let Chunk::Entries(chunk) = chunk {
+            let count = usize::from(chunk.offset) + chunk.entries.len() + usize::from(chunk.backlog.bytes() > 0);
+            self.offered_counts
+                .entry(depot)
+                .and_modify(|offered_count| *offered_count = count.max(*offered_count))
+                .or_insert(count);
+        }
+    }
+
     fn is_paused(&self, now_us: i64) -> bool {
         self.last_effect.is_some_and(|(time_us, doublings)| now_us < time_us + (FIRST_PAUSE_US << doublings))
     }
@@ -50,17 +68,24 @@ impl Complaints {
 impl Node {
     /// Checks this depot's share of the committed `block`, and deposes the leader if a complaint names its height.
     pub(super) fn review_block_for_complaints(&mut self, block: &Block, block_bytes: usize) {
-        let entries =
-            block.batches.iter().find(|batch| batch.depot == self.index).map_or(&[][..], |batch| &batch.entries);
         let due_bytes = if block_bytes < UNCONTENDED_BLOCK_BYTES { AMPLE_BYTES } else { GUARANTEED_BYTES };
-        let is_throttled =
-            3 * entries.len() + 2 < self.complaints.queued_count && count_entry_bytes(entries) < due_bytes;
         let (is_live, queued_count) = (self.is_recovered() && !self.is_lagging(), self.queue.len());
         let complaints = &mut self.complaints;
-        complaints.queued_count = queued_count;
-        (complaints.throttled_block_count, complaints.has_partial_batch) = match is_throttled && is_live {
-            true => (complaints.throttled_block_count + 1, complaints.has_partial_batch || !entries.is_empty()),
-            false => (0, false),
+        let offered_counts = std::mem::take(&mut complaints.offered_counts);
+        let is_small = |batch: &&Batch| count_entry_bytes(&batch.entries) < due_bytes;
+        let is_short =
+            |batch: &&Batch| offered_counts.get(&batch.depot).is_some_and(|&count| count > batch.entries.len());
+        complaints.shortchanged_depots.rotate_right(1);
+        complaints.shortchanged_depots[0] =
+            block.batches.iter().filter(is_small).filter(is_short).map(|batch| batch.depot).collect();
+        let expected_count = std::mem::replace(&mut complaints.queued_count, queued_count);
+        complaints.throttled_block_count = match block.batches.iter().find(|batch| batch.depot == self.index) {
+            Some(batch) if is_live && is_small(&batch) && 3 * batch.entries.len() + 2 < expected_count => {
+                complaints.throttled_block_count + 1
+            }
+            // A block without any of the depot's entries is a matter for an appeal.
+            None if is_live && expected_count > 0 => complaints.throttled_block_count,
+            _ => 0,
         };
         if complaints.held.take_if(|(complaint, _)| complaint.height <= block.height).is_some() {
             let recent_effect = complaints.last_effect.filter(|(time_us, _)| self.now_us - time_us < MEMORY_US);
@@ -76,8 +101,7 @@ impl Node {
         if let Some((complaint, copy_count)) = &self.complaints.held {
             return (*copy_count < MAX_COPY_COUNT).then_some(Frame::Complaint(*complaint));
         }
-        let has_cause =
-            self.complaints.throttled_block_count >= THROTTLED_BLOCK_COUNT && self.complaints.has_partial_batch;
+        let has_cause = self.complaints.throttled_block_count >= THROTTLED_BLOCK_COUNT;
         if !has_cause || self.complaints.is_paused(self.now_us) {
             return None;
         }
@@ -97,7 +121,9 @@ impl Node {
         let Some(term) = self.pacemaker.term() else { return };
         let message = get_complaint_message(&self.ledger.chain_id(), &term.claim, complaint.height);
         let is_timely = (self.get_next_height()..=self.get_next_height() + 1).contains(&complaint.height);
+        let is_plausible = self.complaints.shortchanged_depots.iter().any(|depots| depots.contains(complaint.depot));
         if is_timely
+            && is_plausible
             && !self.complaints.is_paused(self.now_us)
             && self.get_verifier().verify(complaint.depot, &message, &complaint.signature)
         {

@@ -297,7 +297,9 @@ impl Node {
     }
 
     fn is_lagging(&self) -> bool {
-        self.peers.is_ahead_of(self.ledger.height(), self.ledger.committee().max_faulty())
+        let is_leader_ahead =
+            self.plan.as_ref().is_some_and(|plan| plan.signed.directive.height > self.get_next_height());
+        self.peers.is_ahead_of(self.ledger.height(), self.ledger.committee().max_faulty(), is_leader_ahead)
     }
 
     /// Returns whether the committee at this node's height has this node with its key.

@@ -128,7 +128,12 @@ impl Node {
             (Frame::Token(token), _) => self.handle_token(sender, token),
             (Frame::Term(term), _) => self.handle_term(term),
             (Frame::Vote(vote), _) => self.handle_vote(sender, vote, window.sender.is_none()),
-            (Frame::Chunk(chunk), Purpose::Chunk { number }) => self.store_chunk(number, &chunk),
+            (Frame::Chunk(chunk), Purpose::Chunk { number }) => {
+                self.store_chunk(number, &chunk);
+                if window.sender.is_some() {
+                    self.complaints.record_chunk(sender, &chunk);
+                }
+            }
             (Frame::Missed(missed), _) => self.collection.missed_windows = Some((missed.0, window.start_us)),
             (Frame::Symbol(symbol), _) if sender != self.index => match self.plan.as_ref().map(Plan::step) {
                 Some(Step::Serve { .. }) => self.handle_served_symbol(sender, &symbol, window.start_us),

@@ -72,8 +72,9 @@ pub struct Inbox {
     signing_depots: NodeSet,
 }
 
-/// An entry that is larger than the fair share gets through in one of this many blocks.
-const OVERSIZE_PERIOD_BLOCKS: u64 = 3;
+/// An entry that is larger than the fair share gets through in one of this many blocks, and so does a depot whose
+/// claims have been false.
+const OVERSIZE_PERIOD_BLOCKS: u64 = 8;
 
 fn has_oversize_turn(depot: NodeIndex, height: u64) -> bool {
     (u64::from(depot) + height).is_multiple_of(OVERSIZE_PERIOD_BLOCKS)
@@ -160,10 +161,20 @@ impl Inbox {
     }
 
     /// Returns the grant for the backlog of `depot` within its `limit_bytes`.
-    pub fn compute_backlog_grant(&mut self, depot: NodeIndex, limit_bytes: usize, height: u64) -> Option<SizeClass> {
+    pub fn compute_backlog_grant(
+        &mut self,
+        depot: NodeIndex,
+        limit_bytes: usize,
+        is_trusted: bool,
+        height: u64,
+    ) -> Option<SizeClass> {
         let inbox = self.depots.get_mut(&depot)?;
         let (received_bytes, backlog) = (inbox.count_bytes(), inbox.get_credible_backlog());
-        if received_bytes == 0 && backlog.bytes() > 0 && std::mem::replace(&mut inbox.was_granted_on_trust, true) {
+        let may_claim = is_trusted || has_oversize_turn(depot, height);
+        if received_bytes == 0
+            && backlog.bytes() > 0
+            && (!may_claim || std::mem::replace(&mut inbox.was_granted_on_trust, true))
+        {
             return None;
         }
         let room_bytes = limit_bytes.saturating_sub(received_bytes);
