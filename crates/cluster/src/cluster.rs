@@ -7,6 +7,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use slotledger_client::Client;
 use slotledger_crypto::NodeIndex;
 use slotledger_medium::{ChannelConfig, MAX_NODE_COUNT, MediumConfig, MediumServer};
@@ -77,6 +78,9 @@ impl Cluster {
         let lock_file = File::open(directory.path())?;
         lock_file.try_lock().with_context(|| format!("another cluster is using {}", directory.path().display()))?;
         remove_manifest(directory.path());
+        // Each node costs this process up to four sockets, and the usual soft limit is 1,024.
+        let file_limit = getrlimit(Resource::Nofile);
+        setrlimit(Resource::Nofile, Rlimit { current: file_limit.maximum.or(file_limit.current), ..file_limit })?;
         let node_count = directory.node_count();
         let listen_addresses = choose_node_addresses(options.base_port, node_count)?;
         let medium = MediumServer::start(&MediumConfig {

@@ -1,6 +1,6 @@
 //! The choice of loopback ports.
 
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 use std::ops::Range;
 
 use anyhow::{Context, ensure};
@@ -13,11 +13,19 @@ pub(crate) fn get_loopback_address(port: u16) -> SocketAddr {
     (Ipv4Addr::LOCALHOST, port).into()
 }
 
-/// Returns `address_count` loopback TCP addresses that are free now, searching upward from a random port.
+/// Returns whether the TCP `address` is free and, if so, reserves it against other callers until this process exits.
+///
+/// The node must bind the TCP port itself, and releases it while it is down, so the reservation is the UDP port with
+/// the same number.
+fn reserve_address(address: &SocketAddr) -> bool {
+    UdpSocket::bind(address).ok().filter(|_| TcpListener::bind(address).is_ok()).map(std::mem::forget).is_some()
+}
+
+/// Returns `address_count` free loopback TCP addresses that no concurrent cluster will choose.
 pub fn find_free_addresses(address_count: usize) -> anyhow::Result<Vec<SocketAddr>> {
     let first_port = rand::rng().random_range(AUTOMATIC_PORTS);
     let candidates = (first_port..AUTOMATIC_PORTS.end).chain(AUTOMATIC_PORTS.start..first_port);
-    let free_addresses = candidates.map(get_loopback_address).filter(|address| TcpListener::bind(address).is_ok());
+    let free_addresses = candidates.map(get_loopback_address).filter(reserve_address);
     let addresses: Vec<_> = free_addresses.take(address_count).collect();
     ensure!(addresses.len() == address_count, "fewer than {address_count} TCP ports are free in {AUTOMATIC_PORTS:?}");
     Ok(addresses)
