@@ -81,3 +81,20 @@ fn demo_commits_its_traffic_and_prints_a_summary() {
         assert!(output.contains(expected_text), "expected {expected_text:?} in {output}");
     }
 }
+
+#[test]
+fn cluster_run_makes_running_nodes_hostile() {
+    let temporary_directory = tempfile::tempdir().unwrap();
+    let directory = temporary_directory.path();
+    fs::write(directory.join("scenario.toml"), include_str!("data/spam.toml")).unwrap();
+    let workload = "time_ms,depot,kind,item,quantity,household,counterparty\n20000,0,receive,rice,7,,\n";
+    fs::write(directory.join("workload.csv"), workload).unwrap();
+
+    expect_success(
+        create_command(directory).args(["cluster", "run", "scenario.toml", "--output", "record"]).output().unwrap(),
+    );
+    let record = RunRecord::load(&directory.join("record")).unwrap();
+    assert!(record.entries[0].commit_us.is_some());
+    let spam_count = record.ledger.iter().filter(|row| row.depot >= 5).count();
+    assert!(spam_count > 100, "the spammers committed {spam_count} entries");
+}

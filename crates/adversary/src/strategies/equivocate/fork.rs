@@ -26,20 +26,33 @@ enum Action {
     Finalize(usize),
     /// Shows the block's finalize votes to one node only.
     Commit(usize),
-    /// Proposes the second block to all nodes, in a later round. Locks must prevent its notarization.
+    /// Proposes the second block to all nodes.
     Repropose,
 }
 
-const ACTIONS: [Action; 8] = [
+const ACTIONS: [Action; 6] = [
     Action::NotarizeBoth,
     Action::Finalize(0),
     Action::Commit(0),
-    Action::Finalize(1),
-    Action::Commit(1),
     Action::Repropose,
     Action::Finalize(1),
     Action::Commit(1),
 ];
+
+/// The rule that must stop the second block. The height selects it.
+#[derive(Clone, Copy, PartialEq)]
+enum Target {
+    /// The block is proposed again in the same round.
+    OneVotePerRound,
+    /// The block is proposed again in a later round.
+    Lock,
+    /// The block has a forged batch of an honest depot, and the first block is never proposed.
+    BatchAuthentication,
+}
+
+fn select_target(height: u64) -> Target {
+    [Target::OneVotePerRound, Target::Lock, Target::BatchAuthentication][height as usize % 3]
+}
 
 /// One of the two blocks.
 struct Branch {
@@ -50,23 +63,26 @@ struct Branch {
 
 pub struct ForkAttempt {
     height: u64,
-    action_count: usize,
+    /// The index of the next action.
+    action_index: usize,
     branches: [Branch; 2],
     /// The honest votes on each statement that was polled.
     votes: BTreeMap<Vec<u8>, BTreeMap<NodeIndex, Signature>>,
 }
 
 impl ForkAttempt {
-    /// At odd heights, the second block has a forged batch of an honest depot.
     pub fn new(context: &Context) -> Self {
         let (height, honest_nodes) = (context.get_next_height(), context.get_honest_nodes());
         let halves = Context::split_nodes(&honest_nodes);
-        let second_depot = honest_nodes.iter().next().filter(|_| height % 2 == 1).unwrap_or(context.index);
+        let is_forging = select_target(height) == Target::BatchAuthentication;
+        let second_depot = honest_nodes.iter().next().filter(|_| is_forging).unwrap_or(context.index);
         let branches = [(0, context.index), (1, second_depot)].map(|(side, depot)| {
             let batches = Batches::new(vec![Batch { depot, entries: vec![create_receipt(1 + side as u64)] }]);
             Branch { body: Body { batches, ..Body::default() }, round: FIRST_ROUND, receivers: halves[side] }
         });
-        Self { height, action_count: 0, branches, votes: BTreeMap::new() }
+        let action_index =
+            ACTIONS.iter().take_while(|action| is_forging && !matches!(action, Action::Repropose)).count();
+        Self { height, action_index, branches, votes: BTreeMap::new() }
     }
 
     pub fn height(&self) -> u64 {
@@ -86,8 +102,8 @@ impl ForkAttempt {
 
     /// Issues the next plan, if the attempt has one left.
     pub fn issue_next_plan(&mut self, context: &mut Context) -> Option<()> {
-        let action = *ACTIONS.get(self.action_count)?;
-        self.action_count += 1;
+        let action = *ACTIONS.get(self.action_index)?;
+        self.action_index += 1;
         let honest_nodes = context.get_honest_nodes();
         let versions = match action {
             Action::NotarizeBoth => {
@@ -96,7 +112,7 @@ impl ForkAttempt {
             Action::Finalize(side) => vec![self.build_finalize(context, side)?],
             Action::Commit(side) => vec![self.build_commit(context, side)?],
             Action::Repropose => {
-                self.branches[1].round += 1;
+                self.branches[1].round += u64::from(select_target(self.height) == Target::Lock);
                 self.branches[1].receivers = honest_nodes;
                 vec![self.build_notarize(context, 1, honest_nodes)?]
             }
