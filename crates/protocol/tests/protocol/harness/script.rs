@@ -29,6 +29,8 @@ pub struct Script {
     /// The peers' committed state. Their beacons and directives report its height.
     pub ledger: Ledger,
     pub now_us: i64,
+    /// Whether each step starts a new term, so that the leader's deadline does not depend on the test's pace.
+    pub renews_term: bool,
     next_beacon_slot: u32,
     ring: Ring,
 }
@@ -38,7 +40,8 @@ impl Script {
     pub fn new(fixture: Fixture) -> Self {
         let (ledger, now_us) = (fixture.genesis_ledger.clone(), 1000 * SLOT_US);
         let (host, ring) = (Host::new(&fixture, NODE, now_us), Ring::new(ledger.chain_id()));
-        let mut script = Self { fixture, host, ledger, now_us, next_beacon_slot: get_slot(now_us), ring };
+        let mut script =
+            Self { fixture, host, ledger, now_us, renews_term: true, next_beacon_slot: get_slot(now_us), ring };
         script.synchronize_node();
         script
     }
@@ -125,9 +128,11 @@ impl Script {
         Term { claim, aggregate: self.fixture.sign_aggregate(endorsers, &message) }
     }
 
-    /// Starts a new term of [`LEADER`], so that its deadline does not depend on the test's pace.
-    pub fn renew_term(&mut self) {
-        self.send_owner_frame(&Frame::Term(self.create_term(LEADER, self.get_quorum())));
+    /// Starts a new term of [`LEADER`].
+    pub fn renew_term(&mut self) -> Claim {
+        let term = self.create_term(LEADER, self.get_quorum());
+        self.send_owner_frame(&Frame::Term(term));
+        term.claim
     }
 
     /// Returns a directive of [`LEADER`] in which a peer and the node take turns as relays.
@@ -144,9 +149,11 @@ impl Script {
         }
     }
 
-    /// Runs `step` in a new term. See [`Script::run_plan`].
+    /// Runs `step` as [`LEADER`]. See [`Script::run_plan`].
     pub fn run_step(&mut self, step: Step, fill_window: impl FnMut(&Window) -> Option<Frame>) -> Vec<Frame> {
-        self.renew_term();
+        if self.renews_term {
+            self.renew_term();
+        }
         self.run_plan(self.fixture.sign_directive(self.create_directive(step), self.get_next_start_us()), fill_window)
     }
 

@@ -121,6 +121,15 @@ impl Script {
         self.run_step(Step::Collect(collect), |_| None).into_iter().find_map(find_chunk).expect("no chunk was sent")
     }
 
+    /// Lets `depot` offer two entries and commits only one, which makes a complaint of it plausible in this term.
+    pub fn throttle_depot(&mut self, depot: NodeIndex) {
+        let mut collect = Collect { repeat_count: 1, ..Collect::default() };
+        collect.set_grants(&[(depot, SizeClass::covering(20))]);
+        let chunk = Chunk::Entries(EntryChunk { entries: vec![create_entry(1); 2], ..EntryChunk::default() });
+        self.run_step(Step::Collect(collect), |_| Some(Frame::Chunk(chunk.clone())));
+        self.commit_body(&create_body(depot, &[create_entry(1)]));
+    }
+
     /// Commits the node's boot entry, and returns that block.
     pub fn recover_node(&mut self) -> ServedBlock {
         let boot_entries = self.collect_chunk().entries;

@@ -116,10 +116,9 @@ impl ScriptedNode {
                 script.send_owner_frame(&Frame::Term(Term { claim, aggregate }));
             }
             Action::Complaint { depot, edits } => {
-                let term = script.create_term(LEADER, script.get_quorum());
-                script.send_owner_frame(&Frame::Term(term));
+                let claim = script.renew_term();
                 let (depot, height) = edits.edit_value((u16::from(depot % NODE_COUNT), script.ledger.height() + 1));
-                let message = get_complaint_message(&script.ledger.chain_id(), &term.claim, height);
+                let message = get_complaint_message(&script.ledger.chain_id(), &claim, height);
                 let signature = script.fixture.sign(depot, &message);
                 script.send_owner_frame(&Frame::Complaint(Complaint { depot, height, signature }));
             }

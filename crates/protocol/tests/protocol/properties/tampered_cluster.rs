@@ -140,6 +140,7 @@ fn create_report(original: &Frame, reason: u8, number: u8) -> Frame {
         Frame::Vote(_) | Frame::Abstention(_) => {
             Frame::Abstention(abstentions[usize::from(reason) % abstentions.len()])
         }
-        _ => Frame::Chunk(Chunk::Height(number.into())),
+        _ if reason < 128 => Frame::Chunk(Chunk::Height(number.into())),
+        _ => Frame::Chunk(Chunk::HeightAndPeer(number.into(), u16::MAX >> (reason % 16))),
     }
 }

@@ -232,16 +232,16 @@ fn an_invalid_vote_in_an_open_window_blames_nobody() {
 
 #[test]
 fn only_a_validly_signed_complaint_is_relayed() {
-    let mut script = boot_recovered_node();
-    let (depot, height) = (5, script.ledger.height() + 1);
+    let depot = 5;
     for signer in [LEADER, depot] {
-        let term = script.create_term(LEADER, script.get_quorum());
-        script.send_owner_frame(&Frame::Term(term));
-        let signature =
-            script.fixture.sign(signer, &get_complaint_message(&script.ledger.chain_id(), &term.claim, height));
+        let mut script = boot_recovered_node();
+        let claim = script.renew_term();
+        script.renews_term = false;
+        script.throttle_depot(depot);
+        let height = script.ledger.height() + 1;
+        let signature = script.fixture.sign(signer, &get_complaint_message(&script.ledger.chain_id(), &claim, height));
         script.send_owner_frame(&Frame::Complaint(Complaint { depot, height, signature }));
-        let directive = script.create_directive(Step::Idle { slot_count: 30 });
-        let frames = script.run_plan(script.fixture.sign_directive(directive, script.get_next_start_us()), |_| None);
+        let frames = script.run_step(Step::Idle { slot_count: 30 }, |_| None);
         assert_eq!(frames.iter().any(|frame| matches!(frame, Frame::Complaint(_))), signer == depot);
     }
 }
