@@ -10,17 +10,17 @@ use slotledger_protocol::plan::{Plan, Purpose, Window};
 use slotledger_protocol::ring::get_slot;
 use slotledger_protocol::statement::get_complaint_message;
 use slotledger_protocol::wire::{
-    Abstention, Appeal, BeaconFrame, Chunk, Claim, Complaint, EntryChunk, Frame, ShortHeight, SizeClass,
+    Abstention, Appeal, BeaconFrame, Chunk, Claim, Complaint, EntryChunk, Frame, ShortHeight, SizeClass, Token,
 };
 
 use super::Strategy;
 use crate::context::{Context, Turn};
-use crate::entries::{build_unacknowledged_chunk, create_receipt, sign_entries};
+use crate::entries::{build_unacknowledged_chunk, create_receipt, fill_chunk, sign_entries};
 use leader::GarbageLeader;
 
 /// The number of blocks after which the nodes exchange roles.
 const ROLE_BLOCKS: u64 = 24;
-/// The number of blocks by which a forger overstates its height.
+/// The number of blocks by which the nodes overstate their height.
 const FALSE_LEAD_BLOCKS: u64 = 1 << 20;
 /// The number of open windows that an honest node may use in one plan.
 const OPEN_WINDOW_PICKS: usize = 2;
@@ -30,7 +30,7 @@ enum Role {
     /// Votes, so that it is trusted as a relay and with unsigned batches. It then sends wrong symbols, forged chunks and
     /// a batch that it does not acknowledge.
     Polluter,
-    /// Sends wrong signatures, aggregates and heights, also in other nodes' names.
+    /// Sends wrong signatures and aggregates.
     Forger,
     /// Asks for blocks that it has, and gives false reasons for not voting.
     FalseLaggard,
@@ -82,16 +82,13 @@ fn pollute_frame(context: &mut Context, mut frame: Frame) -> Frame {
     frame
 }
 
-/// Replaces signatures by a valid curve point, which only a pairing can refute, and overstates the height.
+/// Replaces signatures by a valid curve point, which only a pairing can refute.
 fn forge_frame(context: &mut Context, mut frame: Frame) -> Frame {
     let message: [u8; 8] = context.rng().random();
-    let (members, false_height) =
-        (context.node.ledger().committee().members(), context.get_next_height() + FALSE_LEAD_BLOCKS);
     match &mut frame {
         Frame::Vote(vote) => vote.signature = context.sign(&message),
-        Frame::Token(token) => (token.aggregate.signers, token.height) = (members, ShortHeight::new(false_height)),
+        Frame::Token(token) => token.aggregate.signers = context.node.ledger().committee().members(),
         Frame::Term(term) => term.claim.slot = term.claim.slot.wrapping_add(1),
-        Frame::Beacon(beacon) => beacon.height = ShortHeight::new(false_height),
         Frame::Directive(signed) => signed.signature = context.sign(&message),
         Frame::Appeal(appeal) => appeal.signature = context.sign(&message),
         _ => {}
@@ -99,8 +96,12 @@ fn forge_frame(context: &mut Context, mut frame: Frame) -> Frame {
     pollute_frame(context, frame)
 }
 
+fn get_overstated_height(context: &Context) -> ShortHeight {
+    ShortHeight::new(context.get_next_height() + FALSE_LEAD_BLOCKS)
+}
+
 /// Returns a height that rises with the true one, so that the node seems to make progress and is served every time.
-fn get_false_height(context: &Context) -> u64 {
+fn get_understated_height(context: &Context) -> u64 {
     let lag_blocks = [1, 2, 6, 20][context.get_rank() as usize / ROLES.len() % 4];
     context.node.ledger().height().saturating_sub(lag_blocks)
 }
@@ -109,7 +110,7 @@ fn build_false_abstention(context: &mut Context) -> Frame {
     let abstentions = [
         Abstention::NotReady,
         Abstention::Declined,
-        Abstention::Behind(get_false_height(context)),
+        Abstention::Behind(get_understated_height(context)),
         Abstention::StaleRound(u64::MAX),
         Abstention::HasNewer(u16::MAX),
     ];
@@ -138,16 +139,17 @@ fn build_false_complaint(context: &Context, claim: Option<Claim>) -> Option<Fram
     Some(Frame::Complaint(Complaint { depot: context.index, height, signature }))
 }
 
-/// Reports a far greater height in the name of any index, so that more than f nodes seem to be ahead.
+/// Reports a far greater height in the name of an index beyond the ring, which no true report will replace.
 fn send_spoofed_beacon(context: &mut Context, turn: &Turn) {
-    let height = ShortHeight::new(context.get_next_height() + FALSE_LEAD_BLOCKS);
+    let height = get_overstated_height(context);
     let beacon =
         BeaconFrame { slot: get_slot(turn.start_us), is_established: true, height, signature: context.sign(&[]) };
-    send_spoofed_frame(context, turn, &Frame::Beacon(beacon));
+    let first_index = context.node.ledger().committee().node_count().min(MAX_NODE_COUNT - 1);
+    let sender = context.rng().random_range(first_index..MAX_NODE_COUNT) as NodeIndex;
+    send_spoofed_frame(context, turn, sender, &Frame::Beacon(beacon));
 }
 
-fn send_spoofed_frame(context: &mut Context, turn: &Turn, frame: &Frame) {
-    let sender = context.rng().random_range(0..MAX_NODE_COUNT as NodeIndex);
+fn send_spoofed_frame(context: &mut Context, turn: &Turn, sender: NodeIndex, frame: &Frame) {
     context.send_payload(turn, context.seal_frame(turn, sender, frame));
 }
 
@@ -173,13 +175,16 @@ impl Strategy for Garbage {
         Some(frame)
     }
 
-    fn use_turn(&mut self, context: &mut Context, turn: &Turn, frame: Frame) {
+    fn use_turn(&mut self, context: &mut Context, turn: &Turn, mut frame: Frame) {
         if context.is_leading() {
             return context.send_frame(turn, &frame);
         }
         // Nodes accept heights from any sender while their leader has failed.
         if turn.window.is_none() && context.is_leader_silent() {
             return send_spoofed_beacon(context, turn);
+        }
+        if let Frame::Beacon(BeaconFrame { height, .. }) | Frame::Token(Token { height, .. }) = &mut frame {
+            *height = get_overstated_height(context);
         }
         let frame = match (get_role(context), turn.purpose()) {
             (Role::Polluter, Some(Purpose::Chunk { .. }))
@@ -196,11 +201,14 @@ impl Strategy for Garbage {
                     None => return send_false_appeal(context, turn),
                 }
             }
-            (Role::FalseAppellant, Some(Purpose::Chunk { .. })) => Frame::Chunk(Chunk::Entries(EntryChunk {
-                backlog: SizeClass::covering(usize::MAX),
-                ..Default::default()
-            })),
-            (Role::FalseLaggard, Some(Purpose::Chunk { .. })) => Frame::Chunk(Chunk::Height(get_false_height(context))),
+            // A batch that is shorter than the depot's offer makes its complaint plausible.
+            (Role::FalseAppellant, Some(Purpose::Chunk { .. })) => {
+                let chunk = fill_chunk(context, turn, &create_receipt(1), 1, 0, true);
+                Frame::Chunk(Chunk::Entries(EntryChunk { backlog: SizeClass::covering(usize::MAX), ..chunk }))
+            }
+            (Role::FalseLaggard, Some(Purpose::Chunk { .. })) => {
+                Frame::Chunk(Chunk::Height(get_understated_height(context)))
+            }
             (Role::FalseLaggard | Role::FalseAppellant, Some(Purpose::Vote)) => build_false_abstention(context),
             _ => forge_frame(context, frame),
         };
@@ -215,7 +223,8 @@ impl Strategy for Garbage {
             return;
         }
         for &&window in windows.choose_multiple(context.rng(), OPEN_WINDOW_PICKS) {
-            send_spoofed_frame(context, &Turn::from_window(window), &Frame::Chunk(Chunk::Height(0)));
+            let sender = context.rng().random_range(0..MAX_NODE_COUNT as NodeIndex);
+            send_spoofed_frame(context, &Turn::from_window(window), sender, &Frame::Chunk(Chunk::Height(0)));
         }
     }
 
