@@ -45,18 +45,17 @@ fn build_high_round(context: &Context, round: u64) -> Option<PlanVersion> {
     PlanVersion::for_vote(context, &body, build_proposal(&body, round, Justification::None), Poll::default(), receivers)
 }
 
-/// Proposes a batch for every depot with a wrong sum of signatures, which takes one pairing per depot to refute. Only
-/// round 1 transfers the body.
+/// Proposes a batch for every depot with a wrong sum of signatures, which takes one pairing per depot to refute. The
+/// sum differs in each round, since nodes cache verifications.
 fn build_costly_proposal(context: &Context, round: u64) -> Option<PlanVersion> {
     let signers = context.node.ledger().committee().members();
     let batches = Batches::new(signers.iter().map(|depot| Batch { depot, entries: vec![create_receipt(1)] }).collect());
-    let body = Body { batches, signatures: Some(BatchSignatures(Aggregate { signers, signature: context.sign(&[]) })) };
+    let body = Body {
+        batches,
+        signatures: Some(BatchSignatures(Aggregate { signers, signature: context.sign(&round.to_le_bytes()) })),
+    };
     let proposal = build_proposal(&body, round, Justification::None);
-    let mut version = PlanVersion::for_vote(context, &body, proposal, Poll::default(), context.get_honest_nodes())?;
-    if let (Step::Vote { transfer, .. }, 2..) = (&mut version.directive.step, round) {
-        (transfer.has_sources, transfer.origin_count) = (false, 0);
-    }
-    Some(version)
+    PlanVersion::for_vote(context, &body, proposal, Poll::default(), context.get_honest_nodes())
 }
 
 fn build_mutated_plan(context: &mut Context) -> Option<PlanVersion> {
