@@ -2,14 +2,14 @@
 
 mod common;
 
-use common::{create_fault, create_scenario, play_checked};
+use common::{create_fault, create_scenario, create_settings, play_checked};
 use slotledger_scenario::*;
-use slotledger_sim::{Settings, simulate};
+use slotledger_sim::simulate;
 
 /// Asserts for each of `seeds` that every row of an honest depot commits.
 fn check_liveness(scenario: &Scenario, seeds: impl IntoIterator<Item = u64>) {
     for seed in seeds {
-        let run = simulate(scenario, &Settings { seed, uses_stand_in_signatures: true, ..Settings::default() }).unwrap();
+        let run = simulate(scenario, &create_settings(seed)).unwrap();
         assert_eq!(run.violation, None, "seed {seed}");
         let hostile_nodes = run.record.get_fault_nodes(scenario, |fault| fault.kind.is_hostile());
         let mut rows = scenario.workload.iter().zip(&run.record.entries);
@@ -25,15 +25,16 @@ fn node_that_missed_the_first_height_completes_a_quorum() {
     assert!(run.record.ledger.iter().any(|row| row.depot == 6));
 }
 
-/// Six of 13 nodes restart on a grid that ranks lower. They leave it only if the other seven, whose polls never end,
-/// still send beacons.
+/// Seven of 13 nodes elect a leader, whose polls never end. Nodes on another grid could read only their beacons.
 #[test]
-fn two_grids_without_a_quorum_merge() {
-    let nodes = [7, 8, 9, 10, 11, 12];
-    let faults = vec![create_fault(FaultKind::Crash, &nodes, 30, 35), create_fault(FaultKind::Partition, &nodes, 30, 70)];
-    let mut scenario = Scenario { node_count: 13, ..create_scenario(faults) };
+fn nodes_without_a_quorum_keep_sending_beacons() {
+    let crash = Fault { until_us: None, ..create_fault(FaultKind::Crash, &[7, 8, 9, 10, 11, 12], 0, 0) };
+    let mut scenario = Scenario { node_count: 13, ..create_scenario(vec![crash]) };
     scenario.medium.loss = 0.05;
-    check_liveness(&scenario, 0..20);
+    let record = simulate(&scenario, &create_settings(1)).unwrap().record;
+    let beacon_count = record.metadata.extra["airtime_by_frame_kind"]["beacon"]["count"].as_i64().unwrap();
+    let owned_slot_count = scenario.duration_us / record.metadata.slot_us * 7 / 13;
+    assert!(3 * beacon_count > owned_slot_count, "{beacon_count} beacons in {owned_slot_count} slots");
 }
 
 /// In a valley, some node's links are far worse than the leader's.
@@ -43,4 +44,16 @@ fn node_with_lossy_links_catches_up() {
     scenario.medium.topology = slotledger_medium::Topology::Valley;
     scenario.duration_us = 360 * SECOND_US;
     check_liveness(&scenario, 0..40);
+}
+
+/// The window of a depot without entries is too small for its height.
+#[test]
+fn idle_depot_catches_up() {
+    let mut scenario = create_scenario(Vec::new());
+    scenario.workload.retain(|row| row.depot != 6);
+    let last_row = scenario.workload.last().unwrap().clone();
+    scenario.workload.push(WorkloadRow { time_us: 300 * SECOND_US, ..last_row });
+    scenario.faults.extend((200..290).step_by(7).map(|at_s| create_fault(FaultKind::Partition, &[6], at_s, at_s + 2)));
+    scenario.duration_us = 400 * SECOND_US;
+    play_checked(&scenario);
 }

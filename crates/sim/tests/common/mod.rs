@@ -25,9 +25,13 @@ pub fn create_fault(kind: FaultKind, nodes: &[NodeIndex], at_s: i64, until_s: i6
     Fault { at_us: at_s * SECOND_US, until_us: Some(until_s * SECOND_US), kind, nodes }
 }
 
+pub fn create_settings(seed: u64) -> Settings {
+    Settings { seed, uses_stand_in_signatures: true, ..Settings::default() }
+}
+
 /// Plays `scenario` and asserts that its record passes every check.
 pub fn play_checked(scenario: &Scenario) -> Run {
-    let run = simulate(scenario, &Settings { seed: 1, uses_stand_in_signatures: true, ..Settings::default() }).unwrap();
+    let run = simulate(scenario, &create_settings(1)).unwrap();
     assert_eq!(run.violation, None);
     assert_eq!(check_record(scenario, &run.record), [""; 0]);
     run
