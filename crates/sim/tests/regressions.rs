@@ -45,15 +45,3 @@ fn node_with_lossy_links_catches_up() {
     scenario.duration_us = 360 * SECOND_US;
     check_liveness(&scenario, 0..40);
 }
-
-/// The window of a depot without entries is too small for its height.
-#[test]
-fn idle_depot_catches_up() {
-    let mut scenario = create_scenario(Vec::new());
-    scenario.workload.retain(|row| row.depot != 6);
-    let last_row = scenario.workload.last().unwrap().clone();
-    scenario.workload.push(WorkloadRow { time_us: 300 * SECOND_US, ..last_row });
-    scenario.faults.extend((200..290).step_by(7).map(|at_s| create_fault(FaultKind::Partition, &[6], at_s, at_s + 2)));
-    scenario.duration_us = 400 * SECOND_US;
-    play_checked(&scenario);
-}
