@@ -1,7 +1,8 @@
 //! Receives frames: checks that each one is in its sender's window, and passes it to the duty that it concerns.
 
 use slotledger_clock::Beacon;
-use slotledger_crypto::NodeIndex;
+use slotledger_crypto::{NodeIndex, Scheme};
+use slotledger_ledger::Ledger;
 
 use super::Node;
 use super::transmit::MIN_LEAD_US;
@@ -45,10 +46,8 @@ impl Node {
     }
 
     fn handle_beacon(&mut self, sender: NodeIndex, beacon: &BeaconFrame, frame_start_us: i64) {
-        let &BeaconFrame { slot, is_established, signature, .. } = beacon;
-        let (verifier, chain_id) = (Verifier::new(&self.ledger, &self.scheme), self.ledger.chain_id());
-        let verify =
-            || verifier.verify(sender, &get_beacon_message(&chain_id, sender, slot, is_established), &signature);
+        let &BeaconFrame { slot, is_established, .. } = beacon;
+        let verify = || verify_beacon(&self.ledger, &self.scheme, sender, beacon);
         self.clock.handle_beacon(Beacon { sender, slot, is_established }, frame_start_us, verify);
         self.check_grid_generation();
     }
@@ -60,9 +59,12 @@ impl Node {
         if self.ring.get_owner(slot, self.get_ring_size()) != sender {
             self.counters.unscheduled_frames += 1;
             // A node that has missed a depot's admission has the wrong ring, and must still learn that it lags.
+            // Outside its own window only the signature shows who the sender is.
             match frame {
                 Frame::Beacon(beacon)
-                    if beacon.height.is_above(self.ledger.height()) && self.pacemaker.has_failed(self.now_us) =>
+                    if beacon.height.is_above(self.ledger.height())
+                        && self.pacemaker.has_failed(self.now_us)
+                        && verify_beacon(&self.ledger, &self.scheme, sender, &beacon) =>
                 {
                     self.peers.record_height(sender, beacon.height);
                 }
@@ -218,4 +220,9 @@ impl Node {
         self.pick_open_windows();
         self.own_windows.retain(|window| window.start_us >= grid_us + MIN_LEAD_US);
     }
+}
+
+fn verify_beacon(ledger: &Ledger, scheme: &Scheme, sender: NodeIndex, beacon: &BeaconFrame) -> bool {
+    let message = get_beacon_message(&ledger.chain_id(), sender, beacon.slot, beacon.is_established);
+    Verifier::new(ledger, scheme).verify(sender, &message, &beacon.signature)
 }
