@@ -20,4 +20,9 @@ impl ShutdownSignal {
     pub fn is_received(&self) -> bool {
         self.0.load(Ordering::Relaxed)
     }
+
+    /// Replaces an error that follows a signal: a terminal sends Ctrl-C to the nodes too, whose exits are no failure.
+    pub fn attribute_error<T>(&self, result: anyhow::Result<T>) -> anyhow::Result<T> {
+        result.map_err(|error| if self.is_received() { anyhow::anyhow!("interrupted") } else { error })
+    }
 }

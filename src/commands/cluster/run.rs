@@ -62,14 +62,15 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     };
     let style = ProgressStyle::with_template("{bar:30} {pos}/{len} s of channel time, {msg}")?;
     let progress_bar = ProgressBar::new((scenario.duration_us / SECOND_US) as u64).with_style(style);
-    let mut record = play_scenario(&scenario, &directory, &options, |now_us, entries| {
-        ensure!(!shutdown.is_received(), "interrupted; no record was written");
+    let result = play_scenario(&scenario, &directory, &options, |now_us, entries| {
+        ensure!(!shutdown.is_received(), "interrupted");
         let committed_count = entries.iter().filter(|entry| entry.commit_us.is_some()).count();
         progress_bar.set_position((now_us / SECOND_US) as u64);
         progress_bar.set_message(format!("{committed_count} of {} entries committed", entries.len()));
         Ok(())
-    })?;
+    });
     progress_bar.finish_and_clear();
+    let mut record = shutdown.attribute_error(result)?;
     let figures = Figures::compute(&scenario, &record, &limits.selection);
     record.metadata.extra.insert("figures".to_owned(), serde_json::to_value(&figures)?);
     record.write(output_directory)?;

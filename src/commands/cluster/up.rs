@@ -56,7 +56,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     );
     let mut options = ClusterOptions::new(std::env::current_exe()?, arguments.loss, arguments.time_scale);
     options.base_port = arguments.base_port;
-    let mut cluster = Cluster::start(directory, &options)?;
+    let mut cluster = shutdown.attribute_error(Cluster::start(directory, &options))?;
     print_line(format!("{node_count} nodes are listening. Ctrl-C stops them."))?;
     super::print_addresses(&cluster)?;
     loop {

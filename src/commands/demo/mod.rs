@@ -2,6 +2,7 @@
 
 mod progress;
 mod summary;
+mod time_scale;
 
 use std::time::Duration;
 use std::{env, thread};
@@ -12,12 +13,11 @@ use slotledger_ledger::Catalog;
 use slotledger_scenario::{LoadPhase, SECOND_US, Scenario, Skew, WorkloadRow, generate_workload};
 
 use self::progress::Progress;
+use self::time_scale::{choose_time_scale, measure_verification_time};
 use crate::commands::cluster::print_addresses;
 use crate::output::print_line;
 use crate::shutdown::ShutdownSignal;
 
-/// The cores to reserve for one node at time scale 1. See `journal/cluster-runner.md`.
-const CORES_PER_NODE: f64 = 0.05;
 /// The channel time that the nodes get to become ready, and that the last entry gets to commit.
 const PHASE_TIMEOUT_US: i64 = 180 * SECOND_US;
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -37,7 +37,7 @@ pub struct Arguments {
     /// The share of frames that each receiver loses
     #[arg(long, default_value_t = 0.3)]
     loss: f64,
-    /// Channel time per wall time [default: the highest that this machine's cores sustain, at most 1]
+    /// Channel time per wall time [default: the highest that this machine sustains, at most 1]
     #[arg(long, value_name = "SCALE")]
     time_scale: Option<f64>,
     /// The medium's UDP port; node i serves HTTP on PORT + 1 + i. 0 selects free ports
@@ -54,7 +54,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let temporary_directory = tempfile::Builder::new().prefix("slotledger-demo-").tempdir()?;
     let directory = ClusterDirectory::create(temporary_directory.path(), node_count, Catalog::create_sample())?;
     let core_count = thread::available_parallelism()?.get();
-    let time_scale = arguments.time_scale.unwrap_or_else(|| choose_time_scale(core_count, node_count));
+    let time_scale = arguments
+        .time_scale
+        .unwrap_or_else(|| choose_time_scale(core_count, node_count, measure_verification_time(core_count)));
     print_line(format!(
         "Starting {node_count} node processes on a 50 kbit/s channel that loses {:.0}% of frames.",
         loss * 100.0
@@ -65,7 +67,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     ))?;
     let options =
         ClusterOptions { base_port: arguments.base_port, ..ClusterOptions::new(env::current_exe()?, loss, time_scale) };
-    let mut cluster = Cluster::start(directory, &options)?;
+    let mut cluster = shutdown.attribute_error(Cluster::start(directory, &options))?;
     print_addresses(&cluster)?;
 
     let mut progress = Progress::new(&cluster)?;
@@ -93,12 +95,6 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         }
     }
     cluster.stop()
-}
-
-/// Returns the time scale, rounded down to two decimals, at which `node_count` nodes fit on `core_count` cores.
-fn choose_time_scale(core_count: usize, node_count: usize) -> f64 {
-    let time_scale = core_count as f64 / (node_count as f64 * CORES_PER_NODE);
-    ((time_scale * 100.0).floor() / 100.0).clamp(0.01, 1.0)
 }
 
 /// Generates uneven traffic over the sample catalog's items that need no lot.
