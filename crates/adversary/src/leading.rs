@@ -30,6 +30,7 @@ impl PlanVersion {
         let directive = Directive {
             height: context.get_next_height(),
             relays: Vec::new(),
+            helpers: NodeSet::new(),
             copy_count: COPY_COUNT,
             echo_count: 0,
             announce_count: 0,

@@ -3,7 +3,7 @@
 //! Every node that holds the directive computes the same windows. A node without it stays silent, so a lost directive
 //! wastes airtime but causes no collision.
 
-use slotledger_crypto::{MAX_NODE_COUNT, NodeIndex};
+use slotledger_crypto::{MAX_NODE_COUNT, NodeIndex, NodeSet};
 
 use crate::ring::{
     GUARD_US, LEAD_US, MAX_PAYLOAD_BYTES, SLOT_US, WINDOW_TOLERANCE_US, get_airtime_us, get_owner_payload_bytes,
@@ -87,6 +87,7 @@ impl Plan {
         let mut layout = Layout {
             leader: directive.leader,
             relays: &directive.relays,
+            helpers: directive.helpers,
             relay_turn: 0,
             node_count,
             cursor_us: start_us,
@@ -142,6 +143,7 @@ impl Window {
 struct Layout<'a> {
     leader: NodeIndex,
     relays: &'a [NodeIndex],
+    helpers: NodeSet,
     relay_turn: usize,
     node_count: usize,
     cursor_us: i64,
@@ -182,6 +184,10 @@ impl Layout<'_> {
         })
     }
 
+    fn add_helper_windows(&mut self, count: u8, purpose: Purpose, payload_bytes: usize) -> Option<()> {
+        self.helpers.iter().try_for_each(|helper| self.add_windows(count, Some(helper), purpose, payload_bytes))
+    }
+
     /// Moves the cursor to the first time at which a node can react to the frame that ends at `frame_end_us`.
     fn wait_for_reaction(&mut self, frame_end_us: i64) {
         self.cursor_us = self.cursor_us.max(frame_end_us + LEAD_US + 1_000);
@@ -197,7 +203,9 @@ impl Layout<'_> {
         self.add_windows(directive.announce_count.min(1), leader, Purpose::Token, token_bytes)?;
         self.wait_for_reaction(first_copy_end_us);
         self.add_relay_windows(directive.echo_count, Purpose::Directive, directive_bytes)?;
-        self.add_relay_windows(directive.announce_count.saturating_sub(1), Purpose::Token, token_bytes)
+        self.add_helper_windows(1, Purpose::Directive, directive_bytes)?;
+        self.add_relay_windows(directive.announce_count.saturating_sub(1), Purpose::Token, token_bytes)?;
+        self.add_helper_windows(directive.announce_count.min(1), Purpose::Token, token_bytes)
     }
 
     fn add_transfer(&mut self, origin: NodeIndex, transfer: &Transfer) -> Option<()> {
@@ -213,7 +221,9 @@ impl Layout<'_> {
         let early_count = if transfer.has_sources { transfer.relay_count } else { 0 };
         self.add_relay_windows(early_count, Purpose::CodedSymbol, payload_bytes)?;
         self.add_windows(transfer.origin_count, Some(origin), Purpose::CodedSymbol, payload_bytes)?;
-        self.add_relay_windows(transfer.relay_count - early_count, Purpose::CodedSymbol, payload_bytes)
+        self.add_relay_windows(transfer.relay_count - early_count, Purpose::CodedSymbol, payload_bytes)?;
+        let helper_count = if transfer.has_sources { transfer.symbol_count / 2 + 1 } else { transfer.relay_count / 3 };
+        self.add_helper_windows(helper_count, Purpose::CodedSymbol, payload_bytes)
     }
 
     /// Each closing token needs time to react to the one before. That time is spent on repeating the last votes, which

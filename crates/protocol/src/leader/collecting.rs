@@ -67,9 +67,8 @@ impl Collection {
         let demands: Vec<_> =
             depots.iter().map(|depot| (depot, forecasts[usize::from(depot)].mean_bytes as usize)).collect();
         let share_bytes = compute_fair_share(committee, &demands, budget_bytes);
-        let is_busy = |depot: NodeIndex| {
-            forecasts[usize::from(depot)].high_bytes.min(share_bytes) > MAX_CHUNK_BYTES - Signature::BYTES
-        };
+        let is_busy =
+            |depot: NodeIndex| forecasts[usize::from(depot)].high_bytes.min(share_bytes) > MAX_CHUNK_BYTES / 2;
         let signing_depots: NodeSet =
             depots.iter().filter(|&depot| roster.must_sign(depot, is_busy(depot), context.get_height())).collect();
         let laggards = roster.responsive_nodes().difference(&roster.current_nodes());
@@ -86,7 +85,7 @@ impl Collection {
                 (SizeClass::covering(high_bytes).min(SizeClass::nearest(limit_bytes)), mean_bytes)
             };
             // The second smallest window holds a height and a peer.
-            let grant = if laggards.contains(depot) { grant.max(SizeClass::covering(9)) } else { grant };
+            let grant = if laggards.contains(depot) { SizeClass::covering(9) } else { grant };
             (depot, (grant, bytes.min(grant.bytes() as f64)))
         };
         let unsent_grants: BTreeMap<_, _> = depots.iter().map(compute_grant).collect();
@@ -278,6 +277,11 @@ impl Collection {
         channel.get_forwarding_rounds().into_iter().take(round_count).map(size_round).collect()
     }
 
+    /// Returns the peer that each laggard hears best.
+    pub fn get_best_peers(&self) -> BTreeMap<NodeIndex, NodeIndex> {
+        self.inbox.get_best_peers()
+    }
+
     /// Builds the body, and reports to the leader's other parts what the collection showed.
     pub fn finish(
         self,
@@ -298,7 +302,7 @@ impl Collection {
         channel.log_estimates();
         roster.set_responsive_nodes(heard_depots, heard_depots.difference(&laggards));
         serving.set_requests(heights);
-        serving.record_best_peers(self.inbox.get_best_peers());
+
         let body = self.inbox.build_body(context, roster, self.budget_bytes, self.announced_share.bytes());
         let proposed_bytes: BTreeMap<_, _> = body
             .batches
@@ -313,6 +317,8 @@ impl Collection {
         demand.finish_collection(self.started_us);
         tracing::debug!(
             pass_count = self.windows.pass_count(),
+            share_bytes = self.announced_share.bytes(),
+            signing_count = self.inbox.signing_depots().len(),
             depot_count = self.first_grants.len(),
             heard_count = heard_depots.len(),
             batch_count = proposed_bytes.len(),

@@ -5,6 +5,7 @@
 mod channel;
 mod collecting;
 mod demand;
+mod helpers;
 mod polling;
 mod roster;
 mod serving;
@@ -23,6 +24,7 @@ use crate::wire::{Body, Claim, Directive, Frame, MAX_DIRECTIVE_BYTES, NotarizedB
 use channel::Channel;
 use collecting::Collection;
 use demand::{BLOCK_BUDGET_BYTES, Demand};
+use helpers::Helpers;
 use polling::{PollOutcome, Polling};
 use roster::Roster;
 use serving::{Reach, Serving};
@@ -39,7 +41,7 @@ const FEW_NODES: usize = 10;
 const SILENT_WINDOW_COUNT: usize = 13;
 const MAX_DIRECTIVE_REPEATS: u8 = 3;
 /// Serving may use the time by which a block took less than this, per node in the ring.
-const TARGET_BLOCK_US_PER_NODE: i64 = 58_000;
+const TARGET_BLOCK_US_PER_NODE: i64 = 60_000;
 const MAX_ELECTION_PASSES: usize = 4;
 
 /// What the leader may read of its node.
@@ -105,6 +107,9 @@ pub struct Leader {
     roster: Roster,
     demand: Demand,
     serving: Serving,
+    helpers: Helpers,
+    /// Whether the last block took so long that help for single nodes must be cut.
+    is_short_of_time: bool,
 }
 
 impl Leader {
@@ -125,6 +130,8 @@ impl Leader {
             roster: Roster::new(claim.candidate),
             demand: Demand::new(last_commit_us),
             serving: Serving::default(),
+            helpers: Helpers::default(),
+            is_short_of_time: false,
         }
     }
 
@@ -222,20 +229,15 @@ impl Leader {
             Step::Serve { .. } => true,
             _ => false,
         };
-        let mut relays = self.roster.shuffle_relays(context);
-        let mut echo_count = self.channel.get_echo_count(&step, is_for_all);
-        // Helpers echo last, when they are likeliest to have heard the directive.
-        for helper in self.serving.get_helpers(context).difference(&self.roster.get_relay_set()).iter() {
-            relays.insert(usize::from(echo_count).min(relays.len()), helper);
-            echo_count += 1;
-        }
+        let eligible_helpers = self.roster.current_nodes().difference(&context.suspects);
         let directive = Directive {
             leader: self.claim.candidate,
             node_count: context.ledger.committee().node_count() as u16,
             height: context.get_height(),
-            relays,
+            relays: self.roster.shuffle_relays(context),
+            helpers: self.helpers.get_helpers(&eligible_helpers, if self.is_short_of_time { 1 } else { usize::MAX }),
             copy_count: self.channel.get_copy_count(),
-            echo_count,
+            echo_count: self.channel.get_echo_count(&step, is_for_all),
             announce_count,
             step,
         };
@@ -268,9 +270,11 @@ impl Leader {
             polling.record_commit(context, &mut self.roster);
             self.has_news = true;
             self.has_committed = true;
-            self.serving.record_commit(context.ledger.height());
+
             let target_us = TARGET_BLOCK_US_PER_NODE * context.ledger.committee().node_count().max(50) as i64;
-            self.serving.add_credit(target_us - (context.now_us - self.collection_started_us));
+            let block_us = context.now_us - self.collection_started_us;
+            self.serving.add_credit(target_us - block_us);
+            self.is_short_of_time = block_us > target_us * 6 / 5;
         }
         self.height = context.get_height();
         self.stage = Stage::Starting;
@@ -331,6 +335,7 @@ impl Leader {
             self.stage = Stage::Collecting(collection);
             return Some(Step::Collect(collect));
         }
+        self.helpers.record_laggards(&collection.get_best_peers(), self.height, self.channel.is_uneven());
         let body = collection.finish(context, &mut self.roster, &mut self.demand, &mut self.channel, &mut self.serving);
         let is_quorum_lagging =
             self.serving.has_requests() && self.roster.current_nodes().len() < context.ledger.committee().quorum();

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use rand::Rng;
 use rand::seq::{IteratorRandom, SliceRandom};
 use slotledger_crypto::{MAX_NODE_COUNT, NodeIndex, NodeSet};
 
@@ -242,16 +241,10 @@ impl Roster {
         nodes
     }
 
-    /// Returns a node that should have all committed blocks. A relay spares the leader's duty cycle, but a node that
-    /// `has_failed` to decode earlier transfers may hear only the leader.
-    pub fn pick_server(&self, has_failed: bool, context: &mut Context) -> NodeIndex {
-        let uses_leader = has_failed && context.rng.random_bool(0.5);
-        self.get_relay_set()
-            .intersection(&self.current_nodes)
-            .iter()
-            .choose(context.rng)
-            .filter(|_| !uses_leader)
-            .unwrap_or(self.leader)
+    /// Returns a node that should have all committed blocks: the leader, or a relay if `may_be_relay`.
+    pub fn pick_server(&self, may_be_relay: bool, context: &mut Context) -> NodeIndex {
+        let relay = self.get_relay_set().intersection(&self.current_nodes).iter().choose(context.rng);
+        relay.filter(|_| may_be_relay).unwrap_or(self.leader)
     }
 
     pub fn get_relay_set(&self) -> NodeSet {
@@ -311,11 +304,12 @@ impl Roster {
     }
 
     /// Returns whether `depot` must sign its batch. One that `is_busy` cannot fit its entries in a signed chunk, so it
-    /// is forgiven its first offence.
+    /// is forgiven two offences.
     pub fn must_sign(&self, depot: NodeIndex, is_busy: bool, height: u64) -> bool {
         let is_penalized =
-            |offences: &Offences| height <= offences.signs_until_height && (!is_busy || offences.count > 1);
-        self.offences.get(&depot).is_some_and(is_penalized) || self.voter_scores[usize::from(depot)] < MIN_VOTER_SCORE
+            |offences: &Offences| height <= offences.signs_until_height && (!is_busy || offences.count > 2);
+        self.offences.get(&depot).is_some_and(is_penalized)
+            || !is_busy && self.voter_scores[usize::from(depot)] < MIN_VOTER_SCORE
     }
 
     pub fn has_recent_offence(&self, height: u64) -> bool {

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use rand::Rng;
 use slotledger_crypto::{NodeIndex, NodeSet};
 
 use super::Context;
@@ -21,7 +20,7 @@ const CERTIFICATE_SLACK_BYTES: usize = 14;
 const NEAR_BLOCKS: u64 = 3;
 /// The least time that serving earns per block, and the most that it may save up or overdraw. Requests cannot be
 /// checked, so this is what liars can cost.
-const MIN_CREDIT_PER_BLOCK_US: i64 = 700_000;
+const MIN_CREDIT_PER_BLOCK_US: i64 = 1_400_000;
 const MAX_CREDIT_US: i64 = 3_000_000;
 /// The number of recent transfers up to which a node counts as rarely asking.
 const FREE_SERVICE_COUNT: u32 = 2;
@@ -29,16 +28,12 @@ const FREE_SERVICE_COUNT: u32 = 2;
 const MAX_SERVICE_LEAD: u32 = 4;
 /// About the time that a directive with its echoes takes.
 const DIRECTIVE_US: i64 = 200_000;
-/// Among more laggards than this, none gets a segment or a subscription of its own.
-const MAX_HELPED_NODES: usize = 8;
+
 const MAX_TOP_UPS: usize = 2;
 const MAX_FAILURE_SCORE: usize = 4;
-/// A node that falls behind again within a few blocks has links too poor for proposals. It is served each block for
-/// this long, or it would never be up to date when entries are collected.
-const SUBSCRIPTION_BLOCKS: u64 = 24;
-const RELAPSE_BLOCKS: u64 = 6;
+
 /// The most segments between two blocks, if they are short.
-const MAX_SEGMENTS: usize = 3;
+const MAX_SEGMENTS: usize = 2;
 
 /// How much airtime serving may take at this point of the cycle.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -56,11 +51,6 @@ struct Requester {
     /// Rises when the node fails to decode a segment and falls when it succeeds. Its links may be far worse than the
     /// leader's, by which transfers are sized.
     failure_score: usize,
-    /// The peer that the node says it hears best.
-    best_peer: Option<NodeIndex>,
-    /// Until this height, the node gets each block from that peer without asking.
-    subscribed_until_height: u64,
-    last_request_height: u64,
 }
 
 struct Segment {
@@ -110,38 +100,6 @@ impl Serving {
         std::mem::take(&mut self.served_bytes)
     }
 
-    pub fn record_best_peers(&mut self, best_peers: BTreeMap<NodeIndex, NodeIndex>) {
-        best_peers.into_iter().for_each(|(node, peer)| self.requesters.entry(node).or_default().best_peer = Some(peer));
-    }
-
-    /// Returns the peers that subscribed nodes hear best. They should repeat the directives.
-    pub fn get_helpers(&self, context: &Context) -> NodeSet {
-        let subscribed =
-            self.requesters.values().filter(|requester| requester.subscribed_until_height >= context.get_height());
-        let members = context.ledger.committee().members();
-        subscribed
-            .filter_map(|requester| requester.best_peer)
-            .filter(|&peer| members.contains(peer))
-            .take(MAX_SEGMENTS)
-            .collect()
-    }
-
-    /// Notes that the block at `height` has committed, which subscribed nodes probably lack.
-    pub fn record_commit(&mut self, height: u64) {
-        let request_count = self.requests.len();
-        for &node in self.requests.keys().filter(|_| request_count <= MAX_HELPED_NODES) {
-            let requester = self.requesters.entry(node).or_default();
-            let last_height = std::mem::replace(&mut requester.last_request_height, height);
-            if (2..=RELAPSE_BLOCKS).contains(&(height - last_height)) && last_height > 0 || requester.failure_score > 1
-            {
-                requester.subscribed_until_height = height + SUBSCRIPTION_BLOCKS;
-            }
-        }
-        for (&node, _) in self.requesters.iter().filter(|(_, requester)| requester.subscribed_until_height >= height) {
-            self.requests.entry(node).or_insert(height - 1);
-        }
-    }
-
     pub fn add_credit(&mut self, spare_us: i64) {
         self.credit_us = (self.credit_us + spare_us.max(MIN_CREDIT_PER_BLOCK_US)).min(MAX_CREDIT_US);
     }
@@ -165,27 +123,19 @@ impl Serving {
         let (node, height) = self.choose_requester(reach, committed_height)?;
 
         let requester = self.get_requester(node);
-        let group_size = self.requests.values().filter(|&&other| other.abs_diff(height) <= NEAR_BLOCKS).count();
-        let is_weak = group_size <= MAX_HELPED_NODES
-            && (requester.failure_score > 0 || requester.subscribed_until_height >= committed_height);
-        let helper = requester.best_peer.filter(|&peer| is_weak && roster.current_nodes().contains(peer));
+
         let max_bytes = if reach == Reach::Urgent { URGENT_SEGMENT_BYTES } else { SEGMENT_BYTES };
         // A node that keeps failing gets shorter segments with more redundancy, in the same airtime.
         let (object_bytes, block_count) =
             (context.measure_blocks)(height + 1, max_bytes * 3 / (3 + requester.failure_score))?;
         let shape = Transfer::sized_for(object_bytes + CERTIFICATE_SLACK_BYTES + block_count as usize);
         let mut transfer = channel.add_all_symbols(shape, 0.02);
-        let extra_count = (usize::from(shape.symbol_count) * (1 + requester.failure_score) / 3 + 2).min(30) as u8;
-        if is_weak {
-            transfer.origin_count = transfer.origin_count.saturating_add(extra_count);
-        }
-        // A named peer may be a liar's accomplice, so every other try does without it.
-        let helper = helper.filter(|_| requester.failure_score < 2 || context.rng.random_bool(0.5));
-        if helper.is_some() {
-            transfer.relay_count = transfer.relay_count.min(shape.symbol_count / 3);
-        }
-        tracing::debug!(node, height, block_count, ?helper, failure_score = requester.failure_score, "serving");
-        let origin = helper.unwrap_or_else(|| roster.pick_server(is_weak || reach == Reach::Urgent, context));
+        let extra_count = (usize::from(shape.symbol_count) * requester.failure_score / 4).min(20) as u8;
+        transfer.origin_count = transfer.origin_count.saturating_add(extra_count);
+        // A relay as origin spares the leader's duty cycle, but may be hostile.
+        let trusts_relays = requester.failure_score == 0 && reach != Reach::Urgent && context.suspects.is_empty();
+        let origin = roster.pick_server(trusts_relays, context);
+        tracing::debug!(node, height, block_count, origin, requester.failure_score, "serving");
         let mut segment = Segment {
             origin,
             first_height: height + 1,
@@ -194,14 +144,7 @@ impl Serving {
             requesters: NodeSet::new(),
             top_up_count: 0,
         };
-        // Another weak node probably hears another peer, and needs a segment of its own.
-        let shares_helper = |other: &NodeIndex| {
-            helper.is_none()
-                || *other == node
-                || self.get_requester(*other).best_peer.is_none_or(|peer| Some(peer) == helper)
-                || segment_count == 1
-        };
-        segment.requesters = self.find_requesters(&segment).iter().filter(shares_helper).collect();
+        segment.requesters = self.find_requesters(&segment);
         self.charge_requesters(&segment.requesters);
         self.served_bytes += object_bytes;
         self.allowance = (segment_count > 1 && 2 * object_bytes < max_bytes).then_some((reach, segment_count - 1));

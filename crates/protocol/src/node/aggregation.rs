@@ -65,14 +65,25 @@ impl Node {
         }
     }
 
-    pub(super) fn handle_token(&mut self, sender: NodeIndex, Token { statement_tag, aggregate, .. }: Token) {
-        let is_decisive = self.is_decisive(statement_tag, &aggregate);
-        if is_decisive && Phase::of_tag(statement_tag) == Phase::Finalize && !self.peers.suspects().contains(sender) {
+    pub(super) fn handle_token(&mut self, sender: NodeIndex, token: Token) {
+        let Token { statement_tag, aggregate, .. } = token;
+        let may_be_certificate =
+            Phase::of_tag(statement_tag) == Phase::Finalize && self.is_decisive(statement_tag, &aggregate);
+        if may_be_certificate && !self.peers.suspects().contains(sender) {
             self.overhear_certificate(aggregate);
         }
-        let Some(tally) = find_tally(&mut self.height_state, &mut self.election, statement_tag) else { return };
-        tally.add_token(sender, aggregate);
-        if is_decisive && Verifier::new(&self.ledger, &self.scheme).verify_aggregate(tally.message(), &aggregate) {
+        if let Some(tally) = find_tally(&mut self.height_state, &mut self.election, statement_tag) {
+            tally.add_token(sender, aggregate);
+            self.use_if_decisive(&token);
+        }
+    }
+
+    /// A decisive token proves itself, so it is used whoever sent it.
+    pub(super) fn use_if_decisive(&mut self, &Token { statement_tag, aggregate, .. }: &Token) {
+        if self.is_decisive(statement_tag, &aggregate)
+            && let Some(tally) = find_tally(&mut self.height_state, &mut self.election, statement_tag)
+            && Verifier::new(&self.ledger, &self.scheme).verify_aggregate(tally.message(), &aggregate)
+        {
             self.apply_decision(statement_tag, aggregate);
         }
     }

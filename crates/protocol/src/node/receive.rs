@@ -105,6 +105,7 @@ impl Node {
         match (window.filter(|window| window.accepts(&frame)), frame) {
             (Some(window), frame) => self.handle_planned_frame(sender, frame, window),
             (None, Frame::Term(term)) => self.handle_term(term),
+            (None, Frame::Token(token)) if self.pacemaker.has_failed(self.now_us) => self.use_if_decisive(&token),
             (None, frame) => {
                 self.counters.unscheduled_frames += 1;
                 // This node has probably missed a directive of a leader that is alive.

@@ -44,6 +44,9 @@ pub struct Directive {
     pub height: u64,
     /// The nodes that take the helping windows in turn.
     pub relays: Vec<NodeIndex>,
+    /// The nodes that each repeat the directive and send a share of every new object, for neighbours with poor links.
+    #[serde(with = "node_set")]
+    pub helpers: NodeSet,
     /// How often the leader transmits this directive.
     pub copy_count: u8,
     /// How often relays repeat it.

@@ -143,7 +143,10 @@ impl Inbox {
     }
 
     pub fn get_best_peers(&self) -> BTreeMap<NodeIndex, NodeIndex> {
-        self.depots.iter().filter_map(|(&depot, inbox)| Some((depot, inbox.best_peer?))).collect()
+        self.depots
+            .iter()
+            .filter_map(|(&depot, inbox)| Some((depot, inbox.reported_height.and(inbox.best_peer)?)))
+            .collect()
     }
 
     pub fn get_reported_heights(&self) -> BTreeMap<NodeIndex, u64> {

@@ -142,6 +142,7 @@ impl Script {
             node_count: self.ledger.committee().node_count() as u16,
             height: self.ledger.height() + 1,
             relays: vec![LEADER + 1, NODE],
+            helpers: NodeSet::new(),
             copy_count: 1,
             echo_count: 0,
             announce_count: 0,

@@ -1,0 +1,66 @@
+//! Finds helpers for nodes whose links are too poor for the relays to reach, as at the end of a valley (rule D4).
+//!
+//! A node that keeps lagging names the peer that it hears best. That peer then repeats each directive and sends
+//! enough symbols of each transfer for its neighbours to decode it.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use slotledger_crypto::{NodeIndex, NodeSet};
+
+const MAX_HELPERS: usize = 3;
+/// More laggards than this have returned from an outage, or lie.
+const MAX_HELPED_NODES: usize = 12;
+/// A node gets a helper when it lags in this many collections that are at most `MEMORY_BLOCKS` apart.
+const LAG_COUNT_THRESHOLD: u32 = 2;
+const MEMORY_BLOCKS: u64 = 20;
+/// How long a helper serves. On an even channel the node has probably only been away, so it is brief.
+const UNEVEN_SERVICE_BLOCKS: u64 = 150;
+const EVEN_SERVICE_BLOCKS: u64 = 3;
+/// A node that still lags this long after it got a helper gets the peer that it names then.
+const TRIAL_BLOCKS: u64 = 3;
+
+struct Assignment {
+    node: NodeIndex,
+    helper: NodeIndex,
+    since_height: u64,
+    until_height: u64,
+}
+
+#[derive(Default)]
+pub struct Helpers {
+    /// For each node, the number of collections in which it lagged, and the height of the last.
+    lag_counts: BTreeMap<NodeIndex, (u32, u64)>,
+    /// Oldest first.
+    assignments: VecDeque<Assignment>,
+}
+
+impl Helpers {
+    /// Records the peers that the laggards of the collection at `height` named.
+    pub fn record_laggards(&mut self, best_peers: &BTreeMap<NodeIndex, NodeIndex>, height: u64, is_uneven: bool) {
+        self.assignments.retain(|assignment| height <= assignment.until_height);
+        for (&node, &helper) in best_peers.iter().filter(|_| best_peers.len() <= MAX_HELPED_NODES) {
+            let (count, last_height) = self.lag_counts.entry(node).or_default();
+            *count = if height <= *last_height + MEMORY_BLOCKS { count.saturating_add(1) } else { 1 };
+            *last_height = height;
+            // One new helper at a time, since it may serve several nodes.
+            let is_on_trial = self.assignments.iter().any(|assignment| {
+                assignment.since_height == height
+                    || assignment.node == node && height < assignment.since_height + TRIAL_BLOCKS
+            });
+            if *count >= LAG_COUNT_THRESHOLD && !is_on_trial {
+                self.assignments.retain(|assignment| assignment.node != node);
+                if self.assignments.len() == MAX_HELPERS {
+                    self.assignments.pop_front();
+                }
+                let until_height = height + if is_uneven { UNEVEN_SERVICE_BLOCKS } else { EVEN_SERVICE_BLOCKS };
+                self.assignments.push_back(Assignment { node, helper, since_height: height, until_height });
+            }
+        }
+    }
+
+    /// Returns up to `max_count` helpers among `eligible_nodes`.
+    pub fn get_helpers(&self, eligible_nodes: &NodeSet, max_count: usize) -> NodeSet {
+        let helpers = self.assignments.iter().rev().map(|assignment| assignment.helper);
+        helpers.filter(|&helper| eligible_nodes.contains(helper)).take(max_count).collect()
+    }
+}
