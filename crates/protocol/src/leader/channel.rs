@@ -16,6 +16,9 @@ const HIGH_COMMON_LOSS: f64 = 0.13;
 const LOW_COMMON_LOSS: f64 = 0.03;
 /// The fraction of windows that relays fail to forward although each receiver loses frames independently.
 const FORWARDING_RESIDUAL: f64 = 0.012;
+/// The weight of a window in one link's estimate, and the excess over the mean at which a link is poor.
+const LINK_WEIGHT: f64 = 0.12;
+const POOR_LINK_MARGIN: f64 = 0.3;
 const REPORT_INTERVAL_BLOCKS: u64 = 10;
 /// The margin for the error of the loss estimate, to which a transfer's success is very sensitive.
 const LOSS_MARGIN: f64 = 0.02;
@@ -24,16 +27,20 @@ const MAX_SYMBOL_FACTOR: f64 = 3.0;
 
 /// What became of the first windows of the depots that answered in one collection.
 pub struct PassSummary {
-    pub window_count: usize,
-    /// The windows that the leader did not hear itself.
-    pub missed_count: usize,
+    pub depots: NodeSet,
+    /// The depots that the leader did not hear itself.
+    pub missed_depots: NodeSet,
     /// Those of them that no relay supplied, if relays were asked.
     pub unforwarded_count: Option<usize>,
 }
 
 pub struct Channel {
-    /// The fraction of frames that the leader does not receive.
+    /// The loss by which redundancy is sized.
     loss: f64,
+    /// The fraction of frames that the leader does not receive, from all nodes and from each.
+    mean_loss: f64,
+    link_losses: BTreeMap<NodeIndex, f64>,
+    has_poor_links: bool,
     /// The fraction of short frames that reach no relay either, because they collided or their directive was missed.
     unforwarded: f64,
     /// The fraction of source symbols that reach no relay.
@@ -49,6 +56,9 @@ impl Default for Channel {
     fn default() -> Self {
         Self {
             loss: 0.3,
+            mean_loss: 0.3,
+            link_losses: BTreeMap::new(),
+            has_poor_links: false,
             unforwarded: 0.0,
             source_loss: 0.03,
             sample_count: 40.0,
@@ -60,11 +70,20 @@ impl Default for Channel {
 
 impl Channel {
     pub fn record_collection(&mut self, summary: &PassSummary) {
-        let window_count = summary.window_count as f64;
+        let window_count = summary.depots.len() as f64;
         let update = |estimate: f64, count: usize| {
             (estimate * self.sample_count + count as f64) / (self.sample_count + window_count)
         };
-        self.loss = update(self.loss, summary.missed_count).clamp(0.05, MAX_LOSS);
+        self.mean_loss = update(self.mean_loss, summary.missed_depots.len());
+        for depot in summary.depots.iter() {
+            let link_loss = self.link_losses.entry(depot).or_insert(self.mean_loss);
+            *link_loss += LINK_WEIGHT * (f64::from(summary.missed_depots.contains(depot)) - *link_loss);
+        }
+        let poor_link_count =
+            self.link_losses.values().filter(|&&link_loss| link_loss > self.mean_loss + POOR_LINK_MARGIN).count();
+        self.has_poor_links = 20 * poor_link_count > self.link_losses.len() + 20;
+        // A leader in the middle of a valley hears better than the nodes at its ends do.
+        self.loss = if self.has_poor_links { MAX_LOSS } else { self.mean_loss.clamp(0.05, MAX_LOSS) };
         // Without forwarding there is no evidence, so the estimate decays until forwarding is tried again.
         self.unforwarded =
             summary.unforwarded_count.map_or(self.unforwarded * 0.985, |count| update(self.unforwarded, count));
@@ -113,7 +132,7 @@ impl Channel {
     }
 
     pub fn is_uneven(&self) -> bool {
-        self.count_extra_relays() > 0
+        self.has_poor_links || self.count_extra_relays() > 0
     }
 
     /// Returns the relay windows to add where links are uneven.

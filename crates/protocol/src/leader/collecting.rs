@@ -30,6 +30,8 @@ const MAX_PASSES: usize = 5;
 /// After this long per node in the ring, each pass tolerates `LATE_MISSING_FRACTION` more missing entries.
 const TIME_LIMIT_PER_NODE_US: i64 = 24_000;
 const LATE_MISSING_FRACTION: f64 = 0.01;
+/// The time before its deadline that the leader keeps for the polls, per node in the ring.
+const POLL_RESERVE_PER_NODE_US: i64 = 35_000;
 /// The largest forward frame of which two fit in a slot.
 const MAX_FORWARD_BYTES: usize = 252;
 const MAX_FORWARD_FRAMES: f64 = 7.0;
@@ -57,7 +59,7 @@ pub struct Collection {
 }
 
 impl Collection {
-    pub fn new(number: u8, budget_bytes: usize, context: &Context, roster: &Roster, demand: &mut Demand) -> Self {
+    pub fn new(number: u8, budget_bytes: usize, context: &Context, roster: &Roster, demand: &Demand) -> Self {
         let committee = context.ledger.committee();
         let depots = match number % ROLL_CALL_PERIOD {
             1 => committee.members(),
@@ -97,7 +99,7 @@ impl Collection {
             max_missing_fraction: if is_overdue { 0.0 } else { MAX_MISSING_FRACTION },
             budget_bytes,
             share_bytes,
-            announced_share: SizeClass::nearest(demand.announce_share(share_bytes)),
+            announced_share: SizeClass::nearest(demand.announced_share_bytes()),
             false_claimants: demand.get_false_claimants(),
             forecasts,
             first_grants: unsent_grants.iter().map(|(&depot, &(grant, _))| (depot, grant)).collect(),
@@ -203,7 +205,8 @@ impl Collection {
     fn plan_repair(&mut self, context: &Context, roster: &Roster) -> bool {
         let (committee, pass_count) = (context.ledger.committee(), self.windows.pass_count());
         let time_limit_us = TIME_LIMIT_PER_NODE_US * committee.node_count().max(50) as i64;
-        if pass_count >= MAX_PASSES {
+        let is_out_of_time = context.time_left_us < POLL_RESERVE_PER_NODE_US * committee.node_count() as i64;
+        if pass_count >= MAX_PASSES || pass_count >= 2 && is_out_of_time {
             return false;
         }
         if pass_count >= 2 && context.now_us - self.started_us > time_limit_us {
@@ -303,7 +306,9 @@ impl Collection {
         roster.set_responsive_nodes(heard_depots, heard_depots.difference(&laggards));
         serving.set_requests(heights);
 
-        let body = self.inbox.build_body(context, roster, self.budget_bytes, self.announced_share.bytes());
+        let share_bytes =
+            compute_fair_share(context.ledger.committee(), &self.inbox.get_received_bytes(), self.budget_bytes);
+        let body = self.inbox.build_body(context, roster, share_bytes, self.announced_share.bytes());
         let proposed_bytes: BTreeMap<_, _> = body
             .batches
             .depots
@@ -314,6 +319,11 @@ impl Collection {
         for (depot, queued_bytes) in self.inbox.get_demands() {
             demand.record_depot(depot, queued_bytes, proposed_bytes.get(&depot).copied().unwrap_or(0), self.started_us);
         }
+        // What the depots have queued decides the share, since the grants may have kept the block short of full.
+        let fair_share_bytes =
+            compute_fair_share(context.ledger.committee(), &self.inbox.get_demands(), self.budget_bytes);
+        let is_full = 10 * proposed_bytes.values().sum::<usize>() >= 7 * self.budget_bytes;
+        demand.record_share(if is_full { fair_share_bytes } else { self.budget_bytes }, is_full);
         demand.finish_collection(self.started_us);
         tracing::debug!(
             pass_count = self.windows.pass_count(),

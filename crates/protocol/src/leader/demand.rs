@@ -55,10 +55,16 @@ impl Demand {
         });
     }
 
-    /// Returns the share to announce. It rises slowly, since depots fill their queues in proportion to it.
-    pub fn announce_share(&mut self, share_bytes: usize) -> usize {
-        self.announced_share_bytes = share_bytes.min(self.announced_share_bytes * 5 / 4 + 5);
+    /// Returns the share by which depots size their queues.
+    pub fn announced_share_bytes(&self) -> usize {
         self.announced_share_bytes
+    }
+
+    /// Records a proposal's fair share. After a full block the announced share rises only gradually,
+    /// since all busy depots would fill their queues at once.
+    pub fn record_share(&mut self, share_bytes: usize, is_block_full: bool) {
+        let growth_percent = if is_block_full { 120 } else { 250 };
+        self.announced_share_bytes = (self.announced_share_bytes * growth_percent / 100 + 5).min(share_bytes);
     }
 
     /// Returns the depots whose claims of a backlog have lately been empty.

@@ -50,6 +50,8 @@ pub struct Context<'a> {
     pub scheme: &'a Scheme,
     pub rng: &'a mut ChaCha8Rng,
     pub now_us: i64,
+    /// The time left until the followers give up on the leader.
+    pub time_left_us: i64,
     pub is_elected: bool,
     pub heard_nodes: NodeSet,
     pub suspects: NodeSet,
@@ -266,6 +268,7 @@ impl Leader {
     }
 
     fn start_height(&mut self, context: &mut Context) {
+        let mut has_time_to_serve = true;
         if let Stage::Polling(polling) = &self.stage {
             polling.record_commit(context, &mut self.roster);
             self.has_news = true;
@@ -275,11 +278,14 @@ impl Leader {
             let block_us = context.now_us - self.collection_started_us;
             self.serving.add_credit(target_us - block_us);
             self.is_short_of_time = block_us > target_us * 6 / 5;
+            has_time_to_serve = context.time_left_us > block_us;
         }
         self.height = context.get_height();
         self.stage = Stage::Starting;
         self.roster.renew_relays(context);
-        self.serving.allow(Reach::Limited);
+        if has_time_to_serve {
+            self.serving.allow(Reach::Limited);
+        }
     }
 
     fn plan_work(&mut self, context: &mut Context) -> Step {
@@ -325,7 +331,7 @@ impl Leader {
             budget_bytes,
             context,
             &self.roster,
-            &mut self.demand,
+            &self.demand,
         )));
         None
     }

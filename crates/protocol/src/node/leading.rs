@@ -67,6 +67,7 @@ impl Node {
             scheme: &self.scheme,
             rng: &mut rng,
             now_us: self.now_us,
+            time_left_us: self.pacemaker.get_deadline_us() - self.now_us,
             is_elected,
             heard_nodes: self.get_heard_nodes(self.now_us),
             suspects: self.peers.suspects(),

@@ -6,7 +6,7 @@ use slotledger_crypto::{Aggregate, NodeIndex, NodeSet, Signature};
 use slotledger_ledger::{Batch, EncodedEntry};
 
 use crate::leader::Context;
-use crate::leader::demand::compute_fair_share;
+
 use crate::leader::roster::Roster;
 use crate::queue::{count_entry_bytes, take_fitting};
 use crate::tally::Verifier;
@@ -132,6 +132,10 @@ impl Inbox {
         self.depots.get(&depot).is_some_and(|inbox| inbox.count_bytes() > 0)
     }
 
+    pub fn get_received_bytes(&self) -> Vec<(NodeIndex, usize)> {
+        self.depots.iter().map(|(&depot, inbox)| (depot, inbox.count_bytes())).collect()
+    }
+
     pub fn count_received_bytes(&self) -> usize {
         self.depots.values().map(DepotInbox::count_bytes).sum()
     }
@@ -226,12 +230,11 @@ impl Inbox {
         &self,
         context: &Context,
         roster: &Roster,
-        budget_bytes: usize,
+        share_bytes: usize,
         announced_share_bytes: usize,
     ) -> Body {
         let committee = context.ledger.committee();
-        let received: Vec<_> = self.depots.iter().map(|(&depot, inbox)| (depot, inbox.count_bytes())).collect();
-        let share_bytes = compute_fair_share(committee, &received, budget_bytes);
+
         let choose = |depot| {
             let weight = usize::from(committee.get_weight(depot));
             self.choose_batch(

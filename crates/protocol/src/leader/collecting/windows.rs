@@ -183,8 +183,8 @@ impl Windows {
         };
         let missed = || windows().filter(|(_, window)| window.reception != Reception::Direct);
         PassSummary {
-            window_count: windows().count(),
-            missed_count: missed().count(),
+            depots: windows().map(|(_, window)| window.depot).collect(),
+            missed_depots: missed().map(|(_, window)| window.depot).collect(),
             unforwarded_count: (self.request_count > 0)
                 .then(|| missed().filter(|(_, window)| window.reception != Reception::Forwarded).count()),
         }
