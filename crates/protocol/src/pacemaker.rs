@@ -160,8 +160,8 @@ impl Pacemaker {
     pub fn record_commit(&mut self, now_us: i64, entry_bytes: usize) {
         self.record_proposal(entry_bytes);
         let work_us = if entry_bytes == 0 { EMPTY_BLOCK_ALLOWANCE_US } else { 0 };
-        let earned_us =
-            (self.get_base_allowance_us() + work_us) * (5 + self.stress) / 4 + self.body_allowance_us * self.stress / 4;
+        let earned_us = (self.get_base_allowance_us() + work_us) * (11 + 2 * self.stress) / 8
+            + self.body_allowance_us * self.stress / 4;
         let earliest_us = self.deadline_us.max(now_us - self.get_base_allowance_us() / 2);
         self.deadline_us = (earliest_us + earned_us).min(now_us + self.get_max_allowance_us());
         self.body_allowance_us = 0;

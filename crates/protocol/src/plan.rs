@@ -26,6 +26,8 @@ const SHORT_PASS_VOTERS: usize = 24;
 /// The leader repeats its list of missed windows during the time that relays need to react to the first copies.
 const MISSED_COPY_COUNT: u8 = 4;
 
+const EARLY_RELAY_SYMBOLS: u8 = 4;
+
 /// What a window is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Purpose {
@@ -217,8 +219,9 @@ impl Layout<'_> {
         if transfer.has_sources && transfer.relay_count > 0 && transfer.symbol_count <= 2 {
             self.wait_for_reaction(self.cursor_us);
         }
-        // Relays go first after the sources, so that their bitmaps tell the origin which sources reached none of them.
-        let early_count = if transfer.has_sources { transfer.relay_count } else { 0 };
+        // A few relays go first, so that their bitmaps tell the origin which sources reached none of them. The origin's
+        // symbols then let more relays decode, after which their combinations lack nothing.
+        let early_count = if transfer.has_sources { transfer.relay_count.min(EARLY_RELAY_SYMBOLS) } else { 0 };
         self.add_relay_windows(early_count, Purpose::CodedSymbol, payload_bytes)?;
         self.add_windows(transfer.origin_count, Some(origin), Purpose::CodedSymbol, payload_bytes)?;
         self.add_relay_windows(transfer.relay_count - early_count, Purpose::CodedSymbol, payload_bytes)?;

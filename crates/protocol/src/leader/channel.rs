@@ -21,7 +21,7 @@ const LINK_WEIGHT: f64 = 0.12;
 const POOR_LINK_MARGIN: f64 = 0.3;
 const REPORT_INTERVAL_BLOCKS: u64 = 10;
 /// The margin for the error of the loss estimate, to which a transfer's success is very sensitive.
-const LOSS_MARGIN: f64 = 0.02;
+const LOSS_MARGIN: f64 = 0.01;
 /// The most by which observed decoding failures multiply the coded symbols.
 const MAX_SYMBOL_FACTOR: f64 = 3.0;
 
@@ -185,7 +185,7 @@ impl Channel {
         let is_few = voters.len() <= if self.has_common_loss() { 40 } else { 6 };
         let repeat_count =
             1 + u8::from(is_retry && is_few) + u8::from(is_retry && self.has_common_loss() && voters.len() <= 10);
-        let token_count = count_tries(self.loss, if needs_all && !is_few { 0.01 } else { 0.09 }).clamp(2, 5)
+        let token_count = count_tries(self.loss, if needs_all && !is_few { 0.025 } else { 0.09 }).clamp(2, 5)
             + self.count_extra_relays() / 2
             + u8::from(self.has_common_loss());
         Poll { voters, repeat_count, open_count: 0, token_count }
@@ -202,12 +202,12 @@ impl Channel {
         self.add_coded_symbols(Transfer { has_sources: true, ..transfer }, total_count - source_count)
     }
 
-    /// Adds `count` coded symbols, or more where links are uneven. Relays cannot supply a source that all of them
-    /// missed, so under common loss the origin sends them.
+    /// Adds `count` coded symbols, or more where links are uneven. Relays cannot supply a source that nearly all of
+    /// them missed, so the origin sends some, and under common loss most.
     pub fn add_coded_symbols(&self, transfer: Transfer, count: usize) -> Transfer {
         let count = ((count as f64 * self.symbol_factor) as usize).min(count.max(48));
         let origin_count =
-            ((count as f64 * self.source_loss * 5.0) as usize).clamp(usize::from(!transfer.has_sources), count);
+            ((count as f64 * self.source_loss * 5.0) as usize).max(if transfer.has_sources { 2 } else { 1 }).min(count);
         // A few symbols of relays are needed to see the source loss fall.
         let count = if transfer.has_sources { count.max(origin_count + 3) } else { count };
         Transfer { origin_count: origin_count as u8, relay_count: (count - origin_count) as u8, ..transfer }

@@ -32,6 +32,8 @@ const TIME_LIMIT_PER_NODE_US: i64 = 24_000;
 const LATE_MISSING_FRACTION: f64 = 0.01;
 /// The time before its deadline that the leader keeps for the polls, per node in the ring.
 const POLL_RESERVE_PER_NODE_US: i64 = 35_000;
+/// About the room that test chunks take in a forward frame.
+const TEST_BYTES: usize = 10;
 /// The largest forward frame of which two fit in a slot.
 const MAX_FORWARD_BYTES: usize = 252;
 const MAX_FORWARD_FRAMES: f64 = 7.0;
@@ -65,7 +67,11 @@ impl Collection {
             1 => committee.members(),
             _ => context.heard_nodes.union(&roster.responsive_nodes()).intersection(&committee.members()),
         };
-        let forecasts = demand.forecast_depots(committee.node_count(), context.now_us);
+        let mut forecasts = demand.forecast_depots(committee.node_count(), context.now_us);
+        // A laggard sends only its height and a peer, which the second smallest window holds.
+        for laggard in roster.responsive_nodes().difference(&roster.current_nodes()).intersection(&depots).iter() {
+            forecasts[usize::from(laggard)] = Forecast { mean_bytes: 0.0, high_bytes: 9 };
+        }
         let demands: Vec<_> =
             depots.iter().map(|depot| (depot, forecasts[usize::from(depot)].mean_bytes as usize)).collect();
         let share_bytes = compute_fair_share(committee, &demands, budget_bytes);
@@ -73,7 +79,6 @@ impl Collection {
             |depot: NodeIndex| forecasts[usize::from(depot)].high_bytes.min(share_bytes) > MAX_CHUNK_BYTES / 2;
         let signing_depots: NodeSet =
             depots.iter().filter(|&depot| roster.must_sign(depot, is_busy(depot), context.get_height())).collect();
-        let laggards = roster.responsive_nodes().difference(&roster.current_nodes());
         let compute_grant = |depot: NodeIndex| {
             let limit_bytes = share_bytes * usize::from(committee.get_weight(depot));
             let Forecast { mean_bytes, high_bytes } = forecasts[usize::from(depot)];
@@ -81,13 +86,11 @@ impl Collection {
                 let grant_bytes = (Signature::BYTES + high_bytes.min(limit_bytes)).min(MAX_CHUNK_BYTES);
                 (SizeClass::covering(grant_bytes), mean_bytes + Signature::BYTES as f64)
             } else if signing_depots.contains(depot) {
-                // The smallest window that holds a height.
-                (SizeClass::covering(1), 0.0)
+                (SizeClass::covering(high_bytes.clamp(1, 9)), 0.0)
             } else {
                 (SizeClass::covering(high_bytes).min(SizeClass::nearest(limit_bytes)), mean_bytes)
             };
-            // The second smallest window holds a height and a peer.
-            let grant = if laggards.contains(depot) { SizeClass::covering(9) } else { grant };
+
             (depot, (grant, bytes.min(grant.bytes() as f64)))
         };
         let unsent_grants: BTreeMap<_, _> = depots.iter().map(compute_grant).collect();
@@ -264,7 +267,7 @@ impl Collection {
             grants().chain([self.windows.count_gap_bytes()]).max().unwrap_or(0).min(MAX_CHUNK_BYTES) + 4;
         let window_count = grants().map(|bytes| bytes.div_ceil(MAX_CHUNK_BYTES).max(1)).sum::<usize>() as f64;
         let size_round = |(missed_fraction, copy_count): (f64, u8)| {
-            let header_bytes = (FRAME_OVERHEAD_BYTES + 3) as f64 + window_count * missed_fraction * 1.3;
+            let header_bytes = (FRAME_OVERHEAD_BYTES + 3 + TEST_BYTES) as f64 + window_count * missed_fraction * 1.3;
             let mean_bytes =
                 ((expected_bytes + window_count) * missed_fraction + self.windows.count_gap_bytes() as f64) * 0.75;
             let content_bytes = (mean_bytes + 2.0 * mean_bytes.sqrt()).max(largest_bytes as f64);
@@ -319,11 +322,13 @@ impl Collection {
         for (depot, queued_bytes) in self.inbox.get_demands() {
             demand.record_depot(depot, queued_bytes, proposed_bytes.get(&depot).copied().unwrap_or(0), self.started_us);
         }
-        // What the depots have queued decides the share, since the grants may have kept the block short of full.
-        let fair_share_bytes =
-            compute_fair_share(context.ledger.committee(), &self.inbox.get_demands(), self.budget_bytes);
-        let is_full = 10 * proposed_bytes.values().sum::<usize>() >= 7 * self.budget_bytes;
-        demand.record_share(if is_full { fair_share_bytes } else { self.budget_bytes }, is_full);
+        // Room that went unused, because claims were false or grants too small, raises the share again.
+        let unused_bytes = self.budget_bytes.saturating_sub(proposed_bytes.values().sum());
+        demand.record_share(compute_fair_share(
+            context.ledger.committee(),
+            &self.inbox.get_demands(),
+            self.budget_bytes + unused_bytes,
+        ));
         demand.finish_collection(self.started_us);
         tracing::debug!(
             pass_count = self.windows.pass_count(),

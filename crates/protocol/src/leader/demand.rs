@@ -3,7 +3,7 @@
 use slotledger_crypto::{MAX_NODE_COUNT, NodeIndex, NodeSet};
 use slotledger_ledger::{Block, Committee};
 
-use crate::queue::count_entry_bytes;
+use crate::queue::{count_block_bytes, count_entry_bytes};
 
 /// The bytes of entries in a full block. More would raise capacity, but under spam it lengthens every depot's
 /// wait past three rotations. See `journal/block-budget.md`.
@@ -50,6 +50,10 @@ impl Demand {
 
     /// Takes the last block before the leader's term as a first estimate.
     pub fn assume_rates(&mut self, block: &Block) {
+        if 2 * count_block_bytes(block) > BLOCK_BUDGET_BYTES {
+            self.announced_share_bytes =
+                block.batches.iter().map(|batch| count_entry_bytes(&batch.entries)).max().unwrap_or(0);
+        }
         block.batches.iter().for_each(|batch| {
             self.rates[usize::from(batch.depot)] = count_entry_bytes(&batch.entries) as f64 / TYPICAL_BLOCK_S
         });
@@ -62,9 +66,8 @@ impl Demand {
 
     /// Records a proposal's fair share. After a full block the announced share rises only gradually,
     /// since all busy depots would fill their queues at once.
-    pub fn record_share(&mut self, share_bytes: usize, is_block_full: bool) {
-        let growth_percent = if is_block_full { 120 } else { 250 };
-        self.announced_share_bytes = (self.announced_share_bytes * growth_percent / 100 + 5).min(share_bytes);
+    pub fn record_share(&mut self, share_bytes: usize) {
+        self.announced_share_bytes = (self.announced_share_bytes * 3 / 2 + 10).min(share_bytes).min(BLOCK_BUDGET_BYTES);
     }
 
     /// Returns the depots whose claims of a backlog have lately been empty.

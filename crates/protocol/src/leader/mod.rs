@@ -42,6 +42,8 @@ const SILENT_WINDOW_COUNT: usize = 13;
 const MAX_DIRECTIVE_REPEATS: u8 = 3;
 /// Serving may use the time by which a block took less than this, per node in the ring.
 const TARGET_BLOCK_US_PER_NODE: i64 = 60_000;
+/// An election that came this close to a quorum has shown who votes.
+const SPARE_ENDORSERS: usize = 6;
 const MAX_ELECTION_PASSES: usize = 4;
 
 /// What the leader may read of its node.
@@ -252,7 +254,9 @@ impl Leader {
         let claim_slot = self.claim.slot;
         self.roster.start_term(if pass_count == 0 { context.heard_nodes } else { endorsers }, context);
         if context.is_elected {
-            self.roster.score_endorsers(&endorsers);
+            if endorsers.len() + SPARE_ENDORSERS >= context.ledger.committee().quorum() {
+                self.roster.score_endorsers(&endorsers);
+            }
             context.last_block.inspect(|block| self.demand.assume_rates(block));
             (self.stage, self.has_news) = (Stage::Starting, true);
             return Some(Step::Elect { claim_slot, poll: Poll::default() });

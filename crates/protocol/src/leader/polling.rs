@@ -286,10 +286,10 @@ impl Polling {
             self.shape
         } else if self.pass_count == 1 && self.holders.len() > 1 {
             channel.add_coded_symbols(self.shape, 2 + symbol_count / 6)
-        } else if self.pass_count <= 2 {
+        } else if self.pass_count == 1 {
             channel.add_coded_symbols(self.shape, 2 + symbol_count)
         } else {
-            channel.add_all_symbols(self.shape, 0.1)
+            channel.add_all_symbols(self.shape, 0.05)
         };
         self.invited = voters;
         self.pass_count += 1;
@@ -309,8 +309,11 @@ impl Polling {
         let target_count =
             (needed_count as f64 / (1.0 - channel.get_common_loss())) as usize + SPARE_VOTERS * (1 + self.pass_count);
         // A relay that does not vote is probably hostile, and only an invitation shows that.
-        let fixed_voters =
-            if needs_owners && self.pass_count == 0 { owners.union(&roster.get_relay_set()) } else { owners };
+        let fixed_voters = if needs_owners && self.pass_count == 0 {
+            owners.union(&roster.get_relays_to_test(context.get_height()))
+        } else {
+            owners
+        };
         let others = roster.pick_voters(
             &uncounted.difference(&fixed_voters),
             &self.holders,

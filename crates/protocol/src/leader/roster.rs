@@ -251,6 +251,14 @@ impl Roster {
         self.relays.iter().map(|relay| relay.node).collect()
     }
 
+    /// Returns the relays that should be invited to vote at `height`: the unproven ones, and the others in turn.
+    pub fn get_relays_to_test(&self, height: u64) -> NodeSet {
+        let is_due = |&node: &NodeIndex| {
+            self.voter_scores[usize::from(node)] < PROVEN_VOTER_SCORE || (u64::from(node) + height).is_multiple_of(4)
+        };
+        self.get_relay_set().iter().filter(is_due).collect()
+    }
+
     pub fn is_responsive_peer(&self, node: NodeIndex) -> bool {
         node != self.leader && self.responsive_nodes.contains(node)
     }

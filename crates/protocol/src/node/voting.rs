@@ -181,6 +181,7 @@ impl Node {
                 Err(error) => {
                     tracing::warn!(%error, round = proposal.round, "refused a proposal");
                     state.invalid_proposal = Some(proposal);
+                    self.pacemaker.condemn_leader(self.now_us);
                     return;
                 }
             }

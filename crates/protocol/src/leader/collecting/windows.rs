@@ -97,8 +97,9 @@ impl Windows {
     pub fn request_missed(&mut self) -> NodeSet {
         let nameable = self.windows.range(..MAX_NODE_COUNT as u16);
         self.requested = nameable.filter(|(_, window)| window.is_missed()).map(|(&number, _)| number).collect();
-        if self.request_count == 0 && !self.requested.is_empty() {
-            self.requested = self.requested.union(&self.test_chunks.keys().copied().collect());
+        if !self.requested.is_empty() {
+            let test_count = if self.request_count == 0 { TEST_CHUNK_COUNT } else { 2 };
+            self.requested = self.requested.union(&self.test_chunks.keys().rev().take(test_count).copied().collect());
         }
         self.request_count += 1;
         self.requested
