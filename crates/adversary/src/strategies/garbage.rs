@@ -6,6 +6,7 @@ mod leader;
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use slotledger_crypto::{MAX_NODE_COUNT, NodeIndex, NodeSet};
+use slotledger_protocol::StepKind;
 use slotledger_protocol::plan::{Plan, Purpose, Window};
 use slotledger_protocol::ring::get_slot;
 use slotledger_protocol::statement::get_complaint_message;
@@ -180,7 +181,8 @@ impl Strategy for Garbage {
             return context.send_frame(turn, &frame);
         }
         // Nodes accept heights from any sender while their leader has failed.
-        if turn.window.is_none() && context.is_leader_silent() {
+        let is_electing = context.get_directive().is_some_and(|directive| directive.step.kind() == StepKind::Elect);
+        if turn.window.is_none() && (is_electing || context.is_leader_silent()) {
             return send_spoofed_beacon(context, turn);
         }
         if let Frame::Beacon(BeaconFrame { height, .. }) | Frame::Token(Token { height, .. }) = &mut frame {

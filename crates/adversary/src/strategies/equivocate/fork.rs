@@ -26,32 +26,32 @@ enum Action {
     Finalize(usize),
     /// Shows the block's finalize votes to one node only.
     Commit(usize),
-    /// Proposes the second block to all nodes.
-    Repropose,
+    /// Proposes the second block to all nodes, this many rounds later.
+    Repropose(u64),
 }
-
-const ACTIONS: [Action; 6] = [
-    Action::NotarizeBoth,
-    Action::Finalize(0),
-    Action::Commit(0),
-    Action::Repropose,
-    Action::Finalize(1),
-    Action::Commit(1),
-];
 
 /// The rule that must stop the second block. The height selects it.
 #[derive(Clone, Copy, PartialEq)]
 enum Target {
-    /// The block is proposed again in the same round.
     OneVotePerRound,
-    /// The block is proposed again in a later round.
     Lock,
-    /// The block has a forged batch of an honest depot, and the first block is never proposed.
+    /// The second block has a forged batch of an honest depot.
     BatchAuthentication,
 }
 
-fn select_target(height: u64) -> Target {
-    [Target::OneVotePerRound, Target::Lock, Target::BatchAuthentication][height as usize % 3]
+impl Target {
+    fn select(height: u64) -> Self {
+        [Self::OneVotePerRound, Self::Lock, Self::BatchAuthentication][height as usize % 3]
+    }
+
+    fn get_actions(self) -> &'static [Action] {
+        use Action::*;
+        match self {
+            Self::OneVotePerRound => &[NotarizeBoth, Repropose(0), Finalize(0), Commit(0), Finalize(1), Commit(1)],
+            Self::Lock => &[NotarizeBoth, Finalize(0), Commit(0), Repropose(1), Finalize(1), Commit(1)],
+            Self::BatchAuthentication => &[Repropose(0), Finalize(1), Commit(1)],
+        }
+    }
 }
 
 /// One of the two blocks.
@@ -74,15 +74,13 @@ impl ForkAttempt {
     pub fn new(context: &Context) -> Self {
         let (height, honest_nodes) = (context.get_next_height(), context.get_honest_nodes());
         let halves = Context::split_nodes(&honest_nodes);
-        let is_forging = select_target(height) == Target::BatchAuthentication;
+        let is_forging = Target::select(height) == Target::BatchAuthentication;
         let second_depot = honest_nodes.iter().next().filter(|_| is_forging).unwrap_or(context.index);
         let branches = [(0, context.index), (1, second_depot)].map(|(side, depot)| {
             let batches = Batches::new(vec![Batch { depot, entries: vec![create_receipt(1 + side as u64)] }]);
             Branch { body: Body { batches, ..Body::default() }, round: FIRST_ROUND, receivers: halves[side] }
         });
-        let action_index =
-            ACTIONS.iter().take_while(|action| is_forging && !matches!(action, Action::Repropose)).count();
-        Self { height, action_index, branches, votes: BTreeMap::new() }
+        Self { height, action_index: 0, branches, votes: BTreeMap::new() }
     }
 
     pub fn height(&self) -> u64 {
@@ -102,7 +100,7 @@ impl ForkAttempt {
 
     /// Issues the next plan, if the attempt has one left.
     pub fn issue_next_plan(&mut self, context: &mut Context) -> Option<()> {
-        let action = *ACTIONS.get(self.action_index)?;
+        let action = *Target::select(self.height).get_actions().get(self.action_index)?;
         self.action_index += 1;
         let honest_nodes = context.get_honest_nodes();
         let versions = match action {
@@ -111,8 +109,8 @@ impl ForkAttempt {
             }
             Action::Finalize(side) => vec![self.build_finalize(context, side)?],
             Action::Commit(side) => vec![self.build_commit(context, side)?],
-            Action::Repropose => {
-                self.branches[1].round += u64::from(select_target(self.height) == Target::Lock);
+            Action::Repropose(round_step) => {
+                self.branches[1].round += round_step;
                 self.branches[1].receivers = honest_nodes;
                 vec![self.build_notarize(context, 1, honest_nodes)?]
             }
