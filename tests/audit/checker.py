@@ -1,0 +1,48 @@
+"""Runs every check on a history and prints the result."""
+
+from collections import Counter
+from collections.abc import Callable
+
+from . import ledger_checks, submission_checks, timing_checks
+from .history import History, Observations
+
+Check = Callable[[History], Observations]
+
+MAX_PRINTED_VIOLATIONS = 5
+CHECKS: list[Check] = [
+    ledger_checks.check_certificates,
+    ledger_checks.check_hash_chain,
+    ledger_checks.check_agreement,
+    ledger_checks.check_ledger_rules,
+    ledger_checks.check_read_heights,
+    ledger_checks.check_stale_reads,
+    submission_checks.check_committed_entries,
+    submission_checks.check_single_application,
+    submission_checks.check_submission_durability,
+    submission_checks.check_unknown_replies,
+    submission_checks.check_completion,
+    submission_checks.check_refusals,
+    timing_checks.check_deadline,
+    timing_checks.check_admission,
+    timing_checks.check_blackout_recovery,
+    timing_checks.check_stall_reports,
+]
+
+
+def check_history(history: History) -> bool:
+    """Print each check's result and the run's figures, and return whether no promise was violated."""
+    statuses = Counter(exchange.status for exchange in history.exchanges)
+    print(f"{history.node_count} nodes, {len(history.blocks)} blocks, {len(history.submissions)} entries")
+    print(f"{len(history.exchanges)} exchanges by HTTP status: {dict(statuses)}")
+    is_passing = True
+    for check in CHECKS:
+        observations = list(check(history))
+        violations = [message for is_correct, message in observations if not is_correct]
+        verdict = "FAIL" if violations else "pass" if observations else "not exercised"
+        print(f"{verdict}: {check.__name__}, {len(violations)} violations in {len(observations)} cases")
+        for message in violations[:MAX_PRINTED_VIOLATIONS]:
+            print(f"    {message}")
+        is_passing &= not violations
+    for name, figures in timing_checks.measure_timing(history).items():
+        print(f"{name}: {figures}")
+    return is_passing

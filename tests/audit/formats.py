@@ -1,0 +1,93 @@
+"""The audit's files: the manifest of nodes, the record of exchanges and the fault log."""
+
+import gzip
+import json
+from collections.abc import Iterable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Literal
+
+Json = dict[str, Any]
+Content = tuple[str, str | None, int | None, int | None, int | None]
+FaultKind = Literal["crash", "wipe", "rollback", "pause", "cut_off", "slow_disk", "clock_step"]
+
+ENTRIES_PATH = "/v1/entries"
+
+
+@dataclass(frozen=True)
+class Endpoint:
+    """A node's HTTP address and supervisor token."""
+
+    index: int
+    url: str
+    token: str
+
+
+@dataclass
+class Exchange:
+    """One request and its reply. `status` is None if no reply arrived. Times are the recorder's Unix time."""
+
+    client: str
+    node: int
+    path: str
+    query: Json
+    body: Json | None
+    is_authorized: bool
+    sent_s: float
+    received_s: float
+    status: int | None
+    headers: dict[str, str]
+    reply: Json
+
+    def is_success(self) -> bool:
+        return self.status in (200, 202)
+
+    def get_node_height(self) -> int | None:
+        """Return the height that a successful reply reports for the node."""
+        if not self.is_success():
+            return None
+        return int(self.headers.get("slotledger-height") or self.reply["height"])
+
+    def describe_request(self) -> str:
+        return f"{self.client} -> node {self.node} {self.path} {self.body or self.query} at {self.sent_s:.3f}"
+
+
+@dataclass(frozen=True)
+class Fault:
+    """A fault of `nodes`. `start_s` is taken just before it is injected, and `end_s` just before it is undone."""
+
+    kind: FaultKind
+    nodes: list[int]
+    start_s: float
+    end_s: float
+
+    def is_disk_lost(self) -> bool:
+        return self.kind in ("wipe", "rollback")
+
+    def is_restart(self) -> bool:
+        return self.kind == "crash" or self.is_disk_lost()
+
+
+def get_content(entry: Json) -> Content:
+    """Return the fields that identify a request or a block's entry, apart from its id."""
+    return entry["kind"], entry.get("item"), entry.get("quantity"), entry.get("household"), entry.get("counterparty")
+
+
+def read_endpoints(manifest_path: Path) -> list[Endpoint]:
+    """Read the nodes of a `cluster.json`."""
+    return [
+        Endpoint(node["index"], node["url"], node["token"]) for node in json.loads(manifest_path.read_text())["nodes"]
+    ]
+
+
+def read_exchanges(record_path: Path) -> list[Exchange]:
+    with gzip.open(record_path, "rt") as lines:
+        return [Exchange(**json.loads(line)) for line in lines]
+
+
+def read_faults(fault_log_path: Path) -> list[Fault]:
+    return [Fault(**json.loads(line)) for line in fault_log_path.read_text().splitlines()]
+
+
+def write_faults(fault_log_path: Path, faults: Iterable[Fault]) -> None:
+    fault_log_path.write_text("".join(json.dumps(vars(fault)) + "\n" for fault in faults))

@@ -1,0 +1,107 @@
+"""Indexes a record by block, by submission and by fault, for the checks."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from functools import cached_property
+from math import inf
+
+from .formats import ENTRIES_PATH, Content, Exchange, Fault, Json, get_content
+
+# Whether the promise held in one case, and the message to print if it did not.
+Observations = Iterator[tuple[bool, str]]
+
+SYSTEM_KINDS = ("boot", "calendar")
+
+
+@dataclass
+class Submission:
+    """The exchanges about one id at one depot, in order of arrival. `content` is that of the first POST."""
+
+    depot: int
+    id: str
+    content: Content
+    exchanges: list[Exchange] = field(default_factory=list)
+
+    def get_replies(self, *statuses: str) -> list[Exchange]:
+        """Return the successful exchanges whose `status` field is one of `statuses`."""
+        return [each for each in self.exchanges if each.is_success() and each.reply["status"] in statuses]
+
+    def __str__(self) -> str:
+        return f"entry {self.id} at depot {self.depot}"
+
+
+@dataclass
+class History:
+    """`exchanges` are in order of arrival."""
+
+    genesis: Json
+    exchanges: list[Exchange]
+    faults: list[Fault]
+
+    def get_successes(self, path_prefix: str) -> list[Exchange]:
+        return [each for each in self.exchanges if each.is_success() and each.path.startswith(path_prefix)]
+
+    @cached_property
+    def node_count(self) -> int:
+        return len(self.genesis["nodes"])
+
+    @cached_property
+    def blocks(self) -> dict[int, Json]:
+        """The last reply for each height, by ascending height."""
+        return dict(sorted({each.reply["height"]: each.reply for each in self.get_successes("/v1/blocks/")}.items()))
+
+    @cached_property
+    def entry_heights(self) -> dict[tuple[int, Content], list[int]]:
+        """The height of each occurrence of a depot's content in the ledger, without the nodes' own entries."""
+        heights = defaultdict(list)
+        for height, block in self.blocks.items():
+            for entry in block["entries"]:
+                if entry["kind"] not in SYSTEM_KINDS:
+                    heights[entry["depot"], get_content(entry)].append(height)
+        return dict(heights)
+
+    @cached_property
+    def posts(self) -> list[Exchange]:
+        return [each for each in self.exchanges if each.body is not None]
+
+    @cached_property
+    def submissions(self) -> dict[tuple[int, str], Submission]:
+        """The valid submissions by depot and id. A POST with other content than the first is not part of one."""
+        submissions: dict[tuple[int, str], Submission] = {}
+        for exchange in self.exchanges:
+            if exchange.body is not None and is_valid_post(exchange):
+                key, content = (exchange.node, exchange.body["id"]), get_content(exchange.body)
+                submission = submissions.setdefault(key, Submission(*key, content))
+                if submission.content == content:
+                    submission.exchanges.append(exchange)
+            elif exchange.path.startswith(f"{ENTRIES_PATH}/"):
+                submissions[exchange.node, exchange.path.removeprefix(f"{ENTRIES_PATH}/")].exchanges.append(exchange)
+        return submissions
+
+    @cached_property
+    def statuses(self) -> dict[int, list[Exchange]]:
+        statuses = defaultdict(list)
+        for exchange in self.get_successes("/v1/status"):
+            statuses[exchange.node].append(exchange)
+        return statuses
+
+    def is_disk_lost_between(self, node: int, start_s: float, end_s: float) -> bool:
+        """Return whether `node` may have lost, by `end_s`, what it wrote after `start_s`."""
+        return any(
+            fault.is_disk_lost() and node in fault.nodes and start_s < fault.end_s and fault.start_s < end_s
+            for fault in self.faults
+        )
+
+    def get_highest_height(self, time_s: float) -> int:
+        """Return the highest height that any node had reported before `time_s`."""
+        return max((each.get_node_height() or 0 for each in self.exchanges if each.received_s < time_s), default=0)
+
+    def get_ready_time_s(self, node: int, time_s: float) -> float:
+        """Return when `node` first reported `ready` after `time_s`, or infinity."""
+        ready = (each for each in self.statuses[node] if each.sent_s > time_s and each.reply["state"] == "ready")
+        return next((each.received_s for each in ready), inf)
+
+
+def is_valid_post(exchange: Exchange) -> bool:
+    return exchange.is_authorized and exchange.body is not None and exchange.body["quantity"] > 0

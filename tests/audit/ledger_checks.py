@@ -1,0 +1,111 @@
+"""Checks of the committed blocks and of the reads that reflect them."""
+
+import json
+from collections import defaultdict
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+
+from verify_commit import HEADER_HASHES, compute_hash, verify_certificate, verify_entries
+
+from .formats import Exchange, Json
+from .history import History, Observations
+from .model import ModelLedger
+
+READ_PATHS = ("/v1/balances", "/v1/households/")
+
+
+def find_certificate_error(genesis: Json, block: Json) -> str | None:
+    committee = [(bytes.fromhex(node["public_key"]), node["weight"]) for node in genesis["nodes"]]
+    try:
+        verify_certificate(block, bytes.fromhex(genesis["chain_id"]), committee)
+    except ValueError as error:
+        return str(error)
+    return None
+
+
+def check_certificates(history: History) -> Observations:
+    """A quorum signed each block's state root, and the genesis file suffices to verify that."""
+    replies = (exchange.reply for exchange in history.get_successes("/v1/blocks/"))
+    blocks = {json.dumps([block["header"], block["certificate"]]): block for block in replies}.values()
+    with ProcessPoolExecutor() as executor:
+        errors = list(executor.map(partial(find_certificate_error, history.genesis), blocks))
+    for block, error in zip(blocks, errors, strict=True):
+        yield error is None, f"block {block['height']}: {error}"
+
+
+def check_hash_chain(history: History) -> Observations:
+    """The blocks form one chain without gaps, whose hashes cover the entries and outcomes."""
+    chain_id = bytes.fromhex(history.genesis["chain_id"])
+    for height, block in history.blocks.items():
+        header, parent = block["header"], history.blocks.get(height - 1, {})
+        hashes = (bytes.fromhex(header[name]) for name in HEADER_HASHES)
+        block_hash = compute_hash("header", [chain_id, height.to_bytes(8), *hashes]).hex()
+        is_linked = height == 1 or header["parent_hash"] == parent.get("block_hash")
+        is_covered = (block_hash, header["state_root"]) == (block["block_hash"], block["state_root"])
+        try:
+            verify_entries(block)
+        except ValueError as error:
+            yield False, f"block {height}: {error}"
+        else:
+            yield is_linked and is_covered, f"block {height} does not match its header or its parent"
+
+
+def check_agreement(history: History) -> Observations:
+    """Every node reports the same state root and the same entries for a height."""
+    for exchange in history.get_successes("/v1/status") + history.get_successes("/v1/blocks/"):
+        if (height := exchange.reply["height"]) > 0:
+            block = history.blocks.get(height, {})
+            names = [name for name in ("state_root", "block_hash", "entries") if name in exchange.reply]
+            is_equal = all(exchange.reply[name] == block.get(name) for name in names)
+            yield is_equal, f"{exchange.describe_request()}: height {height} differs from the final ledger"
+
+
+def is_read_correct(exchange: Exchange, model: ModelLedger) -> bool:
+    if exchange.path == "/v1/balances":
+        depot = exchange.query.get("depot")
+        expected_stock = {key: stock for key, stock in model.stock.items() if depot in (None, key[0])}
+        return {(row["depot"], row["item"]): row["stock"] for row in exchange.reply["balances"]} == expected_stock
+    card = int(exchange.path.rpartition("/")[2])
+    expected_usage = {item: model.usage[card, item] for item, limit in model.limits.items() if limit is not None}
+    return {row["item"]: row["used"] for row in exchange.reply["allowances"]} == expected_usage
+
+
+def check_ledger_rules(history: History) -> Observations:
+    """Each outcome follows the stock and household rules, and each read shows the state at the height it reports."""
+    reads = defaultdict(list)
+    for path in READ_PATHS:
+        for exchange in history.get_successes(path):
+            reads[exchange.reply["height"]].append(exchange)
+    model = ModelLedger(history.genesis)
+    for height in sorted({*reads, *history.blocks}):
+        for entry in history.blocks.get(height, {}).get("entries", []):
+            expected = model.apply_entry(entry)
+            yield entry["outcome"] == expected, f"block {height}, index {entry['index']}: expected {expected}"
+        for exchange in reads[height]:
+            yield is_read_correct(exchange, model), f"{exchange.describe_request()}: wrong for height {height}"
+
+
+def check_read_heights(history: History) -> Observations:
+    """No reply is below `min_height`, and no client sees the height fall between two of its reads."""
+    last_heights: dict[str, int] = {}
+    for exchange in history.exchanges:
+        if (height := exchange.get_node_height()) is not None:
+            min_height = exchange.query.get("min_height", 0)
+            if exchange.path.startswith(READ_PATHS):
+                min_height = max(min_height, last_heights.get(exchange.client, 0))
+                last_heights[exchange.client] = height
+            yield height >= min_height, f"{exchange.describe_request()}: height {height}, expected >= {min_height}"
+
+
+def check_stale_reads(history: History) -> Observations:
+    """A restarted node answers only once it has every earlier commit, or on request and marked `stale`."""
+    replies = [each for each in history.exchanges if each.is_success() and each.path != "/v1/status"]
+    for exchange in replies:
+        if exchange.reply["stale"]:
+            yield "allow_stale" in exchange.query, f"{exchange.describe_request()}: stale without allow_stale"
+    for fault in (fault for fault in history.faults if fault.is_restart()):
+        nodes, min_height = set(fault.nodes), history.get_highest_height(fault.end_s)
+        for exchange in replies:
+            if exchange.node in nodes and exchange.sent_s > fault.end_s and not exchange.reply["stale"]:
+                height = exchange.get_node_height() or 0
+                yield height >= min_height, f"{exchange.describe_request()}: height {height}, expected >= {min_height}"

@@ -1,0 +1,142 @@
+"""Records a cluster on this machine while its processes are killed, paused, cut off, wiped and rolled back."""
+
+import asyncio
+import random
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+import time
+from contextlib import ExitStack
+from pathlib import Path
+
+from .formats import Fault, FaultKind, write_faults
+from .provision import get_node_directory, provision_cluster
+from .recorder import LOAD_STARTED_LINE, Load
+from .relay import Relay
+
+HOST = "127.0.0.1"
+FAULT_KINDS: list[FaultKind] = ["crash", "pause", "cut_off", "wipe", "rollback"]
+RECORD_FILE = "record.jsonl.gz"
+FAULT_LOG_FILE = "faults.jsonl"
+
+
+def find_free_ports(socket_kinds: list[socket.SocketKind]) -> list[int]:
+    with ExitStack() as stack:
+        sockets = [stack.enter_context(socket.socket(type=kind)) for kind in socket_kinds]
+        for each in sockets:
+            each.bind((HOST, 0))
+        return [each.getsockname()[1] for each in sockets]
+
+
+class LocalCluster:
+    """Each fault hits f random nodes, and the last one kills all. Faults and the gaps between them are equally long."""
+
+    def __init__(self, program: Path, output_directory: Path, node_count: int, load: Load) -> None:
+        self.program = program
+        self.output_directory = output_directory
+        self.node_count = node_count
+        self.load = load
+        self.interval_s = load.duration_s / (2 * len(FAULT_KINDS) + 3)
+        generator = random.Random(load.seed)
+        self.victims = {kind: generator.sample(range(node_count), (node_count - 1) // 3) for kind in FAULT_KINDS}
+        self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        self.relays: dict[int, Relay] = {}
+        self.faults: list[Fault] = []
+
+    async def record_run(self) -> None:
+        """Write the genesis, the record, the fault log and the processes' logs to `output_directory`."""
+        self.output_directory.mkdir(parents=True)
+        try:
+            await self.start_cluster()
+            # In its own process, the recorder does not delay the relays.
+            recorder = subprocess.Popen(
+                [
+                    *(sys.executable, "-m", "audit", "record", f"--output={self.output_directory / RECORD_FILE}"),
+                    f"--manifest={self.output_directory / 'cluster.json'}",
+                    *(f"--{name.replace('_', '-')}={value}" for name, value in vars(self.load).items()),
+                ],
+                stdout=subprocess.PIPE,
+            )
+            self.processes["recorder"] = recorder
+            assert recorder.stdout is not None
+            if (await asyncio.to_thread(recorder.stdout.readline)).decode().strip() == LOAD_STARTED_LINE:
+                await self.inject_faults()
+            if await asyncio.to_thread(recorder.wait) != 0:
+                raise RuntimeError(f"the recorder exited with code {recorder.returncode}")
+            write_faults(self.output_directory / FAULT_LOG_FILE, self.faults)
+        finally:
+            for name in self.processes:
+                self.kill_process(name)
+
+    async def start_cluster(self) -> None:
+        medium_port, *node_ports = find_free_ports([socket.SOCK_DGRAM] + [socket.SOCK_STREAM] * self.node_count)
+        medium_address, config_path = f"{HOST}:{medium_port}", self.output_directory / "medium.toml"
+        config_path.write_text(
+            f'listen_address = "{medium_address}"\nnode_count = {self.node_count}\nseed = {self.load.seed}\n'
+        )
+        self.start_process("medium", "medium", config_path)
+        radio_addresses = [medium_address] * self.node_count
+        for node in self.victims["cut_off"]:
+            self.relays[node] = Relay((HOST, medium_port))
+            radio_addresses[node] = await self.relays[node].start_listening()
+        provision_cluster(
+            self.program, self.output_directory, [f"{HOST}:{port}" for port in node_ports], radio_addresses
+        )
+        for node in range(self.node_count):
+            self.start_node(node)
+
+    def start_process(self, name: str, command: str, config_path: Path) -> None:
+        with (self.output_directory / f"{name}.log").open("ab") as log_file:
+            self.processes[name] = subprocess.Popen([self.program, command, "--config", config_path], stderr=log_file)
+
+    def start_node(self, node: int) -> None:
+        self.start_process(f"node-{node}", "node", get_node_directory(self.output_directory, node) / "node.toml")
+
+    def kill_process(self, name: str) -> None:
+        self.processes[name].kill()
+        self.processes[name].wait()
+
+    async def inject_faults(self) -> None:
+        schedule = [*self.victims.items(), ("crash", list(range(self.node_count)))]
+        for kind, nodes in schedule:
+            await asyncio.sleep(self.interval_s)
+            if not self.faults:
+                await asyncio.gather(*(asyncio.to_thread(self.copy_disk, node) for node in self.victims["rollback"]))
+            start_s = time.time()
+            for node in nodes:
+                self.begin_fault(kind, node)
+            await asyncio.sleep(self.interval_s)
+            self.faults.append(Fault(kind, nodes, start_s, time.time()))
+            for node in nodes:
+                self.end_fault(kind, node)
+
+    def copy_disk(self, node: int) -> None:
+        directory, process = get_node_directory(self.output_directory, node), self.processes[f"node-{node}"]
+        process.send_signal(signal.SIGSTOP)
+        shutil.copytree(directory / "data", directory / "old-data")
+        process.send_signal(signal.SIGCONT)
+
+    def begin_fault(self, kind: FaultKind, node: int) -> None:
+        name, directory = f"node-{node}", get_node_directory(self.output_directory, node)
+        if self.processes[name].poll() is not None:
+            raise RuntimeError(f"{name} exited by itself with code {self.processes[name].returncode}")
+        if kind == "pause":
+            self.processes[name].send_signal(signal.SIGSTOP)
+        elif kind == "cut_off":
+            self.relays[node].is_cut_off = True
+        else:
+            self.kill_process(name)
+        if kind in ("wipe", "rollback"):
+            shutil.rmtree(directory / "data")
+        if kind == "rollback":
+            (directory / "old-data").rename(directory / "data")
+
+    def end_fault(self, kind: FaultKind, node: int) -> None:
+        if kind == "pause":
+            self.processes[f"node-{node}"].send_signal(signal.SIGCONT)
+        elif kind == "cut_off":
+            self.relays[node].is_cut_off = False
+        else:
+            self.start_node(node)

@@ -1,0 +1,193 @@
+"""Shows that the checks can fail: each mutation falsifies a copy of a real record, and its check must notice."""
+
+import pickle
+from collections.abc import Callable
+from dataclasses import replace
+
+from . import ledger_checks, submission_checks, timing_checks
+from .checker import CHECKS, Check
+from .formats import Exchange, Fault, Json
+from .history import History, Submission
+
+Mutation = Callable[[History], None]
+MUTATIONS: list[tuple[Check, Mutation]] = []
+
+
+def register_mutation(check: Check) -> Callable[[Mutation], None]:
+    return lambda mutation: MUTATIONS.append((check, mutation))
+
+
+def find_committed_submission(history: History) -> Submission:
+    """Return the first submission that was pending and then committed, at a node that kept its disk."""
+    return next(
+        submission
+        for submission in history.submissions.values()
+        if submission.get_replies("pending")
+        and len(submission.get_replies("committed")) > 1
+        and not history.is_disk_lost_between(submission.depot, 0, history.exchanges[-1].received_s)
+    )
+
+
+def find_ledger_entry(history: History) -> tuple[Json, Json]:
+    """Return a block of the final ledger and a client's entry in it."""
+    reply = find_committed_submission(history).get_replies("committed")[0].reply
+    block = history.blocks[reply["height"]]
+    return block, block["entries"][reply["index"]]
+
+
+def keep_last_block(history: History) -> Json:
+    """Drop every other exchange, since verifying a certificate takes seconds."""
+    history.exchanges[:] = history.get_successes("/v1/blocks/")[-1:]
+    return history.exchanges[0].reply
+
+
+def find_last_read(history: History) -> Exchange:
+    return [each for each in history.get_successes("/v1/balances") if each.client.startswith("monitor")][-1]
+
+
+@register_mutation(ledger_checks.check_certificates)
+def drop_signers_below_quorum(history: History) -> None:
+    del keep_last_block(history)["certificate"]["aggregate"]["signers"][history.genesis["quorum"] - 1 :]
+
+
+@register_mutation(ledger_checks.check_certificates)
+def alter_signed_state_root(history: History) -> None:
+    keep_last_block(history)["header"]["state_root"] = bytes(32).hex()
+
+
+@register_mutation(ledger_checks.check_hash_chain)
+def remove_entry_from_block(history: History) -> None:
+    block, entry = find_ledger_entry(history)
+    block["entries"].remove(entry)
+
+
+@register_mutation(ledger_checks.check_hash_chain)
+def remove_block(history: History) -> None:
+    history.exchanges[:] = [each for each in history.exchanges if each.path != "/v1/blocks/2"]
+
+
+@register_mutation(ledger_checks.check_agreement)
+def fork_one_node(history: History) -> None:
+    history.get_successes("/v1/status")[-1].reply["state_root"] = bytes(32).hex()
+
+
+@register_mutation(ledger_checks.check_ledger_rules)
+def apply_rejected_issue(history: History) -> None:
+    entries = (entry for block in history.blocks.values() for entry in block["entries"])
+    next(entry for entry in entries if (entry["kind"], entry["outcome"]) == ("issue", "rejected"))["outcome"] = (
+        "applied"
+    )
+
+
+@register_mutation(ledger_checks.check_ledger_rules)
+def alter_balance(history: History) -> None:
+    find_last_read(history).reply["balances"][0]["stock"] += 1
+
+
+@register_mutation(ledger_checks.check_read_heights)
+def lower_read_height(history: History) -> None:
+    find_last_read(history).headers["slotledger-height"] = "1"
+
+
+@register_mutation(ledger_checks.check_read_heights)
+def ignore_min_height(history: History) -> None:
+    find_last_read(history).query["min_height"] = len(history.blocks) + 1
+
+
+@register_mutation(ledger_checks.check_stale_reads)
+def answer_stale_without_request(history: History) -> None:
+    find_last_read(history).reply["stale"] = True
+
+
+@register_mutation(ledger_checks.check_stale_reads)
+def answer_before_catching_up(history: History) -> None:
+    read = find_last_read(history)
+    history.faults.append(Fault("rollback", [read.node], read.sent_s - 0.2, read.sent_s - 0.1))
+    read.headers["slotledger-height"] = "1"
+
+
+@register_mutation(submission_checks.check_committed_entries)
+def lose_committed_entry(history: History) -> None:
+    find_ledger_entry(history)[0]["entries"].clear()
+
+
+@register_mutation(submission_checks.check_single_application)
+def apply_entry_again(history: History) -> None:
+    # Two copies, since the workload may have sent the same content under a second id that never committed.
+    block, entry = find_ledger_entry(history)
+    block["entries"] += [entry, entry]
+
+
+@register_mutation(submission_checks.check_single_application)
+def commit_refused_entry(history: History) -> None:
+    for exchange in find_committed_submission(history).exchanges:
+        exchange.status = 429
+
+
+@register_mutation(submission_checks.check_submission_durability)
+def forget_accepted_id(history: History) -> None:
+    find_committed_submission(history).exchanges[-1].status = 404
+
+
+@register_mutation(submission_checks.check_unknown_replies)
+def answer_unknown_with_intact_disk(history: History) -> None:
+    find_committed_submission(history).exchanges[-1].reply["status"] = "unknown"
+
+
+@register_mutation(submission_checks.check_completion)
+def leave_entry_pending(history: History) -> None:
+    find_committed_submission(history).exchanges[-1].reply["status"] = "pending"
+
+
+@register_mutation(submission_checks.check_refusals)
+def accept_other_content(history: History) -> None:
+    post = find_committed_submission(history).get_replies("pending")[0]
+    history.exchanges.append(replace(post, body=(post.body or {}) | {"quantity": 5000}))
+
+
+@register_mutation(submission_checks.check_refusals)
+def omit_retry_after(history: History) -> None:
+    del next(each for each in history.exchanges if each.status == 503).headers["retry-after"]
+
+
+@register_mutation(timing_checks.check_deadline)
+def delay_commits(history: History) -> None:
+    history.faults.clear()
+    for exchange in find_committed_submission(history).get_replies("committed"):
+        exchange.received_s += timing_checks.DEADLINE_S
+
+
+@register_mutation(timing_checks.check_admission)
+def refuse_idle_depot(history: History) -> None:
+    history.faults.clear()
+    next(post for post in history.posts if post.status == 202).status = 429
+
+
+@register_mutation(timing_checks.check_blackout_recovery)
+def never_resume_after_blackout(history: History) -> None:
+    end_s = history.exchanges[-1].received_s
+    history.faults.append(Fault("crash", list(range(history.node_count)), end_s, end_s))
+
+
+@register_mutation(timing_checks.check_stall_reports)
+def hide_stall(history: History) -> None:
+    history.get_successes("/v1/status")[-1].reply |= {"state": "ready", "commit_age_us": 60_000_000}
+
+
+def count_violations(check: Check, history: History) -> int:
+    return sum(not is_correct for is_correct, _ in check(history))
+
+
+def check_mutations(history: History) -> bool:
+    """Return whether each mutation of `history` adds a violation. `history` must have passed every check."""
+    assert {check for check, _ in MUTATIONS} == set(CHECKS), "each check needs a mutation"
+    serialized_fields = pickle.dumps((history.genesis, history.exchanges, history.faults))
+    is_passing = True
+    for check, mutate in MUTATIONS:
+        mutated = History(*pickle.loads(serialized_fields))
+        mutate(mutated)
+        # A new History discards the indexes that the mutation computed.
+        is_detected = count_violations(check, replace(mutated)) > 0
+        print(f"{'detected' if is_detected else 'MISSED'}: {mutate.__name__} by {check.__name__}")
+        is_passing &= is_detected
+    return is_passing

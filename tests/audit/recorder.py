@@ -1,0 +1,139 @@
+"""Runs the audit's clients against a cluster: load, then a retry of every entry, then each node's final state."""
+
+import asyncio
+import gzip
+import random
+import sys
+from collections.abc import Coroutine, Iterable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import aiohttp
+
+from .clients import Client, DepotClient, Transport
+from .formats import ENTRIES_PATH, Endpoint, Json
+from .workload import SHARED_CARD_COUNT, generate_entries
+
+READER_COUNT = 8
+READ_INTERVAL_S = 0.2
+MONITOR_INTERVAL_S = 2
+REPEAT_PROBABILITY = 0.05
+INVALID_REQUEST_PROBABILITY = 0.02
+LOAD_STARTED_LINE = "load started"
+
+
+@dataclass(frozen=True)
+class Load:
+    """`phase_timeout_s` limits each wait: for ready nodes, for pending entries, for retries and for final states."""
+
+    rate_per_s: float
+    duration_s: float
+    phase_timeout_s: float
+    seed: int
+
+
+class Recorder:
+    def __init__(self, nodes: list[Endpoint], transport: Transport, load: Load) -> None:
+        self.nodes = nodes
+        self.transport = transport
+        self.load = load
+        self.generator = random.Random(load.seed)
+        self.depots = [DepotClient(node, transport) for node in nodes]
+        self.requests: list[tuple[DepotClient, Json]] = []
+
+    async def record_run(self) -> None:
+        await self.run_phase("start", map(self.wait_until_ready, self.nodes))
+        readers = [self.read_randomly(Client(f"reader-{index}", self.transport)) for index in range(READER_COUNT)]
+        background_tasks = [asyncio.create_task(job) for job in [*readers, *map(self.monitor_node, self.nodes)]]
+        print(LOAD_STARTED_LINE, flush=True)
+        await self.wait_for_tasks("drain", await self.generate_load())
+        await self.run_phase("retry", (depot.commit_entry(request) for depot, request in self.requests))
+        height = self.transport.highest_height
+        await self.run_phase("final state", (self.read_final_state(node, height) for node in self.nodes))
+        for task in background_tasks:
+            if not task.cancel():
+                task.result()
+        await self.run_phase("history", [self.read_history()])
+
+    async def run_phase(self, name: str, jobs: Iterable[Coroutine[Any, Any, None]]) -> None:
+        await self.wait_for_tasks(name, [asyncio.create_task(job) for job in jobs])
+
+    async def wait_for_tasks(self, phase_name: str, tasks: list[asyncio.Task[None]]) -> None:
+        """Cancel the tasks that outlast the timeout. The checker reports what they left unfinished."""
+        finished, unfinished = await asyncio.wait(tasks, timeout=self.load.phase_timeout_s)
+        for task in finished:
+            task.result()
+        for task in unfinished:
+            task.cancel()
+        print(f"{phase_name}: {len(finished)} tasks finished, {len(unfinished)} timed out", file=sys.stderr)
+
+    async def wait_until_ready(self, node: Endpoint) -> None:
+        await self.depots[node.index].call_until_answered(node, "/v1/balances", {"depot": node.index})
+
+    async def generate_load(self) -> list[asyncio.Task[None]]:
+        start_s, tasks = self.transport.get_time_s(), []
+        # The workload has its own generator, so that it does not depend on the order in which replies arrive.
+        entries = generate_entries(
+            len(self.nodes), self.load.rate_per_s, self.load.duration_s, random.Random(self.load.seed)
+        )
+        for number, (time_s, depot, entry) in enumerate(entries):
+            await asyncio.sleep(start_s + time_s - self.transport.get_time_s())
+            request = entry | {"id": f"audit-{number}"}
+            self.requests.append((self.depots[depot], request))
+            tasks.append(asyncio.create_task(self.run_submission(self.depots[depot], request)))
+        return tasks
+
+    async def run_submission(self, depot: DepotClient, request: Json) -> None:
+        """Commit `request`, sometimes with a concurrent repetition, and sometimes followed by invalid variants."""
+        repetition_count = 2 if self.generator.random() < REPEAT_PROBABILITY else 1
+        await asyncio.gather(*(depot.commit_entry(request) for _ in range(repetition_count)))
+        if self.generator.random() < INVALID_REQUEST_PROBABILITY:
+            other_content = request | {"quantity": request["quantity"] + 1000}
+            await depot.call_node(depot.node, ENTRIES_PATH, {}, other_content)
+            await depot.call_node(depot.node, ENTRIES_PATH, {}, request | {"id": "malformed", "quantity": -1})
+            await depot.call_node(depot.node, ENTRIES_PATH, {}, other_content | {"id": "no-token"}, is_authorized=False)
+
+    async def read_randomly(self, client: Client) -> None:
+        """Read from another node each time, with `min_height`, and with `allow_stale` in a quarter of the reads."""
+        while True:
+            query: Json = {"min_height": client.height}
+            if self.generator.random() < 0.25:
+                query["allow_stale"] = "true"
+            if self.generator.random() < 0.5:
+                path, query["depot"] = "/v1/balances", self.generator.randrange(len(self.nodes))
+            else:
+                path = f"/v1/households/{self.generator.randrange(SHARED_CARD_COUNT)}"
+            await client.call_node(self.generator.choice(self.nodes), path, query)
+            await asyncio.sleep(READ_INTERVAL_S)
+
+    async def monitor_node(self, node: Endpoint) -> None:
+        """Poll the status, and read without `min_height`, which only the node's own recovery rule protects."""
+        client = Client(f"monitor-{node.index}", self.transport)
+        await asyncio.sleep(self.generator.uniform(0, MONITOR_INTERVAL_S))
+        while True:
+            await client.call_node(node, "/v1/status", {})
+            await client.call_node(node, "/v1/balances", {"depot": node.index})
+            await asyncio.sleep(MONITOR_INTERVAL_S)
+
+    async def read_final_state(self, node: Endpoint, height: int) -> None:
+        client = Client(f"final-{node.index}", self.transport)
+        for path in (f"/v1/blocks/{height}", f"/v1/blocks/{self.generator.randint(1, max(height, 1))}", "/v1/balances"):
+            await client.call_until_answered(node, path, {"min_height": height})
+        await client.call_until_answered(node, "/v1/status", {})
+
+    async def read_history(self) -> None:
+        """Read every block that any reply has reported, each from another node."""
+        client = Client("history", self.transport)
+        last_height = self.transport.highest_height
+        for height in range(1, last_height + 1):
+            path, query = f"/v1/blocks/{height}", {"min_height": client.height or last_height}
+            while not (await client.call_node(self.generator.choice(self.nodes), path, query)).is_success():
+                await asyncio.sleep(READ_INTERVAL_S)
+
+
+async def record_cluster(nodes: list[Endpoint], load: Load, record_path: Path) -> None:
+    """Write the exchanges of one run to `record_path`, as compressed JSON lines. The ledger must be new."""
+    async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as session:
+        with gzip.open(record_path, "wt", compresslevel=3) as record_file:
+            await Recorder(nodes, Transport(session, record_file), load).record_run()

@@ -1,0 +1,108 @@
+"""Checks of what nodes told the submitting clients against the final ledger."""
+
+from collections import Counter, defaultdict
+
+from .formats import Content, Exchange, get_content
+from .history import History, Observations, is_valid_post
+
+FINAL_STATUSES = ("committed", "unknown")
+
+
+def check_committed_entries(history: History) -> Observations:
+    """Each `committed` reply names the entry's own position, sequence number and outcome in the final ledger."""
+    expected_results, sequences = {}, Counter[int]()
+    for height, block in history.blocks.items():
+        for index, entry in enumerate(block["entries"]):
+            depot = entry["depot"]
+            expected_results[height, index] = (depot, get_content(entry), entry["outcome"], sequences[depot])
+            sequences[depot] += 1
+    for submission in history.submissions.values():
+        for exchange in submission.get_replies("committed"):
+            reply = exchange.reply
+            expected = expected_results.get((reply["height"], reply["index"]))
+            result = (submission.depot, submission.content, reply["outcome"], reply["sequence"])
+            yield result == expected, f"{submission}: told {result}, but the ledger has {expected}"
+
+
+def check_single_application(history: History) -> Observations:
+    """No retry applies twice, no two ids share an entry, and no refused or unsent entry commits."""
+    possible_ids: dict[tuple[int, Content], set[str]] = defaultdict(set)
+    for post in history.posts:
+        if post.body is not None and is_valid_post(post) and (post.status is None or post.is_success()):
+            possible_ids[post.node, get_content(post.body)].add(post.body["id"])
+    for key, heights in history.entry_heights.items():
+        yield len(heights) <= len(possible_ids[key]), f"{key} is at heights {heights} for ids {possible_ids[key]}"
+    owners: dict[tuple[int, int], str] = {}
+    for submission in history.submissions.values():
+        positions = {(each.reply["height"], each.reply["index"]) for each in submission.get_replies("committed")}
+        is_owner = all(owners.setdefault(position, submission.id) == submission.id for position in positions)
+        yield len(positions) <= 1 and is_owner, f"{submission}: positions {positions} are several or another id's"
+
+
+def is_regression(earlier: Exchange, later: Exchange) -> bool:
+    """Return whether the node knew less of a submission in the `later` reply than in the `earlier`, successful one."""
+    if later.sent_s < earlier.received_s:
+        return False
+    is_final = earlier.reply["status"] in FINAL_STATUSES
+    return later.status == 404 or (later.is_success() and is_final and later.reply["status"] != earlier.reply["status"])
+
+
+def check_submission_durability(history: History) -> Observations:
+    """A node forgets an accepted id, or changes a final status, only when it has lost its disk."""
+    for submission in history.submissions.values():
+        latest = None
+        for exchange in submission.exchanges:
+            if latest is not None and exchange.status is not None:
+                is_excused = history.is_disk_lost_between(submission.depot, latest.sent_s, exchange.received_s)
+                yield is_excused or not is_regression(latest, exchange), f"{submission}: then {exchange.reply}"
+            if exchange.is_success() and (latest is None or exchange.sent_s > latest.received_s):
+                latest = exchange
+
+
+def check_unknown_replies(history: History) -> Observations:
+    """`unknown` answers only a retry at a node that lost its disk, with an equal entry above `first_tried_height`."""
+    for submission in history.submissions.values():
+        for exchange in submission.get_replies("unknown")[:1]:
+            is_disk_lost = history.is_disk_lost_between(submission.depot, 0, exchange.received_s)
+            heights = history.entry_heights.get((submission.depot, submission.content), [0])
+            tried_heights = (each.body.get("first_tried_height") for each in submission.exchanges if each.body)
+            is_ambiguous = any(height is not None and height < heights[-1] for height in tried_heights)
+            yield is_disk_lost and is_ambiguous, f"{submission}: unknown, {is_disk_lost=}, equal entries at {heights}"
+
+
+def check_completion(history: History) -> Observations:
+    """After the faults end, every entry has a final status and every node has every committed entry."""
+    highest_height = 0
+    for submission in history.submissions.values():
+        last_reply = submission.exchanges[-1].reply
+        yield last_reply.get("status") in FINAL_STATUSES, f"{submission} ended with {last_reply}"
+        highest_height = max([highest_height, *(each.reply["height"] for each in submission.get_replies("committed"))])
+    final_heights = {each.node: each.reply["height"] for each in history.get_successes("/v1/balances")}
+    for node in range(history.node_count):
+        height = final_heights.get(node, 0)
+        yield height >= highest_height, f"node {node} ended at height {height}, expected >= {highest_height}"
+
+
+def get_allowed_statuses(history: History, post: Exchange) -> set[int]:
+    assert post.body is not None
+    if not post.is_authorized:
+        return {401}
+    if not is_valid_post(post):
+        return {400, 422, 503}
+    submission = history.submissions[post.node, post.body["id"]]
+    is_disk_lost = history.is_disk_lost_between(post.node, submission.exchanges[0].sent_s, post.received_s)
+    if is_disk_lost:
+        return {200, 202, 409, 429, 503}
+    return {200, 202, 429, 503} if submission.content == get_content(post.body) else {409, 503}
+
+
+def check_refusals(history: History) -> Observations:
+    """Invalid requests get 401, 409 or 422; 429 and 503 have `Retry-After`; each error is a problem document."""
+    for exchange in history.exchanges:
+        if exchange.status is None:
+            continue
+        allowed = {200, 404, 503} if exchange.body is None else get_allowed_statuses(history, exchange)
+        is_problem = exchange.headers.get("content-type") == "application/problem+json" and "detail" in exchange.reply
+        has_retry_after = exchange.status not in (429, 503) or "retry-after" in exchange.headers
+        is_correct = exchange.status in allowed and (exchange.is_success() or is_problem) and has_retry_after
+        yield is_correct, f"{exchange.describe_request()}: {exchange.status} {exchange.headers}, expected {allowed}"

@@ -1,0 +1,118 @@
+"""Checks of the promises about time. They need a record made at time scale 1."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from math import inf
+
+from .formats import Json
+from .history import History, Observations, Submission
+
+DEADLINE_S = 45
+BLACKOUT_RECOVERY_S = 60
+GUARANTEED_RATE_PER_S = 0.5
+
+
+class Assumptions:
+    """Tells when the timing promises apply.
+
+    A node counts toward f from a fault's start until it reports `ready` again. At its own depot, the promises apply
+    again as soon as the fault ends. A wall clock step is not a fault.
+    """
+
+    def __init__(self, history: History) -> None:
+        self.faults = [fault for fault in history.faults if fault.kind != "clock_step"]
+        outages = [
+            (node, fault.start_s, history.get_ready_time_s(node, fault.end_s))
+            for fault in self.faults
+            for node in fault.nodes
+        ]
+        max_faulty = (history.node_count - 1) // 3
+        boundaries = sorted({time_s for _, start_s, end_s in outages for time_s in (start_s, end_s)})
+        self.overload_intervals = [
+            (start_s, end_s)
+            for start_s, end_s in zip(boundaries, boundaries[1:], strict=False)
+            if len({node for node, first_s, last_s in outages if first_s <= start_s < last_s}) > max_faulty
+        ]
+
+    def hold_between(self, depot: int, start_s: float, end_s: float) -> bool:
+        own_faults = [(fault.start_s, fault.end_s) for fault in self.faults if depot in fault.nodes]
+        return not any(start_s < last_s and first_s < end_s for first_s, last_s in own_faults + self.overload_intervals)
+
+
+def get_latencies(history: History) -> Iterator[tuple[Submission, float, bool]]:
+    """Yield each accepted entry, the seconds from the accepted POST to its final status, and if a deadline applies."""
+    assumptions = Assumptions(history)
+    for submission in history.submissions.values():
+        for accepted in submission.get_replies("pending")[:1]:
+            final_s = next((each.received_s for each in submission.get_replies("committed", "unknown")), inf)
+            end_s = min(final_s, accepted.sent_s + DEADLINE_S)
+            is_covered = assumptions.hold_between(submission.depot, accepted.sent_s, end_s)
+            yield submission, final_s - accepted.sent_s, is_covered
+
+
+def check_deadline(history: History) -> Observations:
+    """With at most f faulty nodes, an accepted entry commits at its depot within 450 slots."""
+    for submission, latency_s, is_covered in get_latencies(history):
+        if is_covered:
+            yield latency_s <= DEADLINE_S, f"{submission} took {latency_s:.1f} s from {submission.exchanges[0].sent_s}"
+
+
+def check_admission(history: History) -> Observations:
+    """With at most f faulty nodes, a depot gets no 429 while it stays below 0.5 entries/s."""
+    assumptions = Assumptions(history)
+    accepted_times: dict[int, list[float]] = defaultdict(list)
+    for post in history.posts:
+        if post.status in (202, 429) and assumptions.hold_between(post.node, post.sent_s - DEADLINE_S, post.received_s):
+            recent_count = sum(time_s > post.sent_s - DEADLINE_S for time_s in accepted_times[post.node][-100:])
+            if recent_count < GUARANTEED_RATE_PER_S * DEADLINE_S:
+                yield post.status == 202, f"{post.describe_request()}: 429 after {recent_count} entries in 45 s"
+        if post.status == 202:
+            accepted_times[post.node].append(post.sent_s)
+
+
+def get_blackout_recoveries_s(history: History) -> Iterator[float]:
+    """Yield, for each power cut of all nodes, the seconds from their restart to the first reply that is not stale."""
+    for fault in history.faults:
+        if fault.is_restart() and len(fault.nodes) == history.node_count:
+            reads = (each for each in history.get_successes("/v1/balances") if each.sent_s > fault.end_s)
+            yield next((each.received_s for each in reads if not each.reply["stale"]), inf) - fault.end_s
+
+
+def check_blackout_recovery(history: History) -> Observations:
+    """After a power cut of all nodes, blocks commit again within 60 s of their restart."""
+    for recovery_s in get_blackout_recoveries_s(history):
+        yield recovery_s <= BLACKOUT_RECOVERY_S, f"the first commit came {recovery_s:.1f} s after the restart"
+
+
+def check_stall_reports(history: History) -> Observations:
+    """A node that has seen no commit for 45 s does not report `ready`, and each status has an explanation."""
+    for exchange in history.get_successes("/v1/status"):
+        status = exchange.reply
+        is_truthful = status["state"] != "ready" or status["commit_age_us"] < DEADLINE_S * 1e6
+        yield is_truthful and bool(status["explanation"]), f"{exchange.describe_request()}: {status['explanation']}"
+
+
+def summarize_seconds(values: list[float]) -> Json:
+    values = sorted(values)
+    quantiles = {"p50_s": 0.5, "p99_s": 0.99, "max_s": 1} if values else {}
+    return {"count": len(values)} | {
+        name: round(values[int(q * (len(values) - 1))], 1) for name, q in quantiles.items()
+    }
+
+
+def measure_timing(history: History) -> Json:
+    """Return figures that no check limits, including those of entries to which the deadline does not apply."""
+    latencies = list(get_latencies(history))
+    accepted = ((each, each.get_replies("pending", "committed", "unknown")) for each in history.submissions.values())
+    figures = {
+        "latency under the assumptions": summarize_seconds([value for _, value, covered in latencies if covered]),
+        "latency outside them": summarize_seconds([value for _, value, covered in latencies if not covered]),
+        "first try to acceptance": summarize_seconds(
+            [replies[0].received_s - each.exchanges[0].sent_s for each, replies in accepted if replies]
+        ),
+        "restart of all to first commit": summarize_seconds(list(get_blackout_recoveries_s(history))),
+    }
+    for number, fault in enumerate(history.faults):
+        recoveries_s = [history.get_ready_time_s(node, fault.end_s) - fault.end_s for node in fault.nodes]
+        figures[f"end of fault {number} ({fault.kind}) to ready"] = summarize_seconds(recoveries_s)
+    return figures
