@@ -125,7 +125,11 @@ fn check_liveness(scenario: &Scenario, run: &Run) -> Option<String> {
 
 fn describe_node(simulation: &Simulation, node: NodeIndex) -> String {
     simulation.get_status(node).map_or("down".to_owned(), |(status, height)| {
-        format!("{:?} at height {height} with leader {:?}", status.state, status.leader)
+        let peers = (0..simulation.scenario.node_count as NodeIndex).filter(|&peer| peer != node);
+        let link_losses: Vec<_> = peers.map(|peer| simulation.world.channel.get_link(peer, node).loss).collect();
+        let mean_loss = link_losses.iter().sum::<f64>() / link_losses.len() as f64;
+        let links = if mean_loss > MAX_LIVENESS_LOSS { ", losing over 30% of its peers' frames" } else { "" };
+        format!("{:?} at height {height} with leader {:?}{links}", status.state, status.leader)
     })
 }
 
