@@ -31,21 +31,22 @@ struct HeldAppeal {
 pub struct Appeals(BTreeMap<NodeIndex, HeldAppeal>);
 
 impl Appeals {
-    /// Counts a copy of `signed`, or starts to hold it if `is_valid` accepts it.
+    /// Counts `signed` as a copy of its depot's appeal, if it is the held batch or `is_valid` accepts it. A depot's
+    /// batch grows between its appeals, so nodes may hold different ones, and the leader may answer with any.
     pub fn add_copy(&mut self, signed: SignedBatch, now_us: i64, is_valid: impl FnOnce(&SignedBatch) -> bool) {
-        match self.0.get_mut(&signed.batch.depot) {
-            Some(held) if held.signed == signed => {
-                held.copy_count += 1;
-                if held.copy_count == MATURE_COPY_COUNT {
-                    held.matured_us = Some(now_us);
-                }
-            }
-            None if is_valid(&signed) => {
-                let held =
-                    HeldAppeal { signed, first_heard_us: now_us, copy_count: 1, matured_us: None, was_excluded: false };
-                self.0.insert(held.signed.batch.depot, held);
-            }
-            _ => {}
+        if self.get(signed.batch.depot) != Some(&signed) && !is_valid(&signed) {
+            return;
+        }
+        let held = self.0.entry(signed.batch.depot).or_insert(HeldAppeal {
+            signed,
+            first_heard_us: now_us,
+            copy_count: 0,
+            matured_us: None,
+            was_excluded: false,
+        });
+        held.copy_count += 1;
+        if held.copy_count == MATURE_COPY_COUNT {
+            held.matured_us = Some(now_us);
         }
     }
 
@@ -84,5 +85,28 @@ impl Appeals {
 
     pub fn clear(&mut self) {
         self.0.clear();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use slotledger_crypto::Signature;
+    use slotledger_ledger::{Batch, EncodedEntry};
+
+    use super::*;
+
+    fn create_appeal(entry_count: u64) -> SignedBatch {
+        let batch = Batch { depot: 3, entries: (0..entry_count).map(EncodedEntry::boot).collect() };
+        SignedBatch { batch, signature: Signature([0; Signature::BYTES]) }
+    }
+
+    #[test]
+    fn only_valid_copies_of_another_batch_mature_an_appeal() {
+        let mut appeals = Appeals::default();
+        appeals.add_copy(create_appeal(1), 0, |_| true);
+        for is_valid in [false, true] {
+            (1..MATURE_COPY_COUNT).for_each(|_| appeals.add_copy(create_appeal(2), 0, |_| is_valid));
+            assert_eq!(appeals.select_for_relay(None).is_none(), is_valid);
+        }
     }
 }
