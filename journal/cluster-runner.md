@@ -1,0 +1,64 @@
+# Running scenarios on real processes
+
+## Problem
+
+`cluster run` must write the same record as the simulator, with no time rounded by polling, and show whether the
+simulator's figures hold once signatures, syncs and scheduling take real time. `demo` must do the same on two cores.
+
+## Design
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Where the medium runs | In the runner's process | A child process would need partitions, power cuts and true time on its socket, where a node could reach them. `slotledger medium` runs the same server for deployments. |
+| Commit times at nodes | Each node appends its wall time after the block's sync; the runner converts it | Polling 150 nodes rounds times up and costs more CPU than the nodes use. |
+| Commit times at clients | One blocking request per depot, for its oldest pending entry | One request per entry needs 400 threads or an async client. A depot's entries commit in order, so the others answer at once afterwards. |
+| The client's history | SQLite, in memory or in a file | A height file needs its own locking, and cannot hold the height before each id's first try, which a repeated `submit --id` needs. |
+| Free ports | A random run below the ephemeral range, reserved by holding the UDP ports of the same numbers | Checking and releasing the TCP ports came first. Two demos that started together chose overlapping runs, and both failed. |
+
+## What real processes found
+
+**150 nodes never committed height 1**, although the simulator did at 16 s and seven real nodes worked. The first block
+holds 150 signed boot entries, and the leader took 270 ms to verify them. It derived its plan's start from the time before
+that work, so every copy of the directive was late; followers saw a silent leader and elected the next, every 10.6 s. The
+simulator charges nothing for CPU time and cannot show this. The leader now decides in one timer call and signs in the next,
+with a fresh clock. Height 1 then committed at 17 s.
+
+**A wrong guess.** The first full runs (97962e5) missed the 450 slots that the simulator kept, and I suspected the
+processes. Only 0.07% of frames were late, though, and the simulator missed as well with other seeds: with seeds 2 to 5 the
+maximum in `burst` was 35 to 50 s, against 20 s with seed 1. The cause was in the protocol: a node that missed one block
+deposed the leader and then ignored the transfers that would have helped it. One simulator seed is no reference for a tail.
+
+**Other load on the machine matters.** With a load average of 42 on 32 cores and ordinary priority, 1.2% of frames were late
+or missed and the p50 of a short `burst` rose from 8.5 to 11.2 s. `nice` changed nothing, because the kernel's automatic
+groups share the CPU between sessions first. At load 110, `demo` lost 6% of frames and needed 115 s for the first block.
+The runs below therefore use `chrt -r 1`.
+
+## Real processes against the simulator
+
+150 processes at time scale 1, three scenarios at once on a shared 32-core virtual machine, one run each. Latency in seconds
+as p50 / p99 / maximum; the promise is a maximum of 45 s.
+
+| Commit | Scenario | `cluster run` | `sim`, seed 1 |
+|---|---|---|---|
+| 97962e5 | `burst` | 8.9 / 16.0 / 50.7 | 8.6 / 13.0 / 19.5 |
+| | `silent` | 9.4 / 32.8 / 46.1 | 8.7 / 14.4 / 20.6 |
+| | `sudden_crash` | 10.4 / 57.1 / 78.6 | 9.1 / 17.8 / 20.1 |
+| 30ddf8d | `burst` | 8.7 / 13.8 / 28.4 | 8.4 / 12.4 / 19.6 |
+| | `silent` | 8.8 / 14.7 / 22.8 | 8.6 / 14.3 / 23.1 |
+| | `sudden_crash` | 10.7 / 38.4 / 87.1 | 10.0 / 36.5 / 47.1 |
+
+At 30ddf8d the 49 restarted nodes needed 208 s to catch up at peak load, and their own entries waited for that.
+
+## The demo's time scale
+
+A node uses about 1% of a core, so 150 would fit on two cores at scale 1 on average. But all of them verify each directive at
+the same moment, and all verify the first block's 150 signatures. `demo` pinned to two cores, one run each:
+
+| Time scale | First block | Late frames | p50 / p99 |
+|---|---|---|---|
+| 0.5 | 74 s | 3.4% | 11.9 / 18.1 s |
+| 0.35 | 53 s | 2.1% | 13.8 / 20.0 s |
+| 0.25 | 17 s | 1.2% | 10.6 / 14.9 s |
+
+So `demo` reserves the time of 40 verifications per node and second, about four times the mean use. It times a verification
+on all cores at once: the scale that a single thread chose on one machine varied between 0.21 and 0.34.
