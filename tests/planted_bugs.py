@@ -180,7 +180,7 @@ BUGS = [
     skip_check(
         "beacon_unchecked",
         "node/receive.rs",
-        r"verifier\.verify\(sender, &get_beacon_message.*&signature\)",
+        r"Verifier::new\([^()]*\)\.verify\(.*&beacon\.signature\)",
         "only_validly_signed_beacons_set_the_clock",
     ),
 ]

@@ -23,7 +23,8 @@ const MAX_OVERHEARD_CERTIFICATES: usize = 4;
 
 /// A block above the node's height, with aggregates that claim to finalize it. It is checked when its turn comes.
 pub struct OverheardBlock {
-    batches: Batches,
+    /// The encoded [`Batches`]. Decoded, the shortest entries take 20 times as much memory.
+    batches: Vec<u8>,
     round: Round,
     aggregates: Vec<Aggregate>,
 }
@@ -123,8 +124,10 @@ impl Node {
         if self.overheard_blocks.get(&height).is_none_or(|block| block.round != proposal.round) {
             let body: Body = decode(body_transfer.assembler.object()?).ok()?;
             let batches = Batches::new(body.batches.to_block(height, &proposal.get_excluded_depots(&body)).batches);
-            self.overheard_blocks
-                .insert(height, OverheardBlock { batches, round: proposal.round, aggregates: Vec::new() });
+            self.overheard_blocks.insert(
+                height,
+                OverheardBlock { batches: encode(&batches), round: proposal.round, aggregates: Vec::new() },
+            );
         }
         let aggregates = &mut self.overheard_blocks.get_mut(&height)?.aggregates;
         if aggregates.len() < MAX_OVERHEARD_CERTIFICATES && !aggregates.contains(&aggregate) {
@@ -139,7 +142,7 @@ impl Node {
             self.overheard_blocks.remove(&self.get_next_height())
         {
             aggregates.into_iter().find_map(|aggregate| {
-                self.commit_served_block(ServedBlock { batches: batches.clone(), round, aggregate })
+                self.commit_served_block(ServedBlock { batches: decode(&batches).ok()?, round, aggregate })
             });
         }
     }

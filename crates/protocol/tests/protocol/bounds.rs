@@ -9,9 +9,14 @@ use proptest::prelude::*;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use slotledger_crypto::NodeSet;
+use slotledger_ledger::EncodedEntry;
 use slotledger_protocol::erasure::{Assembler, MAX_OBJECT_BYTES};
-use slotledger_protocol::wire::{Body, Frame, Served, Transfer, decode};
+use slotledger_protocol::proposal::MAX_BODY_BYTES;
+use slotledger_protocol::statement::Phase;
+use slotledger_protocol::wire::{Body, Directive, Frame, Justification, Served, Transfer, decode};
 
+use crate::harness::fixture::create_body;
+use crate::harness::script::LEADER;
 use crate::properties::decoders::iter_frame_kinds;
 use crate::properties::scripted_node::{Action, ScriptedNode};
 
@@ -74,4 +79,26 @@ fn an_hour_of_hostile_frames_costs_bounded_memory_and_work() {
     let held_bytes = measure_held_bytes(node.script.host.node);
     println!("height {height}; most allocated per second: {max_bytes_per_s} B; held: {held_bytes} B");
     assert!(height > 100 && max_bytes_per_s < 20_000_000 && held_bytes < 1_000_000);
+}
+
+/// A lagging node keeps unverified blocks from above its height, so a hostile leader can fill that store.
+#[test]
+fn overheard_blocks_cost_bounded_memory() {
+    let mut script = ScriptedNode::boot().script;
+    let decode_entry = |bytes: [u8; 2]| EncodedEntry::split_first(&bytes).ok().map(|(entry, _)| entry);
+    let entries = (0..=u16::MAX).map(u16::to_be_bytes).filter_map(decode_entry);
+    let entry = entries.min_by_key(|entry| entry.as_bytes().len()).unwrap();
+    let body = create_body(LEADER, &vec![entry.clone(); (MAX_BODY_BYTES - 10) / entry.as_bytes().len()]);
+    let token = Frame::Token(script.create_token(&Body::default(), 1, Phase::Finalize, script.get_quorum()));
+    for height in 10..300 {
+        script.renew_term();
+        let (step, upload) = script.create_vote_step(&body, 1, Justification::None);
+        let directive = Directive { height, ..script.create_directive(step) };
+        let signed = script.fixture.sign_directive(directive, script.get_next_start_us());
+        script.run_plan(signed, |window| upload.fill_window(window));
+        script.send_owner_frame(&token);
+    }
+    let held_bytes = measure_held_bytes(script.host.node);
+    println!("entry: {} B; held: {held_bytes} B", entry.as_bytes().len());
+    assert!((100_000..4_000_000).contains(&held_bytes));
 }

@@ -68,7 +68,7 @@ fn four_nodes_agree_over_four_rounds() {
 }
 
 #[test]
-#[ignore = "takes minutes"]
+#[ignore = "takes half an hour and over 5 GB"]
 fn six_nodes_agree_over_three_rounds() {
     assert_safe(create_model(6, &[3], 0));
 }
