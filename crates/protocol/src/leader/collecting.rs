@@ -34,6 +34,7 @@ const LATE_MISSING_FRACTION: f64 = 0.01;
 const POLL_RESERVE_PER_NODE_US: i64 = 35_000;
 /// About the room that test chunks take in a forward frame.
 const TEST_BYTES: usize = 10;
+const SECOND_ROUND_CHUNK_BYTES: usize = 64;
 /// The largest forward frame of which two fit in a slot.
 const MAX_FORWARD_BYTES: usize = 252;
 const MAX_FORWARD_FRAMES: f64 = 7.0;
@@ -266,7 +267,13 @@ impl Collection {
         let largest_bytes =
             grants().chain([self.windows.count_gap_bytes()]).max().unwrap_or(0).min(MAX_CHUNK_BYTES) + 4;
         let window_count = grants().map(|bytes| bytes.div_ceil(MAX_CHUNK_BYTES).max(1)).sum::<usize>() as f64;
-        let size_round = |(missed_fraction, copy_count): (f64, u8)| {
+        let size_round = |(index, (missed_fraction, copy_count)): (usize, (f64, u8))| {
+            // A large chunk that the first round does not bring is cheaper to ask of its depot again.
+            let largest_bytes = if index == 0 || self.windows.has_gaps() || expected_bytes > 2_000.0 {
+                largest_bytes
+            } else {
+                largest_bytes.min(SECOND_ROUND_CHUNK_BYTES)
+            };
             let header_bytes = (FRAME_OVERHEAD_BYTES + 3 + TEST_BYTES) as f64 + window_count * missed_fraction * 1.3;
             let mean_bytes =
                 ((expected_bytes + window_count) * missed_fraction + self.windows.count_gap_bytes() as f64) * 0.75;
@@ -280,7 +287,7 @@ impl Collection {
         };
         // In a full block, a repair pass mostly carries entries that can wait.
         let round_count = if collect.first_window_number > 0 && collect.is_largest_first { 1 } else { 2 };
-        channel.get_forwarding_rounds().into_iter().take(round_count).map(size_round).collect()
+        channel.get_forwarding_rounds().into_iter().take(round_count).enumerate().map(size_round).collect()
     }
 
     /// Returns the peer that each laggard hears best.

@@ -234,7 +234,7 @@ impl Leader {
             _ => false,
         };
         let eligible_helpers = self.roster.current_nodes().difference(&context.suspects);
-        let directive = Directive {
+        let mut directive = Directive {
             leader: self.claim.candidate,
             node_count: context.ledger.committee().node_count() as u16,
             height: context.get_height(),
@@ -245,6 +245,12 @@ impl Leader {
             announce_count,
             step,
         };
+        // Relays take the helping windows in turn, so a step with few of them need not name all.
+        if let Step::Vote { transfer, poll, .. } = &directive.step {
+            let counts =
+                [directive.echo_count, announce_count.saturating_sub(1), transfer.relay_count, poll.token_count];
+            directive.relays.truncate(counts.into_iter().map(usize::from).sum());
+        }
         Some(shrink_to_fit(directive))
     }
 

@@ -1,6 +1,6 @@
 //! The leader's orders. `plan` turns one into windows.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use slotledger_crypto::{Aggregate, NodeIndex, NodeSet, Signature};
 use slotledger_voting::Round;
 
@@ -59,6 +59,7 @@ pub struct Directive {
 
 /// The work of a directive.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub enum Step {
     /// The signer asks to become leader.
     Elect {
@@ -94,7 +95,32 @@ pub enum Step {
     },
 }
 
+impl Serialize for Step {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Self::serialize(&self.clone().toggle_notarizers(), serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Step {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Self::deserialize(deserializer).map(Self::toggle_notarizers)
+    }
+}
+
 impl Step {
+    /// The first finalize poll invites nearly the nodes that notarized, so its voters go on air as the difference.
+    /// That lets three copies of the directive fit in a slot instead of two.
+    fn toggle_notarizers(mut self) -> Self {
+        if let Self::Vote { proposal, poll, .. } = &mut self
+            && let Justification::Notarized(Notarization { aggregate, .. }) = &proposal.justification
+            && poll.repeat_count == 1
+        {
+            poll.voters =
+                poll.voters.union(&aggregate.signers).difference(&poll.voters.intersection(&aggregate.signers));
+        }
+        self
+    }
+
     /// Returns the step's purpose.
     pub fn kind(&self) -> StepKind {
         match self {

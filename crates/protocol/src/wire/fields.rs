@@ -58,40 +58,56 @@ pub mod signature {
     }
 }
 
-/// A set as the shorter of two forms. The first byte is the number of one-byte gaps between ascending members, or
-/// `BITMAP_MARKER` plus the number of bitmap bytes.
+/// A set in the shortest of three forms. The two high bits of the first byte name the form, and the others count the
+/// bytes that follow: one-byte gaps between ascending members, a bitmap, or gaps between the non-members up to and
+/// including the first index above all members.
 pub mod node_set {
     use super::*;
 
-    const BITMAP_MARKER: u8 = 128;
+    const GAPS_FORM: u8 = 0;
+    const COMPLEMENT_FORM: u8 = 1;
+    const BITMAP_FORM: u8 = 2;
+    const FORM_SHIFT: u8 = 6;
 
-    fn encode_gaps(set: &NodeSet) -> Option<Vec<u8>> {
+    fn encode_gaps(indexes: impl Iterator<Item = NodeIndex>) -> Option<Vec<u8>> {
         let mut next_index = 0;
-        set.iter().map(|index| u8::try_from(index - std::mem::replace(&mut next_index, index + 1)).ok()).collect()
+        indexes.map(|index| u8::try_from(index - std::mem::replace(&mut next_index, index + 1)).ok()).collect()
+    }
+
+    fn decode_gaps(gaps: &[u8]) -> Vec<NodeIndex> {
+        let mut next_index = 0;
+        let decode_gap = |&gap: &u8| {
+            next_index += NodeIndex::from(gap) + 1;
+            next_index - 1
+        };
+        gaps.iter().map(decode_gap).collect()
     }
 
     pub fn serialize<S: Serializer>(set: &NodeSet, serializer: S) -> Result<S::Ok, S::Error> {
-        let bitmap = set.to_bitmap(set.iter().last().map_or(0, |index| usize::from(index) + 1));
-        let (marker, content) = match encode_gaps(set) {
-            Some(gaps) if gaps.len() <= bitmap.len() => (0, gaps),
-            _ => (BITMAP_MARKER, bitmap),
-        };
-        serialize_raw(&[&[marker + content.len() as u8], &content[..]].concat(), serializer)
+        let end_index = set.iter().last().map_or(0, |index| index + 1);
+        let forms = [
+            (GAPS_FORM, encode_gaps(set.iter())),
+            (COMPLEMENT_FORM, encode_gaps((0..=end_index).filter(|&index| !set.contains(index)))),
+            (BITMAP_FORM, Some(set.to_bitmap(end_index.into()))),
+        ];
+        let possible_forms = forms.into_iter().filter_map(|(form, content)| Some((form, content?)));
+        let (form, content) = possible_forms.min_by_key(|(_, content)| content.len()).expect("every set has a bitmap");
+        serialize_raw(&[&[form << FORM_SHIFT | content.len() as u8], &content[..]].concat(), serializer)
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<NodeSet, D::Error> {
         deserialize_raw(deserializer, |read_byte| {
             let first_byte = read_byte()?;
-            let content = read_bytes(read_byte, usize::from(first_byte % BITMAP_MARKER))?;
-            if first_byte >= BITMAP_MARKER {
-                return NodeSet::from_bitmap(&content);
-            }
-            let mut next_index = 0;
-            let indexes = content.iter().map(|&gap| {
-                next_index += usize::from(gap) + 1;
-                (next_index <= MAX_NODE_COUNT).then(|| (next_index - 1) as NodeIndex)
-            });
-            indexes.collect()
+            let content = read_bytes(read_byte, usize::from(first_byte % (1 << FORM_SHIFT)))?;
+            let indexes = match (first_byte >> FORM_SHIFT, decode_gaps(&content)) {
+                (GAPS_FORM, members) => members,
+                (COMPLEMENT_FORM, others) => {
+                    (0..*others.last()?).filter(|index| others.binary_search(index).is_err()).collect()
+                }
+                (BITMAP_FORM, _) => return NodeSet::from_bitmap(&content),
+                _ => return None,
+            };
+            indexes.into_iter().map(|index| (usize::from(index) < MAX_NODE_COUNT).then_some(index)).collect()
         })
     }
 }
