@@ -4,6 +4,7 @@
 
 use slotledger_crypto::{Digest, NodeIndex};
 
+use crate::leader::BLOCK_BUDGET_BYTES;
 use crate::ring::{SLOT_US, shuffle_nodes};
 use crate::wire::{Claim, Term};
 
@@ -132,6 +133,11 @@ impl Pacemaker {
         now_us >= self.get_failure_us(now_us)
     }
 
+    /// Returns whether lent time has been unused for so long that no leader can be working anywhere.
+    pub fn is_long_silent(&self, now_us: i64) -> bool {
+        now_us > self.active_until_us.max(self.election_end_us) + 4 * SILENCE_TIMEOUT_US
+    }
+
     /// Returns whether the leader has lost the right to be obeyed. One that was merely silent has not.
     pub fn is_deposed(&self, now_us: i64) -> bool {
         now_us >= self.get_deadline_us() || self.condemned_at_us.is_some_and(|at_us| now_us < at_us + CONDEMNATION_US)
@@ -151,7 +157,8 @@ impl Pacemaker {
 
     /// Credits the leader for a proposal of `entry_bytes` now, since it takes that time before it can commit.
     pub fn record_proposal(&mut self, entry_bytes: usize) {
-        let credit_us = (ALLOWANCE_PER_BYTE_US * entry_bytes as i64 - self.body_allowance_us).max(0);
+        let credit_us =
+            (ALLOWANCE_PER_BYTE_US * entry_bytes.min(BLOCK_BUDGET_BYTES) as i64 - self.body_allowance_us).max(0);
         self.body_allowance_us += credit_us;
         self.deadline_us += credit_us;
     }

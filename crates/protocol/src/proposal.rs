@@ -20,7 +20,7 @@ pub enum ProposalError {
     /// The sum of the batch signatures does not verify.
     #[error("the batch signatures are invalid")]
     BatchSignatures,
-    /// The justification's votes do not verify, are too few or are from a later round.
+    /// The justification's votes do not verify, are too few or are from a later round, or the round is 0.
     #[error("the justification is invalid")]
     Justification,
     /// The ledger refuses the block.
@@ -47,6 +47,9 @@ impl Candidate {
     /// Validates `proposal`, whose body is `body`, as the successor of `ledger`'s last block.
     pub fn evaluate(ledger: &Ledger, scheme: &Scheme, body: Body, proposal: &Proposal) -> Result<Self, ProposalError> {
         check_body(ledger, scheme, &body)?;
+        if proposal.round == 0 {
+            return Err(ProposalError::Justification);
+        }
         match &proposal.justification {
             Justification::None => Self::execute(ledger, body, NodeSet::new(), true),
             Justification::Acknowledged { round, aggregate } => {

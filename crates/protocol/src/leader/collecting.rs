@@ -5,6 +5,7 @@ mod windows;
 
 use std::collections::BTreeMap;
 
+use rand::Rng;
 use slotledger_crypto::{NodeIndex, NodeSet, Signature};
 
 use super::Context;
@@ -33,7 +34,7 @@ const LATE_MISSING_FRACTION: f64 = 0.01;
 /// The time before its deadline that the leader keeps for the polls, per node in the ring.
 const POLL_RESERVE_PER_NODE_US: i64 = 35_000;
 /// About the room that test chunks take in a forward frame.
-const TEST_BYTES: usize = 10;
+const TEST_BYTES: usize = 20;
 const SECOND_ROUND_CHUNK_BYTES: usize = 64;
 /// The largest forward frame of which two fit in a slot.
 const MAX_FORWARD_BYTES: usize = 252;
@@ -62,7 +63,7 @@ pub struct Collection {
 }
 
 impl Collection {
-    pub fn new(number: u8, budget_bytes: usize, context: &Context, roster: &Roster, demand: &Demand) -> Self {
+    pub fn new(number: u8, budget_bytes: usize, context: &mut Context, roster: &Roster, demand: &Demand) -> Self {
         let committee = context.ledger.committee();
         let depots = match number % ROLL_CALL_PERIOD {
             1 => committee.members(),
@@ -109,7 +110,7 @@ impl Collection {
             first_grants: unsent_grants.iter().map(|(&depot, &(grant, _))| (depot, grant)).collect(),
             unsent_grants,
             resending_depots: NodeSet::new(),
-            windows: Windows::default(),
+            windows: Windows::new(context.rng.random()),
             inbox: Inbox::new(signing_depots),
         }
     }
@@ -130,7 +131,7 @@ impl Collection {
             self.inbox.add_open_chunk(sender, chunk);
         } else {
             self.windows.record_direct(number, chunk, roster);
-            self.inbox.add_chunk(sender, number, chunk.clone());
+            self.inbox.add_chunk(sender, number, chunk.clone(), self.windows.get_capacity_bytes(number));
         }
     }
 
@@ -146,7 +147,7 @@ impl Collection {
 
     fn accept_forwarded_chunks(&mut self, roster: &Roster) {
         for (depot, number, chunk) in self.windows.resolve_forwards(roster) {
-            self.inbox.add_chunk(depot, number, chunk);
+            self.inbox.add_chunk(depot, number, chunk, self.windows.get_capacity_bytes(number));
         }
     }
 

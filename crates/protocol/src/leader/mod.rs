@@ -23,7 +23,8 @@ use crate::rounds::Rounds;
 use crate::wire::{Body, Claim, Directive, Frame, MAX_DIRECTIVE_BYTES, NotarizedBody, Poll, Step, encode};
 use channel::Channel;
 use collecting::Collection;
-use demand::{BLOCK_BUDGET_BYTES, Demand};
+pub use demand::BLOCK_BUDGET_BYTES;
+use demand::Demand;
 use helpers::Helpers;
 use polling::{PollOutcome, Polling};
 use roster::Roster;
@@ -288,7 +289,7 @@ impl Leader {
             let block_us = context.now_us - self.collection_started_us;
             self.serving.add_credit(target_us - block_us);
             self.is_short_of_time = block_us > target_us * 6 / 5;
-            has_time_to_serve = context.time_left_us > block_us;
+            has_time_to_serve = context.time_left_us > block_us * 9 / 8;
         }
         self.height = context.get_height();
         self.stage = Stage::Starting;

@@ -185,8 +185,9 @@ impl Serving {
     /// Serving the lowest height first merges the laggards into one group, which one transfer serves.
     fn choose_requester(&self, reach: Reach, committed_height: u64) -> Option<(NodeIndex, u64)> {
         let requests = self.requests.iter().map(|(&node, &height)| (node, height));
-        if reach == Reach::Urgent && self.segment_count.is_multiple_of(2) {
-            // The largest group is the likeliest to complete a quorum.
+        let has_straggler = requests.clone().any(|(node, _)| self.get_requester(node).failure_score > 1);
+        if (reach == Reach::Urgent || has_straggler && self.has_credit(reach)) && self.segment_count.is_multiple_of(2) {
+            // The largest group is the likeliest to complete a quorum, and should not wait for one node that fails.
             return requests
                 .clone()
                 .max_by_key(|&(_, height)| requests.clone().filter(|&(_, other)| other == height).count());

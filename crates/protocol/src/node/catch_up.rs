@@ -133,7 +133,10 @@ impl Node {
         if aggregates.len() < MAX_OVERHEARD_CERTIFICATES && !aggregates.contains(&aggregate) {
             aggregates.push(aggregate);
         }
-        (self.overheard_blocks.len() > MAX_OVERHEARD_BLOCKS).then(|| drop(self.overheard_blocks.pop_first()))
+        // Evicting the farthest block also removes those that a hostile leader invented.
+        let farthest_height = self.overheard_blocks.keys().copied().max_by_key(|other| other.abs_diff(height))?;
+        (self.overheard_blocks.len() > MAX_OVERHEARD_BLOCKS)
+            .then(|| drop(self.overheard_blocks.remove(&farthest_height)))
     }
 
     fn commit_overheard_blocks(&mut self) {

@@ -50,13 +50,12 @@ impl Complaints {
         *self = Self { last_effect: self.last_effect, ..Self::default() };
     }
 
-    pub fn record_chunk(&mut self, depot: NodeIndex, chunk: &Chunk) {
+    /// Records a chunk that was overheard in a window of `capacity_bytes`. A later window settles an earlier backlog.
+    pub fn record_chunk(&mut self, depot: NodeIndex, chunk: &Chunk, capacity_bytes: usize) {
         if let Chunk::Entries(chunk) = chunk {
-            let count = usize::from(chunk.offset) + chunk.entries.len() + usize::from(chunk.backlog.bytes() > 0);
+            let has_backlog = !chunk.entries.is_empty() && chunk.get_plausible_backlog(capacity_bytes).bytes() > 0;
             self.offered_counts
-                .entry(depot)
-                .and_modify(|offered_count| *offered_count = count.max(*offered_count))
-                .or_insert(count);
+                .insert(depot, usize::from(chunk.offset) + chunk.entries.len() + usize::from(has_backlog));
         }
     }
 

@@ -7,10 +7,10 @@ use slotledger_ledger::Ledger;
 use super::Node;
 use super::transmit::MIN_LEAD_US;
 use crate::plan::{Plan, Purpose, Window};
-use crate::ring::{SLOT_US, WINDOW_TOLERANCE_US, get_slot};
+use crate::ring::{SLOT_US, WINDOW_TOLERANCE_US, get_owner_window_us, get_slot};
 use crate::statement::{get_beacon_message, get_directive_message};
 use crate::tally::Verifier;
-use crate::wire::{BeaconFrame, Claim, Frame, SignedDirective, Step};
+use crate::wire::{BeaconFrame, CHUNK_OVERHEAD_BYTES, Claim, Frame, SignedDirective, Step};
 
 /// The most by which an owner's frame may be late and still count as being on this node's grid.
 const OWNER_FRAME_TOLERANCE_US: i64 = 2 * WINDOW_TOLERANCE_US;
@@ -110,6 +110,7 @@ impl Node {
                 self.counters.unscheduled_frames += 1;
                 // This node has probably missed a directive of a leader that is alive.
                 let has_missed_plan = !matches!(frame, Frame::Directive(_))
+                    && grid_us.rem_euclid(SLOT_US) + WINDOW_TOLERANCE_US >= get_owner_window_us(self.get_ring_size())
                     && self.plan.as_ref().is_none_or(|plan| grid_us > plan.end_us)
                     && !self.pacemaker.has_failed(self.now_us);
                 if has_missed_plan {
@@ -134,7 +135,7 @@ impl Node {
             (Frame::Chunk(chunk), Purpose::Chunk { number }) => {
                 self.store_chunk(number, &chunk);
                 if window.sender.is_some() {
-                    self.complaints.record_chunk(sender, &chunk);
+                    self.complaints.record_chunk(sender, &chunk, window.payload_bytes - CHUNK_OVERHEAD_BYTES);
                 }
             }
             (Frame::Missed(missed), _) => self.collection.missed_windows = Some((missed.0, window.start_us)),
@@ -165,18 +166,25 @@ impl Node {
         {
             tracing::warn!(leader = directive.leader, "the leader signed two directives with one start time");
             self.offenders.insert(directive.leader);
-            if self.pacemaker.leader() == Some(directive.leader) {
-                self.pacemaker.condemn_leader(self.now_us);
-            }
+            self.condemn_if_leader(directive.leader);
             return;
         }
-        let Some(plan) = Plan::new(signed.clone(), start_us) else { return };
+        let Some(plan) = Plan::new(signed.clone(), start_us) else {
+            self.condemn_if_leader(directive.leader);
+            return;
+        };
         if let Step::Elect { claim_slot, poll } = plan.step()
             && !self.join_election(Claim { candidate: directive.leader, slot: *claim_slot }, poll, plan.end_us)
         {
             return;
         }
         self.install_plan(plan);
+    }
+
+    pub(super) fn condemn_if_leader(&mut self, signer: NodeIndex) {
+        if self.pacemaker.leader() == Some(signer) {
+            self.pacemaker.condemn_leader(self.now_us);
+        }
     }
 
     /// Returns whether this node follows the plans of `leader`. A lagging node cannot judge a leader, and may be unable

@@ -173,7 +173,7 @@ impl Node {
         if directive.height != self.ledger.height() + 1 || state.invalid_proposal.as_ref() == Some(proposal) {
             return;
         }
-        let proposal = proposal.clone();
+        let (proposal, signer) = (proposal.clone(), directive.leader);
         if state.ballot.as_ref().is_none_or(|ballot| ballot.proposal != proposal) {
             let body = decode(object).map_err(|_| ProposalError::MalformedBody);
             match body.and_then(|body| Candidate::evaluate(&self.ledger, &self.scheme, body, &proposal)) {
@@ -181,7 +181,7 @@ impl Node {
                 Err(error) => {
                     tracing::warn!(%error, round = proposal.round, "refused a proposal");
                     state.invalid_proposal = Some(proposal);
-                    self.pacemaker.condemn_leader(self.now_us);
+                    self.condemn_if_leader(signer);
                     return;
                 }
             }

@@ -5,6 +5,7 @@ use slotledger_ledger::EncodedEntry;
 
 use super::fields::{join_entries, split_entries};
 use super::{WireError, decode, encode};
+use crate::queue::count_entry_bytes;
 
 /// The most bytes of entries and signature in one chunk. A relay can forward such a chunk in one frame.
 pub const MAX_CHUNK_BYTES: usize = 200;
@@ -75,6 +76,21 @@ pub struct EntryChunk {
     pub backlog: SizeClass,
 }
 
+impl EntryChunk {
+    /// Returns the backlog if the chunk nearly fills its window of `capacity_bytes` or is empty, and otherwise none.
+    /// A depot that leaves room unused cannot be short of it.
+    pub fn get_plausible_backlog(&self, capacity_bytes: usize) -> SizeClass {
+        let used_bytes = count_entry_bytes(&self.entries) + self.signature.map_or(0, |_| Signature::BYTES);
+        if used_bytes == 0 || used_bytes + MAX_UNUSED_BYTES >= capacity_bytes {
+            self.backlog
+        } else {
+            SizeClass::default()
+        }
+    }
+}
+
+/// The room that a full chunk may leave, for want of an entry that fits.
+const MAX_UNUSED_BYTES: usize = 10;
 const HEIGHT_FLAG: u8 = 1 << 4;
 const OFFSET_FLAG: u8 = 1 << 5;
 const SIGNATURE_FLAG: u8 = 1 << 6;

@@ -93,7 +93,7 @@ impl Inbox {
         self.signing_depots
     }
 
-    pub fn add_chunk(&mut self, depot: NodeIndex, window_number: u16, chunk: Chunk) {
+    pub fn add_chunk(&mut self, depot: NodeIndex, window_number: u16, chunk: Chunk, capacity_bytes: usize) {
         let inbox = self.depots.entry(depot).or_default();
         let is_latest = window_number >= inbox.backlog.0;
         if let Chunk::HeightAndPeer(_, peer) = chunk {
@@ -106,7 +106,8 @@ impl Inbox {
             Chunk::Height(_) | Chunk::HeightAndPeer(..) => {}
             Chunk::Entries(chunk) => {
                 if is_latest {
-                    (inbox.reported_height, inbox.backlog) = (None, (window_number, chunk.backlog));
+                    (inbox.reported_height, inbox.backlog) =
+                        (None, (window_number, chunk.get_plausible_backlog(capacity_bytes)));
                 }
                 match get_signed_batch(depot, &chunk) {
                     Some(signed) => inbox.signed = Some(signed),

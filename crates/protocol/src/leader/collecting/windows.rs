@@ -10,7 +10,7 @@ use crate::plan::{Plan, Purpose};
 use crate::wire::{CHUNK_OVERHEAD_BYTES, Chunk, SMALL_CHUNK_BYTES};
 
 const TEST_CHUNK_COUNT: usize = 4;
-const MAX_TEST_CHUNK_BYTES: usize = 64;
+const MAX_TEST_CHUNK_BYTES: usize = 24;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Reception {
@@ -46,11 +46,21 @@ pub struct Windows {
     copies: BTreeMap<u16, Vec<(NodeIndex, Vec<u8>)>>,
 
     request_count: usize,
-    /// The first few small chunks that the leader heard itself. It asks for them anyway, to catch relays that forge.
+    /// A secret that chooses the test chunks.
+    test_offset: u16,
+    /// A few small chunks that the leader heard itself. It asks for them anyway, to catch relays that forge.
     test_chunks: BTreeMap<u16, Vec<u8>>,
 }
 
 impl Windows {
+    pub fn new(test_offset: u16) -> Self {
+        Self { test_offset, ..Self::default() }
+    }
+
+    pub fn get_capacity_bytes(&self, number: u16) -> usize {
+        self.windows.get(&number).map_or(0, |window| window.capacity_bytes)
+    }
+
     pub fn pass_count(&self) -> usize {
         self.pass_count
     }
@@ -83,9 +93,11 @@ impl Windows {
         let Some(window) = self.windows.get_mut(&number) else { return };
         window.reception = Reception::Direct;
         let bytes = chunk.to_bytes();
-        // Some of the tests have entries, since a relay may forge only those.
-        let lacks_test = self.test_chunks.len() < TEST_CHUNK_COUNT - 2
-            || self.test_chunks.len() < TEST_CHUNK_COUNT && bytes.len() > Chunk::HEADER_BYTES;
+        // Tests are spread over the windows and have entries, since a relay may forge only such chunks.
+        let stride = self.next_number.div_ceil(TEST_CHUNK_COUNT as u16).max(1);
+        let lacks_test = bytes.len() > Chunk::HEADER_BYTES
+            && number % stride >= self.test_offset % stride.div_ceil(2)
+            && self.test_chunks.keys().all(|other| other / stride != number / stride);
         let is_suitable =
             self.request_count == 0 && usize::from(number) < MAX_NODE_COUNT && bytes.len() <= MAX_TEST_CHUNK_BYTES;
         if lacks_test && is_suitable && roster.is_undisputed(window.depot) {
