@@ -131,6 +131,10 @@ impl Channel {
         self.get_common_loss() > HIGH_COMMON_LOSS
     }
 
+    pub fn has_poor_links(&self) -> bool {
+        self.has_poor_links
+    }
+
     pub fn is_uneven(&self) -> bool {
         self.has_poor_links || self.count_extra_relays() > 0
     }
@@ -155,10 +159,10 @@ impl Channel {
                 count + 1
             }
             Step::Elect { .. } => count + 2,
-            _ if is_for_all => count,
+            _ if is_for_all || self.has_poor_links => count,
             _ => count - count / 2,
         };
-        (count + self.count_extra_relays()).min(8)
+        (count + self.count_extra_relays().max(u8::from(self.has_poor_links))).min(8)
     }
 
     pub fn get_announce_count(&self) -> u8 {

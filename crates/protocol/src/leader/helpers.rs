@@ -7,10 +7,10 @@ use std::collections::{BTreeMap, VecDeque};
 
 use slotledger_crypto::{NodeIndex, NodeSet};
 
-const MAX_HELPERS: usize = 3;
+const MAX_HELPERS: usize = 4;
 /// More laggards than this have returned from an outage, or lie.
 const MAX_HELPED_NODES: usize = 12;
-/// A node gets a helper when it lags in this many collections that are at most `MEMORY_BLOCKS` apart.
+/// On an even channel, a node gets a helper when it lags in this many collections that are at most `MEMORY_BLOCKS` apart.
 const LAG_COUNT_THRESHOLD: u32 = 2;
 const MEMORY_BLOCKS: u64 = 20;
 /// How long a helper serves. On an even channel the node has probably only been away, so it is brief.
@@ -47,7 +47,7 @@ impl Helpers {
                 assignment.since_height == height
                     || assignment.node == node && height < assignment.since_height + TRIAL_BLOCKS
             });
-            if *count >= LAG_COUNT_THRESHOLD && !is_on_trial {
+            if (is_uneven || *count >= LAG_COUNT_THRESHOLD) && !is_on_trial {
                 self.assignments.retain(|assignment| assignment.node != node);
                 if self.assignments.len() == MAX_HELPERS {
                     self.assignments.pop_front();

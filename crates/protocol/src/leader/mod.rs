@@ -240,7 +240,10 @@ impl Leader {
             node_count: context.ledger.committee().node_count() as u16,
             height: context.get_height(),
             relays: self.roster.shuffle_relays(context),
-            helpers: self.helpers.get_helpers(&eligible_helpers, if self.is_short_of_time { 1 } else { usize::MAX }),
+            helpers: self.helpers.get_helpers(
+                &eligible_helpers,
+                if self.is_short_of_time && !self.channel.has_poor_links() { 1 } else { usize::MAX },
+            ),
             copy_count: self.channel.get_copy_count(),
             echo_count: self.channel.get_echo_count(&step, is_for_all),
             announce_count,
@@ -352,7 +355,7 @@ impl Leader {
             self.stage = Stage::Collecting(collection);
             return Some(Step::Collect(collect));
         }
-        self.helpers.record_laggards(&collection.get_best_peers(), self.height, self.channel.is_uneven());
+        self.helpers.record_laggards(&collection.get_best_peers(), self.height, self.channel.has_poor_links());
         let body = collection.finish(context, &mut self.roster, &mut self.demand, &mut self.channel, &mut self.serving);
         let is_quorum_lagging =
             self.serving.has_requests() && self.roster.current_nodes().len() < context.ledger.committee().quorum();

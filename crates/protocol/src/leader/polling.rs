@@ -151,6 +151,9 @@ impl Polling {
     ) -> Option<PollOutcome> {
         let (counted, round) = (context.get_signers(), self.proposal.round);
         let invited = std::mem::take(&mut self.invited);
+        if self.pass_count == 2 && 2 * counted.len() >= context.ledger.committee().quorum() {
+            roster.dismiss_silent_relays(&invited.difference(&counted), context.get_height());
+        }
         // A pass in which hardly anyone voted says more about its directive than about the voters.
         let is_informative = self.pass_count == 1 && 3 * invited.intersection(&counted).len() >= invited.len();
         roster.record_votes(&if is_informative { invited } else { invited.intersection(&counted) }, &counted);

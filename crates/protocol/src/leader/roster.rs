@@ -183,6 +183,11 @@ impl Roster {
         self.disputed_depots.insert(depot);
     }
 
+    /// Dismisses the relays among `nodes`, which have not voted although they were invited twice.
+    pub fn dismiss_silent_relays(&mut self, nodes: &NodeSet, height: u64) {
+        self.get_relay_set().intersection(nodes).iter().for_each(|node| self.dismiss_relay(node, height));
+    }
+
     pub fn is_dismissed(&self, node: NodeIndex) -> bool {
         self.dismissed_relays.contains(node)
     }

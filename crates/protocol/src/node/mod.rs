@@ -49,7 +49,7 @@ pub enum SetupError {
     #[error("the stored voting state has format version {0}, which this release cannot read")]
     UnknownVersion(u8),
     /// The voting state does not decode.
-    #[error("the stored voting state is corrupt: {0}")]
+    #[error("the stored voting state is corrupt")]
     CorruptVotingState(#[from] crate::wire::WireError),
     /// The voting state is ahead of the blocks, so blocks are missing from the disk.
     #[error("the stored voting state is for height {voting_height}, but the stored ledger ends at {ledger_height}")]

@@ -99,15 +99,20 @@ pub mod node_set {
         deserialize_raw(deserializer, |read_byte| {
             let first_byte = read_byte()?;
             let content = read_bytes(read_byte, usize::from(first_byte % (1 << FORM_SHIFT)))?;
-            let indexes = match (first_byte >> FORM_SHIFT, decode_gaps(&content)) {
-                (GAPS_FORM, members) => members,
-                (COMPLEMENT_FORM, others) => {
-                    (0..*others.last()?).filter(|index| others.binary_search(index).is_err()).collect()
-                }
-                (BITMAP_FORM, _) => return NodeSet::from_bitmap(&content),
-                _ => return None,
+            let indexes = || {
+                let indexes = decode_gaps(&content);
+                indexes.iter().all(|&index| usize::from(index) <= MAX_NODE_COUNT).then_some(indexes)
             };
-            indexes.into_iter().map(|index| (usize::from(index) < MAX_NODE_COUNT).then_some(index)).collect()
+            let to_member = |index: NodeIndex| (usize::from(index) < MAX_NODE_COUNT).then_some(index);
+            match first_byte >> FORM_SHIFT {
+                GAPS_FORM => indexes()?.into_iter().map(to_member).collect(),
+                COMPLEMENT_FORM => {
+                    let others = indexes()?;
+                    Some((0..*others.last()?).filter(|index| others.binary_search(index).is_err()).collect())
+                }
+                BITMAP_FORM => NodeSet::from_bitmap(&content),
+                _ => None,
+            }
         })
     }
 }

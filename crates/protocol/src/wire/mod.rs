@@ -29,10 +29,10 @@ pub enum WireError {
     #[error("the frame's authentication tag is wrong")]
     Authentication,
     /// A field is truncated or out of range.
-    #[error("malformed field: {0}")]
+    #[error("a field is malformed")]
     Field(#[from] postcard::Error),
     /// An entry does not decode.
-    #[error("malformed entry: {0}")]
+    #[error("an entry is malformed")]
     Entry(#[from] slotledger_ledger::DecodeError),
     /// Bytes follow the last field.
     #[error("{0} trailing bytes")]
