@@ -9,6 +9,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
+use prometheus_client::metrics::histogram::Histogram;
 use slotledger_medium::{Radio, RadioError, RadioStatus, UdpRadio};
 use slotledger_protocol::{Event, Node, Output, Setup, Status, SubmitError, WriteId};
 
@@ -95,12 +96,13 @@ impl Driver {
     /// Fires timers until the node stops. Requires a successful [`Self::boot_core`].
     ///
     /// A socket's receive timeout is rounded up to scheduler ticks of up to 10 ms, so the receiver cannot do this.
-    pub fn run_timers(&self) -> Result<(), NodeError> {
+    pub fn run_timers(&self, lateness: &Histogram) -> Result<(), NodeError> {
         let session = self.session.wait();
         let mut state = session.state.lock();
         while !self.is_stopping() {
             let now_us = session.radio.read_clock_us();
             if now_us >= state.deadline_us {
+                lateness.observe((now_us - state.deadline_us) as f64 / 1e6);
                 let CoreState { core, link, .. } = &mut *state;
                 link.fire_timer(core, now_us);
                 self.try_drain_outputs(session, &mut state)?;

@@ -16,6 +16,7 @@ type Labels<Value> = [(&'static str, Value); 1];
 /// The metrics that accumulate in this process. The others are read from the status at each scrape.
 pub(crate) struct Metrics {
     pub sync_duration: Histogram,
+    pub timer_lateness: Histogram,
     pub committed_entries: Counter,
     pub http_responses: Family<Labels<u16>, Counter>,
 }
@@ -24,6 +25,7 @@ impl Metrics {
     pub fn new() -> Self {
         Self {
             sync_duration: Histogram::new(exponential_buckets(0.0005, 2.0, 14)),
+            timer_lateness: Histogram::new(exponential_buckets(0.00025, 2.0, 10)),
             committed_entries: Counter::default(),
             http_responses: Family::default(),
         }
@@ -36,6 +38,11 @@ impl Metrics {
             "sync_duration_seconds",
             "Duration of a transaction and its sync",
             self.sync_duration.clone(),
+        );
+        registry.register(
+            "timer_lateness_seconds",
+            "Delay of the core's timers; several ms cost a frame",
+            self.timer_lateness.clone(),
         );
         registry.register("committed_entries", "Entries of all depots made durable", self.committed_entries.clone());
         registry.register("http_responses", "HTTP responses by status code", self.http_responses.clone());

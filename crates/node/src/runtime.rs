@@ -154,7 +154,7 @@ impl Server {
             spawn_thread(scope, "storage", failures, || persister.persist_batches(&shared, scope));
             spawn_thread(scope, "radio", failures, || {
                 if driver.boot_core(&config.medium_address, setup, link)? {
-                    spawn_thread(scope, "timer", failures, || driver.run_timers());
+                    spawn_thread(scope, "timer", failures, || driver.run_timers(&shared.metrics.timer_lateness));
                     driver.run_receiver()?;
                 }
                 Ok(())

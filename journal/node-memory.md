@@ -1,0 +1,39 @@
+# Keeping a node under 64 MiB
+
+## Problem
+
+With a year's state, a node peaked at 41 MiB at startup and then held 32 MiB. That looked safe, but it was measured on a
+node that only answered reads. A running node replaces the copy-on-write state piece by piece.
+
+## Measurement
+
+Four nodes with 200,000 households (a snapshot of 5.7 MB, half of a year's) committed 93,000 issues to random
+households in 7 minutes, and wrote three snapshots each.
+
+| Node | Peak resident memory after 30 s | After 7 minutes |
+|---|---|---|
+| Default allocator settings | 39 MiB | 48 MiB |
+| The same, also serving `/v1/genesis` and `/v1/history` | 50 MiB | 55 MiB |
+| `MALLOC_ARENA_MAX=1` | 35 MiB | 35 MiB |
+
+glibc gives each thread its own heap. The main thread loads the state, and the radio and timer threads allocate its
+replacements, so the freed pieces lie in a heap that the allocating thread does not use. Each heap grows towards the
+size of the state, which with a year's state would probably have passed the limit.
+
+## Changes
+
+| Change | Gain by itself |
+|---|---|
+| One heap for all threads (`mallopt`) | 13 MiB, from the table |
+| Streaming the genesis file instead of serializing it in memory | Most of the 7 to 11 MiB between the first two rows; not measured apart from `/v1/history` |
+| Streaming the snapshot to its file | One buffer of the snapshot's size, 11 MB for a year; not measured separately |
+| A fixed `M_MMAP_THRESHOLD`, so that large buffers return to the system | Not measured separately |
+
+With all four, 150 nodes with a year's state stayed at their startup peak, 40.6 MiB at most, through a snapshot and six
+minutes at 40 entries/s.
+
+## Not chosen
+
+- Setting `MALLOC_ARENA_MAX` in the service unit: it would not cover nodes that are started any other way.
+- A second ledger on the storage thread, executing each block again, to serve reads from durable state: it doubles the
+  state. A clone of the core's ledger takes constant time and shares all unchanged memory.
