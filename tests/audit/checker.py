@@ -24,7 +24,7 @@ CHECKS: list[Check] = [
     submission_checks.check_refusals,
     timing_checks.check_deadline,
     timing_checks.check_admission,
-    timing_checks.check_blackout_recovery,
+    timing_checks.check_outage_recovery,
     timing_checks.check_stall_reports,
 ]
 

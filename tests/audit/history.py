@@ -47,6 +47,10 @@ class History:
         return len(self.genesis["nodes"])
 
     @cached_property
+    def max_faulty(self) -> int:
+        return (self.node_count - 1) // 3
+
+    @cached_property
     def blocks(self) -> dict[int, Json]:
         """The last reply for each height, by ascending height."""
         return dict(sorted({each.reply["height"]: each.reply for each in self.get_successes("/v1/blocks/")}.items()))

@@ -163,7 +163,7 @@ def refuse_idle_depot(history: History) -> None:
     next(post for post in history.posts if post.status == 202).status = 429
 
 
-@register_mutation(timing_checks.check_blackout_recovery)
+@register_mutation(timing_checks.check_outage_recovery)
 def never_resume_after_blackout(history: History) -> None:
     end_s = history.exchanges[-1].received_s
     history.faults.append(Fault("crash", list(range(history.node_count)), end_s, end_s))

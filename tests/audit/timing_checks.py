@@ -8,7 +8,7 @@ from .formats import Json
 from .history import History, Observations, Submission
 
 DEADLINE_S = 45
-BLACKOUT_RECOVERY_S = 60
+OUTAGE_RECOVERY_S = 60
 GUARANTEED_RATE_PER_S = 0.5
 
 
@@ -26,17 +26,16 @@ class Assumptions:
             for fault in self.faults
             for node in fault.nodes
         ]
-        max_faulty = (history.node_count - 1) // 3
         boundaries = sorted({time_s for _, start_s, end_s in outages for time_s in (start_s, end_s)})
-        self.overload_intervals = [
+        self.outage_intervals = [
             (start_s, end_s)
             for start_s, end_s in zip(boundaries, boundaries[1:], strict=False)
-            if len({node for node, first_s, last_s in outages if first_s <= start_s < last_s}) > max_faulty
+            if len({node for node, first_s, last_s in outages if first_s <= start_s < last_s}) > history.max_faulty
         ]
 
     def hold_between(self, depot: int, start_s: float, end_s: float) -> bool:
         own_faults = [(fault.start_s, fault.end_s) for fault in self.faults if depot in fault.nodes]
-        return not any(start_s < last_s and first_s < end_s for first_s, last_s in own_faults + self.overload_intervals)
+        return not any(start_s < last_s and first_s < end_s for first_s, last_s in own_faults + self.outage_intervals)
 
 
 def get_latencies(history: History) -> Iterator[tuple[Submission, float, bool]]:
@@ -70,18 +69,19 @@ def check_admission(history: History) -> Observations:
             accepted_times[post.node].append(post.sent_s)
 
 
-def get_blackout_recoveries_s(history: History) -> Iterator[float]:
-    """Yield, for each power cut of all nodes, the seconds from their restart to the first reply that is not stale."""
+def get_outage_recoveries_s(history: History) -> Iterator[float]:
+    """Yield, for each fault of more than f nodes, the seconds from its end until a read shows a new block."""
     for fault in history.faults:
-        if fault.is_restart() and len(fault.nodes) == history.node_count:
-            reads = (each for each in history.get_successes("/v1/balances") if each.sent_s > fault.end_s)
-            yield next((each.received_s for each in reads if not each.reply["stale"]), inf) - fault.end_s
+        if fault.kind != "clock_step" and len(fault.nodes) > history.max_faulty:
+            height = history.get_highest_height(fault.end_s)
+            reads = (each for each in history.get_successes("/v1/balances") if not each.reply["stale"])
+            yield next((each.received_s for each in reads if each.reply["height"] > height), inf) - fault.end_s
 
 
-def check_blackout_recovery(history: History) -> Observations:
-    """After a power cut of all nodes, blocks commit again within 60 s of their restart."""
-    for recovery_s in get_blackout_recoveries_s(history):
-        yield recovery_s <= BLACKOUT_RECOVERY_S, f"the first commit came {recovery_s:.1f} s after the restart"
+def check_outage_recovery(history: History) -> Observations:
+    """After a fault of more than f nodes, such as a power cut of all, blocks commit again within 60 s."""
+    for recovery_s in get_outage_recoveries_s(history):
+        yield recovery_s <= OUTAGE_RECOVERY_S, f"the first commit came {recovery_s:.1f} s after the fault's end"
 
 
 def check_stall_reports(history: History) -> Observations:
@@ -110,7 +110,7 @@ def measure_timing(history: History) -> Json:
         "first try to acceptance": summarize_seconds(
             [replies[0].received_s - each.exchanges[0].sent_s for each, replies in accepted if replies]
         ),
-        "restart of all to first commit": summarize_seconds(list(get_blackout_recoveries_s(history))),
+        "end of an outage to the next commit": summarize_seconds(list(get_outage_recoveries_s(history))),
     }
     for number, fault in enumerate(history.faults):
         recoveries_s = [history.get_ready_time_s(node, fault.end_s) - fault.end_s for node in fault.nodes]
