@@ -1,0 +1,26 @@
+"""The simulations behind docs/performance.md."""
+
+from collections.abc import Mapping
+from typing import Any
+
+from simulations import Case
+
+MAIN_SCENARIOS = ("quiet", "burst", "silent", "sudden_crash")
+PEAK_SCENARIOS = {"burst": "no faults", "silent": "49 silent"}
+LOSSES = (0.0, 0.15, 0.3, 0.4, 0.5)
+RATES_PER_S = (10, 40, 70, 100, 120, 150)
+
+CURRENT = {name: Case(name, has_real_signatures=True) for name in MAIN_SCENARIOS}
+BASELINE = {name: Case(name, version="baseline", has_real_signatures=True) for name in MAIN_SCENARIOS}
+STAND_IN = {name: Case(name) for name in PEAK_SCENARIOS}
+SIGNED_BATCHES = {name: Case(name, option="always_sign_batches=true") for name in PEAK_SCENARIOS}
+# The templates already have 30% loss and 40 entries/s, so both sweeps share that case.
+LOSS_SWEEPS = {
+    name: {loss: Case(name, loss=None if loss == 0.3 else loss) for loss in LOSSES} for name in PEAK_SCENARIOS
+}
+LOAD_SWEEP = {rate: Case("burst", rate_per_s=None if rate == 40 else rate) for rate in RATES_PER_S}
+
+
+def list_cases() -> list[Case]:
+    groups: list[Mapping[Any, Case]] = [CURRENT, BASELINE, STAND_IN, SIGNED_BATCHES, LOAD_SWEEP, *LOSS_SWEEPS.values()]
+    return list(dict.fromkeys(case for group in groups for case in group.values()))
