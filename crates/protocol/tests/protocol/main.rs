@@ -5,3 +5,4 @@ mod harness;
 mod properties;
 mod robustness;
 mod safety;
+mod wire_format;

@@ -1,0 +1,65 @@
+# Verifying the voting rules and the core
+
+The voting rules and the core were checked independently of their implementation's author. `docs/testing.md` describes the resulting tests.
+
+## Bugs found
+
+**A false genesis let a wiped node vote against its lost lock.** Found by reading `recovery.rs`, then confirmed by a scripted test. A node with an
+empty disk that heard one directive for height 1, and did not seem to lag, could vote at every later height. Any former leader can sign
+such a directive, and the heights in beacons are unsigned, so safety depended on what the radio delivered.
+
+| Option | Result |
+|---|---|
+| End the exception when the node is seen to lag | Not enough. The reports are forgeable, and the exception had already stored a voting state, so that a 9 s stall let the node vote again. |
+| Allow the exception at height 1 only | Not tried: a node whose boot entry misses block 1 could not vote until a stall. |
+| Allow it only while the ledger has no entry of the depot | Safe, but a node that is off while its first boot entry commits would never get the stall exception, although it lost nothing. |
+| The same, and a new disk stores its boot ids until one of them commits | Chosen. It costs about 10 bytes per boot in the voting state, until the first recovery. |
+
+What remains: a wiped node can still vote at heights up to its depot's first entry, and a rolled-back node in a stall. Both then count toward f.
+
+**Eight polluters blocked an object for good.** Found by the assembler's property test at its 32nd case. The search for polluters covers 8
+senders and 400 attempts, and never tried the origin's symbols alone, although they sufficed. It now does, at one more elimination per
+symbol of the origin.
+
+**A hostile leader could make a node hold 28 MB.** Found by reading, then measured. A lagging node keeps up to 128 unverified blocks that it
+overhears, and kept them decoded, at 40 bytes for each 2-byte entry. That is bounded, but almost half of a node's 64 MiB. It now keeps them encoded, in 1.5 MB.
+
+No panic or overflow was found.
+
+## Choices
+
+**The model has no messages.** The set of votes sent only grows and the adversary picks every proposal, so leaders and the network need no
+state. Honest nodes are kept sorted, and an unsynced vote is resolved before any other action, since no other node can observe it. Two heights of two
+rounds at n = 4 did not finish within a few minutes, so the models trade rounds against heights and wipes. Three rounds are the least that exercise an outdated
+notarization against a lock; CI covers that at n = 4. At n = 6 they take 471 million states and 26 minutes, so CI stops at two.
+
+**Frames are edited, not generated.** Random bytes rarely decode as a directive, and a generator per type goes stale with each change of the
+format. The properties instead apply up to three byte edits to a valid encoding, decode it and sign it again. The leader's code is reached by
+rewriting frames between four real nodes. Replaying most of the first run's corpora with `-print_coverage=1` showed every function of the core that survives inlining as covered, except
+three derived formatting and serialization functions. That says nothing about branches.
+
+**Allocations stand in for CPU time,** because timed tests fail on a loaded machine. They do not count pairings. By reading, a received frame
+triggers at most one verification, apart from the bisection of invalid votes and the signatures inside an object. libFuzzer's 10 s timeout per
+input never fired. Measured: an hour of hostile frames left 30 kB in the node and allocated at most 8.2 MB per second of channel time, the harness included; endless pollution
+held 60 kB and allocated 184 kB per symbol at first and 96 kB later.
+
+**The planted bugs build without optimization.** With optimized dependencies, their build alone took 4 minutes of CPU. Unoptimized, all 24 bugs take
+193 s from a cold cache with two build jobs. One bug survived at first: the line that ends the genesis exception mattered only for a disk rolled back to before its
+first commit, and no test had such a disk. One does now.
+
+## Wrong guesses
+
+The quorum test first asserted that only faulty nodes sign both certificates. That is false: a voter finalizes any notarized value of its
+latest round, so once quorum 99 allows two notarizations in one round, honest nodes sign both. Rule V3 relies on notarizations being unique.
+
+## Fuzzing runs
+
+libFuzzer with overflow checks and debug assertions, one core per target, inputs up to 1,024 bytes. The runs share a corpus and were made on
+successive versions of the core. None found a failure.
+
+| Target | Inputs in 4 min | In 7 min | In 5 min (2.5 min for the first two) |
+|---|---|---|---|
+| `decoders` | 5,910,695 | 9,141,528 | 4,356,072 |
+| `assembler` | 6,885 | 5,186 | 2,084 |
+| `scripted_node` | 45,666 | 55,766 | 36,561 |
+| `tampered_cluster` | 9,852 | 13,786 | 8,754 |
