@@ -46,6 +46,9 @@ as p50 / p99 / maximum; the promise is a maximum of 45 s.
 | 30ddf8d | `burst` | 8.7 / 13.8 / 28.4 | 8.4 / 12.4 / 19.6 |
 | | `silent` | 8.8 / 14.7 / 22.8 | 8.6 / 14.3 / 23.1 |
 | | `sudden_crash` | 10.7 / 38.4 / 87.1 | 10.0 / 36.5 / 47.1 |
+| 9c94e2a | `burst` | 8.5 / 12.8 / 20.8 | 8.4 / 12.4 / 16.5 |
+| | `silent` | 8.7 / 13.2 / 20.9 | 8.4 / 12.8 / 18.8 |
+| | `sudden_crash` | 9.9 / 17.3 / 24.7 | 9.2 / 17.4 / 29.2 |
 
 At 30ddf8d the 49 restarted nodes needed 208 s to catch up at peak load, and their own entries waited for that.
 
@@ -59,6 +62,8 @@ the same moment, and all verify the first block's 150 signatures. `demo` pinned 
 | 0.5 | 74 s | 3.4% | 11.9 / 18.1 s |
 | 0.35 | 53 s | 2.1% | 13.8 / 20.0 s |
 | 0.25 | 17 s | 1.2% | 10.6 / 14.9 s |
+| 0.19, its own choice, at a later commit | 20 s | 0.6% | 9.3 / 14.5 s |
 
 So `demo` reserves the time of 40 verifications per node and second, about four times the mean use. It times a verification
-on all cores at once: the scale that a single thread chose on one machine varied between 0.21 and 0.34.
+on all cores at once: the scale that a single thread chose on one machine varied between 0.21 and 0.34. The last run above
+took 6.5 minutes of wall time.
