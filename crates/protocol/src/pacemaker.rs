@@ -42,6 +42,7 @@ pub struct Pacemaker {
     /// The order of succession.
     order: Vec<NodeIndex>,
     term: Option<Term>,
+    term_started_us: i64,
     /// The end of the last activity in lent time.
     active_until_us: i64,
     /// The leader has failed if no block commits before this time.
@@ -68,6 +69,7 @@ impl Pacemaker {
         let mut pacemaker = Self {
             order: Vec::new(),
             term: None,
+            term_started_us: now_us,
             active_until_us: now_us,
             deadline_us: now_us,
             grace_end_us: None,
@@ -93,6 +95,11 @@ impl Pacemaker {
 
     pub fn term(&self) -> Option<&Term> {
         self.term.as_ref()
+    }
+
+    /// Returns the term if it started less than `max_age_us` ago.
+    pub fn get_recent_term(&self, now_us: i64, max_age_us: i64) -> Option<Term> {
+        self.term.filter(|_| now_us - self.term_started_us < max_age_us)
     }
 
     pub fn leader(&self) -> Option<NodeIndex> {
@@ -201,7 +208,7 @@ impl Pacemaker {
         {
             self.stress = (self.stress + 1).min(MAX_STRESS);
         }
-        (self.term, self.body_allowance_us) = (Some(term), 0);
+        (self.term, self.term_started_us, self.body_allowance_us) = (Some(term), now_us, 0);
         self.tried_candidates.clear();
         self.record_activity(now_us);
         self.deadline_us = now_us + self.get_max_allowance_us();

@@ -225,7 +225,11 @@ impl Layout<'_> {
         self.add_relay_windows(early_count, Purpose::CodedSymbol, payload_bytes)?;
         self.add_windows(transfer.origin_count, Some(origin), Purpose::CodedSymbol, payload_bytes)?;
         self.add_relay_windows(transfer.relay_count - early_count, Purpose::CodedSymbol, payload_bytes)?;
-        let helper_count = if transfer.has_sources { transfer.symbol_count / 2 + 1 } else { transfer.relay_count / 3 };
+        let helper_count = if transfer.has_sources {
+            transfer.symbol_count - transfer.symbol_count / 3
+        } else {
+            transfer.relay_count / 3
+        };
         self.add_helper_windows(helper_count, Purpose::CodedSymbol, payload_bytes)
     }
 

@@ -19,6 +19,8 @@ const FORWARDING_RESIDUAL: f64 = 0.012;
 /// The weight of a window in one link's estimate, and the excess over the mean at which a link is poor.
 const LINK_WEIGHT: f64 = 0.12;
 const POOR_LINK_MARGIN: f64 = 0.3;
+/// The source loss that chance shows on a channel without common loss.
+const SOURCE_LOSS_NOISE: f64 = 0.04;
 const REPORT_INTERVAL_BLOCKS: u64 = 10;
 /// The margin for the error of the loss estimate, to which a transfer's success is very sensitive.
 const LOSS_MARGIN: f64 = 0.01;
@@ -60,7 +62,7 @@ impl Default for Channel {
             link_losses: BTreeMap::new(),
             has_poor_links: false,
             unforwarded: 0.0,
-            source_loss: 0.03,
+            source_loss: 1.5 * SOURCE_LOSS_NOISE,
             sample_count: 40.0,
             symbol_factor: 1.0,
             next_report_heights: BTreeMap::new(),
@@ -84,9 +86,8 @@ impl Channel {
         self.has_poor_links = 20 * poor_link_count > self.link_losses.len() + 20;
         // A leader in the middle of a valley hears better than the nodes at its ends do.
         self.loss = if self.has_poor_links { MAX_LOSS } else { self.mean_loss.clamp(0.05, MAX_LOSS) };
-        // Without forwarding there is no evidence, so the estimate decays until forwarding is tried again.
-        self.unforwarded =
-            summary.unforwarded_count.map_or(self.unforwarded * 0.985, |count| update(self.unforwarded, count));
+
+        self.unforwarded = summary.unforwarded_count.map_or(self.unforwarded, |count| update(self.unforwarded, count));
         self.sample_count = (self.sample_count + window_count).min(MEMORY_WINDOWS);
     }
 
@@ -94,9 +95,18 @@ impl Channel {
         tracing::debug!(self.loss, self.unforwarded, self.source_loss, self.symbol_factor, "estimated the channel");
     }
 
-    /// Records the fraction of a body's source symbols that no relay's combination included.
-    pub fn record_source_loss(&mut self, fraction: f64) {
-        self.source_loss += if fraction > self.source_loss { 0.5 } else { 0.15 } * (fraction - self.source_loss);
+    /// Records which of a body's `source_count` sources each of some relays had heard.
+    pub fn record_relayed_sources(&mut self, relayed_sources: &[NodeSet], source_count: usize) {
+        if relayed_sources.len() >= 2 {
+            let missing_sources = relayed_sources
+                .iter()
+                .fold(NodeSet::full(source_count), |missing, sources| missing.difference(sources));
+            let chance_fraction = (self.mean_loss - self.source_loss).max(0.0).powi(relayed_sources.len() as i32);
+            let fraction = missing_sources.len() as f64 / source_count as f64 - chance_fraction;
+            self.source_loss = (self.source_loss
+                + if fraction > self.source_loss + 0.2 { 0.5 } else { 0.15 } * (fraction - self.source_loss))
+                .max(0.0);
+        }
     }
 
     /// Records that `nodes` say that they could not decode the body at about `height`. Liars say so all the time, so
@@ -113,14 +123,19 @@ impl Channel {
         };
         let change = (0.07 * nodes.iter().filter(is_believed).count() as f64 - 0.02).min(0.6);
         // Where relays lack sources, more of their symbols do not help.
-        let change = if self.source_loss > 0.04 { change.min(0.02) } else { change };
+        let change = if self.source_loss > 2.0 * SOURCE_LOSS_NOISE { change.min(0.02) } else { change };
         self.symbol_factor = (self.symbol_factor + change).clamp(1.0, MAX_SYMBOL_FACTOR);
     }
 
     /// Returns the fraction of short frames that reach nobody. Hostile depots can fake the loss of chunks, and hostile
     /// relays that of sources, so it takes both.
     pub fn get_common_loss(&self) -> f64 {
-        (self.unforwarded - FORWARDING_RESIDUAL).min(self.source_loss * 1.3).clamp(0.0, 0.5)
+        (2.0 * (self.unforwarded - FORWARDING_RESIDUAL)).min(self.get_significant_source_loss()).clamp(0.0, 0.5)
+    }
+
+    fn get_significant_source_loss(&self) -> f64 {
+        let is_confirmed = self.unforwarded > 3.0 * FORWARDING_RESIDUAL || self.source_loss > 3.0 * SOURCE_LOSS_NOISE;
+        if is_confirmed { (self.source_loss - SOURCE_LOSS_NOISE).max(0.0) * 1.2 } else { 0.0 }
     }
 
     pub fn has_common_loss(&self) -> bool {
@@ -165,8 +180,10 @@ impl Channel {
         (count + self.count_extra_relays().max(u8::from(self.has_poor_links))).min(8)
     }
 
-    pub fn get_announce_count(&self) -> u8 {
-        count_tries(self.loss, 0.03).clamp(2, 6) + self.count_extra_relays()
+    /// A node that misses a new term disturbs its first plans, so a term is announced more often than a commit.
+    pub fn get_announce_count(&self, step: &Step) -> u8 {
+        count_tries(self.loss, if matches!(step, Step::Elect { .. }) { 0.0005 } else { 0.03 }).clamp(2, 7)
+            + self.count_extra_relays()
     }
 
     /// Returns, for each round of forwarding, the fraction of windows missing before it and the copies of each chunk.
@@ -199,7 +216,8 @@ impl Channel {
     pub fn add_all_symbols(&self, transfer: Transfer, failure_probability: f64) -> Transfer {
         let source_count = usize::from(transfer.symbol_count);
         // Symbols are longer than the chunks by which the loss is measured, so they collide more often.
-        let loss = (self.loss + LOSS_MARGIN + (self.source_loss - self.get_common_loss()).max(0.0)).min(0.7);
+        let loss =
+            (self.loss + LOSS_MARGIN + (self.get_significant_source_loss() - self.get_common_loss()).max(0.0)).min(0.7);
         let is_enough =
             |&count: &usize| compute_shortfall_probability(count, source_count, loss) <= failure_probability;
         let total_count = (source_count + 1..4 * source_count + 8).find(is_enough).unwrap_or(4 * source_count + 8);
@@ -210,10 +228,11 @@ impl Channel {
     /// them missed, so the origin sends some, and under common loss most.
     pub fn add_coded_symbols(&self, transfer: Transfer, count: usize) -> Transfer {
         let count = ((count as f64 * self.symbol_factor) as usize).min(count.max(48));
-        let origin_count =
-            ((count as f64 * self.source_loss * 5.0) as usize).max(if transfer.has_sources { 2 } else { 1 }).min(count);
+        let origin_count = ((count as f64 * self.get_significant_source_loss() * 6.0) as usize)
+            .max(if transfer.has_sources { 2 } else { 1 })
+            .min(count);
         // A few symbols of relays are needed to see the source loss fall.
-        let count = if transfer.has_sources { count.max(origin_count + 3) } else { count };
+        let count = if transfer.has_sources { count.max(origin_count + 4) } else { count };
         Transfer { origin_count: origin_count as u8, relay_count: (count - origin_count) as u8, ..transfer }
     }
 }

@@ -10,7 +10,7 @@ use slotledger_crypto::{NodeIndex, NodeSet, Signature};
 
 use super::Context;
 use super::channel::Channel;
-use super::demand::{Demand, Forecast, compute_fair_share};
+use super::demand::{BLOCK_BUDGET_BYTES, Demand, Forecast, compute_fair_share};
 use super::roster::Roster;
 use super::serving::Serving;
 use crate::plan::Plan;
@@ -49,7 +49,6 @@ pub struct Collection {
     number: u8,
     started_us: i64,
     max_missing_fraction: f64,
-    budget_bytes: usize,
     share_bytes: usize,
     announced_share: SizeClass,
     false_claimants: NodeSet,
@@ -63,7 +62,7 @@ pub struct Collection {
 }
 
 impl Collection {
-    pub fn new(number: u8, budget_bytes: usize, context: &mut Context, roster: &Roster, demand: &Demand) -> Self {
+    pub fn new(number: u8, context: &mut Context, roster: &Roster, demand: &Demand) -> Self {
         let committee = context.ledger.committee();
         let depots = match number % ROLL_CALL_PERIOD {
             1 => committee.members(),
@@ -76,7 +75,7 @@ impl Collection {
         }
         let demands: Vec<_> =
             depots.iter().map(|depot| (depot, forecasts[usize::from(depot)].mean_bytes as usize)).collect();
-        let share_bytes = compute_fair_share(committee, &demands, budget_bytes);
+        let share_bytes = compute_fair_share(committee, &demands, BLOCK_BUDGET_BYTES);
         let is_busy =
             |depot: NodeIndex| forecasts[usize::from(depot)].high_bytes.min(share_bytes) > MAX_CHUNK_BYTES / 2;
         let signing_depots: NodeSet =
@@ -102,7 +101,6 @@ impl Collection {
             number,
             started_us: context.now_us,
             max_missing_fraction: if is_overdue { 0.0 } else { MAX_MISSING_FRACTION },
-            budget_bytes,
             share_bytes,
             announced_share: SizeClass::nearest(demand.announced_share_bytes()),
             false_claimants: demand.get_false_claimants(),
@@ -172,7 +170,7 @@ impl Collection {
             first_window_number: self.windows.next_number(),
             share: self.announced_share.to_nibble(),
             // The later an entry is collected, the sooner it commits. Under overload the busy depots wait anyway.
-            is_largest_first: self.share_bytes < self.budget_bytes / 4,
+            is_largest_first: self.share_bytes < BLOCK_BUDGET_BYTES / 4,
             repeat_count: 1,
             open_count,
             ..Collect::default()
@@ -217,7 +215,7 @@ impl Collection {
         if pass_count >= 2 && context.now_us - self.started_us > time_limit_us {
             self.max_missing_fraction = LATE_MISSING_FRACTION * pass_count as f64;
         }
-        self.share_bytes = compute_fair_share(committee, &self.inbox.get_demands(), self.budget_bytes);
+        self.share_bytes = compute_fair_share(committee, &self.inbox.get_demands(), BLOCK_BUDGET_BYTES);
         let expected_depots = roster.responsive_nodes().union(&self.inbox.get_heard_depots());
         self.resending_depots = NodeSet::new();
         for (depot, last_window) in self.windows.get_last_windows() {
@@ -247,7 +245,7 @@ impl Collection {
                         (
                             grant,
                             grant.bytes() as f64
-                                * if self.share_bytes < self.budget_bytes / 8 && self.inbox.has_entries(depot) {
+                                * if self.share_bytes < BLOCK_BUDGET_BYTES / 8 && self.inbox.has_entries(depot) {
                                     0.0
                                 } else {
                                     0.8
@@ -318,7 +316,7 @@ impl Collection {
         serving.set_requests(heights);
 
         let share_bytes =
-            compute_fair_share(context.ledger.committee(), &self.inbox.get_received_bytes(), self.budget_bytes);
+            compute_fair_share(context.ledger.committee(), &self.inbox.get_received_bytes(), BLOCK_BUDGET_BYTES);
         let body = self.inbox.build_body(context, roster, share_bytes, self.announced_share.bytes());
         let proposed_bytes: BTreeMap<_, _> = body
             .batches
@@ -331,11 +329,11 @@ impl Collection {
             demand.record_depot(depot, queued_bytes, proposed_bytes.get(&depot).copied().unwrap_or(0), self.started_us);
         }
         // Room that went unused, because claims were false or grants too small, raises the share again.
-        let unused_bytes = self.budget_bytes.saturating_sub(proposed_bytes.values().sum());
+        let unused_bytes = BLOCK_BUDGET_BYTES.saturating_sub(proposed_bytes.values().sum());
         demand.record_share(compute_fair_share(
             context.ledger.committee(),
             &self.inbox.get_demands(),
-            self.budget_bytes + unused_bytes,
+            BLOCK_BUDGET_BYTES + unused_bytes,
         ));
         demand.finish_collection(self.started_us);
         tracing::debug!(

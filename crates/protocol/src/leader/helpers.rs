@@ -16,7 +16,7 @@ const MEMORY_BLOCKS: u64 = 20;
 /// How long a helper serves. On an even channel the node has probably only been away, so it is brief.
 const UNEVEN_SERVICE_BLOCKS: u64 = 150;
 const EVEN_SERVICE_BLOCKS: u64 = 3;
-/// A node that still lags this long after it got a helper gets the peer that it names then.
+/// A node that still lags this long after it got a helper also gets the peer that it names then.
 const TRIAL_BLOCKS: u64 = 3;
 
 struct Assignment {
@@ -48,7 +48,6 @@ impl Helpers {
                     || assignment.node == node && height < assignment.since_height + TRIAL_BLOCKS
             });
             if (is_uneven || *count >= LAG_COUNT_THRESHOLD) && !is_on_trial {
-                self.assignments.retain(|assignment| assignment.node != node);
                 if self.assignments.len() == MAX_HELPERS {
                     self.assignments.pop_front();
                 }

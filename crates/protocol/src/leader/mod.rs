@@ -192,8 +192,8 @@ impl Leader {
             (Stage::Polling(polling), Frame::Abstention(abstention), _) if window.sender.is_some() => {
                 polling.record_abstention(sender, *abstention);
             }
-            (Stage::Polling(polling), Frame::Symbol(symbol), _) if sender != self.claim.candidate => {
-                polling.record_relayed_symbol(symbol)
+            (Stage::Polling(polling), Frame::Symbol(symbol), Purpose::CodedSymbol) => {
+                polling.record_coded_symbol(symbol, sender == self.claim.candidate)
             }
             (_, Frame::Vote(_), _) if window.sender.is_none() => self.roster.record_open_vote(self.height),
             _ => {}
@@ -224,7 +224,7 @@ impl Leader {
         let has_news = std::mem::take(&mut self.has_news);
         let announce_count = match &step {
             Step::Vote { .. } => u8::from(matches!(&self.stage, Stage::Polling(polling) if polling.is_retry())),
-            _ if has_news => self.channel.get_announce_count(),
+            _ if has_news => self.channel.get_announce_count(&step),
             _ => 0,
         };
         let has_spare_voters = self.roster.current_nodes().len() >= context.ledger.committee().quorum() * 11 / 10;
@@ -239,7 +239,7 @@ impl Leader {
             leader: self.claim.candidate,
             node_count: context.ledger.committee().node_count() as u16,
             height: context.get_height(),
-            relays: self.roster.shuffle_relays(context),
+            relays: self.roster.shuffle_relays(self.channel.has_poor_links(), context),
             helpers: self.helpers.get_helpers(
                 &eligible_helpers,
                 if self.is_short_of_time && !self.channel.has_poor_links() { 1 } else { usize::MAX },
@@ -297,9 +297,7 @@ impl Leader {
         self.height = context.get_height();
         self.stage = Stage::Starting;
         self.roster.renew_relays(context);
-        if has_time_to_serve {
-            self.serving.allow(Reach::Limited);
-        }
+        self.serving.allow(if has_time_to_serve { Reach::Limited } else { Reach::Minimal });
     }
 
     fn plan_work(&mut self, context: &mut Context) -> Step {
@@ -337,16 +335,9 @@ impl Leader {
         }
         self.collection_number = self.collection_number.wrapping_add(1);
         self.collection_started_us = context.now_us;
-        // Serving and entries share the airtime above the fixed cost of a block.
-        let budget_bytes =
-            BLOCK_BUDGET_BYTES.saturating_sub(self.serving.take_served_bytes() / 2).max(BLOCK_BUDGET_BYTES / 2);
-        self.stage = Stage::Collecting(Box::new(Collection::new(
-            self.collection_number,
-            budget_bytes,
-            context,
-            &self.roster,
-            &self.demand,
-        )));
+
+        self.stage =
+            Stage::Collecting(Box::new(Collection::new(self.collection_number, context, &self.roster, &self.demand)));
         None
     }
 

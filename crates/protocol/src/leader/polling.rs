@@ -38,9 +38,9 @@ pub struct Polling {
     /// Its round is 0 before the first pass.
     proposal: Proposal,
     is_body_sent: bool,
-    /// During the body's first transfer, the source symbols that relays' combinations include.
-    relayed_sources: Option<NodeSet>,
-    relayed_symbol_count: usize,
+    /// The source symbols that each of the first relays' combinations includes.
+    relayed_sources: Vec<NodeSet>,
+    has_origin_coded: bool,
     /// The number of passes in the proposal's phase.
     pass_count: usize,
     /// The voters of the last pass, until their result is recorded.
@@ -66,8 +66,8 @@ impl Polling {
             proposal: Proposal { round: 0, body_checksum: compute_checksum(&object), justification },
             body,
             is_body_sent: false,
-            relayed_sources: None,
-            relayed_symbol_count: 0,
+            relayed_sources: Vec::new(),
+            has_origin_coded: false,
             pass_count: 0,
             invited: NodeSet::new(),
             holders: NodeSet::new(),
@@ -92,12 +92,12 @@ impl Polling {
         self.abstentions.insert(node, abstention);
     }
 
-    pub fn record_relayed_symbol(&mut self, symbol: &Symbol) {
-        if let (Some(sources), Some((used_sources, _))) =
-            (&mut self.relayed_sources, symbol.split(self.shape.symbol_count.into()))
+    /// Only the relays' symbols before the origin's first coded one count, since later relays may have decoded.
+    pub fn record_coded_symbol(&mut self, symbol: &Symbol, is_from_origin: bool) {
+        self.has_origin_coded |= is_from_origin;
+        if let (false, Some((used_sources, _))) = (self.has_origin_coded, symbol.split(self.shape.symbol_count.into()))
         {
-            *sources = sources.union(&used_sources);
-            self.relayed_symbol_count += 1;
+            self.relayed_sources.push(used_sources);
         }
     }
 
@@ -157,10 +157,7 @@ impl Polling {
         // A pass in which hardly anyone voted says more about its directive than about the voters.
         let is_informative = self.pass_count == 1 && 3 * invited.intersection(&counted).len() >= invited.len();
         roster.record_votes(&if is_informative { invited } else { invited.intersection(&counted) }, &counted);
-        if let Some(relayed_sources) = self.relayed_sources.take().filter(|_| self.relayed_symbol_count >= 2) {
-            let missing_sources = NodeSet::full(self.shape.symbol_count.into()).difference(&relayed_sources);
-            channel.record_source_loss(missing_sources.len() as f64 / f64::from(self.shape.symbol_count));
-        }
+        channel.record_relayed_sources(&std::mem::take(&mut self.relayed_sources), self.shape.symbol_count.into());
         if self.pass_count == 1 && self.holders.is_empty() {
             let has_failed = |(node, abstention): &(&NodeIndex, &Abstention)| {
                 **abstention == Abstention::NotReady && roster.is_reliable_voter(**node)
@@ -279,7 +276,6 @@ impl Polling {
         }
         let symbol_count = usize::from(self.shape.symbol_count);
         let transfer = if !std::mem::replace(&mut self.is_body_sent, true) {
-            self.relayed_sources = Some(NodeSet::new());
             // Symbols of a large body cost more, and a retry for the nodes that fail costs the same.
             channel.add_all_symbols(
                 self.shape,
@@ -287,7 +283,9 @@ impl Polling {
             )
         } else if !is_retry || voters.intersection(&roster.responsive_nodes()).is_subset(&self.holders) {
             self.shape
-        } else if self.pass_count == 1 && self.holders.len() > 1 {
+        } else if self.holders.len() > 1
+            && (self.pass_count == 1 || channel.has_common_loss() && !self.has_undecoded_voter())
+        {
             channel.add_coded_symbols(self.shape, 2 + symbol_count / 6)
         } else if self.pass_count == 1 {
             channel.add_coded_symbols(self.shape, 2 + symbol_count)
@@ -297,6 +295,10 @@ impl Polling {
         self.invited = voters;
         self.pass_count += 1;
         Step::Vote { proposal: self.proposal.clone(), transfer, poll }
+    }
+
+    fn has_undecoded_voter(&self) -> bool {
+        self.abstentions.values().any(|&abstention| abstention == Abstention::NotReady)
     }
 
     /// Invites the depots whose votes are required, and enough likely voters. Later passes invite more nodes.

@@ -24,7 +24,9 @@ const RELIABLE_VOTER_SCORE: f64 = 0.6;
 const UNKNOWN_VOTER_SCORE: f64 = 0.8;
 const PROVEN_VOTER_SCORE: f64 = 0.85;
 const NON_ENDORSER_SCORE: f64 = 0.29;
-const PROBE_COUNT: usize = 4;
+/// Below this score, which takes two missed votes, a depot must sign its batches.
+const SIGNING_VOTER_SCORE: f64 = 0.5;
+const PROBE_COUNT: usize = 3;
 /// A depot that withholds its vote from its own batch must sign its batches for this many blocks, and four times as
 /// many for each further offence. So hostile depots cannot take turns for long.
 const FIRST_PENALTY_BLOCKS: u64 = 64;
@@ -110,11 +112,12 @@ impl Roster {
             .for_each(|(_, score)| *score = NON_ENDORSER_SCORE);
     }
 
-    /// Returns a few nodes that have not been voting, to give them a chance to restore their score.
+    /// Returns a few nodes that are not proven voters, so that their scores follow their conduct.
     pub fn pick_probes(&self, context: &mut Context) -> NodeSet {
         let unreliable =
-            self.current_nodes.iter().filter(|&node| self.voter_scores[usize::from(node)] < MIN_VOTER_SCORE);
-        unreliable.choose_multiple(context.rng, PROBE_COUNT).into_iter().collect()
+            self.current_nodes.iter().filter(|&node| self.voter_scores[usize::from(node)] < PROVEN_VOTER_SCORE);
+        let probe_count = if self.has_recent_offence(context.get_height()) { 4 * PROBE_COUNT } else { PROBE_COUNT };
+        unreliable.choose_multiple(context.rng, probe_count).into_iter().collect()
     }
 
     pub fn set_responsive_nodes(&mut self, responsive_nodes: NodeSet, current_nodes: NodeSet) {
@@ -232,7 +235,9 @@ impl Roster {
         }));
     }
 
-    pub fn shuffle_relays(&mut self, context: &mut Context) -> Vec<NodeIndex> {
+    /// Returns the relays in random order. If `has_poor_links` and a node has fallen silent, it may be out of the
+    /// relays' reach, so some other nodes stand in for them.
+    pub fn shuffle_relays(&mut self, has_poor_links: bool, context: &mut Context) -> Vec<NodeIndex> {
         let is_lost = |relay: &Relay| {
             context.suspects.contains(relay.node)
                 || self.dismissed_relays.contains(relay.node)
@@ -242,6 +247,14 @@ impl Roster {
             self.renew_relays(context);
         }
         let mut nodes: Vec<_> = self.relays.iter().map(|relay| relay.node).collect();
+        if has_poor_links && !context.heard_nodes.is_subset(&self.responsive_nodes) {
+            let others = self.current_nodes.difference(&self.get_relay_set()).difference(&context.suspects);
+            nodes.shuffle(context.rng);
+            nodes.truncate(RELAY_COUNT / 2);
+            nodes.extend(
+                others.iter().filter(|&node| node != self.leader).choose_multiple(context.rng, RELAY_COUNT / 2),
+            );
+        }
         nodes.shuffle(context.rng);
         nodes
     }
@@ -322,11 +335,11 @@ impl Roster {
         let is_penalized =
             |offences: &Offences| height <= offences.signs_until_height && (!is_busy || offences.count > 2);
         self.offences.get(&depot).is_some_and(is_penalized)
-            || !is_busy && self.voter_scores[usize::from(depot)] < MIN_VOTER_SCORE
+            || !is_busy && self.voter_scores[usize::from(depot)] < SIGNING_VOTER_SCORE
     }
 
     pub fn has_recent_offence(&self, height: u64) -> bool {
-        self.offences.values().filter(|offences| height <= offences.last_height + RECENT_OFFENCE_BLOCKS).count() >= 3
+        self.offences.values().filter(|offences| height <= offences.last_height + RECENT_OFFENCE_BLOCKS).count() >= 2
     }
 
     pub fn was_lately_excluded(&self, depot: NodeIndex, height: u64) -> bool {

@@ -17,7 +17,7 @@ const URGENT_SEGMENT_BYTES: usize = 7_000;
 /// The origin's certificates may have other signers than the leader's, and so take a few more bytes.
 const CERTIFICATE_SLACK_BYTES: usize = 14;
 /// A node that lacks at most this many blocks, and has rarely asked, is served first and on extra credit.
-const NEAR_BLOCKS: u64 = 3;
+const NEAR_BLOCKS: u64 = 4;
 /// The least time that serving earns per block, and the most that it may save up or overdraw. Requests cannot be
 /// checked, so this is what liars can cost.
 const MIN_CREDIT_PER_BLOCK_US: i64 = 1_400_000;
@@ -38,6 +38,8 @@ const MAX_SEGMENTS: usize = 2;
 /// How much airtime serving may take at this point of the cycle.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Reach {
+    /// The leader's deadline is near, so only a node that has just fallen behind is served.
+    Minimal,
     /// Entries wait, so serving keeps to its share.
     Limited,
     /// Nothing waits, or the quorum does.
@@ -81,7 +83,7 @@ pub struct Serving {
     /// Whether the requests are newer than the last segment, so that they show who failed to decode it.
     has_feedback: bool,
     segment_count: u32,
-    served_bytes: usize,
+
     /// The time that serving may take while entries wait.
     credit_us: i64,
 }
@@ -93,11 +95,6 @@ impl Serving {
 
     pub fn has_requests(&self) -> bool {
         !self.requests.is_empty()
-    }
-
-    /// Returns the bytes of the segments served since the last call.
-    pub fn take_served_bytes(&mut self) -> usize {
-        std::mem::take(&mut self.served_bytes)
     }
 
     pub fn add_credit(&mut self, spare_us: i64) {
@@ -146,8 +143,12 @@ impl Serving {
         };
         segment.requesters = self.find_requesters(&segment);
         self.charge_requesters(&segment.requesters);
-        self.served_bytes += object_bytes;
-        self.allowance = (segment_count > 1 && 2 * object_bytes < max_bytes).then_some((reach, segment_count - 1));
+
+        self.allowance = (segment_count > 1
+            && reach != Reach::Minimal
+            && requester.failure_score == 0
+            && 2 * object_bytes < max_bytes)
+            .then_some((reach, segment_count - 1));
         Some(self.serve_segment(segment, transfer, reach))
     }
 
@@ -160,7 +161,7 @@ impl Serving {
     }
 
     fn has_credit(&self, reach: Reach) -> bool {
-        reach == Reach::Urgent || self.credit_us > 0
+        reach == Reach::Urgent || reach == Reach::Limited && self.credit_us > 0
     }
 
     /// Scores the requesters of the last segment, and sends more symbols of it if some have failed to decode it.

@@ -114,6 +114,7 @@ impl Node {
         self.pacemaker.start_term(term, self.now_us);
         self.peers.clear_suspects();
         self.complaints.start_term();
+        self.record_inclusion(true);
         self.height_state.rounds.start_term();
         self.leader.take_if(|leader| leader.claim() != term.claim);
         match self.plan.as_ref().filter(|plan| plan.signed.directive.leader == term.claim.candidate) {

@@ -135,6 +135,11 @@ impl Node {
             (Frame::Chunk(chunk), Purpose::Chunk { number }) => {
                 self.store_chunk(number, &chunk);
                 if window.sender.is_some() {
+                    if self.plan.as_ref().is_some_and(
+                        |plan| matches!(plan.step(), Step::Collect(collect) if collect.first_window_number == 0),
+                    ) {
+                        self.peers.record_reception(sender);
+                    }
                     self.complaints.record_chunk(sender, &chunk, window.payload_bytes - CHUNK_OVERHEAD_BYTES);
                 }
             }

@@ -14,6 +14,8 @@ use crate::wire::{BeaconFrame, Frame, ShortHeight, Step};
 pub(super) const MIN_LEAD_US: i64 = 15_500;
 /// For this long after a commit, owners pass on its certificate.
 const COMMIT_RELAY_US: i64 = 700_000;
+/// For this long after a term starts, half of the owners pass it on, whatever else there is to send.
+const TERM_RELAY_US: i64 = 4_000_000;
 /// One in this many owners with no token to pass on sends the term instead of a beacon, and half as many the last
 /// certificate.
 const TERM_RELAY_PERIOD: u32 = 3;
@@ -41,6 +43,13 @@ impl Node {
     fn build_owner_frame(&mut self, slot: u32) -> Frame {
         if self.now_us - self.last_commit.time_us > STALL_BEACON_DELAY_US && self.rng.random_bool(0.5) {
             return self.build_beacon(slot);
+        }
+        if let Some(term) = self
+            .pacemaker
+            .get_recent_term(self.now_us, TERM_RELAY_US)
+            .filter(|_| self.election.is_none() && slot.is_multiple_of(2))
+        {
+            return Frame::Term(term);
         }
         if let Some(frame) = self.build_complaint().or_else(|| self.build_own_appeal()) {
             return frame;
