@@ -87,7 +87,10 @@ impl Channel {
         // A leader in the middle of a valley hears better than the nodes at its ends do.
         self.loss = if self.has_poor_links { MAX_LOSS } else { self.mean_loss.clamp(0.05, MAX_LOSS) };
 
-        self.unforwarded = summary.unforwarded_count.map_or(self.unforwarded, |count| update(self.unforwarded, count));
+        // Under high common loss there is no forwarding, and the source loss shows when that ends.
+        let unforwarded_count =
+            summary.unforwarded_count.or(self.has_high_common_loss().then(|| summary.missed_depots.len()));
+        self.unforwarded = unforwarded_count.map_or(self.unforwarded, |count| update(self.unforwarded, count));
         self.sample_count = (self.sample_count + window_count).min(MEMORY_WINDOWS);
     }
 
@@ -134,7 +137,7 @@ impl Channel {
     }
 
     fn get_significant_source_loss(&self) -> f64 {
-        let is_confirmed = self.unforwarded > 3.0 * FORWARDING_RESIDUAL || self.source_loss > 3.0 * SOURCE_LOSS_NOISE;
+        let is_confirmed = self.unforwarded > 3.0 * FORWARDING_RESIDUAL || self.source_loss > 5.0 * SOURCE_LOSS_NOISE;
         if is_confirmed { (self.source_loss - SOURCE_LOSS_NOISE).max(0.0) * 1.2 } else { 0.0 }
     }
 

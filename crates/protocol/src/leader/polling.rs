@@ -154,8 +154,10 @@ impl Polling {
         if self.pass_count == 2 && 2 * counted.len() >= context.ledger.committee().quorum() {
             roster.dismiss_silent_relays(&invited.difference(&counted), context.get_height());
         }
-        // A pass in which hardly anyone voted says more about its directive than about the voters.
-        let is_informative = self.pass_count == 1 && 3 * invited.intersection(&counted).len() >= invited.len();
+        // Under high common loss, or if hardly anyone voted, a pass says little about the voters.
+        let is_informative = self.pass_count == 1
+            && !channel.has_high_common_loss()
+            && 3 * invited.intersection(&counted).len() >= invited.len();
         roster.record_votes(&if is_informative { invited } else { invited.intersection(&counted) }, &counted);
         channel.record_relayed_sources(&std::mem::take(&mut self.relayed_sources), self.shape.symbol_count.into());
         if self.pass_count == 1 && self.holders.is_empty() {
