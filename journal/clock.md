@@ -16,7 +16,7 @@ seeds); `docs/clock.md` has the final ones.
 - **Move to any later grid, rate-limited per signer.** Each liar can take one honest node, whose beacons then move everybody:
   49 x 101 disruptions per limit period. Ranking by distinct senders needs many liars for one move.
 - **Plurality alone.** A rebooted node reads only beacons. Liars send 49 a rotation, and an established honest majority 20, so
-  the liars lead for over a minute. Hence the probe of C8.
+  the liars lead for over a minute. Hence the probe of T8.
 
 ## Changes, each against the version before
 
@@ -27,7 +27,7 @@ seeds); `docs/clock.md` has the final ones.
 | Consensus line filter under 128 samples | Cold start under `Shift(400)` 20 / 231 s | 5.9 / over 100 s |
 | Late founders beacon less; at most 16 inliers are required | 5.9 / over 100 s | 5.1 / 10.6 s |
 | Rate limit 2,000 to 600 ppm | `valley` cold start under `Shift(120)` 5.8 / 95 s | 5.8 / 11.7 s |
-| C9 counts from when the split is seen, not from the last commit | Merge after an hour 75 s (one seed) | 21 / 23 s; but `FalseGridPerGroup` slows from 100 to 160 s |
+| T9 counts from when the split is seen, not from the last commit | Merge after an hour 75 s (one seed) | 21 / 23 s; but `FalseGridPerGroup` slows from 100 to 160 s |
 
 ## Failures and wrong guesses
 
@@ -45,5 +45,5 @@ seeds); `docs/clock.md` has the final ones.
 ## Open
 
 `FalseGridPerGroup` at cold start: each third of the nodes sees 82 supporters on its own grid and 33 on each other. The first
-version of C9 (move to the best other grid) never converged; moving only later, or to f + 1 unspent senders, converges in about
+version of T9 (move to the best other grid) never converged; moving only later, or to f + 1 unspent senders, converges in about
 three minutes. A common coin in the beacon, or a signed list of supporters, might do better. Both cost airtime.

@@ -179,7 +179,7 @@ impl GridClock {
         }
         let own_id = self.own_grid.map(|own| own.id);
         let is_on_own_grid = self.get_grid().is_some_and(|grid| grid.tracker.matches_sample(&sample));
-        // C7
+        // T7
         let is_beacon = is_established.is_some();
         let ignores_foreign_beacons = self.is_established(now_us)
             && self.get_grid().is_some_and(|grid| is_majority(grid.support, self.table.node_count()));
@@ -262,7 +262,7 @@ impl GridClock {
         self.update_synchronization(now_us);
     }
 
-    /// The density of the deadline rises exponentially, so that of many listeners only one or two expire first (C5).
+    /// The density of the deadline rises exponentially, so that of many listeners only one or two expire first (T5).
     fn restart_listen_timer(&mut self, now_us: i64) {
         let max_rank = self.table.node_count() as f64;
         self.listen_rank = self.rng.random_range(MIN_LISTEN_RANK..max_rank);
@@ -270,7 +270,7 @@ impl GridClock {
         self.listen_until_us = now_us + MIN_LISTEN_US + (fraction * LISTEN_RANGE_US) as i64;
     }
 
-    /// Declares the own line, or else the own clock, to be the grid (C5).
+    /// Declares the own line, or else the own clock, to be the grid (T5).
     fn found_grid(&mut self, now_us: i64) {
         if self.own_grid.is_none() {
             let id = self.table.create_grid(Sample { sender: self.own_index, slot: 0, local_us: now_us - SLOT_US / 2 });

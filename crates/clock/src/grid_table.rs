@@ -1,4 +1,4 @@
-//! The grids that a node hears, and the grid on which it last heard each sender (rule C4).
+//! The grids that a node hears, and the grid on which it last heard each sender (rule T4).
 
 use std::collections::BTreeMap;
 

@@ -1,4 +1,4 @@
-//! A line fit that a third of the senders cannot move far (rule C2).
+//! A line fit that a third of the senders cannot move far (rule T2).
 
 use slotledger_crypto::NodeIndex;
 

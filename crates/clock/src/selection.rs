@@ -1,4 +1,4 @@
-//! Decides whether a node moves to another grid (rules C6 to C9).
+//! Decides whether a node moves to another grid (rules T6 to T9).
 
 use crate::SLOT_US;
 use crate::grid_table::{Attraction, GridId, GridTable};
@@ -51,12 +51,12 @@ pub fn select_grid(table: &GridTable, now_us: i64, membership: Option<Membership
     let own_grid = &table.grids[&own.grid_id];
     let confirmation_count = get_confirmation_count(table.node_count());
 
-    // C7
+    // T7
     if own.is_established {
         let largest = candidates.iter().max_by_key(|candidate| candidate.support)?;
         return (largest.support >= confirmation_count.max(own_grid.support + 1)).then(|| create_move(largest, true));
     }
-    // C6. A node's own vote breaks ties but does not confirm a grid: f liars and their victim would suffice.
+    // T6. A node's own vote breaks ties but does not confirm a grid: f liars and their victim would suffice.
     let own_count = if own_grid.support >= confirmation_count {
         confirmation_count
     } else {
@@ -66,7 +66,7 @@ pub fn select_grid(table: &GridTable, now_us: i64, membership: Option<Membership
     if best.rank.0 > 0 && best.rank > (own_count, own_grid_us) {
         return Some(create_move(best, false));
     }
-    // C8
+    // T8
     let probe_target = candidates.iter().max_by_key(|candidate| candidate.attraction.established_count)?;
     if own.is_probe_due
         && !is_majority(own_grid.support, table.node_count())
@@ -75,7 +75,7 @@ pub fn select_grid(table: &GridTable, now_us: i64, membership: Option<Membership
     {
         return Some(create_move(probe_target, true));
     }
-    // C9
+    // T9
     if !own.is_split_overdue {
         return None;
     }

@@ -1,4 +1,4 @@
-//! Tracks one grid's offset and rate from recent samples (rules C1 to C3).
+//! Tracks one grid's offset and rate from recent samples (rules T1 to T3).
 
 use std::collections::VecDeque;
 

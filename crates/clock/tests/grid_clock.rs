@@ -24,7 +24,7 @@ fn create_synchronized_clock() -> GridClock {
 fn line_has_the_samples_rate_and_the_leak() {
     let clock = create_synchronized_clock();
     let grid_us = i64::from(FIRST_SLOT + 200) * SLOT_US;
-    // C3: the grid is 100 ppm slow against the crystal, so the line is advanced by 15 us.
+    // T3: the grid is 100 ppm slow against the crystal, so the line is advanced by 15 us.
     let local_us = clock.to_local_us(grid_us).unwrap();
     assert!((local_us - (get_start_us(200) - 15)).abs() <= 1, "local_us is {local_us}");
     assert!((clock.to_grid_us(local_us).unwrap() - grid_us).abs() <= 1);
@@ -43,7 +43,7 @@ fn lone_node_listens_then_founds_a_grid_and_beacons_ever_less() {
         }
     }
     assert!((1_500_000..=4_500_000).contains(&beacon_times_us[0]));
-    // C5: 10 + 10 ln(3600 / 2) = 85 are expected in an hour, divided by 1 to 5 for a late founder.
+    // T5: 10 + 10 ln(3600 / 2) = 85 are expected in an hour, divided by 1 to 5 for a late founder.
     assert!((10..110).contains(&beacon_times_us.len()), "{} beacons", beacon_times_us.len());
 }
 
