@@ -111,6 +111,8 @@ fn hash_verification(terms: &[(&PublicKey, &[u8])], signature: &Signature) -> Di
     blake3::hash(&input).into()
 }
 
+/// Every `PublicKey` is validated on construction, so blst's key checks are off; it still rejects a key sum that is the
+/// identity. blst does not require distinct messages, which is safe only for keys with a proof of possession.
 fn verify_pairings(terms: &[(&PublicKey, &[u8])], signature: &Signature) -> Result<BLST_ERROR, BLST_ERROR> {
     let point = min_sig::Signature::uncompress(&signature.0)?;
     point.validate(true)?;

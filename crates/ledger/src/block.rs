@@ -117,6 +117,16 @@ impl Block {
         self.batches.iter().map(|batch| batch.entries.len()).sum()
     }
 
+    /// Returns the batch of `depot`, if the block has one.
+    pub fn find_batch(&self, depot: NodeIndex) -> Option<&Batch> {
+        self.batches.iter().find(|batch| batch.depot == depot)
+    }
+
+    /// Returns the index in the block at which the entries of `depot` start.
+    pub fn get_first_entry_index(&self, depot: NodeIndex) -> usize {
+        self.batches.iter().take_while(|batch| batch.depot < depot).map(|batch| batch.entries.len()).sum()
+    }
+
     /// Iterates over the entries in index order, each with its depot.
     pub fn iter_entries(&self) -> impl Iterator<Item = (NodeIndex, &EncodedEntry)> {
         self.batches.iter().flat_map(|batch| batch.entries.iter().map(|entry| (batch.depot, entry)))

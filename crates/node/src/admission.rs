@@ -9,7 +9,7 @@ use slotledger_protocol::{SubmitError, Ticket};
 use crate::runtime::{Shared, get_unix_time};
 use crate::storage::{StorageError, Submission, SubmissionState};
 
-/// An entry that a client or the node itself wants to commit.
+/// An entry from a client or from the node itself, before it has a ticket.
 pub(crate) struct Candidate {
     /// The client's name for the entry; `None` if the node generated it.
     pub id: Option<String>,

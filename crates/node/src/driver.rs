@@ -21,15 +21,16 @@ use crate::{Link, NodeError};
 /// The longest time for which a thread blocks before it checks for a stop request.
 const STOP_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
-/// The core and its radio. Both exist only once the radio has answered, because the core needs its clock.
+/// The core and its radio. The core boots only once the radio has answered, because it needs the radio's clock.
 pub(crate) struct Driver {
-    session: OnceLock<Session>,
+    booted: OnceLock<BootedCore>,
     write_queue: Arc<WriteQueue>,
     failures: FailureSender,
     is_stopping: AtomicBool,
 }
 
-struct Session {
+/// The state that exists once the radio has answered.
+struct BootedCore {
     radio: UdpRadio,
     state: Mutex<CoreState>,
     deadline_advanced: Condvar,
@@ -44,7 +45,7 @@ struct CoreState {
 
 impl Driver {
     pub fn new(write_queue: Arc<WriteQueue>, failures: FailureSender) -> Self {
-        Self { session: OnceLock::new(), write_queue, failures, is_stopping: AtomicBool::new(false) }
+        Self { booted: OnceLock::new(), write_queue, failures, is_stopping: AtomicBool::new(false) }
     }
 
     /// Waits for the radio and boots the core. Returns `false` if the node was stopped first.
@@ -53,7 +54,7 @@ impl Driver {
         let now_us = radio.read_clock_us();
         let state = Mutex::new(CoreState { core: Node::new(setup, now_us)?, link, deadline_us: now_us });
         tracing::info!(medium_address, time_scale = radio.get_time_scale(), "radio connected");
-        Ok(self.session.set(Session { radio, state, deadline_advanced: Condvar::new() }).is_ok())
+        Ok(self.booted.set(BootedCore { radio, state, deadline_advanced: Condvar::new() }).is_ok())
     }
 
     fn connect_radio(&self, medium_address: &str, index: u16) -> Result<Option<UdpRadio>, RadioError> {
@@ -81,13 +82,13 @@ impl Driver {
 
     /// Delivers frames until the node stops. Requires a successful [`Self::boot_core`].
     pub fn run_receiver(&self) -> Result<(), NodeError> {
-        let session = self.session.wait();
+        let booted = self.booted.wait();
         while !self.is_stopping() {
-            if let Some(frame) = session.radio.receive(STOP_CHECK_INTERVAL)? {
-                let state = &mut *session.state.lock();
-                let now_us = session.radio.read_clock_us();
+            if let Some(frame) = booted.radio.receive(STOP_CHECK_INTERVAL)? {
+                let state = &mut *booted.state.lock();
+                let now_us = booted.radio.read_clock_us();
                 state.link.deliver_frame(&mut state.core, now_us, frame.start_us, &frame.payload);
-                self.try_drain_outputs(session, state)?;
+                self.try_drain_outputs(booted, state)?;
             }
         }
         Ok(())
@@ -97,43 +98,43 @@ impl Driver {
     ///
     /// A socket's receive timeout is rounded up to scheduler ticks of up to 10 ms, so the receiver cannot do this.
     pub fn run_timers(&self, lateness: &Histogram) -> Result<(), NodeError> {
-        let session = self.session.wait();
-        let mut state = session.state.lock();
+        let booted = self.booted.wait();
+        let mut state = booted.state.lock();
         while !self.is_stopping() {
-            let now_us = session.radio.read_clock_us();
+            let now_us = booted.radio.read_clock_us();
             if now_us >= state.deadline_us {
                 lateness.observe((now_us - state.deadline_us) as f64 / 1e6);
                 let CoreState { core, link, .. } = &mut *state;
                 link.fire_timer(core, now_us);
-                self.try_drain_outputs(session, &mut state)?;
+                self.try_drain_outputs(booted, &mut state)?;
             }
-            let timeout = session.radio.get_wall_time_until(state.deadline_us).min(STOP_CHECK_INTERVAL);
-            session.deadline_advanced.wait_for(&mut state, timeout);
+            let timeout = booted.radio.get_wall_time_until(state.deadline_us).min(STOP_CHECK_INTERVAL);
+            booted.deadline_advanced.wait_for(&mut state, timeout);
         }
         Ok(())
     }
 
     /// Offers an entry to the core and, if the core accepts it, queues `submission` for the disk.
     pub fn submit_entry(&self, submission: Submission) -> Result<(), SubmitError> {
-        let session = self.session.get().ok_or(SubmitError::NotRecovered)?;
-        let state = &mut *session.state.lock();
+        let booted = self.booted.get().ok_or(SubmitError::NotRecovered)?;
+        let state = &mut *booted.state.lock();
         state.core.submit(submission.ticket, submission.entry.clone())?;
         self.write_queue.push_submission(submission);
-        self.drain_outputs(session, state);
+        self.drain_outputs(booted, state);
         Ok(())
     }
 
     /// Tells the core that every write up to `write_id` is durable.
     pub fn confirm_sync(&self, write_id: WriteId) {
-        let session = self.session.wait();
-        let state = &mut *session.state.lock();
+        let booted = self.booted.wait();
+        let state = &mut *booted.state.lock();
         state.core.handle_synced(write_id);
-        self.drain_outputs(session, state);
+        self.drain_outputs(booted, state);
     }
 
     /// Returns the status of the core and of the radio, or `None` before the radio's first answer.
     pub fn get_status(&self) -> Option<(Status, RadioStatus)> {
-        let Session { radio, state, .. } = self.session.get()?;
+        let BootedCore { radio, state, .. } = self.booted.get()?;
         let status = state.lock().core.get_status(radio.read_clock_us());
         Some((status, radio.get_status()))
     }
@@ -147,13 +148,13 @@ impl Driver {
         self.is_stopping.load(Ordering::Relaxed)
     }
 
-    fn drain_outputs(&self, session: &Session, state: &mut CoreState) {
-        if let Err(error) = self.try_drain_outputs(session, state) {
+    fn drain_outputs(&self, booted: &BootedCore, state: &mut CoreState) {
+        if let Err(error) = self.try_drain_outputs(booted, state) {
             self.failures.report_failure(error);
         }
     }
 
-    fn try_drain_outputs(&self, session: &Session, state: &mut CoreState) -> Result<(), RadioError> {
+    fn try_drain_outputs(&self, booted: &BootedCore, state: &mut CoreState) -> Result<(), RadioError> {
         let CoreState { core, link, deadline_us } = state;
         let mut batch = WriteBatch::default();
         let mut events = Vec::new();
@@ -169,12 +170,12 @@ impl Driver {
         batch.ledger = batch.has_commit().then(|| core.ledger().clone());
         self.write_queue.push_batch(batch);
         for (start_us, payload) in frames {
-            link.send_frame(core, &session.radio, start_us, &payload)?;
+            link.send_frame(core, &booted.radio, start_us, &payload)?;
         }
-        link.flush_frames(&session.radio)?;
+        link.flush_frames(&booted.radio)?;
         let next_deadline_us = link.next_timer_us(core);
         if next_deadline_us < std::mem::replace(deadline_us, next_deadline_us) {
-            session.deadline_advanced.notify_one();
+            booted.deadline_advanced.notify_one();
         }
         events.iter().for_each(log_event);
         Ok(())

@@ -1,100 +1,31 @@
 //! The data directory: a SQLite database and a state snapshot. `docs/storage.md` specifies both.
 
+mod error;
 mod reader;
 mod rows;
 mod snapshot;
 mod writer;
 
 use std::fs::{self, DirBuilder, File, TryLockError};
-use std::io;
 use std::os::unix::fs::DirBuilderExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
+use error::run_in_directory;
+pub use error::{StorageError, StorageFault};
 pub(crate) use reader::Reader;
 pub(crate) use rows::{Position, Submission, SubmissionState};
-use rusqlite::{Connection, ErrorCode};
+use rusqlite::Connection;
 use slotledger_crypto::NodeIndex;
 use slotledger_ledger::{Genesis, Ledger};
 pub(crate) use snapshot::{SnapshotSchedule, write_snapshot};
 pub(crate) use writer::Writer;
 
-/// The version of the database's schema and row encodings, and of the snapshot's envelope.
+/// The version of the database's schema and row encodings.
 const FORMAT_VERSION: u32 = 1;
 /// Marks the database file as this program's: "SLDG".
 const APPLICATION_ID: u32 = 0x534c_4447;
 const DATABASE_FILE: &str = "ledger.db";
 const SCHEMA: &str = include_str!("schema.sql");
-
-/// The reason why the data directory is unusable.
-#[derive(Debug, thiserror::Error)]
-#[error("data directory {directory}: {cause}")]
-pub struct StorageError {
-    /// The data directory.
-    pub directory: PathBuf,
-    /// What is wrong with it.
-    pub cause: StorageFault,
-}
-
-/// What is wrong with a data directory.
-#[derive(Debug, thiserror::Error)]
-pub enum StorageFault {
-    /// Another process holds the directory's lock.
-    #[error("another process is using it")]
-    InUse,
-    /// The disk has no space left.
-    #[error("the disk is full; free some space and start the node again")]
-    DiskFull,
-    /// A checksum, a hash or SQLite's own structure is wrong.
-    #[error("the database is corrupt ({0}); move the directory aside, then restore an export or start the node empty")]
-    Corrupt(String),
-    /// Another release wrote the database.
-    #[error("the database has format version {0}, but this release supports only version {FORMAT_VERSION}")]
-    UnsupportedVersion(u32),
-    /// The database belongs to another chain or depot.
-    #[error("it belongs to depot {depot} of chain {chain_id}, which differs from index or genesis_file")]
-    WrongIdentity {
-        /// The depot that wrote the database.
-        depot: NodeIndex,
-        /// Its chain, in hexadecimal.
-        chain_id: String,
-    },
-    /// A read, write or sync failed.
-    #[error("a disk operation failed ({0}); check the disk and start the node again")]
-    Io(String),
-}
-
-impl From<rusqlite::Error> for StorageFault {
-    fn from(error: rusqlite::Error) -> Self {
-        match error.sqlite_error_code() {
-            Some(ErrorCode::DiskFull) => Self::DiskFull,
-            Some(
-                ErrorCode::DatabaseCorrupt
-                | ErrorCode::NotADatabase
-                | ErrorCode::ConstraintViolation
-                | ErrorCode::Unknown,
-            )
-            | None => Self::Corrupt(error.to_string()),
-            Some(_) => Self::Io(error.sqlite_error().map_or_else(String::new, ToString::to_string)),
-        }
-    }
-}
-
-impl From<io::Error> for StorageFault {
-    fn from(error: io::Error) -> Self {
-        match error.kind() {
-            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::DiskFull,
-            _ => Self::Io(error.to_string()),
-        }
-    }
-}
-
-/// Runs `operation` and names `directory` in its error.
-fn run_in_directory<T>(
-    directory: &Path,
-    operation: impl FnOnce() -> Result<T, StorageFault>,
-) -> Result<T, StorageError> {
-    operation().map_err(|cause| StorageError { directory: directory.into(), cause })
-}
 
 /// An open data directory.
 pub(crate) struct Storage {

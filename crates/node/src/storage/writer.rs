@@ -16,7 +16,8 @@ use crate::write_queue::WriteBatch;
 /// The number of changed rows after which the write-ahead log, about 3 MB by then, is moved into the database file.
 const CHECKPOINT_INTERVAL_ROWS: u64 = 250;
 
-/// The only connection that writes.
+/// The only connection that writes or checkpoints. It must remain the only one: before version 3.51.3, SQLite can
+/// corrupt a database if two connections do so concurrently (<https://sqlite.org/wal.html#the_wal_reset_bug>).
 pub(crate) struct Writer {
     directory: PathBuf,
     connection: Connection,
@@ -109,8 +110,7 @@ fn insert_commit(
     let height = block.height;
     let row = (height, StoredBlock::encode_row(commit));
     connection.prepare_cached("INSERT INTO blocks VALUES (?1, ?2)")?.execute(row)?;
-    let first_index: usize =
-        block.batches.iter().take_while(|batch| batch.depot < depot).map(|batch| batch.entries.len()).sum();
+    let first_index = block.get_first_entry_index(depot);
     for own_entry in &commit.own_entries {
         let index = own_entry.index;
         if let Some(ticket) = own_entry.ticket {
@@ -126,5 +126,5 @@ fn insert_commit(
             connection.prepare_cached("REPLACE INTO orphans VALUES (?1, ?2)")?.execute(row)?;
         }
     }
-    Ok(block.batches.iter().find(|batch| batch.depot == depot).map_or(0, |batch| batch.entries.len() as u64))
+    Ok(block.find_batch(depot).map_or(0, |batch| batch.entries.len() as u64))
 }
