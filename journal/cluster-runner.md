@@ -30,7 +30,7 @@ deposed the leader and then ignored the transfers that would have helped it. One
 
 **Other load on the machine matters.** With a load average of 42 on 32 cores and ordinary priority, 1.2% of frames were late
 or missed and the p50 of a short `burst` rose from 8.5 to 11.2 s. `nice` changed nothing, because the kernel's automatic
-groups share the CPU between sessions first. At load 110, `demo` lost 6% of frames and needed 115 s for the first block.
+groups share the CPU between terminal sessions (`setsid`) first. At load 110, `demo` lost 6% of frames and needed 115 s for the first block.
 The runs below therefore use `chrt -r 1`.
 
 ## Real processes against the simulator

@@ -31,4 +31,4 @@ an unrelated process that only sleeps 20 ms at a time. 90% of the node's timers 
 These runs say nothing about commit latency on a machine with free cores.
 
 `nice -n -15`, used in the last two runs, did not help. The kernel had autogroup scheduling on, under which a nice value
-does not count against other sessions.
+does not count against processes in other autogroups.
