@@ -28,8 +28,10 @@ impl Rounds {
         self.highest
     }
 
-    pub fn limit(&self) -> Round {
-        self.limit
+    /// Returns the highest round to which a leader skips on hearsay. It leaves half of the term's step unused, so that
+    /// a node with a lower limit, as after a reboot, gains on the round with every term.
+    pub fn get_skip_limit(&self) -> Round {
+        self.limit - self.step.min(self.limit) / 2
     }
 
     pub fn start_term(&mut self) {

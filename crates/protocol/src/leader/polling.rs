@@ -23,9 +23,6 @@ const MANY_MISSING_OWNERS: usize = 15;
 /// A proposal after a change of leader skips the rounds that the leader may have missed.
 const ROUND_GAP: Round = 4;
 
-/// A leader that skips ahead keeps this many rounds below the limit for later use.
-const SPARE_ROUNDS: Round = 64;
-
 pub enum PollOutcome {
     Step(Step),
     /// The quorum needs these nodes, which are at these heights.
@@ -255,7 +252,7 @@ impl Polling {
                 (0, _) if !laggards.is_empty() => return Some(PollOutcome::ServeLaggards(laggards)),
                 (1, Some(round)) if self.pass_count >= 3 || self.stale_round_count == 0 => {
                     self.stale_round_count += 1;
-                    let highest_round = context.rounds.limit().saturating_sub(SPARE_ROUNDS);
+                    let highest_round = context.rounds.get_skip_limit();
                     self.start_round(round.min(highest_round).max(self.proposal.round).saturating_add(1));
                     return None;
                 }
