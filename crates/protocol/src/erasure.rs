@@ -6,15 +6,15 @@
 //! from the start time of its window.
 
 use reed_solomon_erasure::galois_8::{div, mul, mul_slice_xor};
-use slotledger_crypto::{NodeIndex, NodeSet};
+use slotledger_crypto::{NodeIndex, NodeSet, Signature};
 
 use crate::wire::{Symbol, Transfer};
 
 /// The most source symbols of one object.
 pub const MAX_SYMBOL_COUNT: usize = 48;
 /// Symbol sizes with which four and two frames fill the lent part of a slot. Many small frames make the number that a
-/// node loses more predictable; large ones waste less on headers.
-const SMALL_SYMBOL_BYTES: usize = 111;
+/// node loses more predictable; large ones waste less on headers. The rest of the slot holds one signature.
+const SMALL_SYMBOL_BYTES: usize = 123 - Signature::BYTES / 4;
 const LARGE_SYMBOL_BYTES: usize = 240;
 const MAX_SMALL_SYMBOL_COUNT: usize = 14;
 /// An object starts with its checksum and its length.

@@ -3,7 +3,7 @@
 //! Every node that holds the directive computes the same windows. A node without it stays silent, so a lost directive
 //! wastes airtime but causes no collision.
 
-use slotledger_crypto::{MAX_NODE_COUNT, NodeIndex, NodeSet};
+use slotledger_crypto::{MAX_NODE_COUNT, NodeIndex, NodeSet, Signature};
 
 use crate::ring::{
     GUARD_US, LEAD_US, MAX_PAYLOAD_BYTES, SLOT_US, WINDOW_TOLERANCE_US, get_airtime_us, get_owner_payload_bytes,
@@ -17,7 +17,7 @@ use crate::wire::{
 /// The longest plan that nodes accept.
 const MAX_PLAN_US: i64 = 12_000_000;
 /// The bytes of entries and signature that an open chunk window holds.
-pub const OPEN_CHUNK_BYTES: usize = 100;
+pub const OPEN_CHUNK_BYTES: usize = 52 + Signature::BYTES;
 /// The time that the first voter of a short pass gets to execute the block and sync its vote.
 const VOTE_PREPARATION_US: i64 = LEAD_US + 14_000;
 /// In a longer pass, the few voters that are late cost less than a wait for all.

@@ -1,6 +1,6 @@
 //! Airtime, and the ring of slots in which each node owns one (rules G1 and G2).
 
-use slotledger_crypto::{Digest, NodeIndex};
+use slotledger_crypto::{Digest, NodeIndex, Signature};
 
 pub use slotledger_clock::SLOT_US;
 
@@ -24,7 +24,7 @@ pub fn get_airtime_us(payload_bytes: usize) -> i64 {
 
 /// Returns the largest payload of the owner's window, which holds one aggregate signature with its signers.
 pub fn get_owner_payload_bytes(node_count: usize) -> usize {
-    61 + node_count.max(150).div_ceil(8)
+    13 + Signature::BYTES + node_count.max(150).div_ceil(8)
 }
 
 /// Returns the time at the start of each slot that its owner keeps. The rest of the slot is lent to the leader's plan.

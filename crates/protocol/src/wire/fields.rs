@@ -43,7 +43,7 @@ fn read_bytes(read_byte: ReadByte, count: usize) -> Option<Vec<u8>> {
     (0..count).map(|_| read_byte()).collect()
 }
 
-/// A signature as its 48 bytes.
+/// A signature as its bytes, with no length prefix.
 pub mod signature {
     use super::*;
 

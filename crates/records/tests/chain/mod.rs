@@ -59,7 +59,8 @@ impl<W: Write> Chain<W> {
         let block = Block { height: self.ledger().height() + 1, batches: batches.collect() };
         let execution = self.ledger().execute(&block).unwrap();
         let signers = NodeSet::full(self.ledger().committee().quorum());
-        let signature = if is_signed { self.sign_execution(&execution, signers) } else { Signature([0; 48]) };
+        let signature =
+            if is_signed { self.sign_execution(&execution, signers) } else { Signature([0; Signature::BYTES]) };
         let certificate = Certificate { round: 0, aggregate: Aggregate { signers, signature } };
         let certified =
             CertifiedBlock { block, block_hash: execution.block_hash, state_root: execution.state_root, certificate };
