@@ -3,47 +3,52 @@
 use std::fmt;
 use std::hash::{Hash, Hasher};
 
-use blst::{BLST_ERROR, min_sig};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-const POSSESSION_DOMAIN: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
+use crate::curve::{self, CURVE_NAME, KeyPoint, POSSESSION_DOMAIN, Scalar};
 
 /// The reason why bytes are not a key.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum KeyError {
+    /// A public key has this many bytes, which differs from [`PublicKey::BYTES`].
+    #[error(
+        "public key has {0} bytes, but this build uses {CURVE_NAME}: BLS12-381 keys have 96 bytes and need the default \
+         build, BN254 keys have 64 bytes and need the cargo feature `bn254`"
+    )]
+    PublicKeyLength(usize),
     /// The bytes are not a compressed, non-identity point of the G2 subgroup.
-    #[error("public key is not a valid compressed BLS12-381 G2 point ({0:?})")]
-    PublicKey(BLST_ERROR),
+    #[error("public key is not a valid compressed {CURVE_NAME} G2 point")]
+    PublicKey,
     /// The bytes are not a non-zero scalar below the group order.
-    #[error("secret key is not a valid 32-byte BLS12-381 scalar ({0:?})")]
-    SecretKey(BLST_ERROR),
+    #[error("secret key is not a valid 32-byte {CURVE_NAME} scalar")]
+    SecretKey,
 }
 
 /// A signing key. It serializes as hexadecimal text, and `Debug` does not print it.
 #[derive(Clone)]
 pub struct SecretKey {
-    pub(crate) scalar: min_sig::SecretKey,
+    pub(crate) scalar: Scalar,
     public_key: PublicKey,
 }
 
 impl SecretKey {
     /// Derives a key from 32 bytes of secret, uniformly random `seed`.
     pub fn from_seed(seed: &[u8; 32]) -> Self {
-        Self::from_scalar(min_sig::SecretKey::key_gen(seed, &[]).expect("a 32-byte seed is long enough"))
+        Self::from_scalar(curve::derive_scalar(seed))
     }
 
     /// Parses the output of [`SecretKey::to_bytes`].
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, KeyError> {
-        min_sig::SecretKey::from_bytes(bytes).map(Self::from_scalar).map_err(KeyError::SecretKey)
+        curve::decode_scalar(bytes).map(Self::from_scalar).ok_or(KeyError::SecretKey)
     }
 
-    fn from_scalar(scalar: min_sig::SecretKey) -> Self {
-        Self { public_key: PublicKey::from_point(scalar.sk_to_pk()), scalar }
+    fn from_scalar(scalar: Scalar) -> Self {
+        Self { public_key: PublicKey::from_point(curve::derive_key_point(&scalar)), scalar }
     }
 
     /// Returns the scalar in big-endian order.
     pub fn to_bytes(&self) -> [u8; 32] {
-        self.scalar.to_bytes()
+        curve::encode_scalar(&self.scalar)
     }
 
     /// Returns the matching public key.
@@ -53,7 +58,7 @@ impl SecretKey {
 
     /// Signs the public key. Only keys with such a proof may join a committee, which rules out rogue-key attacks.
     pub fn prove_possession(&self) -> Signature {
-        Signature(self.scalar.sign(&self.public_key.bytes, POSSESSION_DOMAIN, &[]).compress())
+        curve::sign_message(&self.scalar, &self.public_key.bytes, POSSESSION_DOMAIN)
     }
 }
 
@@ -66,23 +71,22 @@ impl fmt::Debug for SecretKey {
 /// A public key that passed the subgroup and identity checks. It serializes as hexadecimal text.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct PublicKey {
-    pub(crate) point: min_sig::PublicKey,
+    pub(crate) point: KeyPoint,
     pub(crate) bytes: [u8; Self::BYTES],
 }
 
 impl PublicKey {
     /// The size of a compressed public key.
-    pub const BYTES: usize = 96;
+    pub const BYTES: usize = curve::PUBLIC_KEY_BYTES;
 
     /// Parses and validates a compressed key.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, KeyError> {
-        let point = min_sig::PublicKey::uncompress(bytes).map_err(KeyError::PublicKey)?;
-        point.validate().map_err(KeyError::PublicKey)?;
-        Ok(Self::from_point(point))
+        let bytes = bytes.try_into().map_err(|_| KeyError::PublicKeyLength(bytes.len()))?;
+        curve::decode_key_point(bytes).map(Self::from_point).ok_or(KeyError::PublicKey)
     }
 
-    fn from_point(point: min_sig::PublicKey) -> Self {
-        Self { point, bytes: point.compress() }
+    fn from_point(point: KeyPoint) -> Self {
+        Self { point, bytes: curve::encode_key_point(&point) }
     }
 
     /// Returns the compressed key.
@@ -92,9 +96,7 @@ impl PublicKey {
 
     /// Returns whether `proof` is this key's [`SecretKey::prove_possession`].
     pub fn verify_possession(&self, proof: &Signature) -> bool {
-        min_sig::Signature::uncompress(&proof.0).is_ok_and(|signature| {
-            signature.verify(true, &self.bytes, POSSESSION_DOMAIN, &[], &self.point, false) == BLST_ERROR::BLST_SUCCESS
-        })
+        curve::verify_pairings(&[(self.point, &self.bytes)], proof, POSSESSION_DOMAIN)
     }
 }
 
@@ -112,11 +114,11 @@ impl fmt::Debug for PublicKey {
 
 /// A compressed signature, or a sum of signatures. The bytes are validated when they are verified.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Signature(#[serde(with = "hex")] pub [u8; 48]);
+pub struct Signature(#[serde(with = "hex")] pub [u8; curve::SIGNATURE_BYTES]);
 
 impl Signature {
     /// The size of a compressed signature.
-    pub const BYTES: usize = 48;
+    pub const BYTES: usize = curve::SIGNATURE_BYTES;
 }
 
 impl fmt::Debug for Signature {

@@ -2,10 +2,9 @@
 
 use std::fmt;
 
-use blst::MultiPoint;
 use serde::{Deserialize, Serialize};
 
-use crate::{PublicKey, SecretKey};
+use crate::{PublicKey, SecretKey, curve};
 
 /// The secret that all depots share. It serializes as hexadecimal text, and `Debug` does not print it.
 ///
@@ -81,10 +80,7 @@ pub fn open_link_key(envelope: &LinkKeyEnvelope, secret_key: &SecretKey) -> Link
 }
 
 fn apply_shared_pad(input: [u8; 16], secret_key: &SecretKey, peer: &PublicKey) -> [u8; 16] {
-    let mut scalar = secret_key.to_bytes();
-    // blst multiplies by little-endian scalars of 255 bits.
-    scalar.reverse();
-    let shared_point = [peer.point].mult(&scalar, 255).to_public_key().compress();
+    let shared_point = curve::encode_key_point(&curve::multiply_key_point(&peer.point, &secret_key.scalar));
     let pad = blake3::derive_key("slotledger 1 link key envelope", &shared_point);
     std::array::from_fn(|index| input[index] ^ pad[index])
 }

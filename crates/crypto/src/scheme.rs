@@ -3,13 +3,10 @@
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, PoisonError};
 
-use blst::{BLST_ERROR, min_sig};
 use serde::{Deserialize, Serialize};
 
+use crate::curve::{self, SIGNATURE_DOMAIN};
 use crate::{Digest, NodeSet, PublicKey, SecretKey, Signature};
-
-/// The hash-to-curve domain of every signature except proofs of possession.
-pub const SIGNATURE_DOMAIN: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 
 /// The cache is cleared when it reaches this many results, which bounds its memory to about 300 kB.
 const MAX_CACHED_RESULTS: usize = 4096;
@@ -31,7 +28,7 @@ pub struct Scheme {
 }
 
 impl Scheme {
-    /// Returns BLS12-381.
+    /// Returns BLS signatures over this build's curve, [`CURVE_NAME`](crate::CURVE_NAME).
     pub fn bls() -> Self {
         Self { is_stand_in: false, cache: Arc::default() }
     }
@@ -47,7 +44,7 @@ impl Scheme {
         if self.is_stand_in {
             return stand_in::sign(&[(&secret_key.public_key(), message)]);
         }
-        Signature(secret_key.scalar.sign(message, SIGNATURE_DOMAIN, &[]).compress())
+        curve::sign_message(&secret_key.scalar, message, SIGNATURE_DOMAIN)
     }
 
     /// Returns the sum of `signatures`, or `None` if there is none or one is not a curve point.
@@ -56,12 +53,7 @@ impl Scheme {
         if self.is_stand_in {
             return signatures.into_iter().copied().reduce(stand_in::add);
         }
-        let points: Vec<_> = signatures
-            .into_iter()
-            .map(|signature| min_sig::Signature::uncompress(&signature.0).ok())
-            .collect::<Option<_>>()?;
-        let sum = min_sig::AggregateSignature::aggregate(&points.iter().collect::<Vec<_>>(), false).ok()?;
-        Some(Signature(sum.to_signature().compress()))
+        curve::add_signatures(signatures.into_iter())
     }
 
     /// Returns whether `signature` is `public_key`'s signature on `message`.
@@ -90,7 +82,7 @@ impl Scheme {
         if let Some(&is_valid) = lock_cache().get(&cache_key) {
             return is_valid;
         }
-        let is_valid = verify_pairings(terms, signature) == Ok(BLST_ERROR::BLST_SUCCESS);
+        let is_valid = verify_uncached(terms, signature);
         let mut cache = lock_cache();
         if cache.len() >= MAX_CACHED_RESULTS {
             cache.clear();
@@ -111,18 +103,14 @@ fn hash_verification(terms: &[(&PublicKey, &[u8])], signature: &Signature) -> Di
     blake3::hash(&input).into()
 }
 
-/// Every `PublicKey` is validated on construction, so blst's key checks are off; it still rejects a key sum that is the
-/// identity. blst does not require distinct messages, which is safe only for keys with a proof of possession.
-fn verify_pairings(terms: &[(&PublicKey, &[u8])], signature: &Signature) -> Result<BLST_ERROR, BLST_ERROR> {
-    let point = min_sig::Signature::uncompress(&signature.0)?;
-    point.validate(true)?;
-    let (mut messages, mut key_sums) = (Vec::new(), Vec::new());
-    for group in terms.chunk_by(|left, right| left.1 == right.1) {
+/// Messages need not be distinct, which is safe only for keys with a proof of possession.
+fn verify_uncached(terms: &[(&PublicKey, &[u8])], signature: &Signature) -> bool {
+    let add_keys = |group: &[(&PublicKey, _)]| {
         let points: Vec<_> = group.iter().map(|(public_key, _)| &public_key.point).collect();
-        key_sums.push(min_sig::AggregatePublicKey::aggregate(&points, false)?.to_public_key());
-        messages.push(group[0].1);
-    }
-    Ok(point.aggregate_verify(false, &messages, SIGNATURE_DOMAIN, &key_sums.iter().collect::<Vec<_>>(), false))
+        Some((curve::add_key_points(&points)?, group[0].1))
+    };
+    let key_sums: Option<Vec<_>> = terms.chunk_by(|left, right| left.1 == right.1).map(add_keys).collect();
+    key_sums.is_some_and(|key_sums| curve::verify_pairings(&key_sums, signature, SIGNATURE_DOMAIN))
 }
 
 /// A signature is the product of a key's and a message's 128-bit fingerprints, so sums verify as they do in BLS.
@@ -142,7 +130,7 @@ mod stand_in {
             }
         }
         let mut bytes = [0; Signature::BYTES];
-        bytes[32..].copy_from_slice(&sum.to_le_bytes());
+        bytes[Signature::BYTES - 16..].copy_from_slice(&sum.to_le_bytes());
         Signature(bytes)
     }
 

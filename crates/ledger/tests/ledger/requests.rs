@@ -1,6 +1,7 @@
 //! The JSON form of entries and of the genesis.
 
 use serde_json::{Value, json};
+use slotledger_crypto::PublicKey;
 use slotledger_ledger::{Catalog, EncodedEntry, EntryRequest, Genesis, Quantity};
 
 use crate::{
@@ -99,7 +100,8 @@ fn genesis_file_round_trips_and_detects_edits() {
         ("/items/1/code", json!("RICE"), "appears twice"),
         ("/items/1/code", json!("=SUM(A1)"), "letters, digits"),
         ("/nodes/1/public_key", first_key, "depot 1 is also"),
-        ("/nodes/1/public_key", json!("00".repeat(96)), "not a valid"),
+        ("/nodes/1/public_key", json!("00".repeat(PublicKey::BYTES)), "not a valid"),
+        ("/nodes/1/public_key", json!("00".repeat(48)), "has 48 bytes, but this build uses"),
         ("/nodes", json!([]), "1 to 320 depots"),
         ("/officers/threshold", json!(0), "threshold 0"),
         ("/households", json!([{"card": 1, "size": 1}, {"card": 1, "size": 2}]), "card 1 appears twice"),

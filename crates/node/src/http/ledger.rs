@@ -118,7 +118,7 @@ pub(super) struct Signers {
 struct Signer {
     #[schema(value_type = u16)]
     index: NodeIndex,
-    /// A compressed BLS12-381 G2 point, in hexadecimal.
+    /// A compressed G2 point of the ledger's curve, in hexadecimal.
     #[schema(value_type = String)]
     public_key: PublicKey,
     /// False for a removed depot.
