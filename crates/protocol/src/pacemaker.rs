@@ -23,11 +23,8 @@ const TIMER_SLACK_US: i64 = 900_000;
 const SUCCESSION_TIMEOUT_US: i64 = 20_000_000;
 /// A failed leader's term gives way to any term whose claim is at most this old.
 const RECENT_CLAIM_SLOTS: u32 = 300;
-/// The time that a leader earns for each byte of a block's entries, and for a block with none.
+/// The time that a leader earns for each byte of a block's entries.
 const ALLOWANCE_PER_BYTE_US: i64 = 1_000;
-const EMPTY_BLOCK_ALLOWANCE_US: i64 = 2_000_000;
-/// The most extra time that a leader earns at one height for serving blocks and for repeating a round.
-const MAX_EXTRA_ALLOWANCE_US: i64 = 3_000_000;
 const MAX_TRIES_PER_CANDIDATE: usize = 2;
 const MAX_STRESS: i64 = 8;
 const COMMITS_PER_STRESS_STEP: u32 = 100;
@@ -49,11 +46,8 @@ pub struct Pacemaker {
     deadline_us: i64,
     /// The end of the time to finalize the first block that was notarized at this height, which may outlast the deadline.
     grace_end_us: Option<i64>,
-    /// The time credited for the size of this height's largest proposal.
-    body_allowance_us: i64,
-    extra_allowance_us: i64,
     condemned_at_us: Option<i64>,
-    /// The number of recent leaders that missed their deadline. Each lengthens the allowance by a quarter, since the
+    /// The number of recent leaders that missed their deadline. Each lengthens the allowance by an eighth, since the
     /// channel and not the leader may be at fault.
     stress: i64,
     commit_count: u32,
@@ -73,8 +67,7 @@ impl Pacemaker {
             active_until_us: now_us,
             deadline_us: now_us,
             grace_end_us: None,
-            body_allowance_us: 0,
-            extra_allowance_us: 0,
+
             condemned_at_us: None,
             stress: 0,
             commit_count: 0,
@@ -117,16 +110,16 @@ impl Pacemaker {
 
     /// Returns the most time that a leader can save up.
     fn get_max_allowance_us(&self) -> i64 {
-        self.get_base_allowance_us() * (8 + (self.stress - 1).max(0)) / 4
+        self.get_base_allowance_us() * (10 + (self.stress - 1).max(0)) / 4
     }
 
     pub fn get_deadline_us(&self) -> i64 {
         self.deadline_us.max(self.grace_end_us.unwrap_or(i64::MIN))
     }
 
-    /// Lets the leader finish a notarized block, which takes less time than electing another. It repays that later.
+    /// Lets the leader finish a notarized block, which takes less time than electing another.
     pub fn record_notarization(&mut self, now_us: i64) {
-        self.grace_end_us.get_or_insert(now_us + self.get_base_allowance_us() / 2);
+        self.grace_end_us.get_or_insert(now_us + self.get_base_allowance_us() * 2 / 3);
     }
 
     /// Returns the time at which the leader failed, or will fail unless it makes progress.
@@ -155,33 +148,15 @@ impl Pacemaker {
         self.active_until_us = self.active_until_us.max(until_us);
     }
 
-    /// Credits the leader with time for work beyond a plain block.
-    pub fn add_allowance(&mut self, duration_us: i64) {
-        let credit_us = duration_us.min(MAX_EXTRA_ALLOWANCE_US - self.extra_allowance_us);
-        self.extra_allowance_us += credit_us;
-        self.deadline_us += credit_us;
-    }
-
-    /// Credits the leader for a proposal of `entry_bytes` now, since it takes that time before it can commit.
-    pub fn record_proposal(&mut self, entry_bytes: usize) {
-        let credit_us =
-            (ALLOWANCE_PER_BYTE_US * entry_bytes.min(BLOCK_BUDGET_BYTES) as i64 - self.body_allowance_us).max(0);
-        self.body_allowance_us += credit_us;
-        self.deadline_us += credit_us;
-    }
-
     /// Moves the deadline by what a block of `entry_bytes` may take, so a leader that is steadily slow runs out of time.
+    /// A node that learns of the commit late, or has missed others, still grants the whole of the next block.
     pub fn record_commit(&mut self, now_us: i64, entry_bytes: usize) {
-        self.record_proposal(entry_bytes);
-        let work_us = if entry_bytes == 0 { EMPTY_BLOCK_ALLOWANCE_US } else { 0 };
-        let earned_us = (self.get_base_allowance_us() + work_us) * (11 + 2 * self.stress) / 8
-            + self.body_allowance_us * self.stress / 4;
-        let earliest_us = self.deadline_us.max(now_us - self.get_base_allowance_us() / 2);
-        self.deadline_us = (earliest_us + earned_us).min(now_us + self.get_max_allowance_us());
-        self.body_allowance_us = 0;
+        let body_us = ALLOWANCE_PER_BYTE_US * entry_bytes.min(BLOCK_BUDGET_BYTES) as i64;
+        let earned_us = (self.get_base_allowance_us() * 7 / 4 + body_us) * (8 + self.stress) / 8;
+        self.deadline_us = (self.deadline_us.max(now_us) + earned_us).min(now_us + self.get_max_allowance_us());
         self.tried_candidates.clear();
         self.record_activity(now_us);
-        (self.grace_end_us, self.extra_allowance_us, self.passed_turn_count) = (None, 0, 0);
+        (self.grace_end_us, self.passed_turn_count) = (None, 0);
         self.commit_count = (self.commit_count + 1) % COMMITS_PER_STRESS_STEP;
         if self.commit_count == 0 {
             self.stress = (self.stress - 1).max(0);
@@ -208,11 +183,12 @@ impl Pacemaker {
         {
             self.stress = (self.stress + 1).min(MAX_STRESS);
         }
-        (self.term, self.term_started_us, self.body_allowance_us) = (Some(term), now_us, 0);
+        (self.term, self.term_started_us) = (Some(term), now_us);
         self.tried_candidates.clear();
         self.record_activity(now_us);
-        self.deadline_us = now_us + self.get_max_allowance_us();
-        (self.grace_end_us, self.condemned_at_us, self.extra_allowance_us, self.passed_turn_count) = (None, None, 0, 0);
+        // A new leader inherits a backlog, and knows little of the nodes.
+        self.deadline_us = now_us + self.get_max_allowance_us() + self.get_base_allowance_us() / 2;
+        (self.grace_end_us, self.condemned_at_us, self.passed_turn_count) = (None, None, 0);
     }
 
     /// Returns the successor whose turn is `turn_index` turns after the leader's failure.

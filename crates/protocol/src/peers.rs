@@ -55,12 +55,12 @@ impl Peers {
         }
     }
 
-    /// Returns the nodes that this node hears nearly as well as the best, among those that report a greater height.
-    pub fn get_best_peers(&self, own_height: u64) -> Vec<NodeIndex> {
+    /// Returns the nodes that this node hears nearly as well as the best, among those that report more than `height`.
+    pub fn get_best_peers(&self, height: u64) -> Vec<NodeIndex> {
         let ahead = self
             .height_reports
             .iter()
-            .filter(|(node, report)| report.is_above(own_height) && !self.suspects.contains(**node));
+            .filter(|(node, report)| report.is_above(height) && !self.suspects.contains(**node));
         let counts = ahead.map(|(&node, _)| (node, self.reception_counts[usize::from(node)]));
         let best_count = counts.clone().map(|(_, count)| count).max().unwrap_or(0);
         counts.filter(|&(_, count)| 10 * count >= 9 * best_count).map(|(node, _)| node).collect()

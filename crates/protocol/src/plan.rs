@@ -202,7 +202,8 @@ impl Layout<'_> {
         self.add_window(leader, Purpose::Directive, directive_bytes)?;
         let first_copy_end_us = self.cursor_us;
         self.add_windows(directive.copy_count.saturating_sub(1), leader, Purpose::Directive, directive_bytes)?;
-        self.add_windows(directive.announce_count.min(1), leader, Purpose::Token, token_bytes)?;
+        let leader_token_count = directive.announce_count.min(directive.copy_count.saturating_sub(1).max(1));
+        self.add_windows(leader_token_count, leader, Purpose::Token, token_bytes)?;
         self.wait_for_reaction(first_copy_end_us);
         self.add_relay_windows(directive.echo_count, Purpose::Directive, directive_bytes)?;
         self.add_helper_windows(1, Purpose::Directive, directive_bytes)?;

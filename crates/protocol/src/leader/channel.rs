@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use slotledger_crypto::{NodeIndex, NodeSet};
 
-use crate::wire::{Justification, Poll, Step, Transfer};
+use crate::wire::{ChannelHint, Justification, Poll, Step, Transfer};
 
 /// The number of windows over which the estimates average.
 const MEMORY_WINDOWS: f64 = 400.0;
@@ -14,26 +14,47 @@ const MAX_LOSS: f64 = 0.34;
 const HIGH_COMMON_LOSS: f64 = 0.13;
 /// Above this common loss, a frame cannot be left to relays alone.
 const LOW_COMMON_LOSS: f64 = 0.03;
-/// The fraction of windows that relays fail to forward although each receiver loses frames independently.
-const FORWARDING_RESIDUAL: f64 = 0.012;
+/// The fraction of votes that go missing although each receiver loses frames independently.
+const VOTE_RESIDUAL: f64 = 0.015;
+/// The loss for which the protocol is designed.
+const DESIGN_LOSS: f64 = 0.3;
 /// The weight of a window in one link's estimate, and the excess over the mean at which a link is poor.
 const LINK_WEIGHT: f64 = 0.12;
 const POOR_LINK_MARGIN: f64 = 0.3;
 /// The source loss that chance shows on a channel without common loss.
 const SOURCE_LOSS_NOISE: f64 = 0.04;
+/// A poll with fewer voters says too little about the common loss.
+const MIN_POLL_SAMPLE: usize = 3;
+/// The weights of a notarize poll and of an election in the estimate of common loss.
+const POLL_WEIGHT: f64 = 0.3;
+const ELECTION_WEIGHT: f64 = 0.8;
 const REPORT_INTERVAL_BLOCKS: u64 = 10;
 /// The margin for the error of the loss estimate, to which a transfer's success is very sensitive.
 const LOSS_MARGIN: f64 = 0.01;
 /// The most by which observed decoding failures multiply the coded symbols.
 const MAX_SYMBOL_FACTOR: f64 = 3.0;
+const MAX_EVEN_SYMBOL_FACTOR: f64 = 1.1;
+/// The fewest sources of which chance rarely brings nearly all, and the weight of one relay's share of them.
+const MIN_CLEAN_SAMPLE: usize = 6;
+const CLEAN_WEIGHT: f64 = 0.04;
+const MIN_UNEVEN_CLEAN_FRACTION: f64 = 0.33;
+const LINK_LEARNING_COLLECTIONS: u64 = 10;
 
 /// What became of the first windows of the depots that answered in one collection.
 pub struct PassSummary {
     pub depots: NodeSet,
     /// The depots that the leader did not hear itself.
     pub missed_depots: NodeSet,
-    /// Those of them that no relay supplied, if relays were asked.
-    pub unforwarded_count: Option<usize>,
+}
+
+/// What became of the first vote windows of nodes that are known to work.
+pub struct PollSummary {
+    pub invited_count: usize,
+    /// The votes that the leader heard itself, and those that only tokens brought.
+    pub direct_count: usize,
+    pub relayed_count: usize,
+    /// The nodes of which neither a vote nor an abstention arrived.
+    pub missing_count: usize,
 }
 
 pub struct Channel {
@@ -43,34 +64,77 @@ pub struct Channel {
     mean_loss: f64,
     link_losses: BTreeMap<NodeIndex, f64>,
     has_poor_links: bool,
-    /// The fraction of short frames that reach no relay either, because they collided or their directive was missed.
-    unforwarded: f64,
+    /// The running fraction of relays that hear nearly all sources of a body. Under independent loss few do. Fading and
+    /// terrain make it large, and hostile nodes can hide frames but not protect them, so this is hard to fake.
+    clean_fraction: f64,
+    /// The fraction of votes that reach nobody.
+    common_loss: f64,
     /// The fraction of source symbols that reach no relay.
     source_loss: f64,
-    /// The number of windows behind `loss` and `unforwarded`, up to `MEMORY_WINDOWS`.
+    /// The number of windows behind `loss`, up to `MEMORY_WINDOWS`.
     sample_count: f64,
+    collection_count: u64,
     /// The multiplier for coded symbols, which follows the nodes that fail to decode.
     symbol_factor: f64,
     next_report_heights: BTreeMap<NodeIndex, u64>,
 }
 
-impl Default for Channel {
-    fn default() -> Self {
+impl Channel {
+    /// Starts from the estimates of earlier leaders.
+    pub fn new(hint: ChannelHint) -> Self {
         Self {
-            loss: 0.3,
-            mean_loss: 0.3,
+            loss: DESIGN_LOSS,
+            mean_loss: DESIGN_LOSS,
             link_losses: BTreeMap::new(),
-            has_poor_links: false,
-            unforwarded: 0.0,
-            source_loss: 1.5 * SOURCE_LOSS_NOISE,
+            has_poor_links: hint.has_poor_links,
+            clean_fraction: if hint.is_even { 0.2 } else { 0.55 },
+            common_loss: (f64::from(hint.common_loss_percent) / 100.0).min(DESIGN_LOSS),
+            source_loss: 0.0,
             sample_count: 40.0,
-            symbol_factor: 1.0,
+            collection_count: 0,
+            symbol_factor: (1.0 + f64::from(hint.extra_symbol_percent) / 100.0).min(MAX_SYMBOL_FACTOR),
             next_report_heights: BTreeMap::new(),
         }
     }
-}
 
-impl Channel {
+    pub fn get_hint(&self) -> ChannelHint {
+        ChannelHint {
+            common_loss_percent: (self.common_loss * 100.0) as u8,
+            extra_symbol_percent: ((self.symbol_factor - 1.0) * 100.0) as u8,
+            is_even: self.is_even(),
+            has_poor_links: self.has_poor_links,
+        }
+    }
+
+    fn is_even(&self) -> bool {
+        self.clean_fraction < MIN_UNEVEN_CLEAN_FRACTION
+    }
+
+    /// Many nodes may ignore an election, so it counts only if its tokens brought next to nothing.
+    pub fn record_election(&mut self, summary: &PollSummary) {
+        if 20 * summary.relayed_count < summary.direct_count {
+            self.update_common_loss(summary, ELECTION_WEIGHT);
+        }
+    }
+
+    pub fn record_poll(&mut self, summary: &PollSummary) {
+        self.update_common_loss(summary, POLL_WEIGHT);
+    }
+
+    /// Nodes that crash or withhold also leave votes missing, but then tokens
+    /// still bring many votes that the leader did not hear, which shows that receivers lose frames independently.
+    fn update_common_loss(&mut self, summary: &PollSummary, weight: f64) {
+        let counted_count = summary.direct_count + summary.relayed_count;
+        if summary.invited_count < MIN_POLL_SAMPLE || 3 * counted_count < summary.invited_count {
+            return;
+        }
+        let independent_loss = summary.relayed_count as f64 / counted_count as f64;
+        let max_loss = 1.0 - (1.0 - self.mean_loss.max(DESIGN_LOSS)) / (1.0 - independent_loss).max(0.01);
+        let sample = (summary.missing_count as f64 / summary.invited_count as f64).min(max_loss + 0.02).max(0.0);
+        let weight = weight * (summary.invited_count as f64 / 30.0).min(1.0);
+        self.common_loss += weight * (sample - self.common_loss);
+    }
+
     pub fn record_collection(&mut self, summary: &PassSummary) {
         let window_count = summary.depots.len() as f64;
         let update = |estimate: f64, count: usize| {
@@ -83,23 +147,33 @@ impl Channel {
         }
         let poor_link_count =
             self.link_losses.values().filter(|&&link_loss| link_loss > self.mean_loss + POOR_LINK_MARGIN).count();
-        self.has_poor_links = 20 * poor_link_count > self.link_losses.len() + 20;
+        // A new leader needs several collections before it can see a poor link.
+        self.collection_count += 1;
+        let is_inherited = self.has_poor_links && self.collection_count < LINK_LEARNING_COLLECTIONS;
+        self.has_poor_links = !self.is_even() && (is_inherited || 20 * poor_link_count > self.link_losses.len() + 20);
         // A leader in the middle of a valley hears better than the nodes at its ends do.
         self.loss = if self.has_poor_links { MAX_LOSS } else { self.mean_loss.clamp(0.05, MAX_LOSS) };
 
-        // Under high common loss there is no forwarding, and the source loss shows when that ends.
-        let unforwarded_count =
-            summary.unforwarded_count.or(self.has_high_common_loss().then(|| summary.missed_depots.len()));
-        self.unforwarded = unforwarded_count.map_or(self.unforwarded, |count| update(self.unforwarded, count));
         self.sample_count = (self.sample_count + window_count).min(MEMORY_WINDOWS);
     }
 
     pub fn log_estimates(&self) {
-        tracing::debug!(self.loss, self.unforwarded, self.source_loss, self.symbol_factor, "estimated the channel");
+        tracing::debug!(
+            self.loss,
+            self.common_loss,
+            self.source_loss,
+            self.symbol_factor,
+            self.clean_fraction,
+            "estimated the channel"
+        );
     }
 
     /// Records which of a body's `source_count` sources each of some relays had heard.
     pub fn record_relayed_sources(&mut self, relayed_sources: &[NodeSet], source_count: usize) {
+        for sources in relayed_sources.iter().filter(|_| source_count >= MIN_CLEAN_SAMPLE) {
+            let is_clean = 10 * sources.len() >= 9 * source_count;
+            self.clean_fraction += CLEAN_WEIGHT * (f64::from(is_clean) - self.clean_fraction);
+        }
         if relayed_sources.len() >= 2 {
             let missing_sources = relayed_sources
                 .iter()
@@ -127,18 +201,20 @@ impl Channel {
         let change = (0.07 * nodes.iter().filter(is_believed).count() as f64 - 0.02).min(0.6);
         // Where relays lack sources, more of their symbols do not help.
         let change = if self.source_loss > 2.0 * SOURCE_LOSS_NOISE { change.min(0.02) } else { change };
-        self.symbol_factor = (self.symbol_factor + change).clamp(1.0, MAX_SYMBOL_FACTOR);
+        let max_factor = if self.is_even() { MAX_EVEN_SYMBOL_FACTOR } else { MAX_SYMBOL_FACTOR };
+        self.symbol_factor = (self.symbol_factor + change).clamp(1.0, max_factor);
     }
 
-    /// Returns the fraction of short frames that reach nobody. Hostile depots can fake the loss of chunks, and hostile
-    /// relays that of sources, so it takes both.
+    /// Returns the fraction of short frames that reach nobody.
     pub fn get_common_loss(&self) -> f64 {
-        (2.0 * (self.unforwarded - FORWARDING_RESIDUAL)).min(self.get_significant_source_loss()).clamp(0.0, 0.5)
+        (self.common_loss - VOTE_RESIDUAL).clamp(0.0, 0.5)
     }
 
+    /// Returns the fraction of symbols that reach nobody. Collisions hit them more often than short frames. Hostile
+    /// relays can fake it, so it counts only with common loss or when it is large.
     fn get_significant_source_loss(&self) -> f64 {
-        let is_confirmed = self.unforwarded > 3.0 * FORWARDING_RESIDUAL || self.source_loss > 5.0 * SOURCE_LOSS_NOISE;
-        if is_confirmed { (self.source_loss - SOURCE_LOSS_NOISE).max(0.0) * 1.2 } else { 0.0 }
+        let is_confirmed = self.has_common_loss() || self.source_loss > 5.0 * SOURCE_LOSS_NOISE;
+        if is_confirmed { self.source_loss.max(self.get_common_loss()) } else { 0.0 }
     }
 
     pub fn has_common_loss(&self) -> bool {
@@ -174,13 +250,13 @@ impl Channel {
             Step::Vote { proposal, transfer, .. }
                 if transfer.has_sources && proposal.justification == Justification::None =>
             {
-                count + 1
+                count + 2
             }
             Step::Elect { .. } => count + 2,
             _ if is_for_all || self.has_poor_links => count,
             _ => count - count / 2,
         };
-        (count + self.count_extra_relays().max(u8::from(self.has_poor_links))).min(8)
+        (count + self.count_extra_relays().max(u8::from(self.has_poor_links))).min(9)
     }
 
     /// A node that misses a new term disturbs its first plans, so a term is announced more often than a commit.

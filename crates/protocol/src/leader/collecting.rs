@@ -52,11 +52,15 @@ pub struct Collection {
     share_bytes: usize,
     announced_share: SizeClass,
     false_claimants: NodeSet,
+    /// The depots that usually ask for late passes, and so justify none, and those that have asked in this collection.
+    insatiable_depots: NodeSet,
+    late_depots: NodeSet,
     forecasts: Vec<Forecast>,
     first_grants: BTreeMap<NodeIndex, SizeClass>,
     /// Grants that no directive has carried yet, with the bytes that each is expected to bring.
     unsent_grants: BTreeMap<NodeIndex, (SizeClass, f64)>,
     resending_depots: NodeSet,
+    has_late_commits: bool,
     windows: Windows,
     inbox: Inbox,
 }
@@ -104,13 +108,21 @@ impl Collection {
             share_bytes,
             announced_share: SizeClass::nearest(demand.announced_share_bytes()),
             false_claimants: demand.get_false_claimants(),
+            insatiable_depots: demand.get_insatiable_depots(),
+            late_depots: NodeSet::new(),
             forecasts,
             first_grants: unsent_grants.iter().map(|(&depot, &(grant, _))| (depot, grant)).collect(),
             unsent_grants,
             resending_depots: NodeSet::new(),
+            has_late_commits: false,
             windows: Windows::new(context.rng.random()),
             inbox: Inbox::new(signing_depots),
         }
+    }
+
+    /// Returns whether the next pass has windows for depots that reported the height before the last commit.
+    pub fn has_late_commits(&self) -> bool {
+        self.has_late_commits
     }
 
     pub fn start_pass(&mut self, plan: &Plan) {
@@ -153,7 +165,7 @@ impl Collection {
     pub fn plan_pass(&mut self, context: &Context, roster: &Roster, channel: &Channel) -> Option<Collect> {
         self.accept_forwarded_chunks(roster);
         let is_first_pass = self.windows.pass_count() == 0;
-        if self.unsent_grants.is_empty() && !self.plan_repair(context, roster) {
+        if self.unsent_grants.is_empty() && !self.plan_repair(context, roster, channel) {
             return None;
         }
         let open_count = match (
@@ -173,6 +185,7 @@ impl Collection {
             is_largest_first: self.share_bytes < BLOCK_BUDGET_BYTES / 4,
             repeat_count: 1,
             open_count,
+            hint: channel.get_hint(),
             ..Collect::default()
         };
 
@@ -205,7 +218,7 @@ impl Collection {
     }
 
     /// Prepares grants for what is missing. Returns whether they are worth another pass.
-    fn plan_repair(&mut self, context: &Context, roster: &Roster) -> bool {
+    fn plan_repair(&mut self, context: &Context, roster: &Roster, channel: &Channel) -> bool {
         let (committee, pass_count) = (context.ledger.committee(), self.windows.pass_count());
         let time_limit_us = TIME_LIMIT_PER_NODE_US * committee.node_count().max(50) as i64;
         let is_out_of_time = context.time_left_us < POLL_RESERVE_PER_NODE_US * committee.node_count() as i64;
@@ -217,7 +230,7 @@ impl Collection {
         }
         self.share_bytes = compute_fair_share(committee, &self.inbox.get_demands(), BLOCK_BUDGET_BYTES);
         let expected_depots = roster.responsive_nodes().union(&self.inbox.get_heard_depots());
-        self.resending_depots = NodeSet::new();
+        (self.resending_depots, self.has_late_commits) = (NodeSet::new(), false);
         for (depot, last_window) in self.windows.get_last_windows() {
             let first_grant = (self.first_grants[&depot], self.forecasts[usize::from(depot)].mean_bytes);
             let grant = if last_window.is_missed() {
@@ -230,6 +243,7 @@ impl Collection {
                 };
                 expected_depots.contains(depot).then_some((capacity, bytes))
             } else if self.inbox.take_late_commit(depot, context.ledger.height()) {
+                self.has_late_commits = true;
                 Some(first_grant)
             } else {
                 let limit_bytes = self.share_bytes * usize::from(committee.get_weight(depot));
@@ -253,8 +267,22 @@ impl Collection {
                         )
                     })
             };
+            if grant.is_some() && pass_count >= 2 {
+                self.late_depots.insert(depot);
+            }
+            let grant = match grant {
+                Some((size, _))
+                    if self.insatiable_depots.contains(depot)
+                        && !channel.has_common_loss()
+                        && !channel.has_poor_links() =>
+                {
+                    (pass_count < 2).then_some((size, 0.0))
+                }
+                grant => grant,
+            };
             self.unsent_grants.extend(grant.map(|grant| (depot, grant)));
         }
+
         let missing_bytes =
             self.unsent_grants.values().map(|(_, bytes)| bytes).sum::<f64>() + self.windows.count_gap_bytes() as f64;
         missing_bytes > self.max_missing_fraction * (missing_bytes + self.inbox.count_received_bytes() as f64)
@@ -289,7 +317,11 @@ impl Collection {
         channel.get_forwarding_rounds().into_iter().take(round_count).enumerate().map(size_round).collect()
     }
 
-    /// Returns the peer that each laggard hears best.
+    pub fn get_laggards(&self) -> NodeSet {
+        self.inbox.get_reported_heights().into_keys().collect()
+    }
+
+    /// Returns the peers that depots have named as the ones that they hear best.
     pub fn get_best_peers(&self) -> BTreeMap<NodeIndex, NodeIndex> {
         self.inbox.get_best_peers()
     }
@@ -304,13 +336,14 @@ impl Collection {
         serving: &mut Serving,
     ) -> Body {
         let heard_depots = self.inbox.get_heard_depots();
-        let mut summary = self.windows.summarize_first_pass(&heard_depots);
-        // A new leader's forward frames are sized on a guess.
-        summary.unforwarded_count.take_if(|_| self.number == 1);
-        channel.record_collection(&summary);
+        channel.record_collection(&self.windows.summarize_first_pass(&heard_depots));
         let heights = self.inbox.get_reported_heights();
         let laggards: NodeSet = heights.keys().copied().collect();
-        channel.record_decoding(&laggards.intersection(&roster.current_nodes()), context.get_height());
+        let has_missed_one_block = |(node, height): (&NodeIndex, &u64)| {
+            (Some(*height) == context.ledger.height().checked_sub(1)).then_some(*node)
+        };
+        let new_laggards: NodeSet = heights.iter().filter_map(has_missed_one_block).collect();
+        channel.record_decoding(&new_laggards.intersection(&roster.current_nodes()), context.get_height());
         channel.log_estimates();
         roster.set_responsive_nodes(heard_depots, heard_depots.difference(&laggards));
         serving.set_requests(heights);
@@ -335,7 +368,7 @@ impl Collection {
             &self.inbox.get_demands(),
             BLOCK_BUDGET_BYTES + unused_bytes,
         ));
-        demand.finish_collection(self.started_us);
+        demand.finish_collection(self.started_us, &self.late_depots);
         tracing::debug!(
             pass_count = self.windows.pass_count(),
             share_bytes = self.announced_share.bytes(),

@@ -14,6 +14,7 @@ const TYPICAL_ENTRY_BYTES: f64 = 4.5;
 const GRANT_DEVIATIONS: f64 = 1.3;
 /// The rate that is assumed even of a depot that has sent nothing, in bytes per second.
 const MIN_RATE: f64 = 0.01;
+const INSATIABLE_SCORE: f64 = 0.5;
 
 pub struct Demand {
     /// Each depot's running arrival rate in bytes per second.
@@ -22,6 +23,8 @@ pub struct Demand {
     backlogs: Vec<usize>,
     /// How often lately each depot claimed a backlog and then sent nothing.
     empty_claim_counts: Vec<u8>,
+    /// The running fraction of collections in which each depot still lacked something after two passes.
+    late_scores: Vec<f64>,
     /// The share that was last announced.
     announced_share_bytes: usize,
     collection_count: u64,
@@ -42,6 +45,7 @@ impl Demand {
             rates: vec![0.0; MAX_NODE_COUNT],
             backlogs: vec![0; MAX_NODE_COUNT],
             empty_claim_counts: vec![0; MAX_NODE_COUNT],
+            late_scores: vec![0.0; MAX_NODE_COUNT],
             announced_share_bytes: BLOCK_BUDGET_BYTES,
             collection_count: 0,
             last_collection_us,
@@ -81,7 +85,7 @@ impl Demand {
     }
 
     fn get_elapsed_s(&self, now_us: i64) -> f64 {
-        (self.get_wait_us(now_us) as f64 / 1e6).clamp(0.5, 15.0)
+        (self.get_wait_us(now_us) as f64 / 1e6).clamp(0.5, 30.0)
     }
 
     pub fn forecast_depots(&self, node_count: usize, now_us: i64) -> Vec<Forecast> {
@@ -115,7 +119,16 @@ impl Demand {
         }
     }
 
-    pub fn finish_collection(&mut self, started_us: i64) {
+    /// Returns the depots that two passes rarely satisfy. Hostile ones arrange that to prolong every collection.
+    pub fn get_insatiable_depots(&self) -> NodeSet {
+        (0..).zip(&self.late_scores).filter(|(_, score)| **score > INSATIABLE_SCORE).map(|(depot, _)| depot).collect()
+    }
+
+    /// Records a collection in which `late_depots` still lacked something after two passes.
+    pub fn finish_collection(&mut self, started_us: i64, late_depots: &NodeSet) {
+        for (depot, score) in (0..).zip(&mut self.late_scores) {
+            *score += if late_depots.contains(depot) { 0.25 * (1.0 - *score) } else { -0.06 * *score };
+        }
         self.last_collection_us = started_us;
         self.collection_count += 1;
         if self.collection_count.is_multiple_of(16) {

@@ -5,6 +5,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use rand::Rng;
+use rand::seq::IteratorRandom;
 use slotledger_crypto::{NodeIndex, NodeSet};
 
 const MAX_HELPERS: usize = 4;
@@ -28,6 +30,8 @@ struct Assignment {
 
 #[derive(Default)]
 pub struct Helpers {
+    /// The peer that each node has last named.
+    best_peers: BTreeMap<NodeIndex, NodeIndex>,
     /// For each node, the number of collections in which it lagged, and the height of the last.
     lag_counts: BTreeMap<NodeIndex, (u32, u64)>,
     /// Oldest first.
@@ -35,10 +39,21 @@ pub struct Helpers {
 }
 
 impl Helpers {
-    /// Records the peers that the laggards of the collection at `height` named.
-    pub fn record_laggards(&mut self, best_peers: &BTreeMap<NodeIndex, NodeIndex>, height: u64, is_uneven: bool) {
+    pub fn record_peers(&mut self, best_peers: BTreeMap<NodeIndex, NodeIndex>) {
+        self.best_peers.extend(best_peers);
+    }
+
+    /// Returns the best peers of a few of `nodes`, as far as they are known and among `eligible_nodes`.
+    pub fn pick_peers(&self, nodes: &NodeSet, eligible_nodes: &NodeSet, rng: &mut impl Rng) -> Vec<NodeIndex> {
+        let peers = nodes.iter().filter_map(|node| self.best_peers.get(&node).copied());
+        peers.filter(|&peer| eligible_nodes.contains(peer)).choose_multiple(rng, MAX_HELPERS)
+    }
+
+    /// Records the nodes that lagged in the collection at `height`.
+    pub fn record_laggards(&mut self, laggards: &NodeSet, height: u64, is_uneven: bool) {
         self.assignments.retain(|assignment| height <= assignment.until_height);
-        for (&node, &helper) in best_peers.iter().filter(|_| best_peers.len() <= MAX_HELPED_NODES) {
+        for node in laggards.iter().filter(|_| laggards.len() <= MAX_HELPED_NODES) {
+            let Some(&helper) = self.best_peers.get(&node) else { continue };
             let (count, last_height) = self.lag_counts.entry(node).or_default();
             *count = if height <= *last_height + MEMORY_BLOCKS { count.saturating_add(1) } else { 1 };
             *last_height = height;

@@ -20,7 +20,7 @@ use crate::plan::{Plan, Purpose, Window};
 use crate::proposal::Candidate;
 use crate::ring::SLOT_US;
 use crate::rounds::Rounds;
-use crate::wire::{Body, Claim, Directive, Frame, MAX_DIRECTIVE_BYTES, NotarizedBody, Poll, Step, encode};
+use crate::wire::{Body, ChannelHint, Claim, Directive, Frame, MAX_DIRECTIVE_BYTES, NotarizedBody, Poll, Step, encode};
 use channel::Channel;
 use collecting::Collection;
 pub use demand::BLOCK_BUDGET_BYTES;
@@ -45,6 +45,7 @@ const MAX_DIRECTIVE_REPEATS: u8 = 3;
 const TARGET_BLOCK_US_PER_NODE: i64 = 60_000;
 /// An election that came this close to a quorum has shown who votes.
 const SPARE_ENDORSERS: usize = 6;
+
 const MAX_ELECTION_PASSES: usize = 4;
 
 /// What the leader may read of its node.
@@ -118,7 +119,7 @@ pub struct Leader {
 }
 
 impl Leader {
-    pub fn new(claim: Claim, last_commit_us: i64) -> Self {
+    pub fn new(claim: Claim, last_commit_us: i64, hint: ChannelHint) -> Self {
         Self {
             unsigned_directive: None,
             claim,
@@ -131,7 +132,7 @@ impl Leader {
             silence_check_us: None,
             repeat_count: 0,
             collection_number: 0,
-            channel: Channel::default(),
+            channel: Channel::new(hint),
             roster: Roster::new(claim.candidate),
             demand: Demand::new(last_commit_us),
             serving: Serving::default(),
@@ -180,7 +181,7 @@ impl Leader {
 
     /// Takes note of a frame that was received in its window.
     pub fn record_frame(&mut self, sender: NodeIndex, frame: &Frame, window: &Window) {
-        self.roster.record_frame(window);
+        self.roster.record_frame(sender, frame, window);
         self.silence_check_us.take_if(|_| sender != self.claim.candidate);
         match (&mut self.stage, frame, window.purpose) {
             (Stage::Collecting(collection), Frame::Chunk(chunk), Purpose::Chunk { number }) => {
@@ -224,6 +225,10 @@ impl Leader {
         let has_news = std::mem::take(&mut self.has_news);
         let announce_count = match &step {
             Step::Vote { .. } => u8::from(matches!(&self.stage, Stage::Polling(polling) if polling.is_retry())),
+            // Depots that lack only the last block have probably missed its certificate.
+            Step::Collect(_) if matches!(&self.stage, Stage::Collecting(collection) if collection.has_late_commits()) => {
+                self.channel.get_announce_count(&step)
+            }
             _ if has_news => self.channel.get_announce_count(&step),
             _ => 0,
         };
@@ -239,7 +244,7 @@ impl Leader {
             leader: self.claim.candidate,
             node_count: context.ledger.committee().node_count() as u16,
             height: context.get_height(),
-            relays: self.roster.shuffle_relays(self.channel.has_poor_links(), context),
+            relays: self.choose_relays(&step, &eligible_helpers, context),
             helpers: self.helpers.get_helpers(
                 &eligible_helpers,
                 if self.is_short_of_time && !self.channel.has_poor_links() { 1 } else { usize::MAX },
@@ -258,13 +263,35 @@ impl Leader {
         Some(shrink_to_fit(directive))
     }
 
+    /// Returns the relays in the order of their turns. In uneven terrain, every other turn of a step for a few nodes goes
+    /// to a peer that one of them hears well.
+    fn choose_relays(&mut self, step: &Step, eligible_nodes: &NodeSet, context: &mut Context) -> Vec<NodeIndex> {
+        let relays = self.roster.shuffle_relays(context);
+        let targets = match (step, &self.stage) {
+            (Step::Collect(collect), _) if collect.first_window_number > 0 => collect.resending_depots,
+            (Step::Vote { .. }, Stage::Polling(polling)) => polling.get_retried_voters(),
+            (Step::Serve { .. }, _) => self.serving.get_served_nodes(),
+            _ => NodeSet::new(),
+        };
+        let peers = self.helpers.pick_peers(&targets, eligible_nodes, context.rng);
+        if peers.is_empty() || !self.channel.has_poor_links() {
+            return relays;
+        }
+        relays.iter().step_by(2).zip(peers.iter().cycle()).flat_map(|(&relay, &peer)| [relay, peer]).collect()
+    }
+
     fn plan_election(&mut self, context: &mut Context, pass_count: usize) -> Option<Step> {
         let members = context.ledger.committee().members();
         let endorsers = if pass_count == 0 { self.roster.get_leader_set() } else { context.get_signers() };
         let claim_slot = self.claim.slot;
         self.roster.start_term(if pass_count == 0 { context.heard_nodes } else { endorsers }, context);
+        if pass_count == 1 {
+            self.channel.record_election(&self.roster.summarize_poll(&context.heard_nodes, &endorsers));
+        }
         if context.is_elected {
-            if endorsers.len() + SPARE_ENDORSERS >= context.ledger.committee().quorum() {
+            if endorsers.len() + SPARE_ENDORSERS >= context.ledger.committee().quorum()
+                && !self.channel.has_common_loss()
+            {
                 self.roster.score_endorsers(&endorsers);
             }
             context.last_block.inspect(|block| self.demand.assume_rates(block));
@@ -285,6 +312,10 @@ impl Leader {
         let mut has_time_to_serve = true;
         if let Stage::Polling(polling) = &self.stage {
             polling.record_commit(context, &mut self.roster);
+            // Waiting for their next report would cost these nodes' entries another block.
+            let undecoded_nodes =
+                polling.get_undecoded_nodes().iter().filter(|&node| self.roster.is_reliable_voter(node));
+            self.serving.add_requests(undecoded_nodes.collect(), context.ledger.height().saturating_sub(1));
             self.has_news = true;
             self.has_committed = true;
 
@@ -346,7 +377,8 @@ impl Leader {
             self.stage = Stage::Collecting(collection);
             return Some(Step::Collect(collect));
         }
-        self.helpers.record_laggards(&collection.get_best_peers(), self.height, self.channel.has_poor_links());
+        self.helpers.record_peers(collection.get_best_peers());
+        self.helpers.record_laggards(&collection.get_laggards(), self.height, self.channel.has_poor_links());
         let body = collection.finish(context, &mut self.roster, &mut self.demand, &mut self.channel, &mut self.serving);
         let is_quorum_lagging =
             self.serving.has_requests() && self.roster.current_nodes().len() < context.ledger.committee().quorum();

@@ -14,6 +14,7 @@ use crate::wire::{Abstention, Body, Justification, Notarization, Proposal, Step,
 
 /// The probability that a node cannot decode a body from its first transfer.
 const BODY_FAILURE_PROBABILITY: f64 = 0.0005;
+
 /// The voters that a pass invites beyond those that it needs.
 const SPARE_VOTERS: usize = 3;
 /// The most passes that wait for depots' votes on their own batches.
@@ -44,6 +45,10 @@ pub struct Polling {
     invited: NodeSet,
     /// The nodes that are known to have the body.
     holders: NodeSet,
+    /// The nodes that said in the first pass that they lacked it.
+    undecoded_voters: NodeSet,
+    /// The nodes that said so in any pass.
+    undecoded_nodes: NodeSet,
     missing_owner_count: usize,
     abstentions: BTreeMap<NodeIndex, Abstention>,
     /// Whether an earlier leader may have got further at this height.
@@ -68,6 +73,8 @@ impl Polling {
             pass_count: 0,
             invited: NodeSet::new(),
             holders: NodeSet::new(),
+            undecoded_voters: NodeSet::new(),
+            undecoded_nodes: NodeSet::new(),
             missing_owner_count: usize::MAX,
             abstentions: BTreeMap::new(),
             may_be_behind,
@@ -85,7 +92,20 @@ impl Polling {
         self.pass_count > 1
     }
 
+    /// Returns the voters for which the current pass is a retry.
+    pub fn get_retried_voters(&self) -> NodeSet {
+        if self.is_retry() { self.invited.difference(&self.holders) } else { NodeSet::new() }
+    }
+
+    /// Returns the nodes that have said that they lack the body, and have not voted since.
+    pub fn get_undecoded_nodes(&self) -> NodeSet {
+        self.undecoded_nodes.difference(&self.holders)
+    }
+
     pub fn record_abstention(&mut self, node: NodeIndex, abstention: Abstention) {
+        if abstention == Abstention::NotReady {
+            self.undecoded_nodes.insert(node);
+        }
         self.abstentions.insert(node, abstention);
     }
 
@@ -151,26 +171,33 @@ impl Polling {
         if self.pass_count == 2 && 2 * counted.len() >= context.ledger.committee().quorum() {
             roster.dismiss_silent_relays(&invited.difference(&counted), context.get_height());
         }
+        if self.pass_count == 1 && !self.proposal.is_notarized() {
+            let reliable_voters = invited.iter().filter(|&node| roster.is_reliable_voter(node)).collect();
+            channel.record_poll(&roster.summarize_poll(&reliable_voters, &counted));
+        }
         // Under high common loss, or if hardly anyone voted, a pass says little about the voters.
         let is_informative = self.pass_count == 1
             && !channel.has_high_common_loss()
             && 3 * invited.intersection(&counted).len() >= invited.len();
+        if is_informative && !self.proposal.is_notarized() {
+            roster.record_surprises(&invited.difference(&counted), invited.len());
+        }
         roster.record_votes(&if is_informative { invited } else { invited.intersection(&counted) }, &counted);
         channel.record_relayed_sources(&std::mem::take(&mut self.relayed_sources), self.shape.symbol_count.into());
         if self.pass_count == 1 && self.holders.is_empty() {
-            let has_failed = |(node, abstention): &(&NodeIndex, &Abstention)| {
-                **abstention == Abstention::NotReady && roster.is_reliable_voter(**node)
-            };
-            channel.record_decoding(
-                &self.abstentions.iter().filter(has_failed).map(|(&node, _)| node).collect(),
-                context.get_height(),
-            );
+            let not_ready = self.abstentions.iter().filter(|(_, abstention)| **abstention == Abstention::NotReady);
+            self.undecoded_voters =
+                not_ready.map(|(&node, _)| node).filter(|&node| roster.is_reliable_voter(node)).collect();
         }
         self.holders = self.holders.union(&counted);
+
         if let (false, Some(candidate), Some(aggregate)) =
             (self.proposal.is_notarized(), context.candidate, context.aggregate)
         {
             if candidate.is_notarized_by(context.ledger, &counted) {
+                // A node that never votes has probably lied.
+                let undecoded_voters = std::mem::take(&mut self.undecoded_voters);
+                channel.record_decoding(&undecoded_voters.intersection(&self.holders), context.get_height());
                 let (needs_owners, excluded_depots) = (candidate.needs_owners, candidate.excluded_depots);
                 self.proposal.justification =
                     Justification::Notarized(Notarization { round, needs_owners, excluded_depots, aggregate });
@@ -285,11 +312,11 @@ impl Polling {
         } else if self.holders.len() > 1
             && (self.pass_count == 1 || channel.has_common_loss() && !self.has_undecoded_voter())
         {
-            channel.add_coded_symbols(self.shape, 2 + symbol_count / 6)
+            channel.add_coded_symbols(self.shape, 2 + symbol_count / if channel.has_poor_links() { 1 } else { 6 })
         } else if self.pass_count == 1 {
             channel.add_coded_symbols(self.shape, 2 + symbol_count)
         } else {
-            channel.add_all_symbols(self.shape, 0.05)
+            channel.add_all_symbols(self.shape, 0.01)
         };
         self.invited = voters;
         self.pass_count += 1;
@@ -324,7 +351,11 @@ impl Polling {
             target_count.saturating_sub(fixed_voters.len()),
             context,
         );
-        let probes = if needs_owners && self.pass_count == 0 { roster.pick_probes(context) } else { NodeSet::new() };
+        let probes = if needs_owners && self.pass_count == 0 {
+            roster.pick_probes(channel.has_common_loss(), context)
+        } else {
+            NodeSet::new()
+        };
         let likely_voters = fixed_voters.union(&others);
         match self.pass_count {
             0..=2 if likely_voters.len() >= needed_count => likely_voters.union(&probes),

@@ -6,7 +6,9 @@ use rand::seq::{IteratorRandom, SliceRandom};
 use slotledger_crypto::{MAX_NODE_COUNT, NodeIndex, NodeSet};
 
 use super::Context;
+use super::channel::PollSummary;
 use crate::plan::{Plan, Purpose, Window};
+use crate::wire::Frame;
 
 const RELAY_COUNT: usize = 8;
 /// One relay is replaced after this many blocks, to spread the duty and to reach nodes that the others cannot.
@@ -27,6 +29,8 @@ const NON_ENDORSER_SCORE: f64 = 0.29;
 /// Below this score, which takes two missed votes, a depot must sign its batches.
 const SIGNING_VOTER_SCORE: f64 = 0.5;
 const PROBE_COUNT: usize = 3;
+/// When more than one invited node in this many fails against its record, the record is out of date.
+const SURPRISE_RATIO: usize = 12;
 /// A depot that withholds its vote from its own batch must sign its batches for this many blocks, and four times as
 /// many for each further offence. So hostile depots cannot take turns for long.
 const FIRST_PENALTY_BLOCKS: u64 = 64;
@@ -71,6 +75,10 @@ pub struct Roster {
     next_rotation_height: u64,
     /// The relay windows of the current plan by start time, and whether each was heard.
     relay_windows: BTreeMap<i64, (NodeIndex, bool)>,
+    /// The nodes whose vote or abstention the leader has heard itself in the current plan.
+    heard_voters: NodeSet,
+    /// Whether many reliable voters failed in the last first pass.
+    has_many_surprises: bool,
     offences: BTreeMap<NodeIndex, Offences>,
 
     /// The depots whose chunk a relay has contradicted. Either may have lied, so each depot is believed only once.
@@ -89,6 +97,8 @@ impl Roster {
             dismissed_relays: NodeSet::new(),
             next_rotation_height: 0,
             relay_windows: BTreeMap::new(),
+            heard_voters: NodeSet::new(),
+            has_many_surprises: false,
             offences: BTreeMap::new(),
 
             disputed_depots: NodeSet::new(),
@@ -113,7 +123,15 @@ impl Roster {
     }
 
     /// Returns a few nodes that are not proven voters, so that their scores follow their conduct.
-    pub fn pick_probes(&self, context: &mut Context) -> NodeSet {
+    /// After many surprises it returns all nodes, since any of them may have turned.
+    pub fn pick_probes(&self, has_common_loss: bool, context: &mut Context) -> NodeSet {
+        if self.has_many_surprises && !has_common_loss {
+            return self
+                .current_nodes
+                .iter()
+                .filter(|&node| self.voter_scores[usize::from(node)] >= SIGNING_VOTER_SCORE)
+                .collect();
+        }
         let unreliable =
             self.current_nodes.iter().filter(|&node| self.voter_scores[usize::from(node)] < PROVEN_VOTER_SCORE);
         let probe_count = if self.has_recent_offence(context.get_height()) { 4 * PROBE_COUNT } else { PROBE_COUNT };
@@ -137,7 +155,20 @@ impl Roster {
         self.current_nodes
     }
 
+    /// Summarizes the last poll, which ended with the votes of `counted`, for the `invited` nodes.
+    pub fn summarize_poll(&self, invited: &NodeSet, counted: &NodeSet) -> PollSummary {
+        let invited = invited.difference(&self.get_leader_set());
+        let (heard, unheard) = (invited.intersection(&self.heard_voters), invited.difference(&self.heard_voters));
+        PollSummary {
+            invited_count: invited.len(),
+            direct_count: heard.intersection(counted).len(),
+            relayed_count: unheard.intersection(counted).len(),
+            missing_count: unheard.difference(counted).len(),
+        }
+    }
+
     pub fn start_plan(&mut self, plan: &Plan) {
+        self.heard_voters = NodeSet::new();
         let is_helping = |window: &&Window| {
             matches!(window.purpose, Purpose::Directive | Purpose::Token | Purpose::Forward | Purpose::CodedSymbol)
         };
@@ -145,7 +176,10 @@ impl Roster {
         self.relay_windows = windows.filter_map(|window| Some((window.start_us, (window.sender?, false)))).collect();
     }
 
-    pub fn record_frame(&mut self, window: &Window) {
+    pub fn record_frame(&mut self, sender: NodeIndex, frame: &Frame, window: &Window) {
+        if matches!(frame, Frame::Vote(_) | Frame::Abstention(_)) {
+            self.heard_voters.insert(sender);
+        }
         if let Some((_, is_heard)) = self.relay_windows.get_mut(&window.start_us) {
             *is_heard = true;
         }
@@ -235,9 +269,8 @@ impl Roster {
         }));
     }
 
-    /// Returns the relays in random order. If `has_poor_links` and a node has fallen silent, it may be out of the
-    /// relays' reach, so some other nodes stand in for them.
-    pub fn shuffle_relays(&mut self, has_poor_links: bool, context: &mut Context) -> Vec<NodeIndex> {
+    /// Returns the relays in random order.
+    pub fn shuffle_relays(&mut self, context: &mut Context) -> Vec<NodeIndex> {
         let is_lost = |relay: &Relay| {
             context.suspects.contains(relay.node)
                 || self.dismissed_relays.contains(relay.node)
@@ -247,14 +280,7 @@ impl Roster {
             self.renew_relays(context);
         }
         let mut nodes: Vec<_> = self.relays.iter().map(|relay| relay.node).collect();
-        if has_poor_links && !context.heard_nodes.is_subset(&self.responsive_nodes) {
-            let others = self.current_nodes.difference(&self.get_relay_set()).difference(&context.suspects);
-            nodes.shuffle(context.rng);
-            nodes.truncate(RELAY_COUNT / 2);
-            nodes.extend(
-                others.iter().filter(|&node| node != self.leader).choose_multiple(context.rng, RELAY_COUNT / 2),
-            );
-        }
+
         nodes.shuffle(context.rng);
         nodes
     }
@@ -284,6 +310,12 @@ impl Roster {
     /// Returns whether `node` has missed at most one of its last few votes.
     pub fn is_reliable_voter(&self, node: NodeIndex) -> bool {
         self.voter_scores[usize::from(node)] >= RELIABLE_VOTER_SCORE
+    }
+
+    /// Records that `missing_voters` were invited to a first pass of `invited_count` and did not vote.
+    pub fn record_surprises(&mut self, missing_voters: &NodeSet, invited_count: usize) {
+        let surprise_count = missing_voters.iter().filter(|&node| self.is_reliable_voter(node)).count();
+        self.has_many_surprises = surprise_count * SURPRISE_RATIO > invited_count;
     }
 
     pub fn record_votes(&mut self, invited: &NodeSet, counted: &NodeSet) {

@@ -20,7 +20,7 @@ const CERTIFICATE_SLACK_BYTES: usize = 14;
 const NEAR_BLOCKS: u64 = 4;
 /// The least time that serving earns per block, and the most that it may save up or overdraw. Requests cannot be
 /// checked, so this is what liars can cost.
-const MIN_CREDIT_PER_BLOCK_US: i64 = 1_400_000;
+const MIN_CREDIT_PER_BLOCK_US: i64 = 700_000;
 const MAX_CREDIT_US: i64 = 3_000_000;
 /// The number of recent transfers up to which a node counts as rarely asking.
 const FREE_SERVICE_COUNT: u32 = 2;
@@ -93,6 +93,18 @@ impl Serving {
         (self.requests, self.has_feedback) = (heights, true);
     }
 
+    /// Adds requests of `nodes`, which have not reported yet but must be at `height`.
+    pub fn add_requests(&mut self, nodes: NodeSet, height: u64) {
+        for node in nodes.iter() {
+            self.requests.entry(node).or_insert(height);
+        }
+    }
+
+    /// Returns the nodes that the last segment was for.
+    pub fn get_served_nodes(&self) -> NodeSet {
+        self.last_segment.as_ref().map_or_else(NodeSet::new, |segment| segment.requesters)
+    }
+
     pub fn has_requests(&self) -> bool {
         !self.requests.is_empty()
     }
@@ -117,7 +129,7 @@ impl Serving {
             self.allowance = Some((reach, segment_count));
             return Some(step);
         }
-        let (node, height) = self.choose_requester(reach, committed_height)?;
+        let (node, height) = self.choose_requester(reach, committed_height, roster)?;
 
         let requester = self.get_requester(node);
 
@@ -184,8 +196,16 @@ impl Serving {
     }
 
     /// Serving the lowest height first merges the laggards into one group, which one transfer serves.
-    fn choose_requester(&self, reach: Reach, committed_height: u64) -> Option<(NodeIndex, u64)> {
+    fn choose_requester(&self, reach: Reach, committed_height: u64, roster: &Roster) -> Option<(NodeIndex, u64)> {
         let requests = self.requests.iter().map(|(&node, &height)| (node, height));
+        let is_privileged = |&(node, height): &(NodeIndex, u64)| {
+            committed_height - height <= NEAR_BLOCKS && self.get_requester(node).service_count <= FREE_SERVICE_COUNT
+        };
+        // A node that has voted until now has more probably lost a block than begun to lie.
+        let recent_voters = requests.clone().filter(is_privileged).filter(|&(node, _)| roster.is_reliable_voter(node));
+        if let Some(request) = recent_voters.max_by_key(|&(_, height)| height) {
+            return Some(request);
+        }
         let has_straggler = requests.clone().any(|(node, _)| self.get_requester(node).failure_score > 1);
         if (reach == Reach::Urgent || has_straggler && self.has_credit(reach)) && self.segment_count.is_multiple_of(2) {
             // The largest group is the likeliest to complete a quorum, and should not wait for one node that fails.
@@ -193,9 +213,6 @@ impl Serving {
                 .clone()
                 .max_by_key(|&(_, height)| requests.clone().filter(|&(_, other)| other == height).count());
         }
-        let is_privileged = |&(node, height): &(NodeIndex, u64)| {
-            committed_height - height <= NEAR_BLOCKS && self.get_requester(node).service_count <= FREE_SERVICE_COUNT
-        };
         if let Some(request) = requests
             .clone()
             .filter(is_privileged)

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use rand::Rng;
 use rand::seq::IndexedRandom;
 use slotledger_crypto::{NodeIndex, NodeSet, Signature};
 use slotledger_ledger::{Batch, EncodedEntry};
@@ -13,14 +14,17 @@ use crate::queue::{count_entry_bytes, take_fitting};
 use crate::statement::get_batch_message;
 use crate::tally::Verifier;
 use crate::wire::{
-    Appeal, CHUNK_OVERHEAD_BYTES, Chunk, Collect, Directive, EntryChunk, FRAME_OVERHEAD_BYTES, Frame, MAX_CHUNK_BYTES,
-    MissedWindows, SMALL_CHUNK_BYTES, SignedBatch, SizeClass, Step,
+    Appeal, CHUNK_OVERHEAD_BYTES, ChannelHint, Chunk, Collect, Directive, EntryChunk, FRAME_OVERHEAD_BYTES, Frame,
+    MAX_CHUNK_BYTES, MissedWindows, SMALL_CHUNK_BYTES, SignedBatch, SizeClass, Step,
 };
 
 /// The bytes of entries that fit in an appeal.
 const APPEAL_ENTRY_BYTES: usize = 21;
 /// For this many blocks after an omission, a depot also uses open windows, since its own may be jammed.
 const OPEN_WINDOW_BLOCKS: u64 = 12;
+/// Where links are poor, one chunk in this many names a peer, which has reported its height within so many blocks.
+const PEER_REPORT_PERIOD: u32 = 2;
+const PEER_MAX_AGE_BLOCKS: u64 = 12;
 
 #[derive(Default)]
 pub struct Collection {
@@ -38,10 +42,13 @@ pub struct Collection {
     /// Whether a proposal or a block has left them out.
     is_omitted: bool,
     open_windows_until_height: u64,
+    /// The estimates of the latest leader that collected.
+    pub channel_hint: ChannelHint,
 }
 
 impl Node {
     pub(super) fn follow_collect(&mut self, directive: &Directive, collect: &Collect) {
+        self.complaints.record_grants(&collect.depots);
         let collection = &mut self.collection;
         let key = (directive.leader, directive.height, collect.collection_number);
         if std::mem::replace(&mut collection.key, key) != key || collect.first_window_number == 0 {
@@ -50,6 +57,7 @@ impl Node {
             collection.next_offset = 0;
         }
         collection.missed_windows = None;
+        collection.channel_hint = collect.hint;
         if let Some((_, &offset)) = collection.window_offsets.last_key_value()
             && collect.resending_depots.contains(self.index)
         {
@@ -82,7 +90,7 @@ impl Node {
     pub(super) fn build_chunk(&mut self, number: u16, window: &Window) -> Option<Chunk> {
         let plan = self.plan.as_ref()?;
         let Step::Collect(collect) = plan.step() else { return None };
-        let height = plan.signed.directive.height;
+        let (height, has_poor_links) = (plan.signed.directive.height, collect.hint.has_poor_links);
         if height != self.get_next_height() {
             let peer = self.peers.get_best_peers(self.ledger.height()).choose(&mut self.rng).copied();
             let chunk = peer.map(|peer| Chunk::HeightAndPeer(self.ledger.height(), peer));
@@ -134,7 +142,12 @@ impl Node {
         if !must_sign {
             self.collection.next_offset = offset + entries.len();
         }
+        let has_room = count_entry_bytes(&entries) + signature_bytes + Chunk::PEER_BYTES <= room_bytes;
+        let names_peer = has_room && has_poor_links && self.rng.random_ratio(1, PEER_REPORT_PERIOD);
+        let peers =
+            if names_peer { self.peers.get_best_peers(height.saturating_sub(PEER_MAX_AGE_BLOCKS)) } else { Vec::new() };
         Some(Chunk::Entries(EntryChunk {
+            best_peer: peers.choose(&mut self.rng).copied(),
             offset: offset as u16,
             entries,
             signature,

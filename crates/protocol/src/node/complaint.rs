@@ -35,8 +35,10 @@ pub struct Complaints {
     queued_count: usize,
     /// The blocks with some but too few of this depot's entries, since the last one with enough.
     throttled_block_count: u32,
-    /// For each depot, the entries that this node has heard it send or announce at the current height.
+    /// For each depot, the entries that this node has heard it send at the current height.
     offered_counts: BTreeMap<NodeIndex, usize>,
+    /// The depots that have announced a backlog, and have had no window for it.
+    waiting_depots: NodeSet,
     /// For each of the last blocks, the depots that got less than this node heard them offer.
     shortchanged_depots: [NodeSet; 3],
     /// The complaint against the current leader, with the number of copies heard.
@@ -50,13 +52,22 @@ impl Complaints {
         *self = Self { last_effect: self.last_effect, ..Self::default() };
     }
 
-    /// Records a chunk that was overheard in a window of `capacity_bytes`. A later window settles an earlier backlog.
+    /// Records a chunk that was overheard in a window of `capacity_bytes`.
     pub fn record_chunk(&mut self, depot: NodeIndex, chunk: &Chunk, capacity_bytes: usize) {
         if let Chunk::Entries(chunk) = chunk {
             let has_backlog = !chunk.entries.is_empty() && chunk.get_plausible_backlog(capacity_bytes).bytes() > 0;
-            self.offered_counts
-                .insert(depot, usize::from(chunk.offset) + chunk.entries.len() + usize::from(has_backlog));
+            self.offered_counts.insert(depot, usize::from(chunk.offset) + chunk.entries.len());
+            if has_backlog {
+                self.waiting_depots.insert(depot);
+            } else {
+                self.waiting_depots.remove(depot);
+            }
         }
+    }
+
+    /// Records that the leader has given `depots` another window, whether or not this node hears what they send in it.
+    pub fn record_grants(&mut self, depots: &NodeSet) {
+        self.waiting_depots = self.waiting_depots.difference(depots);
     }
 
     fn is_paused(&self, now_us: i64) -> bool {
@@ -71,9 +82,12 @@ impl Node {
         let (is_live, queued_count) = (self.is_recovered() && !self.is_lagging(), self.queue.len());
         let complaints = &mut self.complaints;
         let offered_counts = std::mem::take(&mut complaints.offered_counts);
+        let waiting_depots = std::mem::take(&mut complaints.waiting_depots);
         let is_small = |batch: &&Batch| count_entry_bytes(&batch.entries) < due_bytes;
-        let is_short =
-            |batch: &&Batch| offered_counts.get(&batch.depot).is_some_and(|&count| count > batch.entries.len());
+        let is_short = |batch: &&Batch| {
+            waiting_depots.contains(batch.depot)
+                || offered_counts.get(&batch.depot).is_some_and(|&count| count > batch.entries.len())
+        };
         complaints.shortchanged_depots.rotate_right(1);
         complaints.shortchanged_depots[0] =
             block.batches.iter().filter(is_small).filter(is_short).map(|batch| batch.depot).collect();

@@ -34,7 +34,7 @@ impl Node {
         let claim = Claim { candidate: self.index, slot };
         if has_audience && self.pacemaker.accept_claim(&claim, self.now_us, slot) {
             tracing::debug!(slot, "asking to lead");
-            self.leader = Some(Box::new(Leader::new(claim, self.last_commit.time_us)));
+            self.leader = Some(Box::new(Leader::new(claim, self.last_commit.time_us, self.collection.channel_hint)));
             self.lead_next_step();
         }
     }

@@ -90,6 +90,8 @@ pub struct Node {
     own_windows: VecDeque<Window>,
     pacemaker: Pacemaker,
     election: Option<Election>,
+    /// The end on the grid of the last election that this node did not join. Its frames are no sign of a live leader.
+    declined_election_end_us: i64,
     /// Present while this node leads or asks to.
     leader: Option<Box<Leader>>,
     peers: Peers,
@@ -156,6 +158,7 @@ impl Node {
             plan: None,
             own_windows: VecDeque::new(),
             election: None,
+            declined_election_end_us: i64::MIN,
             leader: None,
             peers: Peers::new(),
             offenders: NodeSet::new(),
@@ -265,6 +268,7 @@ impl Node {
             self.pacemaker = Pacemaker::new(&self.ledger.chain_id(), self.ledger.committee().node_count(), self.now_us);
             (self.plan, self.election, self.leader) = (None, None, None);
             self.own_windows.clear();
+            self.declined_election_end_us = i64::MIN;
             self.next_tick_us = self.now_us;
         }
     }

@@ -8,9 +8,9 @@ use super::Node;
 use super::transmit::MIN_LEAD_US;
 use crate::plan::{Plan, Purpose, Window};
 use crate::ring::{SLOT_US, WINDOW_TOLERANCE_US, get_owner_window_us, get_slot};
-use crate::statement::{get_beacon_message, get_directive_message};
+use crate::statement::{Phase, get_beacon_message, get_directive_message};
 use crate::tally::Verifier;
-use crate::wire::{BeaconFrame, CHUNK_OVERHEAD_BYTES, Claim, Frame, SignedDirective, Step};
+use crate::wire::{BeaconFrame, CHUNK_OVERHEAD_BYTES, Claim, Frame, SignedDirective, Step, Token, VoteFrame};
 
 /// The most by which an owner's frame may be late and still count as being on this node's grid.
 const OWNER_FRAME_TOLERANCE_US: i64 = 2 * WINDOW_TOLERANCE_US;
@@ -110,6 +110,8 @@ impl Node {
                 self.counters.unscheduled_frames += 1;
                 // This node has probably missed a directive of a leader that is alive.
                 let has_missed_plan = !matches!(frame, Frame::Directive(_))
+                    && grid_us > self.declined_election_end_us
+                    && !matches!(frame, Frame::Vote(VoteFrame { statement_tag, .. }) | Frame::Token(Token { statement_tag, .. }) if Phase::of_tag(statement_tag) == Phase::Endorse)
                     && grid_us.rem_euclid(SLOT_US) + WINDOW_TOLERANCE_US >= get_owner_window_us(self.get_ring_size())
                     && self.plan.as_ref().is_none_or(|plan| grid_us > plan.end_us)
                     && !self.pacemaker.has_failed(self.now_us);
@@ -181,6 +183,7 @@ impl Node {
         if let Step::Elect { claim_slot, poll } = plan.step()
             && !self.join_election(Claim { candidate: directive.leader, slot: *claim_slot }, poll, plan.end_us)
         {
+            self.declined_election_end_us = plan.end_us;
             return;
         }
         self.install_plan(plan);
@@ -209,7 +212,7 @@ impl Node {
             return;
         };
         let directive = plan.signed.directive.clone();
-        let duration_us = plan.end_us - plan.start_us;
+
         self.own_windows = plan.windows.iter().filter(|window| window.sender == Some(self.index)).copied().collect();
         self.plan = Some(plan);
         self.leader.take_if(|_| directive.leader != self.index);
@@ -224,10 +227,7 @@ impl Node {
             Step::Collect(collect) => self.follow_collect(&directive, collect),
             Step::Vote { proposal, transfer, .. } => self.follow_vote(&directive, proposal, transfer),
             Step::Serve { origin, first_height, transfer } => {
-                if is_from_leader {
-                    self.pacemaker.add_allowance(duration_us);
-                }
-                self.follow_serve(directive.height, *origin, *first_height, transfer);
+                self.follow_serve(directive.height, *origin, *first_height, transfer)
             }
             Step::Idle { .. } => {}
         }

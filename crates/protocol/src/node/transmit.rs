@@ -47,7 +47,7 @@ impl Node {
         if let Some(term) = self
             .pacemaker
             .get_recent_term(self.now_us, TERM_RELAY_US)
-            .filter(|_| self.election.is_none() && slot.is_multiple_of(2))
+            .filter(|_| (self.election.is_none() || self.is_election_won()) && slot.is_multiple_of(2))
         {
             return Frame::Term(term);
         }

@@ -9,7 +9,7 @@ use super::{Node, SetupError};
 use crate::erasure::{Assembler, compute_checksum};
 use crate::plan::Plan;
 use crate::proposal::{Candidate, ProposalError};
-use crate::queue::count_block_bytes;
+
 use crate::rounds::Rounds;
 use crate::statement::Phase;
 use crate::tally::Tally;
@@ -190,16 +190,11 @@ impl Node {
     }
 
     fn open_ballot(&mut self, proposal: Proposal, candidate: Candidate) {
-        match &proposal.justification {
-            Justification::None => {}
-            Justification::Acknowledged { .. } => self.pacemaker.add_allowance(i64::MAX),
-            Justification::Notarized(notarization) => {
-                self.pacemaker.record_notarization(self.now_us);
-                self.height_state
-                    .keep_if_latest(NotarizedBody { body: candidate.body.clone(), notarization: notarization.clone() });
-            }
+        if let Justification::Notarized(notarization) = &proposal.justification {
+            self.pacemaker.record_notarization(self.now_us);
+            self.height_state
+                .keep_if_latest(NotarizedBody { body: candidate.body.clone(), notarization: notarization.clone() });
         }
-        self.pacemaker.record_proposal(count_block_bytes(&candidate.block));
         self.record_inclusion(candidate.includes(self.index));
         let notarize_message = candidate.get_notarize_message(&self.ledger, proposal.round);
         let finalize_message = candidate.get_finalize_message(&self.ledger, proposal.round);

@@ -74,6 +74,8 @@ pub struct EntryChunk {
     pub signature: Option<Signature>,
     /// The bytes that the depot still has to send after this chunk.
     pub backlog: SizeClass,
+    /// The peer that the depot hears best.
+    pub best_peer: Option<NodeIndex>,
 }
 
 impl EntryChunk {
@@ -101,6 +103,8 @@ impl Chunk {
     pub const HEADER_BYTES: usize = 1;
     /// The bytes that an offset adds.
     pub const OFFSET_BYTES: usize = 2;
+    /// The bytes that a peer adds to entries.
+    pub const PEER_BYTES: usize = 2;
 
     /// Returns the chunk's bytes.
     pub fn to_bytes(&self) -> Vec<u8> {
@@ -113,6 +117,10 @@ impl Chunk {
         if chunk.offset > 0 {
             bytes[0] |= OFFSET_FLAG;
             bytes.extend(chunk.offset.to_le_bytes());
+        }
+        if let Some(peer) = chunk.best_peer {
+            bytes[0] |= PEER_FLAG;
+            bytes.extend(peer.to_le_bytes());
         }
         if let Some(signature) = &chunk.signature {
             bytes[0] |= SIGNATURE_FLAG;
@@ -132,9 +140,10 @@ impl Chunk {
             };
         }
         let offset = if flags & OFFSET_FLAG != 0 { u16::from_le_bytes(take_array(&mut bytes)?) } else { 0 };
+        let best_peer = if flags & PEER_FLAG != 0 { Some(u16::from_le_bytes(take_array(&mut bytes)?)) } else { None };
         let signature = if flags & SIGNATURE_FLAG != 0 { Some(Signature(take_array(&mut bytes)?)) } else { None };
         let backlog = SizeClass::from_nibble(flags);
-        Ok(Self::Entries(EntryChunk { offset, entries: split_entries(bytes)?, signature, backlog }))
+        Ok(Self::Entries(EntryChunk { offset, entries: split_entries(bytes)?, signature, backlog, best_peer }))
     }
 }
 

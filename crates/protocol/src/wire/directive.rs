@@ -185,6 +185,21 @@ pub struct Collect {
     pub open_count: u8,
     /// The rounds of forwarding that follow the chunks.
     pub forwardings: Vec<Forwarding>,
+    /// The leader's view of the channel.
+    pub hint: ChannelHint,
+}
+
+/// Estimates that take a leader several blocks to make. Its successor starts from them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChannelHint {
+    /// The share of short frames that reach nobody.
+    pub common_loss_percent: u8,
+    /// The coded symbols that a transfer needs beyond those for independent loss.
+    pub extra_symbol_percent: u8,
+    /// Whether all links lose frames alike, and each frame independently of the last.
+    pub is_even: bool,
+    /// Whether some links are far worse than the others. Depots then name the peers that they hear best.
+    pub has_poor_links: bool,
 }
 
 /// One round in which the leader names the chunk windows that it missed, and relays forward their chunks.

@@ -90,7 +90,13 @@ fn create_directive_frames() -> Vec<(&'static str, Frame)> {
 fn create_frames() -> Vec<(&'static str, Frame)> {
     let (height, aggregate, signature) = (ShortHeight::new(70_000), create_aggregate(), SIGNATURE);
     let entries = vec![create_entry(5), create_entry(1200)];
-    let chunk = EntryChunk { offset: 3, entries: entries.clone(), signature: None, backlog: SizeClass::from_nibble(4) };
+    let chunk = EntryChunk {
+        offset: 3,
+        entries: entries.clone(),
+        signature: None,
+        backlog: SizeClass::from_nibble(4),
+        best_peer: Some(7),
+    };
     let signed_chunk = EntryChunk { offset: 0, signature: Some(signature), ..chunk.clone() };
     let mut assembler = Assembler::new(0, &Transfer { symbol_count: 3, symbol_bytes: 8, ..Transfer::default() }, None);
     assembler.set_object(b"an object".to_vec());

@@ -105,6 +105,7 @@ impl Inbox {
             }
             Chunk::Height(_) | Chunk::HeightAndPeer(..) => {}
             Chunk::Entries(chunk) => {
+                inbox.best_peer = chunk.best_peer.or(inbox.best_peer);
                 if is_latest {
                     (inbox.reported_height, inbox.backlog) =
                         (None, (window_number, chunk.get_plausible_backlog(capacity_bytes)));
@@ -148,10 +149,7 @@ impl Inbox {
     }
 
     pub fn get_best_peers(&self) -> BTreeMap<NodeIndex, NodeIndex> {
-        self.depots
-            .iter()
-            .filter_map(|(&depot, inbox)| Some((depot, inbox.reported_height.and(inbox.best_peer)?)))
-            .collect()
+        self.depots.iter().filter_map(|(&depot, inbox)| Some((depot, inbox.best_peer?))).collect()
     }
 
     pub fn get_reported_heights(&self) -> BTreeMap<NodeIndex, u64> {

@@ -194,12 +194,10 @@ impl Windows {
                     && heard_depots.contains(window.depot)
             })
         };
-        let missed = || windows().filter(|(_, window)| window.reception != Reception::Direct);
+        let missed = windows().filter(|(_, window)| window.reception != Reception::Direct);
         PassSummary {
             depots: windows().map(|(_, window)| window.depot).collect(),
-            missed_depots: missed().map(|(_, window)| window.depot).collect(),
-            unforwarded_count: (self.request_count > 0)
-                .then(|| missed().filter(|(_, window)| window.reception != Reception::Forwarded).count()),
+            missed_depots: missed.map(|(_, window)| window.depot).collect(),
         }
     }
 }
