@@ -89,12 +89,11 @@ def derive_committee(genesis: Json, height: int) -> Committee:
     committee = [(bytes.fromhex(node["public_key"]), node["weight"]) for node in genesis["nodes"]]
     for change in call_node("/v1/committee/changes")["changes"]:
         if change["height"] < height:
-            block = call_node(f"/v1/blocks/{change['height']}")
-            verify_certificate(block, bytes.fromhex(genesis["chain_id"]), committee)
+            verify_certificate(change, bytes.fromhex(genesis["chain_id"]), committee)
             public_keys = map(bytes.fromhex, change["committee"]["public_keys"])
             committee = list(zip(public_keys, change["committee"]["weights"], strict=True))
             committee_hash = compute_hash("committee", (key + weight.to_bytes(2) for key, weight in committee))
-            require(committee_hash.hex() == block["header"]["next_committee_hash"], "the committee is not certified")
+            require(committee_hash.hex() == change["header"]["next_committee_hash"], "the committee is not certified")
     return committee
 
 

@@ -173,7 +173,8 @@ struct ChangesReply {
 
 #[derive(Deserialize)]
 struct ChangeReply {
-    height: u64,
+    #[serde(flatten)]
+    certified_header: CertifiedHeader,
     committee: Committee,
 }
 
@@ -186,10 +187,10 @@ fn fetch_receipt(client: &Client, height: u64, index: usize) -> anyhow::Result<R
     let block = Block { height, batches: batches.collect() };
     let applied_flags = entries.iter().map(|entry| entry.outcome == "applied").collect();
     let ChangesReply { changes } = client.read("/v1/committee/changes", &[])?;
-    let mut committee_changes = Vec::new();
-    for ChangeReply { height, committee } in changes.into_iter().filter(|change| change.height < height) {
-        committee_changes.push(CommitteeChange { certified_header: client.get_block(height)?, committee });
-    }
+    let committee_changes = (changes.into_iter())
+        .filter(|change| change.certified_header.header.height < height)
+        .map(|ChangeReply { certified_header, committee }| CommitteeChange { certified_header, committee })
+        .collect();
     let genesis = client.read("/v1/genesis", &[])?;
     Ok(Receipt::new(&genesis, block, applied_flags, index, certified_header, committee_changes)?)
 }

@@ -12,7 +12,7 @@ use crate::progress::create_progress_bar;
 
 /// Bring a new or long-absent node up to date from an archive
 ///
-/// Stop the node first. When it starts, it fetches the blocks after the archive over the radio.
+/// It also fills the gaps that a checkpoint left in the node's history. Stop the node first. When it starts, it fetches the blocks after the archive over the radio.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The output of `export archive`
@@ -43,6 +43,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     if arguments.json {
         return print_json(&summary);
     }
-    let RestoreSummary { previous_height, height } = summary;
+    let RestoreSummary { previous_height, height, filled_block_count } = summary;
+    if filled_block_count > 0 {
+        print_line(format!("{filled_block_count} blocks were stored in gaps of the node's history"))?;
+    }
     print_line(format!("the node's height was {previous_height} and is now {height}"))
 }

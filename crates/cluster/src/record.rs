@@ -23,15 +23,22 @@ struct BlockReply {
     entries: Vec<Value>,
 }
 
-/// Returns the ledger and the balances of the running node outside `excluded_nodes` that got furthest.
+/// Returns the ledger and the balances of the running node outside `excluded_nodes` that got furthest with no
+/// gap in its history.
 pub(crate) fn fetch_ledger(
     cluster: &Cluster,
     excluded_nodes: &BTreeSet<NodeIndex>,
 ) -> anyhow::Result<(Vec<LedgerRow>, Vec<BalanceRow>)> {
     let candidates =
         cluster.get_node_indexes().filter(|node| cluster.is_node_running(*node) && !excluded_nodes.contains(node));
-    let get_height = |node| Some((cluster.create_client(node).ok()?.get_status().ok()?.height, node));
-    let (_, node) = candidates.filter_map(get_height).max().context("no honest node answers at the end of the run")?;
+    let get_height = |node| {
+        let status = cluster.create_client(node).ok()?.get_status().ok()?;
+        status.details.get("history_gaps")?.as_array()?.is_empty().then_some((status.height, node))
+    };
+    let (_, node) = candidates
+        .filter_map(get_height)
+        .max()
+        .context("no honest node with the full history answers at the end of the run")?;
     read_ledger(&cluster.create_client(node)?).with_context(|| format!("cannot read the ledger of node {node}"))
 }
 

@@ -41,6 +41,11 @@ impl Ledger {
         Self { chain_id, header, state, block_hash, scheme: Scheme::bls(), shared_executions: None }
     }
 
+    /// Returns the ledger of the same chain with `header` and `state`.
+    pub(crate) fn replace_state(&self, header: Header, state: State) -> Self {
+        Self { shared_executions: self.shared_executions.clone(), ..Self::from_parts(self.chain_id, header, state) }
+    }
+
     /// Makes all clones of this ledger share their recent executions, so that a block is executed once for all of
     /// them and their states share memory. It is off by default, because it gains nothing with one node per process;
     /// turn it on in simulations. See `journal/state-root.md`.

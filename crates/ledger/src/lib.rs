@@ -11,6 +11,7 @@ mod block;
 mod calendar;
 mod catalog;
 mod certificate;
+mod checkpoint;
 mod committee;
 mod compact;
 mod date;
@@ -36,6 +37,7 @@ pub use catalog::{
     RecipientKind,
 };
 pub use certificate::{Certificate, CertificateError, CertifiedBlock, get_finalize_message};
+pub use checkpoint::{CheckpointError, CommitProof, CommitteeChain, CommitteeChange, StateDownload};
 pub use committee::{Committee, CommitteeError, MAX_WEIGHT};
 pub use date::{Date, DateError};
 pub use entry::{

@@ -167,7 +167,7 @@ impl Driver {
             }
         }
         batch.is_recovered = events.contains(&Event::Recovered);
-        batch.ledger = batch.has_commit().then(|| core.ledger().clone());
+        batch.ledger = batch.advances_height().then(|| core.ledger().clone());
         self.write_queue.push_batch(batch);
         for (start_us, payload) in frames {
             link.send_frame(core, &booted.radio, start_us, &payload)?;

@@ -2,19 +2,21 @@
 
 use std::fs::File;
 use std::io::Write;
+use std::ops::Range;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::thread::{Scope, ScopedJoinHandle};
 use std::time::Instant;
 
 use slotledger_crypto::Digest;
-use slotledger_ledger::{CertifiedBlock, Ledger};
-use slotledger_protocol::BlockStore;
+use slotledger_ledger::{CertifiedBlock, CommitteeChange, Ledger};
+use slotledger_protocol::{BlockStore, Checkpoint};
 
 use crate::NodeError;
 use crate::error::FailureSender;
 use crate::runtime::{Shared, get_unix_time, spawn_thread};
-use crate::storage::{Reader, SnapshotSchedule, Writer, write_snapshot};
-use crate::write_queue::WriteBatch;
+use crate::storage::{Checkpoints, Gap, Reader, SnapshotSchedule, StorageError, Writer, write_snapshot};
+use crate::write_queue::{ChainStep, WriteBatch};
 
 pub(crate) struct Persister {
     pub writer: Writer,
@@ -30,9 +32,17 @@ impl Persister {
         scope: &'scope Scope<'scope, '_>,
     ) -> Result<(), NodeError> {
         let mut snapshot_thread: Option<ScopedJoinHandle<()>> = None;
-        while let Some(batch) = shared.write_queue.take_batch() {
+        let (mut checkpoint_thread, mut due_checkpoint) = (None::<ScopedJoinHandle<()>>, None);
+        while let Some(mut batch) = shared.write_queue.take_batch() {
+            due_checkpoint = batch.checkpoint.take().or(due_checkpoint);
             self.persist_batch(shared, batch)?;
             self.writer.run_due_checkpoint()?;
+            if checkpoint_thread.as_ref().is_none_or(ScopedJoinHandle::is_finished)
+                && let Some(state) = due_checkpoint.take()
+            {
+                let task = move || Ok(shared.checkpoints.write_state(&state)?);
+                checkpoint_thread = spawn_thread(scope, "checkpoint", &shared.failures, task);
+            }
             if snapshot_thread.as_ref().is_none_or(ScopedJoinHandle::is_finished)
                 && self.snapshot_schedule.take_due_snapshot()
             {
@@ -45,17 +55,36 @@ impl Persister {
     }
 
     fn persist_batch(&mut self, shared: &Shared, batch: WriteBatch) -> Result<(), NodeError> {
+        // The transaction that opens a gap is the commit point, so the state must be durable before it.
+        for step in &batch.chain_steps {
+            if let ChainStep::Install(installation) = step {
+                shared.checkpoints.write_state(&installation.state)?;
+            }
+        }
         let start = Instant::now();
         self.writer.write_batch(&batch)?;
         shared.metrics.sync_duration.observe(start.elapsed().as_secs_f64());
-        for commit in &batch.commits {
-            let CertifiedBlock { block, block_hash, state_root, .. } = &commit.block;
+        let mut new_gaps = Vec::new();
+        for step in &batch.chain_steps {
+            let (height, block_hash, state_root) = match step {
+                ChainStep::Commit(commit) => {
+                    let CertifiedBlock { block, block_hash, state_root, .. } = &commit.block;
+                    self.snapshot_schedule.record_block(block);
+                    shared.metrics.committed_entries.inc_by(block.count_entries() as u64);
+                    tracing::debug!(height = block.height, entry_count = block.count_entries(), "block committed");
+                    (block.height, *block_hash, *state_root)
+                }
+                ChainStep::Install(installation) => {
+                    let gap = Gap::from(&**installation);
+                    shared.checkpoints.set_base_height(gap.last_height);
+                    self.snapshot_schedule.record_installation();
+                    new_gaps.push(gap);
+                    (gap.last_height, gap.block_hash, installation.state.ledger.state_root())
+                }
+            };
             if let Some(commit_log) = &mut self.commit_log {
-                commit_log.append_line(block.height, block_hash, state_root)?;
+                commit_log.append_line(height, &block_hash, &state_root)?;
             }
-            self.snapshot_schedule.record_block(block);
-            shared.metrics.committed_entries.inc_by(block.count_entries() as u64);
-            tracing::debug!(height = block.height, entry_count = block.count_entries(), "block committed");
         }
         if let Some(write_id) = batch.last_write_id {
             shared.driver.confirm_sync(write_id);
@@ -66,6 +95,7 @@ impl Persister {
                 if let Some(ledger) = batch.ledger {
                     view.ledger = ledger.into();
                 }
+                view.gaps.extend(new_gaps);
                 view.is_recovered |= batch.is_recovered;
                 view.last_ticket = batch.submissions.last().map_or(view.last_ticket, |submission| submission.ticket);
             });
@@ -100,15 +130,33 @@ impl CommitLog {
     }
 }
 
-/// Serves the core's reads of committed blocks. A failed read stops the node.
+/// Serves the core's reads of committed blocks and checkpoints. A failed read stops the node.
 pub(crate) struct CoreBlockStore {
     pub reader: Reader,
+    pub checkpoints: Arc<Checkpoints>,
     pub failures: FailureSender,
+}
+
+impl CoreBlockStore {
+    fn report_if_failed<T>(&self, result: Result<T, StorageError>) -> Option<T> {
+        result.map_err(|error| self.failures.report_failure(error)).ok()
+    }
 }
 
 impl BlockStore for CoreBlockStore {
     fn get_block(&self, height: u64) -> Option<CertifiedBlock> {
-        let result = self.reader.get_block(height).map_err(|error| self.failures.report_failure(error));
-        Some(result.ok()??.block)
+        Some(self.report_if_failed(self.reader.get_block(height))??.block)
+    }
+
+    fn get_checkpoints(&self) -> Vec<Checkpoint> {
+        self.checkpoints.list_latest()
+    }
+
+    fn read_state_stream(&self, height: u64, range: Range<usize>) -> Option<Vec<u8>> {
+        self.report_if_failed(self.checkpoints.read_stream(height, range))?
+    }
+
+    fn get_committee_change(&self, height: u64) -> Option<CommitteeChange> {
+        Some(self.report_if_failed(self.reader.get_committee_changes(height + 1..=u64::MAX, 1))?.pop()?.0)
     }
 }

@@ -1,13 +1,13 @@
-//! Appends blocks from an archive to a stopped node's data directory.
+//! Adds the blocks from an archive that a stopped node's data directory lacks.
 
 use std::collections::VecDeque;
 
 use slotledger_crypto::{NodeIndex, Scheme};
 use slotledger_ledger::{Block, CertifiedBlock, Committee, Ledger};
-use slotledger_protocol::{Commit, OwnEntry};
+use slotledger_protocol::{CHECKPOINT_INTERVAL_BLOCKS, CertifiedState, Commit, OwnEntry};
 
 use crate::storage::{Reader, Storage, StorageError, Submission, write_snapshot};
-use crate::write_queue::WriteBatch;
+use crate::write_queue::{ChainStep, WriteBatch};
 use crate::{Config, ConfigError};
 
 /// The blocks plus entries of one transaction, which costs one sync and one signature check.
@@ -20,6 +20,8 @@ pub struct RestoreSummary {
     pub previous_height: u64,
     /// The height after.
     pub height: u64,
+    /// The number of blocks that were stored in gaps of the history.
+    pub filled_block_count: u64,
 }
 
 /// The reason why [`restore`] stopped. The blocks that it stored until then are certified and stay.
@@ -44,22 +46,28 @@ pub enum RestoreError<E> {
     },
 }
 
-/// Executes and stores those of `blocks` that are above the height of `config`'s data directory.
+/// Executes and stores those of `blocks` that are above the height of `config`'s data directory or in its gaps.
+/// Filling a gap executes the blocks from height 1.
 ///
 /// The hash chain links each block to a later one whose certificate is checked: the last of its transaction, or one
-/// that changes the committee. The other certificates are stored unchecked.
+/// that changes the committee or is a checkpoint. The other certificates are stored unchecked.
 pub fn restore<E>(
     config: &Config,
     blocks: impl IntoIterator<Item = Result<CertifiedBlock, E>>,
 ) -> Result<RestoreSummary, RestoreError<E>> {
-    let Storage { mut writer, mut ledger, .. } =
-        Storage::open(&config.data_dir, &config.load_genesis()?, config.index)?;
-    let mut pending_submissions = Reader::open(&config.data_dir)?.get_pending_submissions()?.into();
+    let genesis = config.load_genesis()?;
+    let Storage { mut writer, mut ledger, checkpoints, .. } = Storage::open(&config.data_dir, &genesis, config.index)?;
+    let reader = Reader::open(&config.data_dir)?;
+    let (mut pending_submissions, gaps) = (reader.get_pending_submissions()?.into(), reader.get_gaps()?);
     let previous_height = ledger.height();
+    if !gaps.is_empty() {
+        ledger = Ledger::new(&genesis);
+    }
+    let (start_height, mut filled_block_count, mut checkpoint) = (ledger.height(), 0, None);
     let scheme = Scheme::bls();
     let mut blocks = blocks
         .into_iter()
-        .skip_while(|block| block.as_ref().is_ok_and(|block| block.block.height <= previous_height))
+        .skip_while(|block| block.as_ref().is_ok_and(|block| block.block.height <= start_height))
         .peekable();
     let (mut batch, mut batch_size) = (WriteBatch::default(), 0);
     while let Some(block) = blocks.next().transpose().map_err(RestoreError::Source)? {
@@ -68,8 +76,18 @@ pub fn restore<E>(
         let height = block.block.height;
         let mut commit = apply_block(&mut ledger, block, &scheme, is_last)
             .map_err(|cause| RestoreError::InvalidBlock { height, cause })?;
-        commit.own_entries = match_own_entries(&commit.block.block, config.index, &mut pending_submissions);
-        batch.commits.push(commit);
+        if height.is_multiple_of(CHECKPOINT_INTERVAL_BLOCKS) {
+            checkpoint = Some(CertifiedState { ledger: ledger.clone(), proof: commit.get_proof() });
+        }
+        if height > previous_height {
+            commit.own_entries = match_own_entries(&commit.block.block, config.index, &mut pending_submissions);
+            batch.chain_steps.push(ChainStep::Commit(commit.into()));
+        } else if gaps.iter().any(|gap| gap.contains(height)) {
+            // The submissions that are still pending were accepted after the gap.
+            commit.own_entries = match_own_entries(&commit.block.block, config.index, &mut VecDeque::new());
+            batch.missing_commits.push(commit);
+            filled_block_count += 1;
+        }
         if is_last {
             writer.write_batch(&std::mem::take(&mut batch))?;
             writer.run_due_checkpoint()?;
@@ -79,7 +97,8 @@ pub fn restore<E>(
     if ledger.height() > previous_height {
         write_snapshot(&config.data_dir, &ledger)?;
     }
-    Ok(RestoreSummary { previous_height, height: ledger.height() })
+    checkpoint.iter().try_for_each(|state| checkpoints.write_state(state))?;
+    Ok(RestoreSummary { previous_height, height: ledger.height().max(previous_height), filled_block_count })
 }
 
 fn apply_block(ledger: &mut Ledger, block: CertifiedBlock, scheme: &Scheme, is_last: bool) -> Result<Commit, String> {
@@ -88,12 +107,14 @@ fn apply_block(ledger: &mut Ledger, block: CertifiedBlock, scheme: &Scheme, is_l
         return Err("its entries do not yield its block_hash and state_root".into());
     }
     let next_committee: Committee = execution.next_committee().clone();
-    if is_last || next_committee.hash() != ledger.committee().hash() {
+    let is_checkpoint = block.block.height.is_multiple_of(CHECKPOINT_INTERVAL_BLOCKS);
+    if is_last || is_checkpoint || next_committee.hash() != ledger.committee().hash() {
         block.verify_certificate(scheme, ledger.committee(), &ledger.chain_id()).map_err(|error| error.to_string())?;
     }
     let commit = Commit {
         block,
         header: execution.header,
+        parent_header: *ledger.header(),
         outcomes: execution.outcomes.clone(),
         own_entries: Vec::new(),
         next_committee,

@@ -19,7 +19,7 @@ use crate::driver::Driver;
 use crate::error::FailureSender;
 use crate::metrics::Metrics;
 use crate::persister::{CommitLog, CoreBlockStore, Persister};
-use crate::storage::{Reader, Storage};
+use crate::storage::{Checkpoints, Gap, Reader, Storage};
 use crate::write_queue::WriteQueue;
 use crate::{Config, DirectLink, Link, NodeError, calendar, http};
 
@@ -27,6 +27,8 @@ use crate::{Config, DirectLink, Link, NodeError, calendar, http};
 #[derive(Clone)]
 pub(crate) struct View {
     pub ledger: Arc<Ledger>,
+    /// The heights up to that of `ledger` whose blocks the node lacks.
+    pub gaps: Vec<Gap>,
     /// Whether `ledger` includes this boot's recovery point.
     pub is_recovered: bool,
     /// The highest ticket of a submission on disk.
@@ -39,6 +41,7 @@ pub(crate) struct Shared {
     pub view: watch::Sender<View>,
     /// The HTTP thread's connection.
     pub reader: Mutex<Reader>,
+    pub checkpoints: Arc<Checkpoints>,
     pub admission: Admission,
     pub driver: Driver,
     pub write_queue: Arc<WriteQueue>,
@@ -90,7 +93,9 @@ impl Server {
     pub fn open(config: Config) -> Result<Self, NodeError> {
         let genesis = config.load_genesis()?;
         let (secret_key, link_key) = (config.load_secret_key()?, config.load_link_key()?);
-        let Storage { writer, ledger, snapshot_schedule } = Storage::open(&config.data_dir, &genesis, config.index)?;
+        let Storage { writer, ledger, snapshot_schedule, checkpoints } =
+            Storage::open(&config.data_dir, &genesis, config.index)?;
+        let checkpoints = Arc::new(checkpoints);
         let reader = Reader::open(&config.data_dir)?;
         let (failure_sender, failure_receiver) = mpsc::channel(1);
         let failures = FailureSender(failure_sender);
@@ -105,8 +110,10 @@ impl Server {
             ledger: ledger.clone(),
             voting_state: reader.get_voting_state()?,
             pending_entries: pending_submissions.map(|submission| (submission.ticket, submission.entry)).collect(),
+            download: reader.get_download()?,
             block_store: Box::new(CoreBlockStore {
                 reader: Reader::open(&config.data_dir)?,
+                checkpoints: Arc::clone(&checkpoints),
                 failures: failures.clone(),
             }),
             seed,
@@ -123,8 +130,14 @@ impl Server {
         let write_queue = Arc::new(WriteQueue::new());
         let shared = Arc::new(Shared {
             config,
-            view: watch::Sender::new(View { ledger: ledger.into(), is_recovered: false, last_ticket }),
+            view: watch::Sender::new(View {
+                ledger: ledger.into(),
+                gaps: reader.get_gaps()?,
+                is_recovered: false,
+                last_ticket,
+            }),
             reader: Mutex::new(reader),
+            checkpoints,
             admission: Admission::new(last_ticket),
             driver: Driver::new(Arc::clone(&write_queue), failures.clone()),
             write_queue,

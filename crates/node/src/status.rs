@@ -6,7 +6,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use slotledger_crypto::NodeIndex;
 use slotledger_ledger::Date;
-use slotledger_protocol::{State, Status};
+use slotledger_protocol::{DownloadStatus, State, Status};
 use utoipa::ToSchema;
 
 use crate::runtime::Shared;
@@ -29,6 +29,8 @@ pub(crate) struct NodeStatus {
     stale: bool,
     /// Whether the node has caught up since it started.
     pub is_recovered: bool,
+    /// The heights whose blocks the node lacks, because it caught up from a checkpoint.
+    history_gaps: Vec<HistoryGap>,
     /// The duration of a slot.
     slot_us: i64,
     /// This node's index.
@@ -45,6 +47,13 @@ pub(crate) struct NodeStatus {
     #[serde(flatten)]
     pub core: CoreStatus,
     pub radio: RadioHealth,
+}
+
+/// Consecutive heights whose blocks the node lacks.
+#[derive(Serialize, ToSchema)]
+struct HistoryGap {
+    first_height: u64,
+    last_height: u64,
 }
 
 /// What the node observes on the channel.
@@ -80,6 +89,9 @@ pub(crate) struct CoreStatus {
     /// The nodes in whose windows invalid data arrived recently. This is no proof.
     #[schema(value_type = Vec<u16>)]
     pub suspects: Vec<NodeIndex>,
+    /// The checkpoint that the node is downloading: its `height`, and `received_bytes`.
+    #[schema(value_type = Option<Object>)]
+    download: Option<DownloadStatus>,
     /// Frame counters since the boot.
     pub counters: BTreeMap<String, u64>,
 }
@@ -120,6 +132,9 @@ impl NodeStatus {
             explanation: explain_state(state, &core, committee.quorum(), committee.members().len()),
             stale: !view.is_recovered || ledger.height() < min_height,
             is_recovered: view.is_recovered,
+            history_gaps: (view.gaps.iter())
+                .map(|gap| HistoryGap { first_height: gap.first_height, last_height: gap.last_height })
+                .collect(),
             slot_us: slotledger_clock::SLOT_US,
             depot: shared.config.index,
             chain_id: hex::encode(ledger.chain_id()),
@@ -151,6 +166,7 @@ impl From<Status> for CoreStatus {
             is_jamming_suspected: status.is_jamming_suspected,
             offenders: status.offenders.iter().collect(),
             suspects: status.suspects.iter().collect(),
+            download: status.download,
             counters: convert_through_json(status.counters),
         }
     }
@@ -186,6 +202,9 @@ fn explain_state(state: Option<State>, core: &CoreStatus, quorum: usize, member_
             core.voters.len()
         ),
     };
+    if let Some(DownloadStatus { height, received_bytes }) = core.download {
+        explanation += &format!(" It has {} kB of the checkpoint at height {height}.", received_bytes / 1000);
+    }
     if core.is_jamming_suspected {
         explanation += " Frames arrive out of schedule: the channel may be jammed.";
     }

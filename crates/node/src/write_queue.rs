@@ -2,19 +2,48 @@
 
 use parking_lot::{Condvar, Mutex};
 use slotledger_ledger::Ledger;
-use slotledger_protocol::{Commit, Write, WriteId};
+use slotledger_protocol::{CertifiedState, Commit, Installation, Write, WriteId};
 
 use crate::storage::Submission;
+
+/// One advance of the node's height.
+pub(crate) enum ChainStep {
+    Commit(Box<Commit>),
+    Install(Box<Installation>),
+}
+
+/// A change to the stored download of a checkpoint.
+#[derive(Default)]
+pub(crate) struct DownloadUpdate {
+    /// Whether `bytes` replace the stored ones instead of following them.
+    pub is_replacement: bool,
+    pub bytes: Vec<u8>,
+}
+
+impl DownloadUpdate {
+    fn append_update(&mut self, later: Self) {
+        if later.is_replacement {
+            *self = later;
+        } else {
+            self.bytes.extend(later.bytes);
+        }
+    }
+}
 
 /// The content of one transaction.
 #[derive(Default)]
 pub(crate) struct WriteBatch {
-    /// New submissions, in ticket order. They are written before `commits`, which may resolve them.
+    /// New submissions, in ticket order. They are written before `chain_steps`, which may resolve them.
     pub submissions: Vec<Submission>,
-    /// Consecutive blocks.
-    pub commits: Vec<Commit>,
-    /// The state after the last of `commits`.
+    /// Consecutive blocks and installed checkpoints.
+    pub chain_steps: Vec<ChainStep>,
+    /// The state after the last of `chain_steps`.
     pub ledger: Option<Ledger>,
+    /// The latest state among `chain_steps` that is due to become a checkpoint.
+    pub checkpoint: Option<CertifiedState>,
+    /// Blocks from an archive that belong in the history's gaps.
+    pub missing_commits: Vec<Commit>,
+    pub download: DownloadUpdate,
     /// The latest votes.
     pub voting_state: Option<Vec<u8>>,
     /// The last of the core's writes that the batch covers.
@@ -28,14 +57,21 @@ impl WriteBatch {
         self.last_write_id = Some(id);
         match write {
             Write::VotingState(bytes) => self.voting_state = Some(bytes),
-            Write::Commit(commit) => self.commits.push(*commit),
+            Write::Commit(commit) => self.chain_steps.push(ChainStep::Commit(commit)),
+            Write::Checkpoint(state) => self.checkpoint = Some(*state),
+            Write::StartDownload(bytes) => self.download = DownloadUpdate { is_replacement: true, bytes },
+            Write::ExtendDownload(bytes) => self.download.bytes.extend(bytes),
+            Write::Install(installation) => {
+                self.chain_steps.push(ChainStep::Install(installation));
+                self.download = DownloadUpdate { is_replacement: true, bytes: Vec::new() };
+            }
             // The driver has already queued the entry as part of its submission.
             Write::Pending(..) => {}
         }
     }
 
-    pub fn has_commit(&self) -> bool {
-        !self.commits.is_empty()
+    pub fn advances_height(&self) -> bool {
+        !self.chain_steps.is_empty()
     }
 
     fn is_empty(&self) -> bool {
@@ -44,7 +80,9 @@ impl WriteBatch {
 
     fn append_batch(&mut self, later: Self) {
         self.submissions.extend(later.submissions);
-        self.commits.extend(later.commits);
+        self.chain_steps.extend(later.chain_steps);
+        self.checkpoint = later.checkpoint.or(self.checkpoint.take());
+        self.download.append_update(later.download);
         self.ledger = later.ledger.or(self.ledger.take());
         self.voting_state = later.voting_state.or(self.voting_state.take());
         self.last_write_id = later.last_write_id.or(self.last_write_id);

@@ -1,8 +1,15 @@
 //! The values that cross the boundary between the core and its driver.
 
+use std::num::NonZeroU64;
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use slotledger_crypto::{LinkKey, NodeIndex, NodeSet, Scheme, SecretKey};
-use slotledger_ledger::{CertifiedBlock, Committee, EncodedEntry, Header, Ledger, Outcome};
+use slotledger_ledger::{
+    CertifiedBlock, CommitProof, Committee, CommitteeChange, EncodedEntry, Header, Ledger, Outcome,
+};
+
+use crate::{CertifiedState, Checkpoint, Installation};
 
 /// The driver's name for a submitted entry. Tickets of pending entries must be distinct.
 pub type Ticket = u64;
@@ -10,10 +17,16 @@ pub type Ticket = u64;
 /// Identifies a [`Write`]. Identifiers increase by one for each write of a [`Node`](crate::Node), starting at 1.
 pub type WriteId = u64;
 
-/// Read access to the committed blocks on the node's disk, for serving nodes that lag.
+/// Read access to the committed blocks and the checkpoints on the node's disk, for serving nodes that lag.
 pub trait BlockStore: Send {
     /// Returns the block at `height`, or `None` if it is not on disk.
     fn get_block(&self, height: u64) -> Option<CertifiedBlock>;
+    /// Returns the checkpoints by ascending height. It is called often, so it must not read the disk.
+    fn get_checkpoints(&self) -> Vec<Checkpoint>;
+    /// Returns the bytes in `range` of the state stream of the checkpoint at `height`.
+    fn read_state_stream(&self, height: u64, range: Range<usize>) -> Option<Vec<u8>>;
+    /// Returns the first change of the committee above `height`.
+    fn get_committee_change(&self, height: u64) -> Option<CommitteeChange>;
 }
 
 /// Everything that a node knows when it boots.
@@ -26,12 +39,14 @@ pub struct Setup {
     pub link_key: LinkKey,
     /// The signature scheme.
     pub scheme: Scheme,
-    /// The state after the last [`Write::Commit`] on disk.
+    /// The state after the last [`Write::Commit`] or [`Write::Install`] on disk.
     pub ledger: Ledger,
     /// The last [`Write::VotingState`] on disk.
     pub voting_state: Option<Vec<u8>>,
     /// The entries of each [`Write::Pending`] on disk that no [`Write::Commit`] has resolved, in submission order.
     pub pending_entries: Vec<(Ticket, EncodedEntry)>,
+    /// The bytes of the last [`Write::StartDownload`] on disk and of each [`Write::ExtendDownload`] after it.
+    pub download: Vec<u8>,
     /// The committed blocks.
     pub block_store: Box<dyn BlockStore>,
     /// Secret randomness that is new on every boot.
@@ -48,6 +63,9 @@ pub struct Options {
     /// particular depot's vote. It is off because it costs 48 bytes per batch and so lengthens every block; turn it
     /// on at a depot whose votes are often lost. See `journal/batch-authentication.md`.
     pub always_sign_batches: bool,
+    /// Replaces [`CHECKPOINT_INTERVAL_BLOCKS`](crate::CHECKPOINT_INTERVAL_BLOCKS), so that a short simulation has
+    /// checkpoints. A node accepts only those at multiples of its own interval. See `journal/snapshots.md`.
+    pub checkpoint_interval_blocks: Option<NonZeroU64>,
 }
 
 /// A request from the core to its driver. The driver handles outputs in order.
@@ -81,6 +99,14 @@ pub enum Write {
     Pending(Ticket, EncodedEntry),
     /// Appends the next block. Tell clients `committed` only after the sync.
     Commit(Box<Commit>),
+    /// Adds the state after the last commit to the checkpoints. The sync need not wait for it.
+    Checkpoint(Box<CertifiedState>),
+    /// Replaces the stored download of a checkpoint. The bytes are versioned and opaque to the driver.
+    StartDownload(Vec<u8>),
+    /// Appends to the stored download.
+    ExtendDownload(Vec<u8>),
+    /// Skips to a downloaded state, makes it a checkpoint and deletes the stored download.
+    Install(Box<Installation>),
 }
 
 /// A committed block with its results.
@@ -90,12 +116,21 @@ pub struct Commit {
     pub block: CertifiedBlock,
     /// The block's header, for receipts.
     pub header: Header,
+    /// The header of the previous height.
+    pub parent_header: Header,
     /// The committee that signs the next height.
     pub next_committee: Committee,
     /// One outcome for each entry, in block order.
     pub outcomes: Vec<Outcome>,
     /// This depot's entries in the block, without this boot's own boot entry.
     pub own_entries: Vec<OwnEntry>,
+}
+
+impl Commit {
+    /// Returns the proof of the block's header.
+    pub fn get_proof(&self) -> CommitProof {
+        CommitProof { parent: self.parent_header, header: self.header, certificate: self.block.certificate }
+    }
 }
 
 /// One of this depot's entries in a committed block.
@@ -220,8 +255,19 @@ pub struct Status {
     pub offenders: NodeSet,
     /// The nodes in whose windows invalid signatures or repair data arrived recently. This is no proof.
     pub suspects: NodeSet,
+    /// The checkpoint that the node is downloading.
+    pub download: Option<DownloadStatus>,
     /// Counters since the boot.
     pub counters: Counters,
+}
+
+/// The progress of a checkpoint's download.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct DownloadStatus {
+    /// The checkpoint's height.
+    pub height: u64,
+    /// The length of the received part of its state stream.
+    pub received_bytes: usize,
 }
 
 /// Frame counters.

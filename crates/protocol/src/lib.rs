@@ -6,12 +6,14 @@
 
 mod api;
 mod appeals;
+mod checkpoint;
 pub mod erasure;
 mod leader;
 mod node;
 mod pacemaker;
 mod peers;
 pub mod plan;
+pub mod position;
 pub mod proposal;
 mod queue;
 pub mod ring;
@@ -21,4 +23,5 @@ mod tally;
 pub mod wire;
 
 pub use api::*;
-pub use node::{Node, SetupError};
+pub use checkpoint::*;
+pub use node::{Node, SetupError, encode_idle_voting_state};

@@ -86,6 +86,12 @@ impl Queue {
         tickets
     }
 
+    /// Empties the queue, and returns the tickets.
+    pub fn remove_all(&mut self) -> Vec<Ticket> {
+        self.total_bytes = 0;
+        self.entries.drain(..).map(|pending| pending.ticket).collect()
+    }
+
     fn remove(&mut self, entry: &EncodedEntry) -> Option<Ticket> {
         let index = self.entries.iter().position(|pending| pending.entry == *entry)?;
         self.total_bytes -= entry.as_bytes().len();

@@ -1,54 +1,96 @@
 //! A node's simulated disk.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use slotledger_ledger::{CertifiedBlock, EncodedEntry};
-use slotledger_protocol::{BlockStore, Ticket, Write, WriteId};
-use slotledger_scenario::Commit;
+use slotledger_ledger::{CertifiedBlock, CommitProof, CommitteeChange, EncodedEntry, Ledger};
+use slotledger_protocol::{BlockStore, Checkpoint, RETAINED_CHECKPOINT_COUNT, Ticket, Write, WriteId};
+use slotledger_scenario::Reply;
 
 /// The duration of a sync.
 pub const SYNC_US: i64 = 10_000;
 
-/// The synced blocks, from height 1. The core reads them through a clone.
+/// The synced blocks and checkpoints.
 #[derive(Clone, Default)]
-pub struct BlockLog(Arc<Mutex<Vec<Arc<CertifiedBlock>>>>);
+pub struct Chain {
+    /// The blocks from before the run, from height 1. All disks share them.
+    pub history: Arc<Vec<CertifiedBlock>>,
+    pub blocks: BTreeMap<u64, Arc<CertifiedBlock>>,
+    /// The latest checkpoints with their state streams, by ascending height.
+    pub checkpoints: Vec<(Checkpoint, Arc<Vec<u8>>)>,
+}
 
-impl BlockLog {
-    pub fn lock(&self) -> MutexGuard<'_, Vec<Arc<CertifiedBlock>>> {
+impl Chain {
+    pub fn get_block(&self, height: u64) -> Option<&CertifiedBlock> {
+        self.history.get(height.checked_sub(1)? as usize).or_else(|| self.blocks.get(&height).map(Arc::as_ref))
+    }
+
+    /// Iterates over the blocks from `first_height` up to the first missing one.
+    pub fn iter_blocks(&self, first_height: u64) -> impl Iterator<Item = &CertifiedBlock> {
+        (first_height..).map_while(|height| self.get_block(height))
+    }
+
+    pub fn add_checkpoint(&mut self, proof: CommitProof, stream: Arc<Vec<u8>>) {
+        let checkpoint = Checkpoint::new(proof, stream.len(), |height| self.get_block(height).cloned());
+        self.checkpoints.push((checkpoint, stream));
+        self.checkpoints.drain(..self.checkpoints.len().saturating_sub(RETAINED_CHECKPOINT_COUNT));
+    }
+}
+
+/// A disk's [`Chain`]. The core reads it through a clone.
+#[derive(Clone, Default)]
+pub struct SharedChain(Arc<Mutex<Chain>>);
+
+impl SharedChain {
+    pub fn lock(&self) -> MutexGuard<'_, Chain> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
-impl BlockStore for BlockLog {
+impl BlockStore for SharedChain {
     fn get_block(&self, height: u64) -> Option<CertifiedBlock> {
-        self.lock().get(height.checked_sub(1)? as usize).map(|block| CertifiedBlock::clone(block))
+        self.lock().get_block(height).cloned()
+    }
+
+    fn get_checkpoints(&self) -> Vec<Checkpoint> {
+        self.lock().checkpoints.iter().map(|(checkpoint, _)| *checkpoint).collect()
+    }
+
+    fn read_state_stream(&self, height: u64, range: Range<usize>) -> Option<Vec<u8>> {
+        let chain = self.lock();
+        let (_, stream) = chain.checkpoints.iter().find(|(checkpoint, _)| checkpoint.height() == height)?;
+        stream.get(range).map(<[u8]>::to_vec)
+    }
+
+    /// A scenario has no officers, so its committee never changes.
+    fn get_committee_change(&self, _: u64) -> Option<CommitteeChange> {
+        None
     }
 }
 
 /// What survives a power cut.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Disk {
-    pub blocks: BlockLog,
+    pub chain: SharedChain,
+    /// The state from which a boot replays the blocks, unless that is the genesis.
+    pub base_ledger: Option<Ledger>,
+    pub download: Vec<u8>,
     pub voting_state: Option<Vec<u8>>,
     /// The accepted entries that are not committed, in submission order.
     pub pending_entries: VecDeque<(Ticket, EncodedEntry)>,
-    /// Where each accepted entry was committed.
-    pub results: BTreeMap<Ticket, Commit>,
+    /// The final answer for each accepted entry.
+    pub results: BTreeMap<Ticket, Reply>,
     /// This depot's committed entries that no ticket on this disk explains, each with its latest height.
     pub orphan_heights: BTreeMap<EncodedEntry, u64>,
+    /// The height of the last installed checkpoint that skipped entries of this depot.
+    pub skipped_entries_height: Option<u64>,
 }
 
 impl Disk {
     /// Returns a copy that later writes do not affect.
     pub fn take_snapshot(&self) -> Self {
-        Self {
-            blocks: BlockLog(Arc::new(Mutex::new(self.blocks.lock().clone()))),
-            voting_state: self.voting_state.clone(),
-            pending_entries: self.pending_entries.clone(),
-            results: self.results.clone(),
-            orphan_heights: self.orphan_heights.clone(),
-        }
+        Self { chain: SharedChain(Arc::new(Mutex::new(self.chain.lock().clone()))), ..self.clone() }
     }
 
     pub fn is_pending(&self, ticket: Ticket) -> bool {

@@ -4,6 +4,7 @@
 
 mod disk;
 mod faults;
+mod history;
 mod host;
 mod profile;
 mod queue;

@@ -67,6 +67,8 @@ pub struct Profile {
     /// How often a directive came from another node than the one before.
     pub leader_change_count: u64,
     last_leader: Option<NodeIndex>,
+    /// The number of checkpoints that nodes have installed.
+    pub installation_count: u64,
     pub refusal_count: u64,
     pub unknown_rows: Vec<usize>,
     sendings: BTreeMap<Ticket, Sending>,

@@ -30,12 +30,12 @@ impl Simulation<'_> {
         record
     }
 
-    /// Replays the disk of the honest node that got furthest.
+    /// Replays the disk of the honest node whose complete history is the longest.
     fn export_ledger(&self) -> (Vec<LedgerRow>, Vec<BalanceRow>) {
-        let honest_logs = self.hosts.iter().filter(|host| host.is_honest).map(|host| host.disk.blocks.lock());
-        let blocks = honest_logs.min_by_key(|blocks| Reverse(blocks.len()));
+        let honest_chains = self.hosts.iter().filter(|host| host.is_honest).map(|host| host.disk.chain.lock());
+        let chain = honest_chains.min_by_key(|chain| Reverse(chain.iter_blocks(1).count()));
         let (mut ledger, mut rows) = (self.world.genesis_ledger.clone(), Vec::new());
-        for block in blocks.iter().flat_map(|blocks| blocks.iter()).map(|certified| &certified.block) {
+        for block in chain.iter().flat_map(|chain| chain.iter_blocks(1)).map(|certified| &certified.block) {
             let Ok(execution) = ledger.execute(block) else { break };
             for (index, ((depot, entry), outcome)) in (0..).zip(block.iter_entries().zip(&execution.outcomes)) {
                 let request = EntryRequest::from_entry(entry, ledger.catalog());
@@ -62,6 +62,7 @@ impl Simulation<'_> {
             ("airtime_by_frame_kind", json!(to_usage(&profile.frames, duration_us))),
             ("planned_time_by_step", json!(to_usage(&profile.steps, duration_us))),
             ("leader_change_count", json!(profile.leader_change_count)),
+            ("installed_checkpoint_count", json!(profile.installation_count)),
             ("refusal_count", json!(profile.refusal_count)),
             ("unknown_count", json!(profile.unknown_rows.len())),
             ("late_frame_count", json!(late_frame_count)),

@@ -1,28 +1,30 @@
 //! Checks every commit of every honest node as it happens, from outside the core.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use slotledger_crypto::{Digest, NodeIndex, PublicKey, Scheme};
 use slotledger_ledger::{CertifiedBlock, Ledger, get_finalize_message};
+use slotledger_protocol::Installation;
 
 /// The history that the honest nodes have committed so far.
 pub struct SafetyChecker {
     scheme: Scheme,
     chain_id: Digest,
     public_keys: Vec<PublicKey>,
-    /// The first commit seen at each height, from height 1.
-    blocks: Vec<Arc<CertifiedBlock>>,
+    /// The first commit seen at each height.
+    blocks: BTreeMap<u64, Arc<CertifiedBlock>>,
 }
 
 impl SafetyChecker {
     pub fn new(genesis_ledger: &Ledger, scheme: Scheme) -> Self {
         let public_keys = genesis_ledger.committee().public_keys().to_vec();
-        Self { scheme, chain_id: genesis_ledger.chain_id(), public_keys, blocks: Vec::new() }
+        Self { scheme, chain_id: genesis_ledger.chain_id(), public_keys, blocks: BTreeMap::new() }
     }
 
     /// Returns the greatest height that an honest node has committed.
     pub fn get_height(&self) -> u64 {
-        self.blocks.len() as u64
+        self.blocks.last_key_value().map_or(0, |(&height, _)| height)
     }
 
     /// Checks that `block` follows `previous_height` on its node, has a valid certificate and agrees with every other
@@ -32,7 +34,7 @@ impl SafetyChecker {
         if height != previous_height + 1 {
             return Err(format!("committed height {height} after height {previous_height}"));
         }
-        let first = self.blocks.get(height as usize - 1);
+        let first = self.blocks.get(&height);
         if first.is_some_and(|first| {
             (first.block_hash, first.state_root, &first.block) != (block.block_hash, block.state_root, &block.block)
         }) {
@@ -41,15 +43,32 @@ impl SafetyChecker {
         if first.is_none_or(|first| first.certificate != block.certificate) {
             self.check_certificate(block)?;
         }
-        if height == self.get_height() + 1 {
-            self.blocks.push(Arc::new(block.clone()));
-        }
+        self.record_block(block);
         Ok(())
+    }
+
+    /// Remembers `block` as committed, unless its height has one.
+    pub fn record_block(&mut self, block: &CertifiedBlock) {
+        self.blocks.entry(block.block.height).or_insert_with(|| Arc::new(block.clone()));
+    }
+
+    /// Checks that `installation` skips ahead from `previous_height` to a state that an honest node has committed.
+    pub fn check_installation(&self, previous_height: u64, installation: &Installation) -> Result<(), String> {
+        let (ledger, first_height) = (&installation.state.ledger, installation.first_height);
+        let height = ledger.height();
+        if first_height != previous_height + 1 || height < first_height {
+            return Err(format!("skipped heights {first_height} to {height} after height {previous_height}"));
+        }
+        let is_committed = self
+            .blocks
+            .get(&height)
+            .is_some_and(|first| (first.block_hash, first.state_root) == (ledger.block_hash(), ledger.state_root()));
+        is_committed.then_some(()).ok_or(format!("installed a state that no honest node committed at height {height}"))
     }
 
     /// Returns `block` behind the pointer that other disks hold, if it is equal, so that long runs fit in memory.
     pub fn intern_block(&self, block: CertifiedBlock) -> Arc<CertifiedBlock> {
-        let first = self.blocks.get(block.block.height as usize - 1);
+        let first = self.blocks.get(&block.block.height);
         first.filter(|first| ***first == block).cloned().unwrap_or_else(|| Arc::new(block))
     }
 

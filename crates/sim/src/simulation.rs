@@ -1,14 +1,18 @@
 //! Setup and the event loop.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use slotledger_crypto::{LinkKey, NodeIndex, Scheme, SecretKey};
-use slotledger_ledger::{Genesis, GenesisError, Ledger, RequestError};
+use slotledger_ledger::{Block, BlockError, Genesis, GenesisError, Ledger, RequestError};
 use slotledger_medium::{Channel, ConfigError, Delivery};
 use slotledger_protocol::{Options, Status};
 use slotledger_scenario::{DepotClient, FrameRow, RunRecord, Scenario};
 
 use crate::faults::FaultState;
+use crate::history::store_history;
 use crate::host::Host;
 use crate::profile::Profile;
 use crate::queue::{Event, EventQueue};
@@ -41,6 +45,9 @@ pub enum SetupError {
     /// A node would refuse the workload row at this index as malformed.
     #[error("workload row {0}: {1}")]
     Row(usize, RequestError),
+    /// A block of the history does not follow the previous one.
+    #[error("history: {0}")]
+    History(#[from] BlockError),
 }
 
 /// The result of a run.
@@ -73,6 +80,16 @@ pub struct Simulation<'a> {
 impl<'a> Simulation<'a> {
     /// Creates the keys and the genesis, and powers all nodes on at time 0.
     pub fn new(scenario: &'a Scenario, settings: &Settings) -> Result<Self, SetupError> {
+        Self::with_history(scenario, settings, |_| None)
+    }
+
+    /// Like [`Simulation::new`], but all disks start with the blocks that `generate_block` returns for each successive
+    /// state, up to its first `None`. The record's checks do not expect their entries.
+    pub fn with_history(
+        scenario: &'a Scenario,
+        settings: &Settings,
+        generate_block: impl FnMut(&Ledger) -> Option<Block>,
+    ) -> Result<Self, SetupError> {
         let mut rng = ChaCha8Rng::seed_from_u64(settings.seed);
         let channel = Channel::new(&scenario.medium, scenario.node_count, rng.random())?;
         let secret_keys: Vec<_> = (0..scenario.node_count).map(|_| SecretKey::from_seed(&rng.random())).collect();
@@ -99,6 +116,7 @@ impl<'a> Simulation<'a> {
             violation: None,
             commits: Vec::new(),
             profile: Profile::default(),
+            state_streams: BTreeMap::new(),
         };
         let faults = (scenario.faults.iter().enumerate())
             .map(|(index, fault)| FaultState::schedule(index, fault, &mut world.events))
@@ -106,6 +124,7 @@ impl<'a> Simulation<'a> {
         let mut hosts: Vec<_> = ((0..).zip(secret_keys))
             .map(|(index, secret_key)| Host::new(index, secret_key, DepotClient::new(index, &scenario.workload)))
             .collect();
+        store_history(&mut world, &mut hosts, generate_block)?;
         hosts.iter_mut().for_each(|host| host.boot(&mut world));
         Ok(Self { scenario, settings: *settings, world, hosts, faults, frames: Vec::new(), extra_loss: 0.0 })
     }
@@ -130,6 +149,15 @@ impl<'a> Simulation<'a> {
     /// Returns the status and height of `node`, if its process runs.
     pub fn get_status(&self, node: NodeIndex) -> Option<(Status, u64)> {
         self.hosts[usize::from(node)].get_status(&self.world)
+    }
+
+    /// Puts `bytes` in place of every state stream that is on a disk now, as damage or a hostile server would.
+    pub fn replace_state_streams(&mut self, bytes: &[u8]) {
+        for host in &self.hosts {
+            for (checkpoint, stream) in &mut host.disk.chain.lock().checkpoints {
+                (checkpoint.stream_bytes, *stream) = (bytes.len(), Arc::new(bytes.to_vec()));
+            }
+        }
     }
 
     /// Plays the rest of the scenario.

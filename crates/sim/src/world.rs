@@ -1,7 +1,11 @@
 //! The state that all simulated nodes share.
 
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::{Arc, Weak};
+
 use rand_chacha::ChaCha8Rng;
-use slotledger_crypto::{LinkKey, NodeIndex, Scheme};
+use slotledger_crypto::{Digest, LinkKey, NodeIndex, Scheme};
 use slotledger_ledger::{EncodedEntry, Ledger};
 use slotledger_medium::Channel;
 use slotledger_protocol::Options;
@@ -28,12 +32,26 @@ pub struct World {
     pub violation: Option<Violation>,
     pub commits: Vec<CommitRow>,
     pub profile: Profile,
+    /// The state streams on some disk, by state root.
+    pub state_streams: BTreeMap<Digest, Weak<Vec<u8>>>,
 }
 
 impl World {
     /// Returns the time on `node`'s clock.
     pub fn get_local_us(&self, node: NodeIndex) -> i64 {
         self.channel.to_local_us(node, self.now_us)
+    }
+
+    /// Returns the state stream of `ledger`, which is encoded once for all nodes.
+    pub fn encode_state(&mut self, ledger: &Ledger) -> io::Result<Arc<Vec<u8>>> {
+        if let Some(stream) = self.state_streams.get(&ledger.state_root()).and_then(Weak::upgrade) {
+            return Ok(stream);
+        }
+        let mut bytes = Vec::new();
+        ledger.write_state_stream(&mut bytes)?;
+        let stream = Arc::new(bytes);
+        self.state_streams.insert(ledger.state_root(), Arc::downgrade(&stream));
+        Ok(stream)
     }
 
     /// Records that `node` broke an invariant, which ends the run.

@@ -9,7 +9,11 @@ use std::{ops::RangeInclusive, sync::Arc};
 use serde::{Serialize, de::DeserializeOwned};
 
 use self::trie::Key;
-pub(crate) use self::{records::*, transaction::Transaction, trie::Trie};
+pub(crate) use self::{
+    records::*,
+    transaction::Transaction,
+    trie::{StreamDecoder, Trie},
+};
 use crate::{Catalog, Committee};
 
 /// A type of record, stored in postcard form in its own range of keys.

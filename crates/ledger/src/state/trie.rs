@@ -4,10 +4,14 @@
 //! highest digit in which its keys differ. Keys are not hashed, so ranges can be scanned and neighbouring keys share
 //! a leaf; the depth is still at most the number of digits. An update copies and rehashes only the paths it touches.
 
+mod coder;
+mod stream;
+
 use std::{fmt, io, sync::Arc};
 
 use slotledger_crypto::Digest;
 
+pub(crate) use self::stream::StreamDecoder;
 use crate::DecodeError;
 
 /// The key of a record.
@@ -159,6 +163,10 @@ fn get_hash(node: &Option<Arc<Node>>) -> Digest {
     node.as_ref().map_or([0; 32], |node| node.hash)
 }
 
+fn hash_children(hashes: &[Digest; CHILD_COUNT]) -> Digest {
+    blake3::keyed_hash(BRANCH_HASH_KEY, hashes.as_flattened()).into()
+}
+
 fn get_digit(key: Key, shift: u32) -> usize {
     (key >> shift) as usize % CHILD_COUNT
 }
@@ -251,7 +259,7 @@ fn join_children(shift: u32, children: Children) -> Option<Arc<Node>> {
         return build_node(&iter_children().flat_map(|child| iter_records(Some(child), 0)).collect::<Vec<_>>());
     }
     let first_key = iter_children().next()?.first_key;
-    let hash = blake3::keyed_hash(BRANCH_HASH_KEY, children.each_ref().map(get_hash).as_flattened()).into();
+    let hash = hash_children(&children.each_ref().map(get_hash));
     Some(Arc::new(Node { hash, first_key, record_count, value_bytes, body: Body::Branch { shift, children } }))
 }
 

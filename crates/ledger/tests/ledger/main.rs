@@ -4,6 +4,7 @@ mod administration;
 mod blocks;
 mod bounds;
 mod calendar;
+mod checkpoints;
 mod encoding;
 mod fixture;
 mod households;

@@ -2,11 +2,12 @@
 
 use axum::Json;
 use axum::extract::State;
+use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use slotledger_crypto::NodeIndex;
-use slotledger_ledger::{Certificate, CertifiedBlock, DecodeError, EntryRequest, Header};
+use slotledger_ledger::{Certificate, CertifiedBlock, CommitProof, DecodeError, EntryRequest, Header};
 use utoipa::{IntoParams, ToSchema};
 
 use super::SharedState;
@@ -14,6 +15,7 @@ use super::entries::Verdict;
 use super::extract::{PathParameter, QueryParameters};
 use super::problem::{Problem, query_storage};
 use super::reading::{AtHeight, ReadParameters, Reading};
+use crate::storage::Gap;
 
 const MAX_HISTORY_BLOCKS: u64 = 10_000;
 /// A reply ends with the block that reaches this size.
@@ -59,6 +61,7 @@ struct BlockEntry {
 #[utoipa::path(get, path = "/v1/blocks/{height}", params(("height" = u64, Path), ReadParameters), responses(
     (status = 200, description = "The block", body = BlockReply),
     (status = 404, description = "The node has no block at this height"),
+    (status = 410, description = "The height is in a gap of this node's history"),
 ))]
 pub(super) async fn get_block(
     State(shared): SharedState,
@@ -69,6 +72,7 @@ pub(super) async fn get_block(
     if !(1..=ledger.height()).contains(&height) {
         return Err(Problem::not_found(format!("no block {height}; the node has heights 1 to {}", ledger.height())));
     }
+    check_gaps(&reading, height)?;
     let stored = query_storage(&shared, |reader| reader.get_existing_block(height))?;
     let entries = stored.block.block.iter_entries().enumerate().map(|(index, (depot, entry))| BlockEntry {
         index,
@@ -89,6 +93,18 @@ pub(super) async fn get_block(
     Ok((reading.get_height_header(), Json(reply)))
 }
 
+/// Refuses a `height` that the node skipped by installing a checkpoint.
+fn check_gaps(reading: &Reading, height: u64) -> Result<(), Problem> {
+    let Some(&Gap { first_height, last_height, .. }) = reading.gaps.iter().find(|gap| gap.contains(height)) else {
+        return Ok(());
+    };
+    let detail = format!(
+        "this node caught up from a checkpoint and lacks blocks {first_height} to {last_height}; ask another node, or \
+         fill the gap from an archive with `slotledger restore`"
+    );
+    Err(Problem::new(StatusCode::GONE, detail))
+}
+
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(super) struct HistoryParameters {
@@ -101,16 +117,19 @@ pub(super) struct HistoryParameters {
 /// Export consecutive blocks
 ///
 /// For each block the body has a 32-bit big-endian length and the block's binary encoding. It ends at `limit`, at
-/// about 1 MiB or at the node's height, which is in the header `Slotledger-Height`.
+/// about 1 MiB, before a gap or at the node's height, which is in the header `Slotledger-Height`.
 #[utoipa::path(get, path = "/v1/history", params(HistoryParameters, ReadParameters), responses(
     (status = 200, description = "The blocks", content_type = "application/octet-stream"),
+    (status = 410, description = "`from_height` is in a gap of this node's history"),
 ))]
 pub(super) async fn get_history(
     State(shared): SharedState,
     QueryParameters(HistoryParameters { from_height, limit }): QueryParameters<HistoryParameters>,
     reading: Reading,
 ) -> Result<impl IntoResponse, Problem> {
-    let heights = from_height.unwrap_or(1).max(1)..=reading.ledger.height();
+    let from_height = from_height.unwrap_or(1).max(1);
+    check_gaps(&reading, from_height)?;
+    let heights = (from_height..=reading.ledger.height()).take_while(|&height| check_gaps(&reading, height).is_ok());
     let mut body = Vec::new();
     for height in heights.take(limit.unwrap_or(u64::MAX).min(MAX_HISTORY_BLOCKS) as usize) {
         let bytes = query_storage(&shared, |reader| reader.get_existing_block(height))?.block.to_bytes();
@@ -148,6 +167,12 @@ pub(super) struct CommitteeChanges {
 struct CommitteeChange {
     /// The block that changed the committee. The previous committee signed it.
     height: u64,
+    /// That block's header. It is available even if the block is in a gap.
+    #[schema(value_type = Object)]
+    header: Header,
+    /// That block's certificate.
+    #[schema(value_type = Object)]
+    certificate: Certificate,
     /// `public_keys` and `weights`, by depot. Weight 0 marks a removed depot.
     #[schema(value_type = Object)]
     committee: Box<RawValue>,
@@ -161,7 +186,10 @@ pub(super) async fn get_committee_changes(
     State(shared): SharedState,
     reading: Reading,
 ) -> Result<AtHeight<CommitteeChanges>, Problem> {
-    let changes = query_storage(&shared, |reader| reader.get_committee_changes(reading.ledger.height()))?;
-    let changes = changes.into_iter().map(|(height, committee)| CommitteeChange { height, committee }).collect();
-    Ok(reading.create_reply(CommitteeChanges { changes }))
+    let changes = query_storage(&shared, |reader| reader.get_committee_changes(1..=reading.ledger.height(), u32::MAX))?;
+    let changes = changes.into_iter().map(|(change, committee)| {
+        let CommitProof { header, certificate, .. } = change.proof;
+        CommitteeChange { height: header.height, header, certificate, committee }
+    });
+    Ok(reading.create_reply(CommitteeChanges { changes: changes.collect() }))
 }

@@ -15,6 +15,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::extract::QueryParameters;
 use super::problem::Problem;
 use crate::runtime::{Shared, View};
+use crate::storage::Gap;
 
 const HEIGHT_HEADER: HeaderName = HeaderName::from_static("slotledger-height");
 const MIN_HEIGHT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -32,12 +33,13 @@ pub(super) struct ReadParameters {
 /// A durable state that satisfies the request's [`ReadParameters`].
 pub(super) struct Reading {
     pub ledger: Arc<Ledger>,
+    pub gaps: Vec<Gap>,
     pub is_stale: bool,
 }
 
 impl From<&View> for Reading {
     fn from(view: &View) -> Self {
-        Self { ledger: Arc::clone(&view.ledger), is_stale: !view.is_recovered }
+        Self { ledger: Arc::clone(&view.ledger), gaps: view.gaps.clone(), is_stale: !view.is_recovered }
     }
 }
 

@@ -1,17 +1,22 @@
-//! The data directory: a SQLite database and a state snapshot. `docs/storage.md` specifies both.
+//! The data directory: a SQLite database, a state snapshot and checkpoints. `docs/storage.md` specifies them.
 
+mod checkpoints;
 mod error;
+mod gaps;
 mod reader;
 mod rows;
 mod snapshot;
 mod writer;
 
 use std::fs::{self, DirBuilder, File, TryLockError};
+use std::io::{self, BufWriter, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
+pub(crate) use checkpoints::Checkpoints;
 use error::run_in_directory;
 pub use error::{StorageError, StorageFault};
+pub(crate) use gaps::Gap;
 pub(crate) use reader::Reader;
 pub(crate) use rows::{Position, Submission, SubmissionState};
 use rusqlite::Connection;
@@ -25,6 +30,7 @@ const FORMAT_VERSION: u32 = 1;
 /// Marks the database file as this program's: "SLDG".
 const APPLICATION_ID: u32 = 0x534c_4447;
 const DATABASE_FILE: &str = "ledger.db";
+const BUFFER_BYTES: usize = 64 * 1024;
 const SCHEMA: &str = include_str!("schema.sql");
 
 /// An open data directory.
@@ -34,6 +40,7 @@ pub(crate) struct Storage {
     /// The state after the last block on disk.
     pub ledger: Ledger,
     pub snapshot_schedule: SnapshotSchedule,
+    pub checkpoints: Checkpoints,
 }
 
 impl Storage {
@@ -47,8 +54,18 @@ impl Storage {
         })?;
         let reader = Reader::open(directory)?;
         let height = reader.get_height()?;
-        let mut ledger = snapshot::read_snapshot(directory, &reader, genesis)?.unwrap_or_else(|| Ledger::new(genesis));
+        let checkpoints = Checkpoints::open(directory, &reader)?;
+        let base_height = reader.get_gaps()?.last().map(|gap| gap.last_height);
         let mut snapshot_schedule = SnapshotSchedule::new(depot);
+        let snapshot = snapshot::read_snapshot(directory, &reader, genesis)?;
+        let mut ledger = match (snapshot.filter(|ledger| Some(ledger.height()) >= base_height), base_height) {
+            (Some(ledger), _) => ledger,
+            (None, None) => Ledger::new(genesis),
+            (None, Some(base_height)) => {
+                snapshot_schedule.record_installation();
+                checkpoints.load_base(base_height, &Ledger::new(genesis))?
+            }
+        };
         tracing::info!(snapshot_height = ledger.height(), height, "replaying blocks");
         while ledger.height() < height {
             let stored = reader.get_existing_block(ledger.height() + 1)?.block;
@@ -60,8 +77,25 @@ impl Storage {
             snapshot_schedule.record_block(&stored.block);
         }
         let writer = Writer::new(directory, lock, connection, depot, &ledger);
-        Ok(Self { writer, ledger, snapshot_schedule })
+        Ok(Self { writer, ledger, snapshot_schedule, checkpoints })
     }
+}
+
+/// Replaces the file `name` atomically and durably with the output of `write_content`.
+fn replace_file(
+    directory: &Path,
+    name: &str,
+    write_content: impl FnOnce(&mut BufWriter<File>) -> io::Result<()>,
+) -> Result<(), StorageError> {
+    run_in_directory(directory, || {
+        let temporary_path = directory.join(format!("{name}.tmp"));
+        let mut output = BufWriter::with_capacity(BUFFER_BYTES, File::create(&temporary_path)?);
+        write_content(&mut output)?;
+        output.flush()?;
+        output.get_ref().sync_all()?;
+        fs::rename(temporary_path, directory.join(name))?;
+        Ok(File::open(directory)?.sync_all()?)
+    })
 }
 
 fn lock_directory(directory: &Path) -> Result<File, StorageFault> {
@@ -94,7 +128,7 @@ fn open_database(directory: &Path, genesis: &Genesis, depot: NodeIndex) -> Resul
         transaction.pragma_update(None, "application_id", APPLICATION_ID)?;
         transaction.pragma_update(None, "user_version", FORMAT_VERSION)?;
         transaction.execute("INSERT INTO identity VALUES (?1, ?2)", (genesis.chain_id(), depot))?;
-        writer::insert_committee(&transaction, 0, genesis.committee())?;
+        writer::insert_committee(&transaction, None, genesis.committee())?;
     }
     if get_pragma("application_id")? as u32 != APPLICATION_ID {
         return Err(StorageFault::Corrupt(format!("{DATABASE_FILE} is another program's database")));

@@ -1,15 +1,17 @@
 //! Queries. In WAL mode they neither wait for the writer nor see a transaction before its sync.
 
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 use rusqlite::{Connection, OpenFlags, OptionalExtension, Params};
 use serde_json::value::RawValue;
 use slotledger_crypto::Digest;
-use slotledger_ledger::{EncodedEntry, Header, hash_outcomes};
+use slotledger_ledger::{CommitteeChange, EncodedEntry, Header, hash_outcomes};
 use slotledger_protocol::Ticket;
 
+use super::gaps::select_gaps;
 use super::rows::{StoredBlock, Submission, strip_checksum};
-use super::{DATABASE_FILE, StorageError, StorageFault, run_in_directory};
+use super::{DATABASE_FILE, Gap, StorageError, StorageFault, run_in_directory};
 
 /// A read-only connection.
 pub(crate) struct Reader {
@@ -28,7 +30,33 @@ impl Reader {
     }
 
     pub fn get_height(&self) -> Result<u64, StorageError> {
-        Ok(self.query_value("SELECT height FROM blocks ORDER BY height DESC LIMIT 1", [])?.unwrap_or(0))
+        let block_height = self.query_value("SELECT height FROM blocks ORDER BY height DESC LIMIT 1", [])?;
+        Ok(block_height.max(self.get_gaps()?.last().map(|gap| gap.last_height)).unwrap_or(0))
+    }
+
+    /// Returns the gaps in the history by ascending height.
+    pub fn get_gaps(&self) -> Result<Vec<Gap>, StorageError> {
+        run_in_directory(&self.directory, || select_gaps(&self.connection))
+    }
+
+    /// Returns the hash of the block at `height`, if the block is stored or ends a gap.
+    pub fn get_block_hash(&self, height: u64) -> Result<Option<Digest>, StorageError> {
+        match self.get_block(height)? {
+            Some(stored) => Ok(Some(stored.block.block_hash)),
+            None => Ok(self.get_gaps()?.iter().find(|gap| gap.last_height == height).map(|gap| gap.block_hash)),
+        }
+    }
+
+    /// Returns the stored download. It needs no checksum, because the core verifies it again.
+    pub fn get_download(&self) -> Result<Vec<u8>, StorageError> {
+        run_in_directory(&self.directory, || {
+            let mut statement = self.connection.prepare("SELECT data FROM download ORDER BY number")?;
+            let (mut rows, mut bytes) = (statement.query([])?, Vec::new());
+            while let Some(row) = rows.next()? {
+                bytes.extend(row.get::<_, Vec<u8>>(0)?);
+            }
+            Ok(bytes)
+        })
     }
 
     pub fn get_last_ticket(&self) -> Result<Ticket, StorageError> {
@@ -64,7 +92,7 @@ impl Reader {
         let committee_query = "SELECT hash FROM committees WHERE height <= ?1 ORDER BY height DESC LIMIT 1";
         let header = Header {
             height,
-            parent_hash: if height == 1 { *chain_id } else { self.get_existing_block(height - 1)?.block.block_hash },
+            parent_hash: if height == 1 { *chain_id } else { self.get_block_hash(height - 1)?.unwrap_or_default() },
             entries_hash: block.hash_entries(),
             outcomes_hash: hash_outcomes(
                 (0..block.count_entries()).map(|index| stored.get_outcome(index).is_applied()),
@@ -80,24 +108,34 @@ impl Reader {
         })
     }
 
-    /// Returns each height up to `last_height` whose block changed the committee, with the new committee's JSON.
-    pub fn get_committee_changes(&self, last_height: u64) -> Result<Vec<(u64, Box<RawValue>)>, StorageError> {
+    /// Returns the changes of the committee at `heights`, at most `limit`, each with the new committee's JSON.
+    pub fn get_committee_changes(
+        &self,
+        heights: RangeInclusive<u64>,
+        limit: u32,
+    ) -> Result<Vec<(CommitteeChange, Box<RawValue>)>, StorageError> {
+        let query =
+            "SELECT height, proof, data FROM committees WHERE height BETWEEN ?1 AND ?2 ORDER BY height LIMIT ?3";
+        let [first_key, last_key] = [*heights.start(), *heights.end()].map(|key| key.min(i64::MAX as u64));
         run_in_directory(&self.directory, || {
             self.connection
-                .prepare_cached("SELECT height, data FROM committees WHERE height BETWEEN 1 AND ?1 ORDER BY height")?
-                .query_and_then([last_height], |row| {
-                    let (height, data): (u64, Vec<u8>) = row.try_into()?;
-                    strip_checksum(&height.to_le_bytes(), &data)
-                        .and_then(|json| Some((height, serde_json::from_slice(json).ok()?)))
+                .prepare_cached(query)?
+                .query_and_then((first_key, last_key, limit), |row| {
+                    let (height, proof, data): (u64, Vec<u8>, Vec<u8>) = row.try_into()?;
+                    let key = height.to_le_bytes();
+                    let change = strip_checksum(&key, &proof).and_then(|bytes| postcard::from_bytes(bytes).ok());
+                    change
+                        .zip(strip_checksum(&key, &data).and_then(|json| serde_json::from_slice(json).ok()))
                         .ok_or_else(|| StorageFault::Corrupt(format!("committee {height} fails its checksum")))
                 })?
                 .collect()
         })
     }
 
-    /// Returns the last height at which this depot committed `entry` without a submission on this disk.
+    /// Returns the last height at which this depot may have committed `entry` without a submission on this disk.
     pub fn get_orphan_height(&self, entry: &EncodedEntry) -> Result<Option<u64>, StorageError> {
-        self.query_value("SELECT height FROM orphans WHERE entry = ?1", [entry.as_bytes()])
+        let gap_height = self.get_gaps()?.iter().rfind(|gap| gap.has_own_entries).map(|gap| gap.last_height);
+        Ok(gap_height.max(self.query_value("SELECT height FROM orphans WHERE entry = ?1", [entry.as_bytes()])?))
     }
 
     pub fn find_submission(&self, id: &str) -> Result<Option<Submission>, StorageError> {

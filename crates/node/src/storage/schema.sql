@@ -5,11 +5,19 @@ CREATE TABLE identity (chain_id BLOB NOT NULL, depot INTEGER NOT NULL) STRICT;
 -- At most one row, with key 0.
 CREATE TABLE voting_state (key INTEGER PRIMARY KEY, data BLOB NOT NULL) STRICT;
 
--- Every height from 1.
+-- Every height from 1 that is not in a gap.
 CREATE TABLE blocks (height INTEGER PRIMARY KEY, data BLOB NOT NULL) STRICT;
 
--- The signers of the heights after `height`: a row for the genesis and for each block that changes them.
-CREATE TABLE committees (height INTEGER PRIMARY KEY, hash BLOB NOT NULL, data BLOB NOT NULL) STRICT;
+-- The heights that an installed checkpoint skipped, by the last of them.
+CREATE TABLE gaps (height INTEGER PRIMARY KEY, data BLOB NOT NULL) STRICT;
+
+-- The verified part of the checkpoint that the node is downloading, in pieces. They have no CRC: the core
+-- verifies them again.
+CREATE TABLE download (number INTEGER PRIMARY KEY, data BLOB NOT NULL) STRICT;
+
+-- The signers of the heights after `height`: a row for the genesis and for each block that changes them, in a gap too.
+-- `proof` has a CRC like `data`, and is NULL for the genesis.
+CREATE TABLE committees (height INTEGER PRIMARY KEY, hash BLOB NOT NULL, proof BLOB, data BLOB NOT NULL) STRICT;
 
 -- This depot's entries. `id` is NULL for those that the node generated.
 CREATE TABLE submissions (

@@ -1,19 +1,17 @@
-//! The state snapshot, which bounds the replay at startup. It is a cache: the blocks can always rebuild it.
+//! The state snapshot, which bounds the replay at startup. It is a cache, which the other files can rebuild.
 //!
 //! It is a file beside the database, so that writing megabytes of state never delays the sync of a vote.
 
-use std::fs::{self, File};
-use std::io::{BufWriter, ErrorKind, Write};
+use std::fs;
+use std::io::ErrorKind;
 use std::path::Path;
 
 use slotledger_crypto::NodeIndex;
 use slotledger_ledger::{Block, Genesis, Ledger};
 
-use super::{Reader, StorageError, run_in_directory};
+use super::{Reader, StorageError, replace_file};
 
 const SNAPSHOT_FILE: &str = "state.snapshot";
-const TEMPORARY_FILE: &str = "state.snapshot.tmp";
-const BUFFER_BYTES: usize = 64 * 1024;
 /// The replay work after which a snapshot is due, in entries.
 const SNAPSHOT_INTERVAL_ENTRIES: usize = 30_000;
 /// Staggers the snapshots of nodes that share a disk.
@@ -37,6 +35,11 @@ impl SnapshotSchedule {
         self.replay_entries += BLOCK_OVERHEAD_ENTRIES + block.count_entries();
     }
 
+    /// Makes a snapshot due, since a restart would otherwise decode a checkpoint.
+    pub fn record_installation(&mut self) {
+        self.replay_entries = self.interval_entries;
+    }
+
     /// Returns whether a snapshot is due and, if so, starts the next interval.
     pub fn take_due_snapshot(&mut self) -> bool {
         let is_due = self.replay_entries >= self.interval_entries;
@@ -49,14 +52,7 @@ impl SnapshotSchedule {
 
 /// Replaces the snapshot atomically. `ledger`'s last block must be durable.
 pub(crate) fn write_snapshot(directory: &Path, ledger: &Ledger) -> Result<(), StorageError> {
-    run_in_directory(directory, || {
-        let mut output = BufWriter::with_capacity(BUFFER_BYTES, File::create(directory.join(TEMPORARY_FILE))?);
-        ledger.write_snapshot(&mut output)?;
-        output.flush()?;
-        output.get_ref().sync_all()?;
-        fs::rename(directory.join(TEMPORARY_FILE), directory.join(SNAPSHOT_FILE))?;
-        Ok(File::open(directory)?.sync_all()?)
-    })?;
+    replace_file(directory, SNAPSHOT_FILE, |output| ledger.write_snapshot(output))?;
     tracing::info!(height = ledger.height(), "snapshot written");
     Ok(())
 }
@@ -73,12 +69,10 @@ pub(super) fn read_snapshot(
         Err(error) => Err(error.to_string()),
     };
     let cause = match result {
-        Ok(ledger) => match reader.get_block(ledger.height())? {
-            Some(stored) if stored.block.block_hash == ledger.block_hash() => return Ok(Some(ledger)),
-            _ => format!("the database does not have its block {}", ledger.height()),
-        },
+        Ok(ledger) if reader.get_block_hash(ledger.height())? == Some(ledger.block_hash()) => return Ok(Some(ledger)),
+        Ok(ledger) => format!("the database does not have its block {}", ledger.height()),
         Err(cause) => cause,
     };
-    tracing::warn!(cause, "ignoring {SNAPSHOT_FILE}; rebuilding the state from height 1");
+    tracing::warn!(cause, "ignoring {SNAPSHOT_FILE}; rebuilding the state from the blocks");
     Ok(None)
 }

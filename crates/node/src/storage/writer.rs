@@ -4,14 +4,15 @@ use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use rusqlite::Connection;
-use slotledger_crypto::{Digest, NodeIndex};
-use slotledger_ledger::{Committee, Ledger};
-use slotledger_protocol::Commit;
+use slotledger_crypto::NodeIndex;
+use slotledger_ledger::{Committee, CommitteeChange, EncodedEntry, Ledger};
+use slotledger_protocol::{Commit, OwnEntry, Ticket};
 
+use super::gaps::{insert_installation, insert_missing_blocks};
 use super::reader::select_submissions;
 use super::rows::{StoredBlock, append_checksum};
 use super::{Position, StorageError, StorageFault, Submission, SubmissionState, run_in_directory};
-use crate::write_queue::WriteBatch;
+use crate::write_queue::{ChainStep, DownloadUpdate, WriteBatch};
 
 /// The number of changed rows after which the write-ahead log, about 3 MB by then, is moved into the database file.
 const CHECKPOINT_INTERVAL_ROWS: u64 = 250;
@@ -24,7 +25,7 @@ pub(crate) struct Writer {
     depot: NodeIndex,
     /// The sequence number of this depot's next committed entry.
     next_sequence: u64,
-    committee_hash: Digest,
+    committee: Committee,
     /// The connection's count of changed rows at the last checkpoint.
     checkpoint_row_count: u64,
     /// Declared after `connection`, so that the lock is released only once the database is closed.
@@ -44,7 +45,7 @@ impl Writer {
             connection,
             depot,
             next_sequence: ledger.get_next_sequence(depot),
-            committee_hash: ledger.committee().hash(),
+            committee: ledger.committee().clone(),
             checkpoint_row_count: 0,
             _directory_lock: directory_lock,
         }
@@ -60,13 +61,26 @@ impl Writer {
                 let row = (submission.ticket, &submission.id, is_pending, submission.encode_row());
                 transaction.prepare_cached("INSERT INTO submissions VALUES (?1, ?2, ?3, ?4)")?.execute(row)?;
             }
-            for commit in &batch.commits {
-                self.next_sequence += insert_commit(&transaction, commit, self.depot, self.next_sequence)?;
-                if commit.next_committee.hash() != self.committee_hash {
-                    self.committee_hash = commit.next_committee.hash();
-                    insert_committee(&transaction, commit.block.block.height, &commit.next_committee)?;
+            insert_missing_blocks(&transaction, &batch.missing_commits)?;
+            for step in &batch.chain_steps {
+                match step {
+                    ChainStep::Commit(commit) => {
+                        self.next_sequence += insert_commit(&transaction, commit, self.depot, self.next_sequence)?;
+                        if commit.next_committee.hash() != self.committee.hash() {
+                            let previous = std::mem::replace(&mut self.committee, commit.next_committee.clone());
+                            let change = CommitteeChange::new(commit.get_proof(), &previous, &self.committee);
+                            insert_committee(&transaction, Some(&change), &self.committee)?;
+                        }
+                    }
+                    ChainStep::Install(installation) => {
+                        insert_installation(&transaction, installation)?;
+                        let ledger = &installation.state.ledger;
+                        self.next_sequence = ledger.get_next_sequence(self.depot);
+                        self.committee = ledger.committee().clone();
+                    }
                 }
             }
+            update_download(&transaction, &batch.download)?;
             if let Some(voting_state) = &batch.voting_state {
                 let data = append_checksum(&[], voting_state.clone());
                 transaction.prepare_cached("REPLACE INTO voting_state VALUES (0, ?1)")?.execute([data])?;
@@ -87,15 +101,18 @@ impl Writer {
     }
 }
 
-/// Stores `committee` as JSON, which can be served without validating each key again.
+/// Stores `committee`, the result of `change` or else that of the genesis. Its JSON can be served without validating
+/// each key again.
 pub(super) fn insert_committee(
     connection: &Connection,
-    height: u64,
+    change: Option<&CommitteeChange>,
     committee: &Committee,
 ) -> Result<(), StorageFault> {
-    let json = serde_json::to_vec(committee).expect("a committee is serializable");
-    let row = (height, committee.hash(), append_checksum(&height.to_le_bytes(), json));
-    connection.execute("INSERT INTO committees VALUES (?1, ?2, ?3)", row)?;
+    let height = change.map_or(0, |change| change.proof.header.height);
+    let add_checksum = |bytes| append_checksum(&height.to_le_bytes(), bytes);
+    let proof = change.map(|change| add_checksum(postcard::to_stdvec(change).expect("a change is serializable")));
+    let json = add_checksum(serde_json::to_vec(committee).expect("a committee is serializable"));
+    connection.execute("INSERT INTO committees VALUES (?1, ?2, ?3, ?4)", (height, committee.hash(), proof, json))?;
     Ok(())
 }
 
@@ -108,23 +125,54 @@ fn insert_commit(
 ) -> Result<u64, StorageFault> {
     let block = &commit.block.block;
     let height = block.height;
-    let row = (height, StoredBlock::encode_row(commit));
-    connection.prepare_cached("INSERT INTO blocks VALUES (?1, ?2)")?.execute(row)?;
+    insert_block(connection, commit)?;
     let first_index = block.get_first_entry_index(depot);
-    for own_entry in &commit.own_entries {
-        let index = own_entry.index;
-        if let Some(ticket) = own_entry.ticket {
-            let submission = select_submissions(connection, "ticket = ?1", [ticket])?.pop();
-            let submission = submission.ok_or_else(|| StorageFault::Corrupt(format!("submission {ticket} is missing")));
+    for &OwnEntry { index, ref entry, ticket } in &commit.own_entries {
+        if let Some(ticket) = ticket {
             let position = Position { height, index, sequence: first_sequence + (index - first_index) as u64 };
             let state = SubmissionState::Committed(position, commit.outcomes[index].clone());
-            connection
-                .prepare_cached("UPDATE submissions SET is_pending = 0, data = ?2 WHERE ticket = ?1")?
-                .execute((ticket, Submission { state, ..submission? }.encode_row()))?;
-        } else if !own_entry.entry.decode().is_system() {
-            let row = (own_entry.entry.as_bytes(), height);
-            connection.prepare_cached("REPLACE INTO orphans VALUES (?1, ?2)")?.execute(row)?;
+            resolve_submission(connection, ticket, state)?;
+        } else {
+            insert_orphan(connection, entry, height)?;
         }
     }
     Ok(block.find_batch(depot).map_or(0, |batch| batch.entries.len() as u64))
+}
+
+pub(super) fn insert_block(connection: &Connection, commit: &Commit) -> Result<(), StorageFault> {
+    let row = (commit.block.block.height, StoredBlock::encode_row(commit));
+    connection.prepare_cached("INSERT INTO blocks VALUES (?1, ?2)")?.execute(row)?;
+    Ok(())
+}
+
+/// Gives the pending submission with `ticket` its final `state`.
+pub(super) fn resolve_submission(
+    connection: &Connection,
+    ticket: Ticket,
+    state: SubmissionState,
+) -> Result<(), StorageFault> {
+    let submission = select_submissions(connection, "ticket = ?1", [ticket])?.pop();
+    let submission = submission.ok_or_else(|| StorageFault::Corrupt(format!("submission {ticket} is missing")))?;
+    connection
+        .prepare_cached("UPDATE submissions SET is_pending = 0, data = ?2 WHERE ticket = ?1")?
+        .execute((ticket, Submission { state, ..submission }.encode_row()))?;
+    Ok(())
+}
+
+pub(super) fn insert_orphan(connection: &Connection, entry: &EncodedEntry, height: u64) -> Result<(), StorageFault> {
+    if !entry.decode().is_system() {
+        let query = "INSERT INTO orphans VALUES (?1, ?2) ON CONFLICT DO UPDATE SET height = max(height, ?2)";
+        connection.prepare_cached(query)?.execute((entry.as_bytes(), height))?;
+    }
+    Ok(())
+}
+
+fn update_download(connection: &Connection, update: &DownloadUpdate) -> Result<(), StorageFault> {
+    if update.is_replacement {
+        connection.execute("DELETE FROM download", [])?;
+    }
+    if !update.bytes.is_empty() {
+        connection.prepare_cached("INSERT INTO download (data) VALUES (?1)")?.execute([&update.bytes])?;
+    }
+    Ok(())
 }

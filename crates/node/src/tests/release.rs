@@ -40,7 +40,7 @@ fn data_directory_of_release_0_1_0_opens_whole() {
         ledger.apply(execution);
     }
     assert_eq!(ledger.to_snapshot(), stored_ledger.to_snapshot());
-    assert_eq!(reader.get_committee_changes(ledger.height()).unwrap().len(), 1);
+    assert_eq!(reader.get_committee_changes(1..=ledger.height(), u32::MAX).unwrap().len(), 1);
     assert!(reader.get_voting_state().unwrap().is_some());
     assert!(reader.get_orphan_height(&reader.find_submission("lost").unwrap().unwrap().entry).unwrap().is_some());
 

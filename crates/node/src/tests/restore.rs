@@ -22,9 +22,15 @@ pub fn store_pending_submission(depot: &Depot, ticket: u64, id: &str, entry: &En
 #[test]
 fn restore_skips_the_blocks_that_the_node_has() {
     let mut depot = create_depot_with_history();
-    assert_eq!(depot.restore_blocks().unwrap(), RestoreSummary { previous_height: 3, height: 3 });
+    assert_eq!(
+        depot.restore_blocks().unwrap(),
+        RestoreSummary { previous_height: 3, height: 3, filled_block_count: 0 }
+    );
     depot.append_block(Vec::new());
-    assert_eq!(depot.restore_blocks().unwrap(), RestoreSummary { previous_height: 3, height: 4 });
+    assert_eq!(
+        depot.restore_blocks().unwrap(),
+        RestoreSummary { previous_height: 3, height: 4, filled_block_count: 0 }
+    );
     assert_eq!(open_storage(&depot).unwrap().ledger.block_hash(), depot.ledger.block_hash());
 }
 

@@ -13,7 +13,7 @@ use slotledger_protocol::{Commit, OwnEntry};
 
 use super::fixture::{create_config, create_parameters};
 use crate::storage::{Storage, Submission, SubmissionState, write_snapshot};
-use crate::write_queue::WriteBatch;
+use crate::write_queue::{ChainStep, WriteBatch};
 
 const DEPOT_COUNT: NodeIndex = 150;
 const HOUSEHOLD_COUNT: u32 = 200_000;
@@ -84,7 +84,7 @@ fn generate_year_of_history() {
     let genesis = Genesis::from_parameters(GenesisParameters { households, ..create_parameters(DEPOT_COUNT) }).unwrap();
     // The measuring script supplies `medium_address`.
     let config = create_config(&directory, &genesis, 0, ([127, 0, 0, 1], 0).into());
-    let Storage { mut writer, mut ledger, mut snapshot_schedule } =
+    let Storage { mut writer, mut ledger, mut snapshot_schedule, .. } =
         Storage::open(&config.data_dir, &genesis, 0).unwrap();
     assert_eq!(ledger.height(), 0, "the directory already has history");
     let (mut last_ticket, mut entry_count, mut rejection_count) = (0, 0, 0);
@@ -106,7 +106,7 @@ fn generate_year_of_history() {
             let aggregate =
                 Aggregate { signers: NodeSet::full(DEPOT_COUNT.into()), signature: Signature(rng.random()) };
             let certificate = Certificate { round: rng.random_range(0..1 << 30), aggregate };
-            batch.commits.push(Commit {
+            batch.chain_steps.push(ChainStep::Commit(Box::new(Commit {
                 block: CertifiedBlock {
                     block,
                     block_hash: execution.block_hash,
@@ -114,10 +114,11 @@ fn generate_year_of_history() {
                     certificate,
                 },
                 header: execution.header,
+                parent_header: *ledger.header(),
                 outcomes: execution.outcomes.clone(),
                 own_entries,
                 next_committee: execution.next_committee().clone(),
-            });
+            })));
             ledger.apply(execution);
             if snapshot_schedule.take_due_snapshot() {
                 snapshot_ledgers.insert(0, ledger.clone());

@@ -67,6 +67,8 @@ pub struct Context<'a> {
     pub candidate: Option<&'a Candidate>,
     /// The valid votes of the latest poll.
     pub aggregate: Option<Aggregate>,
+    /// Returns the [`Position`](crate::position::Position) from which to serve a laggard that reports one, if any.
+    pub route_request: &'a dyn Fn(u64) -> Option<u64>,
     /// Returns the size and the block count of the object that serves from a height on, within a size limit.
     pub measure_blocks: &'a dyn Fn(u64, usize) -> Option<(usize, u64)>,
 }

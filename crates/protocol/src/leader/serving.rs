@@ -7,6 +7,7 @@ use slotledger_crypto::{NodeIndex, NodeSet};
 use super::Context;
 use super::channel::Channel;
 use super::roster::Roster;
+use crate::position::is_block_position;
 use crate::ring::get_airtime_us;
 use crate::wire::{Step, Transfer};
 
@@ -74,7 +75,7 @@ impl Segment {
 
 #[derive(Default)]
 pub struct Serving {
-    /// The committed height of each node that lags, as reported or as expected after a transfer.
+    /// The [`Position`](crate::position::Position) of each node that lags, as reported or as expected after a transfer.
     requests: BTreeMap<NodeIndex, u64>,
     requesters: BTreeMap<NodeIndex, Requester>,
     /// The reach that serving has now, and the number of segments that it may still start.
@@ -121,7 +122,9 @@ impl Serving {
     pub fn plan_step(&mut self, context: &mut Context, roster: &Roster, channel: &Channel) -> Option<Step> {
         let (reach, segment_count) = self.allowance.take()?;
         let (committed_height, members) = (context.ledger.height(), context.ledger.committee().members());
-        self.requests.retain(|&node, height| *height < committed_height && members.contains(node));
+        self.requests.retain(|&node, height| {
+            members.contains(node) && (context.route_request)(*height).map(|position| *height = position).is_some()
+        });
 
         if std::mem::take(&mut self.has_feedback)
             && let Some(step) = self.review_last_segment(reach, channel)
@@ -143,7 +146,7 @@ impl Serving {
         transfer.origin_count = transfer.origin_count.saturating_add(extra_count);
         // A relay as origin spares the leader's duty cycle, but may be hostile.
         let trusts_relays = requester.failure_score == 0 && reach != Reach::Urgent && context.suspects.is_empty();
-        let origin = roster.pick_server(trusts_relays, context);
+        let origin = roster.pick_server(trusts_relays && is_block_position(height), context);
         tracing::debug!(node, height, block_count, origin, requester.failure_score, "serving");
         let mut segment = Segment {
             origin,
@@ -199,7 +202,8 @@ impl Serving {
     fn choose_requester(&self, reach: Reach, committed_height: u64, roster: &Roster) -> Option<(NodeIndex, u64)> {
         let requests = self.requests.iter().map(|(&node, &height)| (node, height));
         let is_privileged = |&(node, height): &(NodeIndex, u64)| {
-            committed_height - height <= NEAR_BLOCKS && self.get_requester(node).service_count <= FREE_SERVICE_COUNT
+            committed_height.abs_diff(height) <= NEAR_BLOCKS
+                && self.get_requester(node).service_count <= FREE_SERVICE_COUNT
         };
         // A node that has voted until now has more probably lost a block than begun to lie.
         let recent_voters = requests.clone().filter(is_privileged).filter(|&(node, _)| roster.is_reliable_voter(node));

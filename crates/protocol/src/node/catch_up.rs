@@ -1,4 +1,4 @@
-//! Sends and receives committed blocks and locks in serve steps (rule S1).
+//! Sends and receives committed blocks, checkpoints and locks in serve steps (rule S1).
 
 use slotledger_crypto::{Aggregate, NodeIndex, NodeSet};
 use slotledger_ledger::{Certificate, get_finalize_message};
@@ -6,6 +6,7 @@ use slotledger_voting::Round;
 
 use super::Node;
 use crate::erasure::Assembler;
+use crate::position::Position;
 use crate::proposal::Candidate;
 use crate::wire::{
     Batches, Body, Justification, NotarizedBody, Proposal, Served, ServedBlock, Symbol, Transfer, decode, encode,
@@ -70,15 +71,28 @@ impl Node {
         self.serve_transfer.as_ref().map(|served| &served.assembler)
     }
 
-    /// Encodes at least one block from `first_height` on, and more up to `max_bytes`, or else the notarized block at
-    /// that height. Also returns the number of committed blocks in the object.
+    /// Encodes the object of a serve step with `first_height`, of about `max_bytes` at most. Also returns the amount by
+    /// which it advances a laggard's position.
     pub(super) fn build_served_object(&self, first_height: u64, max_bytes: usize) -> Option<(Vec<u8>, u64)> {
-        if first_height == self.get_next_height() {
-            let notarized = self.height_state.durable.notarized.clone()?;
-            return Some((encode(&Served::Notarized(Box::new(notarized))), 0));
-        }
+        let (served, count) = match get_served_position(first_height)? {
+            Position::Blocks(height) if height == self.ledger.height() => {
+                (Served::Notarized(Box::new(self.height_state.durable.notarized.clone()?)), 0)
+            }
+            Position::Blocks(_) => {
+                let blocks = self.collect_blocks(first_height, MAX_SERVED_BLOCKS, max_bytes);
+                let block_count = blocks.len() as u64;
+                (block_count > 0).then_some((Served::Blocks(blocks), block_count))?
+            }
+            Position::Offer(height) => (self.build_offer(height, max_bytes)?, 1),
+            Position::Page { tag, index } => self.build_pages(tag, index, max_bytes)?,
+        };
+        Some((encode(&served), count))
+    }
+
+    /// Returns the block at `first_height`, if the node has it, and later ones up to `max_count` and `max_bytes`.
+    pub(super) fn collect_blocks(&self, first_height: u64, max_count: usize, max_bytes: usize) -> Vec<ServedBlock> {
         let (mut blocks, mut total_bytes) = (Vec::new(), BLOCK_LIST_HEADER_BYTES);
-        for height in (first_height..=self.ledger.height()).take(MAX_SERVED_BLOCKS) {
+        for height in (first_height..=self.ledger.height()).take(max_count) {
             let last_block = self.last_commit.block.as_ref().filter(|certified| certified.block.height == height);
             let Some(block) = last_block.cloned().or_else(|| self.block_store.get_block(height)).map(ServedBlock::from)
             else {
@@ -90,8 +104,7 @@ impl Node {
             }
             blocks.push(block);
         }
-        let block_count = blocks.len() as u64;
-        (block_count > 0).then(|| (encode(&Served::Blocks(blocks)), block_count))
+        blocks
     }
 
     pub(super) fn handle_served_symbol(&mut self, sender: NodeIndex, symbol: &Symbol, window_start_us: i64) {
@@ -101,18 +114,24 @@ impl Node {
         // An origin that is not the leader could frame the relays, so wrong symbols here make nobody a suspect.
         served.assembler.add_symbol(sender, window_start_us, symbol, &self.peers.suspects());
         let first_height = served.first_height;
-        match served.assembler.object().map(decode) {
-            Some(Ok(Served::Blocks(blocks))) => {
-                let known_count =
-                    self.get_next_height().checked_sub(first_height).map_or(usize::MAX, |count| count as usize);
-                blocks.into_iter().skip(known_count).try_for_each(|block| self.commit_served_block(block));
-                self.commit_overheard_blocks();
-            }
-            Some(Ok(Served::Notarized(notarized))) if first_height == self.get_next_height() => {
+        let Some(Ok(object)) = served.assembler.object().map(decode) else { return };
+        // The position is signed by the leader, so an origin cannot answer a request for blocks with a checkpoint.
+        match (get_served_position(first_height), object) {
+            (Some(Position::Blocks(_)), Served::Blocks(blocks)) => self.commit_served_blocks(first_height, blocks),
+            (_, Served::Notarized(notarized)) if first_height == self.get_next_height() => {
                 self.adopt_notarized(*notarized)
             }
+            (Some(Position::Offer(height)), Served::CheckpointOffer(offer)) => self.handle_offer(height, *offer),
+            (Some(Position::Page { tag, index }), Served::Pages(pages)) => drop(self.handle_pages(tag, index, &pages)),
             _ => {}
         }
+    }
+
+    /// Commits those of `blocks`, which start at `first_height`, that continue the node's chain.
+    pub(super) fn commit_served_blocks(&mut self, first_height: u64, blocks: Vec<ServedBlock>) {
+        let known_count = self.get_next_height().checked_sub(first_height).map_or(usize::MAX, |count| count as usize);
+        blocks.into_iter().skip(known_count).try_for_each(|block| self.commit_served_block(block));
+        self.commit_overheard_blocks();
     }
 
     /// Keeps the current proposal if it is ahead of this node and `aggregate` may be its certificate. Catching up then
@@ -139,7 +158,7 @@ impl Node {
             .then(|| drop(self.overheard_blocks.remove(&farthest_height)))
     }
 
-    fn commit_overheard_blocks(&mut self) {
+    pub(super) fn commit_overheard_blocks(&mut self) {
         self.overheard_blocks = self.overheard_blocks.split_off(&self.get_next_height());
         while let Some(OverheardBlock { batches, round, aggregates }) =
             self.overheard_blocks.remove(&self.get_next_height())
@@ -174,4 +193,8 @@ impl Node {
             self.height_state.keep_if_latest(notarized);
         }
     }
+}
+
+fn get_served_position(first_height: u64) -> Option<Position> {
+    Position::from_integer(first_height.checked_sub(1)?)
 }

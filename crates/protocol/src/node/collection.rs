@@ -93,11 +93,12 @@ impl Node {
         let (height, has_poor_links) = (plan.signed.directive.height, collect.hint.has_poor_links);
         if height != self.get_next_height() {
             let peer = self.peers.get_best_peers(self.ledger.height()).choose(&mut self.rng).copied();
-            let chunk = peer.map(|peer| Chunk::HeightAndPeer(self.ledger.height(), peer));
+            let position = self.choose_reported_position();
+            let chunk = peer.map(|peer| Chunk::HeightAndPeer(position, peer));
             let fits = |chunk: &Chunk| {
                 CHUNK_OVERHEAD_BYTES + chunk.to_bytes().len() <= window.payload_bytes + Chunk::HEADER_BYTES
             };
-            return Some(chunk.filter(fits).unwrap_or(Chunk::Height(self.ledger.height())));
+            return Some(chunk.filter(fits).unwrap_or(Chunk::Height(position)));
         }
         // Anyone may transmit in an open window, so only a signature shows whose entries they are.
         let is_open = window.sender.is_none();

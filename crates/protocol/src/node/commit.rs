@@ -50,12 +50,10 @@ impl Node {
             (execution.block_hash, execution.state_root, execution.outcomes.clone());
         let (header, next_committee) = (execution.header, execution.next_committee().clone());
         let is_committee_changed = next_committee != *self.ledger.committee();
+        let parent_header = *self.ledger.header();
         self.ledger.apply(execution);
         if is_committee_changed {
-            // Appeals may be signed with keys that no longer count.
-            self.appeals.clear();
-            self.clock.grow_node_count(next_committee.node_count());
-            self.pacemaker.set_node_count(&self.ledger.chain_id(), next_committee.node_count());
+            self.follow_committee();
         }
         self.link_keys.follow_ledger(&self.ledger, self.index, &self.secret_key);
         block.batches.iter().for_each(|batch| self.appeals.remove(batch.depot));
@@ -72,11 +70,24 @@ impl Node {
 
         let block = CertifiedBlock { block, block_hash, state_root, certificate };
         self.last_commit = LastCommit { time_us: self.now_us, block: Some(block.clone()), token: None };
-        self.request_write(Write::Commit(Box::new(Commit { block, header, next_committee, outcomes, own_entries })));
+        let commit = Box::new(Commit { block, header, parent_header, next_committee, outcomes, own_entries });
+        let proof = commit.get_proof();
+        self.request_write(Write::Commit(commit));
+        self.save_due_checkpoint(proof);
+        self.drop_overtaken_download();
         self.height_state.advance_past(self.ledger.height());
         self.advance_recovery(&own_batch);
         self.collection.expects_inclusion = !self.get_sendable_entries().is_empty();
         self.update_ballot();
+    }
+
+    /// Adapts to a new committee in the ledger.
+    pub(super) fn follow_committee(&mut self) {
+        let node_count = self.ledger.committee().node_count();
+        // Appeals may be signed with keys that no longer count.
+        self.appeals.clear();
+        self.clock.grow_node_count(node_count);
+        self.pacemaker.set_node_count(&self.ledger.chain_id(), node_count);
     }
 
     /// Matches `entries`, this depot's batch in `block`, with its queue.

@@ -77,6 +77,7 @@ impl Node {
             notarized: self.height_state.durable.notarized.as_ref(),
             candidate: self.height_state.get_candidate(),
             aggregate,
+            route_request: &|position| self.route_request(position),
             measure_blocks: &|first_height, max_bytes| {
                 self.build_served_object(first_height, max_bytes)
                     .map(|(object, block_count)| (object.len(), block_count))

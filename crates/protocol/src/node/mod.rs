@@ -2,9 +2,11 @@
 
 mod aggregation;
 mod catch_up;
+mod checkpoint_serving;
 mod collection;
 mod commit;
 mod complaint;
+mod download;
 mod election;
 mod leading;
 mod link;
@@ -37,10 +39,12 @@ use catch_up::{OverheardBlock, ServeTransfer};
 use collection::Collection;
 use commit::LastCommit;
 use complaint::Complaints;
+use download::Download;
 use election::Election;
 use link::LinkKeys;
 use recovery::Recovery;
 use voting::HeightState;
+pub use voting::encode_idle_voting_state;
 
 /// The reason why a node cannot start from its disk.
 #[derive(Debug, thiserror::Error)]
@@ -106,6 +110,7 @@ pub struct Node {
     last_commit: LastCommit,
     serve_transfer: Option<ServeTransfer>,
     overheard_blocks: BTreeMap<u64, OverheardBlock>,
+    download: Option<Download>,
 
     outputs: VecDeque<Output>,
     last_write_id: WriteId,
@@ -124,6 +129,7 @@ impl Node {
             ledger,
             voting_state,
             pending_entries,
+            download,
             block_store,
             seed,
             options,
@@ -133,7 +139,7 @@ impl Node {
         let clock = GridClock::new(now_us, index, node_count, rng.random());
         let restored = voting_state.map(|stored| HeightState::restore(&stored, ledger.height())).transpose()?;
         let (height_state, stored_boot_ids) = restored.unzip();
-        Ok(Self {
+        let mut node = Self {
             height_state: height_state.unwrap_or_default(),
             recovery: Recovery::new(rng.random(), stored_boot_ids),
             link_keys: LinkKeys::new(link_key, &ledger, index, &secret_key),
@@ -167,11 +173,14 @@ impl Node {
             complaints: Complaints::default(),
             serve_transfer: None,
             overheard_blocks: BTreeMap::new(),
+            download: None,
             outputs: VecDeque::new(),
             last_write_id: 0,
             synced_id: 0,
             counters: Counters::default(),
-        })
+        };
+        node.resume_download(&download);
+        Ok(node)
     }
 
     /// Returns the time at which [`Node::handle_timer`] is next due. Any call may change it.

@@ -38,6 +38,7 @@ impl Node {
             is_jamming_suspected: self.peers.has_many_invalid_frames(now_us),
             offenders: self.offenders,
             suspects: self.peers.suspects(),
+            download: self.download.as_ref().and_then(|download| download.get_status()),
             counters: self.counters,
         }
     }

@@ -69,6 +69,12 @@ impl Ballot {
     }
 }
 
+/// Returns the stored voting state of a disk that is not new (rule R3) and has no votes. It is for a simulation that
+/// starts with a history.
+pub fn encode_idle_voting_state() -> Vec<u8> {
+    encode(&(VOTING_STATE_VERSION, 0_u64, VotingState::default()))
+}
+
 impl HeightState {
     /// Also returns the boot ids that follow the votes on a new disk (rule R3).
     pub fn restore(stored: &[u8], ledger_height: u64) -> Result<(Self, Vec<u64>), SetupError> {
@@ -265,7 +271,7 @@ impl Node {
     pub(super) fn build_vote(&mut self) -> Option<Frame> {
         let (index, height) = (self.index, self.plan.as_ref()?.signed.directive.height);
         if height > self.get_next_height() {
-            return Some(Frame::Abstention(Abstention::Behind(self.ledger.height())));
+            return Some(Frame::Abstention(Abstention::Behind(self.choose_reported_position())));
         }
         if height < self.get_next_height() {
             return Some(Frame::Abstention(self.offer_newer(height)));

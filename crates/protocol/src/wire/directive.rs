@@ -83,7 +83,7 @@ pub enum Step {
     Serve {
         /// The node that has the data.
         origin: NodeIndex,
-        /// The lowest height to send.
+        /// The lowest height to send or, in general, the [`Position`](crate::position::Position) that is served plus one.
         first_height: u64,
         /// The data.
         transfer: Transfer,

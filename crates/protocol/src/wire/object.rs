@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use slotledger_crypto::{Aggregate, NodeSet, Signature};
-use slotledger_ledger::{Batch, Block, Certificate, CertifiedBlock, EncodedEntry};
+use slotledger_ledger::{Batch, Block, Certificate, CertifiedBlock, CommitProof, CommitteeChange, EncodedEntry};
 use slotledger_voting::Round;
 
 use super::Notarization;
@@ -94,6 +94,19 @@ impl From<CertifiedBlock> for ServedBlock {
     }
 }
 
+/// The start of a checkpoint's transfer, for the nodes at one height.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckpointOffer {
+    /// The next few blocks. They resolve the entries that a node had on air when it fell behind.
+    pub blocks: Vec<ServedBlock>,
+    /// The next changes of the committee below the checkpoint. A further offer has those that do not fit.
+    pub committee_changes: Vec<CommitteeChange>,
+    /// The proof of the origin's latest checkpoint.
+    pub proof: CommitProof,
+    /// The height and the stream's size of each checkpoint that the origin serves.
+    pub stream_sizes: Vec<(u64, usize)>,
+}
+
 /// The object of a [`Step::Serve`](super::Step::Serve).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Served {
@@ -101,4 +114,8 @@ pub enum Served {
     Blocks(Vec<ServedBlock>),
     /// The origin's latest notarized block at `first_height`.
     Notarized(Box<NotarizedBody>),
+    /// The answer to a [`Position::Offer`](crate::position::Position::Offer).
+    CheckpointOffer(Box<CheckpointOffer>),
+    /// Consecutive pages of a state stream: the answer to a [`Position::Page`](crate::position::Position::Page).
+    Pages(Vec<u8>),
 }

@@ -9,9 +9,10 @@ use arbitrary::{Arbitrary, Unstructured};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use slotledger_crypto::{Aggregate, MAX_NODE_COUNT, NodeSet, Signature};
-use slotledger_ledger::Batch;
+use slotledger_ledger::{Batch, Certificate, CommitProof, Header};
 use slotledger_protocol::erasure::Assembler;
 use slotledger_protocol::plan::Plan;
+use slotledger_protocol::position::Position;
 use slotledger_protocol::statement::*;
 use slotledger_protocol::wire::*;
 
@@ -131,7 +132,20 @@ fn create_objects() -> Vec<(&'static str, Vec<u8>)> {
     let body = Body { signatures, ..create_body(17, &[create_entry(5), create_entry(1200)]) };
     let block = ServedBlock { batches: body.batches.clone(), round: 3, aggregate: create_aggregate() };
     let notarized = NotarizedBody { body: body.clone(), notarization: create_notarization() };
+    let header = Header { height: 4096, state_root: [0xb3; 32], ..Header::default() };
+    let certificate = Certificate { round: 3, aggregate: create_aggregate() };
+    let proof = CommitProof { parent: Header { height: 4095, ..header }, header, certificate };
+    let offer = CheckpointOffer {
+        blocks: vec![block.clone()],
+        committee_changes: Vec::new(),
+        proof,
+        stream_sizes: vec![(4096, 70_000)],
+    };
+    let positions = [Position::Blocks(70_000), Position::Offer(70_000), Position::Page { tag: 126, index: 500 }];
     vec![
+        ("positions", encode(&positions.map(Position::to_integer))),
+        ("served_offer", encode(&Served::CheckpointOffer(Box::new(offer)))),
+        ("served_pages", encode(&Served::Pages(vec![1, 2, 3]))),
         ("body", encode(&body)),
         ("served_blocks", encode(&Served::Blocks(vec![block]))),
         ("served_notarized", encode(&Served::Notarized(Box::new(notarized)))),

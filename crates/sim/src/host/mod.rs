@@ -101,7 +101,8 @@ impl Host {
             ledger,
             voting_state: self.disk.voting_state.clone(),
             pending_entries: self.disk.pending_entries.iter().cloned().collect(),
-            block_store: Box::new(self.disk.blocks.clone()),
+            download: self.disk.download.clone(),
+            block_store: Box::new(self.disk.chain.clone()),
             seed: world.rng.random(),
             options: world.options,
         };

@@ -33,8 +33,8 @@ impl Host {
         if !self.is_serving() {
             return self.reply_failed(world, ticket, None);
         }
-        let orphan_height = self.disk.orphan_heights.get(&entry);
-        let may_be_recorded = first_tried_height.zip(orphan_height).is_some_and(|(tried, &orphan)| tried < orphan);
+        let orphan_height = self.disk.orphan_heights.get(&entry).copied().max(self.disk.skipped_entries_height);
+        let may_be_recorded = first_tried_height.zip(orphan_height).is_some_and(|(tried, orphan)| tried < orphan);
         if let Some(reply) = self.find_entry(ticket).or(may_be_recorded.then_some(Reply::Unknown)) {
             return self.reply(world, ticket, reply);
         }
@@ -51,8 +51,8 @@ impl Host {
     }
 
     fn find_entry(&self, ticket: Ticket) -> Option<Reply> {
-        let committed = self.disk.results.get(&ticket).copied().map(Reply::Committed);
-        committed.or_else(|| self.disk.is_pending(ticket).then_some(Reply::Pending))
+        let result = self.disk.results.get(&ticket).copied();
+        result.or_else(|| self.disk.is_pending(ticket).then_some(Reply::Pending))
     }
 
     pub(super) fn reply_failed(&mut self, world: &mut World, ticket: Ticket, retry_after_us: Option<i64>) {

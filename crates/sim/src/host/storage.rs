@@ -1,7 +1,7 @@
 //! The path of the core's writes to the disk, and back at boot.
 
 use slotledger_ledger::Ledger;
-use slotledger_protocol::{Commit, Write, WriteId};
+use slotledger_protocol::{CertifiedState, Commit, Installation, Ticket, Write, WriteId};
 use slotledger_scenario::{CommitRow, Reply};
 
 use super::{Host, Readiness};
@@ -10,24 +10,37 @@ use crate::world::World;
 impl Host {
     /// Replays the disk's blocks, and records the height at which the node restarts.
     pub(super) fn load_ledger(&self, world: &mut World) -> Ledger {
-        let mut ledger = world.genesis_ledger.clone();
-        for block in self.disk.blocks.lock().iter() {
+        let mut ledger = self.disk.base_ledger.as_ref().unwrap_or(&world.genesis_ledger).clone();
+        for block in self.disk.chain.lock().iter_blocks(ledger.height() + 1) {
             match ledger.execute(&block.block) {
                 Ok(execution) => ledger.apply(execution),
                 Err(error) => world.report_violation(self.index, format!("stored an invalid block: {error}")),
             }
         }
         if ledger.height() > 0 {
-            let (height, block_hash, state_root) = (ledger.height(), ledger.block_hash(), ledger.state_root());
-            world.commits.push(CommitRow { node: self.index, time_us: world.now_us, height, block_hash, state_root });
+            self.record_height(world, &ledger);
         }
         ledger
+    }
+
+    fn record_height(&self, world: &mut World, ledger: &Ledger) {
+        let (height, block_hash, state_root) = (ledger.height(), ledger.block_hash(), ledger.state_root());
+        world.commits.push(CommitRow { node: self.index, time_us: world.now_us, height, block_hash, state_root });
     }
 
     pub(super) fn queue_write(&mut self, world: &mut World, id: WriteId, write: Write) {
         let Some(process) = &mut self.process else { return };
         match &write {
-            Write::VotingState(_) => {}
+            Write::VotingState(_) | Write::Checkpoint(_) | Write::StartDownload(_) | Write::ExtendDownload(_) => {}
+            Write::Install(installation) => {
+                if self.is_honest
+                    && let Err(cause) = world.safety.check_installation(process.written_height, installation)
+                {
+                    return world.report_violation(self.index, cause);
+                }
+                process.written_height = installation.state.ledger.height();
+                process.queued_tickets.retain(|ticket| !installation.unknown_tickets.contains(ticket));
+            }
             Write::Pending(ticket, _) => process.queued_tickets.push_back(*ticket),
             Write::Commit(commit) => {
                 if self.is_honest
@@ -61,6 +74,10 @@ impl Host {
                     self.reply(world, ticket, Reply::Pending);
                 }
                 Write::Commit(commit) => self.store_commit(world, *commit),
+                Write::Checkpoint(state) => self.store_checkpoint(world, &state),
+                Write::StartDownload(bytes) => self.disk.download = bytes,
+                Write::ExtendDownload(bytes) => self.disk.download.extend(bytes),
+                Write::Install(installation) => self.store_installation(world, *installation),
             }
         }
         if is_recovery_synced {
@@ -69,10 +86,38 @@ impl Host {
         self.handle_outputs(world);
     }
 
+    pub fn store_checkpoint(&mut self, world: &mut World, state: &CertifiedState) {
+        match world.encode_state(&state.ledger) {
+            Ok(stream) => self.disk.chain.lock().add_checkpoint(state.proof, stream),
+            Err(error) => world.report_violation(self.index, format!("cannot encode its state: {error}")),
+        }
+    }
+
+    fn store_installation(&mut self, world: &mut World, installation: Installation) {
+        let Installation { state, has_own_entries, unknown_tickets, .. } = installation;
+        self.record_height(world, &state.ledger);
+        self.store_checkpoint(world, &state);
+        world.profile.installation_count += 1;
+        self.disk.download.clear();
+        if has_own_entries {
+            self.disk.skipped_entries_height = Some(state.ledger.height());
+        }
+        self.disk.base_ledger = Some(state.ledger);
+        self.disk.pending_entries.retain(|(ticket, _)| !unknown_tickets.contains(ticket));
+        unknown_tickets.into_iter().for_each(|ticket| self.store_result(world, ticket, Reply::Unknown));
+    }
+
+    fn store_result(&mut self, world: &mut World, ticket: Ticket, reply: Reply) {
+        self.disk.results.insert(ticket, reply);
+        if self.is_serving() {
+            self.reply(world, ticket, reply);
+        }
+    }
+
     fn store_commit(&mut self, world: &mut World, Commit { block, outcomes, own_entries, .. }: Commit) {
         let (height, block_hash, state_root) = (block.block.height, block.block_hash, block.state_root);
         world.commits.push(CommitRow { node: self.index, time_us: world.now_us, height, block_hash, state_root });
-        self.disk.blocks.lock().push(world.safety.intern_block(block));
+        self.disk.chain.lock().blocks.insert(height, world.safety.intern_block(block));
         for own in own_entries {
             let Some(ticket) = own.ticket else {
                 self.disk.orphan_heights.insert(own.entry, height);
@@ -86,10 +131,7 @@ impl Host {
             }
             let outcome = (&outcomes[own.index]).into();
             let result = slotledger_scenario::Commit { height, index: own.index as u32, outcome };
-            self.disk.results.insert(ticket, result);
-            if self.is_serving() {
-                self.reply(world, ticket, Reply::Committed(result));
-            }
+            self.store_result(world, ticket, Reply::Committed(result));
         }
     }
 }

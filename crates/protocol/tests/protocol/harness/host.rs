@@ -1,12 +1,13 @@
 //! One real node with a disk whose syncs the test controls.
 
+use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 use slotledger_crypto::NodeIndex;
-use slotledger_ledger::{CertifiedBlock, EncodedEntry};
+use slotledger_ledger::{CertifiedBlock, CommitteeChange, EncodedEntry, Ledger};
 use slotledger_protocol::ring::{MAX_PAYLOAD_BYTES, get_slot};
 use slotledger_protocol::wire::Frame;
-use slotledger_protocol::{BlockStore, Node, Options, Output, Setup, Ticket, Write, WriteId};
+use slotledger_protocol::{BlockStore, Checkpoint, Node, Options, Output, Setup, Ticket, Write, WriteId};
 
 use super::fixture::{Fixture, LINK_KEY};
 
@@ -15,13 +16,28 @@ struct SharedBlocks(Arc<Mutex<Vec<CertifiedBlock>>>);
 
 impl BlockStore for SharedBlocks {
     fn get_block(&self, height: u64) -> Option<CertifiedBlock> {
-        self.0.lock().unwrap().get(height.checked_sub(1)? as usize).cloned()
+        self.0.lock().unwrap().iter().find(|certified| certified.block.height == height).cloned()
+    }
+
+    fn get_checkpoints(&self) -> Vec<Checkpoint> {
+        Vec::new()
+    }
+
+    fn read_state_stream(&self, _: u64, _: Range<usize>) -> Option<Vec<u8>> {
+        None
+    }
+
+    fn get_committee_change(&self, _: u64) -> Option<CommitteeChange> {
+        None
     }
 }
 
 #[derive(Default)]
 pub struct Disk {
     blocks: SharedBlocks,
+    /// The last installed state.
+    base_ledger: Option<Ledger>,
+    download: Vec<u8>,
     voting_state: Option<Vec<u8>>,
     pending_entries: Vec<(Ticket, EncodedEntry)>,
 }
@@ -48,8 +64,9 @@ pub struct Host {
 }
 
 fn boot_node(fixture: &Fixture, index: NodeIndex, disk: &Disk, boot_count: u8, now_us: i64) -> Node {
-    let mut ledger = fixture.genesis_ledger.clone();
-    for certified in disk.blocks.0.lock().unwrap().iter() {
+    let mut ledger = disk.base_ledger.as_ref().unwrap_or(&fixture.genesis_ledger).clone();
+    let base_height = ledger.height();
+    for certified in disk.blocks.0.lock().unwrap().iter().filter(|certified| certified.block.height > base_height) {
         ledger.apply(ledger.execute(&certified.block).unwrap());
     }
     let setup = Setup {
@@ -60,6 +77,7 @@ fn boot_node(fixture: &Fixture, index: NodeIndex, disk: &Disk, boot_count: u8, n
         ledger,
         voting_state: disk.voting_state.clone(),
         pending_entries: disk.pending_entries.clone(),
+        download: disk.download.clone(),
         block_store: Box::new(disk.blocks.clone()),
         seed: blake3::hash(&[index as u8, boot_count]).into(),
         options: Options::default(),
@@ -84,6 +102,8 @@ impl Host {
 
     pub fn copy_disk(&self) -> Disk {
         Disk {
+            base_ledger: self.disk.base_ledger.clone(),
+            download: self.disk.download.clone(),
             blocks: SharedBlocks(Arc::new(Mutex::new(self.get_blocks()))),
             voting_state: self.disk.voting_state.clone(),
             pending_entries: self.disk.pending_entries.clone(),
@@ -133,6 +153,13 @@ impl Host {
             match write {
                 Write::VotingState(bytes) => self.disk.voting_state = Some(bytes),
                 Write::Pending(ticket, entry) => self.disk.pending_entries.push((ticket, entry)),
+                Write::Checkpoint(_) => {}
+                Write::StartDownload(bytes) => self.disk.download = bytes,
+                Write::ExtendDownload(bytes) => self.disk.download.extend(bytes),
+                Write::Install(installation) => {
+                    self.disk.pending_entries.retain(|(ticket, _)| !installation.unknown_tickets.contains(ticket));
+                    (self.disk.base_ledger, self.disk.download) = (Some(installation.state.ledger), Vec::new());
+                }
                 Write::Commit(commit) => {
                     let is_resolved = |ticket| commit.own_entries.iter().any(|own| own.ticket == Some(ticket));
                     self.disk.pending_entries.retain(|(ticket, _)| !is_resolved(*ticket));

@@ -2,6 +2,7 @@
 //! valid form of the same frames is accepted, so that no test passes merely because the node ignores the script.
 
 mod batches;
+mod checkpoints;
 mod durability;
 mod recovery;
 mod signatures;

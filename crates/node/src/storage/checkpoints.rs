@@ -1,0 +1,146 @@
+//! The checkpoint files: the state streams that the node serves. After a gap, one of them is also the base of the state.
+//!
+//! A file has the stream, a descriptor, the descriptor's 16-bit length and a CRC-32.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{ErrorKind, Write};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use parking_lot::Mutex;
+use slotledger_ledger::{Ledger, StateDownload};
+use slotledger_protocol::{CertifiedState, Checkpoint, RETAINED_CHECKPOINT_COUNT};
+
+use super::rows::{append_checksum, strip_checksum};
+use super::{Reader, StorageError, StorageFault, replace_file, run_in_directory};
+
+const FILE_PREFIX: &str = "checkpoint-";
+const FORMAT_VERSION: u8 = 1;
+
+/// The checkpoints of one data directory. Threads share it, and none holds its lock during I/O.
+pub(crate) struct Checkpoints {
+    directory: PathBuf,
+    index: Mutex<Index>,
+}
+
+struct Index {
+    by_height: BTreeMap<u64, Checkpoint>,
+    /// The end of the last gap. No block can rebuild that state, so its file is never pruned.
+    base_height: Option<u64>,
+}
+
+impl Checkpoints {
+    /// Lists the intact files whose state the database has reached, and deletes the others, except the base.
+    pub(super) fn open(directory: &Path, reader: &Reader) -> Result<Self, StorageError> {
+        let base_height = reader.get_gaps()?.last().map(|gap| gap.last_height);
+        let mut by_height = BTreeMap::new();
+        let database_height = reader.get_height()?;
+        run_in_directory(directory, || {
+            for file in fs::read_dir(directory)? {
+                let (path, name) = file.map(|file| (file.path(), file.file_name()))?;
+                let Some(suffix) = name.to_str().and_then(|name| name.strip_prefix(FILE_PREFIX)) else { continue };
+                let height = suffix.parse().ok().filter(|&height| height <= database_height);
+                let bytes = fs::read(&path)?;
+                if let Some((checkpoint, _)) = height.and_then(|height| parse_file(height, &bytes)) {
+                    by_height.insert(checkpoint.height(), checkpoint);
+                } else if height.is_none() || height != base_height {
+                    tracing::warn!(?name, "deleting an incomplete or damaged checkpoint");
+                    fs::remove_file(path)?;
+                }
+            }
+            Ok(())
+        })?;
+        Ok(Self { directory: directory.into(), index: Mutex::new(Index { by_height, base_height }) })
+    }
+
+    /// Returns the checkpoints that the node serves, by ascending height.
+    pub fn list_latest(&self) -> Vec<Checkpoint> {
+        let by_height = &self.index.lock().by_height;
+        by_height.values().skip(by_height.len().saturating_sub(RETAINED_CHECKPOINT_COUNT)).copied().collect()
+    }
+
+    /// Encodes `state` and writes it durably, which takes seconds for a large state. A state that cannot be encoded is
+    /// skipped; a downloaded one always can be.
+    pub fn write_state(&self, state: &CertifiedState) -> Result<(), StorageError> {
+        let (height, mut bytes) = (state.ledger.height(), Vec::new());
+        if let Err(error) = state.ledger.write_state_stream(&mut bytes) {
+            tracing::warn!(%error, height, "no checkpoint is written; laggards get blocks or an older checkpoint");
+            return Ok(());
+        }
+        let (reader, mut read_result) = (Reader::open(&self.directory)?, Ok(()));
+        let get_block = |height| Some(reader.get_block(height).map_err(|error| read_result = Err(error)).ok()??.block);
+        let checkpoint = Checkpoint::new(state.proof, bytes.len(), get_block);
+        read_result?;
+        let descriptor = postcard::to_stdvec(&(FORMAT_VERSION, checkpoint)).expect("a checkpoint is serializable");
+        bytes.extend(&descriptor);
+        bytes.extend((descriptor.len() as u16).to_le_bytes());
+        let bytes = append_checksum(&height.to_le_bytes(), bytes);
+        replace_file(&self.directory, &get_file_name(height), |output| output.write_all(&bytes))?;
+        tracing::info!(height, checkpoint.stream_bytes, checkpoint.break_even_height, "checkpoint written");
+        self.index.lock().by_height.insert(height, checkpoint);
+        self.prune_files()
+    }
+
+    /// Records that the gap which ends at `height` is durable.
+    pub fn set_base_height(&self, height: u64) {
+        self.index.lock().base_height = Some(height);
+    }
+
+    fn prune_files(&self) -> Result<(), StorageError> {
+        let expired_heights = {
+            let Index { by_height, base_height } = &mut *self.index.lock();
+            let older_heights = by_height.keys().copied().rev().skip(RETAINED_CHECKPOINT_COUNT);
+            let expired_heights = Vec::from_iter(older_heights.filter(|&height| Some(height) != *base_height));
+            by_height.retain(|height, _| !expired_heights.contains(height));
+            expired_heights
+        };
+        run_in_directory(&self.directory, || {
+            Ok(expired_heights.into_iter().try_for_each(|height| fs::remove_file(self.get_path(height)))?)
+        })
+    }
+
+    /// Returns the bytes in `range` of the stream at `height`, or `None` if its file has just been pruned.
+    pub fn read_stream(&self, height: u64, range: Range<usize>) -> Result<Option<Vec<u8>>, StorageError> {
+        let mut bytes = vec![0; range.len()];
+        let result =
+            File::open(self.get_path(height)).and_then(|file| file.read_exact_at(&mut bytes, range.start as u64));
+        run_in_directory(&self.directory, || match result {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            result => Ok(result.map(|()| Some(bytes))?),
+        })
+    }
+
+    /// Decodes the state at `height`, the end of the last gap. `genesis_ledger` identifies the chain.
+    pub(super) fn load_base(&self, height: u64, genesis_ledger: &Ledger) -> Result<Ledger, StorageError> {
+        let decode_state = |bytes: Vec<u8>| {
+            let (checkpoint, stream) = parse_file(height, &bytes)?;
+            let mut download = StateDownload::new(checkpoint.proof.header);
+            download.append_bytes(stream, &mut Vec::new()).ok()?;
+            download.build_ledger(genesis_ledger)
+        };
+        run_in_directory(&self.directory, || {
+            fs::read(self.get_path(height)).ok().and_then(decode_state).ok_or_else(|| {
+                let name = get_file_name(height);
+                StorageFault::Corrupt(format!("{name} is missing or damaged, and block {height} is in a history gap"))
+            })
+        })
+    }
+
+    fn get_path(&self, height: u64) -> PathBuf {
+        self.directory.join(get_file_name(height))
+    }
+}
+
+fn get_file_name(height: u64) -> String {
+    format!("{FILE_PREFIX}{height}")
+}
+
+/// Returns the descriptor and the stream, unless `bytes` are damaged or of another format version.
+fn parse_file(height: u64, bytes: &[u8]) -> Option<(Checkpoint, &[u8])> {
+    let (bytes, length) = strip_checksum(&height.to_le_bytes(), bytes)?.split_last_chunk()?;
+    let (stream, descriptor) = bytes.split_at(bytes.len().checked_sub(u16::from_le_bytes(*length).into())?);
+    let (version, checkpoint): (u8, Checkpoint) = postcard::from_bytes(descriptor).ok()?;
+    (version == FORMAT_VERSION).then_some((checkpoint, stream))
+}

@@ -1,0 +1,78 @@
+//! The checkpoints that a driver keeps for serving, and the choice between one and the blocks (rules S3 and S4).
+
+use serde::{Deserialize, Serialize};
+use slotledger_ledger::{CertifiedBlock, CommitProof, Committee, CommitteeChange, Ledger};
+
+use crate::wire::{ServedBlock, encode};
+use crate::{Options, Ticket};
+
+/// The heights between two checkpoints. The least serving credit of that many blocks must carry a whole state stream.
+pub const CHECKPOINT_INTERVAL_BLOCKS: u64 = 4096;
+/// The number of checkpoints that a driver keeps, so that a download outlasts the creation of the next.
+pub const RETAINED_CHECKPOINT_COUNT: usize = 2;
+
+impl Options {
+    /// Returns whether the state at `height` becomes a checkpoint.
+    pub fn is_checkpoint_height(&self, height: u64) -> bool {
+        height.is_multiple_of(self.checkpoint_interval_blocks.map_or(CHECKPOINT_INTERVAL_BLOCKS, u64::from))
+    }
+}
+
+/// A state with the proof of its commit.
+#[derive(Clone, Debug)]
+pub struct CertifiedState {
+    /// The state.
+    pub ledger: Ledger,
+    /// The proof of the ledger's header.
+    pub proof: CommitProof,
+}
+
+/// A downloaded state that replaces the node's own. The node has none of the blocks in between.
+#[derive(Clone, Debug)]
+pub struct Installation {
+    /// The new state.
+    pub state: CertifiedState,
+    /// The first of the skipped heights. The last is the state's own.
+    pub first_height: u64,
+    /// The changes of the committee at the skipped heights, each with its result.
+    pub committee_changes: Vec<(CommitteeChange, Committee)>,
+    /// Whether the skipped blocks have entries of this depot. If so, a retry whose `first_tried_height` is below the
+    /// state's height must be answered `unknown`.
+    pub has_own_entries: bool,
+    /// The pending entries that may be in the skipped blocks. The core has dropped them; answer `unknown` for them.
+    pub unknown_tickets: Vec<Ticket>,
+}
+
+/// Describes a state stream that the node can serve.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    /// The proof of the state's header.
+    pub proof: CommitProof,
+    /// The size of the output of [`Ledger::write_state_stream`].
+    pub stream_bytes: usize,
+    /// The lowest height from which the node has the blocks up to the checkpoint, and they are the smaller transfer.
+    pub break_even_height: u64,
+}
+
+impl Checkpoint {
+    /// Describes the stream of `stream_bytes` for `proof`. It reads blocks of about that size through `get_block`.
+    pub fn new(
+        proof: CommitProof,
+        stream_bytes: usize,
+        mut get_block: impl FnMut(u64) -> Option<CertifiedBlock>,
+    ) -> Self {
+        let (mut height, mut remaining_bytes) = (proof.header.height, stream_bytes + encode(&proof).len());
+        while height > 0
+            && let Some(block) = get_block(height)
+            && let Some(rest_bytes) = remaining_bytes.checked_sub(encode(&ServedBlock::from(block)).len())
+        {
+            (height, remaining_bytes) = (height - 1, rest_bytes);
+        }
+        Self { proof, stream_bytes, break_even_height: height }
+    }
+
+    /// Returns the height of the state.
+    pub fn height(&self) -> u64 {
+        self.proof.header.height
+    }
+}
