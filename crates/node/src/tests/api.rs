@@ -52,7 +52,11 @@ fn reads_reflect_the_stored_blocks() {
     assert_eq!(balances["balances"][0], json!({"depot": 1, "item": "rice", "stock": 99_970}));
     assert_eq!(node.send_get("/v1/households/17?allow_stale=true").json["allowances"][0]["remaining"], 20);
     let changes = node.send_get("/v1/committee/changes?allow_stale=true").json;
-    assert_eq!(changes["changes"], json!([{"height": 3, "committee": depot.ledger.committee()}]));
+    let certified = node.send_get("/v1/blocks/3?allow_stale=true").json;
+    assert_eq!(
+        changes["changes"],
+        json!([{"height": 3, "header": certified["header"], "certificate": certified["certificate"], "committee": depot.ledger.committee()}])
+    );
     let prediction =
         node.send_request("POST", "/v1/predictions?allow_stale=true", AUDITOR, &create_issue(21).to_string());
     assert_eq!(prediction.json["rejection_code"], "household_limit");

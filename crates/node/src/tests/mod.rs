@@ -1,4 +1,5 @@
 mod api;
+mod checkpoints;
 mod cluster;
 mod config;
 mod fixture;

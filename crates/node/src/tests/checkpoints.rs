@@ -1,0 +1,122 @@
+//! Checkpoint files, and the installation of one.
+
+use std::fs;
+
+use slotledger_ledger::{CommitProof, Ledger};
+use slotledger_protocol::{CertifiedState, Installation, Write};
+
+use super::fixture::{Depot, assert_error_contains, create_issue};
+use super::restore::store_pending_submission;
+use super::storage::open_storage;
+use crate::storage::{Reader, SubmissionState};
+use crate::write_queue::WriteBatch;
+
+/// Returns the state at `height` of the depot's chain.
+fn replay_state(depot: &Depot, height: usize) -> CertifiedState {
+    let mut ledger = Ledger::new(&depot.genesis);
+    let mut parent = *ledger.header();
+    for certified in &depot.blocks[..height] {
+        parent = *ledger.header();
+        ledger.apply(ledger.execute(&certified.block).unwrap());
+    }
+    let proof = CommitProof { parent, header: *ledger.header(), certificate: depot.blocks[height - 1].certificate };
+    CertifiedState { ledger, proof }
+}
+
+fn store_writes(depot: &Depot, writes: impl IntoIterator<Item = Write>) {
+    let mut batch = WriteBatch::default();
+    (1..).zip(writes).for_each(|(id, write)| batch.push_write(id, write));
+    open_storage(depot).unwrap().writer.write_batch(&batch).unwrap();
+}
+
+/// Returns a depot that skipped heights 1 to 3. Its submission 1 committed at height 1, and its chain has 6 blocks.
+fn create_depot_with_gap() -> Depot {
+    let mut depot = Depot::new();
+    let entry = depot.encode_entry(create_issue(3));
+    store_pending_submission(&depot, 1, "skipped", &entry);
+    depot.append_block(vec![(1, vec![entry])]);
+    (0..5).for_each(|_| depot.append_block(Vec::new()));
+    let state = replay_state(&depot, 3);
+    let mut storage = open_storage(&depot).unwrap();
+    storage.checkpoints.write_state(&state).unwrap();
+    let installation = Installation {
+        state,
+        first_height: 1,
+        committee_changes: Vec::new(),
+        has_own_entries: true,
+        unknown_tickets: vec![1],
+    };
+    let mut batch = WriteBatch::default();
+    batch.push_write(1, Write::StartDownload(vec![1]));
+    batch.push_write(2, Write::Install(Box::new(installation)));
+    storage.writer.write_batch(&batch).unwrap();
+    depot
+}
+
+fn list_checkpoint_files(depot: &Depot) -> Vec<String> {
+    let names =
+        fs::read_dir(&depot.config.data_dir).unwrap().map(|file| file.unwrap().file_name().into_string().unwrap());
+    let mut names = Vec::from_iter(names.filter(|name| name.starts_with("checkpoint")));
+    names.sort();
+    names
+}
+
+#[test]
+fn installed_state_survives_a_restart_and_hides_the_outcome_of_own_entries() {
+    let depot = create_depot_with_gap();
+    assert_eq!(open_storage(&depot).unwrap().ledger.block_hash(), depot.blocks[2].block_hash);
+    let reader = Reader::open(&depot.config.data_dir).unwrap();
+    assert!(matches!(reader.find_submission("skipped").unwrap().unwrap().state, SubmissionState::Unknown));
+    assert_eq!(reader.get_orphan_height(&depot.encode_entry(create_issue(9))).unwrap(), Some(3));
+    assert!(reader.get_pending_submissions().unwrap().is_empty() && reader.get_download().unwrap().is_empty());
+}
+
+#[test]
+fn crash_before_the_transaction_leaves_the_old_state_and_the_download() {
+    let mut depot = Depot::new();
+    depot.append_sample_blocks();
+    store_writes(&depot, [Write::StartDownload(vec![9])]);
+    store_writes(
+        &depot,
+        [Write::ExtendDownload(vec![8]), Write::StartDownload(vec![1]), Write::ExtendDownload(vec![2])],
+    );
+    store_writes(&depot, [Write::ExtendDownload(vec![3])]);
+    open_storage(&depot).unwrap().checkpoints.write_state(&replay_state(&depot, 3)).unwrap();
+    let storage = open_storage(&depot).unwrap();
+    assert_eq!((storage.ledger.height(), storage.checkpoints.list_latest().len()), (0, 0));
+    assert_eq!(Reader::open(&depot.config.data_dir).unwrap().get_download().unwrap(), [1, 2, 3]);
+}
+
+#[test]
+fn base_is_never_pruned_and_its_damage_is_reported() {
+    let depot = create_depot_with_gap();
+    let checkpoints = open_storage(&depot).unwrap().checkpoints;
+    (4..=6).for_each(|height| checkpoints.write_state(&replay_state(&depot, height)).unwrap());
+    assert_eq!(list_checkpoint_files(&depot), ["checkpoint-3", "checkpoint-5", "checkpoint-6"]);
+    assert_eq!(Vec::from_iter(checkpoints.list_latest().iter().map(|checkpoint| checkpoint.height())), [5, 6]);
+
+    let path = depot.config.data_dir.join("checkpoint-3");
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[50] ^= 1;
+    fs::write(&path, bytes).unwrap();
+    assert_error_contains(open_storage(&depot), "checkpoint-3 is missing or damaged");
+}
+
+#[test]
+fn restore_fills_a_gap_in_steps_and_makes_retries_exact_again() {
+    let depot = create_depot_with_gap();
+    let reader = Reader::open(&depot.config.data_dir).unwrap();
+    let first_blocks = depot.blocks[..2].iter().cloned().map(Ok::<_, String>);
+    let summary = crate::restore(&depot.config, first_blocks).unwrap();
+    assert_eq!((summary.height, summary.filled_block_count), (3, 2));
+    assert_eq!(Vec::from_iter(reader.get_gaps().unwrap().iter().map(|gap| gap.first_height)), [3]);
+
+    let summary = depot.restore_blocks().unwrap();
+    assert_eq!((summary.height, summary.filled_block_count, reader.get_gaps().unwrap()), (6, 1, Vec::new()));
+    let get_orphan_height = |quantity| reader.get_orphan_height(&depot.encode_entry(create_issue(quantity))).unwrap();
+    assert_eq!([3, 9].map(get_orphan_height), [Some(1), None]);
+    for name in ["state.snapshot", "checkpoint-3"] {
+        fs::remove_file(depot.config.data_dir.join(name)).unwrap();
+    }
+    assert_eq!(open_storage(&depot).unwrap().ledger.block_hash(), depot.ledger.block_hash());
+}
