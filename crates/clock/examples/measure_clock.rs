@@ -1,4 +1,4 @@
-//! Prints the tables of `docs/clock.md`. The argument selects one: `attacks`, `sizes`, `merge`, `day` or `cpu`.
+//! Prints the tables of `docs/clock.md`. The argument selects one: `attacks`, `sizes`, `merge`, `step`, `day` or `cpu`.
 
 #[path = "../tests/network/mod.rs"]
 mod network;
@@ -11,7 +11,7 @@ use slotledger_clock::{GridClock, SLOT_US};
 use slotledger_medium::{ChannelConfig, LossModel, NodeIndex, Topology};
 
 const SEED_COUNT: u64 = 8;
-const ATTACKS: [Attack; 11] = [
+const ATTACKS: [Attack; 18] = [
     Attack::None,
     Attack::Silent,
     Attack::Shift(400),
@@ -23,6 +23,13 @@ const ATTACKS: [Attack; 11] = [
     Attack::FalseGridPerGroup,
     Attack::EscalatingGrid,
     Attack::Replay,
+    Attack::Echo(2),
+    Attack::Echo(5),
+    Attack::Echo(101),
+    Attack::Staged { group_count: 2, batch_size: 25 },
+    Attack::Staged { group_count: 3, batch_size: 12 },
+    Attack::Lure(10),
+    Attack::Lure(50),
 ];
 
 /// Runs `measure` for each seed, and prints the median and the maximum of each column.
@@ -69,6 +76,15 @@ fn print_merge(config: ChannelConfig, side_count: NodeIndex, duration_s: i64) {
         network.channel.set_partitions(&[]);
         network.can_commit = true;
         vec![network.measure_convergence_s(200)]
+    });
+}
+
+/// Columns: time until the spread is within 200 us after a step of one local clock, without and with a cut-off of 30 s (s).
+fn print_step(config: ChannelConfig, attack: Attack, step_us: i64) {
+    print_row(format!("{:?} | {attack:?} | {step_us}", config.topology), |seed| {
+        let mut network = Network::new(150, config, attack, seed);
+        network.run_for(150 * SECOND_US);
+        [0, 30].map(|cut_off_s| network.measure_step_recovery_s(step_us, cut_off_s)).to_vec()
     });
 }
 
@@ -124,10 +140,17 @@ fn main() {
                 }
             }
         }
+        Some("step") => {
+            for (config, attack) in [(full, Attack::None), (valley, Attack::Shift(400)), (valley, Attack::FalseGrid)] {
+                for step_us in [300, -800, 2_000, -10_000, 100_000, -2_345_678] {
+                    print_step(config, attack, step_us);
+                }
+            }
+        }
         Some("day") => {
             [Attack::Shift(400), Attack::Split(300)].into_iter().for_each(|attack| print_day(valley, attack))
         }
         Some("cpu") => print_cpu_time(),
-        argument => eprintln!("the argument is {argument:?}, expected attacks, sizes, merge, day or cpu"),
+        argument => eprintln!("the argument is {argument:?}, expected attacks, sizes, merge, step, day or cpu"),
     }
 }

@@ -4,18 +4,25 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use slotledger_crypto::NodeIndex;
 
+use crate::contradiction::Contradiction;
 use crate::grid_table::{Grid, GridId, GridTable};
-use crate::selection::{Membership, Move, get_confirmation_count, is_majority, select_grid};
+use crate::selection::{Membership, Move, Reason, get_confirmation_count, is_majority, select_grid};
 use crate::tracker::Sample;
 use crate::{Beacon, SECOND_US, SLOT_US};
 
 const MIN_LISTEN_US: i64 = 1_500_000;
 const LISTEN_RANGE_US: f64 = 3e6;
 const MIN_LISTEN_RANK: f64 = 0.25;
+/// A node that has heard a grid listens longer. At high loss it would otherwise found a line with the wrong rate.
+const JOINED_LISTEN_FACTOR: i64 = 2;
 const COMMIT_TIMEOUT_US: i64 = 40 * SECOND_US;
 /// Longer than the interval between commits, so that a node on a working grid does not probe.
 const INITIAL_PROBE_TIMEOUT_US: i64 = 12 * SECOND_US;
 const MAX_PROBE_TIMEOUT_US: i64 = 16 * INITIAL_PROBE_TIMEOUT_US;
+/// Longer than the first election and commit take on a new grid.
+const NEW_GRID_MERGE_TIMEOUT_US: i64 = 22 * SECOND_US;
+/// Longer than most outages, during which liars could otherwise split a working grid.
+const COMMITTED_GRID_MERGE_TIMEOUT_US: i64 = 90 * SECOND_US;
 /// After a longer interval between polls, the node was paused and its line may be stale.
 const MAX_POLL_INTERVAL_US: i64 = 30 * SECOND_US;
 /// The node adds an own sample only for a slot that started this long ago, and whose owner's frame was therefore lost.
@@ -28,6 +35,8 @@ const MAX_FOUNDER_SUPPORT: usize = 8;
 /// Beacons are verified at most once in this time on average, in bursts of `VERIFICATION_BURST_COUNT`.
 const VERIFICATION_INTERVAL_US: i64 = 50_000;
 const VERIFICATION_BURST_COUNT: i64 = 20;
+/// A contradiction needs this many distinct senders, or f + 1 if that is fewer.
+const CONTRADICTING_SENDER_COUNT: usize = 6;
 /// The node leaves a grid at this slot, a day before the slot numbers end.
 const LAST_SLOT: i64 = u32::MAX as i64 - 864_000;
 
@@ -41,16 +50,20 @@ struct OwnGrid {
     last_commit_us: Option<i64>,
     /// The time of the last commit, or else of joining.
     progress_us: i64,
-    /// When fewer than f + 1 nodes were last seen on other grids.
-    split_start_us: i64,
-    split_timeout_us: i64,
     next_own_sample_us: i64,
+    contradiction: Option<Contradiction>,
+}
+
+impl OwnGrid {
+    fn get_merge_timeout_us(&self) -> i64 {
+        if self.last_commit_us.is_some() { COMMITTED_GRID_MERGE_TIMEOUT_US } else { NEW_GRID_MERGE_TIMEOUT_US }
+    }
 }
 
 /// One node's estimate of grid time. Deterministic, without I/O. All `_us` arguments are local time unless named grid time.
 ///
-/// Each sample moves the estimate by a few microseconds, in either direction. It jumps only when
-/// [`generation`](Self::generation) changes.
+/// Each sample moves the estimate by a few microseconds, in either direction. It jumps by more than the gate of
+/// rule T1 only when [`generation`](Self::generation) changes.
 #[derive(Clone, Debug)]
 pub struct GridClock {
     own_index: NodeIndex,
@@ -179,9 +192,11 @@ impl GridClock {
         }
         let own_id = self.own_grid.map(|own| own.id);
         let is_on_own_grid = self.get_grid().is_some_and(|grid| grid.tracker.matches_sample(&sample));
+        let contradiction = self.update_contradiction(&sample);
         // T7
         let is_beacon = is_established.is_some();
         let ignores_foreign_beacons = self.is_established(now_us)
+            && !contradiction.is_some_and(|run| run.is_suspicious())
             && self.get_grid().is_some_and(|grid| is_majority(grid.support, self.table.node_count()));
         if !is_on_own_grid && is_beacon && ignores_foreign_beacons {
             return;
@@ -192,10 +207,43 @@ impl GridClock {
         }
         let grid_id = grid_id.unwrap_or_else(|| self.table.create_grid(sample));
         self.table.add_claim(grid_id, sample, is_established);
+        if let Some(run) = contradiction.filter(Contradiction::is_conclusive) {
+            self.discard_contradicted_line(run.start_us);
+        }
         if !is_on_own_grid {
             self.update_membership(now_us);
         } else if !self.is_synchronized() {
             self.update_synchronization(now_us);
+        }
+    }
+
+    /// Extends the run of frames that disagree with the own line by `sample`, or ends it. `sample` may be unverified:
+    /// a forged one that agrees only delays rule T10, and one that disagrees is not counted as a sender.
+    fn update_contradiction(&mut self, sample: &Sample) -> Option<Contradiction> {
+        let own = self.own_grid.as_mut().filter(|own| own.last_commit_us.is_some())?;
+        let tracker = &self.table.grids[&own.id].tracker;
+        if tracker.agrees_with_sample(sample) {
+            own.contradiction = None;
+        } else {
+            let start_run = || Contradiction::new(sample.local_us, tracker.get_sample_interval_us());
+            own.contradiction.get_or_insert_with(start_run).add_frame(sample.local_us);
+        }
+        own.contradiction
+    }
+
+    /// Forgets what the node learned before `start_us`, if enough senders were heard since then (T10).
+    fn discard_contradicted_line(&mut self, start_us: i64) {
+        let grid_ids = self.table.list_claimed_grids(start_us);
+        let required_count = CONTRADICTING_SENDER_COUNT.min(get_confirmation_count(self.table.node_count()));
+        let Some(own) = self.own_grid.as_mut().filter(|_| grid_ids.len() >= required_count) else { return };
+        own.contradiction = None;
+        if 2 * grid_ids.iter().filter(|grid_id| **grid_id == own.id).count() >= grid_ids.len() {
+            // The error is within the gate, so the node keeps its grid and only corrects the line.
+            self.table.get_grid_mut(own.id).tracker.remove_samples_before(start_us);
+        } else {
+            own.last_commit_us = None;
+            self.table.remove_claims_before(start_us);
+            self.table.clear_spent_marks();
         }
     }
 
@@ -210,39 +258,36 @@ impl GridClock {
 
     fn update_membership(&mut self, now_us: i64) {
         self.table.remove_unsupported_grids(self.own_grid.map(|own| own.id));
-        if let Some(own) = &mut self.own_grid
-            && self.table.count_foreign_supporters(own.id) < get_confirmation_count(self.table.node_count())
-        {
-            own.split_start_us = now_us;
-        }
         let membership = self.own_grid.map(|own| Membership {
             grid_id: own.id,
             is_synchronized: own.is_synchronized,
             is_established: self.is_established(now_us),
             is_probe_due: now_us - own.progress_us >= self.probe_timeout_us,
-            is_split_overdue: now_us - own.progress_us.max(own.split_start_us) >= own.split_timeout_us,
+            is_merge_due: now_us - own.progress_us >= own.get_merge_timeout_us(),
         });
-        let Some(Move { grid_id, is_abandoning }) = select_grid(&self.table, now_us, membership) else { return };
-        if let Some(own) = self.own_grid.filter(|_| is_abandoning) {
-            self.table.get_grid_mut(own.id).abandoned_until_us = self.table.spend_supporters(now_us, own.id);
+        let Some(Move { grid_id, reason }) = select_grid(&self.table, now_us, membership) else { return };
+        if let Some(own) = self.own_grid.filter(|_| reason == Reason::Probe) {
+            self.table.spend_supporters(now_us, own.id);
             self.probe_timeout_us = (2 * self.probe_timeout_us).min(MAX_PROBE_TIMEOUT_US);
         }
         self.table.spend_supporters(now_us, grid_id);
+        if reason != Reason::Rank {
+            // Other nodes time out too, so the claims are stale, and would outrank the new grid at once.
+            self.table.remove_foreign_claims(grid_id);
+        }
         self.join_grid(now_us, grid_id);
         self.update_synchronization(now_us);
     }
 
     fn join_grid(&mut self, now_us: i64, id: GridId) {
-        let split_timeout_us = COMMIT_TIMEOUT_US + self.rng.random_range(0..=self.table.get_rotation_us());
         self.own_grid = Some(OwnGrid {
             id,
             is_synchronized: false,
             founded_us: None,
             last_commit_us: None,
             progress_us: now_us,
-            split_start_us: now_us,
-            split_timeout_us,
             next_own_sample_us: now_us,
+            contradiction: None,
         });
         self.generation += 1;
         self.last_beacon_slot = None;
@@ -257,7 +302,7 @@ impl GridClock {
 
     fn lose_synchronization(&mut self, now_us: i64) {
         if let Some(own) = self.own_grid {
-            self.table.get_grid_mut(own.id).tracker.clear_samples();
+            self.table.get_grid_mut(own.id).tracker.remove_samples_before(now_us);
         }
         self.update_synchronization(now_us);
     }
@@ -267,7 +312,8 @@ impl GridClock {
         let max_rank = self.table.node_count() as f64;
         self.listen_rank = self.rng.random_range(MIN_LISTEN_RANK..max_rank);
         let fraction = (self.listen_rank / MIN_LISTEN_RANK).ln() / (max_rank / MIN_LISTEN_RANK).ln();
-        self.listen_until_us = now_us + MIN_LISTEN_US + (fraction * LISTEN_RANGE_US) as i64;
+        let factor = if self.own_grid.is_some() { JOINED_LISTEN_FACTOR } else { 1 };
+        self.listen_until_us = now_us + factor * (MIN_LISTEN_US + (fraction * LISTEN_RANGE_US) as i64);
     }
 
     /// Declares the own line, or else the own clock, to be the grid (T5).

@@ -16,8 +16,6 @@ pub struct Grid {
     pub tracker: Tracker,
     /// The number of other nodes that were last heard on this grid.
     pub support: usize,
-    /// Until then only unspent senders count for the grid, because this node left it for lack of commits.
-    pub abandoned_until_us: i64,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -39,9 +37,9 @@ const UNHEARD_PEER: Peer = Peer { claim: None, spent_until_us: i64::MIN };
 /// The part of a grid's support that is not spent.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Attraction {
-    pub sender_count: usize,
-    /// How many of these senders report that the grid is established.
+    /// The senders that report that the grid is established.
     pub established_count: usize,
+    pub unestablished_count: usize,
 }
 
 /// Each sender supports one grid, so there are at most `node_count` grids.
@@ -75,10 +73,7 @@ impl GridTable {
 
     pub fn create_grid(&mut self, sample: Sample) -> GridId {
         self.next_grid_id += 1;
-        self.grids.insert(
-            self.next_grid_id,
-            Grid { tracker: Tracker::new(sample), support: 0, abandoned_until_us: i64::MIN },
-        );
+        self.grids.insert(self.next_grid_id, Grid { tracker: Tracker::new(sample), support: 0 });
         self.next_grid_id
     }
 
@@ -102,8 +97,12 @@ impl GridTable {
 
     pub fn remove_expired_claims(&mut self, now_us: i64) {
         let lifetime_us = (CLAIM_LIFETIME_ROTATIONS * self.get_rotation_us()).max(MIN_CLAIM_LIFETIME_US);
+        self.remove_claims_before(now_us - lifetime_us);
+    }
+
+    pub fn remove_claims_before(&mut self, start_us: i64) {
         for sender in 0..self.node_count() {
-            if self.peers[sender].claim.is_some_and(|claim| now_us - claim.local_us > lifetime_us) {
+            if self.peers[sender].claim.is_some_and(|claim| claim.local_us < start_us) {
                 self.remove_claim(sender);
             }
         }
@@ -113,13 +112,24 @@ impl GridTable {
         self.grids.retain(|grid_id, grid| grid.support > 0 || Some(*grid_id) == own_grid_id);
     }
 
-    /// Marks the grid's present supporters as spent, and returns until when.
-    pub fn spend_supporters(&mut self, now_us: i64, grid_id: GridId) -> i64 {
+    /// Marks the grid's present supporters as spent.
+    pub fn spend_supporters(&mut self, now_us: i64, grid_id: GridId) {
         let spent_until_us = now_us + SPENT_ROTATIONS * self.get_rotation_us();
         for peer in self.peers.iter_mut().filter(|peer| peer.claim.is_some_and(|claim| claim.grid_id == grid_id)) {
             peer.spent_until_us = spent_until_us;
         }
-        spent_until_us
+    }
+
+    pub fn remove_foreign_claims(&mut self, own_grid_id: GridId) {
+        for sender in 0..self.node_count() {
+            if self.peers[sender].claim.is_some_and(|claim| claim.grid_id != own_grid_id) {
+                self.remove_claim(sender);
+            }
+        }
+    }
+
+    pub fn clear_spent_marks(&mut self) {
+        self.peers.iter_mut().for_each(|peer| peer.spent_until_us = i64::MIN);
     }
 
     /// Returns the attraction of each grid that has any, except `own_grid_id`.
@@ -128,14 +138,16 @@ impl GridTable {
         let claims = self.peers.iter().filter(|peer| peer.spent_until_us <= now_us).filter_map(|peer| peer.claim);
         for claim in claims.filter(|claim| Some(claim.grid_id) != own_grid_id) {
             let attraction = attractions.entry(claim.grid_id).or_default();
-            attraction.sender_count += 1;
+            attraction.unestablished_count += usize::from(!claim.is_established);
             attraction.established_count += usize::from(claim.is_established);
         }
         attractions
     }
 
-    pub fn count_foreign_supporters(&self, own_grid_id: GridId) -> usize {
-        self.grids.iter().filter(|(grid_id, _)| **grid_id != own_grid_id).map(|(_, grid)| grid.support).sum()
+    /// Returns the grid of each sender that was heard at or after `start_us`.
+    pub fn list_claimed_grids(&self, start_us: i64) -> Vec<GridId> {
+        let claims = self.peers.iter().filter_map(|peer| peer.claim);
+        claims.filter(|claim| claim.local_us >= start_us).map(|claim| claim.grid_id).collect()
     }
 
     pub fn count_unestablished_supporters(&self, grid_id: GridId) -> usize {

@@ -1,8 +1,9 @@
 //! Keeps a node on the shared slot grid, from the timestamps of the frames that it receives.
 //!
 //! *Local time* is the node's radio clock, and *grid time* is the time that the nodes agree on. A *grid* is one such
-//! time base; several can exist after a cold start or a partition. `docs/clock.md` numbers the rules (T1 to T9).
+//! time base; several can exist after a cold start or a partition. `docs/clock.md` numbers the rules (T1 to T10).
 
+mod contradiction;
 mod grid_clock;
 mod grid_table;
 mod line_fit;

@@ -24,6 +24,8 @@ const MIN_ACCURATE_SAMPLE_COUNT: usize = 5;
 const SUFFICIENT_INLIER_COUNT: usize = 16;
 const MIN_ACCURATE_SPAN_US: i64 = 600_000;
 const MAX_ACCURATE_RESIDUAL_US: f64 = 80.0;
+/// More than jitter, propagation delay and the honest nodes' spread explain for most samples.
+const MAX_AGREEING_RESIDUAL_US: f64 = 150.0;
 
 /// `sender` started `slot` at `local_us` on this node's clock.
 #[derive(Clone, Copy, Debug)]
@@ -82,6 +84,16 @@ impl Tracker {
         self.get_residual_us(sample).abs() <= gate_us.min(MAX_GATE_US)
     }
 
+    /// Returns whether `sample` shows that the line is still accurate.
+    pub fn agrees_with_sample(&self, sample: &Sample) -> bool {
+        (self.get_residual_us(sample) - self.rate * RATE_LEAK_US).abs() <= MAX_AGREEING_RESIDUAL_US
+    }
+
+    /// Returns the mean time between samples, which is at least a slot.
+    pub fn get_sample_interval_us(&self) -> f64 {
+        (self.get_span_us() / self.samples.len().max(1) as i64).max(SLOT_US) as f64
+    }
+
     /// Returns whether `slot` is after every sample's. One sample per slot bounds the liars' share by their slots.
     pub fn is_new_slot(&self, slot: u32) -> bool {
         self.samples.back().is_none_or(|last| last.slot < slot)
@@ -107,9 +119,12 @@ impl Tracker {
         }
     }
 
-    /// Forgets the samples, and keeps the line.
-    pub fn clear_samples(&mut self) {
-        self.samples.clear();
+    /// Forgets the samples before `start_us`, and fits the line to the others if there are any.
+    pub fn remove_samples_before(&mut self, start_us: i64) {
+        self.samples.retain(|sample| sample.local_us >= start_us);
+        if let Some(last) = self.samples.back() {
+            self.fit_line(last.local_us);
+        }
     }
 
     /// Returns whether enough samples confirm the line for a node to transmit by it.

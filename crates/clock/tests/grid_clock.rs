@@ -2,6 +2,8 @@
 
 use std::cell::Cell;
 
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use slotledger_clock::{Beacon, GridClock, SLOT_US};
 
 const NODE_COUNT: usize = 10;
@@ -85,4 +87,31 @@ fn beacon_with_an_invalid_sender_or_a_slot_near_the_end_is_not_followed() {
     clock.grow_node_count(11);
     clock.handle_beacon(Beacon { sender: 10, slot: 1, is_established: true }, 0, || true);
     assert_eq!(clock.to_grid_us(0), Some(SLOT_US));
+}
+
+/// Abuses T10: the liars send five beacons per slot, also just before and after each outage of the receiver.
+#[test]
+fn beacon_flood_around_outages_does_not_move_an_established_node() {
+    const HONEST_COUNT: u16 = 101;
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    let mut clock = GridClock::new(0, 0, 150, 1);
+    clock.handle_beacon(Beacon { sender: 1, slot: FIRST_SLOT, is_established: true }, 0, || true);
+    for index in 1..36_000 {
+        let start_us = get_start_us(index);
+        clock.poll(start_us);
+        if index % 600 >= 400 {
+            continue;
+        }
+        let owner = (index % 150) as u16;
+        if owner < HONEST_COUNT && rng.random_bool(0.7) {
+            clock.handle_sample(owner, FIRST_SLOT + index, start_us);
+            clock.handle_commit(start_us);
+        }
+        for position in (1..=5).filter(|_| index > 300) {
+            let sender = HONEST_COUNT + ((5 * index + position) % 49) as u16;
+            let beacon = Beacon { sender, slot: position * 864_000 + index, is_established: true };
+            clock.handle_beacon(beacon, start_us + i64::from(position) * 16_000, || true);
+        }
+    }
+    assert_eq!((clock.is_synchronized(), clock.generation()), (true, 1));
 }

@@ -28,7 +28,7 @@ fn cold_start_converges_at_every_size() {
     for node_count in [4, 7, 16, 150, 300] {
         for seed in 1..=3 {
             let mut network = Network::new(node_count, ChannelConfig::default(), Attack::None, seed);
-            assert_at_most(network.measure_convergence_s(30), 10.0, (node_count, seed));
+            assert_at_most(network.measure_convergence_s(30), 12.0, (node_count, seed));
         }
     }
 }
@@ -40,9 +40,25 @@ fn honest_nodes_agree_under_every_attack() {
     for attack in shifts.into_iter().chain(false_beacons).chain([Attack::Silent]) {
         for node_count in [4, 150] {
             let mut network = Network::new(node_count, get_valley(), attack, 1);
-            let limit_s = if attack == Attack::FalseGridPerGroup { 280.0 } else { 60.0 };
-            assert_at_most(network.measure_convergence_s(300), limit_s, (node_count, attack));
+            assert_at_most(network.measure_convergence_s(300), 40.0, (node_count, attack));
             assert_at_most(network.measure_tracking(300).0, MAX_SPREAD_US, (node_count, attack));
+        }
+    }
+}
+
+#[test]
+fn cold_start_converges_although_liars_split_the_nodes() {
+    let cases = [
+        (Attack::FalseGridPerGroup, 45.0),
+        (Attack::Echo(2), 40.0),
+        (Attack::Echo(5), 40.0),
+        (Attack::Lure(50), 40.0),
+        (Attack::Staged { group_count: 2, batch_size: 25 }, 60.0),
+    ];
+    for (attack, limit_s) in cases {
+        for seed in 1..=3 {
+            let mut network = Network::new(150, ChannelConfig::default(), attack, seed);
+            assert_at_most(network.measure_convergence_s(120), limit_s, (attack, seed));
         }
     }
 }
@@ -91,4 +107,14 @@ fn grids_merge_after_a_partition_of_an_hour() {
     assert!(network.get_spread_us() > 1_000, "the grids did not diverge");
     network.channel.set_partitions(&[]);
     assert_at_most(network.measure_convergence_s(120), 60.0, "merge");
+}
+
+#[test]
+fn established_node_rejoins_after_a_step_of_its_local_clock() {
+    let mut network = create_established_network(150, ChannelConfig::default(), Attack::None);
+    for cut_off_s in [0, 30] {
+        for step_us in [300, -500, 800, -2_000, 10_000, -100_000, 2_345_678] {
+            assert_at_most(network.measure_step_recovery_s(step_us, cut_off_s), 14.0, (cut_off_s, step_us));
+        }
+    }
 }

@@ -2,6 +2,8 @@
 
 mod liar;
 
+use std::ops::RangeInclusive;
+
 pub use liar::Attack;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
@@ -12,11 +14,14 @@ use slotledger_medium::{Channel, ChannelConfig, Delivery, NodeIndex, Variant};
 pub const SECOND_US: i64 = 1_000_000;
 const POLL_PHASE_COUNT: usize = 4;
 const LEAD_US: i64 = 20_000;
+const MIN_LEAD_US: i64 = 15_500;
 /// 15 ms of airtime.
 const FRAME_BYTES: usize = 83;
 /// A commit needs a quorum of honest nodes this close to each other for `COMMIT_INTERVAL_US`.
 const COMMIT_SPREAD_US: i64 = 400;
 const COMMIT_INTERVAL_US: i64 = 9 * SECOND_US;
+/// The offsets from the slot's start at which the protocol takes an owner frame as a sample.
+const SAMPLE_WINDOW_US: RangeInclusive<i64> = -1_200..=2_400;
 
 /// An owner frame or an extra beacon.
 #[derive(Clone, Copy)]
@@ -46,6 +51,8 @@ struct Node {
     /// The generation and slot of the last owner frame.
     last_turn: (u64, u32),
     is_paused: bool,
+    /// The sum of the steps of the node's local clock, which the medium's clock model does not have.
+    step_us: i64,
 }
 
 /// The nodes from `honest_count` on are liars, and never vote.
@@ -96,6 +103,15 @@ impl Network {
         self.nodes[usize::from(index)].is_paused = is_paused;
     }
 
+    /// Steps node 0's local clock and cuts it off for `cut_off_s`. Returns the seconds until the spread is within 200 us.
+    pub fn measure_step_recovery_s(&mut self, step_us: i64, cut_off_s: i64) -> f64 {
+        self.nodes[0].step_us += step_us;
+        self.channel.set_partitions(&[vec![0]]);
+        self.run_for(cut_off_s * SECOND_US);
+        self.channel.set_partitions(&[]);
+        self.measure_settling_s(60, 200)
+    }
+
     /// Returns the difference between the latest and the earliest honest grid time; `i64::MAX` if a node is unsynchronized.
     pub fn get_spread_us(&self) -> i64 {
         let times_us = self.list_grid_times_us();
@@ -116,10 +132,15 @@ impl Network {
 
     /// Runs for `duration_s`, and returns the time after which the spread stayed within the 400 us guard, in seconds.
     pub fn measure_convergence_s(&mut self, duration_s: i64) -> f64 {
+        self.measure_settling_s(duration_s, COMMIT_SPREAD_US)
+    }
+
+    /// Runs for `duration_s`, and returns the time after which the spread stayed within `max_spread_us`, in seconds.
+    fn measure_settling_s(&mut self, duration_s: i64, max_spread_us: i64) -> f64 {
         let mut last_step = 0;
         for step in 1..=duration_s * 10 {
             self.run_for(SLOT_US);
-            if self.get_spread_us() > COMMIT_SPREAD_US {
+            if self.get_spread_us() > max_spread_us {
                 last_step = step;
             }
         }
@@ -136,6 +157,9 @@ impl Network {
             let phase = (self.now_us / step_us) as usize % POLL_PHASE_COUNT;
             for index in (phase..self.nodes.len()).step_by(POLL_PHASE_COUNT) {
                 self.poll_node(index as NodeIndex);
+            }
+            if phase == 1 {
+                self.transmit_coalition_beacon();
             }
             if self.now_us % SECOND_US == 0 {
                 self.update_commits();
@@ -154,7 +178,7 @@ impl Network {
     }
 
     fn get_local_us(&self, index: NodeIndex) -> i64 {
-        self.channel.to_local_us(index, self.now_us)
+        self.channel.to_local_us(index, self.now_us) + self.nodes[usize::from(index)].step_us
     }
 
     fn update_commits(&mut self) {
@@ -168,9 +192,9 @@ impl Network {
                 for index in 0..self.nodes.len() {
                     let local_us = self.get_local_us(index as NodeIndex);
                     let Node { clock, is_paused, .. } = &mut self.nodes[index];
-                    // A node decrypts frames, and so sees commits, while it is within half a slot of the grid.
-                    let error_us = clock.to_grid_us(local_us).map(|grid_us| (grid_us - voters[0].0).abs());
-                    if !*is_paused && error_us.is_some_and(|error_us| error_us < SLOT_US / 2) {
+                    // A node decrypts frames, and so sees commits, only while they arrive near their windows.
+                    let error_us = clock.to_grid_us(local_us).map(|grid_us| grid_us - voters[0].0);
+                    if !*is_paused && error_us.is_some_and(|error_us| SAMPLE_WINDOW_US.contains(&error_us)) {
                         clock.handle_commit(local_us);
                     }
                 }
@@ -182,18 +206,20 @@ impl Network {
     fn handle_delivery(&mut self, delivery: &Delivery) {
         for reception in &delivery.receptions {
             let Frame { beacon, is_beacon } = Frame::decode(delivery.get_payload(reception));
-            let Node { clock, is_paused: false, .. } = &mut self.nodes[usize::from(reception.receiver)] else {
+            let Node { clock, is_paused: false, step_us, .. } = &mut self.nodes[usize::from(reception.receiver)] else {
                 continue;
             };
             let is_liar = |index| usize::from(index) >= self.honest_count;
-            let nearest_slot =
-                clock.to_grid_us(reception.timestamp_us).map(|time_us| (time_us + SLOT_US / 2) / SLOT_US);
+            let timestamp_us = reception.timestamp_us + *step_us;
+            // Liars get the widest window that the slot number allows.
+            let window_us = if is_liar(delivery.record.sender) { -SLOT_US / 2..=SLOT_US / 2 } else { SAMPLE_WINDOW_US };
+            let offset_us = clock.to_grid_us(timestamp_us).map(|grid_us| grid_us - i64::from(beacon.slot) * SLOT_US);
             if is_liar(reception.receiver) && is_liar(delivery.record.sender) {
                 // Liars follow the honest nodes' grid.
             } else if is_beacon {
-                clock.handle_beacon(beacon, reception.timestamp_us, || true);
-            } else if nearest_slot == Some(beacon.slot.into()) {
-                clock.handle_sample(beacon.sender, beacon.slot, reception.timestamp_us);
+                clock.handle_beacon(beacon, timestamp_us, || true);
+            } else if offset_us.is_some_and(|offset_us| window_us.contains(&offset_us)) {
+                clock.handle_sample(beacon.sender, beacon.slot, timestamp_us);
             }
         }
     }
@@ -216,8 +242,10 @@ impl Network {
         let is_established = node.clock.is_established(local_us);
         let is_beacon = !is_established || self.rng.random_ratio(1, 5);
         let frame = Frame { beacon: Beacon { sender: index, slot, is_established }, is_beacon };
-        let start_us = node.clock.to_local_us(i64::from(slot) * SLOT_US).unwrap();
-        if usize::from(index) >= self.honest_count {
+        let start_us = node.clock.to_local_us(i64::from(slot) * SLOT_US).unwrap() - node.step_us;
+        if start_us - self.channel.to_local_us(index, self.now_us) < MIN_LEAD_US {
+            // The line moved after the slot was chosen, and the radio would drop the frame.
+        } else if usize::from(index) >= self.honest_count {
             self.transmit_lie(frame, start_us);
         } else {
             if is_beacon && self.attack == Attack::Replay {
@@ -230,5 +258,5 @@ impl Network {
 
 fn create_node(channel: &Channel, now_us: i64, index: NodeIndex, seed: u64) -> Node {
     let clock = GridClock::new(channel.to_local_us(index, now_us), index, channel.node_count(), seed);
-    Node { clock, last_turn: (0, 0), is_paused: false }
+    Node { clock, last_turn: (0, 0), is_paused: false, step_us: 0 }
 }
