@@ -4,15 +4,19 @@ use std::collections::VecDeque;
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
+use slotledger_crypto::NodeIndex;
 use slotledger_medium::Variant;
-use slotledger_protocol::Node;
 use slotledger_protocol::ring::{SLOT_US, get_owner_payload_bytes, get_slot};
 use slotledger_protocol::wire::{Frame, Step};
+use slotledger_protocol::{EARLY_DECISION_US, Node};
 use slotledger_scenario::FaultKind;
 
 use crate::Identity;
 use crate::context::{Context, Resources, Turn};
 use crate::strategies::{Strategy, create_strategy};
+
+/// Covers the rounding between the grid and the node's clock.
+const TIMER_MARGIN_US: i64 = 100;
 
 /// A transmission of a hostile node.
 #[derive(Clone, Debug)]
@@ -58,7 +62,8 @@ impl Adversary {
 
     /// Returns the time at which [`Adversary::handle_timer`] is next due.
     pub fn next_timer_us(&self, node: &Node) -> i64 {
-        let timer_us = self.resources.own_plan_end_us.unwrap_or_else(|| node.next_timer_us());
+        let timer_us =
+            self.resources.own_plan_end_us.unwrap_or_else(|| get_core_timer_us(node, self.resources.identity.index));
         timer_us.min(self.strategy.next_timer_us().unwrap_or(i64::MAX))
     }
 
@@ -70,7 +75,8 @@ impl Adversary {
         if context.resources.own_plan_end_us.is_none() && is_directive_due(context, is_own_plan_over) {
             self.strategy.lead_step(context);
         }
-        if self.resources.own_plan_end_us.is_none() && now_us >= node.next_timer_us() {
+        if self.resources.own_plan_end_us.is_none() && now_us >= get_core_timer_us(node, self.resources.identity.index)
+        {
             node.handle_timer(now_us);
             self.report_new_plan(node, now_us);
         }
@@ -105,6 +111,17 @@ impl Adversary {
             self.strategy.handle_plan(&mut Context::new(node, now_us, &mut self.resources), plan);
         }
     }
+}
+
+/// Returns the core's next timer. As leader it is kept from deciding before its plan ends, when the strategy has its turn.
+fn get_core_timer_us(node: &Node, index: NodeIndex) -> i64 {
+    let timer_us = node.next_timer_us();
+    let own_plan =
+        node.plan().filter(|plan| plan.signed.directive.leader == index && matches!(plan.step(), Step::Vote { .. }));
+    let end_us = own_plan.and_then(|plan| node.clock().to_local_us(plan.end_us + TIMER_MARGIN_US));
+    end_us
+        .filter(|end_us| timer_us >= end_us - EARLY_DECISION_US - 2 * TIMER_MARGIN_US)
+        .map_or(timer_us, |end_us| end_us.max(timer_us))
 }
 
 /// Returns whether the node is the elected leader and its last plan, the core's or the strategy's, has just ended.

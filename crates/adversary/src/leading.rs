@@ -49,7 +49,7 @@ impl PlanVersion {
         receivers: NodeSet,
     ) -> Option<Self> {
         let object = encode(body);
-        let shape = Transfer::sized_for(object.len());
+        let shape = Transfer::sized_for(object.len(), context.node.ledger().committee().node_count());
         let transfer = Transfer { has_sources: true, origin_count: shape.symbol_count * 2 / 3 + COPY_COUNT, ..shape };
         Some(Self { object, ..Self::new(context, Step::Vote { proposal, transfer, poll }, receivers)? })
     }
@@ -81,7 +81,11 @@ pub fn issue_plan(context: &mut Context, versions: &[PlanVersion]) -> Option<()>
     let start_us = start_tick * BYTE_US;
     let sign_version = |PlanVersion { directive, .. }: &PlanVersion| {
         let signature = context.sign(&get_directive_message(&context.node.ledger().chain_id(), directive, start_us));
-        Plan::new(SignedDirective { start_tick: start_tick as u16, directive: directive.clone(), signature }, start_us)
+        Plan::new(
+            &context.node.ledger().chain_id(),
+            SignedDirective { start_tick: start_tick as u16, directive: directive.clone(), signature },
+            start_us,
+        )
     };
     let plans: Vec<_> = versions.iter().map(sign_version).collect::<Option<_>>()?;
     let index = context.index;

@@ -50,6 +50,10 @@ impl Appeals {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn get(&self, depot: NodeIndex) -> Option<&SignedBatch> {
         self.0.get(&depot).map(|held| &held.signed)
     }

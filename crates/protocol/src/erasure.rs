@@ -8,19 +8,21 @@
 use reed_solomon_erasure::galois_8::{div, mul, mul_slice_xor};
 use slotledger_crypto::{NodeIndex, NodeSet, Signature};
 
-use crate::wire::{Symbol, Transfer};
+use crate::ring::get_lent_payload_bytes;
+use crate::wire::{FRAME_OVERHEAD_BYTES, Symbol, Transfer};
 
 /// The most source symbols of one object.
 pub const MAX_SYMBOL_COUNT: usize = 48;
-/// Symbol sizes with which four and two frames fill the lent part of a slot. Many small frames make the number that a
-/// node loses more predictable; large ones waste less on headers. The rest of the slot holds one signature.
-const SMALL_SYMBOL_BYTES: usize = 123 - Signature::BYTES / 4;
-const LARGE_SYMBOL_BYTES: usize = 240;
-const MAX_SMALL_SYMBOL_COUNT: usize = 14;
+/// The symbols that fill the lent part of a slot. Many small frames make the number that a node loses more predictable;
+/// large ones waste less on headers.
+const SMALL_SYMBOLS_PER_SLOT: usize = 4;
+const LARGE_SYMBOLS_PER_SLOT: usize = 2;
+const MAX_SYMBOL_BYTES: usize = 240;
+const MAX_SMALL_SYMBOL_COUNT: usize = 16;
 /// An object starts with its checksum and its length.
 const OBJECT_HEADER_BYTES: usize = 10;
 /// The largest object.
-pub const MAX_OBJECT_BYTES: usize = MAX_SYMBOL_COUNT * LARGE_SYMBOL_BYTES - OBJECT_HEADER_BYTES;
+pub const MAX_OBJECT_BYTES: usize = MAX_SYMBOL_COUNT * MAX_SYMBOL_BYTES - OBJECT_HEADER_BYTES;
 /// The most decoding attempts for one object, which bounds the CPU time that wrong symbols can cost.
 const MAX_DECODE_ATTEMPTS: usize = 400;
 /// The most senders among which an assembler searches for those whose symbols are wrong.
@@ -32,12 +34,18 @@ pub fn compute_checksum(object: &[u8]) -> [u8; 8] {
 }
 
 impl Transfer {
-    /// Returns a transfer without windows whose symbols hold an object of `object_bytes`, up to [`MAX_OBJECT_BYTES`].
-    pub fn sized_for(object_bytes: usize) -> Self {
+    /// Returns a transfer without windows whose symbols hold an object of `object_bytes`, up to [`MAX_OBJECT_BYTES`],
+    /// and fit the slots of a ring of `node_count`.
+    pub fn sized_for(object_bytes: usize, node_count: usize) -> Self {
         let total_bytes = OBJECT_HEADER_BYTES + object_bytes.min(MAX_OBJECT_BYTES);
-        let symbol_count = match total_bytes.div_ceil(SMALL_SYMBOL_BYTES) {
+        let count_symbols = |frames_per_slot, max_count: usize| {
+            let overhead_bytes = FRAME_OVERHEAD_BYTES + max_count.div_ceil(8);
+            total_bytes
+                .div_ceil((get_lent_payload_bytes(node_count, frames_per_slot) - overhead_bytes).min(MAX_SYMBOL_BYTES))
+        };
+        let symbol_count = match count_symbols(SMALL_SYMBOLS_PER_SLOT, MAX_SMALL_SYMBOL_COUNT) {
             count if count <= MAX_SMALL_SYMBOL_COUNT => count,
-            _ => total_bytes.div_ceil(LARGE_SYMBOL_BYTES),
+            _ => count_symbols(LARGE_SYMBOLS_PER_SLOT, MAX_SYMBOL_COUNT).min(MAX_SYMBOL_COUNT),
         };
         Self {
             symbol_count: symbol_count as u8,

@@ -24,4 +24,4 @@ pub mod wire;
 
 pub use api::*;
 pub use checkpoint::*;
-pub use node::{Node, SetupError, encode_idle_voting_state};
+pub use node::{EARLY_DECISION_US, Node, SetupError, encode_idle_voting_state};

@@ -3,11 +3,11 @@
 //! Every node that holds the directive computes the same windows. A node without it stays silent, so a lost directive
 //! wastes airtime but causes no collision.
 
-use slotledger_crypto::{MAX_NODE_COUNT, NodeIndex, NodeSet, Signature};
+use slotledger_crypto::{Digest, MAX_NODE_COUNT, NodeIndex, NodeSet, Signature};
 
 use crate::ring::{
-    GUARD_US, LEAD_US, MAX_PAYLOAD_BYTES, SLOT_US, WINDOW_TOLERANCE_US, get_airtime_us, get_owner_payload_bytes,
-    get_owner_window_us,
+    GUARD_US, LEAD_US, MAX_PAYLOAD_BYTES, Ring, SLOT_US, WINDOW_TOLERANCE_US, get_airtime_us, get_owner_payload_bytes,
+    get_owner_window_us, get_slot,
 };
 use crate::wire::{
     CHUNK_OVERHEAD_BYTES, Chunk, Collect, FRAME_OVERHEAD_BYTES, Frame, MAX_CHUNK_BYTES, Poll, SignedDirective, Step,
@@ -80,10 +80,10 @@ pub struct Plan {
 
 impl Plan {
     /// Lays out the windows of `signed` from `start_us`. Returns `None` if the plan is too long or a frame too large.
-    pub fn new(signed: SignedDirective, start_us: i64) -> Option<Self> {
+    pub fn new(chain_id: &Digest, signed: SignedDirective, start_us: i64) -> Option<Self> {
         let directive = &signed.directive;
         let node_count = usize::from(directive.node_count);
-        if node_count > MAX_NODE_COUNT {
+        if !(1..=MAX_NODE_COUNT).contains(&node_count) {
             return None;
         }
         let mut layout = Layout {
@@ -91,6 +91,8 @@ impl Plan {
             relays: &directive.relays,
             helpers: directive.helpers,
             relay_turn: 0,
+            ring: Ring::new(*chain_id),
+
             node_count,
             cursor_us: start_us,
             limit_us: start_us + MAX_PLAN_US,
@@ -107,7 +109,8 @@ impl Plan {
             Step::Serve { origin, transfer, .. } => layout.add_transfer(*origin, transfer)?,
             Step::Idle { slot_count } => layout.cursor_us += i64::from(*slot_count) * SLOT_US,
         }
-        let Layout { cursor_us: end_us, limit_us, windows, .. } = layout;
+        let Layout { cursor_us: end_us, limit_us, mut windows, .. } = layout;
+        windows.sort_by_key(|window| window.start_us);
         (end_us <= limit_us).then_some(Self { signed, start_us, end_us, windows })
     }
 
@@ -147,6 +150,7 @@ struct Layout<'a> {
     relays: &'a [NodeIndex],
     helpers: NodeSet,
     relay_turn: usize,
+    ring: Ring,
     node_count: usize,
     cursor_us: i64,
     limit_us: i64,
@@ -234,21 +238,56 @@ impl Layout<'_> {
         self.add_helper_windows(helper_count, Purpose::CodedSymbol, payload_bytes)
     }
 
+    /// Moves each of `frames`, a sender with its purpose and size, to its sender's own window if that is in the next
+    /// `slot_count` slots (rule G4). Returns the end of the last of those windows.
+    fn add_owner_windows(&mut self, slot_count: u8, frames: &mut Vec<(NodeIndex, Purpose, usize)>) -> i64 {
+        let first_slot = (self.cursor_us + VOTE_PREPARATION_US + SLOT_US - 1).div_euclid(SLOT_US);
+        let (max_bytes, mut end_us) = (get_owner_payload_bytes(self.node_count), self.cursor_us);
+        for start_us in (first_slot..).take(slot_count.into()).map(|slot| slot * SLOT_US) {
+            let owner = self.ring.get_owner(get_slot(start_us), self.node_count);
+
+            if let Some(index) =
+                frames.iter().position(|frame| frame.0 == owner).filter(|&index| frames[index].2 <= max_bytes)
+            {
+                let (_, purpose, payload_bytes) = frames.remove(index);
+                self.windows.push(Window { start_us, sender: Some(owner), purpose, payload_bytes });
+                end_us = start_us + get_owner_window_us(self.node_count);
+            }
+        }
+        end_us
+    }
+
+    /// Adds windows for `frames`, the first `owner_slot_count` slots' owners in their own windows and the rest `repeat_count` times.
+    /// Returns the rest.
+    fn add_turns(
+        &mut self,
+        mut frames: Vec<(NodeIndex, Purpose, usize)>,
+        owner_slot_count: u8,
+        repeat_count: u8,
+    ) -> Option<Vec<(NodeIndex, Purpose, usize)>> {
+        let owners_end_us = self.add_owner_windows(owner_slot_count, &mut frames);
+        for _ in 0..repeat_count {
+            frames.iter().try_for_each(|&(sender, purpose, payload_bytes)| {
+                self.add_window(Some(sender), purpose, payload_bytes)
+            })?;
+        }
+        self.cursor_us = self.cursor_us.max(owners_end_us);
+        Some(frames)
+    }
+
     /// Each closing token needs time to react to the one before. That time is spent on repeating the last votes, which
     /// the fewest tokens have had a chance to pick up.
     fn add_poll(&mut self, poll: &Poll) -> Option<()> {
-        let voters: Vec<_> = poll.voters.iter().collect();
-        if voters.len() < SHORT_PASS_VOTERS {
+        if poll.voters.len() < SHORT_PASS_VOTERS {
             self.cursor_us += VOTE_PREPARATION_US;
         }
-        for _ in 0..poll.repeat_count {
-            voters.iter().try_for_each(|&voter| self.add_window(Some(voter), Purpose::Vote, VOTE_PAYLOAD_BYTES))?;
-        }
+        let votes = poll.voters.iter().map(|voter| (voter, Purpose::Vote, VOTE_PAYLOAD_BYTES)).collect();
+        let lent_votes = self.add_turns(votes, poll.owner_slot_count, poll.repeat_count)?;
         self.add_windows(poll.open_count, None, Purpose::Vote, VOTE_PAYLOAD_BYTES)?;
-        let mut last_voters = voters.iter().rev().cycle();
+        let mut last_voters = lent_votes.iter().rev().cycle();
         for _ in 0..poll.token_count {
             let previous_end_us = self.cursor_us;
-            for &voter in last_voters.by_ref().take(2) {
+            for &(voter, ..) in last_voters.by_ref().take(2) {
                 self.add_window(Some(voter), Purpose::Vote, VOTE_PAYLOAD_BYTES)?;
             }
             self.wait_for_reaction(previous_end_us);
@@ -272,13 +311,9 @@ impl Layout<'_> {
         }
 
         let first_open_number = collect.first_window_number.checked_add(chunk_windows.len() as u16)?;
-        for _ in 0..collect.repeat_count {
-            for (number, &(depot, payload_bytes)) in
-                (collect.first_window_number..first_open_number).zip(&chunk_windows)
-            {
-                self.add_window(Some(depot), Purpose::Chunk { number }, payload_bytes)?;
-            }
-        }
+        let numbered = (collect.first_window_number..first_open_number).zip(chunk_windows);
+        let chunks = numbered.map(|(number, (depot, payload_bytes))| (depot, Purpose::Chunk { number }, payload_bytes));
+        self.add_turns(chunks.collect(), collect.owner_slot_count, collect.repeat_count)?;
         for number in first_open_number..first_open_number.checked_add(collect.open_count.into())? {
             self.add_window(None, Purpose::Chunk { number }, CHUNK_OVERHEAD_BYTES + OPEN_CHUNK_BYTES)?;
         }

@@ -32,6 +32,12 @@ pub fn get_owner_window_us(node_count: usize) -> i64 {
     get_airtime_us(get_owner_payload_bytes(node_count)) + GUARD_US
 }
 
+/// Returns the largest payload of which `frame_count` frames fit in the lent part of a slot.
+pub fn get_lent_payload_bytes(node_count: usize, frame_count: usize) -> usize {
+    let window_us = (SLOT_US - get_owner_window_us(node_count)) / frame_count as i64;
+    (((window_us - GUARD_US) / BYTE_US) as usize - RADIO_OVERHEAD_BYTES).min(MAX_PAYLOAD_BYTES)
+}
+
 /// Returns the slot of a frame that starts at `grid_us`, allowing for a start that is slightly early.
 pub fn get_slot(grid_us: i64) -> u32 {
     (grid_us + WINDOW_TOLERANCE_US).div_euclid(SLOT_US) as u32

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use slotledger_crypto::{NodeIndex, NodeSet};
+use slotledger_crypto::{Digest, NodeIndex, NodeSet};
 use slotledger_medium::{MIN_LEAD_US, get_airtime_us};
 use slotledger_protocol::plan::{Plan, Purpose};
 use slotledger_protocol::ring::{LEAD_US, Ring, SLOT_US, get_slot};
@@ -52,14 +52,14 @@ impl AimedBabble {
         }
     }
 
-    fn predict_windows(&mut self, plan: Plan) {
+    fn predict_windows(&mut self, chain_id: &Digest, plan: Plan) {
         let interval_us = self.plan.as_ref().map(|previous| plan.start_us - previous.end_us);
         self.plan_interval_us = interval_us.filter(|us| (0..SLOT_US / 2).contains(us)).unwrap_or(self.plan_interval_us);
         let windows = plan.windows.iter().filter(|window| window.sender.is_some_and(|it| self.victims.contains(it)));
         self.targets_us.extend(windows.map(|window| window.start_us));
         let leader = plan.signed.directive.leader;
         if self.victims.contains(leader)
-            && let Some(next_plan) = Plan::new(plan.signed.clone(), plan.end_us + self.plan_interval_us)
+            && let Some(next_plan) = Plan::new(chain_id, plan.signed.clone(), plan.end_us + self.plan_interval_us)
         {
             let copies =
                 next_plan.windows.iter().filter(|it| (it.sender, it.purpose) == (Some(leader), Purpose::Directive));
@@ -83,9 +83,10 @@ impl Strategy for AimedBabble {
     fn filter_frame(&mut self, context: &mut Context, _: NodeIndex, grid_us: i64, frame: Frame) -> Option<Frame> {
         if let Frame::Directive(signed) = &frame
             && self.plan.as_ref().is_none_or(|plan| plan.signed != **signed)
-            && let Some(plan) = Plan::new((**signed).clone(), signed.get_start_us(grid_us))
+            && let Some(plan) =
+                Plan::new(&context.node.ledger().chain_id(), (**signed).clone(), signed.get_start_us(grid_us))
         {
-            self.predict_windows(plan);
+            self.predict_windows(&context.node.ledger().chain_id(), plan);
             self.handle_timer(context);
         }
         Some(frame)

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use slotledger_crypto::{NodeIndex, NodeSet};
 
+
 use crate::wire::{ChannelHint, Justification, Poll, Step, Transfer};
 
 /// The number of windows over which the estimates average.
@@ -87,7 +88,7 @@ impl Channel {
             mean_loss: DESIGN_LOSS,
             link_losses: BTreeMap::new(),
             has_poor_links: hint.has_poor_links,
-            clean_fraction: if hint.is_even { 0.2 } else { 0.55 },
+            clean_fraction: if hint.is_even { 0.15 } else { 0.45 },
             common_loss: (f64::from(hint.common_loss_percent) / 100.0).min(DESIGN_LOSS),
             source_loss: 0.0,
             sample_count: 40.0,
@@ -200,7 +201,8 @@ impl Channel {
         };
         let change = (0.07 * nodes.iter().filter(is_believed).count() as f64 - 0.02).min(0.6);
         // Where relays lack sources, more of their symbols do not help.
-        let change = if self.source_loss > 2.0 * SOURCE_LOSS_NOISE { change.min(0.02) } else { change };
+        let change =
+            if self.get_significant_source_loss() > 2.0 * SOURCE_LOSS_NOISE { change.min(0.02) } else { change };
         let max_factor = if self.is_even() { MAX_EVEN_SYMBOL_FACTOR } else { MAX_SYMBOL_FACTOR };
         self.symbol_factor = (self.symbol_factor + change).clamp(1.0, max_factor);
     }
@@ -211,10 +213,9 @@ impl Channel {
     }
 
     /// Returns the fraction of symbols that reach nobody. Collisions hit them more often than short frames. Hostile
-    /// relays can fake it, so it counts only with common loss or when it is large.
+    /// relays can fake it, and it has few samples, so it counts only with common loss.
     fn get_significant_source_loss(&self) -> f64 {
-        let is_confirmed = self.has_common_loss() || self.source_loss > 5.0 * SOURCE_LOSS_NOISE;
-        if is_confirmed { self.source_loss.max(self.get_common_loss()) } else { 0.0 }
+        if self.has_common_loss() { self.source_loss.max(self.get_common_loss()) } else { 0.0 }
     }
 
     pub fn has_common_loss(&self) -> bool {
@@ -250,7 +251,7 @@ impl Channel {
             Step::Vote { proposal, transfer, .. }
                 if transfer.has_sources && proposal.justification == Justification::None =>
             {
-                count + 2
+                count + 3
             }
             Step::Elect { .. } => count + 2,
             _ if is_for_all || self.has_poor_links => count,
@@ -268,7 +269,8 @@ impl Channel {
     /// Returns, for each round of forwarding, the fraction of windows missing before it and the copies of each chunk.
     pub fn get_forwarding_rounds(&self) -> Vec<(f64, u8)> {
         let failure_probability = 1.0 - (1.0 - self.loss).powi(2);
-        let copy_count = count_tries(failure_probability, 0.004 / self.loss).min(8) + self.count_extra_relays();
+        let copy_count =
+            count_tries(failure_probability, 0.015 / self.loss).min(8) + self.count_extra_relays();
         match copy_count / 2 {
             0 | 1 => vec![(self.loss, copy_count)],
             first_count => {
@@ -285,10 +287,11 @@ impl Channel {
         let is_few = voters.len() <= if self.has_common_loss() { 40 } else { 6 };
         let repeat_count =
             1 + u8::from(is_retry && is_few) + u8::from(is_retry && self.has_common_loss() && voters.len() <= 10);
-        let token_count = count_tries(self.loss, if needs_all && !is_few { 0.025 } else { 0.09 }).clamp(2, 5)
+        let token_count = count_tries(self.loss, if needs_all && !is_few { 0.025 } else { 0.09 })
+            .clamp(2, 5)
             + self.count_extra_relays() / 2
             + u8::from(self.has_common_loss());
-        Poll { voters, repeat_count, open_count: 0, token_count }
+        Poll { voters, repeat_count, open_count: 0, token_count, owner_slot_count: 0 }
     }
 
     /// Adds to `transfer` the windows with which a node decodes it, except with probability `failure_probability`.

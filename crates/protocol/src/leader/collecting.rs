@@ -15,6 +15,7 @@ use super::roster::Roster;
 use super::serving::Serving;
 use crate::plan::Plan;
 use crate::queue::count_entry_bytes;
+use crate::ring::{BYTE_US, SLOT_US, get_lent_payload_bytes};
 use crate::wire::{
     Body, Chunk, Collect, FRAME_OVERHEAD_BYTES, Forwarding, MAX_CHUNK_BYTES, MAX_DIRECTIVE_BYTES, SizeClass, encode,
 };
@@ -36,14 +37,15 @@ const POLL_RESERVE_PER_NODE_US: i64 = 35_000;
 /// About the room that test chunks take in a forward frame.
 const TEST_BYTES: usize = 20;
 const SECOND_ROUND_CHUNK_BYTES: usize = 64;
-/// The largest forward frame of which two fit in a slot.
-const MAX_FORWARD_BYTES: usize = 252;
+const FORWARDS_PER_SLOT: usize = 2;
 const MAX_FORWARD_FRAMES: f64 = 7.0;
 /// A repair pass with fewer bytes of windows than this repeats them, which takes less time than forwarding.
-const SHORT_PASS_BYTES: usize = 250;
+const SHORT_PASS_BYTES: usize = 500;
 /// The bytes of a directive that are not its step.
 const DIRECTIVE_HEADER_BYTES: usize = 42;
 const OPEN_WINDOW_COUNT: u8 = 6;
+/// The most slots whose owners send chunks instead of beacons.
+const MAX_OWNER_SLOTS: i64 = 20;
 
 pub struct Collection {
     number: u8,
@@ -191,12 +193,16 @@ impl Collection {
 
         let expected_bytes = self.take_grants(&mut collect);
         let window_bytes: usize = collect.get_grants().map(|(_, grant)| grant.bytes() + 20).sum();
+        if is_first_pass && context.may_use_owner_windows(channel) {
+            // The chunks fill at least this many slots.
+            collect.owner_slot_count = (window_bytes as i64 * BYTE_US / SLOT_US).min(MAX_OWNER_SLOTS) as u8;
+        }
         let is_short = !is_first_pass && window_bytes < SHORT_PASS_BYTES;
         if is_short || !is_first_pass && channel.has_high_common_loss() {
             collect.repeat_count = if is_short { 3 } else { 2 };
         }
         if (!is_short || channel.is_uneven() || self.windows.has_gaps()) && !channel.has_high_common_loss() {
-            collect.forwardings = self.size_forwardings(&collect, expected_bytes, channel);
+            collect.forwardings = self.size_forwardings(&collect, expected_bytes, context.get_node_count(), channel);
         }
         Some(collect)
     }
@@ -289,7 +295,13 @@ impl Collection {
     }
 
     /// Sizes two rounds of forwarding. The second needs smaller frames, since the first leaves little missing.
-    fn size_forwardings(&self, collect: &Collect, expected_bytes: f64, channel: &Channel) -> Vec<Forwarding> {
+    fn size_forwardings(
+        &self,
+        collect: &Collect,
+        expected_bytes: f64,
+        node_count: usize,
+        channel: &Channel,
+    ) -> Vec<Forwarding> {
         let grants = || collect.get_grants().map(|(_, grant)| grant.bytes());
         let largest_bytes =
             grants().chain([self.windows.count_gap_bytes()]).max().unwrap_or(0).min(MAX_CHUNK_BYTES) + 4;
@@ -305,7 +317,8 @@ impl Collection {
             let mean_bytes =
                 ((expected_bytes + window_count) * missed_fraction + self.windows.count_gap_bytes() as f64) * 0.75;
             let content_bytes = (mean_bytes + 2.0 * mean_bytes.sqrt()).max(largest_bytes as f64);
-            let payload_bytes = (header_bytes + content_bytes).min(MAX_FORWARD_BYTES as f64);
+            let payload_bytes =
+                (header_bytes + content_bytes).min(get_lent_payload_bytes(node_count, FORWARDS_PER_SLOT) as f64);
             // Frames that cannot hold everything overlap little, so they need fewer copies.
             let frames_per_copy = mean_bytes / (payload_bytes - header_bytes).max(1.0);
             let frame_count =
@@ -313,7 +326,8 @@ impl Collection {
             Forwarding { frame_count: frame_count as u8, payload_bytes: payload_bytes as u8 }
         };
         // In a full block, a repair pass mostly carries entries that can wait.
-        let round_count = if collect.first_window_number > 0 && collect.is_largest_first { 1 } else { 2 };
+        let round_count =
+            if collect.first_window_number > 0 && collect.is_largest_first { 1 } else { 2 };
         channel.get_forwarding_rounds().into_iter().take(round_count).enumerate().map(size_round).collect()
     }
 

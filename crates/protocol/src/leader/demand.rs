@@ -7,7 +7,7 @@ use crate::queue::{count_block_bytes, count_entry_bytes};
 
 /// The bytes of entries in a full block. More would raise capacity, but under spam it lengthens every depot's
 /// wait past three rotations. See `journal/block-budget.md`.
-pub const BLOCK_BUDGET_BYTES: usize = 4_200;
+pub const BLOCK_BUDGET_BYTES: usize = 6_200;
 const TYPICAL_BLOCK_S: f64 = 6.0;
 const TYPICAL_ENTRY_BYTES: f64 = 4.5;
 /// The margin of a first grant, in standard deviations of a Poisson arrival count.

@@ -74,8 +74,18 @@ pub struct Context<'a> {
 }
 
 impl Context<'_> {
+    fn get_node_count(&self) -> usize {
+        self.ledger.committee().node_count()
+    }
+
     fn get_height(&self) -> u64 {
         self.ledger.height() + 1
+    }
+
+    /// Returns whether a plan may use owners' windows (rule G4). Appeals displace what it asks for, and a bad channel needs
+    /// all their tokens.
+    fn may_use_owner_windows(&self, channel: &Channel) -> bool {
+        self.appeals.is_empty() && !channel.has_common_loss() && !channel.is_uneven()
     }
 
     fn get_signers(&self) -> NodeSet {
@@ -97,6 +107,8 @@ enum Stage {
 pub struct Leader {
     /// The result of [`Leader::plan_next_step`], until the node gives it a start time and signs it.
     pub unsigned_directive: Option<Directive>,
+    /// Whether the node may still look for the current poll's result before the poll ends.
+    pub may_decide_early: bool,
     claim: Claim,
     stage: Stage,
     height: u64,
@@ -124,6 +136,7 @@ impl Leader {
     pub fn new(claim: Claim, last_commit_us: i64, hint: ChannelHint) -> Self {
         Self {
             unsigned_directive: None,
+            may_decide_early: false,
             claim,
             stage: Stage::Electing { pass_count: 0 },
             height: 0,
@@ -156,6 +169,7 @@ impl Leader {
     /// Learns the windows of the directive that [`Leader::plan_next_step`] returned.
     pub fn start_plan(&mut self, plan: &Plan) {
         self.roster.start_plan(plan);
+        self.may_decide_early = matches!(plan.step(), Step::Vote { .. });
         if let (Stage::Collecting(collection), Step::Collect(_), 0) = (&mut self.stage, plan.step(), self.repeat_count)
         {
             collection.start_pass(plan);
@@ -294,7 +308,7 @@ impl Leader {
             if endorsers.len() + SPARE_ENDORSERS >= context.ledger.committee().quorum()
                 && !self.channel.has_common_loss()
             {
-                self.roster.score_endorsers(&endorsers);
+                self.roster.score_endorsers(&members, &endorsers);
             }
             context.last_block.inspect(|block| self.demand.assume_rates(block));
             (self.stage, self.has_news) = (Stage::Starting, true);
@@ -356,6 +370,7 @@ impl Leader {
                 notarized.body.clone(),
                 Some(notarized.notarization.clone()),
                 true,
+                context,
             )));
             return None;
         }
@@ -395,7 +410,7 @@ impl Leader {
                 .or(Some(Step::Idle { slot_count: IDLE_SLOTS }));
         }
 
-        self.stage = Stage::Polling(Box::new(Polling::new(body, None, !self.has_committed)));
+        self.stage = Stage::Polling(Box::new(Polling::new(body, None, !self.has_committed, context)));
         None
     }
 

@@ -10,15 +10,22 @@ use super::Context;
 use super::channel::Channel;
 use super::roster::Roster;
 use crate::erasure::compute_checksum;
+
 use crate::wire::{Abstention, Body, Justification, Notarization, Proposal, Step, Symbol, Transfer, encode};
 
 /// The probability that a node cannot decode a body from its first transfer.
-const BODY_FAILURE_PROBABILITY: f64 = 0.0005;
+const BODY_FAILURE_PROBABILITY: f64 = 0.0002;
 
 /// The voters that a pass invites beyond those that it needs.
 const SPARE_VOTERS: usize = 3;
 /// The most passes that wait for depots' votes on their own batches.
 const MAX_OWNER_PASSES: usize = 5;
+/// The votes that fit in a slot.
+const VOTES_PER_SLOT: usize = 8;
+/// The slots at the end of a poll whose owners send tokens. A poll that needs every vote has twice as many.
+const TOKEN_SLOT_COUNT: usize = 2;
+/// Sending a larger body again takes longer than a round without the depots that lack it.
+const MAX_RESENT_BODY_BYTES: usize = 1_600;
 /// So many missing depots have crashed or collude, and another pass would not bring them.
 const MANY_MISSING_OWNERS: usize = 15;
 /// A proposal after a change of leader skips the rounds that the leader may have missed.
@@ -60,11 +67,11 @@ pub struct Polling {
 }
 
 impl Polling {
-    pub fn new(body: Body, notarization: Option<Notarization>, may_be_behind: bool) -> Self {
+    pub fn new(body: Body, notarization: Option<Notarization>, may_be_behind: bool, context: &Context) -> Self {
         let object = encode(&body);
         let justification = notarization.map_or(Justification::None, Justification::Notarized);
         Self {
-            shape: Transfer::sized_for(object.len()),
+            shape: Transfer::sized_for(object.len(), context.get_node_count()),
             proposal: Proposal { round: 0, body_checksum: compute_checksum(&object), justification },
             body,
             is_body_sent: false,
@@ -97,9 +104,9 @@ impl Polling {
         if self.is_retry() { self.invited.difference(&self.holders) } else { NodeSet::new() }
     }
 
-    /// Returns the nodes that have said that they lack the body, and have not voted since.
+    /// Returns the depots that were left out because they lack the body.
     pub fn get_undecoded_nodes(&self) -> NodeSet {
-        self.undecoded_nodes.difference(&self.holders)
+        self.undecoded_nodes.intersection(&self.proposal.get_excluded_depots(&self.body)).difference(&self.holders)
     }
 
     pub fn record_abstention(&mut self, node: NodeIndex, abstention: Abstention) {
@@ -130,8 +137,10 @@ impl Polling {
         };
         if let Some(notarized) = context.notarized.filter(|notarized| notarized.notarization.round > own_round) {
             let fetched_from = self.fetched_from;
-            *self =
-                Self { fetched_from, ..Self::new(notarized.body.clone(), Some(notarized.notarization.clone()), true) };
+            *self = Self {
+                fetched_from,
+                ..Self::new(notarized.body.clone(), Some(notarized.notarization.clone()), true, context)
+            };
         }
         if self.proposal.round == 0 {
             match &self.proposal.justification {
@@ -204,6 +213,12 @@ impl Polling {
                 self.start_round(round);
                 return None;
             }
+            if self.stale_round_count == 0
+                && counted.len() < context.ledger.committee().quorum()
+                && self.skip_stale_rounds(context)
+            {
+                return None;
+            }
             let missing_owners = candidate.get_required_voters().difference(&counted);
             if self.should_exclude(&missing_owners, context, roster, channel) {
                 tracing::debug!(?missing_owners, "repeating the round without some depots");
@@ -218,7 +233,25 @@ impl Polling {
         self.abstentions.retain(|&node, _| !counted.contains(node));
         let detour = is_stuck.then(|| self.plan_detour(context, channel)).flatten();
         self.is_after_detour = detour.is_some();
+        if is_stuck {
+            self.abstentions.clear();
+        }
         detour
+    }
+
+    /// Starts a round above those in which nodes say that they have voted under an earlier leader. Returns whether it does.
+    fn skip_stale_rounds(&mut self, context: &Context) -> bool {
+        let get_round = |(&node, abstention): (&NodeIndex, &Abstention)| match abstention {
+            Abstention::StaleRound(round) if !context.suspects.contains(node) => Some(*round),
+            _ => None,
+        };
+        let highest_round = self.abstentions.iter().filter_map(get_round).max();
+        let Some(round) = highest_round.filter(|&round| self.may_be_behind && round >= self.proposal.round) else {
+            return false;
+        };
+        self.stale_round_count += 1;
+        self.start_round(round.min(context.rounds.get_skip_limit()).max(self.proposal.round).saturating_add(1));
+        true
     }
 
     /// Returns whether to stop waiting for `missing_owners`, and repeat the round without their batches (rule B3).
@@ -239,9 +272,13 @@ impl Polling {
         let is_hopeless = match self.pass_count {
             1 => false,
             2 => {
+                let is_resending_slow = self.shape.get_capacity_bytes() > MAX_RESENT_BODY_BYTES
+                    && !channel.is_uneven()
+                    && context.get_signers().len() >= context.ledger.committee().quorum();
                 has_declined
                     || is_mass_failure
-                    || !channel.has_common_loss() && roster.has_recent_offence(context.get_height())
+                    || !channel.has_common_loss()
+                        && (is_resending_slow || roster.has_recent_offence(context.get_height()))
             }
             pass_count => has_declined || !has_progress || pass_count >= MAX_OWNER_PASSES,
         };
@@ -250,37 +287,33 @@ impl Polling {
 
     /// Acts on the reasons that nodes gave for not voting. Any of them may be a lie, so this happens only without a quorum.
     fn plan_detour(&mut self, context: &mut Context, channel: &Channel) -> Option<PollOutcome> {
-        let (mut laggards, mut offers, mut highest_round) = (BTreeMap::new(), Vec::new(), None);
-        for (node, abstention) in std::mem::take(&mut self.abstentions) {
+        let (mut laggards, mut offers) = (BTreeMap::new(), Vec::new());
+        for (&node, &abstention) in &self.abstentions {
             match abstention {
                 _ if context.suspects.contains(node) => {}
                 Abstention::Behind(height) => drop(laggards.insert(node, height)),
                 _ if !self.may_be_behind => {}
                 Abstention::HasNewer(bytes) if !self.fetched_from.contains(node) => offers.push((node, bytes)),
-                Abstention::StaleRound(round) if round >= self.proposal.round => {
-                    highest_round = highest_round.max(Some(round))
-                }
+
                 _ => {}
             }
         }
         // The reasons take turns, so that lies of one kind cannot hide the truth of another.
         for turn in self.pass_count..self.pass_count + 3 {
-            match (turn % 3, highest_round) {
-                (2, _) if !offers.is_empty() => {
+            match turn % 3 {
+                2 if !offers.is_empty() => {
                     let (origin, bytes) = offers.into_iter().choose(context.rng)?;
                     self.fetched_from.insert(origin);
-                    let transfer = channel.add_all_symbols(Transfer::sized_for(bytes.into()), 0.02);
+                    let transfer =
+                        channel.add_all_symbols(Transfer::sized_for(bytes.into(), context.get_node_count()), 0.02);
                     return Some(PollOutcome::Step(Step::Serve {
                         origin,
                         first_height: context.get_height(),
                         transfer,
                     }));
                 }
-                (0, _) if !laggards.is_empty() => return Some(PollOutcome::ServeLaggards(laggards)),
-                (1, Some(round)) if self.pass_count >= 3 || self.stale_round_count == 0 => {
-                    self.stale_round_count += 1;
-                    let highest_round = context.rounds.get_skip_limit();
-                    self.start_round(round.min(highest_round).max(self.proposal.round).saturating_add(1));
+                0 if !laggards.is_empty() => return Some(PollOutcome::ServeLaggards(laggards)),
+                1 if (self.pass_count >= 3 || self.stale_round_count == 0) && self.skip_stale_rounds(context) => {
                     return None;
                 }
                 _ => {}
@@ -296,6 +329,10 @@ impl Polling {
         let needs_all = self.proposal.justification == Justification::None
             || counted.len() + voters.len() < context.ledger.committee().quorum() + SPARE_VOTERS;
         let mut poll = channel.build_poll(voters, is_retry, needs_all);
+        if !is_retry && context.may_use_owner_windows(channel) {
+            let token_slot_count = if needs_all { 2 * TOKEN_SLOT_COUNT } else { TOKEN_SLOT_COUNT };
+            poll.owner_slot_count = (voters.len() / VOTES_PER_SLOT).saturating_sub(token_slot_count) as u8;
+        }
         let lacks_quorum = counted.len() < context.ledger.committee().quorum();
         if lacks_quorum && (self.pass_count >= 3 || is_retry && roster.needs_open_windows(context.get_height())) {
             poll.open_count = 12;
@@ -337,8 +374,8 @@ impl Polling {
         if needed_count == 0 {
             return owners;
         }
-        let target_count =
-            (needed_count as f64 / (1.0 - channel.get_common_loss())) as usize + SPARE_VOTERS * (1 + self.pass_count);
+        let target_count = (needed_count as f64 / (1.0 - channel.get_common_loss())) as usize
+            + SPARE_VOTERS * (1 + self.pass_count);
         // A relay that does not vote is probably hostile, and only an invitation shows that.
         let fixed_voters = if needs_owners && self.pass_count == 0 {
             owners.union(&roster.get_relays_to_test(context.get_height()))

@@ -29,6 +29,7 @@ const NON_ENDORSER_SCORE: f64 = 0.29;
 /// Below this score, which takes two missed votes, a depot must sign its batches.
 const SIGNING_VOTER_SCORE: f64 = 0.5;
 const PROBE_COUNT: usize = 3;
+const UNTESTED_PROBE_COUNT: usize = 16;
 /// When more than one invited node in this many fails against its record, the record is out of date.
 const SURPRISE_RATIO: usize = 12;
 /// A depot that withholds its vote from its own batch must sign its batches for this many blocks, and four times as
@@ -79,6 +80,8 @@ pub struct Roster {
     heard_voters: NodeSet,
     /// Whether many reliable voters failed in the last first pass.
     has_many_surprises: bool,
+    /// The nodes that did not endorse the leader, and have not been invited to vote since.
+    untested_nodes: NodeSet,
     offences: BTreeMap<NodeIndex, Offences>,
 
     /// The depots whose chunk a relay has contradicted. Either may have lied, so each depot is believed only once.
@@ -99,6 +102,7 @@ impl Roster {
             relay_windows: BTreeMap::new(),
             heard_voters: NodeSet::new(),
             has_many_surprises: false,
+            untested_nodes: NodeSet::new(),
             offences: BTreeMap::new(),
 
             disputed_depots: NodeSet::new(),
@@ -115,11 +119,9 @@ impl Roster {
     }
 
     /// An endorsement is a new leader's only evidence of who votes.
-    pub fn score_endorsers(&mut self, endorsers: &NodeSet) {
-        (0..)
-            .zip(&mut self.voter_scores)
-            .filter(|(node, _)| !endorsers.contains(*node))
-            .for_each(|(_, score)| *score = NON_ENDORSER_SCORE);
+    pub fn score_endorsers(&mut self, members: &NodeSet, endorsers: &NodeSet) {
+        self.untested_nodes = members.difference(endorsers);
+        self.untested_nodes.iter().for_each(|node| self.voter_scores[usize::from(node)] = NON_ENDORSER_SCORE);
     }
 
     /// Returns a few nodes that are not proven voters, so that their scores follow their conduct.
@@ -135,7 +137,8 @@ impl Roster {
         let unreliable =
             self.current_nodes.iter().filter(|&node| self.voter_scores[usize::from(node)] < PROVEN_VOTER_SCORE);
         let probe_count = if self.has_recent_offence(context.get_height()) { 4 * PROBE_COUNT } else { PROBE_COUNT };
-        unreliable.choose_multiple(context.rng, probe_count).into_iter().collect()
+        let untested = self.untested_nodes.intersection(&self.current_nodes).iter().take(UNTESTED_PROBE_COUNT);
+        unreliable.choose_multiple(context.rng, probe_count).into_iter().chain(untested).collect()
     }
 
     pub fn set_responsive_nodes(&mut self, responsive_nodes: NodeSet, current_nodes: NodeSet) {
@@ -323,6 +326,7 @@ impl Roster {
             let score = &mut self.voter_scores[usize::from(node)];
             *score += 0.3 * (f64::from(counted.contains(node)) - *score);
         }
+        self.untested_nodes = self.untested_nodes.difference(invited);
         self.responsive_nodes = self.responsive_nodes.union(counted);
         self.current_nodes = self.current_nodes.union(counted);
     }

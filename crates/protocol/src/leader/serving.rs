@@ -140,12 +140,18 @@ impl Serving {
         // A node that keeps failing gets shorter segments with more redundancy, in the same airtime.
         let (object_bytes, block_count) =
             (context.measure_blocks)(height + 1, max_bytes * 3 / (3 + requester.failure_score))?;
-        let shape = Transfer::sized_for(object_bytes + CERTIFICATE_SLACK_BYTES + block_count as usize);
-        let mut transfer = channel.add_all_symbols(shape, 0.02);
+        let shape = Transfer::sized_for(
+            object_bytes + CERTIFICATE_SLACK_BYTES + block_count as usize,
+            context.get_node_count(),
+        );
+        // A depot that has only just fallen behind has entries waiting, and a second try would make them late.
+        let is_recent_voter = self.is_recent_voter((node, height), committed_height, roster);
+        let mut transfer = channel.add_all_symbols(shape, if is_recent_voter { 0.001 } else { 0.02 });
         let extra_count = (usize::from(shape.symbol_count) * requester.failure_score / 4).min(20) as u8;
         transfer.origin_count = transfer.origin_count.saturating_add(extra_count);
         // A relay as origin spares the leader's duty cycle, but may be hostile.
-        let trusts_relays = requester.failure_score == 0 && reach != Reach::Urgent && context.suspects.is_empty();
+        let trusts_relays =
+            !is_recent_voter && requester.failure_score == 0 && reach != Reach::Urgent && context.suspects.is_empty();
         let origin = roster.pick_server(trusts_relays && is_block_position(height), context);
         tracing::debug!(node, height, block_count, origin, requester.failure_score, "serving");
         let mut segment = Segment {
@@ -164,7 +170,7 @@ impl Serving {
             && requester.failure_score == 0
             && 2 * object_bytes < max_bytes)
             .then_some((reach, segment_count - 1));
-        Some(self.serve_segment(segment, transfer, reach))
+        Some(self.serve_segment(segment, transfer, if is_recent_voter { Reach::Urgent } else { reach }))
     }
 
     fn get_requester(&self, node: NodeIndex) -> Requester {
@@ -198,15 +204,19 @@ impl Serving {
         Some(self.serve_segment(segment, transfer, reach))
     }
 
+    fn is_privileged(&self, (node, height): (NodeIndex, u64), committed_height: u64) -> bool {
+        committed_height.abs_diff(height) <= NEAR_BLOCKS && self.get_requester(node).service_count <= FREE_SERVICE_COUNT
+    }
+
+    /// A node that has voted until now has more probably lost a block than begun to lie, so it needs no credit.
+    fn is_recent_voter(&self, request: (NodeIndex, u64), committed_height: u64, roster: &Roster) -> bool {
+        self.is_privileged(request, committed_height) && roster.is_reliable_voter(request.0)
+    }
+
     /// Serving the lowest height first merges the laggards into one group, which one transfer serves.
     fn choose_requester(&self, reach: Reach, committed_height: u64, roster: &Roster) -> Option<(NodeIndex, u64)> {
         let requests = self.requests.iter().map(|(&node, &height)| (node, height));
-        let is_privileged = |&(node, height): &(NodeIndex, u64)| {
-            committed_height.abs_diff(height) <= NEAR_BLOCKS
-                && self.get_requester(node).service_count <= FREE_SERVICE_COUNT
-        };
-        // A node that has voted until now has more probably lost a block than begun to lie.
-        let recent_voters = requests.clone().filter(is_privileged).filter(|&(node, _)| roster.is_reliable_voter(node));
+        let recent_voters = requests.clone().filter(|&request| self.is_recent_voter(request, committed_height, roster));
         if let Some(request) = recent_voters.max_by_key(|&(_, height)| height) {
             return Some(request);
         }
@@ -219,7 +229,7 @@ impl Serving {
         }
         if let Some(request) = requests
             .clone()
-            .filter(is_privileged)
+            .filter(|&request| self.is_privileged(request, committed_height))
             .min_by_key(|&(node, _)| self.get_requester(node).service_count)
             .filter(|_| self.credit_us > -MAX_CREDIT_US)
         {

@@ -34,8 +34,7 @@ pub struct OverheardBlock {
 pub struct ServeTransfer {
     first_height: u64,
     capacity_bytes: usize,
-    assembler: Assembler,
-}
+    assembler: Assembler, }
 
 impl Node {
     pub(super) fn follow_serve(

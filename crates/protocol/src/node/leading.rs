@@ -17,20 +17,21 @@ use crate::wire::{Directive, SignedDirective, Step};
 const DELIVERY_US: i64 = 1_500;
 /// The time that the leader allows itself for signing a directive and starting to follow it.
 const DECISION_US: i64 = 4_000;
+/// A poll that is complete this long before its end lets the next plan start without a gap.
+pub const EARLY_DECISION_US: i64 = LEAD_US + DECISION_US - BYTE_US;
 
 impl Node {
     /// Returns the time at which this node, if it leads, decides on the next step.
     pub(super) fn get_leader_decision_us(&self) -> Option<i64> {
-        if self.leader.as_ref()?.unsigned_directive.is_some() {
+        let leader = self.leader.as_ref()?;
+        let Some(plan) = self.plan.as_ref().filter(|_| leader.unsigned_directive.is_none()) else {
             return Some(self.now_us);
-        }
-        let check_us = self.leader.as_ref()?.get_silence_check_us();
-        Some(
-            self.plan
-                .as_ref()
-                .and_then(|plan| self.clock.to_local_us(check_us.unwrap_or(plan.end_us) + DELIVERY_US))
-                .unwrap_or(self.now_us),
-        )
+        };
+        let grid_us = match leader.get_silence_check_us() {
+            None if leader.may_decide_early => plan.end_us - EARLY_DECISION_US,
+            check_us => check_us.unwrap_or(plan.end_us) + DELIVERY_US,
+        };
+        Some(self.clock.to_local_us(grid_us).unwrap_or(self.now_us))
     }
 
     /// Decides on a step in one call and issues it in the next. Deciding verifies signatures, which takes from 2 ms to
@@ -49,6 +50,10 @@ impl Node {
             return;
         }
         let aggregate = self.sum_step_votes();
+        let is_early = self.leader.as_mut().is_some_and(|leader| std::mem::take(&mut leader.may_decide_early));
+        if is_early && !self.is_poll_complete(aggregate) {
+            return;
+        }
         let Some(mut leader) = self.leader.take() else { return };
         let is_elected = self.pacemaker.is_term_of(&leader.claim());
         let may_lead = match is_elected {
@@ -92,6 +97,15 @@ impl Node {
         self.leader = Some(leader);
     }
 
+    /// Returns whether the current poll has committed its block, or has notarized it with `aggregate`.
+    fn is_poll_complete(&self, aggregate: Option<Aggregate>) -> bool {
+        let has_committed = self.plan.as_ref().is_some_and(|plan| plan.signed.directive.height <= self.ledger.height());
+        has_committed
+            || aggregate.zip(self.ballot()).is_some_and(|(aggregate, (proposal, candidate))| {
+                !proposal.is_notarized() && candidate.is_notarized_by(&self.ledger, &aggregate.signers)
+            })
+    }
+
     fn issue_directive(&mut self, directive: Directive) {
         if let (Some(mut leader), Some(plan)) = (self.leader.take(), self.sign_directive(directive)) {
             let (height, step, duration_us) =
@@ -108,8 +122,11 @@ impl Node {
     fn sign_directive(&self, directive: Directive) -> Option<Plan> {
         let start_tick = (self.clock.to_grid_us(self.now_us)? + LEAD_US + DECISION_US).div_euclid(BYTE_US);
         let signature = self.sign(&get_directive_message(&self.ledger.chain_id(), &directive, start_tick * BYTE_US));
-        let plan =
-            Plan::new(SignedDirective { start_tick: start_tick as u16, directive, signature }, start_tick * BYTE_US);
+        let plan = Plan::new(
+            &self.ledger.chain_id(),
+            SignedDirective { start_tick: start_tick as u16, directive, signature },
+            start_tick * BYTE_US,
+        );
         if plan.is_none() {
             tracing::error!("the plan is too large to transmit; stepping down");
         }

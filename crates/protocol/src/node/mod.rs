@@ -41,6 +41,7 @@ use commit::LastCommit;
 use complaint::Complaints;
 use download::Download;
 use election::Election;
+pub use leading::EARLY_DECISION_US;
 use link::LinkKeys;
 use recovery::Recovery;
 use voting::HeightState;
@@ -196,7 +197,8 @@ impl Node {
     /// Does the work that is due at `now_us`. An early call is harmless.
     pub fn handle_timer(&mut self, now_us: i64) {
         self.now_us = now_us;
-        if now_us >= self.next_tick_us {
+        // The tick decides what the owner's window carries, so it must come before a window of the plan at that time.
+        if now_us >= self.next_tick_us || self.get_due_window().is_some_and(|window| window.start_us % SLOT_US == 0) {
             self.handle_tick();
         }
         if self.get_leader_decision_us().is_some_and(|decision_us| now_us >= decision_us) {

@@ -39,7 +39,7 @@ impl Node {
         }
         let Some(grid_us) = self.clock.to_grid_us(frame_start_us) else { return };
         if (grid_us + WINDOW_TOLERANCE_US).rem_euclid(SLOT_US) <= WINDOW_TOLERANCE_US + OWNER_FRAME_TOLERANCE_US {
-            self.handle_owner_frame(sender, frame, get_slot(grid_us), frame_start_us);
+            self.handle_owner_frame(sender, frame, grid_us, frame_start_us);
         } else if !matches!(frame, Frame::Beacon(_)) {
             self.handle_lent_frame(sender, frame, grid_us);
         }
@@ -52,7 +52,8 @@ impl Node {
         self.check_grid_generation();
     }
 
-    fn handle_owner_frame(&mut self, sender: NodeIndex, frame: Frame, slot: u32, frame_start_us: i64) {
+    fn handle_owner_frame(&mut self, sender: NodeIndex, frame: Frame, grid_us: i64, frame_start_us: i64) {
+        let slot = get_slot(grid_us);
         if matches!(&frame, Frame::Beacon(beacon) if beacon.slot != slot) {
             return;
         }
@@ -83,10 +84,18 @@ impl Node {
                 self.handle_token(sender, token);
             }
             Frame::Term(term) => self.handle_term(term),
+
             Frame::Appeal(appeal) => self.handle_appeal(appeal),
             Frame::Complaint(complaint) => self.handle_complaint(complaint),
-            _ => self.counters.unscheduled_frames += 1,
+            frame => match self.find_planned_window(sender, &frame, grid_us) {
+                Some(window) => self.handle_planned_frame(sender, frame, window),
+                None => self.counters.unscheduled_frames += 1,
+            },
         }
+    }
+
+    fn find_planned_window(&self, sender: NodeIndex, frame: &Frame, grid_us: i64) -> Option<Window> {
+        self.plan.as_ref()?.find_window(sender, grid_us).filter(|window| window.accepts(frame))
     }
 
     /// Returns the number of slots per rotation. A node that lags takes it from the leader, since depots may have joined.
@@ -101,8 +110,7 @@ impl Node {
         if let Frame::Directive(signed) = &frame {
             self.handle_directive(signed, grid_us);
         }
-        let window = self.plan.as_ref().and_then(|plan| plan.find_window(sender, grid_us));
-        match (window.filter(|window| window.accepts(&frame)), frame) {
+        match (self.find_planned_window(sender, &frame, grid_us), frame) {
             (Some(window), frame) => self.handle_planned_frame(sender, frame, window),
             (None, Frame::Term(term)) => self.handle_term(term),
             (None, Frame::Token(token)) if self.pacemaker.has_failed(self.now_us) => self.use_if_decisive(&token),
@@ -176,7 +184,7 @@ impl Node {
             self.condemn_if_leader(directive.leader);
             return;
         }
-        let Some(plan) = Plan::new(signed.clone(), start_us) else {
+        let Some(plan) = Plan::new(&self.ledger.chain_id(), signed.clone(), start_us) else {
             self.condemn_if_leader(directive.leader);
             return;
         };
@@ -212,6 +220,7 @@ impl Node {
             return;
         };
         let directive = plan.signed.directive.clone();
+        
 
         self.own_windows = plan.windows.iter().filter(|window| window.sender == Some(self.index)).copied().collect();
         self.plan = Some(plan);

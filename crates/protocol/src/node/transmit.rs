@@ -32,35 +32,41 @@ impl Node {
         let frame = if self.extra_beacon_slot.take_if(|beacon_slot| *beacon_slot == slot).is_some() {
             self.build_beacon(slot)
         } else if self.clock.is_synchronized() && self.ring.get_owner(slot, ring_size) == self.index {
-            self.build_owner_frame(slot)
+            let Some(frame) = self.build_owner_frame(slot, slot_start_us) else { return };
+            frame
         } else {
             return;
         };
+        self.own_windows.retain(|window| window.start_us != slot_start_us);
         self.transmit(&frame, slot_start_us, get_owner_payload_bytes(ring_size));
     }
 
-    /// Chooses the most useful content for the owner's window (rule G2).
-    fn build_owner_frame(&mut self, slot: u32) -> Frame {
+    /// Chooses the most useful content for the owner's window (rule G2). Returns `None` if that is what the plan asks for.
+    fn build_owner_frame(&mut self, slot: u32, slot_start_us: i64) -> Option<Frame> {
         if self.now_us - self.last_commit.time_us > STALL_BEACON_DELAY_US && self.rng.random_bool(0.5) {
-            return self.build_beacon(slot);
+            return Some(self.build_beacon(slot));
         }
         if let Some(term) = self
             .pacemaker
             .get_recent_term(self.now_us, TERM_RELAY_US)
             .filter(|_| (self.election.is_none() || self.is_election_won()) && slot.is_multiple_of(2))
         {
-            return Frame::Term(term);
+            return Some(Frame::Term(term));
         }
         if let Some(frame) = self.build_complaint().or_else(|| self.build_own_appeal()) {
-            return frame;
+            return Some(frame);
         }
         let is_polling =
             self.plan.as_ref().is_some_and(|plan| plan.step().poll().is_some() && get_slot(plan.end_us) + 1 >= slot);
         let has_token = is_polling
             || self.now_us - self.last_commit.time_us < COMMIT_RELAY_US
             || slot % (2 * TERM_RELAY_PERIOD) == 1;
+
         let relays_appeal = !has_token || self.rng.random_bool(0.5);
         let appeal = relays_appeal.then(|| self.build_relayed_appeal()).flatten();
+        if appeal.is_none() && self.own_windows.iter().any(|window| window.start_us == slot_start_us) {
+            return None;
+        }
         let frame = appeal.or_else(|| match (is_polling, has_token) {
             (true, _) => self.build_token(),
             (false, true) => self.last_commit.token.clone().map(Frame::Token),
@@ -68,7 +74,7 @@ impl Node {
         });
         let has_live_term = slot.is_multiple_of(TERM_RELAY_PERIOD) && !self.pacemaker.has_failed(self.now_us);
         let term = self.pacemaker.term().filter(|_| has_live_term).map(|term| Frame::Term(*term));
-        frame.or(term).unwrap_or_else(|| self.build_beacon(slot))
+        Some(frame.or(term).unwrap_or_else(|| self.build_beacon(slot)))
     }
 
     fn build_beacon(&self, slot: u32) -> Frame {
@@ -99,16 +105,22 @@ impl Node {
         }
     }
 
+    /// Returns the node's next window, if it is time to hand its frame to the radio.
+    pub(super) fn get_due_window(&self) -> Option<Window> {
+        let grid_us = self.clock.to_grid_us(self.now_us)?;
+        // The margin covers rounding between the two time scales.
+        self.own_windows.front().copied().filter(|window| window.start_us - LEAD_US <= grid_us + 50)
+    }
+
     pub(super) fn transmit_due_windows(&mut self) {
-        let Some(grid_us) = self.clock.to_grid_us(self.now_us) else { return };
         // The rest of a deposed leader's plan would collide with the election of its successor.
         let is_leader_deposed =
             |plan: &Plan| !matches!(plan.step(), Step::Elect { .. }) && self.pacemaker.is_deposed(self.now_us);
         if !self.own_windows.is_empty() && self.plan.as_ref().is_some_and(is_leader_deposed) && !self.is_lagging() {
             self.own_windows.clear();
         }
-        // The margin covers rounding between the two time scales.
-        while let Some(window) = self.own_windows.pop_front_if(|window| window.start_us - LEAD_US <= grid_us + 50) {
+        while let Some(window) = self.get_due_window() {
+            self.own_windows.pop_front();
             if let Some(frame) = self.build_window_frame(&window).filter(|_| self.clock.is_synchronized()) {
                 self.transmit(&frame, window.start_us, window.payload_bytes);
                 if window.purpose != Purpose::Token {

@@ -4,7 +4,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use slotledger_crypto::{Aggregate, NodeIndex, NodeSet, Signature};
 use slotledger_voting::Round;
 
-use super::fields::{CompactAggregate, node_set, signature};
+use super::fields::{CompactAggregate, node_set, signature, small_numbers};
 use super::{Body, FRAME_OVERHEAD_BYTES, SizeClass};
 use crate::StepKind;
 use crate::ring::{BYTE_US, MAX_PAYLOAD_BYTES};
@@ -154,6 +154,8 @@ pub struct Poll {
     pub open_count: u8,
     /// The number of tokens that relays send after the votes.
     pub token_count: u8,
+    /// The number of slots at the start of the pass whose owners, if they are voters, vote in their own windows (rule G4).
+    pub owner_slot_count: u8,
 }
 
 /// One pass of a collection.
@@ -169,8 +171,9 @@ pub struct Collect {
     /// The depots that get windows.
     #[serde(with = "node_set")]
     pub depots: NodeSet,
-    /// One [`SizeClass`] for each of `depots`, two to a byte, low bits first.
-    pub grants: Vec<u8>,
+    /// For each of `depots`, its [`SizeClass`] number less one, modulo 16, since the empty class is rare.
+    #[serde(with = "small_numbers")]
+    pub grants: Vec<u16>,
     /// The depots whose batches the leader accepts only with a signature.
     #[serde(with = "node_set")]
     pub signing_depots: NodeSet,
@@ -183,6 +186,8 @@ pub struct Collect {
     pub repeat_count: u8,
     /// The number of windows among which unheard depots pick privately at random (rule J1).
     pub open_count: u8,
+    /// The number of slots at the start of the pass whose owners send their chunks in their own windows (rule G4).
+    pub owner_slot_count: u8,
     /// The rounds of forwarding that follow the chunks.
     pub forwardings: Vec<Forwarding>,
     /// The leader's view of the channel.
@@ -215,14 +220,12 @@ impl Collect {
     /// Sets `depots` and `grants`. The depots must be in ascending order.
     pub fn set_grants(&mut self, grants: &[(NodeIndex, SizeClass)]) {
         self.depots = grants.iter().map(|&(depot, _)| depot).collect();
-        let pack_pair =
-            |pair: &[(NodeIndex, SizeClass)]| pair.iter().rfold(0, |byte, grant| byte << 4 | grant.1.to_nibble());
-        self.grants = grants.chunks(2).map(pack_pair).collect();
+        self.grants = grants.iter().map(|(_, grant)| u16::from(grant.to_nibble() + 15) % 16).collect();
     }
 
     /// Returns each depot with its grant.
     pub fn get_grants(&self) -> impl Iterator<Item = (NodeIndex, SizeClass)> {
-        self.depots.iter().zip(self.grants.iter().flat_map(|&byte| [byte, byte >> 4]).map(SizeClass::from_nibble))
+        self.depots.iter().zip(self.grants.iter().map(|&number| SizeClass::from_nibble((number % 16) as u8 + 1)))
     }
 }
 

@@ -155,3 +155,76 @@ pub mod entries {
         split_entries(<&[u8]>::deserialize(deserializer)?).map_err(de::Error::custom)
     }
 }
+
+/// At most one small number per node, as a byte with the number of low bits and then Rice codes. Ones pad the last byte,
+/// which is no complete code.
+pub mod small_numbers {
+    use bitstream_io::{BigEndian, BitRead, BitReader, BitWrite, BitWriter};
+
+    use super::*;
+
+    const MAX_LOW_BITS: u32 = 8;
+
+    fn encode_numbers(numbers: &[u16]) -> std::io::Result<Vec<u8>> {
+        let count_bits =
+            |&low_bits: &u32| numbers.iter().map(|&number| (u32::from(number) >> low_bits) + low_bits).sum::<u32>();
+        let low_bits = (0..=MAX_LOW_BITS).min_by_key(count_bits).unwrap_or(0);
+        let mut writer = BitWriter::endian(vec![low_bits as u8], BigEndian);
+        for &number in numbers {
+            writer.write_unary::<0>(u32::from(number) >> low_bits)?;
+            writer.write_var(low_bits, number % (1 << low_bits))?;
+        }
+        while !writer.byte_aligned() {
+            writer.write_bit(true)?;
+        }
+        Ok(writer.into_writer())
+    }
+
+    fn decode_numbers(bytes: &[u8]) -> Option<Vec<u16>> {
+        let (&low_bits, codes) = bytes.split_first().filter(|(low_bits, _)| u32::from(**low_bits) <= MAX_LOW_BITS)?;
+        let (mut reader, mut numbers) = (BitReader::endian(codes, BigEndian), Vec::new());
+        while let Ok(high_part) = reader.read_unary::<0>() {
+            let number = u64::from(high_part) << low_bits | reader.read_var::<u64>(low_bits.into()).ok()?;
+            numbers.push(u16::try_from(number).ok().filter(|_| numbers.len() < MAX_NODE_COUNT)?);
+        }
+        Some(numbers)
+    }
+
+    pub fn serialize<S: Serializer>(numbers: &[u16], serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&encode_numbers(numbers).map_err(serde::ser::Error::custom)?)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<u16>, D::Error> {
+        decode_numbers(<&[u8]>::deserialize(deserializer)?).ok_or_else(|| de::Error::custom("invalid Rice codes"))
+    }
+}
+
+/// Batches as the number of entries after the first in each, and then all their entries.
+pub mod batch_entries {
+    use super::*;
+    use crate::wire::Entries;
+
+    #[derive(Serialize, Deserialize)]
+    struct Joined {
+        #[serde(with = "small_numbers")]
+        extra_counts: Vec<u16>,
+        #[serde(with = "entries")]
+        entries: Vec<EncodedEntry>,
+    }
+
+    pub fn serialize<S: Serializer>(batches: &[Entries], serializer: S) -> Result<S::Ok, S::Error> {
+        let extra_counts = batches.iter().map(|batch| (batch.0.len() as u16).wrapping_sub(1)).collect();
+        Joined { extra_counts, entries: batches.iter().flat_map(|batch| &batch.0).cloned().collect() }
+            .serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Entries>, D::Error> {
+        let Joined { extra_counts, entries } = Joined::deserialize(deserializer)?;
+        let counts = extra_counts.into_iter().map(|count| usize::from(count) + 1);
+        if counts.clone().sum::<usize>() != entries.len() {
+            return Err(de::Error::custom("the batches' counts do not match their entries"));
+        }
+        let mut entries = entries.into_iter();
+        Ok(counts.map(|count| Entries(entries.by_ref().take(count).collect())).collect())
+    }
+}

@@ -6,7 +6,7 @@ use slotledger_ledger::{Batch, Block, Certificate, CertifiedBlock, CommitProof, 
 use slotledger_voting::Round;
 
 use super::Notarization;
-use super::fields::{CompactAggregate, entries, node_set};
+use super::fields::{CompactAggregate, batch_entries, node_set};
 
 /// A block's batches.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,12 +15,13 @@ pub struct Batches {
     #[serde(with = "node_set")]
     pub depots: NodeSet,
     /// The entries of each of `depots`.
+    #[serde(with = "batch_entries")]
     pub entries: Vec<Entries>,
 }
 
 /// One depot's consecutive entries.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Entries(#[serde(with = "entries")] pub Vec<EncodedEntry>);
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Entries(pub Vec<EncodedEntry>);
 
 impl Batches {
     /// Returns the wire form of `batches`, which must be in ascending order of depot.

@@ -42,7 +42,7 @@ proptest! {
 
 #[test]
 fn endless_pollution_costs_bounded_memory_and_work_per_symbol() {
-    let transfer = Transfer::sized_for(MAX_OBJECT_BYTES);
+    let transfer = Transfer::sized_for(MAX_OBJECT_BYTES, 150);
     let (mut origin, mut receiver) = (Assembler::new(0, &transfer, None), Assembler::new(0, &transfer, None));
     origin.set_object(vec![1; MAX_OBJECT_BYTES]);
     let mut pollute = |window_range: std::ops::Range<i64>| {

@@ -54,8 +54,9 @@ fn create_directive(step: Step) -> Directive {
 }
 
 fn create_directive_frames() -> Vec<(&'static str, Frame)> {
-    let poll = Poll { voters: create_set(&[1, 20, 149]), repeat_count: 1, open_count: 3, token_count: 4 };
-    let transfer = Transfer { has_sources: true, origin_count: 2, relay_count: 5, ..Transfer::sized_for(300) };
+    let poll =
+        Poll { voters: create_set(&[1, 20, 149]), repeat_count: 1, open_count: 3, token_count: 4, owner_slot_count: 2 };
+    let transfer = Transfer { has_sources: true, origin_count: 2, relay_count: 5, ..Transfer::sized_for(300, 150) };
     let create_vote = |justification| {
         let proposal = Proposal { round: 4, body_checksum: *b"checksum", justification };
         Step::Vote { proposal, transfer, poll: poll.clone() }
@@ -173,7 +174,7 @@ fn describe_examples() -> Vec<String> {
         lines.push(describe_bytes("plaintext", (name, frame.encode_body())));
         lines.push(describe_bytes("payload", (name, frame.seal(&LINK_KEY, SENDER, SLOT))));
         if let Frame::Directive(signed) = frame {
-            let plan = Plan::new(*signed, 0).unwrap();
+            let plan = Plan::new(&[7; 32], *signed, 0).unwrap();
             let starts_us: Vec<_> = plan.windows.iter().map(|window| window.start_us).collect();
             lines.push(format!("plan {name} {starts_us:?} ends at {}", plan.end_us));
         }

@@ -68,7 +68,10 @@ impl SlowLeader {
         let version = match self.stall.1 {
             0 => build_large_proposal(context, receivers)?,
             1 => {
-                let transfer = Transfer { relay_count: 60, ..Transfer::sized_for(MAX_BODY_BYTES) };
+                let transfer = Transfer {
+                    relay_count: 60,
+                    ..Transfer::sized_for(MAX_BODY_BYTES, context.node.ledger().committee().node_count())
+                };
                 let step = Step::Serve { origin: context.index, first_height: height + 1, transfer };
                 let mut version = PlanVersion::new(context, step, receivers)?;
                 // A relay that does not exist leaves its windows empty.
@@ -111,7 +114,7 @@ fn issue_failing_election(context: &mut Context, claim_slot: u32) -> Option<()> 
     let window_count = (ELECTION_US + ELECTION_PER_NODE_US * node_count) * 8 / SLOT_US;
     let count = u8::try_from(window_count / 2).unwrap_or(u8::MAX);
     let poll =
-        Poll { voters: NodeSet::from_iter([context.index]), repeat_count: count, open_count: count, token_count: 0 };
+        Poll { voters: NodeSet::from_iter([context.index]), repeat_count: count, open_count: count, ..Poll::default() };
     let version = PlanVersion::new(context, Step::Elect { claim_slot, poll }, context.get_honest_nodes())?;
     issue_plan(context, &[version])
 }

@@ -168,7 +168,7 @@ impl Script {
         self.host.transmissions.clear();
         let start_us = self.get_next_start_us();
         self.send_frame(LEADER, start_us, &Frame::Directive(Box::new(signed.clone())));
-        if let Some(plan) = Plan::new(signed, start_us) {
+        if let Some(plan) = Plan::new(&self.host.node.ledger().chain_id(), signed, start_us) {
             let node_count = self.fixture.secret_keys.len();
             for window in plan.windows.iter().filter(|window| window.purpose != Purpose::Directive) {
                 let sender = window.sender.unwrap_or(LEADER);
@@ -193,7 +193,7 @@ pub struct Upload {
 
 impl Upload {
     pub fn new(object: Vec<u8>) -> Self {
-        let transfer = Transfer { has_sources: true, ..Transfer::sized_for(object.len()) };
+        let transfer = Transfer { has_sources: true, ..Transfer::sized_for(object.len(), 150) };
         let mut assembler = Assembler::new(LEADER, &transfer, None);
         assembler.set_object(object);
         Self { transfer, assembler }

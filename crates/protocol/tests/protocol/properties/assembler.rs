@@ -31,7 +31,7 @@ enum Arrival {
 pub fn check_assembler(input: &Input) {
     let mut object = vec![0; (usize::from(input.object_bytes) % (MAX_OBJECT_BYTES + 1)) >> (input.size_shift % 8)];
     blake3::Hasher::new().finalize_xof().fill(&mut object);
-    let transfer = Transfer::sized_for(object.len());
+    let transfer = Transfer::sized_for(object.len(), 150);
     let mut origin = Assembler::new(ORIGIN, &transfer, None);
     origin.set_object(object.clone());
     let mut receiver = Assembler::new(ORIGIN, &transfer, Some(compute_checksum(&object)));

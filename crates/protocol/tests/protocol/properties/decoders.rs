@@ -48,7 +48,7 @@ fn check_object<T: Serialize + DeserializeOwned + PartialEq + Debug>(bytes: &[u8
 fn check_plan(signed: SignedDirective) {
     let start_us = signed.get_start_us(1000 * SLOT_US);
     let owner_window_us = get_owner_window_us(signed.directive.node_count.into());
-    let Some(plan) = Plan::new(signed, start_us) else { return };
+    let Some(plan) = Plan::new(&[7; 32], signed, start_us) else { return };
     let mut previous_end_us = start_us;
     for window in &plan.windows {
         let duration_us = get_airtime_us(window.payload_bytes) + GUARD_US;

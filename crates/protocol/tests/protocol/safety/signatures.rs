@@ -171,7 +171,7 @@ fn a_served_lock_needs_a_valid_notarization() {
         notarized.notarization.aggregate = aggregate;
         let served = Served::Notarized(Box::new(notarized));
         script.serve_object(2, &served);
-        let transfer = Transfer { origin_count: 8, ..Transfer::sized_for(encode(&served).len()) };
+        let transfer = Transfer { origin_count: 8, ..Transfer::sized_for(encode(&served).len(), 150) };
         let frames = script.run_step(Step::Serve { origin: NODE, first_height: 2, transfer }, |_| None);
         assert_eq!(frames.iter().any(|frame| matches!(frame, Frame::Symbol(_))), aggregate == valid.aggregate);
     }
