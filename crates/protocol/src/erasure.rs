@@ -6,7 +6,7 @@
 //! from the start time of its window.
 
 use reed_solomon_erasure::galois_8::{div, mul, mul_slice_xor};
-use slotledger_crypto::{NodeIndex, NodeSet, Signature};
+use slotledger_crypto::{NodeIndex, NodeSet};
 
 use crate::ring::get_lent_payload_bytes;
 use crate::wire::{FRAME_OVERHEAD_BYTES, Symbol, Transfer};

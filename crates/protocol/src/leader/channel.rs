@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use slotledger_crypto::{NodeIndex, NodeSet};
 
-
 use crate::wire::{ChannelHint, Justification, Poll, Step, Transfer};
 
 /// The number of windows over which the estimates average.
@@ -269,8 +268,7 @@ impl Channel {
     /// Returns, for each round of forwarding, the fraction of windows missing before it and the copies of each chunk.
     pub fn get_forwarding_rounds(&self) -> Vec<(f64, u8)> {
         let failure_probability = 1.0 - (1.0 - self.loss).powi(2);
-        let copy_count =
-            count_tries(failure_probability, 0.015 / self.loss).min(8) + self.count_extra_relays();
+        let copy_count = count_tries(failure_probability, 0.015 / self.loss).min(8) + self.count_extra_relays();
         match copy_count / 2 {
             0 | 1 => vec![(self.loss, copy_count)],
             first_count => {
@@ -287,8 +285,7 @@ impl Channel {
         let is_few = voters.len() <= if self.has_common_loss() { 40 } else { 6 };
         let repeat_count =
             1 + u8::from(is_retry && is_few) + u8::from(is_retry && self.has_common_loss() && voters.len() <= 10);
-        let token_count = count_tries(self.loss, if needs_all && !is_few { 0.025 } else { 0.09 })
-            .clamp(2, 5)
+        let token_count = count_tries(self.loss, if needs_all && !is_few { 0.025 } else { 0.09 }).clamp(2, 5)
             + self.count_extra_relays() / 2
             + u8::from(self.has_common_loss());
         Poll { voters, repeat_count, open_count: 0, token_count, owner_slot_count: 0 }

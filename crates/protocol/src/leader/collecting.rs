@@ -326,8 +326,7 @@ impl Collection {
             Forwarding { frame_count: frame_count as u8, payload_bytes: payload_bytes as u8 }
         };
         // In a full block, a repair pass mostly carries entries that can wait.
-        let round_count =
-            if collect.first_window_number > 0 && collect.is_largest_first { 1 } else { 2 };
+        let round_count = if collect.first_window_number > 0 && collect.is_largest_first { 1 } else { 2 };
         channel.get_forwarding_rounds().into_iter().take(round_count).enumerate().map(size_round).collect()
     }
 

@@ -374,8 +374,8 @@ impl Polling {
         if needed_count == 0 {
             return owners;
         }
-        let target_count = (needed_count as f64 / (1.0 - channel.get_common_loss())) as usize
-            + SPARE_VOTERS * (1 + self.pass_count);
+        let target_count =
+            (needed_count as f64 / (1.0 - channel.get_common_loss())) as usize + SPARE_VOTERS * (1 + self.pass_count);
         // A relay that does not vote is probably hostile, and only an invitation shows that.
         let fixed_voters = if needs_owners && self.pass_count == 0 {
             owners.union(&roster.get_relays_to_test(context.get_height()))

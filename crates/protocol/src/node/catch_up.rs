@@ -34,7 +34,8 @@ pub struct OverheardBlock {
 pub struct ServeTransfer {
     first_height: u64,
     capacity_bytes: usize,
-    assembler: Assembler, }
+    assembler: Assembler,
+}
 
 impl Node {
     pub(super) fn follow_serve(

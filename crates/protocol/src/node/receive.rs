@@ -220,7 +220,6 @@ impl Node {
             return;
         };
         let directive = plan.signed.directive.clone();
-        
 
         self.own_windows = plan.windows.iter().filter(|window| window.sender == Some(self.index)).copied().collect();
         self.plan = Some(plan);

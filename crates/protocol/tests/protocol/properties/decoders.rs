@@ -6,7 +6,9 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use slotledger_ledger::EncodedEntry;
 use slotledger_protocol::plan::Plan;
-use slotledger_protocol::ring::{GUARD_US, MAX_PAYLOAD_BYTES, SLOT_US, get_airtime_us, get_owner_window_us};
+use slotledger_protocol::ring::{
+    GUARD_US, MAX_PAYLOAD_BYTES, Ring, SLOT_US, get_airtime_us, get_owner_window_us, get_slot,
+};
 use slotledger_protocol::wire::{Body, Frame, FrameKind, Served, SignedDirective, WIRE_VERSION, decode, encode};
 
 use crate::harness::fixture::LINK_KEY;
@@ -44,16 +46,21 @@ fn check_object<T: Serialize + DeserializeOwned + PartialEq + Debug>(bytes: &[u8
     }
 }
 
-/// No directive makes windows overlap each other or an owner's window.
+/// No directive makes windows overlap, or gives an owner's window to another node.
 fn check_plan(signed: SignedDirective) {
     let start_us = signed.get_start_us(1000 * SLOT_US);
-    let owner_window_us = get_owner_window_us(signed.directive.node_count.into());
+    let node_count = usize::from(signed.directive.node_count);
+    let (owner_window_us, mut ring) = (get_owner_window_us(node_count), Ring::new([7; 32]));
     let Some(plan) = Plan::new(&[7; 32], signed, start_us) else { return };
     let mut previous_end_us = start_us;
     for window in &plan.windows {
         let duration_us = get_airtime_us(window.payload_bytes) + GUARD_US;
         assert!(window.start_us >= previous_end_us && window.payload_bytes <= MAX_PAYLOAD_BYTES);
-        assert!((owner_window_us..=SLOT_US - duration_us).contains(&(window.start_us % SLOT_US)), "{window:?}");
+        let is_owners = window.sender == Some(ring.get_owner(get_slot(window.start_us), node_count));
+        match window.start_us % SLOT_US {
+            0 => assert!(is_owners && duration_us <= owner_window_us, "{window:?}"),
+            offset_us => assert!((owner_window_us..=SLOT_US - duration_us).contains(&offset_us), "{window:?}"),
+        }
         previous_end_us = window.start_us + duration_us;
     }
     assert!(previous_end_us <= plan.end_us);
