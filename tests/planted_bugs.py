@@ -147,6 +147,20 @@ BUGS = [
         r"self\s*\.get_verifier\(\)\s*\.verify_aggregate\([^()]*\)",
         "a_served_block_needs_a_valid_certificate",
     ),
+    Bug(
+        "checkpoint_proof_unchecked",
+        "protocol/src/node/download.rs",
+        r"chain\.verify_proof\(&self\.scheme, proof\)",
+        r"\g<0>.or(Ok(()))",
+        "checkpoint_needs_a_quorum_on_its_exact_header_at_a_checkpoint_height",
+    ),
+    Bug(
+        "skipped_entries_sent_again",
+        "protocol/src/node/download.rs",
+        r"remove_head\(unknown_count\)",
+        "remove_head(unknown_count.min(0))",
+        "only_pending_entries_that_cannot_be_in_the_skipped_blocks_are_sent",
+    ),
     skip_check(
         "served_lock_unchecked",
         "node/catch_up.rs",

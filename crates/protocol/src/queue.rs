@@ -86,10 +86,11 @@ impl Queue {
         tickets
     }
 
-    /// Empties the queue, and returns the tickets.
-    pub fn remove_all(&mut self) -> Vec<Ticket> {
-        self.total_bytes = 0;
-        self.entries.drain(..).map(|pending| pending.ticket).collect()
+    /// Removes up to `max_count` entries from the head, and returns their tickets.
+    pub fn remove_head(&mut self, max_count: usize) -> Vec<Ticket> {
+        let removed = Vec::from_iter(self.entries.drain(..max_count.min(self.entries.len())));
+        self.total_bytes -= removed.iter().map(|pending| pending.entry.as_bytes().len()).sum::<usize>();
+        removed.into_iter().map(|pending| pending.ticket).collect()
     }
 
     fn remove(&mut self, entry: &EncodedEntry) -> Option<Ticket> {

@@ -130,17 +130,25 @@ fn offer_replaces_a_download_only_after_five_minutes_without_progress() {
 }
 
 #[test]
-fn pending_entries_are_dropped_only_if_the_skipped_blocks_have_entries_of_the_depot() {
-    for is_committed in [false, true] {
+fn only_pending_entries_that_cannot_be_in_the_skipped_blocks_are_sent() {
+    let cases: [(bool, bool, &[u64]); 4] =
+        [(false, false, &[7, 8]), (false, true, &[7, 8]), (true, false, &[8]), (true, true, &[])];
+    for (is_first_committed, is_restarted, expected_quantities) in cases {
         let mut script = boot_recovered_node();
-        script.host.node.submit(1, create_entry(7)).unwrap();
+        [7, 8].into_iter().for_each(|quantity| script.host.node.submit(quantity, create_entry(quantity)).unwrap());
         script.host.drain_outputs();
-        if is_committed {
+        if is_first_committed {
             script.ledger.apply(script.execute_body(&create_body(NODE, &[create_entry(7)])));
         }
         let checkpoint = script.advance_peers(CHECKPOINT_INTERVAL_BLOCKS, script.get_quorum());
+        if is_restarted {
+            script.restart_node();
+        }
         assert!(script.transfer_checkpoint(&checkpoint));
-        let expected_entries = if is_committed { Vec::new() } else { vec![create_entry(7)] };
+        if is_restarted {
+            script.recover_node();
+        }
+        let expected_entries = Vec::from_iter(expected_quantities.iter().copied().map(create_entry));
         assert_eq!(script.collect_chunk().entries, expected_entries);
         script.restart_node();
         script.recover_node();
