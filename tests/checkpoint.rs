@@ -15,8 +15,10 @@ use slotledger_node::{Config, decode_history, restore};
 use slotledger_protocol::CHECKPOINT_INTERVAL_BLOCKS;
 
 const NODES: [NodeIndex; 4] = [0, 1, 2, 3];
-/// The committee changes at each multiple of this height: at the checkpoint itself, and more often than one offer holds.
+/// The committee changes at each multiple of this height, more often than one offer holds.
 const CHANGE_INTERVAL_BLOCKS: u64 = 256;
+/// The last block that the test signs. It schedules a change of the committee for the checkpoint's own block.
+const PREPARED_HEIGHT: u64 = CHECKPOINT_INTERVAL_BLOCKS - 2;
 
 fn load_config(cluster: &TestCluster, node: NodeIndex) -> Config {
     Config::load(&cluster.directory().get_node_directory(node).join(NODE_CONFIG_FILE)).unwrap()
@@ -42,10 +44,10 @@ fn stop_cluster(cluster: &mut TestCluster) -> Vec<CertifiedBlock> {
 }
 
 /// Returns the officers' operation that gives depot 1 a new weight.
-fn create_weight_change(cluster: &TestCluster, ledger: &Ledger) -> Batch {
+fn create_weight_change(cluster: &TestCluster, ledger: &Ledger, effective_height: u64) -> Batch {
     let (chain_id, admin) = (ledger.chain_id(), ledger.get_admin_view());
     let operation = Operation::SetWeight { depot: 1, weight: ledger.committee().get_weight(1) + 1 };
-    let proposal = Proposal { nonce: admin.next_nonce, effective_height: 0, operation };
+    let proposal = Proposal { nonce: admin.next_nonce, effective_height, operation };
     let keys = cluster.directory().get_officer_key_paths().into_iter().map(|path| read_secret_key(&path).unwrap());
     let signatures =
         Vec::from_iter(keys.map(|key| (key.public_key(), Scheme::bls().sign(&key, &proposal.get_message(&chain_id)))));
@@ -53,13 +55,16 @@ fn create_weight_change(cluster: &TestCluster, ledger: &Ledger) -> Batch {
     Batch { depot: 1, entries: requests.iter().map(|request| request.resolve(ledger.catalog()).unwrap()).collect() }
 }
 
-/// Extends `blocks` to just above the first checkpoint, signing with the nodes' keys.
+/// Extends `blocks` to [`PREPARED_HEIGHT`], signing with the nodes' keys.
 fn extend_chain(cluster: &TestCluster, blocks: &mut Vec<CertifiedBlock>) {
     let (scheme, keys) = (Scheme::bls(), NODES.map(|node| load_config(cluster, node).load_secret_key().unwrap()));
     let mut ledger = Ledger::new(cluster.directory().genesis());
     blocks.iter().for_each(|certified| ledger.apply(ledger.execute(&certified.block).unwrap()));
-    for height in ledger.height() + 1..=CHECKPOINT_INTERVAL_BLOCKS + 3 {
-        let change = height.is_multiple_of(CHANGE_INTERVAL_BLOCKS).then(|| create_weight_change(cluster, &ledger));
+    for height in ledger.height() + 1..=PREPARED_HEIGHT {
+        let change = match height {
+            PREPARED_HEIGHT => Some(create_weight_change(cluster, &ledger, CHECKPOINT_INTERVAL_BLOCKS + 1)),
+            _ => height.is_multiple_of(CHANGE_INTERVAL_BLOCKS).then(|| create_weight_change(cluster, &ledger, 0)),
+        };
         let block = Block { height, batches: change.into_iter().collect() };
         ledger.apply(ledger.execute(&block).unwrap());
         let (block_hash, state_root) = (ledger.block_hash(), ledger.state_root());
@@ -84,7 +89,11 @@ fn wiped_node_installs_a_checkpoint_across_committee_changes_and_fills_its_gap()
         restore(&load_config(&cluster, node), blocks.iter().cloned().map(Ok::<_, Infallible>)).unwrap();
     }
     cluster.replace_node_disk(0, None).unwrap();
-    NODES.into_iter().for_each(|node| cluster.start_node(node).unwrap());
+    [1, 2, 3].into_iter().for_each(|node| cluster.start_node(node).unwrap());
+    let has_checkpoint =
+        |node| load_config(&cluster, node).data_dir.join(format!("checkpoint-{CHECKPOINT_INTERVAL_BLOCKS}")).exists();
+    wait_until("the nodes write a checkpoint", || [1, 2, 3].into_iter().all(has_checkpoint).then_some(()));
+    cluster.start_node(0).unwrap();
     cluster.wait_until_ready(0);
 
     let gaps = get_status_field(&cluster, 0, "history_gaps");
@@ -96,6 +105,8 @@ fn wiped_node_installs_a_checkpoint_across_committee_changes_and_fills_its_gap()
     let error = cluster.get_client(0).get_block::<Value>(CHECKPOINT_INTERVAL_BLOCKS).unwrap_err();
     assert_eq!(error.get_http_status(), Some(410));
     cluster.get_client(0).get_block::<Value>(CHECKPOINT_INTERVAL_BLOCKS + 1).unwrap();
+    let changes: Value = cluster.get_client(0).read("/v1/committee/changes", &[]).unwrap();
+    assert_eq!(changes["changes"][15]["height"], CHECKPOINT_INTERVAL_BLOCKS);
     // A receipt verifies only with every change of the committee, and all of them are in the gap.
     expect_success(cluster.run_command(0, &["export", "receipt", "--id", "after"]));
 
