@@ -68,7 +68,8 @@ entries on air would always find it changed, so each offer starts with up to fou
   never fails. Offers now state the stream's size.
 - The fault search ran 400 seeds with an interval of 8 and the break-even size divided by 8, to force checkpoints. It found no
   violation. Two seeds failed because a node with an intact disk answered `unknown`, 67 times in one of them. In the one that
-  was traced, a late appeal had committed in the gap. A recovered node now gives up only as many entries as the gap has.
+  was traced, entries had committed just after a pause ended, at a height in the gap. A recovered node now gives up only as
+  many entries as the gap has; the search was not repeated.
 - With `slotledger sim`, `blackout` and `garbage` have the same `frames.csv` with and without the change.
 - At a constant 40 entries/s the download ran at 300 bytes/s instead of 580, and the node had not caught up with the blocks
   after 4 hours. That run was stopped.
