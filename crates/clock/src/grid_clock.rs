@@ -262,6 +262,7 @@ impl GridClock {
             grid_id: own.id,
             is_synchronized: own.is_synchronized,
             is_established: self.is_established(now_us),
+            has_committed: own.last_commit_us.is_some(),
             is_probe_due: now_us - own.progress_us >= self.probe_timeout_us,
             is_merge_due: now_us - own.progress_us >= own.get_merge_timeout_us(),
         });

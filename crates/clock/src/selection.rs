@@ -16,6 +16,8 @@ pub struct Membership {
     pub grid_id: GridId,
     pub is_synchronized: bool,
     pub is_established: bool,
+    /// Whether the node has seen a commit since it joined the grid.
+    pub has_committed: bool,
     pub is_probe_due: bool,
     pub is_merge_due: bool,
 }
@@ -104,7 +106,15 @@ fn find_probe_target<'a>(table: &GridTable, candidates: &'a [Candidate], own: Me
     let is_due =
         if 2 * unestablished_count > support { own.is_probe_due && own.is_merge_due } else { own.is_probe_due };
     let target = candidates.iter().max_by_key(|candidate| candidate.attraction.established_count)?;
-    let is_supported = target.attraction.established_count >= MIN_PROBE_SENDER_COUNT.max(unestablished_count + 1);
+    let tolerated_count = if own.has_committed && unestablished_count < get_confirmation_count(table.node_count()) {
+        // The node is on the small side of a partition.
+        0
+    } else if own.is_merge_due {
+        unestablished_count / 2
+    } else {
+        unestablished_count
+    };
+    let is_supported = target.attraction.established_count >= MIN_PROBE_SENDER_COUNT.max(tolerated_count + 1);
     (is_due && is_supported && !is_majority(support, table.node_count())).then_some(target)
 }
 

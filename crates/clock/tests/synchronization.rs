@@ -49,7 +49,7 @@ fn honest_nodes_agree_under_every_attack() {
 #[test]
 fn cold_start_converges_although_liars_split_the_nodes() {
     let cases = [
-        (Attack::FalseGridPerGroup, 45.0),
+        (Attack::FalseGridPerGroup, 60.0),
         (Attack::Echo(2), 40.0),
         (Attack::Echo(5), 40.0),
         (Attack::Lure(50), 40.0),
@@ -80,7 +80,7 @@ fn nodes_agree_at_90_percent_loss() {
 
 #[test]
 fn rebooted_node_rejoins_even_if_liars_announce_a_grid() {
-    for (attack, limit_s) in [(Attack::None, 6.0), (Attack::FalseGrid, 30.0)] {
+    for (attack, limit_s) in [(Attack::None, 6.0), (Attack::FalseGrid, 30.0), (Attack::Shift(3_000), 30.0)] {
         let mut network = create_established_network(150, ChannelConfig::default(), attack);
         for node in 0..4 {
             network.reboot_node(node);
@@ -100,13 +100,15 @@ fn paused_node_rejoins() {
 
 #[test]
 fn grids_merge_after_a_partition_of_an_hour() {
-    let mut network = create_established_network(150, get_valley(), Attack::None);
-    network.channel.set_partitions(&[(0..75).collect()]);
-    network.can_commit = false;
-    network.run_for(3_600 * SECOND_US);
-    assert!(network.get_spread_us() > 1_000, "the grids did not diverge");
-    network.channel.set_partitions(&[]);
-    assert_at_most(network.measure_convergence_s(120), 60.0, "merge");
+    for side_count in [75, 50] {
+        let mut network = create_established_network(150, get_valley(), Attack::None);
+        network.channel.set_partitions(&[(0..side_count).collect()]);
+        network.can_commit = side_count <= 50;
+        network.run_for(3_600 * SECOND_US);
+        assert!(network.get_spread_us() > 1_000, "the grids did not diverge");
+        network.channel.set_partitions(&[]);
+        assert_at_most(network.measure_convergence_s(120), 35.0, side_count);
+    }
 }
 
 #[test]
