@@ -42,8 +42,49 @@ seeds); `docs/clock.md` has the final ones.
   89% loss. The fit was not at fault, so this is a documented limit. The rate test that found it now runs 150 nodes for an hour.
 - **The test at 90% loss assumed a cold start within 150 s.** It takes 140 / 227 s, and the test now allows 300 s.
 
+## Steps of the local clock (T10)
+
+On real machines a node stayed 15 to 85 s on a neighbouring line. The test network hid this, because it took owner frames and commits
+up to 50 ms off the line, where the protocol takes -1.2 to 2.4 ms. With the protocol's window, recovery from steps of 0.3 ms to 2.3 s
+took 8 to over 150 s (one seed). The node kept 149 stale supporters for 120 s, ignored foreign beacons, and never moved to an earlier grid.
+
+- **Wait for f + 1 signed beacons.** Safe even under jamming, but about 35 s at 1.4 beacons a second. Rejected.
+- **Accept owner frames at any offset.** The link key is shared, so liars could forge any sender without a collision. Rejected.
+- **A run without an agreeing frame.** Chosen. It is measured in sample intervals, so it scales with loss. One frame adds at most
+  6 intervals, so an outage followed by a burst of false beacons does not count.
+
+## Cold start under liars (T8, T9)
+
+With 51 and 50 honest nodes on two grids and liars supporting both, one side sees 99 supporters and 50 others. A united network with
+49 liars elsewhere looks almost the same, so only a commit timeout separates the two. The former T9 waited to hear f + 1 foreign senders,
+which takes many rotations: grids with one phase collide, and only about a third of the beacons arrive.
+
+Rejected on paper: following a lowest-hash or rotating sender (a third of the tries fail, each costs a commit timeout, and there is no common
+epoch); a supporter bitmap in the beacon (proves nothing unsigned); counting only 2f + 1 as final (both sides of a split nearly have it).
+
+Cold starts are in seconds, median / maximum of 15 seeds in `full`. `time_lie` is the full simulation at the promise level, on seeds 1 to 12,
+which were also used to choose the rules.
+
+| Version | `FalseGridPerGroup` | `Echo(2)` | `Echo(5)` | `time_lie` passes |
+|---|---|---|---|---|
+| Before | over 150 | over 150 | 122 / over 150 | 6 |
+| Merge after 18 s to the largest later grid, on 13 unspent senders | 75 / 102 | 19 / 22 | 39 / 119 | not run |
+| To the latest grid; a probe needs half the unestablished supporters | 27 / 73 | 19 / 22 | 25 / 30 | 8 |
+| 22 s; a probe needs all of them; only unestablished senders count for a merge | 13 / 39 | 23 / 24 | 28 / 30 | 11 |
+| A third of the own support; no early probe from a new grid; longer listening | 13 / 41 | 25 / 32 | 30 / 33 | 12 |
+
+- **Most `time_lie` failures of the third version were not splits.** The honest nodes agreed after 5 to 10 s, and the probe at 12 s scattered
+  them during the first election.
+- **Spending every later sender at a merge** used up the honest ones: `Staged` with batches of 12 took 29 / 106 s with it, 29 / 42 s without.
+- **The strict probe threshold** slowed the return of 50 partitioned nodes from 13 to 68 s, and a reboot under `Staged` to 94 s. Its two
+  exceptions in T8 fix that, and raise the `FalseGridPerGroup` maximum from 39 to 51 s (8 seeds).
+- **With the protocol's window, 90% loss did not settle** within 500 s in 7 of 8 seeds. Doubling the listen timeout after a join and a
+  floor on the merge threshold give 123 / 153 s. The timeout costs 3 s in the slowest cold start without liars.
+
 ## Open
 
-`FalseGridPerGroup` at cold start: each third of the nodes sees 82 supporters on its own grid and 33 on each other. The first
-version of T9 (move to the best other grid) never converged; moving only later, or to f + 1 unspent senders, converges in about
-three minutes. A common coin in the beacon, or a signed list of supporters, might do better. Both cost airtime.
+- `Staged` with batches of 12 in `valley` does not always settle within 300 s. Its median rose from 21 s (15 seeds) to 43 s (8 seeds), since T9 now
+  yields to fewer than f + 1 senders. An aggregate signature of a grid's supporters would prove its size, at a cost in airtime.
+- In `valley`, an honest grid that began on the liars' line drifts off it, and some nodes follow the liars for 40 s. This causes the `FalseGrid` maximum.
+- The 24-hour run was not repeated after these changes. Before, the spread in `valley` was 94 / 102 µs under `Shift(400)` and 89 / 90 µs under
+  `Split(300)`, and grid time ran 287 / 300 and 179 / 185 ppm from true time.
