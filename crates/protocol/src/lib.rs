@@ -9,6 +9,7 @@ mod appeals;
 mod checkpoint;
 pub mod erasure;
 mod leader;
+mod load;
 mod node;
 mod pacemaker;
 mod peers;

@@ -152,7 +152,7 @@ impl Pacemaker {
     /// A node that learns of the commit late, or has missed others, still grants the whole of the next block.
     pub fn record_commit(&mut self, now_us: i64, entry_bytes: usize) {
         let body_us = ALLOWANCE_PER_BYTE_US * entry_bytes.min(BLOCK_BUDGET_BYTES) as i64;
-        let earned_us = (self.get_base_allowance_us() * 7 / 4 + body_us) * (8 + self.stress) / 8;
+        let earned_us = (self.get_base_allowance_us() * 13 / 8 + body_us) * (8 + self.stress) / 8;
         self.deadline_us = (self.deadline_us.max(now_us) + earned_us).min(now_us + self.get_max_allowance_us());
         self.tried_candidates.clear();
         self.record_activity(now_us);

@@ -103,10 +103,13 @@ impl Plan {
             Step::Elect { poll, .. } => layout.add_poll(poll)?,
             Step::Collect(collect) => layout.add_collect(collect)?,
             Step::Vote { transfer, poll, .. } => {
-                layout.add_transfer(directive.leader, transfer)?;
+                // A helper's neighbours get the rest from others, or in a retry.
+                layout.add_transfer(directive.leader, transfer, transfer.symbol_count - transfer.symbol_count / 3)?;
                 layout.add_poll(poll)?;
             }
-            Step::Serve { origin, transfer, .. } => layout.add_transfer(*origin, transfer)?,
+            Step::Serve { origin, transfer, .. } => {
+                layout.add_transfer(*origin, transfer, transfer.symbol_count.saturating_add(1))?
+            }
             Step::Idle { slot_count } => layout.cursor_us += i64::from(*slot_count) * SLOT_US,
         }
         let Layout { cursor_us: end_us, limit_us, mut windows, .. } = layout;
@@ -215,7 +218,8 @@ impl Layout<'_> {
         self.add_helper_windows(directive.announce_count.min(1), Purpose::Token, token_bytes)
     }
 
-    fn add_transfer(&mut self, origin: NodeIndex, transfer: &Transfer) -> Option<()> {
+    /// Each helper sends `helper_count` symbols of a new object.
+    fn add_transfer(&mut self, origin: NodeIndex, transfer: &Transfer, helper_count: u8) -> Option<()> {
         let payload_bytes = FRAME_OVERHEAD_BYTES + transfer.get_coded_symbol_bytes();
         if transfer.has_sources {
             (0..transfer.symbol_count)
@@ -230,11 +234,7 @@ impl Layout<'_> {
         self.add_relay_windows(early_count, Purpose::CodedSymbol, payload_bytes)?;
         self.add_windows(transfer.origin_count, Some(origin), Purpose::CodedSymbol, payload_bytes)?;
         self.add_relay_windows(transfer.relay_count - early_count, Purpose::CodedSymbol, payload_bytes)?;
-        let helper_count = if transfer.has_sources {
-            transfer.symbol_count - transfer.symbol_count / 3
-        } else {
-            transfer.relay_count / 3
-        };
+        let helper_count = if transfer.has_sources { helper_count } else { transfer.relay_count / 3 };
         self.add_helper_windows(helper_count, Purpose::CodedSymbol, payload_bytes)
     }
 

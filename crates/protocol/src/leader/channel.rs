@@ -36,6 +36,7 @@ const MAX_SYMBOL_FACTOR: f64 = 3.0;
 const MAX_EVEN_SYMBOL_FACTOR: f64 = 1.1;
 /// The fewest sources of which chance rarely brings nearly all, and the weight of one relay's share of them.
 const MIN_CLEAN_SAMPLE: usize = 6;
+const LATE_SOURCE_COUNT: usize = 1;
 const CLEAN_WEIGHT: f64 = 0.04;
 const MIN_UNEVEN_CLEAN_FRACTION: f64 = 0.33;
 const LINK_LEARNING_COLLECTIONS: u64 = 10;
@@ -55,6 +56,8 @@ pub struct PollSummary {
     pub relayed_count: usize,
     /// The nodes of which neither a vote nor an abstention arrived.
     pub missing_count: usize,
+    /// The nodes whose abstention the leader heard.
+    pub abstaining_count: usize,
 }
 
 pub struct Channel {
@@ -130,7 +133,12 @@ impl Channel {
         }
         let independent_loss = summary.relayed_count as f64 / counted_count as f64;
         let max_loss = 1.0 - (1.0 - self.mean_loss.max(DESIGN_LOSS)) / (1.0 - independent_loss).max(0.01);
-        let sample = (summary.missing_count as f64 / summary.invited_count as f64).min(max_loss + 0.02).max(0.0);
+        // Tokens carry no abstentions, so the leader has missed some of those.
+        let unheard_abstention_count =
+            summary.abstaining_count as f64 * independent_loss / (1.0 - independent_loss).max(0.5);
+        let sample = ((summary.missing_count as f64 - 1.5 * unheard_abstention_count) / summary.invited_count as f64)
+            .min(max_loss + 0.02)
+            .max(0.0);
         let weight = weight * (summary.invited_count as f64 / 30.0).min(1.0);
         self.common_loss += weight * (sample - self.common_loss);
     }
@@ -150,7 +158,10 @@ impl Channel {
         // A new leader needs several collections before it can see a poor link.
         self.collection_count += 1;
         let is_inherited = self.has_poor_links && self.collection_count < LINK_LEARNING_COLLECTIONS;
-        self.has_poor_links = !self.is_even() && (is_inherited || 20 * poor_link_count > self.link_losses.len() + 20);
+        // Hostile depots can fake poor links, but not the nearly perfect ones that terrain also has.
+        let good_link_count = self.link_losses.values().filter(|&&link_loss| link_loss < self.mean_loss / 4.0).count();
+        let is_plausible = !self.is_even() || 5 * good_link_count > self.link_losses.len();
+        self.has_poor_links = is_plausible && (is_inherited || 20 * poor_link_count > self.link_losses.len() + 20);
         // A leader in the middle of a valley hears better than the nodes at its ends do.
         self.loss = if self.has_poor_links { MAX_LOSS } else { self.mean_loss.clamp(0.05, MAX_LOSS) };
 
@@ -170,8 +181,10 @@ impl Channel {
 
     /// Records which of a body's `source_count` sources each of some relays had heard.
     pub fn record_relayed_sources(&mut self, relayed_sources: &[NodeSet], source_count: usize) {
-        for sources in relayed_sources.iter().filter(|_| source_count >= MIN_CLEAN_SAMPLE) {
-            let is_clean = 10 * sources.len() >= 9 * source_count;
+        // The first relays compute their symbols before the last sources are on air.
+        let early_sources = NodeSet::full(source_count.saturating_sub(LATE_SOURCE_COUNT));
+        for sources in relayed_sources.iter().filter(|_| early_sources.len() >= MIN_CLEAN_SAMPLE) {
+            let is_clean = 10 * sources.intersection(&early_sources).len() >= 9 * early_sources.len();
             self.clean_fraction += CLEAN_WEIGHT * (f64::from(is_clean) - self.clean_fraction);
         }
         if relayed_sources.len() >= 2 {
@@ -202,7 +215,8 @@ impl Channel {
         // Where relays lack sources, more of their symbols do not help.
         let change =
             if self.get_significant_source_loss() > 2.0 * SOURCE_LOSS_NOISE { change.min(0.02) } else { change };
-        let max_factor = if self.is_even() { MAX_EVEN_SYMBOL_FACTOR } else { MAX_SYMBOL_FACTOR };
+        let max_factor =
+            if self.is_even() && !self.has_poor_links { MAX_EVEN_SYMBOL_FACTOR } else { MAX_SYMBOL_FACTOR };
         self.symbol_factor = (self.symbol_factor + change).clamp(1.0, max_factor);
     }
 
@@ -268,7 +282,9 @@ impl Channel {
     /// Returns, for each round of forwarding, the fraction of windows missing before it and the copies of each chunk.
     pub fn get_forwarding_rounds(&self) -> Vec<(f64, u8)> {
         let failure_probability = 1.0 - (1.0 - self.loss).powi(2);
-        let copy_count = count_tries(failure_probability, 0.015 / self.loss).min(8) + self.count_extra_relays();
+        let copy_count = count_tries(failure_probability, if self.is_uneven() { 0.004 } else { 0.015 } / self.loss)
+            .min(8)
+            + self.count_extra_relays();
         match copy_count / 2 {
             0 | 1 => vec![(self.loss, copy_count)],
             first_count => {

@@ -44,8 +44,14 @@ const SHORT_PASS_BYTES: usize = 500;
 /// The bytes of a directive that are not its step.
 const DIRECTIVE_HEADER_BYTES: usize = 42;
 const OPEN_WINDOW_COUNT: u8 = 6;
+/// The bytes expected of a depot that the last collection missed. Its entries are late already, so this earns it a pass.
+const LOST_DEPOT_BYTES: f64 = 30.0;
 /// The most slots whose owners send chunks instead of beacons.
 const MAX_OWNER_SLOTS: i64 = 20;
+
+fn is_roll_call(number: u8) -> bool {
+    number % ROLL_CALL_PERIOD == 1
+}
 
 pub struct Collection {
     number: u8,
@@ -70,10 +76,9 @@ pub struct Collection {
 impl Collection {
     pub fn new(number: u8, context: &mut Context, roster: &Roster, demand: &Demand) -> Self {
         let committee = context.ledger.committee();
-        let depots = match number % ROLL_CALL_PERIOD {
-            1 => committee.members(),
-            _ => context.heard_nodes.union(&roster.responsive_nodes()).intersection(&committee.members()),
-        };
+        let known_nodes = context.heard_nodes.union(&roster.responsive_nodes()).union(&roster.get_lost_nodes());
+        let depots =
+            if is_roll_call(number) { committee.members() } else { known_nodes.intersection(&committee.members()) };
         let mut forecasts = demand.forecast_depots(committee.node_count(), context.now_us);
         // A laggard sends only its height and a peer, which the second smallest window holds.
         for laggard in roster.responsive_nodes().difference(&roster.current_nodes()).intersection(&depots).iter() {
@@ -125,6 +130,10 @@ impl Collection {
     /// Returns whether the next pass has windows for depots that reported the height before the last commit.
     pub fn has_late_commits(&self) -> bool {
         self.has_late_commits
+    }
+
+    pub fn is_roll_call(&self) -> bool {
+        is_roll_call(self.number)
     }
 
     pub fn start_pass(&mut self, plan: &Plan) {
@@ -235,7 +244,9 @@ impl Collection {
             self.max_missing_fraction = LATE_MISSING_FRACTION * pass_count as f64;
         }
         self.share_bytes = compute_fair_share(committee, &self.inbox.get_demands(), BLOCK_BUDGET_BYTES);
-        let expected_depots = roster.responsive_nodes().union(&self.inbox.get_heard_depots());
+        // In uneven terrain a silent node may only be out of the relays' reach.
+        let lost_depots = if channel.has_poor_links() { roster.get_lost_nodes() } else { NodeSet::new() };
+        let expected_depots = roster.responsive_nodes().union(&self.inbox.get_heard_depots()).union(&lost_depots);
         (self.resending_depots, self.has_late_commits) = (NodeSet::new(), false);
         for (depot, last_window) in self.windows.get_last_windows() {
             let first_grant = (self.first_grants[&depot], self.forecasts[usize::from(depot)].mean_bytes);
@@ -244,6 +255,8 @@ impl Collection {
                 let capacity = SizeClass::within(last_window.capacity_bytes);
                 let bytes = if self.inbox.get_heard_depots().contains(depot) {
                     capacity.bytes() as f64 * 0.7
+                } else if lost_depots.contains(depot) {
+                    LOST_DEPOT_BYTES
                 } else {
                     first_grant.1
                 };

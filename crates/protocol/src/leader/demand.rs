@@ -1,14 +1,14 @@
 //! Predicts how much each depot will send, and shares a block's bytes max-min fairly (rule F1).
 
 use slotledger_crypto::{MAX_NODE_COUNT, NodeIndex, NodeSet};
-use slotledger_ledger::{Block, Committee};
+use slotledger_ledger::Committee;
 
-use crate::queue::{count_block_bytes, count_entry_bytes};
+use crate::load::Load;
 
 /// The bytes of entries in a full block. More would raise capacity, but under spam it lengthens every depot's
 /// wait past three rotations. See `journal/block-budget.md`.
 pub const BLOCK_BUDGET_BYTES: usize = 6_200;
-const TYPICAL_BLOCK_S: f64 = 6.0;
+
 const TYPICAL_ENTRY_BYTES: f64 = 4.5;
 /// The margin of a first grant, in standard deviations of a Poisson arrival count.
 const GRANT_DEVIATIONS: f64 = 1.3;
@@ -52,15 +52,12 @@ impl Demand {
         }
     }
 
-    /// Takes the last block before the leader's term as a first estimate.
-    pub fn assume_rates(&mut self, block: &Block) {
-        if 2 * count_block_bytes(block) > BLOCK_BUDGET_BYTES {
-            self.announced_share_bytes =
-                block.batches.iter().map(|batch| count_entry_bytes(&batch.entries)).max().unwrap_or(0);
+    /// Takes the blocks before the leader's term as a first estimate.
+    pub fn assume_rates(&mut self, load: &Load) {
+        if 2 * load.last_block_bytes > BLOCK_BUDGET_BYTES {
+            self.announced_share_bytes = load.last_batch_bytes;
         }
-        block.batches.iter().for_each(|batch| {
-            self.rates[usize::from(batch.depot)] = count_entry_bytes(&batch.entries) as f64 / TYPICAL_BLOCK_S
-        });
+        self.rates = load.get_rates();
     }
 
     /// Returns the share by which depots size their queues.
@@ -109,9 +106,8 @@ impl Demand {
     pub fn record_depot(&mut self, depot: NodeIndex, queued_bytes: usize, proposed_bytes: usize, started_us: i64) {
         let (index, elapsed_s) = (usize::from(depot), self.get_elapsed_s(started_us));
         let rate = queued_bytes.saturating_sub(self.backlogs[index]) as f64 / elapsed_s;
-        // A sample weighs more for a new leader and at the start of a burst, when the past says little.
-        self.rates[index] += (elapsed_s / 30.0)
-            .max(if rate > 3.0 * self.rates[index] + 4.0 || self.collection_count < 2 { 0.6 } else { 0.0 })
+        // A sample weighs more at the start of a burst, when the past says little.
+        self.rates[index] += (elapsed_s / 30.0).max(if rate > 3.0 * self.rates[index] + 4.0 { 0.6 } else { 0.0 })
             * (rate - self.rates[index]);
         self.backlogs[index] = queued_bytes.saturating_sub(proposed_bytes);
         if queued_bytes > 0 && proposed_bytes == 0 {

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use rand::Rng;
-use rand::seq::IteratorRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 use slotledger_crypto::{NodeIndex, NodeSet};
 
 const MAX_HELPERS: usize = 4;
@@ -43,13 +43,19 @@ impl Helpers {
         self.best_peers.extend(best_peers);
     }
 
-    /// Returns the best peers of a few of `nodes`, as far as they are known and among `eligible_nodes`.
+    /// Returns the best peers of a few of `nodes`. A random one of `eligible_nodes` stands in for an unknown peer.
     pub fn pick_peers(&self, nodes: &NodeSet, eligible_nodes: &NodeSet, rng: &mut impl Rng) -> Vec<NodeIndex> {
-        let peers = nodes.iter().filter_map(|node| self.best_peers.get(&node).copied());
-        peers.filter(|&peer| eligible_nodes.contains(peer)).choose_multiple(rng, MAX_HELPERS)
+        let mut nodes: Vec<_> = nodes.iter().collect();
+        nodes.shuffle(rng);
+        nodes.sort_by_key(|node| !self.best_peers.contains_key(node));
+        let pick_peer = |node| {
+            let best_peer = self.best_peers.get(node).copied().filter(|&peer| eligible_nodes.contains(peer));
+            best_peer.or_else(|| eligible_nodes.iter().choose(rng))
+        };
+        nodes.iter().take(MAX_HELPERS).filter_map(pick_peer).collect()
     }
 
-    /// Records the nodes that lagged in the collection at `height`.
+    /// Records the nodes that lagged at `height`.
     pub fn record_laggards(&mut self, laggards: &NodeSet, height: u64, is_uneven: bool) {
         self.assignments.retain(|assignment| height <= assignment.until_height);
         for node in laggards.iter().filter(|_| laggards.len() <= MAX_HELPED_NODES) {
@@ -60,7 +66,8 @@ impl Helpers {
             // One new helper at a time, since it may serve several nodes.
             let is_on_trial = self.assignments.iter().any(|assignment| {
                 assignment.since_height == height
-                    || assignment.node == node && height < assignment.since_height + TRIAL_BLOCKS
+                    || assignment.node == node
+                        && (assignment.helper == helper || height < assignment.since_height + TRIAL_BLOCKS)
             });
             if (is_uneven || *count >= LAG_COUNT_THRESHOLD) && !is_on_trial {
                 if self.assignments.len() == MAX_HELPERS {

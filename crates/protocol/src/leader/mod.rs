@@ -12,9 +12,10 @@ mod serving;
 
 use rand_chacha::ChaCha8Rng;
 use slotledger_crypto::{Aggregate, NodeIndex, NodeSet, Scheme};
-use slotledger_ledger::{Block, Ledger};
+use slotledger_ledger::Ledger;
 
 use crate::appeals::Appeals;
+use crate::load::Load;
 use crate::pacemaker::get_election_threshold;
 use crate::plan::{Plan, Purpose, Window};
 use crate::proposal::Candidate;
@@ -47,6 +48,7 @@ const TARGET_BLOCK_US_PER_NODE: i64 = 60_000;
 const SPARE_ENDORSERS: usize = 6;
 
 const MAX_ELECTION_PASSES: usize = 4;
+const MAX_SERVING_HELPERS: usize = 2;
 
 /// What the leader may read of its node.
 pub struct Context<'a> {
@@ -60,7 +62,7 @@ pub struct Context<'a> {
     pub heard_nodes: NodeSet,
     pub suspects: NodeSet,
     pub appeals: &'a Appeals,
-    pub last_block: Option<&'a Block>,
+    pub load: &'a Load,
     pub rounds: Rounds,
     pub notarized: Option<&'a NotarizedBody>,
     /// The block of the latest valid proposal.
@@ -261,10 +263,7 @@ impl Leader {
             node_count: context.ledger.committee().node_count() as u16,
             height: context.get_height(),
             relays: self.choose_relays(&step, &eligible_helpers, context),
-            helpers: self.helpers.get_helpers(
-                &eligible_helpers,
-                if self.is_short_of_time && !self.channel.has_poor_links() { 1 } else { usize::MAX },
-            ),
+            helpers: self.choose_helpers(&step, &eligible_helpers, context),
             copy_count: self.channel.get_copy_count(),
             echo_count: self.channel.get_echo_count(&step, is_for_all),
             announce_count,
@@ -279,14 +278,27 @@ impl Leader {
         Some(shrink_to_fit(directive))
     }
 
+    fn choose_helpers(&self, step: &Step, eligible_nodes: &NodeSet, context: &mut Context) -> NodeSet {
+        match (step, self.channel.has_poor_links()) {
+            (Step::Serve { .. }, true) => {
+                let peers = self.helpers.pick_peers(&self.serving.get_served_nodes(), eligible_nodes, context.rng);
+                peers.into_iter().take(MAX_SERVING_HELPERS).collect()
+            }
+            (_, false) if self.is_short_of_time => self.helpers.get_helpers(eligible_nodes, 1),
+            _ => self.helpers.get_helpers(eligible_nodes, usize::MAX),
+        }
+    }
+
     /// Returns the relays in the order of their turns. In uneven terrain, every other turn of a step for a few nodes goes
     /// to a peer that one of them hears well.
     fn choose_relays(&mut self, step: &Step, eligible_nodes: &NodeSet, context: &mut Context) -> Vec<NodeIndex> {
         let relays = self.roster.shuffle_relays(context);
         let targets = match (step, &self.stage) {
             (Step::Collect(collect), _) if collect.first_window_number > 0 => collect.resending_depots,
+            (Step::Collect(collect), Stage::Collecting(collection)) if collection.is_roll_call() => {
+                collect.depots.difference(&self.roster.responsive_nodes())
+            }
             (Step::Vote { .. }, Stage::Polling(polling)) => polling.get_retried_voters(),
-            (Step::Serve { .. }, _) => self.serving.get_served_nodes(),
             _ => NodeSet::new(),
         };
         let peers = self.helpers.pick_peers(&targets, eligible_nodes, context.rng);
@@ -310,7 +322,7 @@ impl Leader {
             {
                 self.roster.score_endorsers(&members, &endorsers);
             }
-            context.last_block.inspect(|block| self.demand.assume_rates(block));
+            self.demand.assume_rates(context.load);
             (self.stage, self.has_news) = (Stage::Starting, true);
             return Some(Step::Elect { claim_slot, poll: Poll::default() });
         }
@@ -328,10 +340,11 @@ impl Leader {
         let mut has_time_to_serve = true;
         if let Stage::Polling(polling) = &self.stage {
             polling.record_commit(context, &mut self.roster);
-            // Waiting for their next report would cost these nodes' entries another block.
-            let undecoded_nodes =
-                polling.get_undecoded_nodes().iter().filter(|&node| self.roster.is_reliable_voter(node));
-            self.serving.add_requests(undecoded_nodes.collect(), context.ledger.height().saturating_sub(1));
+
+            // Waiting for their next report would cost these depots' entries another block. Under attack most of them lie.
+            if !self.roster.has_recent_offence(context.get_height()) {
+                self.serving.add_requests(polling.get_undecoded_depots(), context.ledger.height().saturating_sub(1));
+            }
             self.has_news = true;
             self.has_committed = true;
 

@@ -56,6 +56,7 @@ pub struct Polling {
     undecoded_voters: NodeSet,
     /// The nodes that said so in any pass.
     undecoded_nodes: NodeSet,
+
     missing_owner_count: usize,
     abstentions: BTreeMap<NodeIndex, Abstention>,
     /// Whether an earlier leader may have got further at this height.
@@ -82,6 +83,7 @@ impl Polling {
             holders: NodeSet::new(),
             undecoded_voters: NodeSet::new(),
             undecoded_nodes: NodeSet::new(),
+
             missing_owner_count: usize::MAX,
             abstentions: BTreeMap::new(),
             may_be_behind,
@@ -105,7 +107,7 @@ impl Polling {
     }
 
     /// Returns the depots that were left out because they lack the body.
-    pub fn get_undecoded_nodes(&self) -> NodeSet {
+    pub fn get_undecoded_depots(&self) -> NodeSet {
         self.undecoded_nodes.intersection(&self.proposal.get_excluded_depots(&self.body)).difference(&self.holders)
     }
 
@@ -177,8 +179,9 @@ impl Polling {
     ) -> Option<PollOutcome> {
         let (counted, round) = (context.get_signers(), self.proposal.round);
         let invited = std::mem::take(&mut self.invited);
+        let missing_voters = invited.difference(&counted);
         if self.pass_count == 2 && 2 * counted.len() >= context.ledger.committee().quorum() {
-            roster.dismiss_silent_relays(&invited.difference(&counted), context.get_height());
+            roster.dismiss_silent_relays(&missing_voters, context.get_height());
         }
         if self.pass_count == 1 && !self.proposal.is_notarized() {
             let reliable_voters = invited.iter().filter(|&node| roster.is_reliable_voter(node)).collect();
@@ -189,7 +192,7 @@ impl Polling {
             && !channel.has_high_common_loss()
             && 3 * invited.intersection(&counted).len() >= invited.len();
         if is_informative && !self.proposal.is_notarized() {
-            roster.record_surprises(&invited.difference(&counted), invited.len());
+            roster.record_surprises(&missing_voters, invited.len());
         }
         roster.record_votes(&if is_informative { invited } else { invited.intersection(&counted) }, &counted);
         channel.record_relayed_sources(&std::mem::take(&mut self.relayed_sources), self.shape.symbol_count.into());

@@ -11,6 +11,8 @@ use crate::plan::{Plan, Purpose, Window};
 use crate::wire::Frame;
 
 const RELAY_COUNT: usize = 8;
+/// The collections for which the leader keeps looking for a node that has fallen silent.
+const LOST_NODE_COLLECTIONS: usize = 8;
 /// One relay is replaced after this many blocks, to spread the duty and to reach nodes that the others cannot.
 const RELAY_ROTATION_BLOCKS: u64 = 8;
 /// Each new relay may be hostile, so rotation pauses this long after one was caught.
@@ -69,6 +71,7 @@ pub struct Roster {
     /// The nodes that answered in the last collection, and those of them that were at the leader's height.
     responsive_nodes: NodeSet,
     current_nodes: NodeSet,
+    earlier_responsive_nodes: [NodeSet; LOST_NODE_COLLECTIONS],
     /// The running fraction of each node's invitations that ended with its vote in the tally.
     voter_scores: Vec<f64>,
     relays: Vec<Relay>,
@@ -95,6 +98,7 @@ impl Roster {
             leader,
             responsive_nodes: NodeSet::new(),
             current_nodes: NodeSet::new(),
+            earlier_responsive_nodes: Default::default(),
             voter_scores: vec![UNKNOWN_VOTER_SCORE; MAX_NODE_COUNT],
             relays: Vec::new(),
             dismissed_relays: NodeSet::new(),
@@ -142,7 +146,17 @@ impl Roster {
     }
 
     pub fn set_responsive_nodes(&mut self, responsive_nodes: NodeSet, current_nodes: NodeSet) {
+        self.earlier_responsive_nodes.rotate_right(1);
+        self.earlier_responsive_nodes[0] = self.responsive_nodes;
         (self.responsive_nodes, self.current_nodes) = (responsive_nodes, current_nodes);
+    }
+
+    /// Returns the nodes that answered in one of the last few collections, and not in the very last.
+    pub fn get_lost_nodes(&self) -> NodeSet {
+        self.earlier_responsive_nodes
+            .iter()
+            .fold(NodeSet::new(), |nodes, earlier| nodes.union(earlier))
+            .difference(&self.responsive_nodes)
     }
 
     pub fn responsive_nodes(&self) -> NodeSet {
@@ -167,6 +181,7 @@ impl Roster {
             direct_count: heard.intersection(counted).len(),
             relayed_count: unheard.intersection(counted).len(),
             missing_count: unheard.difference(counted).len(),
+            abstaining_count: heard.difference(counted).len(),
         }
     }
 
@@ -308,6 +323,11 @@ impl Roster {
 
     pub fn is_responsive_peer(&self, node: NodeIndex) -> bool {
         node != self.leader && self.responsive_nodes.contains(node)
+    }
+
+    /// Returns whether `node` has voted lately, or has had no chance to.
+    pub fn is_likely_voter(&self, node: NodeIndex) -> bool {
+        self.voter_scores[usize::from(node)] >= MIN_VOTER_SCORE || self.untested_nodes.contains(node)
     }
 
     /// Returns whether `node` has missed at most one of its last few votes.

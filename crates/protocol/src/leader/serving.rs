@@ -136,7 +136,9 @@ impl Serving {
 
         let requester = self.get_requester(node);
 
-        let max_bytes = if reach == Reach::Urgent { URGENT_SEGMENT_BYTES } else { SEGMENT_BYTES };
+        // A depot that has only just fallen behind has entries waiting, and a second segment would make them late.
+        let is_recent_voter = self.is_recent_voter((node, height), committed_height, roster);
+        let max_bytes = if reach == Reach::Urgent || is_recent_voter { URGENT_SEGMENT_BYTES } else { SEGMENT_BYTES };
         // A node that keeps failing gets shorter segments with more redundancy, in the same airtime.
         let (object_bytes, block_count) =
             (context.measure_blocks)(height + 1, max_bytes * 3 / (3 + requester.failure_score))?;
@@ -144,8 +146,7 @@ impl Serving {
             object_bytes + CERTIFICATE_SLACK_BYTES + block_count as usize,
             context.get_node_count(),
         );
-        // A depot that has only just fallen behind has entries waiting, and a second try would make them late.
-        let is_recent_voter = self.is_recent_voter((node, height), committed_height, roster);
+
         let mut transfer = channel.add_all_symbols(shape, if is_recent_voter { 0.001 } else { 0.02 });
         let extra_count = (usize::from(shape.symbol_count) * requester.failure_score / 4).min(20) as u8;
         transfer.origin_count = transfer.origin_count.saturating_add(extra_count);
@@ -210,14 +211,14 @@ impl Serving {
 
     /// A node that has voted until now has more probably lost a block than begun to lie, so it needs no credit.
     fn is_recent_voter(&self, request: (NodeIndex, u64), committed_height: u64, roster: &Roster) -> bool {
-        self.is_privileged(request, committed_height) && roster.is_reliable_voter(request.0)
+        self.is_privileged(request, committed_height) && roster.is_likely_voter(request.0)
     }
 
     /// Serving the lowest height first merges the laggards into one group, which one transfer serves.
     fn choose_requester(&self, reach: Reach, committed_height: u64, roster: &Roster) -> Option<(NodeIndex, u64)> {
         let requests = self.requests.iter().map(|(&node, &height)| (node, height));
         let recent_voters = requests.clone().filter(|&request| self.is_recent_voter(request, committed_height, roster));
-        if let Some(request) = recent_voters.max_by_key(|&(_, height)| height) {
+        if let Some(request) = recent_voters.min_by_key(|&(_, height)| height) {
             return Some(request);
         }
         let has_straggler = requests.clone().any(|(node, _)| self.get_requester(node).failure_score > 1);

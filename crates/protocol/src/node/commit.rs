@@ -62,9 +62,9 @@ impl Node {
         let own_batch = own_batch.map_or_else(Vec::new, |batch| batch.entries.clone());
         let own_entries = self.resolve_own_entries(&block, &own_batch);
         self.record_inclusion(!own_batch.is_empty());
-        let block_bytes = count_block_bytes(&block);
-        self.pacemaker.record_commit(self.now_us, block_bytes);
-        self.review_block_for_complaints(&block, block_bytes);
+        self.pacemaker.record_commit(self.now_us, count_block_bytes(&block));
+        self.load.record_block(&block, self.now_us - self.last_commit.time_us);
+        self.review_block_for_complaints(&block);
         self.clock.handle_commit(self.now_us);
         self.peers.expire_suspects(self.now_us);
 

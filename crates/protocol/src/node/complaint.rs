@@ -11,7 +11,7 @@ use slotledger_ledger::{Batch, Block};
 
 use super::Node;
 use crate::StepKind;
-use crate::queue::count_entry_bytes;
+use crate::queue::{count_block_bytes, count_entry_bytes};
 use crate::statement::get_complaint_message;
 use crate::wire::{Chunk, Complaint, Frame};
 
@@ -33,6 +33,8 @@ const MEMORY_US: i64 = 3_600_000_000;
 pub struct Complaints {
     /// The entries that this depot had queued when the current height began.
     queued_count: usize,
+    /// Whether the latest proposal has too few of them.
+    is_throttled_now: bool,
     /// The blocks with some but too few of this depot's entries, since the last one with enough.
     throttled_block_count: u32,
     /// For each depot, the entries that this node has heard it send at the current height.
@@ -75,14 +77,35 @@ impl Complaints {
     }
 }
 
+/// Returns the bytes with which a depot has no cause to complain of `block`.
+fn get_due_bytes(block: &Block) -> usize {
+    if count_block_bytes(block) < UNCONTENDED_BLOCK_BYTES { AMPLE_BYTES } else { GUARANTEED_BYTES }
+}
+
 impl Node {
+    /// Returns whether `block` has too few of this depot's entries, or `None` if it has none of them, which is a matter for
+    /// an appeal.
+    fn is_throttled(&self, block: &Block) -> Option<bool> {
+        let expected_count = self.complaints.queued_count;
+        if !self.is_recovered() || self.is_lagging() || expected_count == 0 {
+            return Some(false);
+        }
+        let entries = &block.batches.iter().find(|batch| batch.depot == self.index)?.entries;
+        Some(count_entry_bytes(entries) < get_due_bytes(block) && 3 * entries.len() + 2 < expected_count)
+    }
+
+    /// Checks this depot's share of the proposed `block`, so that a complaint can spread before it commits.
+    pub(super) fn review_proposal_for_complaints(&mut self, block: &Block) {
+        self.complaints.is_throttled_now = self.is_throttled(block) == Some(true);
+    }
+
     /// Checks this depot's share of the committed `block`, and deposes the leader if a complaint names its height.
-    pub(super) fn review_block_for_complaints(&mut self, block: &Block, block_bytes: usize) {
-        let due_bytes = if block_bytes < UNCONTENDED_BLOCK_BYTES { AMPLE_BYTES } else { GUARANTEED_BYTES };
-        let (is_live, queued_count) = (self.is_recovered() && !self.is_lagging(), self.queue.len());
+    pub(super) fn review_block_for_complaints(&mut self, block: &Block) {
+        let (is_throttled, queued_count) = (self.is_throttled(block), self.queue.len());
         let complaints = &mut self.complaints;
         let offered_counts = std::mem::take(&mut complaints.offered_counts);
         let waiting_depots = std::mem::take(&mut complaints.waiting_depots);
+        let due_bytes = get_due_bytes(block);
         let is_small = |batch: &&Batch| count_entry_bytes(&batch.entries) < due_bytes;
         let is_short = |batch: &&Batch| {
             waiting_depots.contains(batch.depot)
@@ -91,14 +114,11 @@ impl Node {
         complaints.shortchanged_depots.rotate_right(1);
         complaints.shortchanged_depots[0] =
             block.batches.iter().filter(is_small).filter(is_short).map(|batch| batch.depot).collect();
-        let expected_count = std::mem::replace(&mut complaints.queued_count, queued_count);
-        complaints.throttled_block_count = match block.batches.iter().find(|batch| batch.depot == self.index) {
-            Some(batch) if is_live && is_small(&batch) && 3 * batch.entries.len() + 2 < expected_count => {
-                complaints.throttled_block_count + 1
-            }
-            // A block without any of the depot's entries is a matter for an appeal.
-            None if is_live && expected_count > 0 => complaints.throttled_block_count,
-            _ => 0,
+        (complaints.queued_count, complaints.is_throttled_now) = (queued_count, false);
+        complaints.throttled_block_count = match is_throttled {
+            Some(true) => complaints.throttled_block_count + 1,
+            Some(false) => 0,
+            None => complaints.throttled_block_count,
         };
         if complaints.held.take_if(|(complaint, _)| complaint.height <= block.height).is_some() {
             let recent_effect = complaints.last_effect.filter(|(time_us, _)| self.now_us - time_us < MEMORY_US);
@@ -114,7 +134,8 @@ impl Node {
         if let Some((complaint, copy_count)) = &self.complaints.held {
             return (*copy_count < MAX_COPY_COUNT).then_some(Frame::Complaint(*complaint));
         }
-        let has_cause = self.complaints.throttled_block_count >= THROTTLED_BLOCK_COUNT;
+        let has_cause = self.complaints.throttled_block_count + u32::from(self.complaints.is_throttled_now)
+            >= THROTTLED_BLOCK_COUNT;
         if !has_cause || self.complaints.is_paused(self.now_us) {
             return None;
         }

@@ -77,7 +77,7 @@ impl Node {
             heard_nodes: self.get_heard_nodes(self.now_us),
             suspects: self.peers.suspects(),
             appeals: &self.appeals,
-            last_block: self.last_commit.block.as_ref().map(|certified| &certified.block),
+            load: &self.load,
             rounds: self.height_state.rounds,
             notarized: self.height_state.durable.notarized.as_ref(),
             candidate: self.height_state.get_candidate(),

@@ -26,6 +26,7 @@ use slotledger_ledger::{EncodedEntry, Ledger};
 
 use crate::appeals::Appeals;
 use crate::leader::Leader;
+use crate::load::Load;
 use crate::pacemaker::Pacemaker;
 use crate::peers::Peers;
 use crate::plan::{Plan, Window};
@@ -109,6 +110,7 @@ pub struct Node {
     complaints: Complaints,
     height_state: HeightState,
     last_commit: LastCommit,
+    load: Load,
     serve_transfer: Option<ServeTransfer>,
     overheard_blocks: BTreeMap<u64, OverheardBlock>,
     download: Option<Download>,
@@ -150,6 +152,7 @@ impl Node {
             pacemaker: Pacemaker::new(&ledger.chain_id(), node_count, now_us),
             queue: Queue::new(pending_entries),
             last_commit: LastCommit::new(now_us),
+            load: Load::new(),
             index,
             secret_key,
             scheme,

@@ -202,6 +202,7 @@ impl Node {
                 .keep_if_latest(NotarizedBody { body: candidate.body.clone(), notarization: notarization.clone() });
         }
         self.record_inclusion(candidate.includes(self.index));
+        self.review_proposal_for_complaints(&candidate.block);
         let notarize_message = candidate.get_notarize_message(&self.ledger, proposal.round);
         let finalize_message = candidate.get_finalize_message(&self.ledger, proposal.round);
         self.height_state.ballot = Some(Ballot {
