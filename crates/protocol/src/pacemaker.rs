@@ -2,7 +2,7 @@
 //!
 //! Leadership only decides who may schedule lent time. Safety holds whatever this module does.
 
-use slotledger_crypto::{Digest, NodeIndex};
+use slotledger_crypto::{Digest, NodeIndex, NodeSet};
 
 use crate::leader::BLOCK_BUDGET_BYTES;
 use crate::ring::{SLOT_US, shuffle_nodes};
@@ -10,8 +10,10 @@ use crate::wire::{Claim, Term};
 
 /// A leader whose plan ended this long ago has failed.
 const SILENCE_TIMEOUT_US: i64 = 1_500_000;
-/// How long a node treats a leader that ignored an appeal as failed. If too few agree, it follows the leader again.
-const CONDEMNATION_US: i64 = 6_000_000;
+/// The least time for which a node treats a leader that misbehaved as failed, without and with an election. After that it
+/// follows the leader again as soon as it sees that many others do.
+const CONDEMNATION_US: i64 = 1_500_000;
+const CONTESTED_CONDEMNATION_US: i64 = 5_000_000;
 /// The time in which one successor may start its election before the next one's turn.
 const TURN_SLOTS: u32 = 4;
 const TURN_US: i64 = TURN_SLOTS as i64 * SLOT_US;
@@ -46,7 +48,8 @@ pub struct Pacemaker {
     deadline_us: i64,
     /// The end of the time to finalize the first block that was notarized at this height, which may outlast the deadline.
     grace_end_us: Option<i64>,
-    condemned_at_us: Option<i64>,
+    /// The time at which this node condemned the leader, and the nodes that it has seen follow the leader since.
+    condemnation: Option<(i64, NodeSet)>,
     /// The number of recent leaders that missed their deadline. Each lengthens the allowance by an eighth, since the
     /// channel and not the leader may be at fault.
     stress: i64,
@@ -68,7 +71,7 @@ impl Pacemaker {
             deadline_us: now_us,
             grace_end_us: None,
 
-            condemned_at_us: None,
+            condemnation: None,
             stress: 0,
             commit_count: 0,
             passed_turn_count: 0,
@@ -122,15 +125,25 @@ impl Pacemaker {
         self.grace_end_us.get_or_insert(now_us + self.get_base_allowance_us() * 2 / 3);
     }
 
+    /// Records that `sender` has transmitted in a plan that this node does not follow.
+    pub fn record_follower(&mut self, sender: NodeIndex, now_us: i64) {
+        let Some((at_us, followers)) = &mut self.condemnation else { return };
+        followers.insert(sender);
+        let min_us = if self.election_end_us > *at_us { CONTESTED_CONDEMNATION_US } else { CONDEMNATION_US };
+        if now_us >= *at_us + min_us && 3 * followers.len() > self.order.len() {
+            (self.condemnation, self.active_until_us) = (None, self.active_until_us.max(now_us));
+        }
+    }
+
     /// Returns the time at which the leader failed, or will fail unless it makes progress.
-    fn get_failure_us(&self, now_us: i64) -> i64 {
-        let condemned_at_us = self.condemned_at_us.filter(|&at_us| now_us < at_us + CONDEMNATION_US);
+    fn get_failure_us(&self) -> i64 {
+        let condemned_at_us = self.condemnation.map(|(at_us, _)| at_us);
         (self.active_until_us + SILENCE_TIMEOUT_US).min(self.get_deadline_us()).min(condemned_at_us.unwrap_or(i64::MAX))
     }
 
     /// Returns whether the leader, if there is one, has failed for any reason.
     pub fn has_failed(&self, now_us: i64) -> bool {
-        now_us >= self.get_failure_us(now_us)
+        now_us >= self.get_failure_us()
     }
 
     /// Returns whether lent time has been unused for so long that no leader can be working anywhere.
@@ -140,7 +153,7 @@ impl Pacemaker {
 
     /// Returns whether the leader has lost the right to be obeyed. One that was merely silent has not.
     pub fn is_deposed(&self, now_us: i64) -> bool {
-        now_us >= self.get_deadline_us() || self.condemned_at_us.is_some_and(|at_us| now_us < at_us + CONDEMNATION_US)
+        now_us >= self.get_deadline_us() || self.condemnation.is_some()
     }
 
     /// Records that the leader's plan, or some plan that this node missed, runs until `until_us`.
@@ -164,7 +177,7 @@ impl Pacemaker {
     }
 
     pub fn condemn_leader(&mut self, now_us: i64) {
-        self.condemned_at_us = Some(now_us);
+        self.condemnation.get_or_insert((now_us, NodeSet::new()));
     }
 
     /// Returns whether a valid term with `claim` would replace the current one.
@@ -188,7 +201,7 @@ impl Pacemaker {
         self.record_activity(now_us);
         // A new leader inherits a backlog, and knows little of the nodes.
         self.deadline_us = now_us + self.get_max_allowance_us() + self.get_base_allowance_us() / 2;
-        (self.grace_end_us, self.condemned_at_us, self.passed_turn_count) = (None, None, 0);
+        (self.grace_end_us, self.condemnation, self.passed_turn_count) = (None, None, 0);
     }
 
     /// Returns the successor whose turn is `turn_index` turns after the leader's failure.
@@ -203,12 +216,12 @@ impl Pacemaker {
 
     /// Returns the index of the turn that runs at `time_us`, if the leader has failed and no election runs.
     fn get_turn_index(&self, time_us: i64) -> Option<usize> {
-        let turns_start_us = self.get_failure_us(time_us).max(self.election_end_us + ELECTION_PAUSE_US);
+        let turns_start_us = self.get_failure_us().max(self.election_end_us + ELECTION_PAUSE_US);
         (time_us >= turns_start_us).then(|| self.passed_turn_count + ((time_us - turns_start_us) / TURN_US) as usize)
     }
 
     fn uses_grid_turns(&self, time_us: i64) -> bool {
-        self.term.is_none() || time_us - self.get_failure_us(time_us) > SUCCESSION_TIMEOUT_US
+        self.term.is_none() || time_us - self.get_failure_us() > SUCCESSION_TIMEOUT_US
     }
 
     /// Returns the node that may start an election now.

@@ -103,13 +103,10 @@ impl Plan {
             Step::Elect { poll, .. } => layout.add_poll(poll)?,
             Step::Collect(collect) => layout.add_collect(collect)?,
             Step::Vote { transfer, poll, .. } => {
-                // A helper's neighbours get the rest from others, or in a retry.
-                layout.add_transfer(directive.leader, transfer, transfer.symbol_count - transfer.symbol_count / 3)?;
+                layout.add_transfer(directive.leader, transfer)?;
                 layout.add_poll(poll)?;
             }
-            Step::Serve { origin, transfer, .. } => {
-                layout.add_transfer(*origin, transfer, transfer.symbol_count.saturating_add(1))?
-            }
+            Step::Serve { origin, transfer, .. } => layout.add_transfer(*origin, transfer)?,
             Step::Idle { slot_count } => layout.cursor_us += i64::from(*slot_count) * SLOT_US,
         }
         let Layout { cursor_us: end_us, limit_us, mut windows, .. } = layout;
@@ -218,9 +215,11 @@ impl Layout<'_> {
         self.add_helper_windows(directive.announce_count.min(1), Purpose::Token, token_bytes)
     }
 
-    /// Each helper sends `helper_count` symbols of a new object.
-    fn add_transfer(&mut self, origin: NodeIndex, transfer: &Transfer, helper_count: u8) -> Option<()> {
+    fn add_transfer(&mut self, origin: NodeIndex, transfer: &Transfer) -> Option<()> {
         let payload_bytes = FRAME_OVERHEAD_BYTES + transfer.get_coded_symbol_bytes();
+        if origin != self.leader {
+            self.wait_for_reaction(self.cursor_us);
+        }
         if transfer.has_sources {
             (0..transfer.symbol_count)
                 .try_for_each(|index| self.add_window(Some(origin), Purpose::SourceSymbol(index), payload_bytes))?;
@@ -234,7 +233,11 @@ impl Layout<'_> {
         self.add_relay_windows(early_count, Purpose::CodedSymbol, payload_bytes)?;
         self.add_windows(transfer.origin_count, Some(origin), Purpose::CodedSymbol, payload_bytes)?;
         self.add_relay_windows(transfer.relay_count - early_count, Purpose::CodedSymbol, payload_bytes)?;
-        let helper_count = if transfer.has_sources { helper_count } else { transfer.relay_count / 3 };
+        let helper_count = if transfer.has_sources {
+            transfer.symbol_count - transfer.symbol_count / 3
+        } else {
+            transfer.relay_count / 3
+        };
         self.add_helper_windows(helper_count, Purpose::CodedSymbol, payload_bytes)
     }
 

@@ -39,6 +39,13 @@ const MIN_CLEAN_SAMPLE: usize = 6;
 const LATE_SOURCE_COUNT: usize = 1;
 const CLEAN_WEIGHT: f64 = 0.04;
 const MIN_UNEVEN_CLEAN_FRACTION: f64 = 0.33;
+/// In a valley with the design loss, a leader in the middle misses about 19% of the frames and one at an end 35%.
+const REMOTE_LOSS: f64 = 0.27;
+/// The collections and links that it takes to tell them apart.
+const POSITION_COLLECTIONS: u64 = 3;
+const MIN_POSITION_LINKS: usize = 30;
+/// After so many resignations in a row, the whole channel is bad.
+const MAX_RESIGNATIONS: u8 = 3;
 const LINK_LEARNING_COLLECTIONS: u64 = 10;
 
 /// What became of the first windows of the depots that answered in one collection.
@@ -60,6 +67,12 @@ pub struct PollSummary {
     pub abstaining_count: usize,
 }
 
+impl PollSummary {
+    fn get_independent_loss(&self) -> f64 {
+        self.relayed_count as f64 / (self.direct_count + self.relayed_count).max(1) as f64
+    }
+}
+
 pub struct Channel {
     /// The loss by which redundancy is sized.
     loss: f64,
@@ -77,6 +90,8 @@ pub struct Channel {
     /// The number of windows behind `loss`, up to `MEMORY_WINDOWS`.
     sample_count: f64,
     collection_count: u64,
+    resignation_count: u8,
+    is_resigning: bool,
     /// The multiplier for coded symbols, which follows the nodes that fail to decode.
     symbol_factor: f64,
     next_report_heights: BTreeMap<NodeIndex, u64>,
@@ -95,6 +110,8 @@ impl Channel {
             source_loss: 0.0,
             sample_count: 40.0,
             collection_count: 0,
+            resignation_count: hint.resignation_count,
+            is_resigning: false,
             symbol_factor: (1.0 + f64::from(hint.extra_symbol_percent) / 100.0).min(MAX_SYMBOL_FACTOR),
             next_report_heights: BTreeMap::new(),
         }
@@ -106,6 +123,7 @@ impl Channel {
             extra_symbol_percent: ((self.symbol_factor - 1.0) * 100.0) as u8,
             is_even: self.is_even(),
             has_poor_links: self.has_poor_links,
+            resignation_count: self.resignation_count,
         }
     }
 
@@ -117,7 +135,15 @@ impl Channel {
     pub fn record_election(&mut self, summary: &PollSummary) {
         if 20 * summary.relayed_count < summary.direct_count {
             self.update_common_loss(summary, ELECTION_WEIGHT);
+        } else {
+            // An earlier leader's estimate may be a lie.
+            self.common_loss = self.common_loss.min(self.get_max_common_loss(summary));
         }
+    }
+
+    /// Returns the share of the loss that `summary` leaves unexplained by independent loss.
+    fn get_max_common_loss(&self, summary: &PollSummary) -> f64 {
+        (1.0 - (1.0 - self.mean_loss.max(DESIGN_LOSS)) / (1.0 - summary.get_independent_loss()).max(0.01)).max(0.0)
     }
 
     pub fn record_poll(&mut self, summary: &PollSummary) {
@@ -131,13 +157,12 @@ impl Channel {
         if summary.invited_count < MIN_POLL_SAMPLE || 3 * counted_count < summary.invited_count {
             return;
         }
-        let independent_loss = summary.relayed_count as f64 / counted_count as f64;
-        let max_loss = 1.0 - (1.0 - self.mean_loss.max(DESIGN_LOSS)) / (1.0 - independent_loss).max(0.01);
+        let (independent_loss, max_loss) = (summary.get_independent_loss(), self.get_max_common_loss(summary));
         // Tokens carry no abstentions, so the leader has missed some of those.
         let unheard_abstention_count =
             summary.abstaining_count as f64 * independent_loss / (1.0 - independent_loss).max(0.5);
         let sample = ((summary.missing_count as f64 - 1.5 * unheard_abstention_count) / summary.invited_count as f64)
-            .min(max_loss + 0.02)
+            .min(max_loss)
             .max(0.0);
         let weight = weight * (summary.invited_count as f64 / 30.0).min(1.0);
         self.common_loss += weight * (sample - self.common_loss);
@@ -165,12 +190,33 @@ impl Channel {
         // A leader in the middle of a valley hears better than the nodes at its ends do.
         self.loss = if self.has_poor_links { MAX_LOSS } else { self.mean_loss.clamp(0.05, MAX_LOSS) };
 
+        self.review_position();
         self.sample_count = (self.sample_count + window_count).min(MEMORY_WINDOWS);
+    }
+
+    /// A leader at the end of a valley reaches the other end badly, and most nodes would do better (rule L5).
+    fn review_position(&mut self) {
+        if self.collection_count < POSITION_COLLECTIONS || self.is_resigning {
+            return;
+        }
+        if !self.has_poor_links || self.mean_loss <= REMOTE_LOSS {
+            self.resignation_count = 0;
+        } else if self.resignation_count < MAX_RESIGNATIONS
+            && self.link_losses.len() >= MIN_POSITION_LINKS
+            && self.collection_count < 4 * POSITION_COLLECTIONS
+        {
+            (self.resignation_count, self.is_resigning) = (self.resignation_count + 1, true);
+        }
+    }
+
+    pub fn is_resigning(&self) -> bool {
+        self.is_resigning
     }
 
     pub fn log_estimates(&self) {
         tracing::debug!(
             self.loss,
+            self.mean_loss,
             self.common_loss,
             self.source_loss,
             self.symbol_factor,

@@ -29,6 +29,8 @@ const MAX_MISSING_FRACTION: f64 = 0.005;
 /// Entries that have already waited this long per node in the ring should not miss a block, so no fraction is tolerated.
 const LONG_WAIT_PER_NODE_US: i64 = 52_000;
 const MAX_PASSES: usize = 5;
+/// More laggards than this have returned from an outage, and have no entries yet.
+const MAX_AWAITED_DEPOTS: usize = 8;
 /// After this long per node in the ring, each pass tolerates `LATE_MISSING_FRACTION` more missing entries.
 const TIME_LIMIT_PER_NODE_US: i64 = 24_000;
 const LATE_MISSING_FRACTION: f64 = 0.01;
@@ -57,6 +59,8 @@ pub struct Collection {
     number: u8,
     started_us: i64,
     max_missing_fraction: f64,
+    /// Whether laggards may still be served within this collection.
+    may_await_laggards: bool,
     share_bytes: usize,
     announced_share: SizeClass,
     false_claimants: NodeSet,
@@ -112,6 +116,7 @@ impl Collection {
             number,
             started_us: context.now_us,
             max_missing_fraction: if is_overdue { 0.0 } else { MAX_MISSING_FRACTION },
+            may_await_laggards: is_overdue,
             share_bytes,
             announced_share: SizeClass::nearest(demand.announced_share_bytes()),
             false_claimants: demand.get_false_claimants(),
@@ -246,7 +251,10 @@ impl Collection {
         self.share_bytes = compute_fair_share(committee, &self.inbox.get_demands(), BLOCK_BUDGET_BYTES);
         // In uneven terrain a silent node may only be out of the relays' reach.
         let lost_depots = if channel.has_poor_links() { roster.get_lost_nodes() } else { NodeSet::new() };
-        let expected_depots = roster.responsive_nodes().union(&self.inbox.get_heard_depots()).union(&lost_depots);
+        // A new leader has only the endorsements to go by, and some of those are lost.
+        let unproven_depots = if self.number == 1 && pass_count == 1 { context.heard_nodes } else { NodeSet::new() };
+        let expected_depots =
+            roster.responsive_nodes().union(&unproven_depots).union(&self.inbox.get_heard_depots()).union(&lost_depots);
         (self.resending_depots, self.has_late_commits) = (NodeSet::new(), false);
         for (depot, last_window) in self.windows.get_last_windows() {
             let first_grant = (self.first_grants[&depot], self.forecasts[usize::from(depot)].mean_bytes);
@@ -292,7 +300,7 @@ impl Collection {
             let grant = match grant {
                 Some((size, _))
                     if self.insatiable_depots.contains(depot)
-                        && !channel.has_common_loss()
+                        && !channel.has_high_common_loss()
                         && !channel.has_poor_links() =>
                 {
                     (pass_count < 2).then_some((size, 0.0))
@@ -343,8 +351,22 @@ impl Collection {
         channel.get_forwarding_rounds().into_iter().take(round_count).enumerate().map(size_round).collect()
     }
 
-    pub fn get_laggards(&self) -> NodeSet {
-        self.inbox.get_reported_heights().into_keys().collect()
+    pub fn get_reported_heights(&self) -> BTreeMap<NodeIndex, u64> {
+        self.inbox.get_reported_heights()
+    }
+
+    /// Prepares another pass for `laggards`, which are served before it, if their entries cannot wait for the next block.
+    /// Returns whether it does.
+    pub fn await_laggards(&mut self, laggards: &NodeSet, context: &Context) -> bool {
+        let has_time = context.time_left_us > 3 * POLL_RESERVE_PER_NODE_US * context.get_node_count() as i64 / 2;
+        let depots = laggards.intersection(&self.first_grants.keys().copied().collect());
+        let awaits = std::mem::take(&mut self.may_await_laggards)
+            && has_time
+            && (1..=MAX_AWAITED_DEPOTS).contains(&depots.len());
+        self.resending_depots = NodeSet::new();
+        self.unsent_grants =
+            depots.iter().filter(|_| awaits).map(|depot| (depot, (SizeClass::within(MAX_CHUNK_BYTES), 0.0))).collect();
+        awaits
     }
 
     /// Returns the peers that depots have named as the ones that they hear best.

@@ -39,6 +39,10 @@ pub struct Helpers {
 }
 
 impl Helpers {
+    pub fn get_best_peer(&self, node: NodeIndex) -> Option<NodeIndex> {
+        self.best_peers.get(&node).copied()
+    }
+
     pub fn record_peers(&mut self, best_peers: BTreeMap<NodeIndex, NodeIndex>) {
         self.best_peers.extend(best_peers);
     }

@@ -48,7 +48,6 @@ const TARGET_BLOCK_US_PER_NODE: i64 = 60_000;
 const SPARE_ENDORSERS: usize = 6;
 
 const MAX_ELECTION_PASSES: usize = 4;
-const MAX_SERVING_HELPERS: usize = 2;
 
 /// What the leader may read of its node.
 pub struct Context<'a> {
@@ -103,6 +102,8 @@ enum Stage {
     Starting,
     Collecting(Box<Collection>),
     Polling(Box<Polling>),
+    /// The leader has announced its last commit.
+    Resigned,
 }
 
 /// The state of one candidacy and its term.
@@ -132,6 +133,8 @@ pub struct Leader {
     helpers: Helpers,
     /// Whether the last block took so long that help for single nodes must be cut.
     is_short_of_time: bool,
+    /// Whether a collection's hint has counted this leader's resignation.
+    has_announced_resignation: bool,
 }
 
 impl Leader {
@@ -155,6 +158,7 @@ impl Leader {
             serving: Serving::default(),
             helpers: Helpers::default(),
             is_short_of_time: false,
+            has_announced_resignation: false,
         }
     }
 
@@ -229,11 +233,13 @@ impl Leader {
         Some(missed_windows)
     }
 
-    /// Returns the next directive, or `None` if the candidacy has failed.
+    /// Returns the next directive, or `None` if the candidacy has failed or the leader resigns.
     pub fn plan_next_step(&mut self, context: &mut Context) -> Option<Directive> {
         self.roster.finish_plan();
         let step = if let Stage::Electing { pass_count } = self.stage {
             self.plan_election(context, pass_count)?
+        } else if let Stage::Resigned = self.stage {
+            return None;
         } else {
             if self.height != context.get_height() {
                 self.start_height(context);
@@ -263,7 +269,7 @@ impl Leader {
             node_count: context.ledger.committee().node_count() as u16,
             height: context.get_height(),
             relays: self.choose_relays(&step, &eligible_helpers, context),
-            helpers: self.choose_helpers(&step, &eligible_helpers, context),
+            helpers: self.choose_helpers(&step, &eligible_helpers),
             copy_count: self.channel.get_copy_count(),
             echo_count: self.channel.get_echo_count(&step, is_for_all),
             announce_count,
@@ -278,12 +284,10 @@ impl Leader {
         Some(shrink_to_fit(directive))
     }
 
-    fn choose_helpers(&self, step: &Step, eligible_nodes: &NodeSet, context: &mut Context) -> NodeSet {
+    fn choose_helpers(&self, step: &Step, eligible_nodes: &NodeSet) -> NodeSet {
         match (step, self.channel.has_poor_links()) {
-            (Step::Serve { .. }, true) => {
-                let peers = self.helpers.pick_peers(&self.serving.get_served_nodes(), eligible_nodes, context.rng);
-                peers.into_iter().take(MAX_SERVING_HELPERS).collect()
-            }
+            // The origin is then the laggard's best peer, or the laggard is not a weak node.
+            (Step::Serve { .. }, true) => NodeSet::new(),
             (_, false) if self.is_short_of_time => self.helpers.get_helpers(eligible_nodes, 1),
             _ => self.helpers.get_helpers(eligible_nodes, usize::MAX),
         }
@@ -299,6 +303,7 @@ impl Leader {
                 collect.depots.difference(&self.roster.responsive_nodes())
             }
             (Step::Vote { .. }, Stage::Polling(polling)) => polling.get_retried_voters(),
+            (Step::Serve { .. }, _) => self.serving.get_served_nodes(),
             _ => NodeSet::new(),
         };
         let peers = self.helpers.pick_peers(&targets, eligible_nodes, context.rng);
@@ -318,7 +323,7 @@ impl Leader {
         }
         if context.is_elected {
             if endorsers.len() + SPARE_ENDORSERS >= context.ledger.committee().quorum()
-                && !self.channel.has_common_loss()
+                && !self.channel.has_high_common_loss()
             {
                 self.roster.score_endorsers(&members, &endorsers);
             }
@@ -362,11 +367,11 @@ impl Leader {
 
     fn plan_work(&mut self, context: &mut Context) -> Step {
         loop {
-            if let Some(step) = self.serving.plan_step(context, &self.roster, &self.channel) {
+            if let Some(step) = self.serving.plan_step(context, &self.roster, &self.channel, &self.helpers) {
                 return step;
             }
             let step = match std::mem::replace(&mut self.stage, Stage::Starting) {
-                Stage::Electing { .. } | Stage::Starting => self.start_work(context),
+                Stage::Electing { .. } | Stage::Starting | Stage::Resigned => self.start_work(context),
                 Stage::Collecting(collection) => self.continue_collection(collection, context),
                 Stage::Polling(polling) => self.continue_polling(polling, context),
             };
@@ -387,6 +392,11 @@ impl Leader {
             )));
             return None;
         }
+        if self.has_news && self.has_announced_resignation {
+            tracing::debug!("resigning");
+            self.stage = Stage::Resigned;
+            return Some(Step::Idle { slot_count: IDLE_SLOTS });
+        }
         if self.has_news {
             let wait_slots = (self.height_started_us + MIN_BLOCK_INTERVAL_US - context.now_us) / SLOT_US;
             self.height_started_us = context.now_us + wait_slots.max(0) * SLOT_US;
@@ -395,7 +405,7 @@ impl Leader {
             }
         }
         self.collection_number = self.collection_number.wrapping_add(1);
-        self.collection_started_us = context.now_us;
+        (self.collection_started_us, self.has_announced_resignation) = (context.now_us, self.channel.is_resigning());
 
         self.stage =
             Stage::Collecting(Box::new(Collection::new(self.collection_number, context, &self.roster, &self.demand)));
@@ -408,7 +418,14 @@ impl Leader {
             return Some(Step::Collect(collect));
         }
         self.helpers.record_peers(collection.get_best_peers());
-        self.helpers.record_laggards(&collection.get_laggards(), self.height, self.channel.has_poor_links());
+        let heights = collection.get_reported_heights();
+        self.helpers.record_laggards(&heights.keys().copied().collect(), self.height, self.channel.has_poor_links());
+        if collection.await_laggards(&self.serving.find_recent_voters(&heights, context, &self.roster), context) {
+            self.serving.set_requests(heights);
+            self.serving.allow(Reach::Minimal);
+            self.stage = Stage::Collecting(collection);
+            return None;
+        }
         let body = collection.finish(context, &mut self.roster, &mut self.demand, &mut self.channel, &mut self.serving);
         let is_quorum_lagging =
             self.serving.has_requests() && self.roster.current_nodes().len() < context.ledger.committee().quorum();
@@ -419,7 +436,7 @@ impl Leader {
             self.serving.allow(Reach::Urgent);
             return self
                 .serving
-                .plan_step(context, &self.roster, &self.channel)
+                .plan_step(context, &self.roster, &self.channel, &self.helpers)
                 .or(Some(Step::Idle { slot_count: IDLE_SLOTS }));
         }
 

@@ -191,8 +191,12 @@ impl Polling {
         let is_informative = self.pass_count == 1
             && !channel.has_high_common_loss()
             && 3 * invited.intersection(&counted).len() >= invited.len();
-        if is_informative && !self.proposal.is_notarized() {
-            roster.record_surprises(&missing_voters, invited.len());
+        if self.pass_count == 1 && !self.proposal.is_notarized() {
+            roster.record_surprises(
+                &if is_informative { missing_voters } else { NodeSet::new() },
+                invited.len(),
+                channel.get_common_loss(),
+            );
         }
         roster.record_votes(&if is_informative { invited } else { invited.intersection(&counted) }, &counted);
         channel.record_relayed_sources(&std::mem::take(&mut self.relayed_sources), self.shape.symbol_count.into());
@@ -234,7 +238,7 @@ impl Polling {
         let lacks_quorum = counted.len() < context.ledger.committee().quorum();
         let is_stuck = lacks_quorum && self.pass_count >= 2 && !std::mem::take(&mut self.is_after_detour);
         self.abstentions.retain(|&node, _| !counted.contains(node));
-        let detour = is_stuck.then(|| self.plan_detour(context, channel)).flatten();
+        let detour = is_stuck.then(|| self.plan_detour(context, roster, channel)).flatten();
         self.is_after_detour = detour.is_some();
         if is_stuck {
             self.abstentions.clear();
@@ -280,7 +284,7 @@ impl Polling {
                     && context.get_signers().len() >= context.ledger.committee().quorum();
                 has_declined
                     || is_mass_failure
-                    || !channel.has_common_loss()
+                    || !channel.has_high_common_loss()
                         && (is_resending_slow || roster.has_recent_offence(context.get_height()))
             }
             pass_count => has_declined || !has_progress || pass_count >= MAX_OWNER_PASSES,
@@ -289,11 +293,14 @@ impl Polling {
     }
 
     /// Acts on the reasons that nodes gave for not voting. Any of them may be a lie, so this happens only without a quorum.
-    fn plan_detour(&mut self, context: &mut Context, channel: &Channel) -> Option<PollOutcome> {
+    fn plan_detour(&mut self, context: &mut Context, roster: &Roster, channel: &Channel) -> Option<PollOutcome> {
         let (mut laggards, mut offers) = (BTreeMap::new(), Vec::new());
         for (&node, &abstention) in &self.abstentions {
             match abstention {
                 _ if context.suspects.contains(node) => {}
+                // A node that has answered at this height is not behind.
+                Abstention::Behind(_)
+                    if roster.current_nodes().contains(node) && self.pass_count < MAX_OWNER_PASSES => {}
                 Abstention::Behind(height) => drop(laggards.insert(node, height)),
                 _ if !self.may_be_behind => {}
                 Abstention::HasNewer(bytes) if !self.fetched_from.contains(node) => offers.push((node, bytes)),
@@ -391,11 +398,7 @@ impl Polling {
             target_count.saturating_sub(fixed_voters.len()),
             context,
         );
-        let probes = if needs_owners && self.pass_count == 0 {
-            roster.pick_probes(channel.has_common_loss(), context)
-        } else {
-            NodeSet::new()
-        };
+        let probes = if needs_owners && self.pass_count == 0 { roster.pick_probes(context) } else { NodeSet::new() };
         let likely_voters = fixed_voters.union(&others);
         match self.pass_count {
             0..=2 if likely_voters.len() >= needed_count => likely_voters.union(&probes),

@@ -32,8 +32,8 @@ const NON_ENDORSER_SCORE: f64 = 0.29;
 const SIGNING_VOTER_SCORE: f64 = 0.5;
 const PROBE_COUNT: usize = 3;
 const UNTESTED_PROBE_COUNT: usize = 16;
-/// When more than one invited node in this many fails against its record, the record is out of date.
-const SURPRISE_RATIO: usize = 12;
+/// When a greater share of the invited nodes fails against its record, the record is out of date.
+const SURPRISE_FRACTION: f64 = 0.08;
 /// A depot that withholds its vote from its own batch must sign its batches for this many blocks, and four times as
 /// many for each further offence. So hostile depots cannot take turns for long.
 const FIRST_PENALTY_BLOCKS: u64 = 64;
@@ -74,6 +74,7 @@ pub struct Roster {
     earlier_responsive_nodes: [NodeSet; LOST_NODE_COLLECTIONS],
     /// The running fraction of each node's invitations that ended with its vote in the tally.
     voter_scores: Vec<f64>,
+    vote_counts: Vec<u64>,
     relays: Vec<Relay>,
     dismissed_relays: NodeSet,
     next_rotation_height: u64,
@@ -100,6 +101,7 @@ impl Roster {
             current_nodes: NodeSet::new(),
             earlier_responsive_nodes: Default::default(),
             voter_scores: vec![UNKNOWN_VOTER_SCORE; MAX_NODE_COUNT],
+            vote_counts: vec![0; MAX_NODE_COUNT],
             relays: Vec::new(),
             dismissed_relays: NodeSet::new(),
             next_rotation_height: 0,
@@ -130,8 +132,8 @@ impl Roster {
 
     /// Returns a few nodes that are not proven voters, so that their scores follow their conduct.
     /// After many surprises it returns all nodes, since any of them may have turned.
-    pub fn pick_probes(&self, has_common_loss: bool, context: &mut Context) -> NodeSet {
-        if self.has_many_surprises && !has_common_loss {
+    pub fn pick_probes(&self, context: &mut Context) -> NodeSet {
+        if self.has_many_surprises {
             return self
                 .current_nodes
                 .iter()
@@ -325,9 +327,13 @@ impl Roster {
         node != self.leader && self.responsive_nodes.contains(node)
     }
 
-    /// Returns whether `node` has voted lately, or has had no chance to.
     pub fn is_likely_voter(&self, node: NodeIndex) -> bool {
-        self.voter_scores[usize::from(node)] >= MIN_VOTER_SCORE || self.untested_nodes.contains(node)
+        self.voter_scores[usize::from(node)] >= MIN_VOTER_SCORE
+    }
+
+    /// Returns the number of polls of this term that have counted the vote of `node`.
+    pub fn get_vote_count(&self, node: NodeIndex) -> u64 {
+        self.vote_counts[usize::from(node)]
     }
 
     /// Returns whether `node` has missed at most one of its last few votes.
@@ -336,9 +342,9 @@ impl Roster {
     }
 
     /// Records that `missing_voters` were invited to a first pass of `invited_count` and did not vote.
-    pub fn record_surprises(&mut self, missing_voters: &NodeSet, invited_count: usize) {
+    pub fn record_surprises(&mut self, missing_voters: &NodeSet, invited_count: usize, common_loss: f64) {
         let surprise_count = missing_voters.iter().filter(|&node| self.is_reliable_voter(node)).count();
-        self.has_many_surprises = surprise_count * SURPRISE_RATIO > invited_count;
+        self.has_many_surprises = surprise_count as f64 > (SURPRISE_FRACTION + common_loss) * invited_count as f64;
     }
 
     pub fn record_votes(&mut self, invited: &NodeSet, counted: &NodeSet) {
@@ -346,6 +352,7 @@ impl Roster {
             let score = &mut self.voter_scores[usize::from(node)];
             *score += 0.3 * (f64::from(counted.contains(node)) - *score);
         }
+        counted.iter().for_each(|node| self.vote_counts[usize::from(node)] += 1);
         self.untested_nodes = self.untested_nodes.difference(invited);
         self.responsive_nodes = self.responsive_nodes.union(counted);
         self.current_nodes = self.current_nodes.union(counted);

@@ -6,6 +6,7 @@ use slotledger_crypto::{NodeIndex, NodeSet};
 
 use super::Context;
 use super::channel::Channel;
+use super::helpers::Helpers;
 use super::roster::Roster;
 use crate::position::is_block_position;
 use crate::ring::get_airtime_us;
@@ -54,6 +55,8 @@ struct Requester {
     /// Rises when the node fails to decode a segment and falls when it succeeds. Its links may be far worse than the
     /// leader's, by which transfers are sized.
     failure_score: usize,
+    /// The node's height and its number of votes when it was last served.
+    last_service: Option<(u64, u64)>,
 }
 
 struct Segment {
@@ -106,6 +109,23 @@ impl Serving {
         self.last_segment.as_ref().map_or_else(NodeSet::new, |segment| segment.requesters)
     }
 
+    /// Returns the nodes among those at `heights` that are served at once.
+    pub fn find_recent_voters(
+        &self,
+        heights: &BTreeMap<NodeIndex, u64>,
+        context: &Context,
+        roster: &Roster,
+    ) -> NodeSet {
+        let requests = heights
+            .iter()
+            .map(|(&node, &height)| (node, height))
+            .filter(|&(_, height)| height < context.ledger.height());
+        requests
+            .filter(|&request| self.is_recent_voter(request, context.ledger.height(), roster))
+            .map(|(node, _)| node)
+            .collect()
+    }
+
     pub fn has_requests(&self) -> bool {
         !self.requests.is_empty()
     }
@@ -119,7 +139,13 @@ impl Serving {
         self.allowance = Some((reach, MAX_SEGMENTS));
     }
 
-    pub fn plan_step(&mut self, context: &mut Context, roster: &Roster, channel: &Channel) -> Option<Step> {
+    pub fn plan_step(
+        &mut self,
+        context: &mut Context,
+        roster: &Roster,
+        channel: &Channel,
+        helpers: &Helpers,
+    ) -> Option<Step> {
         let (reach, segment_count) = self.allowance.take()?;
         let (committed_height, members) = (context.ledger.height(), context.ledger.committee().members());
         self.requests.retain(|&node, height| {
@@ -153,7 +179,19 @@ impl Serving {
         // A relay as origin spares the leader's duty cycle, but may be hostile.
         let trusts_relays =
             !is_recent_voter && requester.failure_score == 0 && reach != Reach::Urgent && context.suspects.is_empty();
-        let origin = roster.pick_server(trusts_relays && is_block_position(height), context);
+        // Where links are poor, only a node's neighbours reach it, and they may not decode a transfer from afar either.
+        let peer = helpers.get_best_peer(node).filter(|&peer| {
+            channel.has_poor_links()
+                && is_block_position(height)
+                && requester.failure_score % 3 != 2
+                && roster.current_nodes().difference(&context.suspects).contains(peer)
+        });
+        if peer.is_some() {
+            let moved_count = transfer.relay_count * 3 / 4;
+            (transfer.origin_count, transfer.relay_count) =
+                (transfer.origin_count.saturating_add(moved_count), transfer.relay_count - moved_count);
+        }
+        let origin = peer.unwrap_or_else(|| roster.pick_server(trusts_relays && is_block_position(height), context));
         tracing::debug!(node, height, block_count, origin, requester.failure_score, "serving");
         let mut segment = Segment {
             origin,
@@ -164,7 +202,7 @@ impl Serving {
             top_up_count: 0,
         };
         segment.requesters = self.find_requesters(&segment);
-        self.charge_requesters(&segment.requesters);
+        self.charge_requesters(&segment.requesters, roster);
 
         self.allowance = (segment_count > 1
             && reach != Reach::Minimal
@@ -196,22 +234,36 @@ impl Serving {
             *score =
                 if failed_nodes.contains(node) { (*score + 1).min(MAX_FAILURE_SCORE) } else { score.saturating_sub(1) };
         }
-        if segment.top_up_count == MAX_TOP_UPS || failed_nodes.is_empty() || !self.has_credit(reach) {
+        if segment.top_up_count == MAX_TOP_UPS
+            || failed_nodes.is_empty()
+            || !self.has_credit(reach)
+            || channel.has_poor_links() && failed_nodes.len() == 1
+        {
             return None;
         }
         segment.top_up_count += 1;
         let count = 3 + usize::from(segment.transfer.symbol_count) * segment.top_up_count / 4;
         let transfer = channel.add_coded_symbols(segment.transfer, count);
-        Some(self.serve_segment(segment, transfer, reach))
+        let has_group = self.requests.values().any(|&height| height == segment.last_height);
+        let step = self.serve_segment(segment, transfer, reach);
+        // The next segment is wasted on a node that fails again, unless others need it too.
+        self.requests.retain(|&node, _| has_group || !failed_nodes.contains(node));
+        Some(step)
     }
 
     fn is_privileged(&self, (node, height): (NodeIndex, u64), committed_height: u64) -> bool {
         committed_height.abs_diff(height) <= NEAR_BLOCKS && self.get_requester(node).service_count <= FREE_SERVICE_COUNT
     }
 
-    /// A node that has voted until now has more probably lost a block than begun to lie, so it needs no credit.
+    /// A node that has voted until now has more probably lost a block than begun to lie, so it needs no credit. To earn that
+    /// again it must vote, unless it has merely failed to decode.
     fn is_recent_voter(&self, request: (NodeIndex, u64), committed_height: u64, roster: &Roster) -> bool {
-        self.is_privileged(request, committed_height) && roster.is_likely_voter(request.0)
+        let (node, height) = request;
+        let has_earned_it =
+            |(served_height, vote_count)| height == served_height || roster.get_vote_count(node) > vote_count;
+        self.is_privileged(request, committed_height)
+            && roster.is_likely_voter(node)
+            && self.get_requester(node).last_service.is_none_or(has_earned_it)
     }
 
     /// Serving the lowest height first merges the laggards into one group, which one transfer serves.
@@ -232,7 +284,7 @@ impl Serving {
             .clone()
             .filter(|&request| self.is_privileged(request, committed_height))
             .min_by_key(|&(node, _)| self.get_requester(node).service_count)
-            .filter(|_| self.credit_us > -MAX_CREDIT_US)
+            .filter(|_| reach != Reach::Minimal && self.credit_us > -MAX_CREDIT_US)
         {
             return Some(request);
         }
@@ -257,11 +309,15 @@ impl Serving {
         step
     }
 
-    fn charge_requesters(&mut self, nodes: &NodeSet) {
+    fn charge_requesters(&mut self, nodes: &NodeSet, roster: &Roster) {
         self.segment_count += 1;
         if self.segment_count.is_multiple_of(32) {
             self.requesters.values_mut().for_each(|requester| requester.service_count /= 2);
         }
-        nodes.iter().for_each(|node| self.requesters.entry(node).or_default().service_count += 1);
+        for node in nodes.iter() {
+            let requester = self.requesters.entry(node).or_default();
+            requester.service_count += 1;
+            requester.last_service = Some((self.requests[&node], roster.get_vote_count(node)));
+        }
     }
 }

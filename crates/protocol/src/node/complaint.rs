@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use slotledger_crypto::{NodeIndex, NodeSet};
-use slotledger_ledger::{Batch, Block};
+use slotledger_ledger::Block;
 
 use super::Node;
 use crate::StepKind;
@@ -23,11 +23,22 @@ const GUARANTEED_BYTES: usize = 12;
 const UNCONTENDED_BLOCK_BYTES: usize = 2_400;
 /// The copies of a complaint after which owners stop relaying it.
 const MAX_COPY_COUNT: usize = 10;
+const MIN_OTHER_VICTIMS: usize = 4;
 /// Complaints are ignored for this long after one took effect. The time doubles with each, up to `MAX_DOUBLINGS`.
 const FIRST_PAUSE_US: i64 = 20_000_000;
 const MAX_DOUBLINGS: u32 = 5;
 /// The doubling starts anew after this long without a complaint.
 const MEMORY_US: i64 = 3_600_000_000;
+
+/// How a block treats the depots whose chunks a node overheard.
+#[derive(Clone, Copy, Default)]
+struct Review {
+    /// The depots that got little, and less than they offered.
+    shortchanged_depots: NodeSet,
+    satisfied_depots: NodeSet,
+    /// The number of shortchanged depots whose missing entries the node has overheard, and not merely their backlog.
+    witnessed_count: usize,
+}
 
 #[derive(Default)]
 pub struct Complaints {
@@ -41,8 +52,8 @@ pub struct Complaints {
     offered_counts: BTreeMap<NodeIndex, usize>,
     /// The depots that have announced a backlog, and have had no window for it.
     waiting_depots: NodeSet,
-    /// For each of the last blocks, the depots that got less than this node heard them offer.
-    shortchanged_depots: [NodeSet; 3],
+    /// What this node has seen of the current proposal, and then of each of the last blocks.
+    reviews: [Review; 3],
     /// The complaint against the current leader, with the number of copies heard.
     held: Option<(Complaint, usize)>,
     /// The time of the last deposition by complaint, and the number of doublings of its pause.
@@ -72,6 +83,31 @@ impl Complaints {
         self.waiting_depots = self.waiting_depots.difference(depots);
     }
 
+    fn review_block(&self, block: &Block) -> Review {
+        let (mut review, due_bytes) = (Review::default(), get_due_bytes(block));
+        for batch in &block.batches {
+            let Some(&offered_count) = self.offered_counts.get(&batch.depot) else { continue };
+            let is_witnessed = offered_count > batch.entries.len();
+            if (is_witnessed || self.waiting_depots.contains(batch.depot))
+                && count_entry_bytes(&batch.entries) < due_bytes
+            {
+                review.witnessed_count += usize::from(is_witnessed);
+                review.shortchanged_depots.insert(batch.depot);
+            } else {
+                review.satisfied_depots.insert(batch.depot);
+            }
+        }
+        review
+    }
+
+    /// A deposition that only some nodes support fails and costs time. So a node that has not overheard `depot` believes it
+    /// if it has seen others shortchanged.
+    fn is_plausible(&self, depot: NodeIndex) -> bool {
+        let has_seen_others = self.reviews.iter().any(|review| review.witnessed_count >= MIN_OTHER_VICTIMS);
+        self.reviews.iter().any(|review| review.shortchanged_depots.contains(depot))
+            || has_seen_others && !self.reviews[..2].iter().any(|review| review.satisfied_depots.contains(depot))
+    }
+
     fn is_paused(&self, now_us: i64) -> bool {
         self.last_effect.is_some_and(|(time_us, doublings)| now_us < time_us + (FIRST_PAUSE_US << doublings))
     }
@@ -96,6 +132,7 @@ impl Node {
 
     /// Checks this depot's share of the proposed `block`, so that a complaint can spread before it commits.
     pub(super) fn review_proposal_for_complaints(&mut self, block: &Block) {
+        self.complaints.reviews[0] = self.complaints.review_block(block);
         self.complaints.is_throttled_now = self.is_throttled(block) == Some(true);
     }
 
@@ -103,17 +140,8 @@ impl Node {
     pub(super) fn review_block_for_complaints(&mut self, block: &Block) {
         let (is_throttled, queued_count) = (self.is_throttled(block), self.queue.len());
         let complaints = &mut self.complaints;
-        let offered_counts = std::mem::take(&mut complaints.offered_counts);
-        let waiting_depots = std::mem::take(&mut complaints.waiting_depots);
-        let due_bytes = get_due_bytes(block);
-        let is_small = |batch: &&Batch| count_entry_bytes(&batch.entries) < due_bytes;
-        let is_short = |batch: &&Batch| {
-            waiting_depots.contains(batch.depot)
-                || offered_counts.get(&batch.depot).is_some_and(|&count| count > batch.entries.len())
-        };
-        complaints.shortchanged_depots.rotate_right(1);
-        complaints.shortchanged_depots[0] =
-            block.batches.iter().filter(is_small).filter(is_short).map(|batch| batch.depot).collect();
+        complaints.reviews = [Review::default(), complaints.review_block(block), complaints.reviews[1]];
+        (complaints.offered_counts, complaints.waiting_depots) = Default::default();
         (complaints.queued_count, complaints.is_throttled_now) = (queued_count, false);
         complaints.throttled_block_count = match is_throttled {
             Some(true) => complaints.throttled_block_count + 1,
@@ -155,9 +183,9 @@ impl Node {
         let Some(term) = self.pacemaker.term() else { return };
         let message = get_complaint_message(&self.ledger.chain_id(), &term.claim, complaint.height);
         let is_timely = (self.get_next_height()..=self.get_next_height() + 1).contains(&complaint.height);
-        let is_plausible = self.complaints.shortchanged_depots.iter().any(|depots| depots.contains(complaint.depot));
+
         if is_timely
-            && is_plausible
+            && self.complaints.is_plausible(complaint.depot)
             && !self.complaints.is_paused(self.now_us)
             && self.get_verifier().verify(complaint.depot, &message, &complaint.signature)
         {

@@ -10,7 +10,9 @@ use crate::plan::{Plan, Purpose, Window};
 use crate::ring::{SLOT_US, WINDOW_TOLERANCE_US, get_owner_window_us, get_slot};
 use crate::statement::{Phase, get_beacon_message, get_directive_message};
 use crate::tally::Verifier;
-use crate::wire::{BeaconFrame, CHUNK_OVERHEAD_BYTES, Claim, Frame, SignedDirective, Step, Token, VoteFrame};
+use crate::wire::{
+    BeaconFrame, CHUNK_OVERHEAD_BYTES, Claim, Directive, Frame, SignedDirective, Step, Token, VoteFrame,
+};
 
 /// The most by which an owner's frame may be late and still count as being on this node's grid.
 const OWNER_FRAME_TOLERANCE_US: i64 = 2 * WINDOW_TOLERANCE_US;
@@ -117,14 +119,16 @@ impl Node {
             (None, frame) => {
                 self.counters.unscheduled_frames += 1;
                 // This node has probably missed a directive of a leader that is alive.
-                let has_missed_plan = !matches!(frame, Frame::Directive(_))
+                let is_leaders_plan = !matches!(frame, Frame::Directive(_))
                     && grid_us > self.declined_election_end_us
                     && !matches!(frame, Frame::Vote(VoteFrame { statement_tag, .. }) | Frame::Token(Token { statement_tag, .. }) if Phase::of_tag(statement_tag) == Phase::Endorse)
                     && grid_us.rem_euclid(SLOT_US) + WINDOW_TOLERANCE_US >= get_owner_window_us(self.get_ring_size())
-                    && self.plan.as_ref().is_none_or(|plan| grid_us > plan.end_us)
-                    && !self.pacemaker.has_failed(self.now_us);
-                if has_missed_plan {
-                    self.pacemaker.record_activity(self.now_us);
+                    && self.plan.as_ref().is_none_or(|plan| grid_us > plan.end_us);
+                if is_leaders_plan {
+                    self.pacemaker.record_follower(sender, self.now_us);
+                    if !self.pacemaker.has_failed(self.now_us) {
+                        self.pacemaker.record_activity(self.now_us);
+                    }
                 }
             }
         }
@@ -167,7 +171,8 @@ impl Node {
         let is_known = self.plan.as_ref().is_some_and(|plan| plan.signed == *signed || plan.start_us > start_us);
         let is_timely = (-WINDOW_TOLERANCE_US..MAX_DIRECTIVE_AGE_US).contains(&(grid_us - start_us));
         let is_election = matches!(directive.step, Step::Elect { .. });
-        if is_known || !is_timely || !(is_election || self.obeys(directive.leader, grid_us)) {
+        let is_obeyed = is_election || self.obeys(directive.leader, grid_us);
+        if is_known || !is_timely || !(is_obeyed || self.may_overhear(directive, grid_us)) {
             return;
         }
         let message = get_directive_message(&self.ledger.chain_id(), directive, start_us);
@@ -211,6 +216,18 @@ impl Node {
         }
         let has_no_leader = self.pacemaker.leader().is_none() || self.pacemaker.has_failed(self.now_us);
         has_no_leader && self.is_lagging() && self.plan.as_ref().is_none_or(|plan| grid_us >= plan.end_us)
+    }
+
+    /// Returns whether this node listens to a plan of a leader that it has given up on. A node that misses a commit soon sees
+    /// the deadline pass, and the plan may serve the very block.
+    fn may_overhear(&self, directive: &Directive, grid_us: i64) -> bool {
+        let is_useful =
+            matches!(directive.step, Step::Serve { first_height, .. } if first_height <= self.get_next_height());
+        is_useful
+            && self.pacemaker.leader() == Some(directive.leader)
+            && self.leader.is_none()
+            && self.election.is_none()
+            && self.plan.as_ref().is_none_or(|plan| grid_us >= plan.end_us)
     }
 
     /// Starts to follow `plan`, whose signature and leader are checked.

@@ -205,6 +205,8 @@ pub struct ChannelHint {
     pub is_even: bool,
     /// Whether some links are far worse than the others. Depots then name the peers that they hear best.
     pub has_poor_links: bool,
+    /// The number of leaders in a row that have resigned because they hear the others badly (rule L5).
+    pub resignation_count: u8,
 }
 
 /// One round in which the leader names the chunk windows that it missed, and relays forward their chunks.
