@@ -21,8 +21,11 @@ const THROTTLED_BLOCK_COUNT: u32 = 2;
 const AMPLE_BYTES: usize = 60;
 const GUARANTEED_BYTES: usize = 12;
 const UNCONTENDED_BLOCK_BYTES: usize = 2_400;
-/// The copies of a complaint after which owners stop relaying it.
-const MAX_COPY_COUNT: usize = 10;
+/// The owners that must pass on a complaint before it takes effect, so that a node does not act on it alone, and the
+/// number after which owners stop relaying it.
+const MIN_SUPPORTER_COUNT: usize = 5;
+const MAX_SUPPORTER_COUNT: usize = 12;
+/// The shortchanged depots in one block that make any depot's complaint plausible.
 const MIN_OTHER_VICTIMS: usize = 4;
 /// Complaints are ignored for this long after one took effect. The time doubles with each, up to `MAX_DOUBLINGS`.
 const FIRST_PAUSE_US: i64 = 20_000_000;
@@ -54,8 +57,8 @@ pub struct Complaints {
     waiting_depots: NodeSet,
     /// What this node has seen of the current proposal, and then of each of the last blocks.
     reviews: [Review; 3],
-    /// The complaint against the current leader, with the number of copies heard.
-    held: Option<(Complaint, usize)>,
+    /// The complaint against the current leader, with the owners that have sent it or another plausible one.
+    held: Option<(Complaint, NodeSet)>,
     /// The time of the last deposition by complaint, and the number of doublings of its pause.
     last_effect: Option<(i64, u32)>,
 }
@@ -136,7 +139,7 @@ impl Node {
         self.complaints.is_throttled_now = self.is_throttled(block) == Some(true);
     }
 
-    /// Checks this depot's share of the committed `block`, and deposes the leader if a complaint names its height.
+    /// Checks this depot's share of the committed `block`, and acts on a complaint that names its height.
     pub(super) fn review_block_for_complaints(&mut self, block: &Block) {
         let (is_throttled, queued_count) = (self.is_throttled(block), self.queue.len());
         let complaints = &mut self.complaints;
@@ -148,19 +151,33 @@ impl Node {
             Some(false) => 0,
             None => complaints.throttled_block_count,
         };
-        if complaints.held.take_if(|(complaint, _)| complaint.height <= block.height).is_some() {
+        complaints.held.take_if(|(complaint, _)| complaint.height < block.height);
+        self.apply_complaint();
+    }
+
+    /// Deposes the leader if the complaint's height has committed and enough owners support it.
+    fn apply_complaint(&mut self) {
+        let (height, min_count) =
+            (self.ledger.height(), MIN_SUPPORTER_COUNT.min(self.ledger.committee().max_faulty() + 1));
+        let complaints = &mut self.complaints;
+        if complaints
+            .held
+            .is_some_and(|(complaint, supporters)| complaint.height == height && supporters.len() >= min_count)
+            && !complaints.is_paused(self.now_us)
+        {
             let recent_effect = complaints.last_effect.filter(|(time_us, _)| self.now_us - time_us < MEMORY_US);
             complaints.last_effect =
                 Some((self.now_us, recent_effect.map_or(0, |(_, doublings)| (doublings + 1).min(MAX_DOUBLINGS))));
-            tracing::warn!(height = block.height, "a depot complained of the leader");
+            tracing::warn!(height, "a depot complained of the leader");
             self.pacemaker.condemn_leader(self.now_us);
         }
     }
 
     /// Returns this depot's own complaint, or a copy of the one that it holds.
     pub(super) fn build_complaint(&mut self) -> Option<Frame> {
-        if let Some((complaint, copy_count)) = &self.complaints.held {
-            return (*copy_count < MAX_COPY_COUNT).then_some(Frame::Complaint(*complaint));
+        if let Some((complaint, supporters)) = &mut self.complaints.held {
+            return (supporters.len() < MAX_SUPPORTER_COUNT && supporters.insert(self.index))
+                .then_some(Frame::Complaint(*complaint));
         }
         let has_cause = self.complaints.throttled_block_count + u32::from(self.complaints.is_throttled_now)
             >= THROTTLED_BLOCK_COUNT;
@@ -172,24 +189,29 @@ impl Node {
         let height = self.get_next_height() + u64::from(is_commit_near);
         let signature =
             self.sign(&get_complaint_message(&self.ledger.chain_id(), &self.pacemaker.term()?.claim, height));
-        Some(Frame::Complaint(Complaint { depot: self.index, height, signature }))
+        let complaint = Complaint { depot: self.index, height, signature };
+        self.complaints.held = Some((complaint, NodeSet::from_iter([self.index])));
+        Some(Frame::Complaint(complaint))
     }
 
-    pub(super) fn handle_complaint(&mut self, complaint: Complaint) {
-        if let Some((_, copy_count)) = &mut self.complaints.held {
-            *copy_count += 1;
-            return;
+    pub(super) fn handle_complaint(&mut self, sender: NodeIndex, complaint: Complaint) {
+        let is_plausible = self.complaints.is_plausible(complaint.depot);
+        if let Some((held, supporters)) = &mut self.complaints.held {
+            if is_plausible || *held == complaint {
+                supporters.insert(sender);
+            }
+            return self.apply_complaint();
         }
         let Some(term) = self.pacemaker.term() else { return };
         let message = get_complaint_message(&self.ledger.chain_id(), &term.claim, complaint.height);
         let is_timely = (self.get_next_height()..=self.get_next_height() + 1).contains(&complaint.height);
 
         if is_timely
-            && self.complaints.is_plausible(complaint.depot)
+            && is_plausible
             && !self.complaints.is_paused(self.now_us)
             && self.get_verifier().verify(complaint.depot, &message, &complaint.signature)
         {
-            self.complaints.held = Some((complaint, 1));
+            self.complaints.held = Some((complaint, NodeSet::from_iter([sender])));
         }
     }
 }

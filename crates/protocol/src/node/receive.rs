@@ -88,7 +88,7 @@ impl Node {
             Frame::Term(term) => self.handle_term(term),
 
             Frame::Appeal(appeal) => self.handle_appeal(appeal),
-            Frame::Complaint(complaint) => self.handle_complaint(complaint),
+            Frame::Complaint(complaint) => self.handle_complaint(sender, complaint),
             frame => match self.find_planned_window(sender, &frame, grid_us) {
                 Some(window) => self.handle_planned_frame(sender, frame, window),
                 None => self.counters.unscheduled_frames += 1,
