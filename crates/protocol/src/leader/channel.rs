@@ -74,6 +74,7 @@ impl PollSummary {
 }
 
 pub struct Channel {
+    has_hint: bool,
     /// The loss by which redundancy is sized.
     loss: f64,
     /// The fraction of frames that the leader does not receive, from all nodes and from each.
@@ -99,8 +100,10 @@ pub struct Channel {
 
 impl Channel {
     /// Starts from the estimates of earlier leaders.
-    pub fn new(hint: ChannelHint) -> Self {
+    pub fn new(inherited_hint: Option<ChannelHint>) -> Self {
+        let hint = inherited_hint.unwrap_or_default();
         Self {
+            has_hint: inherited_hint.is_some(),
             loss: DESIGN_LOSS,
             mean_loss: DESIGN_LOSS,
             link_losses: BTreeMap::new(),
@@ -127,13 +130,14 @@ impl Channel {
         }
     }
 
-    fn is_even(&self) -> bool {
+    pub fn is_even(&self) -> bool {
         self.clean_fraction < MIN_UNEVEN_CLEAN_FRACTION
     }
 
-    /// Many nodes may ignore an election, so it counts only if its tokens brought next to nothing.
+    /// Many nodes may ignore an election, and others collide with it. So it shows common loss only to a leader that knows
+    /// nothing else, and only if its tokens brought next to nothing.
     pub fn record_election(&mut self, summary: &PollSummary) {
-        if 20 * summary.relayed_count < summary.direct_count {
+        if !self.has_hint && 20 * summary.relayed_count < summary.direct_count {
             self.update_common_loss(summary, ELECTION_WEIGHT);
         } else {
             // An earlier leader's estimate may be a lie.

@@ -61,6 +61,8 @@ pub struct Collection {
     max_missing_fraction: f64,
     /// Whether laggards may still be served within this collection.
     may_await_laggards: bool,
+    /// Whether entries have waited so long that another block would take them past three rotations.
+    is_after_stall: bool,
     share_bytes: usize,
     announced_share: SizeClass,
     false_claimants: NodeSet,
@@ -110,13 +112,14 @@ impl Collection {
             (depot, (grant, bytes.min(grant.bytes() as f64)))
         };
         let unsent_grants: BTreeMap<_, _> = depots.iter().map(compute_grant).collect();
-        let is_overdue =
-            demand.get_wait_us(context.now_us) > LONG_WAIT_PER_NODE_US * committee.node_count().max(100) as i64;
+        let long_wait_us = LONG_WAIT_PER_NODE_US * committee.node_count().max(100) as i64;
+        let is_overdue = demand.get_wait_us(context.now_us) > long_wait_us;
         Self {
             number,
             started_us: context.now_us,
             max_missing_fraction: if is_overdue { 0.0 } else { MAX_MISSING_FRACTION },
             may_await_laggards: is_overdue,
+            is_after_stall: demand.get_wait_us(context.now_us) > 5 * long_wait_us / 2,
             share_bytes,
             announced_share: SizeClass::nearest(demand.announced_share_bytes()),
             false_claimants: demand.get_false_claimants(),
@@ -245,7 +248,7 @@ impl Collection {
         if pass_count >= MAX_PASSES || pass_count >= 2 && is_out_of_time {
             return false;
         }
-        if pass_count >= 2 && context.now_us - self.started_us > time_limit_us {
+        if pass_count >= 2 && !self.is_after_stall && context.now_us - self.started_us > time_limit_us {
             self.max_missing_fraction = LATE_MISSING_FRACTION * pass_count as f64;
         }
         self.share_bytes = compute_fair_share(committee, &self.inbox.get_demands(), BLOCK_BUDGET_BYTES);

@@ -138,7 +138,7 @@ pub struct Leader {
 }
 
 impl Leader {
-    pub fn new(claim: Claim, last_commit_us: i64, hint: ChannelHint) -> Self {
+    pub fn new(claim: Claim, last_commit_us: i64, hint: Option<ChannelHint>) -> Self {
         Self {
             unsigned_directive: None,
             may_decide_early: false,

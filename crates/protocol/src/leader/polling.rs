@@ -229,10 +229,7 @@ impl Polling {
             let missing_owners = candidate.get_required_voters().difference(&counted);
             if self.should_exclude(&missing_owners, context, roster, channel) {
                 tracing::debug!(?missing_owners, "repeating the round without some depots");
-                // Fading or terrain can hide many honest depots at once.
-                if missing_owners.len() < MANY_MISSING_OWNERS || !channel.is_uneven() {
-                    roster.record_offences(&missing_owners, context.get_height());
-                }
+                roster.record_offences(&missing_owners, context.get_height(), channel.is_even());
                 self.proposal.justification = Justification::Acknowledged { round, aggregate };
                 self.start_round(round.saturating_add(1));
                 return None;

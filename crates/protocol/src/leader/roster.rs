@@ -37,6 +37,8 @@ const SURPRISE_FRACTION: f64 = 0.08;
 /// A depot that withholds its vote from its own batch must sign its batches for this many blocks, and four times as
 /// many for each further offence. So hostile depots cannot take turns for long.
 const FIRST_PENALTY_BLOCKS: u64 = 64;
+/// Fading or terrain can hide many honest depots at once.
+const UNEVEN_FIRST_PENALTY_BLOCKS: u64 = 4;
 const MAX_PENALTY_STEPS: u32 = 4;
 /// After several offences within this many blocks, the leader waits less for missing depots.
 const RECENT_OFFENCE_BLOCKS: u64 = 12;
@@ -380,10 +382,11 @@ impl Roster {
     }
 
     /// Records that a round had to be repeated for lack of the votes of `depots` on their own batches.
-    pub fn record_offences(&mut self, depots: &NodeSet, height: u64) {
+    pub fn record_offences(&mut self, depots: &NodeSet, height: u64, is_channel_even: bool) {
+        let first_penalty_blocks = if is_channel_even { FIRST_PENALTY_BLOCKS } else { UNEVEN_FIRST_PENALTY_BLOCKS };
         for depot in depots.iter() {
             let offences = self.offences.entry(depot).or_default();
-            let penalty_blocks = FIRST_PENALTY_BLOCKS << (2 * offences.count.min(MAX_PENALTY_STEPS));
+            let penalty_blocks = first_penalty_blocks << (2 * offences.count.min(MAX_PENALTY_STEPS));
             *offences = Offences {
                 count: offences.count.saturating_add(1),
                 last_height: height,

@@ -43,7 +43,7 @@ pub struct Collection {
     is_omitted: bool,
     open_windows_until_height: u64,
     /// The estimates of the latest leader that collected.
-    pub channel_hint: ChannelHint,
+    pub channel_hint: Option<ChannelHint>,
 }
 
 impl Node {
@@ -57,7 +57,7 @@ impl Node {
             collection.next_offset = 0;
         }
         collection.missed_windows = None;
-        collection.channel_hint = collect.hint;
+        collection.channel_hint = Some(collect.hint);
         if let Some((_, &offset)) = collection.window_offsets.last_key_value()
             && collect.resending_depots.contains(self.index)
         {
