@@ -1,6 +1,6 @@
 # Catching up from a snapshot
 
-**Problem.** A wiped node needed every block: 425 MB after a year, at about 700 bytes/s. The state is a few megabytes. Its
+**Problem.** A wiped node needed every block: over 400 MB after a year, at about 700 bytes/s. The state is a few megabytes. Its
 transfer lasts hundreds of blocks and many leaders, any of which may lie, and the receiver must not guess about its own
 depot's entries. The certified snapshot is called a *checkpoint*, because `state.snapshot` already names the restart cache.
 
