@@ -216,12 +216,19 @@ impl Pacemaker {
 
     /// Returns the index of the turn that runs at `time_us`, if the leader has failed and no election runs.
     fn get_turn_index(&self, time_us: i64) -> Option<usize> {
-        let turns_start_us = self.get_failure_us().max(self.election_end_us + ELECTION_PAUSE_US);
-        (time_us >= turns_start_us).then(|| self.passed_turn_count + ((time_us - turns_start_us) / TURN_US) as usize)
+        // A condemned leader can jam all elections until its deadline. The turns then start anew, as for the nodes that did
+        // not condemn it.
+        let is_restarted =
+            self.condemnation.is_some() && (self.election_end_us..=time_us).contains(&self.get_deadline_us());
+        let (failure_us, passed_count) =
+            if is_restarted { (self.get_deadline_us(), 0) } else { (self.get_failure_us(), self.passed_turn_count) };
+        let turns_start_us = failure_us.max(self.election_end_us + ELECTION_PAUSE_US);
+        (time_us >= turns_start_us).then(|| passed_count + ((time_us - turns_start_us) / TURN_US) as usize)
     }
 
     fn uses_grid_turns(&self, time_us: i64) -> bool {
-        self.term.is_none() || time_us - self.get_failure_us() > SUCCESSION_TIMEOUT_US
+        let failure_us = if self.condemnation.is_some() { self.get_deadline_us() } else { self.get_failure_us() };
+        self.term.is_none() || time_us - failure_us > SUCCESSION_TIMEOUT_US
     }
 
     /// Returns the node that may start an election now.

@@ -275,6 +275,8 @@ impl Collection {
             } else if self.inbox.take_late_commit(depot, context.ledger.height()) {
                 self.has_late_commits = true;
                 Some(first_grant)
+            } else if self.is_after_stall && self.inbox.has_older_half(depot) {
+                None
             } else {
                 let limit_bytes = self.share_bytes * usize::from(committee.get_weight(depot));
                 // In a full block, a depot that has some entries in it does not justify another pass.

@@ -14,6 +14,8 @@ const TYPICAL_ENTRY_BYTES: f64 = 4.5;
 const GRANT_DEVIATIONS: f64 = 1.3;
 /// The rate that is assumed even of a depot that has sent nothing, in bytes per second.
 const MIN_RATE: f64 = 0.01;
+/// After a stall, a block with only the oldest entries commits them sooner, and the others can wait for the next.
+const MAX_FORECAST_S: f64 = 14.0;
 const INSATIABLE_SCORE: f64 = 0.5;
 
 pub struct Demand {
@@ -91,7 +93,7 @@ impl Demand {
         sorted_rates.sort_by(f64::total_cmp);
         let base_rate = MIN_RATE + 0.3 * sorted_rates[node_count / 2];
         let forecast_depot = |(rate, &backlog): (&f64, &usize)| {
-            let arrival_bytes = (rate + base_rate) * self.get_elapsed_s(now_us);
+            let arrival_bytes = (rate + base_rate) * self.get_elapsed_s(now_us).min(MAX_FORECAST_S);
             let margin_bytes = GRANT_DEVIATIONS * (arrival_bytes * TYPICAL_ENTRY_BYTES).sqrt() + 2.0;
             Forecast {
                 mean_bytes: backlog as f64 + arrival_bytes,

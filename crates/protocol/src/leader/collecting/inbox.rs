@@ -134,6 +134,11 @@ impl Inbox {
         self.depots.get(&depot).is_some_and(|inbox| inbox.count_bytes() > 0)
     }
 
+    /// Returns whether about the older half of the entries of `depot`, or more, has arrived. A backlog's class rounds up.
+    pub fn has_older_half(&self, depot: NodeIndex) -> bool {
+        self.depots.get(&depot).is_some_and(|inbox| 3 * inbox.count_bytes() >= 2 * inbox.backlog.1.bytes())
+    }
+
     pub fn get_received_bytes(&self) -> Vec<(NodeIndex, usize)> {
         self.depots.iter().map(|(&depot, inbox)| (depot, inbox.count_bytes())).collect()
     }
