@@ -100,7 +100,12 @@ impl Peers {
         let is_ahead = |report: &&ShortHeight| report.is_above(own_height);
         self.recent_height_reports.iter().filter(is_ahead).count()
             >= if is_leader_ahead { CONFIRMING_REPORT_COUNT } else { CONVINCING_REPORT_COUNT }
-            || self.height_reports.values().filter(is_ahead).count() > max_faulty
+            || self.count_nodes_ahead(own_height) > max_faulty
+    }
+
+    /// Returns the number of nodes whose latest report is above `own_height`.
+    pub fn count_nodes_ahead(&self, own_height: u64) -> usize {
+        self.height_reports.values().filter(|report| report.is_above(own_height)).count()
     }
 
     pub fn record_invalid_frame(&mut self, now_us: i64) {

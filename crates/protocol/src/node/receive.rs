@@ -101,11 +101,16 @@ impl Node {
     }
 
     /// Returns the number of slots per rotation. A node that lags takes it from the leader, since depots may have joined.
+    /// Recent reports do not suffice for that, since a leader could choose rings in which liars own most slots.
     pub(super) fn get_ring_size(&self) -> usize {
         let own_size = self.ledger.committee().node_count();
         let directive = self.plan.as_ref().map(|plan| &plan.signed.directive);
-        let later_directive = directive.filter(|directive| directive.height > self.get_next_height());
-        later_directive.map_or(own_size, |directive| own_size.max(usize::from(directive.node_count)))
+        let later_directive = directive.filter(|directive| {
+            directive.height > self.get_next_height()
+                && usize::from(directive.node_count) > own_size
+                && self.peers.count_nodes_ahead(self.ledger.height()) > self.ledger.committee().max_faulty()
+        });
+        later_directive.map_or(own_size, |directive| usize::from(directive.node_count))
     }
 
     fn handle_lent_frame(&mut self, sender: NodeIndex, frame: Frame, grid_us: i64) {

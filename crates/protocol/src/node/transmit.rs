@@ -6,7 +6,7 @@ use rand::seq::IndexedRandom;
 use super::Node;
 use crate::Output;
 use crate::plan::{Plan, Purpose, Window};
-use crate::ring::{LEAD_US, get_airtime_us, get_owner_payload_bytes, get_slot};
+use crate::ring::{LEAD_US, SLOT_US, get_airtime_us, get_owner_payload_bytes, get_slot};
 use crate::statement::get_beacon_message;
 use crate::wire::{BeaconFrame, Frame, ShortHeight, Step};
 
@@ -31,7 +31,7 @@ impl Node {
         let ring_size = self.get_ring_size();
         let frame = if self.extra_beacon_slot.take_if(|beacon_slot| *beacon_slot == slot).is_some() {
             self.build_beacon(slot)
-        } else if self.clock.is_synchronized() && self.ring.get_owner(slot, ring_size) == self.index {
+        } else if self.clock.is_synchronized() && self.owns_slot(slot) {
             let Some(frame) = self.build_owner_frame(slot, slot_start_us) else { return };
             frame
         } else {
@@ -39,6 +39,10 @@ impl Node {
         };
         self.own_windows.retain(|window| window.start_us != slot_start_us);
         self.transmit(&frame, slot_start_us, get_owner_payload_bytes(ring_size));
+    }
+
+    fn owns_slot(&mut self, slot: u32) -> bool {
+        self.ring.get_owner(slot, self.get_ring_size()) == self.index
     }
 
     /// Chooses the most useful content for the owner's window (rule G2). Returns `None` if that is what the plan asks for.
@@ -64,7 +68,9 @@ impl Node {
 
         let relays_appeal = !has_token || self.rng.random_bool(0.5);
         let appeal = relays_appeal.then(|| self.build_relayed_appeal()).flatten();
-        if appeal.is_none() && self.own_windows.iter().any(|window| window.start_us == slot_start_us) {
+        // A deposed leader must not displace the reports of heights, or liars could make every node believe that it lags.
+        let is_planned = self.own_windows.iter().any(|window| window.start_us == slot_start_us);
+        if appeal.is_none() && is_planned && !self.pacemaker.is_deposed(self.now_us) {
             return None;
         }
         let frame = appeal.or_else(|| match (is_polling, has_token) {
@@ -121,6 +127,10 @@ impl Node {
         }
         while let Some(window) = self.get_due_window() {
             self.own_windows.pop_front();
+            // A directive with a false `node_count` assigns the windows of other owners.
+            if window.start_us % SLOT_US == 0 && !self.owns_slot(get_slot(window.start_us)) {
+                continue;
+            }
             if let Some(frame) = self.build_window_frame(&window).filter(|_| self.clock.is_synchronized()) {
                 self.transmit(&frame, window.start_us, window.payload_bytes);
                 if window.purpose != Purpose::Token {

@@ -2,6 +2,7 @@
 
 mod bounds;
 mod harness;
+mod owner_windows;
 mod properties;
 mod robustness;
 mod safety;
