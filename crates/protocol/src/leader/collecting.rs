@@ -29,7 +29,7 @@ const MAX_MISSING_FRACTION: f64 = 0.005;
 /// Entries that have already waited this long per node in the ring should not miss a block, so no fraction is tolerated.
 const LONG_WAIT_PER_NODE_US: i64 = 52_000;
 const MAX_PASSES: usize = 5;
-/// More laggards than this have returned from an outage, and have no entries yet.
+/// More lagging or unheard depots than this have had an outage, and are not worth a wait.
 const MAX_AWAITED_DEPOTS: usize = 8;
 /// After this long per node in the ring, each pass tolerates `LATE_MISSING_FRACTION` more missing entries.
 const TIME_LIMIT_PER_NODE_US: i64 = 24_000;
@@ -255,7 +255,9 @@ impl Collection {
         // In uneven terrain a silent node may only be out of the relays' reach.
         let lost_depots = if channel.has_poor_links() { roster.get_lost_nodes() } else { NodeSet::new() };
         // A new leader has only the endorsements to go by, and some of those are lost.
-        let unproven_depots = if self.number == 1 && pass_count == 1 { context.heard_nodes } else { NodeSet::new() };
+        let unproven_depots = Some(context.heard_nodes.difference(&roster.responsive_nodes()))
+            .filter(|depots| self.number == 1 && pass_count == 1 && depots.len() <= MAX_AWAITED_DEPOTS)
+            .unwrap_or_default();
         let expected_depots =
             roster.responsive_nodes().union(&unproven_depots).union(&self.inbox.get_heard_depots()).union(&lost_depots);
         (self.resending_depots, self.has_late_commits) = (NodeSet::new(), false);
