@@ -1,10 +1,12 @@
-//! Estimates the channel's loss, and sizes redundancy by it.
+//! Estimates how the channel loses frames.
+
+mod redundancy;
 
 use std::collections::BTreeMap;
 
 use slotledger_crypto::{NodeIndex, NodeSet};
 
-use crate::wire::{ChannelHint, Justification, Poll, Step, Transfer};
+use crate::wire::ChannelHint;
 
 /// The number of windows over which the estimates average.
 const MEMORY_WINDOWS: f64 = 400.0;
@@ -29,8 +31,6 @@ const MIN_POLL_SAMPLE: usize = 3;
 const POLL_WEIGHT: f64 = 0.3;
 const ELECTION_WEIGHT: f64 = 0.8;
 const REPORT_INTERVAL_BLOCKS: u64 = 10;
-/// The margin for the error of the loss estimate, to which a transfer's success is very sensitive.
-const LOSS_MARGIN: f64 = 0.01;
 /// The most by which observed decoding failures multiply the coded symbols.
 const MAX_SYMBOL_FACTOR: f64 = 3.0;
 const MAX_EVEN_SYMBOL_FACTOR: f64 = 1.1;
@@ -74,6 +74,7 @@ impl PollSummary {
 }
 
 pub struct Channel {
+    /// Whether the estimates started from an earlier leader's.
     has_hint: bool,
     /// The loss by which redundancy is sized.
     loss: f64,
@@ -91,6 +92,7 @@ pub struct Channel {
     /// The number of windows behind `loss`, up to `MEMORY_WINDOWS`.
     sample_count: f64,
     collection_count: u64,
+    /// The leaders in a row that have resigned, this one included if it `is_resigning`.
     resignation_count: u8,
     is_resigning: bool,
     /// The multiplier for coded symbols, which follows the nodes that fail to decode.
@@ -108,7 +110,7 @@ impl Channel {
             mean_loss: DESIGN_LOSS,
             link_losses: BTreeMap::new(),
             has_poor_links: hint.has_poor_links,
-            clean_fraction: if hint.is_even { 0.15 } else { 0.45 },
+            clean_fraction: if hint.is_loss_independent { 0.15 } else { 0.45 },
             common_loss: (f64::from(hint.common_loss_percent) / 100.0).min(DESIGN_LOSS),
             source_loss: 0.0,
             sample_count: 40.0,
@@ -124,13 +126,14 @@ impl Channel {
         ChannelHint {
             common_loss_percent: (self.common_loss * 100.0) as u8,
             extra_symbol_percent: ((self.symbol_factor - 1.0) * 100.0) as u8,
-            is_even: self.is_even(),
+            is_loss_independent: self.is_loss_independent(),
             has_poor_links: self.has_poor_links,
             resignation_count: self.resignation_count,
         }
     }
 
-    pub fn is_even(&self) -> bool {
+    /// Returns whether relays receive sources as they would if each link lost each frame independently.
+    pub fn is_loss_independent(&self) -> bool {
         self.clean_fraction < MIN_UNEVEN_CLEAN_FRACTION
     }
 
@@ -154,8 +157,8 @@ impl Channel {
         self.update_common_loss(summary, POLL_WEIGHT);
     }
 
-    /// Nodes that crash or withhold also leave votes missing, but then tokens
-    /// still bring many votes that the leader did not hear, which shows that receivers lose frames independently.
+    /// Nodes that crash or withhold also leave votes missing. But then tokens still bring many votes that the leader did
+    /// not hear, which shows that receivers lose frames independently.
     fn update_common_loss(&mut self, summary: &PollSummary, weight: f64) {
         let counted_count = summary.direct_count + summary.relayed_count;
         if summary.invited_count < MIN_POLL_SAMPLE || 3 * counted_count < summary.invited_count {
@@ -174,10 +177,8 @@ impl Channel {
 
     pub fn record_collection(&mut self, summary: &PassSummary) {
         let window_count = summary.depots.len() as f64;
-        let update = |estimate: f64, count: usize| {
-            (estimate * self.sample_count + count as f64) / (self.sample_count + window_count)
-        };
-        self.mean_loss = update(self.mean_loss, summary.missed_depots.len());
+        self.mean_loss = (self.mean_loss * self.sample_count + summary.missed_depots.len() as f64)
+            / (self.sample_count + window_count);
         for depot in summary.depots.iter() {
             let link_loss = self.link_losses.entry(depot).or_insert(self.mean_loss);
             *link_loss += LINK_WEIGHT * (f64::from(summary.missed_depots.contains(depot)) - *link_loss);
@@ -189,7 +190,7 @@ impl Channel {
         let is_inherited = self.has_poor_links && self.collection_count < LINK_LEARNING_COLLECTIONS;
         // Hostile depots can fake poor links, but not the nearly perfect ones that terrain also has.
         let good_link_count = self.link_losses.values().filter(|&&link_loss| link_loss < self.mean_loss / 4.0).count();
-        let is_plausible = !self.is_even() || 5 * good_link_count > self.link_losses.len();
+        let is_plausible = !self.is_loss_independent() || 5 * good_link_count > self.link_losses.len();
         self.has_poor_links = is_plausible && (is_inherited || 20 * poor_link_count > self.link_losses.len() + 20);
         // A leader in the middle of a valley hears better than the nodes at its ends do.
         self.loss = if self.has_poor_links { MAX_LOSS } else { self.mean_loss.clamp(0.05, MAX_LOSS) };
@@ -266,7 +267,7 @@ impl Channel {
         let change =
             if self.get_significant_source_loss() > 2.0 * SOURCE_LOSS_NOISE { change.min(0.02) } else { change };
         let max_factor =
-            if self.is_even() && !self.has_poor_links { MAX_EVEN_SYMBOL_FACTOR } else { MAX_SYMBOL_FACTOR };
+            if self.is_loss_independent() && !self.has_poor_links { MAX_EVEN_SYMBOL_FACTOR } else { MAX_SYMBOL_FACTOR };
         self.symbol_factor = (self.symbol_factor + change).clamp(1.0, max_factor);
     }
 
@@ -293,6 +294,7 @@ impl Channel {
         self.has_poor_links
     }
 
+    /// Returns whether terrain or fading has made the leader add relay windows.
     pub fn is_uneven(&self) -> bool {
         self.has_poor_links || self.count_extra_relays() > 0
     }
@@ -301,99 +303,4 @@ impl Channel {
     fn count_extra_relays(&self) -> u8 {
         (((self.symbol_factor - 1.0) * 3.0) as u8).min(4)
     }
-
-    pub fn get_copy_count(&self) -> u8 {
-        count_tries(2.0 * self.get_common_loss().min(0.18), 0.017).max(2)
-    }
-
-    /// Returns the echoes for `step`. `is_for_all` says that the step needs nearly every node that it invites.
-    pub fn get_echo_count(&self, step: &Step, is_for_all: bool) -> u8 {
-        let count = count_tries(self.loss, 0.008).clamp(2, 6);
-        let count = match step {
-            // A node that misses a new body's directive misses all its symbols.
-            Step::Vote { proposal, transfer, .. }
-                if transfer.has_sources && proposal.justification == Justification::None =>
-            {
-                count + 3
-            }
-            Step::Elect { .. } => count + 2,
-            _ if is_for_all || self.has_poor_links => count,
-            _ => count - count / 2,
-        };
-        (count + self.count_extra_relays().max(u8::from(self.has_poor_links))).min(9)
-    }
-
-    /// A node that misses a new term disturbs its first plans, so a term is announced more often than a commit.
-    pub fn get_announce_count(&self, step: &Step) -> u8 {
-        count_tries(self.loss, if matches!(step, Step::Elect { .. }) { 0.0005 } else { 0.03 }).clamp(2, 7)
-            + self.count_extra_relays()
-    }
-
-    /// Returns, for each round of forwarding, the fraction of windows missing before it and the copies of each chunk.
-    pub fn get_forwarding_rounds(&self) -> Vec<(f64, u8)> {
-        let failure_probability = 1.0 - (1.0 - self.loss).powi(2);
-        let copy_count = count_tries(failure_probability, if self.is_uneven() { 0.004 } else { 0.015 } / self.loss)
-            .min(8)
-            + self.count_extra_relays();
-        match copy_count / 2 {
-            0 | 1 => vec![(self.loss, copy_count)],
-            first_count => {
-                let missed_fraction =
-                    self.loss * failure_probability.powi(first_count.into()) * 1.5 + self.get_common_loss();
-                vec![(self.loss, first_count), (missed_fraction, copy_count - first_count)]
-            }
-        }
-    }
-
-    /// Returns the windows for `voters`. A retry for a few of them repeats their windows. `needs_all` adds tokens, which
-    /// pick up the last votes.
-    pub fn build_poll(&self, voters: NodeSet, is_retry: bool, needs_all: bool) -> Poll {
-        let is_few = voters.len() <= if self.has_common_loss() { 40 } else { 6 };
-        let repeat_count =
-            1 + u8::from(is_retry && is_few) + u8::from(is_retry && self.has_common_loss() && voters.len() <= 10);
-        let token_count = count_tries(self.loss, if needs_all && !is_few { 0.025 } else { 0.09 }).clamp(2, 5)
-            + self.count_extra_relays() / 2
-            + u8::from(self.has_common_loss());
-        Poll { voters, repeat_count, open_count: 0, token_count, owner_slot_count: 0 }
-    }
-
-    /// Adds to `transfer` the windows with which a node decodes it, except with probability `failure_probability`.
-    pub fn add_all_symbols(&self, transfer: Transfer, failure_probability: f64) -> Transfer {
-        let source_count = usize::from(transfer.symbol_count);
-        // Symbols are longer than the chunks by which the loss is measured, so they collide more often.
-        let loss =
-            (self.loss + LOSS_MARGIN + (self.get_significant_source_loss() - self.get_common_loss()).max(0.0)).min(0.7);
-        let is_enough =
-            |&count: &usize| compute_shortfall_probability(count, source_count, loss) <= failure_probability;
-        let total_count = (source_count + 1..4 * source_count + 8).find(is_enough).unwrap_or(4 * source_count + 8);
-        self.add_coded_symbols(Transfer { has_sources: true, ..transfer }, total_count - source_count)
-    }
-
-    /// Adds `count` coded symbols, or more where links are uneven. Relays cannot supply a source that nearly all of
-    /// them missed, so the origin sends some, and under common loss most.
-    pub fn add_coded_symbols(&self, transfer: Transfer, count: usize) -> Transfer {
-        let count = ((count as f64 * self.symbol_factor) as usize).min(count.max(48));
-        let origin_count = ((count as f64 * self.get_significant_source_loss() * 6.0) as usize)
-            .max(if transfer.has_sources { 2 } else { 1 })
-            .min(count);
-        // A few symbols of relays are needed to see the source loss fall.
-        let count = if transfer.has_sources { count.max(origin_count + 4) } else { count };
-        Transfer { origin_count: origin_count as u8, relay_count: (count - origin_count) as u8, ..transfer }
-    }
-}
-
-/// Returns the fewest tries that all fail with at most about `target_probability`.
-fn count_tries(failure_probability: f64, target_probability: f64) -> u8 {
-    ((target_probability.ln() / failure_probability.ln()).round() as u8).max(1)
-}
-
-/// Returns the probability that fewer than `needed_count` of `sent_count` frames arrive.
-fn compute_shortfall_probability(sent_count: usize, needed_count: usize, loss: f64) -> f64 {
-    let mut probability = loss.powi(sent_count as i32);
-    let mut sum = 0.0;
-    for received_count in 0..needed_count {
-        sum += probability;
-        probability *= (sent_count - received_count) as f64 / (received_count + 1) as f64 * (1.0 - loss) / loss;
-    }
-    sum
 }

@@ -1,6 +1,7 @@
 //! One collection: passes of grants and forwarding until the leader has nearly all entries (rule E1).
 
 mod inbox;
+mod repair;
 mod windows;
 
 use std::collections::BTreeMap;
@@ -15,10 +16,8 @@ use super::roster::Roster;
 use super::serving::Serving;
 use crate::plan::Plan;
 use crate::queue::count_entry_bytes;
-use crate::ring::{BYTE_US, SLOT_US, get_lent_payload_bytes};
-use crate::wire::{
-    Body, Chunk, Collect, FRAME_OVERHEAD_BYTES, Forwarding, MAX_CHUNK_BYTES, MAX_DIRECTIVE_BYTES, SizeClass, encode,
-};
+use crate::ring::{BYTE_US, SLOT_US};
+use crate::wire::{Body, Chunk, Collect, MAX_CHUNK_BYTES, MAX_DIRECTIVE_BYTES, SizeClass, encode};
 use inbox::Inbox;
 use windows::Windows;
 
@@ -28,26 +27,11 @@ const ROLL_CALL_PERIOD: u8 = 4;
 const MAX_MISSING_FRACTION: f64 = 0.005;
 /// Entries that have already waited this long per node in the ring should not miss a block, so no fraction is tolerated.
 const LONG_WAIT_PER_NODE_US: i64 = 52_000;
-const MAX_PASSES: usize = 5;
-/// More lagging or unheard depots than this have had an outage, and are not worth a wait.
-const MAX_AWAITED_DEPOTS: usize = 8;
-/// After this long per node in the ring, each pass tolerates `LATE_MISSING_FRACTION` more missing entries.
-const TIME_LIMIT_PER_NODE_US: i64 = 24_000;
-const LATE_MISSING_FRACTION: f64 = 0.01;
-/// The time before its deadline that the leader keeps for the polls, per node in the ring.
-const POLL_RESERVE_PER_NODE_US: i64 = 35_000;
-/// About the room that test chunks take in a forward frame.
-const TEST_BYTES: usize = 20;
-const SECOND_ROUND_CHUNK_BYTES: usize = 64;
-const FORWARDS_PER_SLOT: usize = 2;
-const MAX_FORWARD_FRAMES: f64 = 7.0;
 /// A repair pass with fewer bytes of windows than this repeats them, which takes less time than forwarding.
 const SHORT_PASS_BYTES: usize = 500;
 /// The bytes of a directive that are not its step.
 const DIRECTIVE_HEADER_BYTES: usize = 42;
 const OPEN_WINDOW_COUNT: u8 = 6;
-/// The bytes expected of a depot that the last collection missed. Its entries are late already, so this earns it a pass.
-const LOST_DEPOT_BYTES: f64 = 30.0;
 /// The most slots whose owners send chunks instead of beacons.
 const MAX_OWNER_SLOTS: i64 = 20;
 
@@ -240,140 +224,8 @@ impl Collection {
         grants.iter().filter_map(|(depot, _)| self.unsent_grants.remove(depot)).map(|(_, bytes)| bytes).sum()
     }
 
-    /// Prepares grants for what is missing. Returns whether they are worth another pass.
-    fn plan_repair(&mut self, context: &Context, roster: &Roster, channel: &Channel) -> bool {
-        let (committee, pass_count) = (context.ledger.committee(), self.windows.pass_count());
-        let time_limit_us = TIME_LIMIT_PER_NODE_US * committee.node_count().max(50) as i64;
-        let is_out_of_time = context.time_left_us < POLL_RESERVE_PER_NODE_US * committee.node_count() as i64;
-        if pass_count >= MAX_PASSES || pass_count >= 2 && is_out_of_time {
-            return false;
-        }
-        if pass_count >= 2 && !self.is_after_stall && context.now_us - self.started_us > time_limit_us {
-            self.max_missing_fraction = LATE_MISSING_FRACTION * pass_count as f64;
-        }
-        self.share_bytes = compute_fair_share(committee, &self.inbox.get_demands(), BLOCK_BUDGET_BYTES);
-        // In uneven terrain a silent node may only be out of the relays' reach.
-        let lost_depots = if channel.has_poor_links() { roster.get_lost_nodes() } else { NodeSet::new() };
-        // A new leader has only the endorsements to go by, and some of those are lost.
-        let unproven_depots = Some(context.heard_nodes.difference(&roster.responsive_nodes()))
-            .filter(|depots| self.number == 1 && pass_count == 1 && depots.len() <= MAX_AWAITED_DEPOTS)
-            .unwrap_or_default();
-        let expected_depots =
-            roster.responsive_nodes().union(&unproven_depots).union(&self.inbox.get_heard_depots()).union(&lost_depots);
-        (self.resending_depots, self.has_late_commits) = (NodeSet::new(), false);
-        for (depot, last_window) in self.windows.get_last_windows() {
-            let first_grant = (self.first_grants[&depot], self.forecasts[usize::from(depot)].mean_bytes);
-            let grant = if last_window.is_missed() {
-                self.resending_depots.insert(depot);
-                let capacity = SizeClass::within(last_window.capacity_bytes);
-                let bytes = if self.inbox.get_heard_depots().contains(depot) {
-                    capacity.bytes() as f64 * 0.7
-                } else if lost_depots.contains(depot) {
-                    LOST_DEPOT_BYTES
-                } else {
-                    first_grant.1
-                };
-                expected_depots.contains(depot).then_some((capacity, bytes))
-            } else if self.inbox.take_late_commit(depot, context.ledger.height()) {
-                self.has_late_commits = true;
-                Some(first_grant)
-            } else if self.is_after_stall && self.inbox.has_older_half(depot) {
-                None
-            } else {
-                let limit_bytes = self.share_bytes * usize::from(committee.get_weight(depot));
-                // In a full block, a depot that has some entries in it does not justify another pass.
-                self.inbox
-                    .compute_backlog_grant(
-                        depot,
-                        limit_bytes,
-                        !self.false_claimants.contains(depot),
-                        context.get_height(),
-                    )
-                    .map(|grant| {
-                        (
-                            grant,
-                            grant.bytes() as f64
-                                * if self.share_bytes < BLOCK_BUDGET_BYTES / 8 && self.inbox.has_entries(depot) {
-                                    0.0
-                                } else {
-                                    0.8
-                                },
-                        )
-                    })
-            };
-            if grant.is_some() && pass_count >= 2 {
-                self.late_depots.insert(depot);
-            }
-            let grant = match grant {
-                Some((size, _))
-                    if self.insatiable_depots.contains(depot)
-                        && !channel.has_high_common_loss()
-                        && !channel.has_poor_links() =>
-                {
-                    (pass_count < 2).then_some((size, 0.0))
-                }
-                grant => grant,
-            };
-            self.unsent_grants.extend(grant.map(|grant| (depot, grant)));
-        }
-
-        let missing_bytes =
-            self.unsent_grants.values().map(|(_, bytes)| bytes).sum::<f64>() + self.windows.count_gap_bytes() as f64;
-        missing_bytes > self.max_missing_fraction * (missing_bytes + self.inbox.count_received_bytes() as f64)
-    }
-
-    /// Sizes two rounds of forwarding. The second needs smaller frames, since the first leaves little missing.
-    fn size_forwardings(
-        &self,
-        collect: &Collect,
-        expected_bytes: f64,
-        node_count: usize,
-        channel: &Channel,
-    ) -> Vec<Forwarding> {
-        let grants = || collect.get_grants().map(|(_, grant)| grant.bytes());
-        let largest_bytes =
-            grants().chain([self.windows.count_gap_bytes()]).max().unwrap_or(0).min(MAX_CHUNK_BYTES) + 4;
-        let window_count = grants().map(|bytes| bytes.div_ceil(MAX_CHUNK_BYTES).max(1)).sum::<usize>() as f64;
-        let size_round = |(index, (missed_fraction, copy_count)): (usize, (f64, u8))| {
-            // A large chunk that the first round does not bring is cheaper to ask of its depot again.
-            let largest_bytes = if index == 0 || self.windows.has_gaps() || expected_bytes > 2_000.0 {
-                largest_bytes
-            } else {
-                largest_bytes.min(SECOND_ROUND_CHUNK_BYTES)
-            };
-            let header_bytes = (FRAME_OVERHEAD_BYTES + 3 + TEST_BYTES) as f64 + window_count * missed_fraction * 1.3;
-            let mean_bytes =
-                ((expected_bytes + window_count) * missed_fraction + self.windows.count_gap_bytes() as f64) * 0.75;
-            let content_bytes = (mean_bytes + 2.0 * mean_bytes.sqrt()).max(largest_bytes as f64);
-            let payload_bytes =
-                (header_bytes + content_bytes).min(get_lent_payload_bytes(node_count, FORWARDS_PER_SLOT) as f64);
-            // Frames that cannot hold everything overlap little, so they need fewer copies.
-            let frames_per_copy = mean_bytes / (payload_bytes - header_bytes).max(1.0);
-            let frame_count =
-                (f64::from(copy_count) * frames_per_copy.max(1.0).powf(0.75)).round().min(MAX_FORWARD_FRAMES);
-            Forwarding { frame_count: frame_count as u8, payload_bytes: payload_bytes as u8 }
-        };
-        // In a full block, a repair pass mostly carries entries that can wait.
-        let round_count = if collect.first_window_number > 0 && collect.is_largest_first { 1 } else { 2 };
-        channel.get_forwarding_rounds().into_iter().take(round_count).enumerate().map(size_round).collect()
-    }
-
     pub fn get_reported_heights(&self) -> BTreeMap<NodeIndex, u64> {
         self.inbox.get_reported_heights()
-    }
-
-    /// Prepares another pass for `laggards`, which are served before it, if their entries cannot wait for the next block.
-    /// Returns whether it does.
-    pub fn await_laggards(&mut self, laggards: &NodeSet, context: &Context) -> bool {
-        let has_time = context.time_left_us > 3 * POLL_RESERVE_PER_NODE_US * context.get_node_count() as i64 / 2;
-        let depots = laggards.intersection(&self.first_grants.keys().copied().collect());
-        let awaits = std::mem::take(&mut self.may_await_laggards)
-            && has_time
-            && (1..=MAX_AWAITED_DEPOTS).contains(&depots.len());
-        self.resending_depots = NodeSet::new();
-        self.unsent_grants =
-            depots.iter().filter(|_| awaits).map(|depot| (depot, (SizeClass::within(MAX_CHUNK_BYTES), 0.0))).collect();
-        awaits
     }
 
     /// Returns the peers that depots have named as the ones that they hear best.

@@ -5,8 +5,8 @@ use slotledger_ledger::Committee;
 
 use crate::load::Load;
 
-/// The bytes of entries in a full block. More would raise capacity, but under spam it lengthens every depot's
-/// wait past three rotations. See `journal/block-budget.md`.
+/// The bytes of entries in a full block. It carries 120 entries/s. More would raise capacity, but spammers fill
+/// every block, and so lengthen every depot's wait. See `journal/block-budget.md`.
 pub const BLOCK_BUDGET_BYTES: usize = 6_200;
 
 const TYPICAL_ENTRY_BYTES: f64 = 4.5;

@@ -202,7 +202,7 @@ pub struct ChannelHint {
     /// The coded symbols that a transfer needs beyond those for independent loss.
     pub extra_symbol_percent: u8,
     /// Whether all links lose frames alike, and each frame independently of the last.
-    pub is_even: bool,
+    pub is_loss_independent: bool,
     /// Whether some links are far worse than the others. Depots then name the peers that they hear best.
     pub has_poor_links: bool,
     /// The number of leaders in a row that have resigned because they hear the others badly (rule L5).
