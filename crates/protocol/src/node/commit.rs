@@ -58,8 +58,7 @@ impl Node {
         self.link_keys.follow_ledger(&self.ledger, self.index, &self.secret_key);
         block.batches.iter().for_each(|batch| self.appeals.remove(batch.depot));
 
-        let own_batch = block.batches.iter().find(|batch| batch.depot == self.index);
-        let own_batch = own_batch.map_or_else(Vec::new, |batch| batch.entries.clone());
+        let own_batch = block.find_batch(self.index).map_or_else(Vec::new, |batch| batch.entries.clone());
         let own_entries = self.resolve_own_entries(&block, &own_batch);
         self.record_inclusion(!own_batch.is_empty());
         self.pacemaker.record_commit(self.now_us, count_block_bytes(&block));
@@ -92,8 +91,7 @@ impl Node {
 
     /// Matches `entries`, this depot's batch in `block`, with its queue.
     fn resolve_own_entries(&mut self, block: &Block, entries: &[EncodedEntry]) -> Vec<OwnEntry> {
-        let first_index =
-            block.batches.iter().take_while(|batch| batch.depot < self.index).map(|batch| batch.entries.len()).sum();
+        let first_index = block.get_first_entry_index(self.index);
         let tickets = self.queue.resolve_batch(entries);
         (first_index..)
             .zip(entries.iter().zip(tickets))
