@@ -2,8 +2,8 @@
 //!
 //! `cargo run --release -p slotledger-sim --example node_memory -- scenarios/long/day.toml`
 //!
-//! Each sample crashes a node that has run since the start, and counts the bytes that this frees: the core and the
-//! ledger state, without the disk.
+//! Each sample crashes a node that has run since the start, and counts the bytes that this frees, separately for the
+//! protocol core and the ledger state. The simulator's disks and run record are not counted.
 
 use std::alloc::System;
 use std::error::Error;
@@ -54,14 +54,18 @@ fn main() -> Result<(), Box<dyn Error>> {
     let settings =
         Settings { seed, uses_stand_in_signatures: stand_in_signatures, isolates_ledgers: true, ..Settings::default() };
     let mut simulation = Simulation::new(&scenario, &settings)?;
-    println!("time_h,node,height,heap_kib");
+    println!("time_h,node,height,core_kib,ledger_kib");
     for (at_us, node) in samples {
         simulation.run_until(at_us - 1);
-        let height = simulation.get_status(node).map_or(0, |(_, height)| height);
-        let heap_bytes = ALLOCATOR.allocated();
+        let bytes_before_crash = ALLOCATOR.allocated();
+        let ledger = simulation.get_ledger(node).ok_or(format!("node {node} is off at {at_us} us"))?.clone();
+        let height = ledger.height();
         simulation.run_until(at_us);
-        let freed_bytes = heap_bytes.saturating_sub(ALLOCATOR.allocated());
-        println!("{:.1},{node},{height},{}", to_seconds(at_us) / 3600.0, freed_bytes / 1024);
+        let bytes_with_ledger = ALLOCATOR.allocated();
+        drop(ledger);
+        let ledger_bytes = bytes_with_ledger - ALLOCATOR.allocated();
+        let core_bytes = bytes_before_crash.saturating_sub(bytes_with_ledger);
+        println!("{:.1},{node},{height},{},{}", to_seconds(at_us) / 3600.0, core_bytes / 1024, ledger_bytes / 1024);
     }
     let run = simulation.finish();
     if let Some(violation) = run.violation {

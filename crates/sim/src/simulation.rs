@@ -151,6 +151,11 @@ impl<'a> Simulation<'a> {
         self.hosts[usize::from(node)].get_status(&self.world)
     }
 
+    /// Returns the committed state of `node`, if it is powered.
+    pub fn get_ledger(&self, node: NodeIndex) -> Option<&Ledger> {
+        self.hosts[usize::from(node)].get_ledger()
+    }
+
     /// Puts `bytes` in place of every state stream that is on a disk now, as damage or a hostile server would.
     pub fn replace_state_streams(&mut self, bytes: &[u8]) {
         for host in &self.hosts {

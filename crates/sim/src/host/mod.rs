@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use rand::Rng;
 use slotledger_adversary::{Adversary, Transmission};
 use slotledger_crypto::{NodeIndex, SecretKey};
+use slotledger_ledger::Ledger;
 use slotledger_medium::TransmitError;
 use slotledger_protocol::{Event as ProtocolEvent, Node, Output, Setup, Status, Ticket, WriteId};
 use slotledger_scenario::{DepotClient, to_seconds};
@@ -86,6 +87,10 @@ impl Host {
     pub fn get_status(&self, world: &World) -> Option<(Status, u64)> {
         let node = &self.process.as_ref().filter(|_| !self.is_paused)?.node;
         Some((node.get_status(world.get_local_us(self.index)), node.ledger().height()))
+    }
+
+    pub fn get_ledger(&self) -> Option<&Ledger> {
+        self.process.as_ref().map(|process| process.node.ledger())
     }
 
     /// Starts the process from the disk.
