@@ -3,6 +3,8 @@
 mod common;
 
 use common::{create_fault, create_scenario, create_settings, play_checked};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
 use slotledger_scenario::*;
 use slotledger_sim::simulate;
 
@@ -62,4 +64,19 @@ fn spoofed_heights_do_not_prevent_an_election() {
     let garbage = Fault { until_us: None, ..create_fault(FaultKind::Byzantine(Strategy::Garbage), &[0, 1], 30, 0) };
     let partition = create_fault(FaultKind::Partition, &[5, 6], 60, 80);
     check_liveness(&create_scenario(vec![garbage, partition]), 0..10);
+}
+
+/// Common loss turns forwarding off, although the leader cannot hear the depots to which its links are dead.
+#[test]
+fn depot_with_a_dead_link_to_the_leader_commits_under_common_loss() {
+    let mut scenario = Scenario { node_count: 60, ..create_scenario(Vec::new()) };
+    scenario.medium.topology = slotledger_medium::Topology::Valley;
+    scenario.medium.loss_model = slotledger_medium::LossModel::Common;
+    scenario.workload = generate_workload(
+        &scenario,
+        &[LoadPhase { from_s: 20, until_s: 120, rate_per_s: 5.0 }],
+        Skew::Lognormal,
+        &mut ChaCha8Rng::seed_from_u64(1),
+    );
+    check_liveness(&scenario, 0..4);
 }

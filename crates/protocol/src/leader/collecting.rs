@@ -202,7 +202,10 @@ impl Collection {
         if is_short || !is_first_pass && channel.has_high_common_loss() {
             collect.repeat_count = if is_short { 3 } else { 2 };
         }
-        if (!is_short || channel.is_uneven() || self.windows.has_gaps()) && !channel.has_high_common_loss() {
+        // Relays cannot repair common loss, but they are the only path from a depot whose link to the leader is dead.
+        let needs_relays =
+            !channel.has_high_common_loss() || !collect.depots.difference(&context.heard_nodes).is_empty();
+        if needs_relays && (!is_short || channel.is_uneven() || self.windows.has_gaps()) {
             collect.forwardings = self.size_forwardings(&collect, expected_bytes, context.get_node_count(), channel);
         }
         Some(collect)
