@@ -53,3 +53,32 @@ impl Rounds {
         self.highest = self.highest.max(round);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Starts a term in which a false `StaleRound` makes the leader skip as far as it may. Returns its round.
+    fn skip_in_new_term(leader: &mut Rounds) -> Round {
+        leader.start_term();
+        let round = leader.get_skip_limit() + 1;
+        assert!(leader.admit(round));
+        round
+    }
+
+    #[test]
+    fn rebooted_node_reaches_the_round_although_every_leader_skips() {
+        for missed_term_count in 1..=20 {
+            let mut leader = Rounds::default();
+            for _ in 0..missed_term_count {
+                skip_in_new_term(&mut leader);
+            }
+            let mut rebooted = Rounds::default();
+            let is_admitted = (0..100).any(|_| {
+                rebooted.start_term();
+                rebooted.admit(skip_in_new_term(&mut leader))
+            });
+            assert!(is_admitted, "missed_term_count = {missed_term_count}");
+        }
+    }
+}
