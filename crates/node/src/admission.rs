@@ -10,7 +10,7 @@ use crate::runtime::{Shared, get_unix_time};
 use crate::storage::{StorageError, Submission, SubmissionState};
 
 /// An entry from a client or from the node itself, before it has a ticket.
-pub(crate) struct Candidate {
+pub(crate) struct NewSubmission {
     /// The client's name for the entry; `None` if the node generated it.
     pub id: Option<String>,
     pub entry: EncodedEntry,
@@ -41,10 +41,10 @@ impl Admission {
         Self(Mutex::new(AdmissionState { last_ticket, unsynced: VecDeque::new() }))
     }
 
-    /// Returns the ticket of the submission with `candidate`'s id, and creates that submission if there is none. It
-    /// is durable once the view's `last_ticket` reaches the ticket, and its entry may differ from `candidate`'s.
-    pub fn admit_entry(&self, shared: &Shared, candidate: Candidate) -> Result<Ticket, AdmissionError> {
-        let Candidate { id, entry, submitted_by, first_tried_height } = candidate;
+    /// Returns the ticket of the submission with `new_submission`'s id, and creates that submission if there is none.
+    /// It is durable once the view's `last_ticket` reaches the ticket, and its entry may differ from the given one.
+    pub fn admit_entry(&self, shared: &Shared, new_submission: NewSubmission) -> Result<Ticket, AdmissionError> {
+        let NewSubmission { id, entry, submitted_by, first_tried_height } = new_submission;
         let admission = &mut *self.0.lock();
         // The view is read before the database, so every submission is found in at least one of the two lookups. Once
         // the view is recovered, the database also has every orphan.

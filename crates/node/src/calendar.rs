@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use slotledger_ledger::DepotCalendar;
 
-use crate::admission::{AdmissionError, Candidate};
+use crate::admission::{AdmissionError, NewSubmission};
 use crate::runtime::{Shared, get_unix_time};
 use crate::storage::StorageError;
 
@@ -23,8 +23,9 @@ pub(crate) async fn report_dates(shared: &Shared) -> Result<Infallible, StorageE
         if let Some(entry) = calendar.poll_entry(&ledger, shared.config.index, unix_seconds, monotonic_us)
             && !shared.reader.lock().get_pending_submissions()?.iter().any(|submission| submission.id.is_none())
         {
-            let candidate = Candidate { id: None, entry, submitted_by: String::new(), first_tried_height: None };
-            match shared.admission.admit_entry(shared, candidate) {
+            let new_submission =
+                NewSubmission { id: None, entry, submitted_by: String::new(), first_tried_height: None };
+            match shared.admission.admit_entry(shared, new_submission) {
                 Ok(ticket) => tracing::info!(ticket, "calendar entry submitted"),
                 Err(AdmissionError::Refused(error)) => tracing::debug!(%error, "calendar entry deferred"),
                 Err(AdmissionError::Storage(error)) => return Err(error),

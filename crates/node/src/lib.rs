@@ -7,7 +7,9 @@
 //! `write_queue`, `persister` and `storage`.
 
 mod admission;
+mod block_store;
 mod calendar;
+mod commit_log;
 mod config;
 mod driver;
 mod error;

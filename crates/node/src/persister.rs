@@ -1,21 +1,14 @@
 //! The storage thread: makes writes durable, and only then tells the core and the clients.
 
-use std::fs::File;
-use std::io::Write;
-use std::ops::Range;
-use std::path::PathBuf;
-use std::sync::Arc;
 use std::thread::{Scope, ScopedJoinHandle};
 use std::time::Instant;
 
-use slotledger_crypto::Digest;
-use slotledger_ledger::{CertifiedBlock, CommitteeChange, Ledger};
-use slotledger_protocol::{BlockStore, Checkpoint};
+use slotledger_ledger::CertifiedBlock;
 
 use crate::NodeError;
-use crate::error::FailureSender;
-use crate::runtime::{Shared, get_unix_time, spawn_thread};
-use crate::storage::{Checkpoints, Gap, Reader, SnapshotSchedule, StorageError, Writer, write_snapshot};
+use crate::commit_log::CommitLog;
+use crate::runtime::{Shared, spawn_thread};
+use crate::storage::{Gap, SnapshotSchedule, Writer, write_snapshot};
 use crate::write_queue::{ChainStep, WriteBatch};
 
 pub(crate) struct Persister {
@@ -36,7 +29,7 @@ impl Persister {
         while let Some(mut batch) = shared.write_queue.take_batch() {
             due_checkpoint = batch.checkpoint.take().or(due_checkpoint);
             self.persist_batch(shared, batch)?;
-            self.writer.run_due_checkpoint()?;
+            self.writer.run_due_wal_checkpoint()?;
             if checkpoint_thread.as_ref().is_none_or(ScopedJoinHandle::is_finished)
                 && let Some(state) = due_checkpoint.take()
             {
@@ -101,62 +94,5 @@ impl Persister {
             });
         }
         Ok(())
-    }
-}
-
-/// The optional record of the time at which each block became durable.
-pub(crate) struct CommitLog {
-    path: PathBuf,
-    file: File,
-}
-
-impl CommitLog {
-    /// Opens the file and records the height from which the node starts.
-    pub fn open(path: PathBuf, ledger: &Ledger) -> Result<Self, NodeError> {
-        let mut commit_log = match File::options().create(true).append(true).open(&path) {
-            Ok(file) => Self { path, file },
-            Err(cause) => return Err(NodeError::CommitLog { path, cause }),
-        };
-        if ledger.height() > 0 {
-            commit_log.append_line(ledger.height(), &ledger.block_hash(), &ledger.state_root())?;
-        }
-        Ok(commit_log)
-    }
-
-    fn append_line(&mut self, height: u64, block_hash: &Digest, state_root: &Digest) -> Result<(), NodeError> {
-        let unix_us = get_unix_time().as_micros();
-        let line = format!("{unix_us},{height},{},{}\n", hex::encode(block_hash), hex::encode(state_root));
-        self.file.write_all(line.as_bytes()).map_err(|cause| NodeError::CommitLog { path: self.path.clone(), cause })
-    }
-}
-
-/// Serves the core's reads of committed blocks and checkpoints. A failed read stops the node.
-pub(crate) struct CoreBlockStore {
-    pub reader: Reader,
-    pub checkpoints: Arc<Checkpoints>,
-    pub failures: FailureSender,
-}
-
-impl CoreBlockStore {
-    fn report_if_failed<T>(&self, result: Result<T, StorageError>) -> Option<T> {
-        result.map_err(|error| self.failures.report_failure(error)).ok()
-    }
-}
-
-impl BlockStore for CoreBlockStore {
-    fn get_block(&self, height: u64) -> Option<CertifiedBlock> {
-        Some(self.report_if_failed(self.reader.get_block(height))??.block)
-    }
-
-    fn get_checkpoints(&self) -> Vec<Checkpoint> {
-        self.checkpoints.list_latest()
-    }
-
-    fn read_state_stream(&self, height: u64, range: Range<usize>) -> Option<Vec<u8>> {
-        self.report_if_failed(self.checkpoints.read_stream(height, range))?
-    }
-
-    fn get_committee_change(&self, height: u64) -> Option<CommitteeChange> {
-        Some(self.report_if_failed(self.reader.get_committee_changes(height + 1..=u64::MAX, 1))?.pop()?.0)
     }
 }

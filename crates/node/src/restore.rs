@@ -90,7 +90,7 @@ pub fn restore<E>(
         }
         if is_last {
             writer.write_batch(&std::mem::take(&mut batch))?;
-            writer.run_due_checkpoint()?;
+            writer.run_due_wal_checkpoint()?;
             batch_size = 0;
         }
     }

@@ -15,10 +15,12 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, watch};
 
 use crate::admission::Admission;
+use crate::block_store::CoreBlockStore;
+use crate::commit_log::CommitLog;
 use crate::driver::Driver;
 use crate::error::FailureSender;
 use crate::metrics::Metrics;
-use crate::persister::{CommitLog, CoreBlockStore, Persister};
+use crate::persister::Persister;
 use crate::storage::{Checkpoints, Gap, Reader, Storage};
 use crate::write_queue::WriteQueue;
 use crate::{Config, DirectLink, Link, NodeError, calendar, http};

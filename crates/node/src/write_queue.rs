@@ -41,7 +41,7 @@ pub(crate) struct WriteBatch {
     pub ledger: Option<Ledger>,
     /// The latest state among `chain_steps` that is due to become a checkpoint.
     pub checkpoint: Option<CertifiedState>,
-    /// Blocks from an archive that belong in the history's gaps.
+    /// Blocks from an archive that belong in the history's gaps. Only `restore` sets them, and it bypasses the queue.
     pub missing_commits: Vec<Commit>,
     pub download: DownloadUpdate,
     /// The latest votes.

@@ -42,7 +42,7 @@ pub fn encode_key_point(point: &KeyPoint) -> [u8; PUBLIC_KEY_BYTES] {
 
 pub fn multiply_key_point(point: &KeyPoint, scalar: &Scalar) -> KeyPoint {
     let mut scalar_bytes = scalar.to_bytes();
-    // blst multiplies by little-endian scalars of 255 bits.
+    // blst multiplies by little-endian scalars of 255 bits, in constant time only for a single point.
     scalar_bytes.reverse();
     [*point].mult(&scalar_bytes, 255).to_public_key()
 }

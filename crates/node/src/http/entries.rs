@@ -20,7 +20,7 @@ use super::extract::{JsonObject, PathParameter, QueryParameters};
 use super::problem::{Problem, query_storage};
 use super::reading::{AtHeight, ReadParameters, Reading};
 use crate::Role;
-use crate::admission::{AdmissionError, Candidate};
+use crate::admission::{AdmissionError, NewSubmission};
 use crate::runtime::Shared;
 use crate::storage::{Submission, SubmissionState};
 
@@ -203,9 +203,9 @@ pub(super) async fn submit_entry(
         }
         request.resolve(reading.ledger.catalog()).map_err(Problem::unprocessable)?
     };
-    let candidate =
-        Candidate { id: Some(id.clone()), entry: entry.clone(), submitted_by: session.name, first_tried_height };
-    let ticket = shared.admission.admit_entry(&shared, candidate).map_err(|error| match error {
+    let new_submission =
+        NewSubmission { id: Some(id.clone()), entry: entry.clone(), submitted_by: session.name, first_tried_height };
+    let ticket = shared.admission.admit_entry(&shared, new_submission).map_err(|error| match error {
         AdmissionError::Refused(SubmitError::NotRecovered) => Problem::not_recovered(&shared),
         AdmissionError::Refused(error @ SubmitError::QueueFull { retry_after_s }) => {
             Problem::too_many_requests(error, retry_after_s)

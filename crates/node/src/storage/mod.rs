@@ -11,7 +11,7 @@ mod writer;
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, BufWriter, Write};
 use std::os::unix::fs::DirBuilderExt;
-use std::path::Path;
+use std::path::{self, Path};
 
 pub(crate) use checkpoints::Checkpoints;
 use error::run_in_directory;
@@ -99,12 +99,12 @@ fn replace_file(
 }
 
 fn lock_directory(directory: &Path) -> Result<File, StorageFault> {
-    if !directory.exists() {
-        DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
-        // Without this, a power cut could drop the new directory together with the votes in it.
-        for ancestor in fs::canonicalize(directory)?.ancestors().skip(1).take(2) {
-            File::open(ancestor)?.sync_all()?;
-        }
+    let absolute_path = path::absolute(directory)?;
+    let missing_count = absolute_path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+    DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
+    // Unless the parent of each new directory is synced, a power cut could drop it together with the votes in it.
+    for parent in absolute_path.ancestors().skip(1).take(missing_count) {
+        File::open(parent)?.sync_all()?;
     }
     let lock = File::open(directory)?;
     match lock.try_lock() {
@@ -144,7 +144,7 @@ fn open_database(directory: &Path, genesis: &Genesis, depot: NodeIndex) -> Resul
     }
     transaction.commit()?;
     // A process that was killed between a write and its sync leaves a transaction that is readable but not durable.
-    // The checkpoint syncs it before the node acts on it.
+    // The WAL checkpoint syncs it before the node acts on it.
     connection.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)")?;
     Ok(connection)
 }

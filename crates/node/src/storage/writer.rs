@@ -15,10 +15,11 @@ use super::{Position, StorageError, StorageFault, Submission, SubmissionState, r
 use crate::write_queue::{ChainStep, DownloadUpdate, WriteBatch};
 
 /// The number of changed rows after which the write-ahead log, about 3 MB by then, is moved into the database file.
-const CHECKPOINT_INTERVAL_ROWS: u64 = 250;
+const WAL_CHECKPOINT_INTERVAL_ROWS: u64 = 250;
 
-/// The only connection that writes or checkpoints. It must remain the only one: before version 3.51.3, SQLite can
-/// corrupt a database if two connections do so concurrently (<https://sqlite.org/wal.html#the_wal_reset_bug>).
+/// The only connection that writes or checkpoints the WAL. It must remain the only one: before version 3.51.3,
+/// SQLite can corrupt a database if two connections do so concurrently
+/// (<https://sqlite.org/wal.html#the_wal_reset_bug>).
 pub(crate) struct Writer {
     directory: PathBuf,
     connection: Connection,
@@ -26,8 +27,8 @@ pub(crate) struct Writer {
     /// The sequence number of this depot's next committed entry.
     next_sequence: u64,
     committee: Committee,
-    /// The connection's count of changed rows at the last checkpoint.
-    checkpoint_row_count: u64,
+    /// The connection's count of changed rows at the last WAL checkpoint.
+    wal_checkpoint_row_count: u64,
     /// Declared after `connection`, so that the lock is released only once the database is closed.
     _directory_lock: File,
 }
@@ -46,7 +47,7 @@ impl Writer {
             depot,
             next_sequence: ledger.get_next_sequence(depot),
             committee: ledger.committee().clone(),
-            checkpoint_row_count: 0,
+            wal_checkpoint_row_count: 0,
             _directory_lock: directory_lock,
         }
     }
@@ -92,11 +93,11 @@ impl Writer {
     /// Bounds the write-ahead log. Call it between batches.
     ///
     /// SQLite's automatic checkpoint is off, because it delays the commit that triggers it and ignores its own errors.
-    pub fn run_due_checkpoint(&mut self) -> Result<(), StorageError> {
-        if self.connection.total_changes() < self.checkpoint_row_count + CHECKPOINT_INTERVAL_ROWS {
+    pub fn run_due_wal_checkpoint(&mut self) -> Result<(), StorageError> {
+        if self.connection.total_changes() < self.wal_checkpoint_row_count + WAL_CHECKPOINT_INTERVAL_ROWS {
             return Ok(());
         }
-        self.checkpoint_row_count = self.connection.total_changes();
+        self.wal_checkpoint_row_count = self.connection.total_changes();
         run_in_directory(&self.directory, || Ok(self.connection.execute_batch("PRAGMA wal_checkpoint(PASSIVE)")?))
     }
 }

@@ -103,7 +103,7 @@ fn write_ahead_log_stays_bounded() {
         writer
             .write_batch(&WriteBatch { voting_state: Some(round.to_le_bytes().into()), ..WriteBatch::default() })
             .unwrap();
-        writer.run_due_checkpoint().unwrap();
+        writer.run_due_wal_checkpoint().unwrap();
     }
     let log_bytes = fs::metadata(depot.config.data_dir.join("ledger.db-wal")).unwrap().len();
     assert!(log_bytes < 2_000_000, "{log_bytes}");

@@ -126,7 +126,7 @@ fn generate_year_of_history() {
             }
         }
         writer.write_batch(&batch).unwrap();
-        writer.run_due_checkpoint().unwrap();
+        writer.run_due_wal_checkpoint().unwrap();
     }
     // The older snapshot makes the restart replay more than a full interval, which exceeds the worst case.
     write_snapshot(&config.data_dir, &snapshot_ledgers[1]).unwrap();
