@@ -59,3 +59,49 @@ and p99 was 26 s. Without any one other role, p99 stayed above 170 s.
 
 - Repeating one invalid proposal was meant to cost 150 pairings each time. Nodes cache verifications: the first took 43
   to 64 ms and a repeat 0.03 ms. Each proposal now has a new signature, and so needs a new transfer.
+
+## Review of owner windows, hints and checkpoints
+
+The figures are for 150 nodes, 49 of them hostile from 150 s, 40 entries/s and stand-in signatures. The review found no
+wrong commit, forged entry or panic.
+
+### A permanent stall
+
+A leader claims the next height while its coalition overstates heights in the owners' windows. A node believes that it
+lags once 13 of the last 24 reports say so, and then obeys a deposed leader and does not stand. The leader only has to keep
+honest reports off the air. With `garbage` and seed 1:
+
+| Ring size in the directive | Effect | Longest stall before the fix | After it |
+|---|---|---|---|
+| 149 | Honest nodes collide with the true owners | Until the run's end | 109 s |
+| The one from 150 to 320 in which liars own most of the next slots | Every node adopts it | Until the run's end | 102 s |
+| 150 | Owners send chunks instead of beacons | 46 s | 60 s |
+
+Every hostile leader ran the attack in these trials. In the second row the remaining stall is four of them in a row, each
+replaced after 11 to 25 s. The fix: a node uses a plan's owner window only in its own slot and before the deadline, and
+adopts the leader's ring only once more than `f` nodes report a greater height.
+
+### Strategies that had lost effect
+
+| Strategy | Cause | Repair |
+|---|---|---|
+| Aimed babbler | It predicted the next directive from the last gap between plans, which early decisions make differ by step. | One gap per kind of step |
+| All | An appeal, complaint or term that displaced a plan's owner window was held to that window's size and dropped. | It gets the owner's whole window. |
+| Stalling leader | Large proposals and serving no longer extend the deadline, and a proposal in round 0 condemns its leader. | On trial, see below |
+
+### Attacks that exceed three rotations
+
+These are not part of the strategies yet. The limit is 45 s.
+
+| Attack | Scenario | Slowest entry with it | Without it |
+|---|---|---|---|
+| One likely voter per block claims a lag of four blocks, and is served without credit. It names a colluding best peer. | `garbage`, seeds 1 to 3 | 60, 74 and 86 s | 38, 47 and 38 s with only the false peers |
+| False best peers | `garbage`, seed 2 | 47 s | 28 s |
+| A stalling leader shows a notarization just before its deadline, and leaves a false hint | `withhold`, seeds 1 to 3 | 51, 26 and 20 s | 40 s with seed 1 |
+
+### Found by reading, without a trial
+
+- 49 overstated heights and one honest node that is really ahead are more than `f` reports. A leader that shows a
+  certificate to one node only could then be obeyed past its deadline.
+- A condemnation lapses when a third of the nodes are heard in lent time, but those frames' senders are unauthenticated, so one
+  node can supply them all.

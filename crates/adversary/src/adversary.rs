@@ -89,6 +89,8 @@ impl Adversary {
             return;
         };
         let window = node.plan().and_then(|plan| plan.find_window(index, grid_us));
+        // An appeal, a complaint or a term displaces a window of the plan at the start of the node's own slot.
+        let window = window.filter(|window| window.accepts(&frame));
         let owner_payload_bytes = get_owner_payload_bytes(node.ledger().committee().node_count());
         let turn = Turn {
             start_us: window.map_or(grid_us, |window| window.start_us),

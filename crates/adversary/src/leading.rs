@@ -6,7 +6,8 @@ use slotledger_protocol::plan::{Plan, Purpose};
 use slotledger_protocol::ring::{BYTE_US, LEAD_US};
 use slotledger_protocol::statement::get_directive_message;
 use slotledger_protocol::wire::{
-    Body, Directive, Frame, Justification, Poll, Proposal, SignedDirective, Step, Token, Transfer, encode,
+    Body, ChannelHint, Collect, Directive, Frame, Justification, Poll, Proposal, SignedDirective, SizeClass, Step,
+    Token, Transfer, encode,
 };
 
 use crate::context::{Context, Turn};
@@ -49,9 +50,22 @@ impl PlanVersion {
         receivers: NodeSet,
     ) -> Option<Self> {
         let object = encode(body);
-        let shape = Transfer::sized_for(object.len(), context.node.ledger().committee().node_count());
-        let transfer = Transfer { has_sources: true, origin_count: shape.symbol_count * 2 / 3 + COPY_COUNT, ..shape };
+        let transfer = size_transfer(context, &object);
         Some(Self { object, ..Self::new(context, Step::Vote { proposal, transfer, poll }, receivers)? })
+    }
+
+    /// Returns a collection without windows whose hint describes the worst channel, so that the next leader wastes airtime
+    /// and resigns. It announces the largest share, so that no depot refuses entries because of it.
+    pub fn for_false_hint(context: &Context) -> Option<Self> {
+        let hint = ChannelHint {
+            common_loss_percent: u8::MAX,
+            extra_symbol_percent: u8::MAX,
+            is_even: false,
+            has_poor_links: true,
+            resignation_count: 0,
+        };
+        let collect = Collect { hint, share: SizeClass::covering(usize::MAX).to_nibble(), ..Collect::default() };
+        Self::new(context, Step::Collect(collect), context.get_honest_nodes())
     }
 
     fn build_frame(&self, context: &Context, plan: &Plan, turn: &Turn) -> Option<Frame> {
@@ -67,6 +81,12 @@ impl PlanVersion {
         assembler.set_object(self.object.clone());
         assembler.encode_symbol(turn.start_us, source_index).map(Frame::Symbol)
     }
+}
+
+/// Returns the transfer with which a leader sends `object` without relays.
+pub fn size_transfer(context: &Context, object: &[u8]) -> Transfer {
+    let shape = Transfer::sized_for(object.len(), context.node.ledger().committee().node_count());
+    Transfer { has_sources: true, origin_count: shape.symbol_count * 2 / 3 + COPY_COUNT, ..shape }
 }
 
 /// Returns the proposal of `body` in `round`.

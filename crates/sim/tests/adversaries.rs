@@ -2,10 +2,12 @@
 
 mod common;
 
-use common::{create_fault, create_scenario, play_checked};
+use common::{create_fault, create_scenario, create_settings, play_checked};
+use slotledger_ledger::{Batch, Beneficiary, Block, Entry, Ledger, Line};
 use slotledger_medium::get_airtime_us;
+use slotledger_protocol::CHECKPOINT_INTERVAL_BLOCKS;
 use slotledger_scenario::*;
-use slotledger_sim::{Settings, Simulation};
+use slotledger_sim::{Settings, Simulation, simulate};
 
 const FROM_S: i64 = 40;
 const UNTIL_S: i64 = 120;
@@ -104,5 +106,50 @@ fn aimed_babbler_hits_its_victim_within_its_airtime_share() {
         assert!((noise_frames.len() as i64 * get_airtime_us(16)) as f64 <= airtime_share * DURATION_US as f64);
         let jammed_fraction = compute_overlap_fraction(&victim_frames, &noise_frames);
         assert!(jammed_fraction >= min_jammed_fraction, "share {airtime_share} jammed {jammed_fraction} of the frames");
+    }
+}
+
+/// The leader's rank in its coalition selects the false ring: a larger one at rank 0 and a smaller one at rank 2.
+#[test]
+fn leader_that_claims_a_later_height_is_replaced() {
+    let base = Scenario { node_count: 31, duration_us: 150 * SECOND_US, ..create_scenario(Vec::new()) };
+    let mut simulation = Simulation::new(&base, &create_settings(1)).unwrap();
+    simulation.run_until(FROM_S * SECOND_US - 1);
+    let leader = simulation.get_status(0).unwrap().0.leader.unwrap();
+    for rank in [0, 2] {
+        let nodes = Vec::from_iter((0..rank).chain(leader..31).take(10));
+        assert_eq!((nodes.len(), nodes[usize::from(rank)]), (10, leader));
+        let faults = vec![create_fault(FaultKind::Byzantine(Strategy::Garbage), &nodes, FROM_S, UNTIL_S)];
+        let record = simulate(&Scenario { faults, ..base.clone() }, &create_settings(1)).unwrap().record;
+        let honest_node = (0..31).find(|node| !nodes.contains(node)).unwrap();
+        let block_count = count_blocks(&record, honest_node);
+        assert!(record.metadata.extra["leader_change_count"].as_u64().unwrap() >= 1, "rank {rank}");
+        assert!(block_count > 2, "{block_count} blocks with the leader at rank {rank}");
+    }
+}
+
+/// Each pair of hostile nodes makes false requests for the checkpoint, and one that has the leader serves corrupt pages.
+#[test]
+fn wiped_node_installs_a_checkpoint_despite_garbage() {
+    let generate_block = |ledger: &Ledger| {
+        let height = ledger.height() + 1;
+        let create_issue = |index: u64| Entry::Issue {
+            beneficiary: Beneficiary::Household(((height * 10 + index).pow(3) % 199_999) as u32),
+            lines: vec![Line { item: 0, quantity: 1, lot: None }],
+        };
+        let entries = (0..10).map(|index| create_issue(index).encode().unwrap());
+        let batches = Vec::from_iter((height <= 300).then(|| Batch { depot: 0, entries: entries.collect() }));
+        (height <= CHECKPOINT_INTERVAL_BLOCKS + 4).then_some(Block { height, batches })
+    };
+    for hostile_node in 1..7 {
+        let faults = vec![
+            create_fault(FaultKind::Wipe, &[7], 20, 30),
+            create_fault(FaultKind::Byzantine(Strategy::Garbage), &[0, hostile_node], FROM_S, 600),
+        ];
+        let scenario =
+            Scenario { node_count: 8, duration_us: 600 * SECOND_US, workload: Vec::new(), ..create_scenario(faults) };
+        let run = Simulation::with_history(&scenario, &create_settings(1), generate_block).unwrap().finish();
+        assert_eq!(run.violation, None, "hostile_node {hostile_node}");
+        assert_eq!(run.record.metadata.extra["installed_checkpoint_count"], 1, "hostile_node {hostile_node}");
     }
 }

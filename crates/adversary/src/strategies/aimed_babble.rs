@@ -1,10 +1,11 @@
 //! Puts a short frame on each transmission of its victims that an insider can predict: their slots, their windows in
 //! the leader's plan and, if one of them leads, the copies of its next directive.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use slotledger_crypto::{Digest, NodeIndex, NodeSet};
 use slotledger_medium::{MIN_LEAD_US, get_airtime_us};
+use slotledger_protocol::StepKind;
 use slotledger_protocol::plan::{Plan, Purpose};
 use slotledger_protocol::ring::{LEAD_US, Ring, SLOT_US, get_slot};
 use slotledger_protocol::wire::Frame;
@@ -25,8 +26,9 @@ pub struct AimedBabble {
     ring: Option<Ring>,
     /// The latest plan that was heard. The core cannot ask for missed blocks, so it may have stopped following plans.
     plan: Option<Plan>,
-    /// The last observed time between the end of a plan and the start of the next.
-    plan_interval_us: i64,
+    /// The last observed time between the end of a plan of each kind and the start of the next. A leader decides before
+    /// the end of a complete poll, and after the end of any other plan.
+    plan_intervals_us: BTreeMap<StepKind, i64>,
     /// The predicted transmissions, by start on the grid.
     targets_us: BTreeSet<i64>,
     /// The last slot whose owner was looked up.
@@ -43,7 +45,7 @@ impl AimedBabble {
             victims,
             ring: None,
             plan: None,
-            plan_interval_us: LEAD_US,
+            plan_intervals_us: BTreeMap::new(),
             targets_us: BTreeSet::new(),
             last_slot: 0,
             credit_us: 0.0,
@@ -53,13 +55,15 @@ impl AimedBabble {
     }
 
     fn predict_windows(&mut self, chain_id: &Digest, plan: Plan) {
-        let interval_us = self.plan.as_ref().map(|previous| plan.start_us - previous.end_us);
-        self.plan_interval_us = interval_us.filter(|us| (0..SLOT_US / 2).contains(us)).unwrap_or(self.plan_interval_us);
+        let observed = self.plan.as_ref().map(|previous| (previous.step().kind(), plan.start_us - previous.end_us));
+        self.plan_intervals_us
+            .extend(observed.filter(|(_, interval_us)| (-LEAD_US..SLOT_US / 2).contains(interval_us)));
+        let interval_us = self.plan_intervals_us.get(&plan.step().kind()).copied().unwrap_or(LEAD_US);
         let windows = plan.windows.iter().filter(|window| window.sender.is_some_and(|it| self.victims.contains(it)));
         self.targets_us.extend(windows.map(|window| window.start_us));
         let leader = plan.signed.directive.leader;
         if self.victims.contains(leader)
-            && let Some(next_plan) = Plan::new(chain_id, plan.signed.clone(), plan.end_us + self.plan_interval_us)
+            && let Some(next_plan) = Plan::new(chain_id, plan.signed.clone(), plan.end_us + interval_us)
         {
             let copies =
                 next_plan.windows.iter().filter(|it| (it.sender, it.purpose) == (Some(leader), Purpose::Directive));

@@ -1,22 +1,25 @@
 //! Sends well-formed frames with wrong content, false requests and random bytes. Each node has one role at a time,
 //! since a node that is caught in one is not trusted with another.
 
+mod false_lead;
 mod leader;
 
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use slotledger_crypto::{MAX_NODE_COUNT, NodeIndex, NodeSet};
-use slotledger_protocol::StepKind;
 use slotledger_protocol::plan::{Plan, Purpose, Window};
+use slotledger_protocol::position::{Position, get_checkpoint_tag};
 use slotledger_protocol::ring::get_slot;
-use slotledger_protocol::statement::get_complaint_message;
+use slotledger_protocol::statement::{get_beacon_message, get_complaint_message};
 use slotledger_protocol::wire::{
     Abstention, Appeal, BeaconFrame, Chunk, Claim, Complaint, EntryChunk, Frame, ShortHeight, SizeClass, Token,
 };
+use slotledger_protocol::{CHECKPOINT_INTERVAL_BLOCKS, StepKind};
 
 use super::Strategy;
 use crate::context::{Context, Turn};
 use crate::entries::{build_unacknowledged_chunk, create_receipt, fill_chunk, sign_entries};
+use false_lead::is_false_lead_running;
 use leader::GarbageLeader;
 
 /// The number of blocks after which the nodes exchange roles.
@@ -48,6 +51,8 @@ pub struct Garbage {
     leader: GarbageLeader,
     /// The claim of the latest term that was heard, which a complaint must name.
     claim: Option<Claim>,
+    /// The latest complaint that a colluding node was heard to send.
+    complaint: Option<Complaint>,
 }
 
 fn get_role(context: &Context) -> Role {
@@ -105,6 +110,24 @@ fn get_overstated_height(context: &Context) -> ShortHeight {
 fn get_understated_height(context: &Context) -> u64 {
     let lag_blocks = [1, 2, 6, 20][context.get_rank() as usize / ROLES.len() % 4];
     context.node.ledger().height().saturating_sub(lag_blocks)
+}
+
+/// Returns an understated height or, once the ledger has a checkpoint, for two thirds of the nodes a part of that.
+fn get_false_position(context: &Context) -> u64 {
+    let height = context.node.ledger().height();
+    let (tag, index) =
+        (get_checkpoint_tag(height - height % CHECKPOINT_INTERVAL_BLOCKS), (height % ROLE_BLOCKS) as usize);
+    match (height >= CHECKPOINT_INTERVAL_BLOCKS, context.get_rank() % 3) {
+        (true, 0) => Position::Page { tag, index }.to_integer(),
+        (true, 1) => Position::Offer(height % ROLE_BLOCKS).to_integer(),
+        _ => get_understated_height(context),
+    }
+}
+
+fn send_overstated_beacon(context: &mut Context, turn: &Turn) {
+    let (slot, height) = (get_slot(turn.start_us), get_overstated_height(context));
+    let signature = context.sign(&get_beacon_message(&context.node.ledger().chain_id(), context.index, slot, true));
+    context.send_frame(turn, &Frame::Beacon(BeaconFrame { slot, is_established: true, height, signature }));
 }
 
 fn build_false_abstention(context: &mut Context) -> Frame {
@@ -166,8 +189,16 @@ fn send_fuzzed_frame(context: &mut Context, turn: &Turn, frame: &Frame) {
 }
 
 impl Strategy for Garbage {
-    fn filter_frame(&mut self, context: &mut Context, _: NodeIndex, _: i64, frame: Frame) -> Option<Frame> {
+    fn filter_frame(&mut self, context: &mut Context, sender: NodeIndex, _: i64, frame: Frame) -> Option<Frame> {
         match &frame {
+            Frame::Chunk(Chunk::Height(position) | Chunk::HeightAndPeer(position, _))
+                if context.get_honest_nodes().contains(sender) =>
+            {
+                self.leader.record_request(*position);
+            }
+            Frame::Complaint(complaint) if context.get_coalition().contains(complaint.depot) => {
+                self.complaint = Some(*complaint)
+            }
             Frame::Term(term) if context.node.get_status(context.now_us).leader == Some(term.claim.candidate) => {
                 self.claim = Some(term.claim);
             }
@@ -180,10 +211,20 @@ impl Strategy for Garbage {
         if context.is_leading() {
             return context.send_frame(turn, &frame);
         }
+        if turn.window.is_none() && is_false_lead_running(context) {
+            return send_overstated_beacon(context, turn);
+        }
         // Nodes accept heights from any sender while their leader has failed.
         let is_electing = context.get_directive().is_some_and(|directive| directive.step.kind() == StepKind::Elect);
         if turn.window.is_none() && (is_electing || context.is_leader_silent()) {
             return send_spoofed_beacon(context, turn);
+        }
+        // A complaint needs supporters. The nodes that pass it on have no role that uses their own slot.
+        if turn.window.is_none()
+            && matches!(get_role(context), Role::Polluter | Role::FalseLaggard)
+            && let Some(complaint) = self.complaint.take().filter(|it| it.height >= context.node.ledger().height())
+        {
+            return context.send_frame(turn, &Frame::Complaint(complaint));
         }
         if let Frame::Beacon(BeaconFrame { height, .. }) | Frame::Token(Token { height, .. }) = &mut frame {
             *height = get_overstated_height(context);
@@ -209,7 +250,7 @@ impl Strategy for Garbage {
                 Frame::Chunk(Chunk::Entries(EntryChunk { backlog: SizeClass::covering(usize::MAX), ..chunk }))
             }
             (Role::FalseLaggard, Some(Purpose::Chunk { .. })) => {
-                Frame::Chunk(Chunk::Height(get_understated_height(context)))
+                Frame::Chunk(Chunk::Height(get_false_position(context)))
             }
             (Role::FalseLaggard | Role::FalseAppellant, Some(Purpose::Vote)) => build_false_abstention(context),
             _ => forge_frame(context, frame),
@@ -228,6 +269,10 @@ impl Strategy for Garbage {
             let sender = context.rng().random_range(0..MAX_NODE_COUNT as NodeIndex);
             send_spoofed_frame(context, &Turn::from_window(window), sender, &Frame::Chunk(Chunk::Height(0)));
         }
+    }
+
+    fn handle_timer(&mut self, context: &mut Context) {
+        self.leader.handle_timer(context);
     }
 
     fn lead_step(&mut self, context: &mut Context) {
