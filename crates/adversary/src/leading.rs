@@ -60,7 +60,7 @@ impl PlanVersion {
         let hint = ChannelHint {
             common_loss_percent: u8::MAX,
             extra_symbol_percent: u8::MAX,
-            is_even: false,
+            is_loss_independent: false,
             has_poor_links: true,
             resignation_count: 0,
         };
