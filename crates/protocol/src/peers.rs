@@ -13,6 +13,7 @@ const SUSPICION_US: i64 = 600_000_000;
 const RECENT_REPORT_COUNT: usize = 24;
 const CONVINCING_REPORT_COUNT: usize = 18;
 const CONFIRMING_REPORT_COUNT: usize = 13;
+const ADVANCE_TIMEOUT_US: i64 = 20_000_000;
 const MAX_RECEPTION_COUNT: u16 = 64;
 /// This many invalid frames within `JAMMING_PERIOD_US` suggest a babbler.
 const JAMMING_FRAME_COUNT: usize = 8;
@@ -28,6 +29,9 @@ pub struct Peers {
     /// Each node's latest report, and the latest reports of all.
     height_reports: BTreeMap<NodeIndex, ShortHeight>,
     recent_height_reports: VecDeque<ShortHeight>,
+    /// The greatest height that an honest node is known to have, and the time at which that last rose.
+    confirmed_height: u64,
+    confirmed_us: i64,
     invalid_frame_times_us: VecDeque<i64>,
 }
 
@@ -40,6 +44,8 @@ impl Peers {
             suspects: NodeSet::new(),
             height_reports: BTreeMap::new(),
             recent_height_reports: VecDeque::new(),
+            confirmed_height: 0,
+            confirmed_us: i64::MIN,
             invalid_frame_times_us: VecDeque::new(),
         }
     }
@@ -97,10 +103,29 @@ impl Peers {
 
     /// Returns whether more nodes than can lie, or most recent reports, report a height above `own_height`.
     pub fn is_ahead_of(&self, own_height: u64, max_faulty: usize, is_leader_ahead: bool) -> bool {
-        let is_ahead = |report: &&ShortHeight| report.is_above(own_height);
-        self.recent_height_reports.iter().filter(is_ahead).count()
+        self.count_recent_reports_above(own_height)
             >= if is_leader_ahead { CONFIRMING_REPORT_COUNT } else { CONVINCING_REPORT_COUNT }
             || self.count_nodes_ahead(own_height) > max_faulty
+    }
+
+    /// Advances the height that the node knows an honest node to have, from `own_height` and the reports.
+    pub fn update_confirmed_height(&mut self, own_height: u64, max_faulty: usize, now_us: i64) {
+        let known_height = self.confirmed_height.max(own_height);
+        let height = known_height + u64::from(self.count_nodes_ahead(known_height) > max_faulty);
+        if height > self.confirmed_height {
+            (self.confirmed_height, self.confirmed_us) = (height, now_us);
+        }
+    }
+
+    /// Returns whether blocks seem to commit without this node. Liars and one honest node that is ahead can make all others
+    /// lag for good, but they cannot make the confirmed height rise, nor supply most reports.
+    pub fn is_ledger_advancing(&self, own_height: u64, now_us: i64) -> bool {
+        now_us < self.confirmed_us + ADVANCE_TIMEOUT_US
+            || self.count_recent_reports_above(own_height) >= CONVINCING_REPORT_COUNT
+    }
+
+    fn count_recent_reports_above(&self, height: u64) -> usize {
+        self.recent_height_reports.iter().filter(|report| report.is_above(height)).count()
     }
 
     /// Returns the number of nodes whose latest report is above `own_height`.

@@ -31,6 +31,8 @@ const MAX_SERVICE_LEAD: u32 = 4;
 /// About the time that a directive with its echoes takes.
 const DIRECTIVE_US: i64 = 200_000;
 
+/// Hostile nodes can take turns to be recent voters, so that service is limited too.
+const MAX_VOTERS_DEBT_US: i64 = 4_000_000;
 const MAX_TOP_UPS: usize = 2;
 const MAX_FAILURE_SCORE: usize = 4;
 
@@ -90,6 +92,8 @@ pub struct Serving {
 
     /// The time that serving may take while entries wait.
     credit_us: i64,
+    /// The time that recent voters have taken beyond what the blocks since have earned them.
+    voters_debt_us: i64,
 }
 
 impl Serving {
@@ -132,6 +136,7 @@ impl Serving {
 
     pub fn add_credit(&mut self, spare_us: i64) {
         self.credit_us = (self.credit_us + spare_us.max(MIN_CREDIT_PER_BLOCK_US)).min(MAX_CREDIT_US);
+        self.voters_debt_us = (self.voters_debt_us - MIN_CREDIT_PER_BLOCK_US).max(0);
     }
 
     /// Allows more symbols of the last segment, and new segments.
@@ -209,6 +214,9 @@ impl Serving {
             && requester.failure_score == 0
             && 2 * object_bytes < max_bytes)
             .then_some((reach, segment_count - 1));
+        if is_recent_voter {
+            self.voters_debt_us += estimate_duration_us(&transfer);
+        }
         Some(self.serve_segment(segment, transfer, if is_recent_voter { Reach::Urgent } else { reach }))
     }
 
@@ -255,14 +263,15 @@ impl Serving {
         committed_height.abs_diff(height) <= NEAR_BLOCKS && self.get_requester(node).service_count <= FREE_SERVICE_COUNT
     }
 
-    /// A node that has voted until now has more probably lost a block than begun to lie, so it needs no credit. To earn that
-    /// again it must vote, unless it has merely failed to decode.
+    /// A node that has voted until now has more probably lost a block than begun to lie, so it has credit of its own. To use
+    /// that again it must vote, unless it has merely failed to decode.
     fn is_recent_voter(&self, request: (NodeIndex, u64), committed_height: u64, roster: &Roster) -> bool {
         let (node, height) = request;
         let has_earned_it =
             |(served_height, vote_count)| height == served_height || roster.get_vote_count(node) > vote_count;
         self.is_privileged(request, committed_height)
             && roster.is_likely_voter(node)
+            && self.voters_debt_us < MAX_VOTERS_DEBT_US
             && self.get_requester(node).last_service.is_none_or(has_earned_it)
     }
 
@@ -299,10 +308,7 @@ impl Serving {
     fn serve_segment(&mut self, segment: Segment, transfer: Transfer, reach: Reach) -> Step {
         self.requests.extend(segment.requesters.iter().map(|node| (node, segment.last_height)));
         if reach != Reach::Urgent {
-            let source_count = if transfer.has_sources { transfer.symbol_count } else { 0 };
-            let frame_count: i64 =
-                [source_count, transfer.origin_count, transfer.relay_count].into_iter().map(i64::from).sum();
-            self.credit_us -= DIRECTIVE_US + frame_count * get_airtime_us(transfer.get_coded_symbol_bytes()) * 4 / 3;
+            self.credit_us -= estimate_duration_us(&transfer);
         }
         let step = Step::Serve { origin: segment.origin, first_height: segment.first_height, transfer };
         self.last_segment = Some(segment);
@@ -320,4 +326,10 @@ impl Serving {
             requester.last_service = Some((self.requests[&node], roster.get_vote_count(node)));
         }
     }
+}
+
+fn estimate_duration_us(transfer: &Transfer) -> i64 {
+    let source_count = if transfer.has_sources { transfer.symbol_count } else { 0 };
+    let frame_count: i64 = [source_count, transfer.origin_count, transfer.relay_count].into_iter().map(i64::from).sum();
+    DIRECTIVE_US + frame_count * get_airtime_us(transfer.get_coded_symbol_bytes()) * 4 / 3
 }

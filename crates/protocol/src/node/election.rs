@@ -22,8 +22,7 @@ impl Node {
     /// the small side of a partition would jam the large one with elections.
     pub(super) fn start_candidacy_if_due(&mut self, slot: u32) {
         let is_due = self.leader.is_none() && self.pacemaker.get_due_candidate(self.now_us, slot) == Some(self.index);
-        // Liars and a single node that is ahead can make all others think that they lag.
-        let should_yield = || self.is_lagging() && !self.pacemaker.is_long_silent(self.now_us);
+        let should_yield = || self.is_left_behind() && !self.pacemaker.is_long_silent(self.now_us);
         if !is_due || !self.clock.is_synchronized() || should_yield() || !self.is_member() {
             return;
         }

@@ -271,6 +271,7 @@ impl Node {
         if self.last_ticked_slot.replace(slot) != Some(slot) && slot_start_us > grid_us {
             self.transmit_in_owner_window(slot, slot_start_us);
         }
+        self.peers.update_confirmed_height(self.ledger.height(), self.ledger.committee().max_faulty(), self.now_us);
         self.update_recovery();
         self.start_candidacy_if_due(slot);
     }
@@ -318,6 +319,11 @@ impl Node {
         let is_leader_ahead =
             self.plan.as_ref().is_some_and(|plan| plan.signed.directive.height > self.get_next_height());
         self.peers.is_ahead_of(self.ledger.height(), self.ledger.committee().max_faulty(), is_leader_ahead)
+    }
+
+    /// Returns whether the node cannot judge its leader, because blocks commit that it does not see.
+    fn is_left_behind(&self) -> bool {
+        self.is_lagging() && self.peers.is_ledger_advancing(self.ledger.height(), self.now_us)
     }
 
     /// Returns whether the committee at this node's height has this node with its key.

@@ -217,7 +217,7 @@ impl Node {
     /// to verify its term, so it follows any member while no other plan runs.
     fn obeys(&self, leader: NodeIndex, grid_us: i64) -> bool {
         if self.pacemaker.leader() == Some(leader) {
-            return !self.pacemaker.is_deposed(self.now_us) || self.is_lagging();
+            return !self.pacemaker.is_deposed(self.now_us) || self.is_left_behind();
         }
         let has_no_leader = self.pacemaker.leader().is_none() || self.pacemaker.has_failed(self.now_us);
         has_no_leader && self.is_lagging() && self.plan.as_ref().is_none_or(|plan| grid_us >= plan.end_us)

@@ -122,7 +122,7 @@ impl Node {
         // The rest of a deposed leader's plan would collide with the election of its successor.
         let is_leader_deposed =
             |plan: &Plan| !matches!(plan.step(), Step::Elect { .. }) && self.pacemaker.is_deposed(self.now_us);
-        if !self.own_windows.is_empty() && self.plan.as_ref().is_some_and(is_leader_deposed) && !self.is_lagging() {
+        if !self.own_windows.is_empty() && self.plan.as_ref().is_some_and(is_leader_deposed) && !self.is_left_behind() {
             self.own_windows.clear();
         }
         while let Some(window) = self.get_due_window() {
