@@ -30,6 +30,8 @@ const MIN_POLL_SAMPLE: usize = 3;
 /// The weights of a notarize poll and of an election in the estimate of common loss.
 const POLL_WEIGHT: f64 = 0.3;
 const ELECTION_WEIGHT: f64 = 0.8;
+const MASS_FAILURE_SOURCE_LOSS: f64 = 0.2;
+const MASS_FAILURE_COLLECTIONS: u64 = 12;
 const REPORT_INTERVAL_BLOCKS: u64 = 10;
 /// The most by which observed decoding failures multiply the coded symbols.
 const MAX_SYMBOL_FACTOR: f64 = 3.0;
@@ -92,6 +94,8 @@ pub struct Channel {
     /// The number of windows behind `loss`, up to `MEMORY_WINDOWS`.
     sample_count: f64,
     collection_count: u64,
+    /// The collection up to which a body that most nodes could not decode is remembered.
+    mass_failure_until_count: u64,
     /// The leaders in a row that have resigned, this one included if it `is_resigning`.
     resignation_count: u8,
     is_resigning: bool,
@@ -115,6 +119,7 @@ impl Channel {
             source_loss: 0.0,
             sample_count: 40.0,
             collection_count: 0,
+            mass_failure_until_count: 0,
             resignation_count: hint.resignation_count,
             is_resigning: false,
             symbol_factor: (1.0 + f64::from(hint.extra_symbol_percent) / 100.0).min(MAX_SYMBOL_FACTOR),
@@ -250,6 +255,12 @@ impl Channel {
         }
     }
 
+    /// Records that most nodes could not decode a body, which happens when several of its sources reach nobody.
+    pub fn record_mass_failure(&mut self) {
+        self.source_loss = self.source_loss.max(MASS_FAILURE_SOURCE_LOSS);
+        self.mass_failure_until_count = self.collection_count + MASS_FAILURE_COLLECTIONS;
+    }
+
     /// Records that `nodes` say that they could not decode the body at about `height`. Liars say so all the time, so
     /// each node is believed only now and then.
     pub fn record_decoding(&mut self, nodes: &NodeSet, height: u64) {
@@ -277,9 +288,13 @@ impl Channel {
     }
 
     /// Returns the fraction of symbols that reach nobody. Collisions hit them more often than short frames. Hostile
-    /// relays can fake it, and it has few samples, so it counts only with common loss.
+    /// relays can fake it, and it has few samples, so it counts only with common loss or after a mass failure.
     fn get_significant_source_loss(&self) -> f64 {
-        if self.has_common_loss() { self.source_loss.max(self.get_common_loss()) } else { 0.0 }
+        if self.has_common_loss() || self.collection_count < self.mass_failure_until_count {
+            self.source_loss.max(self.get_common_loss())
+        } else {
+            0.0
+        }
     }
 
     pub fn has_common_loss(&self) -> bool {

@@ -195,6 +195,9 @@ impl Polling {
         channel.record_relayed_sources(&std::mem::take(&mut self.relayed_sources), self.shape.symbol_count.into());
         if self.pass_count == 1 && self.holders.is_empty() {
             let not_ready = self.abstentions.iter().filter(|(_, abstention)| **abstention == Abstention::NotReady);
+            if not_ready.clone().count() > context.ledger.committee().max_faulty().max(MANY_MISSING_OWNERS) {
+                channel.record_mass_failure();
+            }
             self.undecoded_voters =
                 not_ready.map(|(&node, _)| node).filter(|&node| roster.is_reliable_voter(node)).collect();
         }

@@ -39,8 +39,9 @@ impl Collection {
             self.max_missing_fraction = LATE_MISSING_FRACTION * pass_count as f64;
         }
         self.share_bytes = compute_fair_share(committee, &self.inbox.get_demands(), BLOCK_BUDGET_BYTES);
-        // In uneven terrain a silent node may only be out of the relays' reach.
-        let lost_depots = if channel.has_poor_links() { roster.get_lost_nodes() } else { NodeSet::new() };
+        // On such a channel, relays often cannot help an honest depot.
+        let may_be_innocent = channel.has_high_common_loss() || channel.has_poor_links();
+        let lost_depots = if may_be_innocent { roster.get_lost_nodes() } else { NodeSet::new() };
         // A new leader has only the endorsements to go by, and some of those are lost.
         let unproven_depots = Some(context.heard_nodes.difference(&roster.responsive_nodes()))
             .filter(|depots| self.number == 1 && pass_count == 1 && depots.len() <= MAX_AWAITED_DEPOTS)
@@ -72,7 +73,6 @@ impl Collection {
             if grant.is_some() && pass_count >= 2 {
                 self.late_depots.insert(depot);
             }
-            let may_be_innocent = channel.has_high_common_loss() || channel.has_poor_links();
             let grant = match grant {
                 Some((size, _)) if self.insatiable_depots.contains(depot) && !may_be_innocent => {
                     (pass_count < 2).then_some((size, 0.0))
