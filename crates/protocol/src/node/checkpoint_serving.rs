@@ -58,7 +58,7 @@ impl Node {
             if changed_height >= latest.height() || total_bytes > max_bytes && !offer.committee_changes.is_empty() {
                 break;
             }
-            offer.committee_changes.push(change);
+            offer.committee_changes.push(Box::new(change));
         }
         Some(Served::CheckpointOffer(Box::new(offer)))
     }

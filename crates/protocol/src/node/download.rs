@@ -116,7 +116,7 @@ impl Node {
         let known_chain = known_chain.filter(|chain| useful_heights.contains(&chain.height()));
         let mut chain = known_chain.cloned().unwrap_or_else(|| CommitteeChain::new(&self.ledger));
         let known_height = chain.height();
-        let target = match self.extend_chain(&mut chain, committee_changes, &proof) {
+        let target = match self.extend_chain(&mut chain, committee_changes.into_iter().map(|change| *change), &proof) {
             Ok(()) => {
                 tracing::info!(height = offered_height, "downloading a checkpoint");
                 let committee_changes = chain.changes().to_vec();
@@ -135,7 +135,7 @@ impl Node {
     fn extend_chain(
         &self,
         chain: &mut CommitteeChain,
-        changes: Vec<CommitteeChange>,
+        changes: impl IntoIterator<Item = CommitteeChange>,
         proof: &CommitProof,
     ) -> Result<(), CheckpointError> {
         let known_height = chain.height();

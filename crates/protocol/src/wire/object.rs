@@ -101,7 +101,9 @@ pub struct CheckpointOffer {
     /// The next few blocks. They resolve the entries that a node had on air when it fell behind.
     pub blocks: Vec<ServedBlock>,
     /// The next changes of the committee below the checkpoint. A further offer has those that do not fit.
-    pub committee_changes: Vec<CommitteeChange>,
+    ///
+    /// Decoding reserves room for as many as the length claims, so each is boxed to keep that small.
+    pub committee_changes: Vec<Box<CommitteeChange>>,
     /// The proof of the origin's latest checkpoint.
     pub proof: CommitProof,
     /// The height and the stream's size of each checkpoint that the origin serves.
