@@ -13,6 +13,7 @@ CHECKS: list[Check] = [
     ledger_checks.check_certificates,
     ledger_checks.check_hash_chain,
     ledger_checks.check_agreement,
+    ledger_checks.check_history_gaps,
     ledger_checks.check_ledger_rules,
     ledger_checks.check_read_heights,
     ledger_checks.check_stale_reads,
@@ -34,6 +35,7 @@ def check_history(history: History) -> bool:
     statuses = Counter(exchange.status for exchange in history.exchanges)
     print(f"{history.node_count} nodes, {len(history.blocks)} blocks, {len(history.submissions)} entries")
     print(f"{len(history.exchanges)} exchanges by HTTP status: {dict(statuses)}")
+    print(f"{sum(map(bool, history.gaps.values()))} nodes installed a checkpoint")
     is_passing = True
     for check in CHECKS:
         observations = list(check(history))

@@ -90,6 +90,15 @@ class History:
             statuses[exchange.node].append(exchange)
         return statuses
 
+    @cached_property
+    def gaps(self) -> dict[int, set[range]]:
+        """The heights that each node skipped by installing a checkpoint, according to any of its statuses."""
+        gaps = defaultdict(set)
+        for exchange in self.get_successes("/v1/status"):
+            for gap in exchange.reply["history_gaps"]:
+                gaps[exchange.node].add(range(gap["first_height"], gap["last_height"] + 1))
+        return gaps
+
     def is_disk_lost_between(self, node: int, start_s: float, end_s: float) -> bool:
         """Return whether `node` may have lost, by `end_s`, what it wrote after `start_s`."""
         return any(

@@ -60,6 +60,22 @@ def check_agreement(history: History) -> Observations:
             yield is_equal, f"{exchange.describe_request()}: height {height} differs from the final ledger"
 
 
+def check_history_gaps(history: History) -> Observations:
+    """A block gets 410 only in a gap that the node's status lists, and no node serves a block of a listed gap."""
+    listed_gaps: dict[int, list[Json]] = {}
+    for exchange in history.exchanges:
+        if exchange.path == "/v1/status" and exchange.is_success():
+            listed_gaps[exchange.node] = exchange.reply["history_gaps"]
+        elif exchange.path.startswith("/v1/blocks/") and exchange.status in (200, 410):
+            height = int(exchange.path.rpartition("/")[2])
+            if exchange.status == 410:
+                is_correct = any(height in gap for gap in history.gaps[exchange.node])
+            else:
+                gaps = listed_gaps.get(exchange.node, [])
+                is_correct = not any(gap["first_height"] <= height <= gap["last_height"] for gap in gaps)
+            yield is_correct, f"{exchange.describe_request()}: {exchange.status}, gaps {history.gaps[exchange.node]}"
+
+
 def is_read_correct(exchange: Exchange, model: ModelLedger) -> bool:
     if exchange.path == "/v1/balances":
         depot = exchange.query.get("depot")

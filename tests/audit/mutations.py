@@ -71,6 +71,17 @@ def fork_one_node(history: History) -> None:
     history.get_successes("/v1/status")[-1].reply["state_root"] = bytes(32).hex()
 
 
+@register_mutation(ledger_checks.check_history_gaps)
+def refuse_block_outside_gap(history: History) -> None:
+    history.get_successes("/v1/blocks/")[-1].status = 410
+
+
+@register_mutation(ledger_checks.check_history_gaps)
+def serve_block_inside_gap(history: History) -> None:
+    for status in history.get_successes("/v1/status"):
+        status.reply["history_gaps"] = [{"first_height": 1, "last_height": 2}]
+
+
 @register_mutation(ledger_checks.check_ledger_rules)
 def apply_rejected_issue(history: History) -> None:
     entries = (entry for block in history.blocks.values() for entry in block["entries"])
@@ -161,6 +172,12 @@ def delay_commits(history: History) -> None:
 def refuse_idle_depot(history: History) -> None:
     history.faults.clear()
     next(post for post in history.posts if post.status == 202).status = 429
+
+
+@register_mutation(timing_checks.check_admission)
+def stay_unavailable_without_fault(history: History) -> None:
+    history.faults.clear()
+    history.exchanges[:] = [replace(next(post for post in history.posts if post.status == 202), status=503)]
 
 
 @register_mutation(timing_checks.check_outage_recovery)

@@ -120,7 +120,10 @@ class Recorder:
         client = Client(f"final-{node.index}", self.transport)
         for path in (f"/v1/blocks/{height}", f"/v1/blocks/{self.generator.randint(1, max(height, 1))}", "/v1/balances"):
             await client.call_until_answered(node, path, {"min_height": height})
-        await client.call_until_answered(node, "/v1/status", {})
+        status = await client.call_until_answered(node, "/v1/status", {})
+        for gap in status.reply["history_gaps"]:
+            for boundary_height in (gap["last_height"], min(gap["last_height"] + 1, client.height)):
+                await client.call_until_answered(node, f"/v1/blocks/{boundary_height}", {})
 
     async def read_history(self) -> None:
         """Read every block that any reply has reported, each from another node."""

@@ -1,8 +1,9 @@
 """Checks of what nodes told the submitting clients against the final ledger."""
 
 from collections import Counter, defaultdict
+from math import inf
 
-from .formats import Content, Exchange, get_content
+from .formats import ENTRIES_PATH, Content, Exchange, get_content
 from .history import History, Observations, is_valid_post
 
 FINAL_STATUSES = ("committed", "unknown")
@@ -60,14 +61,24 @@ def check_submission_durability(history: History) -> Observations:
 
 
 def check_unknown_replies(history: History) -> Observations:
-    """`unknown` answers only a retry at a node that lost its disk, with an equal entry above `first_tried_height`."""
+    """`unknown` answers only an entry that may have committed where the node cannot see it.
+
+    Either the node lost its disk and the ledger has an equal entry above `first_tried_height`, or it has a gap that
+    holds entries of its depot and ends above the height that the client knew at its first try.
+    """
+    depot_heights = defaultdict(list)
+    for height, block in history.blocks.items():
+        for depot in {entry["depot"] for entry in block["entries"]}:
+            depot_heights[depot].append(height)
     for submission in history.submissions.values():
         for exchange in submission.get_replies("unknown")[:1]:
-            is_disk_lost = history.is_disk_lost_between(submission.depot, 0, exchange.received_s)
-            heights = history.entry_heights.get((submission.depot, submission.content), [0])
-            tried_heights = (each.body.get("first_tried_height") for each in submission.exchanges if each.body)
-            is_ambiguous = any(height is not None and height < heights[-1] for height in tried_heights)
-            yield is_disk_lost and is_ambiguous, f"{submission}: unknown, {is_disk_lost=}, equal entries at {heights}"
+            depot, bodies = submission.depot, [each.body for each in submission.exchanges if each.body]
+            tried_height = min(body.get("first_tried_height", inf) for body in bodies)
+            heights = history.entry_heights.get((depot, submission.content), [0])
+            is_orphan = history.is_disk_lost_between(depot, 0, exchange.received_s) and tried_height < heights[-1]
+            own_gaps = [gap for gap in history.gaps[depot] if any(height in gap for height in depot_heights[depot])]
+            may_be_skipped = any(tried_height < gap[-1] for gap in own_gaps)
+            yield is_orphan or may_be_skipped, f"{submission}: unknown, equal entries at {heights}, gaps {own_gaps}"
 
 
 def check_completion(history: History) -> Observations:
@@ -83,7 +94,13 @@ def check_completion(history: History) -> Observations:
         yield height >= highest_height, f"node {node} ended at height {height}, expected >= {highest_height}"
 
 
-def get_allowed_statuses(history: History, post: Exchange) -> set[int]:
+def get_allowed_read_statuses(read: Exchange) -> set[int]:
+    if read.path.startswith("/v1/blocks/"):
+        return {200, 410, 503}
+    return {200, 404, 503} if read.path.startswith(ENTRIES_PATH) else {200, 503}
+
+
+def get_allowed_post_statuses(history: History, post: Exchange) -> set[int]:
     assert post.body is not None
     if not post.is_authorized:
         return {401}
@@ -101,7 +118,8 @@ def check_refusals(history: History) -> Observations:
     for exchange in history.exchanges:
         if exchange.status is None:
             continue
-        allowed = {200, 404, 503} if exchange.body is None else get_allowed_statuses(history, exchange)
+        is_read = exchange.body is None
+        allowed = get_allowed_read_statuses(exchange) if is_read else get_allowed_post_statuses(history, exchange)
         is_problem = exchange.headers.get("content-type") == "application/problem+json" and "detail" in exchange.reply
         has_retry_after = exchange.status not in (429, 503) or "retry-after" in exchange.headers
         is_correct = exchange.status in allowed and (exchange.is_success() or is_problem) and has_retry_after

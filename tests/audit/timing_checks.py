@@ -21,7 +21,7 @@ class Assumptions:
 
     def __init__(self, history: History) -> None:
         self.faults = [fault for fault in history.faults if fault.kind != "clock_step"]
-        outages = [
+        self.outages = outages = [
             (node, fault.start_s, history.get_ready_time_s(node, fault.end_s))
             for fault in self.faults
             for node in fault.nodes
@@ -36,6 +36,10 @@ class Assumptions:
     def hold_between(self, depot: int, start_s: float, end_s: float) -> bool:
         own_faults = [(fault.start_s, fault.end_s) for fault in self.faults if depot in fault.nodes]
         return not any(start_s < last_s and first_s < end_s for first_s, last_s in own_faults + self.outage_intervals)
+
+    def is_recovering(self, depot: int, time_s: float) -> bool:
+        """Return whether `time_s` is between a fault of `depot` and its next report of `ready`."""
+        return any(node == depot and start_s <= time_s < end_s for node, start_s, end_s in self.outages)
 
 
 def get_latencies(history: History) -> Iterator[tuple[Submission, float, bool]]:
@@ -57,14 +61,18 @@ def check_deadline(history: History) -> Observations:
 
 
 def check_admission(history: History) -> Observations:
-    """With at most f faulty nodes, a depot gets no 429 while it stays below 0.5 entries/s."""
+    """With at most f faulty nodes, a depot below 0.5 entries/s gets no 429, and a 503 only while it recovers."""
     assumptions = Assumptions(history)
     accepted_times: dict[int, list[float]] = defaultdict(list)
     for post in history.posts:
-        if post.status in (202, 429) and assumptions.hold_between(post.node, post.sent_s - DEADLINE_S, post.received_s):
-            recent_count = sum(time_s > post.sent_s - DEADLINE_S for time_s in accepted_times[post.node][-100:])
+        is_refused = post.status == 429 or (
+            post.status == 503 and not assumptions.is_recovering(post.node, post.sent_s)
+        )
+        start_s = post.sent_s - DEADLINE_S
+        if (post.status == 202 or is_refused) and assumptions.hold_between(post.node, start_s, post.received_s):
+            recent_count = sum(time_s > start_s for time_s in accepted_times[post.node][-100:])
             if recent_count < GUARANTEED_RATE_PER_S * DEADLINE_S:
-                yield post.status == 202, f"{post.describe_request()}: 429 after {recent_count} entries in 45 s"
+                yield not is_refused, f"{post.describe_request()}: {post.status} after {recent_count} entries in 45 s"
         if post.status == 202:
             accepted_times[post.node].append(post.sent_s)
 
