@@ -196,6 +196,9 @@ pub enum SubmitError {
     /// The node has not passed its recovery point (HTTP 503).
     #[error("the node has not caught up since it started")]
     NotRecovered,
+    /// The node is [`State::Synchronizing`] or [`State::CatchingUp`], so it cannot send entries (HTTP 503).
+    #[error("the node is catching up or its clock is not synchronized")]
+    OutOfSync,
     /// The queue holds all that the depot's share of airtime can commit in time (HTTP 429).
     #[error("the depot's share of airtime is used up; retry after {retry_after_s} s")]
     QueueFull {

@@ -207,6 +207,7 @@ pub(super) async fn submit_entry(
         NewSubmission { id: Some(id.clone()), entry: entry.clone(), submitted_by: session.name, first_tried_height };
     let ticket = shared.admission.admit_entry(&shared, new_submission).map_err(|error| match error {
         AdmissionError::Refused(SubmitError::NotRecovered) => Problem::not_recovered(&shared),
+        AdmissionError::Refused(error @ SubmitError::OutOfSync) => Problem::unavailable(error),
         AdmissionError::Refused(error @ SubmitError::QueueFull { retry_after_s }) => {
             Problem::too_many_requests(error, retry_after_s)
         }

@@ -35,7 +35,7 @@ use crate::queue::Queue;
 use crate::ring::{LEAD_US, Ring, SLOT_US, get_slot};
 use crate::tally::Verifier;
 use crate::wire::Proposal;
-use crate::{BlockStore, Counters, Event, Options, Output, Setup, SubmitError, Ticket, Write, WriteId};
+use crate::{BlockStore, Counters, Event, Options, Output, Setup, State, SubmitError, Ticket, Write, WriteId};
 use catch_up::{OverheardBlock, ServeTransfer};
 use collection::Collection;
 use commit::LastCommit;
@@ -104,6 +104,8 @@ pub struct Node {
     offenders: NodeSet,
 
     recovery: Recovery,
+    /// The result of [`Node::is_catching_up`] at the last tick.
+    was_catching_up: bool,
     queue: Queue,
     collection: Collection,
     appeals: Appeals,
@@ -145,6 +147,7 @@ impl Node {
         let mut node = Self {
             height_state: height_state.unwrap_or_default(),
             recovery: Recovery::new(rng.random(), stored_boot_ids),
+            was_catching_up: false,
             link_keys: LinkKeys::new(link_key, &ledger, index, &secret_key),
             grid_generation: clock.generation(),
             grid_joined_us: now_us,
@@ -215,6 +218,9 @@ impl Node {
         if !self.is_recovered() {
             return Err(SubmitError::NotRecovered);
         }
+        if matches!(self.get_state(self.now_us), State::Synchronizing | State::CatchingUp) {
+            return Err(SubmitError::OutOfSync);
+        }
         self.queue.check_room(&entry)?;
         let write_id = self.request_write(Write::Pending(ticket, entry.clone()));
         self.queue.push(ticket, entry, write_id);
@@ -273,6 +279,7 @@ impl Node {
         }
         self.peers.update_confirmed_height(self.ledger.height(), self.ledger.committee().max_faulty(), self.now_us);
         self.update_recovery();
+        self.was_catching_up = self.is_catching_up(self.now_us);
         self.start_candidacy_if_due(slot);
     }
 

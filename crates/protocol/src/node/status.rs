@@ -43,11 +43,21 @@ impl Node {
         }
     }
 
-    fn get_state(&self, now_us: i64) -> State {
-        let is_stalled = now_us - self.last_commit.time_us > STALL_US;
+    fn is_stalled(&self, now_us: i64) -> bool {
+        now_us - self.last_commit.time_us > STALL_US
+    }
+
+    /// Any node lags briefly when it misses a certificate. So catching up starts only at a boot or in a stall, and then
+    /// lasts as long as the lag.
+    pub(super) fn is_catching_up(&self, now_us: i64) -> bool {
+        (self.was_catching_up || self.is_stalled(now_us) || !self.is_recovered()) && self.is_lagging()
+    }
+
+    pub(super) fn get_state(&self, now_us: i64) -> State {
+        let is_stalled = self.is_stalled(now_us);
         if !self.clock.is_synchronized() {
             State::Synchronizing
-        } else if self.is_lagging() && (is_stalled || !self.is_recovered()) {
+        } else if self.is_catching_up(now_us) {
             State::CatchingUp
         } else if !self.is_member() {
             State::NotAMember

@@ -41,7 +41,7 @@ impl Host {
         let Some(process) = &mut self.process else { return };
         match process.node.submit(ticket, entry) {
             Ok(()) => process.unanswered_ticket = Some(ticket),
-            Err(SubmitError::NotRecovered) => self.reply_failed(world, ticket, None),
+            Err(SubmitError::NotRecovered | SubmitError::OutOfSync) => self.reply_failed(world, ticket, None),
             Err(SubmitError::QueueFull { retry_after_s }) => {
                 world.profile.refusal_count += 1;
                 self.reply_failed(world, ticket, Some(i64::from(retry_after_s) * SECOND_US));

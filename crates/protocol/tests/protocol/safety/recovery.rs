@@ -1,7 +1,7 @@
 //! A node that cannot know its earlier votes does not vote (rules R1 to R3).
 
-use slotledger_protocol::SubmitError;
 use slotledger_protocol::wire::{Served, ServedBlock, Step};
+use slotledger_protocol::{State, SubmitError};
 
 use super::{boot_node, boot_recovered_node};
 use crate::harness::fixture::{create_body, create_entry};
@@ -109,4 +109,26 @@ fn a_node_that_missed_its_first_commit_votes_during_a_stall() {
     script.restart_node();
     script.stall_ledger();
     assert!(script.request_notarize_vote(&script.create_signed_body(1), 2));
+}
+
+#[test]
+fn a_node_refuses_entries_while_it_catches_up_but_not_during_a_brief_lag() {
+    let mut script = boot_recovered_node();
+    let missed_blocks = [1, 2].map(|quantity| {
+        let body = script.create_signed_body(quantity);
+        let block = script.create_served_block(&body, script.get_quorum());
+        script.ledger.apply(script.execute_body(&body));
+        block
+    });
+    script.advance_to(script.now_us + 3_000_000);
+    assert_eq!(script.host.node.submit(1, create_entry(1)), Ok(()));
+
+    script.stall_ledger();
+    for (height, block) in (2..).zip(missed_blocks) {
+        assert_eq!(script.host.node.get_status(script.now_us).state, State::CatchingUp, "before block {height}");
+        assert_eq!(script.host.node.submit(2, create_entry(2)), Err(SubmitError::OutOfSync), "before block {height}");
+        script.serve_object(height, &Served::Blocks(vec![block]));
+        assert_eq!(script.host.node.ledger().height(), height);
+    }
+    assert_eq!(script.host.node.submit(2, create_entry(2)), Ok(()));
 }
