@@ -1,0 +1,52 @@
+# Auditing the promises from clients' records
+
+The auditors were models that had not written the protocol. They listed the promises, wrote `tests/audit`, and ran it.
+[guarantees.md](../docs/guarantees.md) has the method and the latest run.
+
+## Decisions
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| What to trust | Only HTTP replies and the genesis file | Nodes' logs and commit files, which a client never sees |
+| When a node counts toward f | From its fault until it reports `ready` | Only during the fault, which would demand commits while more than f nodes still lag |
+| When a depot's own deadline applies again | As soon as its fault ends | After a margin of 90 s, as in `scenario check`. That hides the late entries below. |
+| How to reach a checkpoint | A build with an interval of 16 blocks | 4,096 blocks, which take over two hours at seven nodes |
+
+## Runs on separate machines
+
+Each had 150 nodes on ten machines, the medium and the clients on two more, 40 entries/s and 30% loss. Runs 1 to 3
+preceded the last changes to the clock, the leader's deadline, elections and serving. No run violated a safety check.
+
+| Run | Faults | Entries | Late / under the deadline | p50, p99, maximum (s) | Refused below 0.5/s | First commit after the outage (s) |
+|---|---|---|---|---|---|---|
+| 1 | Clock steps, power cut, pause, cut-off, slow disks, empty disks, power cut of all | 24,171 | 207 / 21,658 | 11.9, 41.0, 133.3 | 23 | 38.4 |
+| 2 | Slow disks, power cut during slow disks, 60 nodes cut off, rollback, medium cut off for 10 s | 19,579 | 0 / 14,202 | 11.1, 24.5, 41.4 | 0 | 49 |
+| 3 | 45 nodes cut off, then the medium | 8,204 | 69 / 7,062 | 11.7, 44.1, 112.4 | 7 | 24.0 |
+| 4, `59faf72` | As run 1, and the medium loses power too | 24,217 | 69 / 21,738 | 12.4, 32.5, 72.7 | 0 | 19.8 |
+
+## Runs on one machine
+
+| Nodes | Entries | Result |
+|---|---|---|
+| 7 | | The harness failed: it looked for a disk to copy after that node had been wiped. It now copies before the first fault. |
+| 7 | 664 | Every check passed. |
+| 31 | 10,552 | Every check passed; the maximum latency was 39.0 s. Wiped nodes needed up to 177 s. |
+| 7, checkpoint every 16 blocks | 1,063 | Every check passed. Three nodes installed a checkpoint. |
+
+## Failures
+
+| Runs | Failure | Cause | Outcome |
+|---|---|---|---|
+| 1, 3, 4 | Late entries, and in runs 1 and 3 refusals, nearly all at depots that had just been cut off | They accepted entries while they lagged, behind a backlog. In run 4 two depots waited 41 s for their blocks, and the busiest needed three blocks for its 353 pending entries. | A node now refuses new entries while it is `catching_up` or `synchronizing`. |
+| 4 | Nodes reported `ready` while several blocks behind | A served block counted as a recent commit. | `catching_up` now lasts until the lag ends. |
+| 1, 2, 4 | 15 wiped or rolled-back nodes needed 309, 140 and 312 s | Serving sends one segment between two blocks. Even without load that was about 1 kB/s in run 4. | Open |
+| 2 | A stall of 49 s after a 10 s outage of the medium | Not isolated | Elections and deadlines have changed since. |
+| 1 to 3 | A node's clock stayed on a neighbouring line for 15 to 85 s | Nothing made it discard its old samples. | Rule T10 in [clock.md](../docs/clock.md) |
+
+## When to refuse an entry
+
+| Option | Result |
+|---|---|
+| Whenever the node lags | Not measured. A node lags briefly each time that it misses a certificate, so healthy depots would get 503. |
+| In `catching_up` and `synchronizing` (chosen) | The latency figures of `sudden_crash`, `pause`, `garbage` and `partition` at seeds 1 to 3 did not change. |
+| In every state but `ready` | Not measured. Clerks could no longer queue entries on the node during a stall. |
