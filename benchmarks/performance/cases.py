@@ -22,5 +22,7 @@ LOAD_SWEEP = {rate: Case("burst", rate_per_s=None if rate == 40 else rate) for r
 
 
 def list_cases() -> list[Case]:
-    groups: list[Mapping[Any, Case]] = [CURRENT, BASELINE, STAND_IN, SIGNED_BATCHES, LOAD_SWEEP, *LOSS_SWEEPS.values()]
-    return list(dict.fromkeys(case for group in groups for case in group.values()))
+    """Returns each case once. The baseline and the current version come first, and alternate."""
+    compared_cases = [version[name] for name in MAIN_SCENARIOS for version in (BASELINE, CURRENT)]
+    groups: list[Mapping[Any, Case]] = [STAND_IN, SIGNED_BATCHES, LOAD_SWEEP, *LOSS_SWEEPS.values()]
+    return list(dict.fromkeys(compared_cases + [case for group in groups for case in group.values()]))

@@ -44,10 +44,11 @@ def main() -> None:
     }
     with ThreadPoolExecutor(arguments.jobs) as executor:
         futures = {
-            case: [executor.submit(get_run, programs[case.version], case, seed, cache_directory) for seed in SEEDS]
+            (case, seed): executor.submit(get_run, programs[case.version], case, seed, cache_directory)
+            for seed in SEEDS
             for case in list_cases()
         }
-    results = {case: [future.result() for future in seed_futures] for case, seed_futures in futures.items()}
+    results = {case: [futures[case, seed].result() for seed in SEEDS] for case in list_cases()}
     print(format_tables(results))
     save_plots(results, REPOSITORY / "docs" / "images")
 

@@ -40,6 +40,8 @@ class Run:
     """The latency of every workload row, in ascending order. It is infinite for a row that never committed."""
     duty_cycles: list[float]
     """Each transmitting node's share of the time from the workload's first row to its last, in ascending order."""
+    block_interval_s: float
+    """The mean time between two blocks, from the workload's first row to its last."""
 
     def get_value(self, key_path: str) -> float:
         """Returns the number at the dotted `key_path` of `run.json`, in which `null` stands for infinity."""
@@ -76,10 +78,15 @@ def read_run(workload_path: Path, record_directory: Path) -> Run:
     for frame in read_rows(record_directory / "frames.csv"):
         if load_from_ms <= float(frame["start_us"]) / 1000 < load_until_ms:
             airtimes_ms[frame["sender"]] += (RADIO_OVERHEAD_BYTES + int(frame["payload_bytes"])) * BYTE_MS
+    first_commit_times_ms: dict[str, float] = {}
+    for commit in read_rows(record_directory / "commits.csv"):
+        first_commit_times_ms.setdefault(commit["height"], float(commit["time_ms"]))
+    block_times_ms = [time_ms for time_ms in first_commit_times_ms.values() if load_from_ms <= time_ms < load_until_ms]
     return Run(
         report=json.loads((record_directory / "run.json").read_text()),
         latencies_s=sorted((end - start) / 1000 for start, end in zip(submit_times_ms, commit_times_ms, strict=True)),
         duty_cycles=sorted(airtime_ms / (load_until_ms - load_from_ms) for airtime_ms in airtimes_ms.values()),
+        block_interval_s=(block_times_ms[-1] - block_times_ms[0]) / (len(block_times_ms) - 1) / 1000,
     )
 
 

@@ -36,10 +36,12 @@ def format_latency_table(title: str, results: Results, labelled_cases: Iterable[
             *format_latencies(results[case]),
             *(sum_values(results[case], key_path) for key_path in count_keys),
             format_seeds(results[case], "figures.committed_per_s", ".0f"),
+            ", ".join(f"{run.block_interval_s:.1f}" for run in results[case]),
         ]
         for label, case in labelled_cases
     )
-    return format_table(title, ["Case", *LATENCY_HEADER, "Entries", "Late", "Refusals", "Committed/s"], rows)
+    header = ["Case", *LATENCY_HEADER, "Entries", "Late", "Refusals", "Committed/s", "Block interval s"]
+    return format_table(title, header, rows)
 
 
 def format_unit_table(results: Results) -> str:
@@ -75,9 +77,21 @@ def format_duty_cycle_table(results: Results) -> str:
     rows = (
         [f"`{name}`"]
         + [", ".join(f"{get_share(run.duty_cycles):.1%}" for run in results[case]) for get_share in (sum, median, max)]
+        + [format_seeds(results[case], "figures.max_duty_cycle", ".1%")]
         for name, case in cases.CURRENT.items()
     )
-    return format_table("Duty cycle under load", ["Scenario", "All nodes", "Median node", "Busiest node"], rows)
+    header = ["Scenario", "All nodes", "Median node", "Busiest node", "Busiest node, whole run"]
+    return format_table("Duty cycle under load", header, rows)
+
+
+def format_vote_table(results: Results) -> str:
+    def format_votes_per_block(run: Run) -> str:
+        return f"{run.get_value('airtime_by_frame_kind.vote.count') / run.get_value('height'):.0f}"
+
+    rows = (
+        [f"`{name}`", ", ".join(map(format_votes_per_block, results[case]))] for name, case in cases.CURRENT.items()
+    )
+    return format_table("Votes on air", ["Scenario", "Votes per block"], rows)
 
 
 def format_tables(results: Results) -> str:
@@ -100,5 +114,6 @@ def format_tables(results: Results) -> str:
             format_time_shares(results, "airtime_by_frame_kind"),
             format_time_shares(results, "planned_time_by_step"),
             format_duty_cycle_table(results),
+            format_vote_table(results),
         ]
     )
