@@ -80,3 +80,14 @@ fn depot_with_a_dead_link_to_the_leader_commits_under_common_loss() {
     );
     check_liveness(&scenario, 0..4);
 }
+
+/// All nodes reboot between the two polls of a block, and the quorum then needs every honest node. The times of the crash
+/// span more than one block.
+#[test]
+fn notarization_signer_that_rebooted_receives_the_body_again() {
+    for at_ms in (40_000..42_000).step_by(100) {
+        let crash = Fault { at_us: at_ms * 1_000, ..create_fault(FaultKind::Crash, &[0, 1, 2, 3, 4, 5, 6], 0, 45) };
+        let silence = Fault { until_us: None, ..create_fault(FaultKind::Byzantine(Strategy::Silent), &[0, 1], 44, 0) };
+        check_liveness(&create_scenario(vec![crash, silence]), 0..3);
+    }
+}

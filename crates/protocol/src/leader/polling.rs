@@ -234,6 +234,10 @@ impl Polling {
         let lacks_quorum = counted.len() < context.ledger.committee().quorum();
         let is_stuck = lacks_quorum && self.pass_count >= 2 && !std::mem::take(&mut self.is_after_detour);
         self.abstentions.retain(|&node, _| !counted.contains(node));
+        // A signer of an inherited notarization has lost the body if it rebooted before its finalize vote.
+        if is_stuck && self.may_be_behind && self.proposal.is_notarized() && self.has_undecoded_voter() {
+            self.is_body_sent = false;
+        }
         let detour = is_stuck.then(|| self.plan_detour(context, roster, channel)).flatten();
         self.is_after_detour = detour.is_some();
         if is_stuck {

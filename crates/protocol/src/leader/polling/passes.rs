@@ -56,7 +56,7 @@ impl Polling {
         Step::Vote { proposal: self.proposal.clone(), transfer, poll }
     }
 
-    fn has_undecoded_voter(&self) -> bool {
+    pub(super) fn has_undecoded_voter(&self) -> bool {
         self.abstentions.values().any(|&abstention| abstention == Abstention::NotReady)
     }
 
