@@ -66,28 +66,36 @@ fn spoofed_heights_do_not_prevent_an_election() {
     check_liveness(&create_scenario(vec![garbage, partition]), 0..10);
 }
 
-/// Common loss turns forwarding off, although the leader cannot hear the depots to which its links are dead.
+fn create_common_loss_scenario(node_count: usize, rate_per_s: f64) -> Scenario {
+    let mut scenario = Scenario { node_count, duration_us: 360 * SECOND_US, ..create_scenario(Vec::new()) };
+    scenario.medium.loss_model = slotledger_medium::LossModel::Common;
+    let load = LoadPhase { from_s: 20, until_s: 120, rate_per_s };
+    scenario.workload = generate_workload(&scenario, &[load], Skew::Lognormal, &mut ChaCha8Rng::seed_from_u64(1));
+    scenario
+}
+
+/// Relays cannot repair common loss, but they must still forward for the depots that the leader never hears.
 #[test]
 fn depot_with_a_dead_link_to_the_leader_commits_under_common_loss() {
-    let mut scenario = Scenario { node_count: 60, ..create_scenario(Vec::new()) };
+    let mut scenario = create_common_loss_scenario(60, 5.0);
     scenario.medium.topology = slotledger_medium::Topology::Valley;
-    scenario.medium.loss_model = slotledger_medium::LossModel::Common;
-    scenario.workload = generate_workload(
-        &scenario,
-        &[LoadPhase { from_s: 20, until_s: 120, rate_per_s: 5.0 }],
-        Skew::Lognormal,
-        &mut ChaCha8Rng::seed_from_u64(1),
-    );
     check_liveness(&scenario, 0..4);
 }
 
-/// All nodes reboot between the two polls of a block, and the quorum then needs every honest node. The times of the crash
-/// span more than one block.
+/// After the outage, the leader has no estimate of the common loss, and all relays lack the same symbols of a full body.
+#[test]
+fn backlog_commits_after_an_outage_under_common_loss() {
+    let crash = create_fault(FaultKind::Crash, &Vec::from_iter(0..80), 30, 100);
+    check_liveness(&Scenario { faults: vec![crash], ..create_common_loss_scenario(80, 15.0) }, 3..6);
+}
+
+/// Node 6 reboots between the two polls of a block, and the quorum then needs it. `at_us` spans one block interval.
 #[test]
 fn notarization_signer_that_rebooted_receives_the_body_again() {
-    for at_ms in (40_000..42_000).step_by(100) {
-        let crash = Fault { at_us: at_ms * 1_000, ..create_fault(FaultKind::Crash, &[0, 1, 2, 3, 4, 5, 6], 0, 45) };
-        let silence = Fault { until_us: None, ..create_fault(FaultKind::Byzantine(Strategy::Silent), &[0, 1], 44, 0) };
-        check_liveness(&create_scenario(vec![crash, silence]), 0..3);
+    for at_us in (40 * SECOND_US..41_500_000).step_by(50_000) {
+        let crash = Fault { at_us, ..create_fault(FaultKind::Crash, &[6], 0, 60) };
+        let silence =
+            Fault { at_us, until_us: None, ..create_fault(FaultKind::Byzantine(Strategy::Silent), &[0, 1], 0, 0) };
+        check_liveness(&create_scenario(vec![crash, silence]), 0..2);
     }
 }
