@@ -70,6 +70,7 @@ pub struct GridClock {
     table: GridTable,
     own_grid: Option<OwnGrid>,
     generation: u64,
+    start_us: i64,
     /// When the node founds a grid, unless it is synchronized by then.
     listen_until_us: i64,
     /// The expected number of earlier deadlines, if all nodes started to listen together.
@@ -92,6 +93,7 @@ impl GridClock {
             table: GridTable::new(node_count),
             own_grid: None,
             generation: 0,
+            start_us: now_us,
             listen_until_us: now_us,
             listen_rank: 1.0,
             probe_timeout_us: INITIAL_PROBE_TIMEOUT_US,
@@ -271,6 +273,10 @@ impl GridClock {
             self.table.spend_supporters(now_us, own.id);
             self.probe_timeout_us = (2 * self.probe_timeout_us).min(MAX_PROBE_TIMEOUT_US);
         }
+        if let Some(own) = self.own_grid.filter(|own| reason == Reason::Merge && own.last_commit_us.is_none()) {
+            // No commit came, so these senders must not attract a probe back.
+            self.table.spend_established_supporters(now_us, own.id);
+        }
         self.table.spend_supporters(now_us, grid_id);
         if reason != Reason::Rank {
             // Other nodes time out too, so the claims are stale, and would outrank the new grid at once.
@@ -313,7 +319,10 @@ impl GridClock {
         let max_rank = self.table.node_count() as f64;
         self.listen_rank = self.rng.random_range(MIN_LISTEN_RANK..max_rank);
         let fraction = (self.listen_rank / MIN_LISTEN_RANK).ln() / (max_rank / MIN_LISTEN_RANK).ln();
-        let factor = if self.own_grid.is_some() { JOINED_LISTEN_FACTOR } else { 1 };
+        // Competing founders can yield to each other, and leave a grid on which nobody beacons.
+        let has_competing_founders = now_us - self.start_us < MIN_LISTEN_US + LISTEN_RANGE_US as i64
+            && self.table.list_claimed_grids(self.start_us).len() > 1;
+        let factor = if self.own_grid.is_some() && !has_competing_founders { JOINED_LISTEN_FACTOR } else { 1 };
         self.listen_until_us = now_us + factor * (MIN_LISTEN_US + (fraction * LISTEN_RANGE_US) as i64);
     }
 

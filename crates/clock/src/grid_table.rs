@@ -114,8 +114,17 @@ impl GridTable {
 
     /// Marks the grid's present supporters as spent.
     pub fn spend_supporters(&mut self, now_us: i64, grid_id: GridId) {
+        self.spend_peers(now_us, |claim| claim.grid_id == grid_id);
+    }
+
+    /// Marks the supporters that report the grid as established as spent.
+    pub fn spend_established_supporters(&mut self, now_us: i64, grid_id: GridId) {
+        self.spend_peers(now_us, |claim| claim.grid_id == grid_id && claim.is_established);
+    }
+
+    fn spend_peers(&mut self, now_us: i64, is_selected: impl Fn(Claim) -> bool) {
         let spent_until_us = now_us + SPENT_ROTATIONS * self.get_rotation_us();
-        for peer in self.peers.iter_mut().filter(|peer| peer.claim.is_some_and(|claim| claim.grid_id == grid_id)) {
+        for peer in self.peers.iter_mut().filter(|peer| peer.claim.is_some_and(&is_selected)) {
             peer.spent_until_us = spent_until_us;
         }
     }

@@ -82,7 +82,9 @@ pub fn select_grid(table: &GridTable, now_us: i64, membership: Option<Membership
         return Some(create_move(best, Reason::Rank));
     }
     let probe = find_probe_target(table, &candidates, own).map(|target| create_move(target, Reason::Probe));
-    if probe.is_some() || !own.is_merge_due {
+    // A grid that is reported as established needs no time for an election, so a commit on it is overdue sooner.
+    let is_commit_overdue = !own.has_committed && own.is_probe_due && is_reported_established(table, own.grid_id);
+    if probe.is_some() || !(own.is_merge_due || is_commit_overdue) {
         return probe;
     }
     // T9. Liars can support every side of a split, so the own grid's support must not be enough to hold the node.
@@ -98,15 +100,22 @@ pub fn select_grid(table: &GridTable, now_us: i64, membership: Option<Membership
     target.map(|target| create_move(target, Reason::Merge))
 }
 
+/// Returns whether at least half of the grid's supporters report it as established.
+fn is_reported_established(table: &GridTable, grid_id: GridId) -> bool {
+    2 * table.count_unestablished_supporters(grid_id) <= table.grids[&grid_id].support
+}
+
 /// Returns the grid that claims to be established, if the node should test that claim (T8).
 fn find_probe_target<'a>(table: &GridTable, candidates: &'a [Candidate], own: Membership) -> Option<&'a Candidate> {
     let support = table.grids[&own.grid_id].support;
     let unestablished_count = table.count_unestablished_supporters(own.grid_id);
     // A grid that does not claim to be established needs time to elect its first leader.
-    let is_due =
-        if 2 * unestablished_count > support { own.is_probe_due && own.is_merge_due } else { own.is_probe_due };
+    let is_due = own.is_probe_due && (own.is_merge_due || is_reported_established(table, own.grid_id));
     let target = candidates.iter().max_by_key(|candidate| candidate.attraction.established_count)?;
-    let tolerated_count = if own.has_committed && unestablished_count < get_confirmation_count(table.node_count()) {
+    let tolerated_count = if unestablished_count >= get_confirmation_count(table.node_count()) {
+        // Honest nodes are on this grid, and may be merging into it.
+        unestablished_count
+    } else if own.has_committed {
         // The node is on the small side of a partition.
         0
     } else if own.is_merge_due {

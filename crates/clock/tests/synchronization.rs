@@ -28,7 +28,7 @@ fn cold_start_converges_at_every_size() {
     for node_count in [4, 7, 16, 150, 300] {
         for seed in 1..=3 {
             let mut network = Network::new(node_count, ChannelConfig::default(), Attack::None, seed);
-            assert_at_most(network.measure_convergence_s(30), 12.0, (node_count, seed));
+            assert_at_most(network.measure_convergence_s(30), 10.0, (node_count, seed));
         }
     }
 }
@@ -49,7 +49,7 @@ fn honest_nodes_agree_under_every_attack() {
 #[test]
 fn cold_start_converges_although_liars_split_the_nodes() {
     let cases = [
-        (Attack::FalseGridPerGroup, 60.0),
+        (Attack::FalseGridPerGroup, 45.0),
         (Attack::Echo(2), 40.0),
         (Attack::Echo(5), 40.0),
         (Attack::Lure(50), 40.0),
