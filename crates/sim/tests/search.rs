@@ -6,9 +6,10 @@ fn check_seeds(size: Size, seeds: impl IntoIterator<Item = u64>) {
     let failures: Vec<_> = (seeds.into_iter())
         .filter_map(|seed| Some(format!("seed {seed}: {}", Case::draw(size, seed).play().1.first()?)))
         .collect();
+    let size_argument = format!("{size:?}").to_lowercase();
     assert!(
         failures.is_empty(),
-        "replay with `slotledger search --size {size:?} --seed N --output DIR`: {failures:#?}"
+        "replay with `slotledger search --size {size_argument} --seed N --output DIR`: {failures:#?}"
     );
 }
 
