@@ -129,7 +129,7 @@ impl Node {
         if !self.is_recovered() || self.is_lagging() || expected_count == 0 {
             return Some(false);
         }
-        let entries = &block.batches.iter().find(|batch| batch.depot == self.index)?.entries;
+        let entries = &block.find_batch(self.index)?.entries;
         Some(count_entry_bytes(entries) < get_due_bytes(block) && 3 * entries.len() + 2 < expected_count)
     }
 

@@ -228,7 +228,7 @@ impl Node {
     }
 
     fn apply_voting_rules(&mut self, Ballot { proposal, candidate, .. }: &Ballot) -> Result<(), Abstention> {
-        let own_batch = candidate.block.batches.iter().find(|batch| batch.depot == self.index);
+        let own_batch = candidate.block.find_batch(self.index);
         // A notarize vote vouches for the node's own unsigned batch (rule B2).
         let is_forged = !proposal.is_notarized()
             && candidate.get_required_voters().contains(self.index)
