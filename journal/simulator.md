@@ -47,6 +47,10 @@ No seed has broken safety. Each of these stalled the ledger or a node for ever.
 | 7 of 10,000 | Transfers were sized by the leader's loss and always came from a relay, so a node with worse links never decoded one | More redundancy after each failure, and service by the peer that the node hears best |
 | 2 of 1,500 | An idle depot's window had one byte, too few to report its height | The smallest window holds a height |
 | 22 of 4,000 | `garbage` nodes reported great heights under other nodes' indexes; every honest node believed that it lagged, and none stood for election | A beacon outside its window counts only with a valid signature |
+| 1 of 10,000 | False `StaleRound` reports made every leader skip to its round limit, and a rebooted node stayed below it | A leader leaves half of its term's step unused |
+| 1 of 100 large | High common loss turned forwarding off, so in a valley the 15 depots with dead links to the leader were never heard | Relays forward whenever a pass includes a depot that the leader has not heard for two rotations |
+| Large seed 117 | Under common loss all relays lacked the same symbols of a full body. Too few nodes voted for the leader to learn of that loss. | After a mass decoding failure the origin sends the repair |
+| Large seed 148 | Six nodes rebooted between their notarize and finalize votes and lost the body. Every later leader counted them as holders, and 49 hostile nodes withheld. | A leader without a quorum resends an inherited body when a voter reports `NotReady` |
 
 Wrong guesses and failures:
 
@@ -57,3 +61,14 @@ Wrong guesses and failures:
   its fix removed to see it fail.
 - Two attempts to reproduce the split grids as a scenario passed without the fix, so that test asserts the beacon rate.
   No small scenario reproduced the one-byte window, so it has no test of its own.
+- The round limit has a unit test in `rounds.rs` instead of a scenario. In 72 runs with f `garbage` nodes and a rebooted
+  voter, the longest stall was 706 s with the old limit and 380 s with the new one, but none was permanent: a false
+  `StaleRound` reaches the leader in only some terms.
+- Rebooting all nodes at 20 times across a block did not reproduce large seed 148. Rebooting one, while f others fall
+  silent at the same instant, does.
+
+## Measuring memory
+
+The simulator's resident memory says nothing about a node, since it holds 150 disks and the run record. `node_memory`
+counts the bytes that a node's crash frees. Its first version gave one figure, which rose by 30 KiB per 1,000 entries and
+could not be told from a leak. It now keeps a clone of the ledger across the crash, and so measures the core alone.
