@@ -11,7 +11,7 @@ from matplotlib.ticker import PercentFormatter
 from simulations import Case, Results
 
 PROMISED_LATENCY_S = 45
-MAX_PLOTTED_LATENCY_S = 60
+LATENCY_TICKS_S = (3, 5, 10, 20, 50, 100, 200, 400)
 
 
 def create_figure() -> tuple[Figure, Axes, Axes]:
@@ -50,7 +50,9 @@ def plot_latencies(axes: Axes, results: Results, sweep: Mapping[float, Case]) ->
     for statistic in ("p50", "p99", "max"):
         plot_series(axes, results, sweep, f"figures.latency_s.{statistic}", statistic)
     axes.axhline(PROMISED_LATENCY_S, color="gray", linestyle="--", label="450 slots")
-    axes.set(ylabel="Latency, s", ylim=(0, MAX_PLOTTED_LATENCY_S))
+    axes.set(ylabel="Latency, s", yscale="log", ylim=(LATENCY_TICKS_S[0], LATENCY_TICKS_S[-1]))
+    axes.set_yticks(LATENCY_TICKS_S, labels=map(str, LATENCY_TICKS_S))
+    axes.minorticks_off()
     axes.legend(loc="upper left")
 
 
