@@ -196,7 +196,7 @@ pub enum SubmitError {
     /// The node has not passed its recovery point (HTTP 503).
     #[error("the node has not caught up since it started")]
     NotRecovered,
-    /// The node is [`State::Synchronizing`] or [`State::CatchingUp`], so it cannot send entries (HTTP 503).
+    /// The node has no synchronized clock or seems to have missed blocks, so it cannot send entries (HTTP 503).
     #[error("the node is catching up or its clock is not synchronized")]
     OutOfSync,
     /// The queue holds all that the depot's share of airtime can commit in time (HTTP 429).

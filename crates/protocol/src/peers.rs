@@ -133,6 +133,10 @@ impl Peers {
         self.height_reports.values().filter(|report| report.is_above(own_height)).count()
     }
 
+    pub fn has_recent_report_above(&self, own_height: u64) -> bool {
+        self.recent_height_reports.iter().any(|report| report.is_above(own_height))
+    }
+
     pub fn record_invalid_frame(&mut self, now_us: i64) {
         push_bounded(&mut self.invalid_frame_times_us, now_us, JAMMING_FRAME_COUNT);
     }

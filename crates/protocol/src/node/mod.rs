@@ -35,7 +35,7 @@ use crate::queue::Queue;
 use crate::ring::{LEAD_US, Ring, SLOT_US, get_slot};
 use crate::tally::Verifier;
 use crate::wire::Proposal;
-use crate::{BlockStore, Counters, Event, Options, Output, Setup, State, SubmitError, Ticket, Write, WriteId};
+use crate::{BlockStore, Counters, Event, Options, Output, Setup, SubmitError, Ticket, Write, WriteId};
 use catch_up::{OverheardBlock, ServeTransfer};
 use collection::Collection;
 use commit::LastCommit;
@@ -218,7 +218,7 @@ impl Node {
         if !self.is_recovered() {
             return Err(SubmitError::NotRecovered);
         }
-        if matches!(self.get_state(self.now_us), State::Synchronizing | State::CatchingUp) {
+        if self.is_out_of_sync() {
             return Err(SubmitError::OutOfSync);
         }
         self.queue.check_room(&entry)?;

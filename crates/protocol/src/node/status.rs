@@ -53,7 +53,15 @@ impl Node {
         (self.was_catching_up || self.is_stalled(now_us) || !self.is_recovered()) && self.is_lagging()
     }
 
-    pub(super) fn get_state(&self, now_us: i64) -> State {
+    /// Returns whether a new entry would have to wait for the clock or for missed blocks. Confirming a lag takes up to
+    /// 15 s, so in a stall one peer's report suffices: a liar then causes only refusals while nothing commits.
+    pub(super) fn is_out_of_sync(&self) -> bool {
+        !self.clock.is_synchronized()
+            || self.is_catching_up(self.now_us)
+            || self.is_stalled(self.now_us) && self.peers.has_recent_report_above(self.ledger.height())
+    }
+
+    fn get_state(&self, now_us: i64) -> State {
         let is_stalled = self.is_stalled(now_us);
         if !self.clock.is_synchronized() {
             State::Synchronizing

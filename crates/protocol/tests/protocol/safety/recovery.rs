@@ -1,5 +1,6 @@
 //! A node that cannot know its earlier votes does not vote (rules R1 to R3).
 
+use slotledger_protocol::ring::SLOT_US;
 use slotledger_protocol::wire::{Served, ServedBlock, Step};
 use slotledger_protocol::{State, SubmitError};
 
@@ -131,4 +132,16 @@ fn a_node_refuses_entries_while_it_catches_up_but_not_during_a_brief_lag() {
         assert_eq!(script.host.node.ledger().height(), height);
     }
     assert_eq!(script.host.node.submit(2, create_entry(2)), Ok(()));
+}
+
+#[test]
+fn a_stalled_node_refuses_entries_from_the_first_report_of_a_later_height() {
+    let mut script = boot_recovered_node();
+    script.stall_ledger();
+    assert_eq!(script.host.node.submit(1, create_entry(1)), Ok(()));
+
+    script.ledger.apply(script.execute_body(&script.create_signed_body(1)));
+    // The node never owns more than two consecutive slots, so a peer sends a beacon in these three.
+    script.advance_to(script.now_us + 3 * SLOT_US);
+    assert_eq!(script.host.node.submit(2, create_entry(2)), Err(SubmitError::OutOfSync));
 }
