@@ -37,7 +37,7 @@ preceded the last changes to the clock, the leader's deadline, elections and ser
 
 | Runs | Failure | Cause | Outcome |
 |---|---|---|---|
-| 1, 3, 4 | Late entries, and in runs 1 and 3 refusals, nearly all at depots that had just been cut off | They accepted entries while they lagged, behind a backlog. In run 4 two depots waited 41 s for their blocks, and the busiest needed three blocks for its 353 pending entries. | A node now refuses new entries while it is `catching_up` or `synchronizing`. |
+| 1, 3, 4 | Late entries, and in runs 1 and 3 refusals, nearly all at depots that had just been cut off | They accepted entries while they lagged, behind a backlog. In run 4 two depots waited 41 s for their blocks, and the busiest needed three blocks for its 353 pending entries. | Such a node now [refuses new entries](#when-to-refuse-an-entry). |
 | 4 | Nodes reported `ready` while several blocks behind | A served block counted as a recent commit. | `catching_up` now lasts until the lag ends. |
 | 1, 2, 4 | 15 wiped or rolled-back nodes needed 309, 140 and 312 s | Serving sends one segment between two blocks. Even without load that was about 1 kB/s in run 4. | Open |
 | 2 | A stall of 49 s after a 10 s outage of the medium | Not isolated | Elections and deadlines have changed since. |
@@ -45,8 +45,17 @@ preceded the last changes to the clock, the leader's deadline, elections and ser
 
 ## When to refuse an entry
 
-| Option | Result |
-|---|---|
-| Whenever the node lags | Not measured. A node lags briefly each time that it misses a certificate, so healthy depots would get 503. |
-| In `catching_up` and `synchronizing` (chosen) | The latency figures of `sudden_crash`, `pause`, `garbage` and `partition` at seeds 1 to 3 did not change. |
-| In every state but `ready` | Not measured. Clerks could no longer queue entries on the node during a stall. |
+The simulator cut off 45 nodes from 150 to 180 s, at 40 entries/s with `zipf` skew. The counts are the entries that were
+accepted after 180 s and took over 45 s, summed over seeds 1 to 10. The leader's code changed between the rows too.
+
+| Option | Late | Remarks |
+|---|---|---|
+| Only with a full queue | 72 | |
+| Also in `catching_up` and `synchronizing` | 172 | No use by itself: all were accepted within 15 s of the return, before the node had confirmed its lag. |
+| Also after 20 s without a commit, once one peer reports a later height (chosen) | 6 | All six were accepted within 0.5 s of the return. A liar can cause such refusals, but only in a stall. |
+| Whenever the node lags | Not measured | A node lags briefly each time that it misses a certificate, so healthy depots would get 503. |
+| In every state but `ready` | Not measured | Clerks could no longer queue entries on the node during a stall. |
+
+A refusal does not make an entry commit sooner after its first try. The chosen rule left p50, p99 and the maximum of
+`sudden_crash`, `pause`, `garbage` and `partition` unchanged at seeds 1 to 3. In ten seeds of `mixed` it moved the maximum by
+at most 1.1 s in either direction, and the same three seeds exceeded 45 s with and without it.
