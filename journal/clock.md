@@ -116,7 +116,10 @@ These were tried with the fourth row above, where no change gives 0 and 10:
   Spending at every departure instead gives 1 and 12.
 - Ignoring established senders in T6 gives 4 and 15.
 
-`time_lie` passes on seeds 1 to 6 afterwards.
+`time_lie` passes on seeds 1 to 6 afterwards. Cold starts under `Shift(400)` became slower in four rows of the table in
+`docs/clock.md` (8 seeds): the maximum from 14 to 24 s in `valley`, from 14 to 22 s with burst loss and from 15 to 29 s at 60% loss, and the
+median from 139 to 207 s at 90% loss. Without liars, the maximum at 60% loss rose from 18 to 22 s. More seeds were run only for `valley`,
+where the median and maximum of 24 stayed at 6 and 33 s.
 
 ## Open
 
