@@ -87,11 +87,11 @@ adopts the leader's ring only once more than `f` nodes report a greater height.
 |---|---|---|
 | Aimed babbler | It predicted the next directive from the last gap between plans, which early decisions make differ by step. | One gap per kind of step |
 | All | An appeal, complaint or term that displaced a plan's owner window was held to that window's size and dropped. | It gets the owner's whole window. |
-| Stalling leader | Large proposals and serving no longer extend the deadline, and a proposal in round 0 condemns its leader. | On trial, see below |
+| Stalling leader | Large proposals and serving no longer extend the deadline, and a proposal in round 0 condemns its leader. | See below |
 
 ### Attacks that exceed three rotations
 
-These are not part of the strategies yet. The limit is 45 s.
+The limit is 45 s.
 
 | Attack | Scenario | Slowest entry with it | Without it |
 |---|---|---|---|

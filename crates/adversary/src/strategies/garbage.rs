@@ -26,6 +26,8 @@ use leader::GarbageLeader;
 const ROLE_BLOCKS: u64 = 24;
 /// The number of blocks by which the nodes overstate their height.
 const FALSE_LEAD_BLOCKS: u64 = 1 << 20;
+/// The most blocks that a leader serves to a recent voter without credit.
+const FREE_SERVICE_BLOCKS: u64 = 4;
 /// The number of open windows that an honest node may use in one plan.
 const OPEN_WINDOW_PICKS: usize = 2;
 
@@ -122,6 +124,22 @@ fn get_false_position(context: &Context) -> u64 {
         (true, 1) => Position::Offer(height % ROLE_BLOCKS).to_integer(),
         _ => get_understated_height(context),
     }
+}
+
+/// Reports `position` with a colluding node as the best peer, if that fits in `turn`. The leader may make it a helper or
+/// an origin.
+fn build_false_request(context: &mut Context, turn: &Turn, position: u64) -> Chunk {
+    let chunk = context.get_coalition().iter().choose(context.rng()).map(|peer| Chunk::HeightAndPeer(position, peer));
+    let fits = |chunk: &Chunk| {
+        context.seal_frame(turn, context.index, &Frame::Chunk(chunk.clone())).len() <= turn.payload_bytes
+    };
+    chunk.filter(fits).unwrap_or(Chunk::Height(position))
+}
+
+/// The polluters take turns to ask for blocks, since a recent voter that rarely asks is served without credit.
+fn is_free_service_due(context: &Context) -> bool {
+    let polluter_count = context.get_coalition().len().div_ceil(ROLES.len()).max(2) as u64;
+    (context.get_next_height() + context.get_rank() / ROLES.len() as u64).is_multiple_of(polluter_count)
 }
 
 fn send_overstated_beacon(context: &mut Context, turn: &Turn) {
@@ -230,6 +248,10 @@ impl Strategy for Garbage {
             *height = get_overstated_height(context);
         }
         let frame = match (get_role(context), turn.purpose()) {
+            (Role::Polluter, Some(Purpose::Chunk { .. })) if is_free_service_due(context) => {
+                let height = context.node.ledger().height().saturating_sub(FREE_SERVICE_BLOCKS);
+                Frame::Chunk(build_false_request(context, turn, height))
+            }
             (Role::Polluter, Some(Purpose::Chunk { .. }))
                 if context.node.is_recovered() && matches!(frame, Frame::Chunk(Chunk::Entries(_))) =>
             {
@@ -250,7 +272,7 @@ impl Strategy for Garbage {
                 Frame::Chunk(Chunk::Entries(EntryChunk { backlog: SizeClass::covering(usize::MAX), ..chunk }))
             }
             (Role::FalseLaggard, Some(Purpose::Chunk { .. })) => {
-                Frame::Chunk(Chunk::Height(get_false_position(context)))
+                Frame::Chunk(build_false_request(context, turn, get_false_position(context)))
             }
             (Role::FalseLaggard | Role::FalseAppellant, Some(Purpose::Vote)) => build_false_abstention(context),
             _ => forge_frame(context, frame),
