@@ -13,6 +13,7 @@ cannot be checked, and ten liars ask in every collection. Serving a block takes 
 | Only the time by which blocks fall short of 9 s, and at least 1.4 s | Liars took all of it, in every block. |
 | At least 0.7 s | Blocks 0.6 s shorter under attack, but an honest laggard waited two blocks for its turn: 47 s. |
 | Nodes that have voted until now need no credit | Kept. They must vote again to earn it, and share a credit of their own, because 49 liars that took turns raised the maximum from 25 s to 81 s. |
+| The same, whatever height they report | Liars claimed four blocks and used up that credit: 3 of 8 `garbage` runs were late. A report below what the node had at its last answer now earns nothing: 0 of 8. |
 | Among those, the highest height first | Wrong: a liar one block behind always won, and an honest depot waited 268 s. The lowest goes first, and its segment covers the others. |
 | Serve an excluded depot at once, without its report | Saves its entries a block. Under attack every excluded depot lies, so only after a first offence. |
 | Serve before the proposal | Saves a block too, but delays that proposal. Only when entries are already late. |

@@ -42,4 +42,4 @@ A node at an end of the valley may hear none of the eight relays.
 | A helper for every node that needs a retry | Worse: four helpers were always active, and they evicted the one that was needed. |
 | More symbols from the helper when the node is served | Failed repeatedly. The helper is far from the leader too, and had not decoded. |
 | The node's best peer is the origin when it is served, and relays in its retries | Kept. |
-| A leader at an end resigns | Kept. Such leaders miss 32 to 39% of the frames and central ones 17 to 24%, and every failing run of 14 had one. Late runs went from 2 to 5 of 14 to 1 of 14, in which three leaders resigned in a row. |
+| A leader at an end resigns | Kept. Such leaders miss 32 to 39% of the frames and central ones 17 to 24%, and every failing run of 14 had one. Late runs went from between 2 and 5 of 14 to 1 of 14. They remain when the successor is at an end too. |

@@ -13,7 +13,7 @@ second failure: an honest leader was slow, its successor knew nothing and was sl
 | 8.9 s per block and 12.9 s saved, with extensions for a large proposal, serving and a repeated round | A hostile leader claimed every extension. Nodes that had not decoded the proposal did not credit it, and left an honest leader in mid-block. `babble`, `burst_loss` and `common_loss` had a p99 of 53, 72 and 249 s on one seed. |
 | The same budget, enforced only at a commit, with a hard limit 6.5 s later | Worse: `withhold` p99 60 s on two of three seeds. Nodes learn of a commit at different times, so a minority stopped obeying, which is fatal when all 101 honest votes are needed. |
 | 11.3 s per block and 19 s saved, no extensions | No honest leader was deposed, but a stalling one made entries 54 to 70 s late. |
-| 10.5 s per block, 16 s saved, 19 s for a new leader, and 4 s more once a block is notarized | Chosen. The last extension is free: a successor commits that block at once. |
+| 10.5 s per block, 16 s saved, 19 s for a new leader, and 4 s more once a block is notarized | Chosen. A successor commits a notarized block at once, so that extension costs little. It must be repaid, or a slow leader takes it in every block. |
 
 ## Elections
 
@@ -29,6 +29,9 @@ second failure: an honest leader was slow, its successor knew nothing and was sl
 The first block after a stall takes only the older half of each queue. With the restarted turns, that took the maximum of one
 `hostile_proposer` seed from 52 s to 38 s; over 14 seeds the maxima barely moved.
 
+A stalling leader's false hint made three honest successors resign in turn (maximum 67 s). A deposed leader's hint is now
+dropped, and a leader resigns only on what it has measured itself.
+
 ## Complaints of throttling
 
 An appeal proves that a few entries were omitted, so a censor admits one entry per block instead. Only the entries
@@ -41,6 +44,7 @@ themselves would prove more, so a complaint is believed on overheard evidence, w
 | Also believe any depot if two others were shortchanged | All seven `garbage` runs failed. |
 | The same with four others whose missing entries were overheard | Kept. A few nodes still believed an equivocator, stopped obeying and fell behind: 5 of 14 `hostile_proposer` runs were late. |
 | A complaint needs five owners to pass it on | Kept: 1 of 14. |
+| Hostile owners pass on each other's complaints | Late runs came back, in 5 of 10 `garbage` seeds. The root cause was elsewhere: a node that committed late compared the next height's chunks with that block, and saw up to 29 depots shortchanged. |
 | Condemnation lapses after 6 s, or after 3 s | A censor jammed the elections for that long and stayed. It now lapses only when a third of the nodes are heard to obey. |
 
 ## What cannot be met

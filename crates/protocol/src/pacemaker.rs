@@ -122,7 +122,11 @@ impl Pacemaker {
 
     /// Lets the leader finish a notarized block, which takes less time than electing another.
     pub fn record_notarization(&mut self, now_us: i64) {
-        self.grace_end_us.get_or_insert(now_us + self.get_base_allowance_us() * 2 / 3);
+        self.grace_end_us.get_or_insert(now_us + self.get_grace_us());
+    }
+
+    fn get_grace_us(&self) -> i64 {
+        self.get_base_allowance_us() * 2 / 3
     }
 
     /// Records that `sender` has transmitted in a plan that this node does not follow.
@@ -162,11 +166,13 @@ impl Pacemaker {
     }
 
     /// Moves the deadline by what a block of `entry_bytes` may take, so a leader that is steadily slow runs out of time.
-    /// A node that learns of the commit late, or has missed others, still grants the whole of the next block.
+    /// The leader repays what it took of the time to finalize. A node that has missed commits grants a whole block.
     pub fn record_commit(&mut self, now_us: i64, entry_bytes: usize) {
         let body_us = ALLOWANCE_PER_BYTE_US * entry_bytes.min(BLOCK_BUDGET_BYTES) as i64;
         let earned_us = (self.get_base_allowance_us() * 13 / 8 + body_us) * (8 + self.stress) / 8;
-        self.deadline_us = (self.deadline_us.max(now_us) + earned_us).min(now_us + self.get_max_allowance_us());
+        let max_debt_us = self.grace_end_us.map_or(0, |_| self.get_grace_us());
+        self.deadline_us =
+            (self.deadline_us.max(now_us - max_debt_us) + earned_us).min(now_us + self.get_max_allowance_us());
         self.tried_candidates.clear();
         self.record_activity(now_us);
         (self.grace_end_us, self.passed_turn_count) = (None, 0);

@@ -35,6 +35,7 @@ const MASS_FAILURE_COLLECTIONS: u64 = 12;
 const REPORT_INTERVAL_BLOCKS: u64 = 10;
 /// The most by which observed decoding failures multiply the coded symbols.
 const MAX_SYMBOL_FACTOR: f64 = 3.0;
+const MAX_INHERITED_SYMBOL_FACTOR: f64 = 1.6;
 const MAX_EVEN_SYMBOL_FACTOR: f64 = 1.1;
 /// The fewest sources of which chance rarely brings nearly all, and the weight of one relay's share of them.
 const MIN_CLEAN_SAMPLE: usize = 6;
@@ -44,7 +45,8 @@ const MIN_UNEVEN_CLEAN_FRACTION: f64 = 0.33;
 /// In a valley with the design loss, a leader in the middle misses about 19% of the frames and one at an end 35%.
 const REMOTE_LOSS: f64 = 0.27;
 /// The collections and links that it takes to tell them apart.
-const POSITION_COLLECTIONS: u64 = 3;
+const MIN_POSITION_COLLECTIONS: u64 = 3;
+const MAX_POSITION_COLLECTIONS: u64 = 30;
 const MIN_POSITION_LINKS: usize = 30;
 /// After so many resignations in a row, the whole channel is bad.
 const MAX_RESIGNATIONS: u8 = 3;
@@ -122,7 +124,7 @@ impl Channel {
             mass_failure_until_count: 0,
             resignation_count: hint.resignation_count,
             is_resigning: false,
-            symbol_factor: (1.0 + f64::from(hint.extra_symbol_percent) / 100.0).min(MAX_SYMBOL_FACTOR),
+            symbol_factor: (1.0 + f64::from(hint.extra_symbol_percent) / 100.0).min(MAX_INHERITED_SYMBOL_FACTOR),
             next_report_heights: BTreeMap::new(),
         }
     }
@@ -195,28 +197,37 @@ impl Channel {
         let is_inherited = self.has_poor_links && self.collection_count < LINK_LEARNING_COLLECTIONS;
         // Hostile depots can fake poor links, but not the nearly perfect ones that terrain also has.
         let good_link_count = self.link_losses.values().filter(|&&link_loss| link_loss < self.mean_loss / 4.0).count();
-        let is_plausible = !self.is_loss_independent() || 5 * good_link_count > self.link_losses.len();
-        self.has_poor_links = is_plausible && (is_inherited || 20 * poor_link_count > self.link_losses.len() + 20);
+        let has_good_links = 5 * good_link_count > self.link_losses.len();
+        let sees_poor_links = 20 * poor_link_count > self.link_losses.len() + 20;
+        self.has_poor_links = (has_good_links || !self.is_loss_independent()) && (is_inherited || sees_poor_links);
         // A leader in the middle of a valley hears better than the nodes at its ends do.
         self.loss = if self.has_poor_links { MAX_LOSS } else { self.mean_loss.clamp(0.05, MAX_LOSS) };
 
-        self.review_position();
+        // A hint may be a lie, so it alone must not make a leader resign.
+        let expects_terrain = !self.has_hint || self.resignation_count > 0;
+        self.review_position(sees_poor_links && (has_good_links || self.has_poor_links && expects_terrain));
         self.sample_count = (self.sample_count + window_count).min(MEMORY_WINDOWS);
     }
 
     /// A leader at the end of a valley reaches the other end badly, and most nodes would do better (rule L5).
-    fn review_position(&mut self) {
-        if self.collection_count < POSITION_COLLECTIONS || self.is_resigning {
+    fn review_position(&mut self, sees_terrain: bool) {
+        if self.is_resigning || self.collection_count < MIN_POSITION_COLLECTIONS {
             return;
         }
-        if !self.has_poor_links || self.mean_loss <= REMOTE_LOSS {
+        if self.mean_loss <= REMOTE_LOSS {
             self.resignation_count = 0;
-        } else if self.resignation_count < MAX_RESIGNATIONS
-            && self.link_losses.len() >= MIN_POSITION_LINKS
-            && self.collection_count < 4 * POSITION_COLLECTIONS
+        } else if sees_terrain
+            && self.has_many_links()
+            && self.resignation_count < MAX_RESIGNATIONS
+            && self.collection_count <= MAX_POSITION_COLLECTIONS
         {
             (self.resignation_count, self.is_resigning) = (self.resignation_count + 1, true);
         }
+    }
+
+    /// Returns whether there are enough links to tell terrain from chance.
+    pub fn has_many_links(&self) -> bool {
+        self.link_losses.len() >= MIN_POSITION_LINKS
     }
 
     pub fn is_resigning(&self) -> bool {

@@ -32,6 +32,8 @@ const SHORT_PASS_BYTES: usize = 500;
 /// The bytes of a directive that are not its step.
 const DIRECTIVE_HEADER_BYTES: usize = 42;
 const OPEN_WINDOW_COUNT: u8 = 6;
+/// A depot with more to send may not fit its entries in a signed chunk.
+const BUSY_BYTES: usize = MAX_CHUNK_BYTES / 2;
 /// The most slots whose owners send chunks instead of beacons.
 const MAX_OWNER_SLOTS: i64 = 20;
 
@@ -70,6 +72,8 @@ impl Collection {
         let depots =
             if is_roll_call(number) { committee.members() } else { known_nodes.intersection(&committee.members()) };
         let mut forecasts = demand.forecast_depots(committee.node_count(), context.now_us);
+        let busy_depots: NodeSet =
+            depots.iter().filter(|&depot| forecasts[usize::from(depot)].high_bytes > BUSY_BYTES).collect();
         // A laggard sends only its height and a peer, which the second smallest window holds.
         for laggard in roster.responsive_nodes().difference(&roster.current_nodes()).intersection(&depots).iter() {
             forecasts[usize::from(laggard)] = Forecast { mean_bytes: 0.0, high_bytes: 9 };
@@ -77,8 +81,7 @@ impl Collection {
         let demands: Vec<_> =
             depots.iter().map(|depot| (depot, forecasts[usize::from(depot)].mean_bytes as usize)).collect();
         let share_bytes = compute_fair_share(committee, &demands, BLOCK_BUDGET_BYTES);
-        let is_busy =
-            |depot: NodeIndex| forecasts[usize::from(depot)].high_bytes.min(share_bytes) > MAX_CHUNK_BYTES / 2;
+        let is_busy = |depot: NodeIndex| busy_depots.contains(depot) && share_bytes > BUSY_BYTES;
         let signing_depots: NodeSet =
             depots.iter().filter(|&depot| roster.must_sign(depot, is_busy(depot), context.get_height())).collect();
         let compute_grant = |depot: NodeIndex| {
@@ -256,6 +259,7 @@ impl Collection {
         channel.record_decoding(&new_laggards.intersection(&roster.current_nodes()), context.get_height());
         channel.log_estimates();
         roster.set_responsive_nodes(heard_depots, heard_depots.difference(&laggards));
+        roster.record_current_nodes(&heard_depots.difference(&laggards), context.get_height());
         serving.set_requests(heights);
 
         let share_bytes =

@@ -53,6 +53,8 @@ impl Leader {
         match (step, self.channel.has_poor_links()) {
             // The laggard's best peer is the origin then.
             (Step::Serve { .. }, true) => NodeSet::new(),
+            // In a large ring poor links would show, so a node that asks for a helper lies or has only been away.
+            (_, false) if self.channel.has_many_links() => NodeSet::new(),
             (_, false) if self.is_short_of_time => self.helpers.get_helpers(eligible_nodes, 1),
             _ => self.helpers.get_helpers(eligible_nodes, usize::MAX),
         }

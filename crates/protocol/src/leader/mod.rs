@@ -22,7 +22,7 @@ use crate::plan::{Plan, Purpose, Window};
 use crate::proposal::Candidate;
 use crate::ring::SLOT_US;
 use crate::rounds::Rounds;
-use crate::wire::{Body, ChannelHint, Claim, Directive, Frame, NotarizedBody, Poll, Step};
+use crate::wire::{Body, ChannelHint, Claim, Collect, Directive, Frame, NotarizedBody, Poll, SizeClass, Step};
 use channel::Channel;
 use collecting::Collection;
 pub use demand::BLOCK_BUDGET_BYTES;
@@ -131,8 +131,6 @@ pub struct Leader {
     helpers: Helpers,
     /// Whether the last block took so long that help for single nodes must be cut.
     is_short_of_time: bool,
-    /// Whether a collection's hint has counted this leader's resignation.
-    has_announced_resignation: bool,
 }
 
 impl Leader {
@@ -156,7 +154,6 @@ impl Leader {
             serving: Serving::default(),
             helpers: Helpers::default(),
             is_short_of_time: false,
-            has_announced_resignation: false,
         }
     }
 
@@ -260,6 +257,8 @@ impl Leader {
                 && !self.channel.has_high_common_loss()
             {
                 self.roster.score_endorsers(&members, &endorsers);
+            } else {
+                self.roster.distrust_records();
             }
             self.demand.assume_rates(context.load);
             (self.stage, self.has_news) = (Stage::Starting, true);
@@ -326,10 +325,12 @@ impl Leader {
             )));
             return None;
         }
-        if self.has_news && self.has_announced_resignation {
+        if self.has_news && self.channel.is_resigning() {
             tracing::debug!("resigning");
             self.stage = Stage::Resigned;
-            return Some(Step::Idle { slot_count: IDLE_SLOTS });
+            // A collection without windows announces the last commit, and hands on the hint.
+            let share = SizeClass::nearest(self.demand.announced_share_bytes()).to_nibble();
+            return Some(Step::Collect(Collect { share, hint: self.channel.get_hint(), ..Collect::default() }));
         }
         if self.has_news {
             let wait_slots = (self.height_started_us + MIN_BLOCK_INTERVAL_US - context.now_us) / SLOT_US;
@@ -339,7 +340,7 @@ impl Leader {
             }
         }
         self.collection_number = self.collection_number.wrapping_add(1);
-        (self.collection_started_us, self.has_announced_resignation) = (context.now_us, self.channel.is_resigning());
+        self.collection_started_us = context.now_us;
 
         self.stage =
             Stage::Collecting(Box::new(Collection::new(self.collection_number, context, &self.roster, &self.demand)));

@@ -19,6 +19,8 @@ use crate::wire::{Abstention, Body, Justification, Notarization, Proposal, Step,
 const MAX_OWNER_PASSES: usize = 5;
 /// Sending a larger body again takes longer than a round without the depots that lack it.
 const MAX_RESENT_BODY_BYTES: usize = 1_600;
+/// The time before the deadline that it takes to do both.
+const RESEND_RESERVE_US: i64 = 6_000_000;
 /// So many missing depots have crashed or collude, and another pass would not bring them.
 const MANY_MISSING_OWNERS: usize = 15;
 /// A proposal after a change of leader skips the rounds that the leader may have missed.
@@ -122,7 +124,11 @@ impl Polling {
 
     /// Scores the voters of the pass that committed the block. Those whose votes came after the quorum lose nothing.
     pub fn record_commit(&self, context: &Context, roster: &mut Roster) {
-        roster.record_votes(&self.invited.intersection(&context.get_signers()), &context.get_signers());
+        roster.record_votes(
+            &self.invited.intersection(&context.get_signers()),
+            &context.get_signers(),
+            context.ledger.height(),
+        );
     }
 
     pub fn plan_step(&mut self, context: &mut Context, roster: &mut Roster, channel: &mut Channel) -> PollOutcome {
@@ -191,7 +197,11 @@ impl Polling {
                 channel.get_common_loss(),
             );
         }
-        roster.record_votes(&if is_informative { invited } else { invited.intersection(&counted) }, &counted);
+        roster.record_votes(
+            &if is_informative { invited } else { invited.intersection(&counted) },
+            &counted,
+            context.get_height(),
+        );
         channel.record_relayed_sources(&std::mem::take(&mut self.relayed_sources), self.shape.symbol_count.into());
         if self.pass_count == 1 && self.holders.is_empty() {
             let not_ready = self.abstentions.iter().filter(|(_, abstention)| **abstention == Abstention::NotReady);
@@ -279,7 +289,11 @@ impl Polling {
         let is_hopeless = match self.pass_count {
             1 => false,
             2 => {
-                let is_resending_slow = self.shape.get_capacity_bytes() > MAX_RESENT_BODY_BYTES
+                // A depot that has missed the directive is silent in the first pass, and needs the whole body.
+                let has_missed_directive = missing_count == 1 && !missing_owners.is_subset(&self.undecoded_voters);
+                let can_wait = !self.may_be_behind && context.time_left_us > RESEND_RESERVE_US;
+                let is_resending_slow = !(has_missed_directive && can_wait)
+                    && self.shape.get_capacity_bytes() > MAX_RESENT_BODY_BYTES
                     && !channel.is_uneven()
                     && context.get_signers().len() >= context.ledger.committee().quorum();
                 has_declined

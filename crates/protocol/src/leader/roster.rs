@@ -71,7 +71,9 @@ pub struct Roster {
     earlier_responsive_nodes: [NodeSet; LOST_NODE_COLLECTIONS],
     /// The running fraction of each node's invitations that ended with its vote in the tally.
     voter_scores: Vec<f64>,
-    vote_counts: Vec<u64>,
+    /// The last height at which each node has voted, and has answered a collection without lagging.
+    vote_heights: Vec<u64>,
+    current_heights: Vec<u64>,
     relays: Vec<Relay>,
     dismissed_relays: NodeSet,
     next_rotation_height: u64,
@@ -98,7 +100,8 @@ impl Roster {
             current_nodes: NodeSet::new(),
             earlier_responsive_nodes: Default::default(),
             voter_scores: vec![UNKNOWN_VOTER_SCORE; MAX_NODE_COUNT],
-            vote_counts: vec![0; MAX_NODE_COUNT],
+            vote_heights: vec![0; MAX_NODE_COUNT],
+            current_heights: vec![0; MAX_NODE_COUNT],
             relays: Vec::new(),
             dismissed_relays: NodeSet::new(),
             next_rotation_height: 0,
@@ -125,6 +128,11 @@ impl Roster {
     pub fn score_endorsers(&mut self, members: &NodeSet, endorsers: &NodeSet) {
         self.untested_nodes = members.difference(endorsers);
         self.untested_nodes.iter().for_each(|node| self.voter_scores[usize::from(node)] = NON_ENDORSER_SCORE);
+    }
+
+    /// Makes the next first pass invite all nodes, since too few have endorsed the leader to tell who votes.
+    pub fn distrust_records(&mut self) {
+        self.has_many_surprises = true;
     }
 
     /// Returns a few nodes that are not proven voters, so that their scores follow their conduct.
@@ -156,6 +164,16 @@ impl Roster {
             .iter()
             .fold(NodeSet::new(), |nodes, earlier| nodes.union(earlier))
             .difference(&self.responsive_nodes)
+    }
+
+    /// Records that `nodes` have answered a collection at `height` as nodes that are at that height.
+    pub fn record_current_nodes(&mut self, nodes: &NodeSet, height: u64) {
+        nodes.iter().for_each(|node| self.current_heights[usize::from(node)] = height);
+    }
+
+    /// Returns the height that `node` must have committed, judging by its votes and chunks.
+    pub fn get_known_height(&self, node: NodeIndex) -> u64 {
+        self.get_vote_height(node).max(self.current_heights[usize::from(node)]).saturating_sub(1)
     }
 
     pub fn responsive_nodes(&self) -> NodeSet {
@@ -210,9 +228,9 @@ impl Roster {
         self.voter_scores[usize::from(node)] >= MIN_VOTER_SCORE
     }
 
-    /// Returns the number of polls of this term that have counted the vote of `node`.
-    pub fn get_vote_count(&self, node: NodeIndex) -> u64 {
-        self.vote_counts[usize::from(node)]
+    /// Returns the last height at which this leader counted a vote of `node`, or 0.
+    pub fn get_vote_height(&self, node: NodeIndex) -> u64 {
+        self.vote_heights[usize::from(node)]
     }
 
     /// Returns whether `node` has missed at most one of its last few votes.
@@ -226,12 +244,12 @@ impl Roster {
         self.has_many_surprises = surprise_count as f64 > (SURPRISE_FRACTION + common_loss) * invited_count as f64;
     }
 
-    pub fn record_votes(&mut self, invited: &NodeSet, counted: &NodeSet) {
+    pub fn record_votes(&mut self, invited: &NodeSet, counted: &NodeSet, height: u64) {
         for node in invited.iter() {
             let score = &mut self.voter_scores[usize::from(node)];
             *score += 0.3 * (f64::from(counted.contains(node)) - *score);
         }
-        counted.iter().for_each(|node| self.vote_counts[usize::from(node)] += 1);
+        counted.iter().for_each(|node| self.vote_heights[usize::from(node)] = height);
         self.untested_nodes = self.untested_nodes.difference(invited);
         self.responsive_nodes = self.responsive_nodes.union(counted);
         self.current_nodes = self.current_nodes.union(counted);

@@ -36,8 +36,10 @@ const MAX_VOTERS_DEBT_US: i64 = 4_000_000;
 const MAX_TOP_UPS: usize = 2;
 const MAX_FAILURE_SCORE: usize = 4;
 
-/// The most segments between two blocks, if they are short.
+/// The most segments between two blocks, if they are short or no entry waits.
 const MAX_SEGMENTS: usize = 2;
+/// The time before the deadline that two full segments and a block need.
+const TWO_SEGMENTS_US: i64 = 12_500_000;
 
 /// How much airtime serving may take at this point of the cycle.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -57,7 +59,7 @@ struct Requester {
     /// Rises when the node fails to decode a segment and falls when it succeeds. Its links may be far worse than the
     /// leader's, by which transfers are sized.
     failure_score: usize,
-    /// The node's height and its number of votes when it was last served.
+    /// The node's height, and that of its last vote, when it was last served.
     last_service: Option<(u64, u64)>,
 }
 
@@ -212,7 +214,7 @@ impl Serving {
         self.allowance = (segment_count > 1
             && reach != Reach::Minimal
             && requester.failure_score == 0
-            && 2 * object_bytes < max_bytes)
+            && (2 * object_bytes < max_bytes || reach == Reach::Urgent && context.time_left_us > TWO_SEGMENTS_US))
             .then_some((reach, segment_count - 1));
         if is_recent_voter {
             self.voters_debt_us += estimate_duration_us(&transfer);
@@ -259,8 +261,11 @@ impl Serving {
         Some(step)
     }
 
-    fn is_privileged(&self, (node, height): (NodeIndex, u64), committed_height: u64) -> bool {
-        committed_height.abs_diff(height) <= NEAR_BLOCKS && self.get_requester(node).service_count <= FREE_SERVICE_COUNT
+    /// A node that reports less than it had before has lost its disk, or lies.
+    fn is_privileged(&self, (node, height): (NodeIndex, u64), committed_height: u64, roster: &Roster) -> bool {
+        height >= roster.get_known_height(node)
+            && committed_height.abs_diff(height) <= NEAR_BLOCKS
+            && self.get_requester(node).service_count <= FREE_SERVICE_COUNT
     }
 
     /// A node that has voted until now has more probably lost a block than begun to lie, so it has credit of its own. To use
@@ -268,8 +273,8 @@ impl Serving {
     fn is_recent_voter(&self, request: (NodeIndex, u64), committed_height: u64, roster: &Roster) -> bool {
         let (node, height) = request;
         let has_earned_it =
-            |(served_height, vote_count)| height == served_height || roster.get_vote_count(node) > vote_count;
-        self.is_privileged(request, committed_height)
+            |(served_height, vote_height)| height == served_height || roster.get_vote_height(node) > vote_height;
+        self.is_privileged(request, committed_height, roster)
             && roster.is_likely_voter(node)
             && self.voters_debt_us < MAX_VOTERS_DEBT_US
             && self.get_requester(node).last_service.is_none_or(has_earned_it)
@@ -291,7 +296,7 @@ impl Serving {
         }
         if let Some(request) = requests
             .clone()
-            .filter(|&request| self.is_privileged(request, committed_height))
+            .filter(|&request| self.is_privileged(request, committed_height, roster))
             .min_by_key(|&(node, _)| self.get_requester(node).service_count)
             .filter(|_| reach != Reach::Minimal && self.credit_us > -MAX_CREDIT_US)
         {
@@ -323,7 +328,7 @@ impl Serving {
         for node in nodes.iter() {
             let requester = self.requesters.entry(node).or_default();
             requester.service_count += 1;
-            requester.last_service = Some((self.requests[&node], roster.get_vote_count(node)));
+            requester.last_service = Some((self.requests[&node], roster.get_vote_height(node)));
         }
     }
 }

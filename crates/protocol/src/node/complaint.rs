@@ -39,8 +39,7 @@ struct Review {
     /// The depots that got little, and less than they offered.
     shortchanged_depots: NodeSet,
     satisfied_depots: NodeSet,
-    /// The number of shortchanged depots whose missing entries the node has overheard, and not merely their backlog.
-    witnessed_count: usize,
+    waiting_depots: NodeSet,
 }
 
 #[derive(Default)]
@@ -87,14 +86,16 @@ impl Complaints {
     }
 
     fn review_block(&self, block: &Block) -> Review {
-        let (mut review, due_bytes) = (Review::default(), get_due_bytes(block));
+        let (mut review, due_bytes) =
+            (Review { waiting_depots: self.waiting_depots, ..Review::default() }, get_due_bytes(block));
         for batch in &block.batches {
             let Some(&offered_count) = self.offered_counts.get(&batch.depot) else { continue };
-            let is_witnessed = offered_count > batch.entries.len();
-            if (is_witnessed || self.waiting_depots.contains(batch.depot))
+            // An honest leader may leave a backlog for the next block, but then grants a window for it.
+            let has_waited_twice =
+                self.waiting_depots.intersection(&self.reviews[1].waiting_depots).contains(batch.depot);
+            if (offered_count > batch.entries.len() || has_waited_twice)
                 && count_entry_bytes(&batch.entries) < due_bytes
             {
-                review.witnessed_count += usize::from(is_witnessed);
                 review.shortchanged_depots.insert(batch.depot);
             } else {
                 review.satisfied_depots.insert(batch.depot);
@@ -106,7 +107,7 @@ impl Complaints {
     /// A deposition that only some nodes support fails and costs time. So a node that has not overheard `depot` believes it
     /// if it has seen others shortchanged.
     fn is_plausible(&self, depot: NodeIndex) -> bool {
-        let has_seen_others = self.reviews.iter().any(|review| review.witnessed_count >= MIN_OTHER_VICTIMS);
+        let has_seen_others = self.reviews.iter().any(|review| review.shortchanged_depots.len() >= MIN_OTHER_VICTIMS);
         self.reviews.iter().any(|review| review.shortchanged_depots.contains(depot))
             || has_seen_others && !self.reviews[..2].iter().any(|review| review.satisfied_depots.contains(depot))
     }
@@ -196,6 +197,7 @@ impl Node {
 
     pub(super) fn handle_complaint(&mut self, sender: NodeIndex, complaint: Complaint) {
         let is_plausible = self.complaints.is_plausible(complaint.depot);
+
         if let Some((held, supporters)) = &mut self.complaints.held {
             if is_plausible || *held == complaint {
                 supporters.insert(sender);

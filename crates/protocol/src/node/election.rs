@@ -9,7 +9,7 @@ use crate::pacemaker::get_election_threshold;
 use crate::ring::get_slot;
 use crate::statement::{Phase, get_endorse_message};
 use crate::tally::Tally;
-use crate::wire::{Claim, Frame, Poll, Term, VoteFrame};
+use crate::wire::{ChannelHint, Claim, Frame, Poll, Term, VoteFrame};
 
 /// The election that a node takes part in.
 pub struct Election {
@@ -33,7 +33,14 @@ impl Node {
         let claim = Claim { candidate: self.index, slot };
         if has_audience && self.pacemaker.accept_claim(&claim, self.now_us, slot) {
             tracing::debug!(slot, "asking to lead");
-            self.leader = Some(Box::new(Leader::new(claim, self.last_commit.time_us, self.collection.channel_hint)));
+            // Of a deposed leader's hint, only the common loss is kept, since the election checks it.
+            let distrust = |hint: ChannelHint| ChannelHint {
+                common_loss_percent: hint.common_loss_percent,
+                ..ChannelHint::default()
+            };
+            let is_deposed = self.pacemaker.is_deposed(self.now_us);
+            let hint = self.collection.channel_hint.map(|hint| if is_deposed { distrust(hint) } else { hint });
+            self.leader = Some(Box::new(Leader::new(claim, self.last_commit.time_us, hint)));
             self.lead_next_step();
         }
     }

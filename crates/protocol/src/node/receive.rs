@@ -159,7 +159,10 @@ impl Node {
                     ) {
                         self.peers.record_reception(sender);
                     }
-                    self.complaints.record_chunk(sender, &chunk, window.payload_bytes - CHUNK_OVERHEAD_BYTES);
+                    // A laggard would compare these offers with an earlier block.
+                    if self.plan.as_ref().is_some_and(|plan| plan.signed.directive.height == self.get_next_height()) {
+                        self.complaints.record_chunk(sender, &chunk, window.payload_bytes - CHUNK_OVERHEAD_BYTES);
+                    }
                 }
             }
             (Frame::Missed(missed), _) => self.collection.missed_windows = Some((missed.0, window.start_us)),
