@@ -43,8 +43,8 @@ impl Collection {
         let may_be_innocent = channel.has_high_common_loss() || channel.has_poor_links();
         let lost_depots = if may_be_innocent { roster.get_lost_nodes() } else { NodeSet::new() };
         // A new leader has only the endorsements to go by, and some of those are lost.
-        let unproven_depots = Some(context.heard_nodes.difference(&roster.responsive_nodes()))
-            .filter(|depots| self.number == 1 && pass_count == 1 && depots.len() <= MAX_AWAITED_DEPOTS)
+        let unproven_depots = Some(context.heard_nodes.difference(&self.inbox.get_heard_depots()))
+            .filter(|depots| self.number == 1 && depots.len() <= MAX_AWAITED_DEPOTS)
             .unwrap_or_default();
         let expected_depots =
             roster.responsive_nodes().union(&unproven_depots).union(&self.inbox.get_heard_depots()).union(&lost_depots);
