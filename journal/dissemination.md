@@ -13,6 +13,7 @@ leader is not told which. Hostile nodes can fake any symptom.
 | Ask the missed depots again in further passes | Each pass needs a directive, 0.2 s. p99 15.1 s. |
 | The leader lists what it missed, and relays forward it within the plan | p99 13.1 s, with the busiest depots last. Chosen. |
 | Test chunks from the first windows | Polluters forged only the later ones. They are now chosen at random. |
+| List every missed window in each request | Silent nodes' windows took a byte each of every forward frame. A lost 200-byte chunk then never fitted, and its depot missed the block. Later passes now list only gaps. |
 | Another pass whenever entries seem to be missing | Liars kept every collection at five passes, 6 s. A depot that two passes rarely satisfy no longer justifies one: `mixed` went from 11.4–15.3 s per block to 10.2–10.9 s, together with the next section's evidence rule. |
 
 ## The proposal

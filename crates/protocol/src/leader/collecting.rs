@@ -106,7 +106,7 @@ impl Collection {
             started_us: context.now_us,
             max_missing_fraction: if is_overdue { 0.0 } else { MAX_MISSING_FRACTION },
             may_await_laggards: is_overdue,
-            is_after_stall: demand.get_wait_us(context.now_us) > 5 * long_wait_us / 2,
+            is_after_stall: demand.get_wait_us(context.now_us) > 2 * long_wait_us,
             share_bytes,
             announced_share: SizeClass::nearest(demand.announced_share_bytes()),
             false_claimants: demand.get_false_claimants(),

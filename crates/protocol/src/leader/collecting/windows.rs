@@ -39,6 +39,7 @@ impl ChunkWindow {
 pub struct Windows {
     windows: BTreeMap<u16, ChunkWindow>,
     pass_count: usize,
+    pass_first_number: u16,
     next_number: u16,
     /// The windows that relays were last asked for.
     requested: NodeSet,
@@ -70,7 +71,7 @@ impl Windows {
     }
 
     pub fn start_pass(&mut self, plan: &Plan) {
-        self.pass_count += 1;
+        (self.pass_count, self.pass_first_number) = (self.pass_count + 1, self.next_number);
         for window in &plan.windows {
             let Purpose::Chunk { number } = window.purpose else { continue };
             self.next_number = self.next_number.max(number + 1);
@@ -105,10 +106,16 @@ impl Windows {
         }
     }
 
-    /// Returns the missed windows that a set can name.
+    /// Returns the missed windows that a set can name: those of this pass, and earlier ones that leave a gap in a batch.
+    /// Each takes a byte of every forward frame, so the windows of silent nodes would leave no room for a large chunk.
     pub fn request_missed(&mut self) -> NodeSet {
         let nameable = self.windows.range(..MAX_NODE_COUNT as u16);
-        self.requested = nameable.filter(|(_, window)| window.is_missed()).map(|(&number, _)| number).collect();
+        let has_successor =
+            |number: u16, depot| self.windows.range(number + 1..).any(|(_, later)| later.depot == depot);
+        let is_needed = |&(&number, window): &(&u16, &ChunkWindow)| {
+            window.is_missed() && (number >= self.pass_first_number || has_successor(number, window.depot))
+        };
+        self.requested = nameable.filter(is_needed).map(|(&number, _)| number).collect();
         if !self.requested.is_empty() {
             let test_count = if self.request_count == 0 { TEST_CHUNK_COUNT } else { 2 };
             self.requested = self.requested.union(&self.test_chunks.keys().rev().take(test_count).copied().collect());
