@@ -43,8 +43,7 @@ const SILENT_WINDOW_COUNT: usize = 13;
 const MAX_DIRECTIVE_REPEATS: u8 = 3;
 /// Serving may use the time by which a block took less than this, per node in the ring.
 const TARGET_BLOCK_US_PER_NODE: i64 = 60_000;
-/// An election that came this close to a quorum has shown who votes.
-const SPARE_ENDORSERS: usize = 6;
+
 const MAX_ELECTION_PASSES: usize = 4;
 
 /// What the leader may read of its node.
@@ -253,12 +252,8 @@ impl Leader {
             self.channel.record_election(&self.roster.summarize_poll(&context.heard_nodes, &endorsers));
         }
         if context.is_elected {
-            if endorsers.len() + SPARE_ENDORSERS >= context.ledger.committee().quorum()
-                && !self.channel.has_high_common_loss()
-            {
+            if !self.channel.has_high_common_loss() {
                 self.roster.score_endorsers(&members, &endorsers);
-            } else {
-                self.roster.distrust_records();
             }
             self.demand.assume_rates(context.load);
             (self.stage, self.has_news) = (Stage::Starting, true);

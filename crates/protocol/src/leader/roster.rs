@@ -130,11 +130,6 @@ impl Roster {
         self.untested_nodes.iter().for_each(|node| self.voter_scores[usize::from(node)] = NON_ENDORSER_SCORE);
     }
 
-    /// Makes the next first pass invite all nodes, since too few have endorsed the leader to tell who votes.
-    pub fn distrust_records(&mut self) {
-        self.has_many_surprises = true;
-    }
-
     /// Returns a few nodes that are not proven voters, so that their scores follow their conduct.
     /// After many surprises it returns all nodes, since any of them may have turned.
     pub fn pick_probes(&self, context: &mut Context) -> NodeSet {
