@@ -66,6 +66,11 @@ Wrong guesses and failures:
   `StaleRound` reaches the leader in only some terms.
 - Rebooting all nodes at 20 times across a block did not reproduce large seed 148. Rebooting one, while f others fall
   silent at the same instant, does.
+- The search on `28cefb4` passed 9,999 of 10,000 small seeds and 99 of 100 large ones. `ee8cf87` passes fewer. Between them
+  `garbage` gained the false lead that causes the small stalls. For the large seeds, reverting four changes one at a time
+  (forwarded windows, the distrust of hints, the deadline's debt, the known height) cured neither seed 7 nor seed 9.
+- Serving from the laggard's best peer after three failures changed 50 failures in 160 small valley runs to 49. Doing so
+  after one failure made large seeds 8, 9 and 25 pass, but not 7. It has not run on the other scenarios and is not applied.
 
 ## Measuring memory
 
