@@ -51,6 +51,24 @@ as p50 / p99 / maximum; the promise is a maximum of 45 s.
 | | `sudden_crash` | 9.9 / 17.3 / 24.7 | 9.2 / 17.4 / 29.2 |
 
 At 30ddf8d the 49 restarted nodes needed 208 s to catch up at peak load, and their own entries waited for that.
+[docs/performance.md](../docs/performance.md#real-processes) has the current runs.
+
+## Eight cores
+
+At 28cefb4, each scenario ran on an otherwise idle 8-core virtual machine, at time scale 1 and ordinary priority. Both
+runs kept the promise, but missed the simulator's figures by far more than 10%:
+
+| Scenario | `cluster run` | `sim`, seed 1 | Late frames | CPU time that the hypervisor took |
+|---|---|---|---|---|
+| `burst` | 10.6 / 23.6 / 38.3 | 8.1 / 11.9 / 19.4 | 1.2% | 3.2% |
+| `silent` | 10.6 / 25.7 / 39.8 | 8.3 / 12.0 / 17.3 | 0.4% | 0.8% |
+
+The nodes used under 1.5 cores in all. The likely cause is that all of them verify each directive at the same moment: 150
+verifications of 1.7 ms take 32 ms on eight cores, and a node has about 7 ms to spare before its window. That was not
+isolated from the priority and the hypervisor, and the runs were not repeated at a later commit.
+
+`sudden_crash` failed there, because a restarted node found its HTTP port in use. That machine's ephemeral ports start at
+16384, within the automatic range of 10000 to 32000. On such a machine, give a `--base-port` below the ephemeral range.
 
 ## The demo's time scale
 
