@@ -23,6 +23,9 @@ preceded the last changes to the clock, the leader's deadline, elections and ser
 | 2 | Slow disks, power cut during slow disks, 60 nodes cut off, rollback, medium cut off for 10 s | 19,579 | 0 / 14,202 | 11.1, 24.5, 41.4 | 0 | 49 |
 | 3 | 45 nodes cut off, then the medium | 8,204 | 69 / 7,062 | 11.7, 44.1, 112.4 | 7 | 24.0 |
 | 4, `59faf72` | As run 1, and the medium loses power too | 24,217 | 69 / 21,738 | 12.4, 32.5, 72.7 | 0 | 19.8 |
+| 5, `ee8cf87` | As run 4, with the same workload | 24,217 | 37 / 21,798 | 12.4, 43.8, 77.0 | 19 | 20.3 |
+
+Runs 1 to 3 counted only 429 as a refusal, and runs 4 and 5 also 503.
 
 ## Runs on one machine
 
@@ -32,6 +35,8 @@ preceded the last changes to the clock, the leader's deadline, elections and ser
 | 7 | 664 | Every check passed. |
 | 31 | 10,552 | Every check passed; the maximum latency was 39.0 s. Wiped nodes needed up to 177 s. |
 | 7, checkpoint every 16 blocks | 1,063 | Every check passed. Three nodes installed a checkpoint. |
+| 7, after the new refusals | 664 | Every check passed. |
+| 7, checkpoint every 16 blocks, `ee8cf87` | 1,063 | Every check passed. Three nodes installed a checkpoint. |
 
 ## Failures
 
@@ -39,7 +44,10 @@ preceded the last changes to the clock, the leader's deadline, elections and ser
 |---|---|---|---|
 | 1, 3, 4 | Late entries, and in runs 1 and 3 refusals, nearly all at depots that had just been cut off | They accepted entries while they lagged, behind a backlog. In run 4 two depots waited 41 s for their blocks, and the busiest needed three blocks for its 353 pending entries. | Such a node now [refuses new entries](#when-to-refuse-an-entry). |
 | 4 | Nodes reported `ready` while several blocks behind | A served block counted as a recent commit. | `catching_up` now lasts until the lag ends. |
-| 1, 2, 4 | 15 wiped or rolled-back nodes needed 309, 140 and 312 s | Serving sends one segment between two blocks. Even without load that was about 1 kB/s in run 4. | Open |
+| 5 | 37 late entries at depots that had just been paused. None followed the cut-off. | They were accepted within 2 s of the resume, and the nodes got their first missed block after 41 s. In run 4 such nodes were ready after 13 s. | Open |
+| 5 | 19 refusals at two depots without a fault | They missed one block and waited 20 s for it, so the new rule refused their entries. | Open |
+| 5 | An honest leader was replaced after the pause, and another after the power cut of all | Not isolated; nodes lagged both times. | Open |
+| 1, 2, 4, 5 | 15 wiped or rolled-back nodes needed 309, 140, 312 and 336 s | Serving sends one segment between two blocks. Even without load that was about 1 kB/s in run 4. | Open |
 | 2 | A stall of 49 s after a 10 s outage of the medium | Not isolated | Elections and deadlines have changed since. |
 | 1 to 3 | A node's clock stayed on a neighbouring line for 15 to 85 s | Nothing made it discard its old samples. | Rule T10 in [clock.md](../docs/clock.md) |
 
