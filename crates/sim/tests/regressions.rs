@@ -81,10 +81,10 @@ fn create_common_loss_valley_scenario() -> Scenario {
 }
 
 /// Relays cannot repair common loss, but they must still forward for the depots that the leader never hears.
-/// These seeds draw terrain with such depots.
+/// Seeds 1, 4 and 6 draw terrain with such depots.
 #[test]
 fn depot_with_a_dead_link_to_the_leader_commits_under_common_loss() {
-    check_liveness(&create_common_loss_valley_scenario(), [1, 4, 6]);
+    check_liveness(&create_common_loss_valley_scenario(), [0, 1, 2, 4, 6]);
 }
 
 /// With these seeds, some entries are not committed 240 s after the load ends.
