@@ -70,7 +70,7 @@ Wrong guesses and failures:
   `garbage` gained the false lead that causes the small stalls. For the large seeds, reverting four changes one at a time
   (forwarded windows, the distrust of hints, the deadline's debt, the known height) cured neither seed 7 nor seed 9.
 - Serving from the laggard's best peer after three failures changed 50 failures in 160 small valley runs to 49. Doing so
-  after one failure made large seeds 8, 9 and 25 pass, but not 7. It has not run on the other scenarios and is not applied.
+  after one failure passed 99 of the 100 large seeds, all but seed 7. It has not run on the other scenarios and is not applied.
 
 ## Measuring memory
 
