@@ -18,6 +18,7 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let config = arguments.node.load_config_and_start_log()?;
-    let link = HostileLink::new(config.clone(), arguments.assignment_path)?;
-    Ok(Server::open(config)?.run_until(Box::new(link), wait_for_signal())?)
+    let connector = super::node::create_connector(&config);
+    let link = HostileLink::new(config.clone(), connector.clone(), arguments.assignment_path)?;
+    Ok(Server::open(config)?.run_until(&connector, Box::new(link), wait_for_signal())?)
 }

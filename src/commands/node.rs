@@ -3,6 +3,7 @@
 use std::io;
 use std::path::PathBuf;
 
+use slotledger_medium::UdpConnector;
 use slotledger_node::Config;
 use tracing::Level;
 
@@ -30,6 +31,12 @@ impl Arguments {
     }
 }
 
+pub fn create_connector(config: &Config) -> UdpConnector {
+    UdpConnector::new(&config.medium_address, config.index, config.radio)
+}
+
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    Ok(slotledger_node::run(arguments.load_config_and_start_log()?)?)
+    let config = arguments.load_config_and_start_log()?;
+    let connector = create_connector(&config);
+    Ok(slotledger_node::run(config, &connector)?)
 }

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 
 use anyhow::{Context, Result};
-use slotledger_medium::{Channel, MIN_LEAD_US, TURNAROUND_US, get_airtime_us};
+use slotledger_medium::{Channel};
+use slotledger_radio::{MIN_LEAD_US,RadioParameters};
 use slotledger_scenario::to_seconds;
 
 use crate::engine::{Engine, Message};
@@ -24,9 +25,9 @@ pub struct Measurement {
 
 impl Measurement {
     fn count_airtime<M: Message>(&mut self, frame: &Frame<M>) {
-        let mut overhead_us = get_airtime_us(frame.get_byte_count());
+        let mut overhead_us = RadioParameters::DEFAULT.get_airtime_us(frame.get_byte_count());
         for (category, byte_count) in frame.get_item_sizes() {
-            let item_us = get_airtime_us(byte_count) - get_airtime_us(0);
+            let item_us = RadioParameters::DEFAULT.get_airtime_us(byte_count) - RadioParameters::DEFAULT.get_airtime_us(0);
             *self.airtime_us.entry(category).or_default() += item_us;
             overhead_us -= item_us;
         }
@@ -81,7 +82,7 @@ pub async fn play_workload<E: Engine>(
                 measurement.count_airtime(&frame);
                 frames_in_flight.push_back(frame);
             }
-            window_start_us += window.duration_us + TURNAROUND_US;
+            window_start_us += window.duration_us + RadioParameters::DEFAULT.turnaround_us;
         }
         now_us = channel.next_delivery_us().unwrap_or(i64::MAX).min(window_start_us - MIN_LEAD_US);
     }

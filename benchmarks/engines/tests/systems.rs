@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use slotledger_engines::{Goal, Measurement, Signatures, TunedSystem, scale_scenario};
-use slotledger_medium::get_airtime_us;
+use slotledger_radio::{RadioParameters};
 use slotledger_scenario::{FaultKind, FaultNodes, SECOND_US, Scenario, Template, to_seconds};
 
 const NODE_COUNT: usize = 13;
@@ -39,7 +39,7 @@ fn assert_nothing_commits(scenario: &Scenario) {
 fn every_entry_commits_after_two_quorums_of_bls_votes() {
     let scenario = create_scenario();
     // The leader and the node that assembles a certificate need no airtime for their own votes.
-    let min_latency_s = to_seconds(2 * (QUORUM as i64 - 2) * get_airtime_us(48));
+    let min_latency_s = to_seconds(2 * (QUORUM as i64 - 2) * RadioParameters::DEFAULT.get_airtime_us(48));
     for (name, measurement) in measure_all(&scenario, Signatures::Bls) {
         assert_eq!(measurement.latencies_s.len(), scenario.workload.len(), "{name}");
         for latency_s in measurement.latencies_s {

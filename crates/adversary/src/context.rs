@@ -4,11 +4,12 @@ use std::collections::VecDeque;
 
 use rand_chacha::ChaCha8Rng;
 use slotledger_crypto::{Aggregate, NodeIndex, NodeSet, Scheme, Signature};
-use slotledger_medium::{MIN_LEAD_US, Variant};
+use slotledger_medium::Variant;
 use slotledger_protocol::Node;
 use slotledger_protocol::plan::{Purpose, Window};
 use slotledger_protocol::ring::{SLOT_US, get_slot};
 use slotledger_protocol::wire::{Directive, Frame};
+use slotledger_radio::MIN_LEAD_US;
 
 use crate::{Identity, Transmission};
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use slotledger_crypto::{LinkKey, NodeIndex, NodeSet, Scheme, SecretKey};
-use slotledger_scenario::{FaultKind, Strategy};
+use slotledger_scenario::{FaultKind, RadioParameters, Strategy};
 
 /// The keys of a hostile node and of the nodes that it colludes with.
 #[derive(Clone)]
@@ -16,6 +16,8 @@ pub struct Identity {
     pub link_key: LinkKey,
     /// The signature scheme.
     pub scheme: Scheme,
+    /// The timing of the radios.
+    pub radio: RadioParameters,
 }
 
 /// Returns the nodes whose keys `node` holds, given each active fault's kind and nodes. The nodes of a `silent` or

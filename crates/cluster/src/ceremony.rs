@@ -128,6 +128,7 @@ pub fn create_node_directory(
         data_dir,
         listen_address,
         medium_address,
+        radio: Default::default(),
         commit_log_file: None,
         limits: Limits::default(),
         tokens: roles.map(create_token).into(),

@@ -12,6 +12,7 @@ use slotledger_client::Client;
 use slotledger_crypto::NodeIndex;
 use slotledger_medium::{ChannelConfig, MAX_NODE_COUNT, MediumConfig, MediumServer};
 use slotledger_node::{Config, Role};
+use slotledger_radio::RadioParameters;
 
 use crate::ceremony::NODE_CONFIG_FILE;
 use crate::files::{Access, format_json, read_toml, replace_file};
@@ -37,6 +38,8 @@ pub struct ClusterOptions {
     pub base_port: u16,
     /// The channel's parameters.
     pub channel: ChannelConfig,
+    /// The timing of the radios.
+    pub radio: RadioParameters,
     /// The medium's seed.
     pub seed: u64,
     /// Channel time per wall time.
@@ -54,6 +57,7 @@ impl ClusterOptions {
             program,
             base_port: 0,
             channel: ChannelConfig { loss, ..ChannelConfig::default() },
+            radio: RadioParameters::DEFAULT,
             seed: rand::random(),
             time_scale,
             spare_radio_count: 8,
@@ -90,6 +94,7 @@ impl Cluster {
             time_scale: options.time_scale,
             frame_log: options.is_recorded.then(|| directory.path().join(FRAME_LOG_FILE)),
             channel: options.channel,
+            radio: options.radio,
         })?;
         let mut manifest = Manifest {
             genesis: directory.get_genesis_path(),
@@ -104,6 +109,7 @@ impl Cluster {
             let config = Config {
                 listen_address,
                 medium_address: manifest.medium_address.to_string(),
+                radio: options.radio,
                 commit_log_file: options.is_recorded.then(|| COMMIT_LOG_FILE.into()),
                 ..read_toml(&config_path)?
             };

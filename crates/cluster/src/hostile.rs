@@ -10,9 +10,10 @@ use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use slotledger_adversary::{Adversary, Identity, Transmission};
 use slotledger_crypto::Scheme;
-use slotledger_medium::{Radio, RadioError, UdpRadio};
+use slotledger_medium::UdpConnector;
 use slotledger_node::{Config, DirectLink, Link};
 use slotledger_protocol::Node;
+use slotledger_radio::{Radio, RadioError};
 use slotledger_scenario::FaultKind;
 
 use crate::files::{Access, format_json, read_json, replace_file};
@@ -39,6 +40,7 @@ pub(crate) fn write_assignment(node_directory: &Path, assignment: Option<&Assign
 /// The link of a node that follows the protocol except while its assignment file names a fault.
 pub struct HostileLink {
     config: Config,
+    connector: UdpConnector,
     assignment_path: PathBuf,
     assignment: Option<Assignment>,
     adversary: Option<Adversary>,
@@ -47,8 +49,9 @@ pub struct HostileLink {
 
 impl HostileLink {
     /// Reads the assignment at `assignment_path` for the node of `config`.
-    pub fn new(config: Config, assignment_path: PathBuf) -> anyhow::Result<Self> {
-        let mut link = Self { config, assignment_path, assignment: None, adversary: None, next_reload_us: i64::MIN };
+    pub fn new(config: Config, connector: UdpConnector, assignment_path: PathBuf) -> anyhow::Result<Self> {
+        let mut link =
+            Self { config, connector, assignment_path, assignment: None, adversary: None, next_reload_us: i64::MIN };
         link.reload_assignment()?;
         Ok(link)
     }
@@ -69,7 +72,7 @@ impl HostileLink {
             secret_keys.insert(config.index, config.load_secret_key()?);
         }
         let (index, link_key) = (self.config.index, self.config.load_link_key()?);
-        let identity = Identity { index, secret_keys, link_key, scheme: Scheme::bls() };
+        let identity = Identity { index, secret_keys, link_key, scheme: Scheme::bls(), radio: self.config.radio };
         Adversary::new(&assignment.kind, assignment.position, identity, rand::random())
             .with_context(|| format!("fault kind {:?} is not hostile", assignment.kind))
     }
@@ -102,13 +105,14 @@ impl Link for HostileLink {
         self.adversary.as_ref().map_or_else(|| core.next_timer_us(), |adversary| adversary.next_timer_us(core))
     }
 
-    fn send_frame(&mut self, core: &Node, radio: &UdpRadio, start_us: i64, payload: &[u8]) -> Result<(), RadioError> {
+    fn send_frame(&mut self, core: &Node, radio: &dyn Radio, start_us: i64, payload: &[u8]) -> Result<(), RadioError> {
         let Some(adversary) = &mut self.adversary else { return DirectLink.send_frame(core, radio, start_us, payload) };
         adversary.handle_transmit(core, radio.read_clock_us(), start_us, payload);
         Ok(())
     }
 
-    fn flush_frames(&mut self, radio: &UdpRadio) -> Result<(), RadioError> {
+    fn flush_frames(&mut self, _radio: &dyn Radio) -> Result<(), RadioError> {
+        let radio = self.connector.get_radio().ok_or(RadioError::Detached)?;
         while let Some(Transmission { start_us, variants }) =
             self.adversary.as_mut().and_then(Adversary::poll_transmission)
         {

@@ -5,6 +5,7 @@ use std::thread;
 use std::time::Duration;
 
 use slotledger_medium::*;
+use slotledger_radio::*;
 
 const NODE_COUNT: i64 = 150;
 const FRAME_INTERVAL_US: i64 = 10_000;
@@ -14,7 +15,7 @@ const PAYLOAD: [u8; 40] = [0; 40];
 
 /// Returns the clock error and the delivery delay at each reception.
 fn run_node(server: &MediumServer, model: &Channel, node: NodeIndex) -> Result<Vec<(i64, i64)>, RadioError> {
-    let radio = UdpRadio::connect(server.local_address(), node, Duration::from_secs(5))?;
+    let radio = UdpRadio::connect(server.local_address(), node, RadioParameters::DEFAULT, Duration::from_secs(5))?;
     for index in (i64::from(node)..FRAME_COUNT).step_by(NODE_COUNT as usize) {
         radio.transmit(model.to_local_us(node, FIRST_FRAME_US + index * FRAME_INTERVAL_US), &PAYLOAD)?;
         thread::sleep(Duration::from_millis(50));
@@ -23,7 +24,7 @@ fn run_node(server: &MediumServer, model: &Channel, node: NodeIndex) -> Result<V
     while let Some(frame) = radio.receive(Duration::from_secs(3))? {
         let (before_us, clock_us, after_us) = (server.get_time_us(), radio.read_clock_us(), server.get_time_us());
         let estimate_us = model.to_true_us(node, clock_us);
-        let end_us = model.to_true_us(node, frame.start_us) + get_airtime_us(PAYLOAD.len());
+        let end_us = model.to_true_us(node, frame.start_us) + RadioParameters::DEFAULT.get_airtime_us(PAYLOAD.len());
         samples.push(((estimate_us - estimate_us.clamp(before_us, after_us)).abs(), before_us - end_us));
     }
     Ok(samples)
@@ -42,6 +43,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         seed: 1,
         time_scale: 1.0,
         frame_log: None,
+        radio: Default::default(),
         channel: ChannelConfig { loss: 0.0, clock_drift_ppm: 100.0, ..ChannelConfig::default() },
     };
     let model = &Channel::new(&config.channel, config.node_count, config.seed)?;

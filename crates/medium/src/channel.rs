@@ -9,17 +9,14 @@ use crate::local_clock::LocalClock;
 use crate::loss::LossProcess;
 use crate::terrain::generate_links;
 use crate::{
-    ChannelConfig, ConfigError, Delivery, FrameRecord, Link, MAX_JITTER_US, MAX_LEAD_US, MAX_PAYLOAD_BYTES,
-    MAX_QUEUED_FRAMES, MIN_LEAD_US, NodeIndex, Reception, TURNAROUND_US, Topology, TransmitError, Variant,
-    get_airtime_us,
+    ChannelConfig, ConfigError, Delivery, FrameRecord, Link, MAX_LEAD_US, MAX_PAYLOAD_BYTES, MAX_QUEUED_FRAMES,
+    MIN_LEAD_US, NodeIndex, RadioParameters, Reception, Topology, TransmitError, Variant,
 };
 
 /// 6 dB as a power ratio.
 const CAPTURE_RATIO: f64 = 3.981_071_705_534_972;
 /// After a power cut, a clock restarts at a value that is uniform below this.
 const RESTART_CLOCK_RANGE_US: i64 = 24 * 3_600 * 1_000_000;
-/// Frames whose starts are further apart than this cannot affect each other.
-const INTERACTION_RANGE_US: i64 = get_airtime_us(MAX_PAYLOAD_BYTES) + 2 * TURNAROUND_US;
 
 /// The true start time and a serial number.
 type FrameKey = (i64, u64);
@@ -63,6 +60,7 @@ struct Station {
 #[derive(Clone, Debug)]
 pub struct Channel {
     topology: Topology,
+    radio: RadioParameters,
     stations: Vec<Station>,
     links: Vec<Link>,
     max_delay_us: i64,
@@ -95,6 +93,7 @@ impl Channel {
         let links = generate_links(config, node_count, &mut rng);
         Ok(Self {
             topology: config.topology,
+            radio: RadioParameters::DEFAULT,
             stations,
             max_delay_us: links.iter().map(|link| link.delay_us).max().unwrap_or(0),
             loss_process: LossProcess::new(config, &links, node_count, &mut rng),
@@ -104,6 +103,12 @@ impl Channel {
             pending_frames: BTreeMap::new(),
             next_serial_number: 0,
         })
+    }
+
+    /// Replaces the default radio parameters. Call it before the first transmission.
+    pub fn with_radio(self, radio: RadioParameters) -> Result<Self, ConfigError> {
+        radio.validate()?;
+        Ok(Self { radio, ..self })
     }
 
     /// Returns the number of nodes.
@@ -172,7 +177,7 @@ impl Channel {
         }
         station.queued_frame_count += 1;
         let start_us = station.clock.to_true_us(local_start_us);
-        let signal = Signal { sender, start_us, end_us: start_us + get_airtime_us(payload_length) };
+        let signal = Signal { sender, start_us, end_us: start_us + self.radio.get_airtime_us(payload_length) };
         let key = (start_us, self.next_serial_number);
         self.next_serial_number += 1;
         self.signals.insert(key, signal);
@@ -191,14 +196,17 @@ impl Channel {
         let entry = self.pending_frames.first_entry().filter(|entry| entry.key().0 <= now_us)?;
         let ((time_us, key), PendingFrame { signal, payload_bytes, variants }) = entry.remove_entry();
         self.stations[usize::from(signal.sender)].queued_frame_count -= 1;
+        let margin_us = self.radio.turnaround_us + self.max_delay_us;
+        // Frames whose starts are further apart than this cannot affect each other.
+        let interaction_range_us = self.radio.get_airtime_us(MAX_PAYLOAD_BYTES) + margin_us;
         while let Some(oldest) = self.signals.first_entry()
-            && oldest.key().0 < time_us - 2 * INTERACTION_RANGE_US
+            && oldest.key().0 < time_us - 2 * interaction_range_us
         {
             oldest.remove();
         }
         let nearby_signals: Vec<Signal> = (self.signals)
-            .range((signal.start_us - INTERACTION_RANGE_US, 0)..(signal.end_us + 2 * TURNAROUND_US, 0))
-            .filter(|(other_key, other)| **other_key != key && other.end_us > signal.start_us - 2 * TURNAROUND_US)
+            .range((signal.start_us - interaction_range_us, 0)..(signal.end_us + margin_us, 0))
+            .filter(|(other_key, other)| **other_key != key && other.end_us > signal.start_us - margin_us)
             .map(|(_, other)| *other)
             .collect();
         let receptions = self.draw_receptions(&signal, &variants, &nearby_signals);
@@ -276,7 +284,7 @@ impl Channel {
             let includes_receiver =
                 |variant: &Variant| variant.receivers.as_ref().is_none_or(|nodes| nodes.contains(&receiver));
             if let Some(variant_index) = variants.iter().position(includes_receiver) {
-                let jitter_us = self.rng.random_range(-MAX_JITTER_US as i32..=MAX_JITTER_US as i32);
+                let jitter_us = self.rng.random_range(-self.radio.jitter_us as i32..=self.radio.jitter_us as i32);
                 let timestamp_us = station.clock.to_local_us(signal.start_us + link.delay_us) + i64::from(jitter_us);
                 receptions.push(Reception { receiver, timestamp_us, variant_index });
             }
@@ -291,7 +299,7 @@ impl Channel {
         let mut interference = 0.0;
         for other in nearby_signals {
             if other.sender == receiver {
-                if other.overlaps(start_us - TURNAROUND_US, end_us + TURNAROUND_US) {
+                if other.overlaps(start_us - self.radio.turnaround_us, end_us + self.radio.turnaround_us) {
                     return true;
                 }
             } else {

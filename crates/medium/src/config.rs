@@ -1,11 +1,10 @@
 //! The channel's parameters, as in a scenario's `[medium]` table.
 
-use std::ops::RangeInclusive;
-
 use serde::{Deserialize, Serialize};
+use slotledger_radio::check_range;
 
-use crate::MAX_NODE_COUNT;
 use crate::terrain::DEAD_LINK_SHARE;
+use crate::{ConfigError, MAX_NODE_COUNT};
 
 const MAX_CLOCK_OFFSET_MS: f64 = 1e10;
 const MAX_CLOCK_DRIFT_PPM: f64 = 1_000.0;
@@ -58,19 +57,6 @@ impl Default for ChannelConfig {
             clock_drift_ppm: 40.0,
         }
     }
-}
-
-/// A parameter that is outside its range.
-#[derive(Clone, Debug, PartialEq, thiserror::Error)]
-#[error("{name} is {value}, expected {} to {}", range.start(), range.end())]
-pub struct ConfigError {
-    name: &'static str,
-    value: f64,
-    range: RangeInclusive<f64>,
-}
-
-pub(crate) fn check_range(name: &'static str, value: f64, range: RangeInclusive<f64>) -> Result<(), ConfigError> {
-    if range.contains(&value) { Ok(()) } else { Err(ConfigError { name, value, range }) }
 }
 
 impl ChannelConfig {

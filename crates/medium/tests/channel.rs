@@ -1,6 +1,7 @@
 //! Each property of the channel model against a computed value.
 
 use slotledger_medium::*;
+use slotledger_radio::*;
 
 const SECOND_US: i64 = 1_000_000;
 /// The airtime of the 14-byte payload that `queue_frame` transmits.
@@ -51,7 +52,10 @@ fn assert_close(actual: f64, expected: f64, tolerance: f64) {
 
 #[test]
 fn frame_is_delivered_after_its_airtime() {
-    assert_eq!([get_airtime_us(0), get_airtime_us(255)], [1_760, 42_560]);
+    assert_eq!(
+        [RadioParameters::DEFAULT.get_airtime_us(0), RadioParameters::DEFAULT.get_airtime_us(255)],
+        [1_760, 42_560]
+    );
     let mut channel = create_channel(IDEAL, 3);
     channel.transmit(0, 1, 15_000, vec![9; 100]).unwrap();
     assert_eq!(channel.next_delivery_us(), Some(15_000 + 17_760));
@@ -253,7 +257,7 @@ fn hostile_sender_chooses_receivers_and_their_bytes() {
         Variant { payload: vec![2, 2], receivers: Some(vec![1, 3]) },
     ];
     channel.transmit_variants(0, 0, 20_000, variants).unwrap();
-    let delivery = channel.poll_delivery(20_000 + get_airtime_us(2)).unwrap();
+    let delivery = channel.poll_delivery(20_000 + RadioParameters::DEFAULT.get_airtime_us(2)).unwrap();
     let payloads: Vec<&[u8]> = delivery.receptions.iter().map(|reception| delivery.get_payload(reception)).collect();
     assert_eq!(list_receivers(&delivery), [1, 3]);
     assert_eq!(payloads, [&[1][..], &[2, 2]]);

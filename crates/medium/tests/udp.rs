@@ -4,6 +4,7 @@ use std::net::UdpSocket;
 use std::time::{Duration, Instant};
 
 use slotledger_medium::*;
+use slotledger_radio::*;
 
 const TIMEOUT: Duration = Duration::from_secs(20);
 /// Long enough for a busy machine to hand the frame over in time.
@@ -16,12 +17,13 @@ fn create_config(time_scale: f64) -> MediumConfig {
         seed: 1,
         time_scale,
         frame_log: None,
+        radio: Default::default(),
         channel: ChannelConfig { loss: 0.0, clock_offset_ms: 36e6, ..ChannelConfig::default() },
     }
 }
 
 fn connect_radio(server: &MediumServer, node: NodeIndex) -> UdpRadio {
-    UdpRadio::connect(server.local_address(), node, TIMEOUT).unwrap()
+    UdpRadio::connect(server.local_address(), node, RadioParameters::DEFAULT, TIMEOUT).unwrap()
 }
 
 fn transmit_after(radio: &UdpRadio, lead_us: i64, payload: &[u8]) {
@@ -57,9 +59,9 @@ fn frame_arrives_with_the_model_timestamp_and_is_logged() {
     let frame = receive_frame(&receiver);
     let start_us = model.to_true_us(0, local_start_us);
     assert_eq!(frame.payload, [5; 255]);
-    assert!((frame.start_us - model.to_local_us(1, start_us)).abs() <= MAX_JITTER_US);
-    assert!(server.get_time_us() >= start_us + get_airtime_us(255));
-    assert!(receiver.read_clock_us() >= frame.start_us + get_airtime_us(255));
+    assert!((frame.start_us - model.to_local_us(1, start_us)).abs() <= RadioParameters::DEFAULT.jitter_us);
+    assert!(server.get_time_us() >= start_us + RadioParameters::DEFAULT.get_airtime_us(255));
+    assert!(receiver.read_clock_us() >= frame.start_us + RadioParameters::DEFAULT.get_airtime_us(255));
     server.stop().unwrap();
     let expected = format!("start_us,sender,payload_bytes,receiver_count\n{start_us},0,255,1\n");
     assert_eq!(std::fs::read_to_string(log_path).unwrap(), expected);
@@ -143,7 +145,7 @@ fn invalid_input_is_refused_and_the_server_continues() {
     let mut buffer = [0; 8];
     let length = socket.recv(&mut buffer).unwrap();
     assert_eq!(buffer[..length], [1]);
-    let error = UdpRadio::connect(server.local_address(), 3, TIMEOUT).err().unwrap();
+    let error = UdpRadio::connect(server.local_address(), 3, RadioParameters::DEFAULT, TIMEOUT).err().unwrap();
     assert_eq!(error.to_string(), "the node index is 3, but the medium's node_count is 3");
     assert!(matches!(connect_radio(&server, 0).transmit(0, &[0; 256]), Err(RadioError::PayloadTooLong(256))));
     assert_eq!(server.get_statistics().invalid_request_count, 4);
@@ -154,6 +156,7 @@ fn invalid_input_is_refused_and_the_server_continues() {
 #[test]
 fn connect_times_out_without_a_response() {
     let silent_socket = UdpSocket::bind("127.0.0.1:0").unwrap();
-    let result = UdpRadio::connect(silent_socket.local_addr().unwrap(), 0, Duration::from_millis(100));
+    let result =
+        UdpRadio::connect(silent_socket.local_addr().unwrap(), 0, RadioParameters::DEFAULT, Duration::from_millis(100));
     assert!(matches!(result, Err(RadioError::Timeout(_))));
 }

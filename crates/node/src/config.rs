@@ -11,6 +11,7 @@ use serde::de::value::{Error as ValueError, StrDeserializer};
 use serde::{Deserialize, Serialize};
 use slotledger_crypto::{LinkKey, NodeIndex, SecretKey};
 use slotledger_ledger::Genesis;
+use slotledger_radio::RadioParameters;
 
 const MIN_TOKEN_LENGTH: usize = 16;
 
@@ -33,6 +34,9 @@ pub struct Config {
     pub listen_address: SocketAddr,
     /// The UDP address of the medium, as `host:port`.
     pub medium_address: String,
+    /// The timing of the radios, which must be the same at every node.
+    #[serde(default, skip_serializing_if = "RadioParameters::is_default")]
+    pub radio: RadioParameters,
     /// A file to which the node appends `unix_us,height,block_hash,state_root` at startup and after the sync of each
     /// block, before any client learns of the block. It is meant for measurements and grows without bound.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -132,6 +136,7 @@ impl Config {
         let mut config: Self =
             toml::from_str(&read_secret_file(path)?).map_err(|error| ConfigError::invalid(path, error))?;
         config.validate_tokens().map_err(|cause| ConfigError::invalid(path, cause))?;
+        config.radio.validate().map_err(|error| ConfigError::invalid(path, error))?;
         let directory = path.parent().unwrap_or(path);
         let required_paths =
             [&mut config.genesis_file, &mut config.secret_key_file, &mut config.link_key_file, &mut config.data_dir];

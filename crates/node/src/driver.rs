@@ -3,15 +3,14 @@
 //! The core sits behind a mutex, and the thread that has an input calls it directly: no input waits for a second
 //! wake-up. No thread waits for a sync while it holds the mutex.
 
-use std::net::ToSocketAddrs;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
 use prometheus_client::metrics::histogram::Histogram;
-use slotledger_medium::{Radio, RadioError, RadioStatus, UdpRadio};
 use slotledger_protocol::{Event, Node, Output, Setup, Status, SubmitError, WriteId};
+use slotledger_radio::{Radio, RadioConnector, RadioError, RadioStatus};
 
 use crate::error::FailureSender;
 use crate::storage::Submission;
@@ -31,7 +30,7 @@ pub(crate) struct Driver {
 
 /// The state that exists once the radio has answered.
 struct BootedCore {
-    radio: UdpRadio,
+    radio: Arc<dyn Radio>,
     state: Mutex<CoreState>,
     deadline_advanced: Condvar,
 }
@@ -49,26 +48,26 @@ impl Driver {
     }
 
     /// Waits for the radio and boots the core. Returns `false` if the node was stopped first.
-    pub fn boot_core(&self, medium_address: &str, setup: Setup, link: Box<dyn Link>) -> Result<bool, NodeError> {
-        let Some(radio) = self.connect_radio(medium_address, setup.index)? else { return Ok(false) };
+    pub fn boot_core(
+        &self,
+        connector: &dyn RadioConnector,
+        setup: Setup,
+        link: Box<dyn Link>,
+    ) -> Result<bool, NodeError> {
+        let Some(radio) = self.connect_radio(connector)? else { return Ok(false) };
         let now_us = radio.read_clock_us();
         let state = Mutex::new(CoreState { core: Node::new(setup, now_us)?, link, deadline_us: now_us });
-        tracing::info!(medium_address, time_scale = radio.get_time_scale(), "radio connected");
+        tracing::info!("radio connected");
         Ok(self.booted.set(BootedCore { radio, state, deadline_advanced: Condvar::new() }).is_ok())
     }
 
-    fn connect_radio(&self, medium_address: &str, index: u16) -> Result<Option<UdpRadio>, RadioError> {
+    fn connect_radio(&self, connector: &dyn RadioConnector) -> Result<Option<Arc<dyn Radio>>, RadioError> {
         let mut has_warned = false;
         while !self.is_stopping() {
-            let result = match medium_address.to_socket_addrs().map(|mut addresses| addresses.next()) {
-                Ok(Some(address)) => UdpRadio::connect(address, index, STOP_CHECK_INTERVAL),
-                Ok(None) => Err(std::io::Error::other("the host has no address").into()),
-                Err(error) => Err(error.into()),
-            };
-            match result {
+            match connector.connect(STOP_CHECK_INTERVAL) {
                 Err(error @ (RadioError::Timeout(_) | RadioError::Io(_))) => {
                     if !std::mem::replace(&mut has_warned, true) {
-                        tracing::warn!(medium_address, %error, "the radio does not answer; retrying");
+                        tracing::warn!(%error, "the radio does not answer; retrying");
                     }
                     if matches!(error, RadioError::Io(_)) {
                         std::thread::sleep(STOP_CHECK_INTERVAL);
@@ -170,9 +169,9 @@ impl Driver {
         batch.ledger = batch.advances_height().then(|| core.ledger().clone());
         self.write_queue.push_batch(batch);
         for (start_us, payload) in frames {
-            link.send_frame(core, &booted.radio, start_us, &payload)?;
+            link.send_frame(core, &*booted.radio, start_us, &payload)?;
         }
-        link.flush_frames(&booted.radio)?;
+        link.flush_frames(&*booted.radio)?;
         let next_deadline_us = link.next_timer_us(core);
         if next_deadline_us < std::mem::replace(deadline_us, next_deadline_us) {
             booted.deadline_advanced.notify_one();

@@ -4,8 +4,8 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use slotledger_medium::RadioError;
 use slotledger_protocol::SetupError;
+use slotledger_radio::RadioError;
 
 use crate::ConfigError;
 use crate::storage::StorageError;

@@ -1,7 +1,7 @@
 //! The boundary between the core and the radio.
 
-use slotledger_medium::{Radio, RadioError, UdpRadio};
 use slotledger_protocol::Node;
+use slotledger_radio::{Radio, RadioError};
 
 /// Carries frames between the core and the radio. Times are on the radio's clock.
 ///
@@ -25,12 +25,12 @@ pub trait Link: Send {
     }
 
     /// Sends a frame that the core emitted.
-    fn send_frame(&mut self, _core: &Node, radio: &UdpRadio, start_us: i64, payload: &[u8]) -> Result<(), RadioError> {
+    fn send_frame(&mut self, _core: &Node, radio: &dyn Radio, start_us: i64, payload: &[u8]) -> Result<(), RadioError> {
         radio.transmit(start_us, payload)
     }
 
     /// Sends the link's own frames. It runs after every input.
-    fn flush_frames(&mut self, _radio: &UdpRadio) -> Result<(), RadioError> {
+    fn flush_frames(&mut self, _radio: &dyn Radio) -> Result<(), RadioError> {
         Ok(())
     }
 }

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use slotledger_crypto::Scheme;
 use slotledger_ledger::Ledger;
 use slotledger_protocol::{Options, Setup, Ticket};
+use slotledger_radio::RadioConnector;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, watch};
 
@@ -52,9 +53,9 @@ pub(crate) struct Shared {
 }
 
 /// Runs an honest node until SIGTERM, SIGINT or a failure.
-pub fn run(config: Config) -> Result<(), NodeError> {
+pub fn run(config: Config, connector: &dyn RadioConnector) -> Result<(), NodeError> {
     configure_allocator();
-    Server::open(config)?.run_until(Box::new(DirectLink), wait_for_signal())
+    Server::open(config)?.run_until(connector, Box::new(DirectLink), wait_for_signal())
 }
 
 /// Makes glibc keep one heap for all threads, and return large buffers to the system.
@@ -158,17 +159,18 @@ impl Server {
     /// Runs the node until `shutdown` completes or the node fails. The calling thread serves HTTP.
     pub fn run_until(
         self,
+        connector: &dyn RadioConnector,
         link: Box<dyn Link>,
         shutdown: impl Future<Output = io::Result<()>>,
     ) -> Result<(), NodeError> {
         let Self { shared, setup, mut persister, listener, mut failure_receiver, .. } = self;
-        let Shared { config, driver, failures, .. } = &*shared;
+        let Shared { driver, failures, .. } = &*shared;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().max_blocking_threads(2).build();
         let runtime = runtime.map_err(NodeError::System)?;
         thread::scope(|scope| {
             spawn_thread(scope, "storage", failures, || persister.persist_batches(&shared, scope));
             spawn_thread(scope, "radio", failures, || {
-                if driver.boot_core(&config.medium_address, setup, link)? {
+                if driver.boot_core(connector, setup, link)? {
                     spawn_thread(scope, "timer", failures, || driver.run_timers(&shared.metrics.timer_lateness));
                     driver.run_receiver()?;
                 }

@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::NodeIndex;
 use crate::error::ensure;
 use crate::time::{to_microseconds, to_seconds};
+use crate::{NodeIndex, RadioParameters};
 
 const PROPOSER: &str = "proposer";
 
@@ -47,6 +47,8 @@ pub enum FaultKind {
         airtime_share: f64,
         /// The nodes whose scheduled frames are jammed. Empty means random times.
         victims: Vec<NodeIndex>,
+        /// The fixed interval between frames, which replaces random times.
+        period_us: Option<i64>,
     },
 }
 
@@ -96,12 +98,16 @@ pub enum Strategy {
     TimeLie,
     /// Retransmits old frames.
     Replay,
-    /// Assigns the other strategies to the fault's nodes in turn.
+    /// Assigns the strategies of [`Strategy::BASIC`] to the fault's nodes in turn.
     Mixed,
+    /// As leader, commits at full speed while it hides its frames from 30 honest depots and from honest relays.
+    Eclipse,
+    /// Votes and relays well, deposes honest leaders by deniable means, and does the most harm as leader.
+    Covert,
 }
 
 impl Strategy {
-    /// Every strategy except [`Strategy::Mixed`], in the order in which that one assigns them.
+    /// The strategies that [`Strategy::Mixed`] assigns, in order.
     pub const BASIC: [Self; 8] = [
         Self::Silent,
         Self::Equivocate,
@@ -149,6 +155,7 @@ pub(crate) struct FaultTable {
     strategy: Option<Strategy>,
     snapshot_at_s: Option<f64>,
     airtime_share: Option<f64>,
+    period_ms: Option<f64>,
     victims: Option<Vec<NodeIndex>>,
 }
 
@@ -163,12 +170,12 @@ impl FaultTable {
         }
     }
 
-    pub(crate) fn parse(self, node_count: usize, duration_us: i64) -> Result<Fault, String> {
+    pub(crate) fn parse(self, node_count: usize, duration_us: i64, radio: RadioParameters) -> Result<Fault, String> {
         let at_us = to_microseconds("at_s", self.at_s)?;
         ensure!(at_us < duration_us, "at_s {} is not before duration_s {}", self.at_s, to_seconds(duration_us));
         let until_us = self.until_s.map(|until_s| to_microseconds("until_s", until_s)).transpose()?;
         ensure!(until_us.is_none_or(|until_us| until_us > at_us), "until_s is not after at_s {}", self.at_s);
-        let kind = self.parse_kind(node_count)?;
+        let kind = self.parse_kind(node_count, radio)?;
         let nodes = match self.nodes {
             NodesValue::Listed(nodes) => {
                 validate_nodes("nodes", &nodes, node_count)?;
@@ -182,11 +189,12 @@ impl FaultTable {
         Ok(Fault { at_us, until_us, kind, nodes })
     }
 
-    fn parse_kind(&self, node_count: usize) -> Result<FaultKind, String> {
+    fn parse_kind(&self, node_count: usize, radio: RadioParameters) -> Result<FaultKind, String> {
         for (key, is_present, kind, kind_name) in [
             ("strategy", self.strategy.is_some(), KindName::Byzantine, "byzantine"),
             ("snapshot_at_s", self.snapshot_at_s.is_some(), KindName::Rollback, "rollback"),
             ("airtime_share", self.airtime_share.is_some(), KindName::Babble, "babble"),
+            ("period_ms", self.period_ms.is_some(), KindName::Babble, "babble"),
             ("victims", self.victims.is_some(), KindName::Babble, "babble"),
         ] {
             ensure!(!is_present || self.kind == kind, "{key} applies only to kind {kind_name:?}");
@@ -211,7 +219,17 @@ impl FaultTable {
                 );
                 let victims = self.victims.clone().unwrap_or_default();
                 validate_nodes("victims", &victims, node_count)?;
-                FaultKind::Babble { airtime_share, victims }
+                if let Some(period_ms) = self.period_ms {
+                    ensure!(victims.is_empty(), "period_ms and victims exclude each other");
+                    ensure!((1.0..=60_000.0).contains(&period_ms), "period_ms is {period_ms}; expected 1 to 60000");
+                    let min_airtime_ms = radio.get_airtime_us(0) as f64 / 1e3;
+                    ensure!(
+                        period_ms * airtime_share >= min_airtime_ms,
+                        "airtime_share {airtime_share} of period_ms {period_ms} is below the shortest frame, {min_airtime_ms} ms"
+                    );
+                }
+                let period_us = self.period_ms.map(|period_ms| (period_ms * 1e3).round() as i64);
+                FaultKind::Babble { airtime_share, victims, period_us }
             }
         })
     }
@@ -231,6 +249,7 @@ impl From<&Fault> for FaultTable {
             strategy: None,
             snapshot_at_s: None,
             airtime_share: None,
+            period_ms: None,
             victims: None,
         };
         match &fault.kind {
@@ -242,7 +261,8 @@ impl From<&Fault> for FaultTable {
             FaultKind::Rollback { snapshot_at_us } => {
                 Self { kind: KindName::Rollback, snapshot_at_s: Some(to_seconds(*snapshot_at_us)), ..table }
             }
-            FaultKind::Babble { airtime_share, victims } => Self {
+            FaultKind::Babble { airtime_share, victims, period_us } => Self {
+                period_ms: period_us.map(|period_us| period_us as f64 / 1e3),
                 kind: KindName::Babble,
                 airtime_share: Some(*airtime_share),
                 victims: (!victims.is_empty()).then(|| victims.clone()),

@@ -114,7 +114,7 @@ impl Figures {
         let hostile_nodes = record.get_fault_nodes(scenario, |fault| fault.kind.is_hostile());
         let mut airtimes_us = BTreeMap::<NodeIndex, i64>::new();
         for frame in record.frames.iter().filter(|frame| !hostile_nodes.contains(&frame.sender)) {
-            *airtimes_us.entry(frame.sender).or_default() += frame.get_airtime_us();
+            *airtimes_us.entry(frame.sender).or_default() += frame.get_airtime_us(&scenario.radio);
         }
         let get_share = |airtime_us: i64| airtime_us as f64 / scenario.duration_us as f64;
         Self {

@@ -143,10 +143,9 @@ impl From<FrameRecord> for FrameRow {
 }
 
 impl FrameRow {
-    /// Returns the frame's airtime by the specified formula, independently of the medium's code: 11 bytes of
-    /// overhead, at 160 microseconds a byte.
-    pub fn get_airtime_us(&self) -> i64 {
-        (11 + self.payload_bytes as i64) * 160
+    /// Returns the frame's airtime by the specified formula, independently of the medium's code.
+    pub fn get_airtime_us(&self, radio: &crate::RadioParameters) -> i64 {
+        (radio.overhead_bytes + self.payload_bytes) as i64 * 8_000_000 / i64::from(radio.bit_rate)
     }
 }
 

@@ -11,7 +11,7 @@ use crate::fault::FaultTable;
 use crate::files::{create_directory, read_text, write_csv, write_text};
 use crate::time::{to_microseconds, to_seconds};
 use crate::workload::read_workload;
-use crate::{Fault, FileError, WorkloadRow};
+use crate::{Fault, FileError, HostParameters, RadioParameters, WorkloadRow};
 
 pub(crate) const NODE_COUNTS: std::ops::RangeInclusive<usize> = 4..=MAX_NODE_COUNT;
 const WORKLOAD_FILE_NAME: &str = "workload.csv";
@@ -27,6 +27,10 @@ pub struct Scenario {
     pub items: Vec<Item>,
     /// The channel.
     pub medium: ChannelConfig,
+    /// The timing of the radios.
+    pub radio: RadioParameters,
+    /// The speed of the simulated hosts.
+    pub host: HostParameters,
     /// The faults, in the file's order.
     pub faults: Vec<Fault>,
     /// What the clients submit, in time order.
@@ -41,6 +45,10 @@ pub(crate) struct ScenarioFile {
     pub workload: PathBuf,
     #[serde(default)]
     pub medium: ChannelConfig,
+    #[serde(default, skip_serializing_if = "RadioParameters::is_default")]
+    pub radio: RadioParameters,
+    #[serde(default, skip_serializing_if = "HostParameters::is_default")]
+    pub host: HostParameters,
     #[serde(default)]
     pub faults: Vec<FaultTable>,
     pub items: Vec<Item>,
@@ -63,6 +71,8 @@ impl Scenario {
             duration_s: to_seconds(self.duration_us),
             workload: WORKLOAD_FILE_NAME.into(),
             medium: self.medium,
+            radio: self.radio,
+            host: self.host,
             faults: self.faults.iter().map(FaultTable::from).collect(),
             items: self.items.clone(),
         };
@@ -77,17 +87,18 @@ impl Scenario {
 impl ScenarioFile {
     /// Validates the file and returns its scenario, with an empty workload.
     pub(crate) fn parse(self) -> Result<Scenario, String> {
-        let Self { node_count, medium, items, .. } = self;
+        let Self { node_count, medium, radio, host, items, .. } = self;
         ensure!(NODE_COUNTS.contains(&node_count), "node_count is {node_count}; expected {NODE_COUNTS:?}");
         let duration_us = to_microseconds("duration_s", self.duration_s)?;
         ensure!(duration_us > 0, "duration_s must be above 0");
         medium.validate(node_count).map_err(|error| format!("medium: {error}"))?;
+        radio.validate().and(host.validate()).map_err(|error| error.to_string())?;
         let faults = (self.faults.into_iter().enumerate())
             .map(|(index, table)| {
-                table.parse(node_count, duration_us).map_err(|cause| format!("faults[{index}]: {cause}"))
+                table.parse(node_count, duration_us, radio).map_err(|cause| format!("faults[{index}]: {cause}"))
             })
             .collect::<Result<_, _>>()?;
-        let scenario = Scenario { node_count, duration_us, items, medium, faults, workload: Vec::new() };
+        let scenario = Scenario { node_count, duration_us, items, medium, radio, host, faults, workload: Vec::new() };
         scenario.create_catalog().validate().map_err(|error| format!("items: {error}"))?;
         Ok(scenario)
     }

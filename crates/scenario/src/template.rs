@@ -14,7 +14,8 @@ use crate::fault::FaultTable;
 use crate::files::read_text;
 use crate::scenario::{NODE_COUNTS, ScenarioFile};
 use crate::{
-    Figure, FileError, Limits, LoadPhase, NodeIndex, Scenario, Selection, Skew, create_catalog, generate_workload,
+    Figure, FileError, HostParameters, Limits, LoadPhase, NodeIndex, RadioParameters, Scenario, Selection, Skew,
+    create_catalog, generate_workload,
 };
 
 const MAX_ROW_COUNT: f64 = 25e6;
@@ -32,6 +33,10 @@ pub struct Template {
     load: Vec<LoadPhase>,
     #[serde(default)]
     medium: ChannelConfig,
+    #[serde(default)]
+    radio: RadioParameters,
+    #[serde(default)]
+    host: HostParameters,
     #[serde(default)]
     faults: Vec<FaultTemplate>,
     #[serde(default)]
@@ -102,9 +107,18 @@ impl Template {
         for (index, fault) in self.faults.iter().enumerate() {
             faults.extend(fault.draw(&mut available_nodes, rng).map_err(|cause| format!("faults[{index}]: {cause}"))?);
         }
-        let (duration_s, medium) = (f64::from(self.duration_s), self.medium);
-        ScenarioFile { node_count, duration_s, workload: PathBuf::new(), medium, faults, items: create_catalog() }
-            .parse()
+        let (duration_s, Self { medium, radio, host, .. }) = (f64::from(self.duration_s), self.clone());
+        ScenarioFile {
+            node_count,
+            duration_s,
+            workload: PathBuf::new(),
+            medium,
+            radio,
+            host,
+            faults,
+            items: create_catalog(),
+        }
+        .parse()
     }
 }
 

@@ -58,6 +58,8 @@ fn main() {
         duration_us: i64::from(MAX_DURATION_S) * SECOND_US,
         items: create_catalog(),
         medium: Default::default(),
+        radio: Default::default(),
+        host: Default::default(),
         faults: Vec::new(),
         workload: Vec::new(),
     };

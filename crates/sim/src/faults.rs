@@ -120,6 +120,7 @@ impl Simulation<'_> {
             secret_keys: select_coalition(node, self.get_active_faults()).iter().map(get_key).collect(),
             link_key: self.world.link_key.clone(),
             scheme: self.world.scheme.clone(),
+            radio: self.scenario.radio,
         };
         let adversary = find_hostile_fault(node, self.get_active_faults())
             .and_then(|(kind, position)| Adversary::new(kind, position, identity, seed));

@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, VecDeque};
 use serde::Serialize;
 use slotledger_clock::SLOT_US;
 use slotledger_crypto::NodeIndex;
-use slotledger_medium::get_airtime_us;
 use slotledger_protocol::wire::FrameKind;
 use slotledger_protocol::{Event, StepKind, Ticket};
+use slotledger_radio::RadioParameters;
 use slotledger_scenario::{Distribution, EntryRow, Scenario, to_seconds};
 
 /// The consecutive parts of an entry's wait.
@@ -88,7 +88,7 @@ pub fn to_usage<Key: Copy + Ord>(totals: &BTreeMap<Key, Total>, duration_us: i64
 impl Profile {
     pub fn record_frame(&mut self, payload: &[u8]) {
         if let Some(kind) = FrameKind::of(payload) {
-            self.frames.entry(kind).or_default().add(get_airtime_us(payload.len()));
+            self.frames.entry(kind).or_default().add(RadioParameters::DEFAULT.get_airtime_us(payload.len()));
         }
     }
 

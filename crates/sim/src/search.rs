@@ -62,6 +62,8 @@ impl Case {
             duration_us: i64::from(SAFETY_PHASE_S + LIVENESS_PHASE_S) * SECOND_US,
             items: create_catalog().into_iter().take(5).collect(),
             medium: draw_medium(rng),
+            radio: Default::default(),
+            host: Default::default(),
             faults: Vec::new(),
             workload: Vec::new(),
         };
@@ -194,7 +196,7 @@ fn draw_kind(at_us: i64, all_nodes: &[NodeIndex], rng: &mut impl Rng) -> FaultKi
         _ => {
             let victim_count = rng.random_range(0..=1) * rng.random_range(1..=3);
             let victims = all_nodes.choose_multiple(rng, victim_count).copied().collect();
-            FaultKind::Babble { airtime_share: rng.random_range(0.01..0.3), victims }
+            FaultKind::Babble { airtime_share: rng.random_range(0.01..0.3), victims, period_us: None }
         }
     }
 }

@@ -91,7 +91,7 @@ impl<'a> Simulation<'a> {
         generate_block: impl FnMut(&Ledger) -> Option<Block>,
     ) -> Result<Self, SetupError> {
         let mut rng = ChaCha8Rng::seed_from_u64(settings.seed);
-        let channel = Channel::new(&scenario.medium, scenario.node_count, rng.random())?;
+        let channel = Channel::new(&scenario.medium, scenario.node_count, rng.random())?.with_radio(scenario.radio)?;
         let secret_keys: Vec<_> = (0..scenario.node_count).map(|_| SecretKey::from_seed(&rng.random())).collect();
         let genesis = Genesis::new(scenario.items.clone(), secret_keys.iter().map(SecretKey::public_key))?;
         let ledger = Ledger::new(&genesis);

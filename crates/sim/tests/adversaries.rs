@@ -4,8 +4,8 @@ mod common;
 
 use common::{create_fault, create_scenario, create_settings, play_checked};
 use slotledger_ledger::{Batch, Beneficiary, Block, Entry, Ledger, Line};
-use slotledger_medium::get_airtime_us;
 use slotledger_protocol::CHECKPOINT_INTERVAL_BLOCKS;
+use slotledger_radio::RadioParameters;
 use slotledger_scenario::*;
 use slotledger_sim::{Settings, Simulation, simulate};
 
@@ -34,7 +34,7 @@ fn list_frames<'a>(record: &'a RunRecord, senders: &[NodeIndex]) -> Vec<&'a Fram
 
 /// Returns the fraction of `frames` that overlap one of `other_frames`.
 fn compute_overlap_fraction(frames: &[&FrameRow], other_frames: &[&FrameRow]) -> f64 {
-    let get_end_us = |frame: &FrameRow| frame.start_us + get_airtime_us(frame.payload_bytes);
+    let get_end_us = |frame: &FrameRow| frame.start_us + RadioParameters::DEFAULT.get_airtime_us(frame.payload_bytes);
     let is_overlapped = |frame: &&&FrameRow| {
         other_frames.iter().any(|other| other.start_us < get_end_us(frame) && frame.start_us < get_end_us(other))
     };
@@ -100,10 +100,14 @@ fn aimed_babbler_hits_its_victim_within_its_airtime_share() {
     let nodes = list_leader_first();
     let (babbler, victim) = ([nodes[1]], [nodes[2]]);
     for (airtime_share, min_jammed_fraction) in [(0.005, 0.05), (0.1, 0.7)] {
-        let record = play_fault(FaultKind::Babble { airtime_share, victims: victim.to_vec() }, &babbler);
+        let record =
+            play_fault(FaultKind::Babble { airtime_share, victims: victim.to_vec(), period_us: None }, &babbler);
         let (noise_frames, victim_frames) = (list_frames(&record, &babbler), list_frames(&record, &victim));
         assert!(noise_frames.iter().all(|frame| frame.payload_bytes == 16));
-        assert!((noise_frames.len() as i64 * get_airtime_us(16)) as f64 <= airtime_share * DURATION_US as f64);
+        assert!(
+            (noise_frames.len() as i64 * RadioParameters::DEFAULT.get_airtime_us(16)) as f64
+                <= airtime_share * DURATION_US as f64
+        );
         let jammed_fraction = compute_overlap_fraction(&victim_frames, &noise_frames);
         assert!(jammed_fraction >= min_jammed_fraction, "share {airtime_share} jammed {jammed_fraction} of the frames");
     }

@@ -92,7 +92,7 @@ fn proposer_is_the_leader_at_the_start_of_the_fault() {
 
 #[test]
 fn babbler_sends_only_64_byte_frames_at_its_share() {
-    let babble = FaultKind::Babble { airtime_share: 0.05, victims: Vec::new() };
+    let babble = FaultKind::Babble { airtime_share: 0.05, victims: Vec::new(), period_us: None };
     let record = play_checked(&create_scenario(vec![create_fault(babble, &[3], 0, 240)])).record;
     let frames: Vec<_> = record.frames.iter().filter(|frame| frame.sender == 3).collect();
     assert!(frames.iter().all(|frame| frame.payload_bytes == 64));

@@ -55,6 +55,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         program: std::env::current_exe()?,
         base_port: arguments.base_port,
         channel: scenario.medium,
+        radio: scenario.radio,
         seed: arguments.seed,
         time_scale: arguments.time_scale,
         spare_radio_count: 0,

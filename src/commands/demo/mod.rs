@@ -104,6 +104,8 @@ fn generate_traffic(node_count: usize, phase: LoadPhase) -> Vec<WorkloadRow> {
         duration_us: i64::from(phase.until_s) * SECOND_US,
         items: Catalog::create_sample().items.into_iter().filter(|item| !item.is_lot_tracked).collect(),
         medium: Default::default(),
+        radio: Default::default(),
+        host: Default::default(),
         faults: Vec::new(),
         workload: Vec::new(),
     };

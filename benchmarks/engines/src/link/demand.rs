@@ -5,7 +5,7 @@
 
 use anyhow::Result;
 use serde::Deserialize;
-use slotledger_medium::{MAX_PAYLOAD_BYTES, get_airtime_us};
+use slotledger_radio::{MAX_PAYLOAD_BYTES,RadioParameters};
 
 use super::frame::{Batch, FRAGMENT_HEADER_BYTES, Frame, Item, MAX_FRAGMENT_BYTES};
 use super::retransmission::Unacknowledged;
@@ -146,7 +146,7 @@ impl NodeState {
             upload.remaining_byte_count -= byte_count;
             batch
         };
-        upload.batch = Some(Unacknowledged::new(batch, start_us + get_airtime_us(frame.get_byte_count())));
+        upload.batch = Some(Unacknowledged::new(batch, start_us + RadioParameters::DEFAULT.get_airtime_us(frame.get_byte_count())));
     }
 
     fn push_vote<E: Engine>(
@@ -162,7 +162,7 @@ impl NodeState {
         if settings.piggybacks_batches && is_first_upload && !station.is_leader {
             self.push_batch(settings, station, stage.height + 1, frame, start_us);
         }
-        let end_us = start_us + get_airtime_us(frame.get_byte_count());
+        let end_us = start_us + RadioParameters::DEFAULT.get_airtime_us(frame.get_byte_count());
         station.votes.entry(stage).and_modify(|vote| vote.mark_transmitted(end_us));
     }
 }
@@ -212,7 +212,7 @@ impl<E: Engine> Schedule<E> for DemandSchedule {
         if frame.items.is_empty() {
             return Ok(Window { frame: None, duration_us: IDLE_US });
         }
-        Ok(Window { duration_us: get_airtime_us(frame.get_byte_count()), frame: Some(frame) })
+        Ok(Window { duration_us: RadioParameters::DEFAULT.get_airtime_us(frame.get_byte_count()), frame: Some(frame) })
     }
 
     fn handle_frame(&mut self, station: &Station<E>, frame: &Frame<E::Message>, now_us: i64) {

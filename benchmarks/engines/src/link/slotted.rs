@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use anyhow::{Result, ensure};
 use serde::Deserialize;
 use slotledger_crypto::NodeIndex;
-use slotledger_medium::{MAX_PAYLOAD_BYTES, get_airtime_us};
+use slotledger_radio::{MAX_PAYLOAD_BYTES,RadioParameters};
 
 use super::frame::{Batch, Frame, Item, TAG_BYTES};
 use super::retransmission::Unacknowledged;
@@ -84,7 +84,7 @@ fn build_rotation(settings: &SlottedSettings, workload: &Workload) -> Vec<Slot> 
     let mut rotation_us = 0;
     let windows = loop {
         let windows = size_windows(settings, workload, rotation_us);
-        let duration_us = windows.iter().map(|(slot, count)| get_airtime_us(slot.capacity) * *count as i64).sum();
+        let duration_us = windows.iter().map(|(slot, count)| RadioParameters::DEFAULT.get_airtime_us(slot.capacity) * *count as i64).sum();
         if duration_us <= rotation_us || duration_us > MAX_ROTATION_US {
             break windows;
         }
@@ -156,7 +156,7 @@ impl<E: Engine> Schedule<E> for SlottedSchedule<E::Message> {
     fn fill_window(&mut self, stations: &mut [Station<E>], now_us: i64, start_us: i64) -> Result<Window<E::Message>> {
         let Slot { owner, capacity } = self.rotation[self.next_slot_index];
         self.next_slot_index = (self.next_slot_index + 1) % self.rotation.len();
-        let duration_us = get_airtime_us(capacity);
+        let duration_us = RadioParameters::DEFAULT.get_airtime_us(capacity);
         let Some(station) = stations.iter_mut().find(|station| station.index == owner) else {
             return Ok(Window { frame: None, duration_us });
         };

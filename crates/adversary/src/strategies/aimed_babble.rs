@@ -4,11 +4,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use slotledger_crypto::{Digest, NodeIndex, NodeSet};
-use slotledger_medium::{MIN_LEAD_US, get_airtime_us};
 use slotledger_protocol::StepKind;
 use slotledger_protocol::plan::{Plan, Purpose};
 use slotledger_protocol::ring::{LEAD_US, Ring, SLOT_US, get_slot};
 use slotledger_protocol::wire::Frame;
+use slotledger_radio::{MIN_LEAD_US, RadioParameters};
 
 use super::Strategy;
 use super::babble::send_noise;
@@ -116,7 +116,7 @@ impl Strategy for AimedBabble {
                 break;
             }
             self.targets_us.pop_first();
-            let airtime_us = get_airtime_us(PAYLOAD_BYTES) as f64;
+            let airtime_us = RadioParameters::DEFAULT.get_airtime_us(PAYLOAD_BYTES) as f64;
             if start_us - now_us >= MIN_LEAD_US && self.credit_us >= airtime_us {
                 self.credit_us -= airtime_us;
                 send_noise(context, start_us, PAYLOAD_BYTES);

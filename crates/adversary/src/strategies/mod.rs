@@ -48,18 +48,18 @@ pub fn create_strategy(kind: &FaultKind, position: usize) -> Option<Box<dyn Stra
         FaultKind::Byzantine(name) => match name.resolve(position) {
             StrategyName::Silent => Box::new(silent::Silent),
             StrategyName::Equivocate => Box::<equivocate::Equivocate>::default(),
-            StrategyName::Censor => Box::<censor::Censor>::default(),
+            StrategyName::Censor | StrategyName::Eclipse => Box::<censor::Censor>::default(),
             StrategyName::Spam => Box::<spam::Spam>::default(),
             StrategyName::Garbage => Box::<garbage::Garbage>::default(),
-            StrategyName::Withhold => Box::<withhold::Withhold>::default(),
+            StrategyName::Withhold | StrategyName::Covert => Box::<withhold::Withhold>::default(),
             StrategyName::TimeLie => Box::new(time_lie::TimeLie),
             StrategyName::Replay => Box::<replay::Replay>::default(),
             StrategyName::Mixed => unreachable!("resolve() never returns Mixed"),
         },
-        FaultKind::Babble { airtime_share, victims } if victims.is_empty() => {
-            Box::new(babble::Babble::new(*airtime_share))
+        FaultKind::Babble { airtime_share, victims, period_us } if victims.is_empty() => {
+            Box::new(babble::Babble::new(*airtime_share, *period_us))
         }
-        FaultKind::Babble { airtime_share, victims } => {
+        FaultKind::Babble { airtime_share, victims, .. } => {
             Box::new(aimed_babble::AimedBabble::new(*airtime_share, victims.iter().copied().collect()))
         }
         _ => return None,

@@ -4,12 +4,13 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use slotledger_radio::{MAX_PAYLOAD_BYTES, Radio, RadioError, RadioParameters, RadioStatus, ReceivedFrame};
 
 use super::clock_estimate::ClockEstimate;
 use super::is_transient;
 use super::server::TIME_SCALE_RANGE;
 use super::wire::{ClockResponse, Command, DecodeError, Request, Response, decode_message, encode_message};
-use crate::{MAX_PAYLOAD_BYTES, NodeIndex, Radio, RadioError, RadioStatus, ReceivedFrame, Variant, get_airtime_us};
+use crate::{NodeIndex, Variant};
 
 /// The wall time between clock requests while the error bound is at most `TARGET_ERROR_US`.
 const SLOW_REQUEST_INTERVAL_US: i64 = 1_000_000;
@@ -88,13 +89,19 @@ struct State {
 /// A radio on the UDP medium. It never reads the host's wall clock, so steps of that clock do not affect it.
 pub struct UdpRadio {
     connection: Connection,
+    parameters: RadioParameters,
     state: Mutex<State>,
 }
 
 impl UdpRadio {
     /// Powers on the radio of `node`, retrying until the medium answers or `timeout` passes. This detaches any earlier
     /// process of that node.
-    pub fn connect(medium_address: SocketAddr, node: NodeIndex, timeout: Duration) -> Result<Self, RadioError> {
+    pub fn connect(
+        medium_address: SocketAddr,
+        node: NodeIndex,
+        parameters: RadioParameters,
+        timeout: Duration,
+    ) -> Result<Self, RadioError> {
         let bind_address: IpAddr =
             if medium_address.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
         let socket = UdpSocket::bind((bind_address, 0))?;
@@ -105,7 +112,7 @@ impl UdpRadio {
             let retry_host_us = connection.get_host_us() + FAST_REQUEST_INTERVAL_US;
             while let remaining_us @ 1.. = retry_host_us - connection.get_host_us() {
                 if let Some(Response::Clock(response)) = connection.receive_response(remaining_us)? {
-                    return Ok(Self::from_first_response(connection, &response));
+                    return Ok(Self::from_first_response(connection, parameters, &response));
                 }
             }
         }
@@ -128,7 +135,7 @@ impl UdpRadio {
         Ok(())
     }
 
-    fn from_first_response(connection: Connection, response: &ClockResponse) -> Self {
+    fn from_first_response(connection: Connection, parameters: RadioParameters, response: &ClockResponse) -> Self {
         let host_us = connection.get_host_us();
         let state = State {
             estimate: ClockEstimate::new(response, host_us),
@@ -137,7 +144,7 @@ impl UdpRadio {
             last_response_host_us: host_us,
             late_frame_count: response.late_frame_count,
         };
-        Self { connection, state: Mutex::new(state) }
+        Self { connection, parameters, state: Mutex::new(state) }
     }
 
     /// Requests the clock if that is due, and returns the host time at which to call this again.
@@ -165,7 +172,8 @@ impl UdpRadio {
             }
             Response::Frame { clock_id, start_us, payload } if clock_id == state.estimate.clock_id => {
                 let start_us = start_us + state.estimate.shift_us;
-                state.clock_floor_us = state.clock_floor_us.max(start_us + get_airtime_us(payload.len()));
+                state.clock_floor_us =
+                    state.clock_floor_us.max(start_us + self.parameters.get_airtime_us(payload.len()));
                 Some(ReceivedFrame { start_us, payload })
             }
             _ => None,

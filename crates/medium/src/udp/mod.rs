@@ -2,11 +2,13 @@
 
 mod client;
 mod clock_estimate;
+mod connector;
 mod server;
 mod sessions;
 mod wire;
 
 pub use client::UdpRadio;
+pub use connector::UdpConnector;
 pub use server::{MediumConfig, MediumError, MediumServer};
 pub use sessions::MediumStatistics;
 

@@ -12,11 +12,11 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
+use slotledger_radio::{RadioParameters, check_range};
 
 use super::is_transient;
 use super::sessions::{MediumStatistics, Sessions};
 use super::wire::MAX_DATAGRAM_BYTES;
-use crate::config::check_range;
 use crate::{Channel, ChannelConfig, ConfigError, NodeIndex};
 
 pub(super) const TIME_SCALE_RANGE: RangeInclusive<f64> = 0.001..=100.0;
@@ -43,6 +43,9 @@ pub struct MediumConfig {
     /// The channel's parameters.
     #[serde(default)]
     pub channel: ChannelConfig,
+    /// The timing of the radios.
+    #[serde(default, skip_serializing_if = "RadioParameters::is_default")]
+    pub radio: RadioParameters,
 }
 
 fn get_default_time_scale() -> f64 {
@@ -169,7 +172,7 @@ impl MediumServer {
     /// Binds the socket and starts the threads. True time 0 is now.
     pub fn start(config: &MediumConfig) -> Result<Self, MediumError> {
         check_range("time_scale", config.time_scale, TIME_SCALE_RANGE)?;
-        let channel = Channel::new(&config.channel, config.node_count, config.seed)?;
+        let channel = Channel::new(&config.channel, config.node_count, config.seed)?.with_radio(config.radio)?;
         let to_socket_error = |error| MediumError::Socket(config.listen_address, error);
         let socket = UdpSocket::bind(config.listen_address).map_err(to_socket_error)?;
         socket.set_read_timeout(Some(STOP_POLL_INTERVAL)).map_err(to_socket_error)?;

@@ -31,6 +31,7 @@ pub fn start_medium() -> MediumServer {
         seed: 1,
         time_scale: 1.0,
         frame_log: None,
+        radio: Default::default(),
         channel: ChannelConfig { loss: 0.1, ..ChannelConfig::default() },
     };
     MediumServer::start(&config).unwrap()

@@ -63,6 +63,7 @@ pub fn create_config(directory: &Path, genesis: &Genesis, index: NodeIndex, medi
         data_dir: "data".into(),
         listen_address: ([127, 0, 0, 1], 0).into(),
         medium_address: medium_address.to_string(),
+        radio: Default::default(),
         commit_log_file: None,
         limits: Limits::default(),
         tokens: holders.map(|(name, role, token)| Token { name: name.into(), role, token: token.into() }).into(),
@@ -168,7 +169,8 @@ impl RunningNode {
         let address = server.local_address();
         let (stop_sender, stop_receiver) = oneshot::channel();
         let shutdown = async { stop_receiver.await.or(Ok(())) };
-        let thread = thread::spawn(move || server.run_until(Box::new(DirectLink), shutdown));
+        let connector = slotledger_medium::UdpConnector::new(&config.medium_address, config.index, config.radio);
+        let thread = thread::spawn(move || server.run_until(&connector, Box::new(DirectLink), shutdown));
         let agent = ureq::Agent::config_builder().http_status_as_error(false).proxy(None).build().new_agent();
         Self { address, agent, stop_sender, thread }
     }

@@ -36,7 +36,7 @@ impl<'a> Checker<'a> {
         // For each sender, the number of its frames that overlap no other, and of their receptions.
         let mut clear_counts = BTreeMap::<NodeIndex, (usize, usize)>::new();
         for (index, frame) in frames.iter().enumerate() {
-            let (start_us, end_us) = (frame.start_us, frame.start_us + frame.get_airtime_us());
+            let (start_us, end_us) = (frame.start_us, frame.start_us + frame.get_airtime_us(&self.scenario.radio));
             require!(self, frame.payload_bytes <= MAX_PAYLOAD_BYTES, "the frame at start_us {start_us} is too long");
             if start_us + 1 >= busy_until_us && frames.get(index + 1).is_none_or(|next| end_us <= next.start_us + 1) {
                 let (frame_count, reception_count) = clear_counts.entry(frame.sender).or_default();
@@ -89,7 +89,7 @@ impl<'a> Checker<'a> {
             let airtime_us: i64 = (frames[frames.partition_point(|frame| frame.start_us <= from_us)..].iter())
                 .take_while(|frame| frame.start_us < until_us)
                 .filter(|frame| nodes.contains(&frame.sender))
-                .map(|frame| frame.get_airtime_us())
+                .map(|frame| frame.get_airtime_us(&self.scenario.radio))
                 .sum();
             if fault.kind.is_outage() || fault.kind == FaultKind::Byzantine(Strategy::Silent) {
                 require!(self, airtime_us == 0, "fault {index}: a node transmitted while it was down");
@@ -98,7 +98,7 @@ impl<'a> Checker<'a> {
             }
             let duration_s = to_seconds(until_us - from_us);
             match &fault.kind {
-                FaultKind::Babble { airtime_share, victims } if victims.is_empty() => {
+                FaultKind::Babble { airtime_share, victims, .. } if victims.is_empty() => {
                     let is_busy = to_seconds(airtime_us) >= MIN_BABBLE_RATIO * airtime_share * duration_s;
                     require!(self, is_busy, "fault {index}: the babbler used less than its airtime_share");
                 }

@@ -12,6 +12,8 @@ pub fn create_scenario(faults: Vec<Fault>) -> Scenario {
         duration_us: 240 * SECOND_US,
         items: create_catalog(),
         medium: Default::default(),
+        radio: Default::default(),
+        host: Default::default(),
         faults: Vec::new(),
         workload: Vec::new(),
     };

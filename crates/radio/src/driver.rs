@@ -1,8 +1,9 @@
-//! What a node needs from its radio.
+//! The traits that a radio driver implements.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use crate::{MAX_PAYLOAD_BYTES, NodeIndex};
+use crate::MAX_PAYLOAD_BYTES;
 
 /// A received frame. It says nothing about its sender or about true time.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -40,7 +41,7 @@ pub enum RadioError {
     #[error("the node index is {node}, but the medium's node_count is {node_count}")]
     UnknownNode {
         /// The index that this radio claimed.
-        node: NodeIndex,
+        node: u16,
         /// The medium's number of nodes.
         node_count: u16,
     },
@@ -50,6 +51,13 @@ pub enum RadioError {
     /// The radio is permanently unusable.
     #[error("the medium detached this radio: its power was cut, or another process attached with its node index")]
     Detached,
+}
+
+/// Powers on a radio.
+pub trait RadioConnector: Send + Sync {
+    /// Waits up to `timeout` of wall time for the radio to answer. The node calls this again after
+    /// [`RadioError::Timeout`] or [`RadioError::Io`], and never after a success.
+    fn connect(&self, timeout: Duration) -> Result<Arc<dyn Radio>, RadioError>;
 }
 
 /// A half-duplex packet radio with its own clock. One thread calls [`receive`](Self::receive) continually; any thread
