@@ -5,6 +5,7 @@ mod commands;
 mod connection;
 mod output;
 mod progress;
+#[cfg(feature = "simulation")]
 mod shutdown;
 
 use std::io;

@@ -10,8 +10,8 @@ use std::process::Output;
 
 use fixture::{BackgroundProcess, create_command, expect_failure, expect_success, wait_until_ready};
 use serde_json::Value;
+use slotledger_ceremony::files::read_json;
 use slotledger_client::Client;
-use slotledger_cluster::files::read_json;
 use slotledger_cluster::find_free_addresses;
 use slotledger_node::Config;
 use tempfile::TempDir;

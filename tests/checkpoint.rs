@@ -7,8 +7,8 @@ use std::fs;
 
 use fixture::{TestCluster, expect_failure, expect_success, wait_until};
 use serde_json::{Value, json};
+use slotledger_ceremony::{NODE_CONFIG_FILE, read_secret_key};
 use slotledger_client::EntryStatus;
-use slotledger_cluster::ceremony::{NODE_CONFIG_FILE, read_secret_key};
 use slotledger_crypto::{Aggregate, NodeIndex, NodeSet, Scheme};
 use slotledger_ledger::{Batch, Block, Certificate, CertifiedBlock, Ledger, Operation, Proposal, get_finalize_message};
 use slotledger_node::{Config, decode_history, restore};

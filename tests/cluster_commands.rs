@@ -11,9 +11,9 @@ use std::process::Command;
 use fixture::{BackgroundProcess, commit_entry, create_command, expect_failure, expect_success, get_stock, wait_until};
 use rustix::process::{Pid, Signal, kill_process, test_kill_process};
 use serde_json::json;
+use slotledger_ceremony::files::read_json;
 use slotledger_client::Client;
 use slotledger_cluster::Manifest;
-use slotledger_cluster::files::read_json;
 use slotledger_scenario::{Mode, RunRecord};
 
 const UP_ARGUMENTS: [&str; 6] = ["cluster", "up", "--data-dir", "valley", "--base-port", "0"];

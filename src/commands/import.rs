@@ -8,8 +8,8 @@ use anyhow::{Context, bail, ensure};
 use encoding_rs::Encoding;
 use serde::Deserialize;
 use serde_json::json;
+use slotledger_ceremony::files::read_json;
 use slotledger_client::{Client, EntryStatus};
-use slotledger_cluster::files::read_json;
 use slotledger_ledger::{EntryKind, Genesis, Operation, Registration};
 use slotledger_records::import::{
     Content, DateOrder, DecimalMark, ImportOptions, ImportedEntry, MAX_FILE_BYTES, ParsedFile, parse_file, parse_kind,

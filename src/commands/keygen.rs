@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use serde_json::json;
-use slotledger_cluster::ceremony::{generate_key, get_key_paths};
+use slotledger_ceremony::{generate_key, get_key_paths};
 
 use crate::output::{print_json, print_line};
 

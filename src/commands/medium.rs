@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use slotledger_cluster::files::read_toml;
+use slotledger_ceremony::files::read_toml;
 use slotledger_medium::{MediumConfig, MediumServer};
 
 /// Run the simulated radio channel behind a UDP socket

@@ -2,11 +2,14 @@
 
 mod admin;
 mod balance;
+#[cfg(feature = "simulation")]
 mod cluster;
 mod completions;
+#[cfg(feature = "simulation")]
 mod demo;
 mod export;
 mod genesis;
+#[cfg(feature = "simulation")]
 mod hostile_node;
 mod import;
 mod keygen;
@@ -14,8 +17,11 @@ mod medium;
 mod node;
 mod report;
 mod restore;
+#[cfg(feature = "simulation")]
 mod scenario;
+#[cfg(feature = "simulation")]
 mod search;
+#[cfg(feature = "simulation")]
 mod sim;
 mod status;
 mod submit;
@@ -25,10 +31,13 @@ use clap::Subcommand;
 
 #[derive(Subcommand)]
 pub enum Command {
+    #[cfg(feature = "simulation")]
     Demo(demo::Arguments),
+    #[cfg(feature = "simulation")]
     Cluster(cluster::Arguments),
     Node(node::Arguments),
     #[command(hide = true)]
+    #[cfg(feature = "simulation")]
     HostileNode(hostile_node::Arguments),
     Medium(medium::Arguments),
     Keygen(keygen::Arguments),
@@ -36,7 +45,9 @@ pub enum Command {
     Submit(submit::Arguments),
     Balance(balance::Arguments),
     Status(status::Arguments),
+    #[cfg(feature = "simulation")]
     Sim(sim::Arguments),
+    #[cfg(feature = "simulation")]
     Search(search::Arguments),
     Import(import::Arguments),
     Export(export::Arguments),
@@ -44,6 +55,7 @@ pub enum Command {
     Verify(verify::Arguments),
     Restore(restore::Arguments),
     Admin(admin::Arguments),
+    #[cfg(feature = "simulation")]
     Scenario(scenario::Arguments),
     Completions(completions::Arguments),
 }
@@ -51,9 +63,12 @@ pub enum Command {
 impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
+            #[cfg(feature = "simulation")]
             Self::Demo(arguments) => demo::run(arguments),
+            #[cfg(feature = "simulation")]
             Self::Cluster(arguments) => cluster::run(arguments),
             Self::Node(arguments) => node::run(arguments),
+            #[cfg(feature = "simulation")]
             Self::HostileNode(arguments) => hostile_node::run(arguments),
             Self::Medium(arguments) => medium::run(arguments),
             Self::Keygen(arguments) => keygen::run(arguments),
@@ -61,7 +76,9 @@ impl Command {
             Self::Submit(arguments) => submit::run(arguments),
             Self::Balance(arguments) => balance::run(arguments),
             Self::Status(arguments) => status::run(arguments),
+            #[cfg(feature = "simulation")]
             Self::Sim(arguments) => sim::run(arguments),
+            #[cfg(feature = "simulation")]
             Self::Search(arguments) => search::run(arguments),
             Self::Import(arguments) => import::run(arguments),
             Self::Export(arguments) => export::run(arguments),
@@ -69,6 +86,7 @@ impl Command {
             Self::Verify(arguments) => verify::run(arguments),
             Self::Restore(arguments) => restore::run(arguments),
             Self::Admin(arguments) => admin::run(arguments),
+            #[cfg(feature = "simulation")]
             Self::Scenario(arguments) => scenario::run(arguments),
             Self::Completions(arguments) => completions::run(arguments),
         }

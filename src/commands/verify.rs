@@ -5,7 +5,7 @@ use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use slotledger_cluster::files::read_json;
+use slotledger_ceremony::files::read_json;
 use slotledger_ledger::Genesis;
 use slotledger_records::archive::{CertificateCheck, VerifiedArchive, verify_archive};
 use slotledger_records::receipt::Receipt;

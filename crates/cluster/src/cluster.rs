@@ -14,12 +14,12 @@ use slotledger_medium::{ChannelConfig, MAX_NODE_COUNT, MediumConfig, MediumServe
 use slotledger_node::{Config, Role};
 use slotledger_radio::RadioParameters;
 
-use crate::ceremony::NODE_CONFIG_FILE;
-use crate::files::{Access, format_json, read_toml, replace_file};
 use crate::hostile::{ASSIGNMENT_FILE, write_assignment};
 use crate::ports::{choose_node_addresses, get_loopback_address};
 use crate::process::NodeProcess;
 use crate::{ClusterDirectory, Manifest, ManifestNode};
+use slotledger_ceremony::NODE_CONFIG_FILE;
+use slotledger_ceremony::files::{Access, format_json, read_toml, replace_file};
 
 const MANIFEST_FILE: &str = "cluster.json";
 pub(crate) const COMMIT_LOG_FILE: &str = "commits.log";

@@ -8,11 +8,11 @@ use anyhow::{Context, ensure};
 use slotledger_crypto::{MAX_NODE_COUNT, NodeIndex};
 use slotledger_ledger::{Catalog, Date, Genesis, GenesisParameters, Officers};
 
-use crate::ceremony::{
+use crate::ports::get_loopback_address;
+use slotledger_ceremony::files::read_json;
+use slotledger_ceremony::{
     GENESIS_FILE, NodeSettings, create_node_directory, generate_key, get_key_paths, publish_genesis,
 };
-use crate::files::read_json;
-use crate::ports::get_loopback_address;
 
 const MIN_NODE_COUNT: usize = 4;
 const OFFICER_COUNT: usize = 3;

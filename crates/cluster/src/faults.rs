@@ -8,8 +8,8 @@ use slotledger_crypto::NodeIndex;
 use slotledger_scenario::{Fault, FaultKind, FaultNodes, Strategy};
 
 use crate::Cluster;
-use crate::ceremony::NODE_CONFIG_FILE;
 use crate::hostile::{Assignment, write_assignment};
+use slotledger_ceremony::NODE_CONFIG_FILE;
 
 /// The number of nodes that are asked who leads.
 const LEADER_SAMPLE_SIZE: usize = 9;

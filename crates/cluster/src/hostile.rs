@@ -16,7 +16,7 @@ use slotledger_protocol::Node;
 use slotledger_radio::{Radio, RadioError};
 use slotledger_scenario::FaultKind;
 
-use crate::files::{Access, format_json, read_json, replace_file};
+use slotledger_ceremony::files::{Access, format_json, read_json, replace_file};
 
 /// The file, in a node's directory, that holds its `Option<Assignment>`.
 pub(crate) const ASSIGNMENT_FILE: &str = "fault.json";

@@ -1,14 +1,12 @@
 //! Provisions depots, and runs their nodes as processes on one machine.
 //!
-//! [`ceremony`] creates keys, a genesis and node configurations. A [`ClusterDirectory`] holds the result for all depots,
+//! A [`ClusterDirectory`] holds the result of the key ceremony for all depots,
 //! a [`Cluster`] runs it, [`Traffic`] submits a workload to it, and [`play_scenario`] adds faults and a run record.
 
-pub mod ceremony;
 mod clock;
 mod cluster;
 mod directory;
 mod faults;
-pub mod files;
 mod hostile;
 mod manifest;
 mod play;

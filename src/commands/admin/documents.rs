@@ -5,7 +5,7 @@ use std::path::Path;
 use anyhow::ensure;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use slotledger_cluster::files::read_json;
+use slotledger_ceremony::files::read_json;
 use slotledger_crypto::{Digest, PublicKey, Signature};
 use slotledger_ledger::{Operation, Proposal};
 

@@ -5,9 +5,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use hex::FromHex;
 use serde::Deserialize;
+use slotledger_ceremony::files::{Access, create_file, format_json, read_json};
+use slotledger_ceremony::{SealedLinkKey, compute_fingerprint};
 use slotledger_client::Client;
-use slotledger_cluster::ceremony::{SealedLinkKey, compute_fingerprint};
-use slotledger_cluster::files::{Access, create_file, format_json, read_json};
 use slotledger_crypto::{Digest, LinkKey, NodeIndex, PublicKey, SecretKey};
 use slotledger_ledger::{
     AdminView, CardNumber, Catalog, Committee, Date, LinkKeyRotation, LotCode, Operation, Proposal, ProvenKey,

@@ -2,8 +2,8 @@
 
 use std::path::PathBuf;
 
-use slotledger_cluster::ceremony::read_secret_key;
-use slotledger_cluster::files::{Access, create_file, format_json};
+use slotledger_ceremony::files::{Access, create_file, format_json};
+use slotledger_ceremony::read_secret_key;
 use slotledger_crypto::Scheme;
 
 use super::documents::{FORMAT_VERSION, ProposalFile, SignatureFile};

@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use anyhow::ensure;
 use serde::Deserialize;
 use serde_json::json;
-use slotledger_cluster::ceremony::{compute_fingerprint, publish_genesis, read_public_key};
-use slotledger_cluster::files::read_toml;
+use slotledger_ceremony::files::read_toml;
+use slotledger_ceremony::{compute_fingerprint, publish_genesis, read_public_key};
 use slotledger_ledger::{Catalog, Date, Genesis, GenesisParameters, Item, Officers, Recipient};
 
 use crate::output::{print_json, print_table};

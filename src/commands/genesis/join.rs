@@ -5,10 +5,10 @@ use std::path::{PathBuf, absolute};
 
 use anyhow::Context;
 use serde_json::json;
-use slotledger_cluster::ceremony::{
+use slotledger_ceremony::files::read_json;
+use slotledger_ceremony::{
     NODE_CONFIG_FILE, NodeSettings, SealedLinkKey, compute_fingerprint, create_node_directory, read_secret_key,
 };
-use slotledger_cluster::files::read_json;
 use slotledger_ledger::Genesis;
 
 use crate::output::{print_json, print_table};

@@ -4,6 +4,8 @@
 //! 2. The coordinator runs [`publish_genesis`] on the public key files.
 //! 3. Each depot runs [`create_node_directory`] with the result and its own secret key.
 
+pub mod files;
+
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
