@@ -25,7 +25,7 @@ fn load_config(cluster: &TestCluster, node: NodeIndex) -> Config {
 }
 
 fn get_status_field(cluster: &TestCluster, node: NodeIndex, name: &str) -> Value {
-    cluster.get_client(node).get_status().unwrap().details[name].clone()
+    json!(cluster.get_client(node).get_status().unwrap())[name].take()
 }
 
 /// Stops all nodes, and returns the longest chain that one of them has.

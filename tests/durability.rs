@@ -44,7 +44,7 @@ fn every_entry_survives_sigkill_of_a_minority_and_then_of_all_nodes() {
     submit_receipts(&cluster, &all_nodes, "first", 1);
     let first_replies = await_commits(&cluster, &all_nodes, "first");
 
-    let leader = cluster.get_client(0).get_status().unwrap().details["leader"].as_u64().unwrap() as NodeIndex;
+    let leader = cluster.get_client(0).get_status().unwrap().core.leader.unwrap();
     let killed_nodes = [leader, (leader + 1) % 7];
     let survivors: Vec<_> = all_nodes.into_iter().filter(|node| !killed_nodes.contains(node)).collect();
     killed_nodes.into_iter().for_each(|node| cluster.kill_node(node).unwrap());

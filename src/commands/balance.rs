@@ -22,6 +22,6 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         return print_json(&reply);
     }
     print_line(format!("height {}", reply.height))?;
-    let rows = reply.balances.into_iter().map(|row| [row.depot.to_string(), row.item, row.stock.to_string()]);
+    let rows = reply.content.balances.into_iter().map(|row| [row.depot.to_string(), row.item, row.stock.to_string()]);
     print_table([["depot", "item", "stock"].map(String::from)].into_iter().chain(rows))
 }

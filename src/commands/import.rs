@@ -127,7 +127,7 @@ fn import_entries(arguments: &Arguments, client: &Client, entries: &[ImportedEnt
             EntryStatus::Unknown => {
                 eprintln!("line {}: unknown: the node lost its disk since an earlier import", entry.line)
             }
-            _ => eprintln!("line {}: rejected: {}", entry.line, reply.reason.as_deref().unwrap_or_default()),
+            _ => eprintln!("line {}: rejected: {}", entry.line, reply.verdict.reason.as_deref().unwrap_or_default()),
         }
     }
     let repeat_count = replies.iter().filter(|result| result.is_repeat && result.reply.is_applied()).count();

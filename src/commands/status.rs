@@ -29,8 +29,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         return print_json(&status);
     }
     print_line(format!("{} at height {}\n", status.state, status.height))?;
-    let digests = [["chain_id".to_owned(), status.chain_id], ["state_root".to_owned(), status.state_root]];
-    print_table(digests.into_iter().chain(status.details.iter().flat_map(|(name, value)| format_field(name, value))))
+    let fields: serde_json::Map<String, Value> = serde_json::from_value(serde_json::to_value(status)?)?;
+    print_table(fields.iter().flat_map(|(name, value)| format_field(name, value)))
 }
 
 fn format_field(name: &str, value: &Value) -> Vec<[String; 2]> {

@@ -68,13 +68,15 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     match reply.status {
         EntryStatus::Pending if !arguments.no_wait => bail!(retry_hint),
         EntryStatus::Unknown => bail!("the node lost its disk and cannot tell whether entry {id:?} was recorded"),
-        EntryStatus::Committed if !reply.is_applied() => bail!("entry rejected: {}", reply.reason.unwrap_or_default()),
+        EntryStatus::Committed if !reply.is_applied() => {
+            bail!("entry rejected: {}", reply.verdict.reason.unwrap_or_default())
+        }
         _ => Ok(()),
     }
 }
 
 fn format_reply(reply: &EntryReply) -> String {
-    match (&reply.outcome, reply.height, reply.index) {
+    match (&reply.verdict.outcome, reply.height, reply.index) {
         (Some(outcome), Some(height), Some(index)) => {
             format!("{}: {outcome} at height {height}, index {index}", reply.id)
         }

@@ -55,7 +55,7 @@ fn expect_applied(reply: EntryReply) -> EntryReply {
 
 #[track_caller]
 fn expect_rejected(reply: &EntryReply, expected_reason: &str) {
-    assert!(reply.reason.as_ref().is_some_and(|reason| reason.contains(expected_reason)), "{reply:?}");
+    assert!(reply.verdict.reason.as_ref().is_some_and(|reason| reason.contains(expected_reason)), "{reply:?}");
 }
 
 impl Story {
@@ -112,8 +112,7 @@ impl Story {
 
     fn reverse_a_typo_twice(&self) {
         let typo = expect_applied(self.cluster.commit_entry(0, "typo", &create_issue(71, 50)));
-        let reversal =
-            json!({"kind": "reverse", "target_sequence": typo.details["sequence"], "reason_code": "entry_error"});
+        let reversal = json!({"kind": "reverse", "target_sequence": typo.sequence, "reason_code": "entry_error"});
         expect_applied(self.cluster.commit_entry(0, "reversal", &reversal));
         let reply = self.cluster.commit_entry(0, "second-reversal", &reversal);
         expect_rejected(&reply, "already reversed");
@@ -134,7 +133,7 @@ impl Story {
 
     fn receive_a_short_delivery(&self) {
         let transfer = json!({"kind": "transfer", "item": "rice", "quantity": 100, "counterparty": 3});
-        let waybill = expect_applied(self.cluster.commit_entry(0, "truck", &transfer)).details["sequence"].clone();
+        let waybill = expect_applied(self.cluster.commit_entry(0, "truck", &transfer)).sequence;
         let confirmation = json!({
             "kind": "confirm", "item": "rice", "quantity": 96, "counterparty": 0, "waybill": waybill, "loss_reason": "missing",
         });

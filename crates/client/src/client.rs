@@ -9,11 +9,12 @@ use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
+use slotledger_http_api::{AtHeight, Balances, EntryReply, EntryStatus, NodeStatus, ProblemDocument};
 use ureq::http::{Response, Uri};
 use ureq::{Agent, Body, RequestBuilder};
 
+use crate::ClientError;
 use crate::history::History;
-use crate::{Balances, ClientError, EntryReply, EntryStatus, NodeStatus};
 
 /// The time that a node has for the head of its reply, in addition to the request's `wait_s`.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(30);
@@ -100,7 +101,7 @@ impl Client {
     }
 
     /// Returns the stock at `depot`, or at all depots.
-    pub fn get_balances(&self, depot: Option<u16>) -> Result<Balances, ClientError> {
+    pub fn get_balances(&self, depot: Option<u16>) -> Result<AtHeight<Balances>, ClientError> {
         let query = Vec::from_iter(depot.map(|depot| ("depot", depot.to_string())));
         self.read("/v1/balances", &query)
     }
@@ -191,10 +192,10 @@ impl Client {
             return Ok(response);
         }
         let retry_after_s = response.headers().get("Retry-After").and_then(|value| value.to_str().ok()?.parse().ok());
-        let problem: Value = response.body_mut().read_json().unwrap_or_default();
+        let detail = response.body_mut().read_json().map(|problem: ProblemDocument| problem.detail);
         Err(ClientError::Refused {
             status: status.as_u16(),
-            detail: problem["detail"].as_str().or(status.canonical_reason()).unwrap_or_default().to_owned(),
+            detail: detail.unwrap_or_else(|_| status.canonical_reason().unwrap_or_default().to_owned()),
             retry_after: retry_after_s.map(Duration::from_secs),
         })
     }

@@ -7,8 +7,7 @@
 mod client;
 mod error;
 mod history;
-mod replies;
 
 pub use client::{Client, encode_path_segment};
 pub use error::ClientError;
-pub use replies::{Balance, Balances, EntryReply, EntryStatus, NodeStatus};
+pub use slotledger_http_api::{AtHeight, Balances, EntryReply, EntryStatus, NodeStatus};

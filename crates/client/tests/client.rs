@@ -31,16 +31,35 @@ fn start_server(replies: Vec<(u16, Value)>) -> (String, JoinHandle<Vec<ReceivedR
     (url, thread::spawn(move || replies.into_iter().map(serve_reply).collect()))
 }
 
+/// Returns a status with the fields of release 0.1.0.
 fn create_status_reply(chain_id: &str, height: u64) -> (u16, Value) {
-    (200, json!({"chain_id": chain_id, "height": height, "state_root": "00", "state": "ready"}))
+    let status = json!({
+        "chain_id": chain_id, "height": height, "state_root": "00", "state": "ready", "explanation": "",
+        "stale": false, "is_recovered": true, "history_gaps": [], "slot_us": 100_000, "depot": 0,
+        "date": "2027-01-01", "node_count": 4, "quorum": 3, "is_clock_synchronized": true, "voters": [],
+        "heard_nodes": [], "commit_age_us": 0, "pending_count": 0, "is_jamming_suspected": false, "offenders": [],
+        "suspects": [], "counters": {}, "radio": {"is_connected": true, "late_frame_count": 0, "clock_error_us": 0},
+    });
+    (200, status)
 }
 
 fn create_balances_reply(height: u64) -> (u16, Value) {
-    (200, json!({"height": height, "balances": []}))
+    (200, json!({"height": height, "stale": false, "balances": []}))
+}
+
+fn create_entry_reply(status: &str, outcome: Option<&str>, height: Option<u64>) -> Value {
+    json!({
+        "id": "a", "status": status, "outcome": outcome, "height": height, "index": height.map(|_| 0), "ticket": 1,
+        "submitted_by": "carl", "submitted_unix_ms": 0, "stale": false, "entry": {"kind": "receive"},
+    })
 }
 
 fn create_commit_reply(height: u64) -> (u16, Value) {
-    (200, json!({"id": "a", "status": "committed", "outcome": "applied", "reason": null, "height": height, "index": 0}))
+    (200, create_entry_reply("committed", Some("applied"), Some(height)))
+}
+
+fn create_problem_reply(status: u16, detail: &str) -> (u16, Value) {
+    (status, json!({"type": "about:blank", "title": "", "status": status, "detail": detail}))
 }
 
 #[test]
@@ -57,8 +76,8 @@ fn reads_send_the_highest_height_to_every_node_and_refuse_older_replies() {
 
 #[test]
 fn retry_honours_retry_after_and_sends_first_tried_height() {
-    let pending_reply = (202, json!({"id": "a", "status": "pending"}));
-    let (url, server) = start_server(vec![(429, json!({"detail": "full"})), pending_reply, create_commit_reply(12)]);
+    let pending_reply = (202, create_entry_reply("pending", None, None));
+    let (url, server) = start_server(vec![create_problem_reply(429, "full"), pending_reply, create_commit_reply(12)]);
     let client = Client::new(&url, TOKEN).unwrap();
     client.raise_height(5).unwrap();
     let start = Instant::now();
@@ -72,7 +91,7 @@ fn retry_honours_retry_after_and_sends_first_tried_height() {
 
 #[test]
 fn permanent_refusal_is_not_retried_and_keeps_its_detail() {
-    let (url, server) = start_server(vec![(409, json!({"detail": "id a has other content"}))]);
+    let (url, server) = start_server(vec![create_problem_reply(409, "id a has other content")]);
     let deadline = Instant::now() + Duration::from_secs(600);
     let error = Client::new(&url, TOKEN).unwrap().commit_entry("a", &json!({}), deadline).unwrap_err();
     assert_eq!(error.to_string(), "the node answered HTTP 409: id a has other content");

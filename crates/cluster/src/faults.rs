@@ -156,16 +156,16 @@ fn get_snapshot_directory(cluster: &Cluster, fault_index: usize, node: NodeIndex
 /// Returns the leader that most of a sample of running nodes follow. Without any, it is the first running node.
 fn find_leader(cluster: &Cluster) -> anyhow::Result<NodeIndex> {
     let running_nodes: Vec<_> = cluster.get_node_indexes().filter(|&node| cluster.is_node_running(node)).collect();
-    let mut follower_counts = BTreeMap::<u64, usize>::new();
+    let mut follower_counts = BTreeMap::<NodeIndex, usize>::new();
     for &node in running_nodes.iter().take(LEADER_SAMPLE_SIZE) {
         // A node that is still starting does not answer.
         let status = cluster.create_client(node)?.get_status().ok();
-        if let Some(leader) = status.and_then(|status| status.details.get("leader")?.as_u64()) {
+        if let Some(leader) = status.and_then(|status| status.core.leader) {
             *follower_counts.entry(leader).or_default() += 1;
         }
     }
     match follower_counts.into_iter().max_by_key(|&(_, follower_count)| follower_count) {
-        Some((leader, _)) => Ok(leader.try_into()?),
+        Some((leader, _)) => Ok(leader),
         None => Ok(running_nodes.first().copied().unwrap_or(0)),
     }
 }

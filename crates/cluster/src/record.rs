@@ -8,7 +8,7 @@ use anyhow::Context;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
-use slotledger_client::{Balances, Client};
+use slotledger_client::{AtHeight, Balances, Client};
 use slotledger_crypto::NodeIndex;
 use slotledger_scenario::{BalanceRow, CommitRow, EntryKind, FrameRow, LedgerRow};
 
@@ -33,7 +33,7 @@ pub(crate) fn fetch_ledger(
         cluster.get_node_indexes().filter(|node| cluster.is_node_running(*node) && !excluded_nodes.contains(node));
     let get_height = |node| {
         let status = cluster.create_client(node).ok()?.get_status().ok()?;
-        status.details.get("history_gaps")?.as_array()?.is_empty().then_some((status.height, node))
+        status.history_gaps.is_empty().then_some((status.height, node))
     };
     let (_, node) = candidates
         .filter_map(get_height)
@@ -45,7 +45,7 @@ pub(crate) fn fetch_ledger(
 fn read_ledger(client: &Client) -> anyhow::Result<(Vec<LedgerRow>, Vec<BalanceRow>)> {
     // The record describes the node's disk, whether or not the node has caught up.
     let query = [("allow_stale", true.to_string())];
-    let reply: Balances = client.read("/v1/balances", &query)?;
+    let reply: AtHeight<Balances> = client.read("/v1/balances", &query)?;
     let mut ledger = Vec::new();
     for height in 1..=reply.height {
         let read_block = |client: &Client| client.read_raw(&format!("/v1/blocks/{height}"), &query);
@@ -60,7 +60,7 @@ fn read_ledger(client: &Client) -> anyhow::Result<(Vec<LedgerRow>, Vec<BalanceRo
         }
     }
     let balances =
-        reply.balances.into_iter().map(|row| BalanceRow { depot: row.depot, item: row.item, stock: row.stock });
+        reply.content.balances.into_iter().map(|row| BalanceRow { depot: row.depot, item: row.item, stock: row.stock });
     Ok((ledger, balances.collect()))
 }
 

@@ -10,6 +10,7 @@ use serde::de::DeserializeOwned;
 use serde::de::value::{Error as ValueError, StrDeserializer};
 use serde::{Deserialize, Serialize};
 use slotledger_crypto::{LinkKey, NodeIndex, SecretKey};
+use slotledger_http_api::Role;
 use slotledger_ledger::Genesis;
 use slotledger_radio::RadioParameters;
 
@@ -81,18 +82,6 @@ pub struct Token {
     pub role: Role,
     /// The secret: at least 16 printable ASCII characters without spaces.
     pub token: String,
-}
-
-/// A level of permissions. Each role includes those before it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, utoipa::ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum Role {
-    /// Reads everything and submits nothing.
-    Auditor,
-    /// Also submits the entries of ordinary stock movements.
-    Clerk,
-    /// Also submits corrections and administrative operations.
-    Supervisor,
 }
 
 /// The reason why the configuration file or a file that it names is unusable.

@@ -25,10 +25,10 @@ mod storage;
 mod tests;
 mod write_queue;
 
-pub use config::{Config, ConfigError, Limits, Role, Token};
+pub use config::{Config, ConfigError, Limits, Token};
 pub use error::NodeError;
-pub use http::decode_history;
 pub use link::{DirectLink, Link};
 pub use restore::{RestoreError, RestoreSummary, restore};
 pub use runtime::{Server, run, wait_for_signal};
+pub use slotledger_http_api::{Role, decode_history};
 pub use storage::{StorageError, StorageFault};

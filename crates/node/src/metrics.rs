@@ -8,8 +8,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
-
-use crate::status::NodeStatus;
+use slotledger_http_api::NodeStatus;
 
 type Labels<Value> = [(&'static str, Value); 1];
 

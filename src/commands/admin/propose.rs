@@ -4,11 +4,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use hex::FromHex;
-use serde::Deserialize;
 use slotledger_ceremony::files::{Access, create_file, format_json, read_json};
 use slotledger_ceremony::{SealedLinkKey, compute_fingerprint};
 use slotledger_client::Client;
-use slotledger_crypto::{Digest, LinkKey, NodeIndex, PublicKey, SecretKey};
+use slotledger_crypto::{Digest, LinkKey, NodeIndex, SecretKey};
+use slotledger_http_api::Signers;
 use slotledger_ledger::{
     AdminView, CardNumber, Catalog, Committee, Date, LinkKeyRotation, LotCode, Operation, Proposal, ProvenKey,
     Quantity, Recipient, RecipientKind, Registration,
@@ -128,17 +128,6 @@ struct NewNodeArguments {
     link_keys_path: PathBuf,
 }
 
-#[derive(Deserialize)]
-struct CommitteeReply {
-    nodes: Vec<CommitteeNode>,
-}
-
-#[derive(Deserialize)]
-struct CommitteeNode {
-    public_key: PublicKey,
-    weight: u16,
-}
-
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { output_path, effective_height, json, change, connection } = arguments;
     ensure!(!output_path.exists(), "{} exists already", output_path.display());
@@ -171,7 +160,7 @@ fn build_operation(change: Change, client: &Client) -> anyhow::Result<Operation>
         let item = catalog.find_item(code).and_then(|index| catalog.get_item(index));
         item.with_context(|| format!("item {code:?} is not in the catalog"))
     };
-    let CommitteeReply { nodes } = client.read("/v1/committee", &[])?;
+    let Signers { nodes, .. } = client.read("/v1/committee", &[])?;
     let (public_keys, weights) = nodes.into_iter().map(|node| (node.public_key, node.weight)).unzip();
     let committee = Committee::new(public_keys, weights)?;
     let operation = match change {

@@ -112,7 +112,10 @@ fn commit_proposal(
     let mut replies = commit_in_order(client, &entries, timeout, |index| format!("fragment {index}"))?;
     let reply = replies.pop().context("the proposal has no fragments")?.reply;
     if !reply.is_applied() {
-        bail!("{}", reply.reason.as_deref().unwrap_or("the node lost its disk; see `admin status` for the result"));
+        bail!(
+            "{}",
+            reply.verdict.reason.as_deref().unwrap_or("the node lost its disk; see `admin status` for the result")
+        );
     }
     Ok(reply)
 }

@@ -3,20 +3,15 @@
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
-use serde::Deserialize;
 use slotledger_client::Client;
 use slotledger_cluster::{Cluster, NodeUsage};
+use slotledger_http_api::BlockReply;
 use slotledger_scenario::{Distribution, EntryRow, Outcome, WorkloadRow, to_seconds};
 
 use crate::output::{print_line, print_table};
 
 /// The channel time that lagging nodes get to commit the last block.
 const CATCH_UP_TIMEOUT_S: f64 = 30.0;
-
-#[derive(Deserialize)]
-struct BlockReply {
-    state_root: String,
-}
 
 /// Prints what the clients were told, and compares the nodes' state roots at the height of the last entry.
 pub fn print_summary(cluster: &Cluster, workload: &[WorkloadRow], entries: &[EntryRow]) -> anyhow::Result<()> {

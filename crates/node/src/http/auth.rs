@@ -7,23 +7,10 @@ use axum::http::{StatusCode, header};
 use axum::middleware::Next;
 use axum::response::Response;
 use governor::{DefaultDirectRateLimiter, Quota, RateLimiter};
-use serde::Serialize;
-use slotledger_crypto::NodeIndex;
-use utoipa::ToSchema;
+use slotledger_http_api::Session;
 
 use super::problem::Problem;
-use crate::{Config, Role};
-
-/// The holder of a request's token.
-#[derive(Clone, Serialize, ToSchema)]
-pub(super) struct Session {
-    /// The holder's name in the node's configuration.
-    pub name: String,
-    pub role: Role,
-    /// The depot at which the holder submits entries.
-    #[schema(value_type = u16)]
-    depot: NodeIndex,
-}
+use crate::Config;
 
 struct Account {
     token: String,

@@ -4,17 +4,15 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
-use serde::{Deserialize, Serialize};
-use serde_json::value::RawValue;
-use slotledger_crypto::NodeIndex;
-use slotledger_ledger::{Certificate, CertifiedBlock, CommitProof, DecodeError, EntryRequest, Header};
-use utoipa::{IntoParams, ToSchema};
+use serde::Deserialize;
+use slotledger_http_api::{AtHeight, BlockEntry, BlockReply, CommitteeChangeReply, CommitteeChanges};
+use slotledger_ledger::{CommitProof, EntryRequest};
+use utoipa::IntoParams;
 
 use super::SharedState;
-use super::entries::Verdict;
 use super::extract::{PathParameter, QueryParameters};
 use super::problem::{Problem, query_storage};
-use super::reading::{AtHeight, ReadParameters, Reading};
+use super::reading::{ReadParameters, ReadReply, Reading};
 use crate::storage::Gap;
 
 const MAX_HISTORY_BLOCKS: u64 = 10_000;
@@ -22,38 +20,6 @@ const MAX_HISTORY_BLOCKS: u64 = 10_000;
 const MAX_HISTORY_BYTES: usize = 1 << 20;
 /// The number of blocks that an export reads before it lets other requests run.
 const HISTORY_YIELD_INTERVAL: u64 = 256;
-
-/// A committed block.
-#[derive(Serialize, ToSchema)]
-struct BlockReply {
-    height: u64,
-    block_hash: String,
-    state_root: String,
-    /// Whether the node has not caught up since it started. The block is final in either case.
-    stale: bool,
-    /// The fields that `block_hash` covers.
-    #[schema(value_type = Object)]
-    header: Header,
-    entries: Vec<BlockEntry>,
-    /// `round`, and `aggregate` with `signers` and `signature`.
-    #[schema(value_type = Object)]
-    certificate: Certificate,
-}
-
-#[derive(Serialize, ToSchema)]
-struct BlockEntry {
-    index: usize,
-    /// The submitting depot.
-    #[schema(value_type = u16)]
-    depot: NodeIndex,
-    /// The bytes that `entries_hash` covers, in hexadecimal.
-    encoded: String,
-    #[serde(flatten)]
-    #[schema(value_type = Object)]
-    entry: EntryRequest,
-    #[serde(flatten)]
-    verdict: Verdict,
-}
 
 /// Get a block with its certificate
 ///
@@ -77,7 +43,7 @@ pub(super) async fn get_block(
     let entries = stored.block.block.iter_entries().enumerate().map(|(index, (depot, entry))| BlockEntry {
         index,
         depot,
-        encoded: hex::encode(entry.as_bytes()),
+        encoded: entry.clone(),
         entry: EntryRequest::from_entry(entry, ledger.catalog()),
         verdict: stored.get_outcome(index).into(),
     });
@@ -145,39 +111,6 @@ pub(super) async fn get_history(
     Ok((reading.get_height_header(), body))
 }
 
-/// Decodes a reply of `GET /v1/history`. It does not verify the blocks.
-pub fn decode_history(mut body: &[u8]) -> Result<Vec<CertifiedBlock>, DecodeError> {
-    let mut blocks = Vec::new();
-    while !body.is_empty() {
-        let (length, remainder) = body.split_first_chunk().ok_or(DecodeError::Truncated)?;
-        let bytes;
-        (bytes, body) =
-            remainder.split_at_checked(u32::from_be_bytes(*length) as usize).ok_or(DecodeError::Truncated)?;
-        blocks.push(CertifiedBlock::from_bytes(bytes)?);
-    }
-    Ok(blocks)
-}
-
-#[derive(Serialize, ToSchema)]
-pub(super) struct CommitteeChanges {
-    changes: Vec<CommitteeChange>,
-}
-
-#[derive(Serialize, ToSchema)]
-struct CommitteeChange {
-    /// The block that changed the committee. The previous committee signed it.
-    height: u64,
-    /// That block's header. It is available even if the block is in a gap.
-    #[schema(value_type = Object)]
-    header: Header,
-    /// That block's certificate.
-    #[schema(value_type = Object)]
-    certificate: Certificate,
-    /// `public_keys` and `weights`, by depot. Weight 0 marks a removed depot.
-    #[schema(value_type = Object)]
-    committee: Box<RawValue>,
-}
-
 /// List every change of the committee since the genesis
 #[utoipa::path(get, path = "/v1/committee/changes", params(ReadParameters), responses(
     (status = 200, description = "The changes by ascending height", body = AtHeight<CommitteeChanges>),
@@ -185,11 +118,11 @@ struct CommitteeChange {
 pub(super) async fn get_committee_changes(
     State(shared): SharedState,
     reading: Reading,
-) -> Result<AtHeight<CommitteeChanges>, Problem> {
+) -> Result<ReadReply<CommitteeChanges>, Problem> {
     let changes = query_storage(&shared, |reader| reader.get_committee_changes(1..=reading.ledger.height(), u32::MAX))?;
     let changes = changes.into_iter().map(|(change, committee)| {
         let CommitProof { header, certificate, .. } = change.proof;
-        CommitteeChange { height: header.height, header, certificate, committee }
+        CommitteeChangeReply { height: header.height, header, certificate, committee: serde_json::json!(committee) }
     });
     Ok(reading.create_reply(CommitteeChanges { changes: changes.collect() }))
 }

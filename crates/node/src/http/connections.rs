@@ -47,7 +47,7 @@ pub(crate) async fn serve_connections(listener: std::net::TcpListener, shared: A
 /// Answers without reading the request, so that a refused connection holds no memory.
 fn refuse_connection(stream: TcpStream, connection_limit: u16) -> io::Result<()> {
     let problem = Problem::unavailable(format!("all {connection_limit} connections are in use"));
-    let body = serde_json::to_string(&problem)?;
+    let body = serde_json::to_string(&problem.document)?;
     let response = format!(
         "HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\nRetry-After: 1\r\n\
          Content-Type: application/problem+json\r\nContent-Length: {}\r\n\r\n{body}",

@@ -6,20 +6,19 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use axum::{Extension, Json};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use serde_json::json;
-use slotledger_ledger::{EntryKind, EntryRequest, Outcome};
+use slotledger_http_api::{AtHeight, Entries, EntryReply, EntryStatus, Role, Session, Verdict};
+use slotledger_ledger::{EntryKind, EntryRequest};
 use slotledger_protocol::{SubmitError, Ticket};
 use tokio::time::Instant;
 use utoipa::openapi::{RefOr, Schema};
 use utoipa::{IntoParams, PartialSchema, ToSchema};
 
 use super::SharedState;
-use super::auth::Session;
 use super::extract::{JsonObject, PathParameter, QueryParameters};
 use super::problem::{Problem, query_storage};
-use super::reading::{AtHeight, ReadParameters, Reading};
-use crate::Role;
+use super::reading::{ReadParameters, ReadReply, Reading};
 use crate::admission::{AdmissionError, NewSubmission};
 use crate::runtime::Shared;
 use crate::storage::{Submission, SubmissionState};
@@ -80,85 +79,27 @@ impl WaitParameters {
     }
 }
 
-/// `pending`: on this node's disk only. `committed`: signed by a quorum. `unknown`: the node lost the disk that could
-/// tell whether an earlier try was recorded.
-#[derive(Clone, Copy, PartialEq, Serialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-enum SubmissionStatus {
-    Pending,
-    Committed,
-    Unknown,
-}
-
-/// The effect of an entry.
-#[derive(Default, Serialize, ToSchema)]
-pub(super) struct Verdict {
-    /// `applied` or `rejected`; null before the commit.
-    outcome: Option<&'static str>,
-    /// The cause of a rejection, in words.
-    reason: Option<String>,
-    /// The cause of a rejection as a stable identifier, such as `household_limit`.
-    rejection_code: Option<&'static str>,
-}
-
-impl From<&Outcome> for Verdict {
-    fn from(outcome: &Outcome) -> Self {
-        Self {
-            outcome: Some(outcome.as_str()),
-            reason: outcome.rejection().map(ToString::to_string),
-            rejection_code: outcome.rejection().map(|rejection| rejection.code()),
+fn describe_submission(submission: Submission, reading: &Reading) -> EntryReply {
+    let (status, position, verdict) = match &submission.state {
+        // The database is ahead of the reading while the storage thread publishes a block.
+        SubmissionState::Committed(position, outcome) if position.height <= reading.ledger.height() => {
+            (EntryStatus::Committed, Some(position), outcome.into())
         }
-    }
-}
-
-/// An entry that was submitted at this depot.
-#[derive(Serialize, ToSchema)]
-struct SubmissionReply {
-    id: String,
-    status: SubmissionStatus,
-    #[serde(flatten)]
-    verdict: Verdict,
-    /// The height of the entry's block.
-    height: Option<u64>,
-    /// The entry's index in its block.
-    index: Option<usize>,
-    /// The entry's number at this depot: the `target_sequence` of a reversal, and the `waybill` of a transfer.
-    sequence: Option<u64>,
-    /// The order of submission on this node's disk.
-    #[schema(value_type = u64)]
-    ticket: Ticket,
-    /// The name of the token that submitted the entry.
-    submitted_by: String,
-    /// The time of submission on this node's wall clock.
-    submitted_unix_ms: u64,
-    /// Whether the node has not caught up since it started.
-    stale: bool,
-    entry: EntryRequest,
-}
-
-impl SubmissionReply {
-    fn new(submission: Submission, reading: &Reading) -> Self {
-        let (status, position, verdict) = match &submission.state {
-            // The database is ahead of the reading while the storage thread publishes a block.
-            SubmissionState::Committed(position, outcome) if position.height <= reading.ledger.height() => {
-                (SubmissionStatus::Committed, Some(position), outcome.into())
-            }
-            SubmissionState::Unknown => (SubmissionStatus::Unknown, None, Verdict::default()),
-            _ => (SubmissionStatus::Pending, None, Verdict::default()),
-        };
-        Self {
-            id: submission.id.unwrap_or_default(),
-            status,
-            verdict,
-            height: position.map(|position| position.height),
-            index: position.map(|position| position.index),
-            sequence: position.map(|position| position.sequence),
-            ticket: submission.ticket,
-            submitted_by: submission.submitted_by,
-            submitted_unix_ms: submission.submitted_unix_ms,
-            stale: reading.is_stale,
-            entry: EntryRequest::from_entry(&submission.entry, reading.ledger.catalog()),
-        }
+        SubmissionState::Unknown => (EntryStatus::Unknown, None, Verdict::default()),
+        _ => (EntryStatus::Pending, None, Verdict::default()),
+    };
+    EntryReply {
+        id: submission.id.unwrap_or_default(),
+        status,
+        verdict,
+        height: position.map(|position| position.height),
+        index: position.map(|position| position.index as u64),
+        sequence: position.map(|position| position.sequence),
+        ticket: submission.ticket,
+        submitted_by: submission.submitted_by,
+        submitted_unix_ms: submission.submitted_unix_ms,
+        stale: reading.is_stale,
+        entry: EntryRequest::from_entry(&submission.entry, reading.ledger.catalog()),
     }
 }
 
@@ -177,8 +118,8 @@ fn check_permission(session: &Session, kind: EntryKind) -> Result<(), Problem> {
 ///
 /// The same `id` with the same content returns the first result.
 #[utoipa::path(post, path = "/v1/entries", params(WaitParameters), request_body = inline(SubmitRequest), responses(
-    (status = 200, description = "The entry is committed, or its status is unknown", body = SubmissionReply),
-    (status = 202, description = "The entry is on this node's disk", body = SubmissionReply),
+    (status = 200, description = "The entry is committed, or its status is unknown", body = EntryReply),
+    (status = 202, description = "The entry is on this node's disk", body = EntryReply),
     (status = 403, description = "The token's role may not submit this kind"),
     (status = 409, description = "The id was used with other content"),
 ))]
@@ -218,13 +159,13 @@ pub(super) async fn submit_entry(
         return Err(Problem::new(StatusCode::CONFLICT, format!("id {id:?} was already used with other content")));
     }
     let (reading, reply) = wait_for_commit(&shared, &id, deadline).await?;
-    let status = if reply.status == SubmissionStatus::Pending { StatusCode::ACCEPTED } else { StatusCode::OK };
+    let status = if reply.status == EntryStatus::Pending { StatusCode::ACCEPTED } else { StatusCode::OK };
     Ok((status, reading.get_height_header(), Json(reply)))
 }
 
 /// Get a submission
 #[utoipa::path(get, path = "/v1/entries/{id}", params(("id" = String, Path, example = "till-2-0041"), WaitParameters, ReadParameters), responses(
-    (status = 200, description = "The submission", body = SubmissionReply),
+    (status = 200, description = "The submission", body = EntryReply),
     (status = 404, description = "This node's disk has no such id"),
 ))]
 pub(super) async fn get_submission(
@@ -244,13 +185,13 @@ fn load_submission(shared: &Shared, id: &str) -> Result<Submission, Problem> {
         .ok_or_else(|| Problem::not_found(format!("this node has no entry with id {id:?}")))
 }
 
-async fn wait_for_commit(shared: &Shared, id: &str, deadline: Instant) -> Result<(Reading, SubmissionReply), Problem> {
+async fn wait_for_commit(shared: &Shared, id: &str, deadline: Instant) -> Result<(Reading, EntryReply), Problem> {
     let mut views = shared.view.subscribe();
     loop {
         let height = {
             let reading = Reading::from(&*views.borrow());
-            let reply = SubmissionReply::new(load_submission(shared, id)?, &reading);
-            if reply.status != SubmissionStatus::Pending || Instant::now() >= deadline {
+            let reply = describe_submission(load_submission(shared, id)?, &reading);
+            if reply.status != EntryStatus::Pending || Instant::now() >= deadline {
                 return Ok((reading, reply));
             }
             reading.ledger.height()
@@ -278,24 +219,19 @@ pub(super) struct ListParameters {
     limit: Option<u32>,
 }
 
-#[derive(Serialize, ToSchema)]
-pub(super) struct Submissions {
-    entries: Vec<SubmissionReply>,
-}
-
 /// List this depot's submissions, newest first
 #[utoipa::path(get, path = "/v1/entries", params(ListParameters, ReadParameters), responses(
-    (status = 200, description = "The submissions", body = AtHeight<Submissions>),
+    (status = 200, description = "The submissions", body = AtHeight<Entries>),
 ))]
 pub(super) async fn list_submissions(
     State(shared): SharedState,
     QueryParameters(ListParameters { status, before, limit }): QueryParameters<ListParameters>,
     reading: Reading,
-) -> Result<AtHeight<Submissions>, Problem> {
+) -> Result<ReadReply<Entries>, Problem> {
     let (before, limit) = (before.unwrap_or(Ticket::MAX), limit.unwrap_or(DEFAULT_LIST_LIMIT).min(MAX_LIST_LIMIT));
     let submissions = query_storage(&shared, |reader| reader.list_submissions(status.is_some(), before, limit))?;
-    let entries = submissions.into_iter().map(|submission| SubmissionReply::new(submission, &reading)).collect();
-    Ok(reading.create_reply(Submissions { entries }))
+    let entries = submissions.into_iter().map(|submission| describe_submission(submission, &reading)).collect();
+    Ok(reading.create_reply(Entries { entries }))
 }
 
 /// Predict an entry's outcome
@@ -309,7 +245,7 @@ pub(super) async fn predict_outcome(
     State(shared): SharedState,
     reading: Reading,
     body: JsonObject,
-) -> Result<AtHeight<Verdict>, Problem> {
+) -> Result<ReadReply<Verdict>, Problem> {
     let entry =
         body.parse_fields::<EntryRequest>()?.resolve(reading.ledger.catalog()).map_err(Problem::unprocessable)?;
     Ok(reading.create_reply(Verdict::from(&reading.ledger.predict_outcome(shared.config.index, &entry))))

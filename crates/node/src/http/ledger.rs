@@ -1,13 +1,14 @@
 //! Reads of the current state.
 
-use serde::{Deserialize, Serialize};
-use slotledger_crypto::{NodeIndex, PublicKey};
-use slotledger_ledger::{AdminView, Balance, CardNumber, Catalog, HouseholdView, LotView, TransferView};
-use utoipa::{IntoParams, ToSchema};
+use serde::Deserialize;
+use slotledger_crypto::NodeIndex;
+use slotledger_http_api::{AtHeight, Balances, Lots, Signer, Signers, Transfers};
+use slotledger_ledger::{AdminView, CardNumber, Catalog, HouseholdView};
+use utoipa::IntoParams;
 
 use super::extract::{PathParameter, QueryParameters};
 use super::problem::Problem;
-use super::reading::{AtHeight, ReadParameters, Reading};
+use super::reading::{ReadParameters, ReadReply, Reading};
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -29,11 +30,6 @@ impl DepotFilter {
     }
 }
 
-#[derive(Serialize, ToSchema)]
-pub(super) struct Balances {
-    balances: Vec<Balance>,
-}
-
 /// Get the stock of each item
 #[utoipa::path(get, path = "/v1/balances", params(DepotFilter, ReadParameters), responses(
     (status = 200, description = "One row for each depot and item", body = AtHeight<Balances>),
@@ -42,13 +38,8 @@ pub(super) struct Balances {
 pub(super) async fn get_balances(
     QueryParameters(filter): QueryParameters<DepotFilter>,
     reading: Reading,
-) -> Result<AtHeight<Balances>, Problem> {
+) -> Result<ReadReply<Balances>, Problem> {
     Ok(reading.create_reply(Balances { balances: reading.ledger.get_balances(filter.resolve_depot(&reading)?) }))
-}
-
-#[derive(Serialize, ToSchema)]
-pub(super) struct Transfers {
-    transfers: Vec<TransferView>,
 }
 
 /// List the transfers in transit
@@ -59,13 +50,8 @@ pub(super) struct Transfers {
 pub(super) async fn get_transfers(
     QueryParameters(filter): QueryParameters<DepotFilter>,
     reading: Reading,
-) -> Result<AtHeight<Transfers>, Problem> {
+) -> Result<ReadReply<Transfers>, Problem> {
     Ok(reading.create_reply(Transfers { transfers: reading.ledger.get_transfers(filter.resolve_depot(&reading)?) }))
-}
-
-#[derive(Serialize, ToSchema)]
-pub(super) struct Lots {
-    lots: Vec<LotView>,
 }
 
 /// List the lots in stock
@@ -76,7 +62,7 @@ pub(super) struct Lots {
 pub(super) async fn get_lots(
     QueryParameters(filter): QueryParameters<DepotFilter>,
     reading: Reading,
-) -> Result<AtHeight<Lots>, Problem> {
+) -> Result<ReadReply<Lots>, Problem> {
     Ok(reading.create_reply(Lots { lots: reading.ledger.get_lots(filter.resolve_depot(&reading)?) }))
 }
 
@@ -84,7 +70,7 @@ pub(super) async fn get_lots(
 #[utoipa::path(get, path = "/v1/catalog", params(ReadParameters), responses(
     (status = 200, description = "The catalog", body = AtHeight<Catalog>),
 ))]
-pub(super) async fn get_catalog(reading: Reading) -> AtHeight<Catalog> {
+pub(super) async fn get_catalog(reading: Reading) -> ReadReply<Catalog> {
     reading.create_reply(reading.ledger.catalog().clone())
 }
 
@@ -95,7 +81,7 @@ pub(super) async fn get_catalog(reading: Reading) -> AtHeight<Catalog> {
 pub(super) async fn get_household(
     PathParameter(card): PathParameter<CardNumber>,
     reading: Reading,
-) -> AtHeight<HouseholdView> {
+) -> ReadReply<HouseholdView> {
     reading.create_reply(reading.ledger.get_household(card))
 }
 
@@ -103,35 +89,15 @@ pub(super) async fn get_household(
 #[utoipa::path(get, path = "/v1/admin", params(ReadParameters), responses(
     (status = 200, description = "The state of administration", body = AtHeight<AdminView>),
 ))]
-pub(super) async fn get_administration(reading: Reading) -> AtHeight<AdminView> {
+pub(super) async fn get_administration(reading: Reading) -> ReadReply<AdminView> {
     reading.create_reply(reading.ledger.get_admin_view())
-}
-
-#[derive(Serialize, ToSchema)]
-pub(super) struct Signers {
-    /// The number of signers that a commit needs.
-    quorum: usize,
-    nodes: Vec<Signer>,
-}
-
-#[derive(Serialize, ToSchema)]
-struct Signer {
-    #[schema(value_type = u16)]
-    index: NodeIndex,
-    /// A compressed G2 point of the ledger's curve, in hexadecimal.
-    #[schema(value_type = String)]
-    public_key: PublicKey,
-    /// False for a removed depot.
-    is_member: bool,
-    /// The depot's share of spare airtime.
-    weight: u16,
 }
 
 /// Get the signers of the next height
 #[utoipa::path(get, path = "/v1/committee", params(ReadParameters), responses(
     (status = 200, description = "The committee", body = AtHeight<Signers>),
 ))]
-pub(super) async fn get_committee(reading: Reading) -> AtHeight<Signers> {
+pub(super) async fn get_committee(reading: Reading) -> ReadReply<Signers> {
     let committee = reading.ledger.committee();
     let nodes = (0..).zip(committee.public_keys()).map(|(index, &public_key)| Signer {
         index,

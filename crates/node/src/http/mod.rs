@@ -20,7 +20,6 @@ use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::Response;
 use axum::routing::get;
 use axum::{Router, middleware};
-pub use blocks::decode_history;
 pub(crate) use connections::serve_connections;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;

@@ -5,14 +5,14 @@ use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use axum::{Extension, Json};
+use slotledger_http_api::{NodeStatus, Session};
 use tokio_util::io::ReaderStream;
 
 use super::SharedState;
-use super::auth::Session;
 use super::extract::QueryParameters;
 use super::problem::Problem;
 use super::reading::ReadParameters;
-use crate::status::NodeStatus;
+use crate::status::collect_status;
 
 const CHUNK_BYTES: usize = 32 * 1024;
 const OPENMETRICS_MEDIA_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -26,7 +26,7 @@ pub(super) async fn get_status(
     State(shared): SharedState,
     QueryParameters(parameters): QueryParameters<ReadParameters>,
 ) -> Result<Json<NodeStatus>, Problem> {
-    Ok(Json(NodeStatus::collect_from(&shared, parameters.min_height)))
+    Ok(Json(collect_status(&shared, parameters.min_height)))
 }
 
 /// Get the holder of the request's token
@@ -49,5 +49,5 @@ pub(super) async fn get_genesis(State(shared): SharedState) -> Result<impl IntoR
     (status = 200, description = "The metrics", body = String, content_type = "application/openmetrics-text"),
 ))]
 pub(super) async fn get_metrics(State(shared): SharedState) -> impl IntoResponse {
-    ([(CONTENT_TYPE, OPENMETRICS_MEDIA_TYPE)], shared.metrics.encode_text(&NodeStatus::collect_from(&shared, 0)))
+    ([(CONTENT_TYPE, OPENMETRICS_MEDIA_TYPE)], shared.metrics.encode_text(&collect_status(&shared, 0)))
 }

@@ -1,12 +1,13 @@
 //! The parts of the OpenAPI description that all operations share.
 
 use serde_json::Value;
+use slotledger_http_api::ProblemDocument;
 use utoipa::openapi::path::Operation;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
 use utoipa::openapi::{Content, Info, OpenApi, Ref, RefOr, Response};
 use utoipa::{PartialSchema, ToSchema};
 
-use super::problem::{PROBLEM_MEDIA_TYPE, Problem};
+use super::problem::PROBLEM_MEDIA_TYPE;
 
 const SECURITY_SCHEME: &str = "bearer";
 const COMMON_ERRORS: [(&str, &str); 4] = [
@@ -27,7 +28,7 @@ pub(super) fn complete_description(mut description: OpenApi) -> String {
     description.security = Some(vec![SecurityRequirement::new(SECURITY_SCHEME, [""; 0])]);
     let components = description.components.get_or_insert_default();
     components.add_security_scheme(SECURITY_SCHEME, SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer)));
-    components.schemas.insert(Problem::name().into(), Problem::schema());
+    components.schemas.insert(ProblemDocument::name().into(), ProblemDocument::schema());
     let api_paths = description.paths.paths.iter_mut().filter(|(path, _)| path.starts_with("/v1/"));
     api_paths.flat_map(|(_, item)| item.get.iter_mut().chain(&mut item.post)).for_each(add_error_responses);
     let mut json = serde_json::to_value(description).expect("the description is serializable");
@@ -59,7 +60,7 @@ fn add_error_responses(operation: &mut Operation) {
     }
     for (_, response) in responses.iter_mut().filter(|(status, _)| !status.starts_with('2')) {
         if let RefOr::T(response) = response {
-            let content = Content::new(Some(Ref::from_schema_name(Problem::name())));
+            let content = Content::new(Some(Ref::from_schema_name(ProblemDocument::name())));
             response.content.insert(PROBLEM_MEDIA_TYPE.into(), content.into());
         }
     }

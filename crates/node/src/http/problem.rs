@@ -3,34 +3,31 @@
 use axum::Json;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use serde::Serialize;
-use utoipa::ToSchema;
+use slotledger_http_api::ProblemDocument;
 
 use crate::runtime::Shared;
-use crate::status::NodeStatus;
+use crate::status::collect_status;
 use crate::storage::{Reader, StorageError};
 
 pub(super) const PROBLEM_MEDIA_TYPE: &str = "application/problem+json";
 
-/// An RFC 9457 problem document.
-#[derive(Debug, Serialize, ToSchema)]
+/// An error reply.
+#[derive(Debug)]
 pub(super) struct Problem {
-    /// Always `about:blank`: `status` identifies the class of the problem.
-    r#type: &'static str,
-    /// The reason phrase of `status`.
-    title: &'static str,
-    /// The HTTP status code.
-    status: u16,
-    /// The cause.
-    detail: String,
-    #[serde(skip)]
+    pub document: ProblemDocument,
     retry_after_s: Option<u32>,
 }
 
 impl Problem {
     pub fn new(status: StatusCode, detail: impl ToString) -> Self {
-        let title = status.canonical_reason().unwrap_or_default();
-        Self { r#type: "about:blank", title, status: status.as_u16(), detail: detail.to_string(), retry_after_s: None }
+        let title = status.canonical_reason().unwrap_or_default().into();
+        let document = ProblemDocument {
+            r#type: "about:blank".into(),
+            title,
+            status: status.as_u16(),
+            detail: detail.to_string(),
+        };
+        Self { document, retry_after_s: None }
     }
 
     pub fn not_found(detail: impl ToString) -> Self {
@@ -50,7 +47,7 @@ impl Problem {
     }
 
     pub fn not_recovered(shared: &Shared) -> Self {
-        let explanation = NodeStatus::collect_from(shared, 0).into_explanation();
+        let explanation = collect_status(shared, 0).explanation;
         Self::unavailable(format!("the node has not caught up since it started. {explanation}"))
     }
 
@@ -64,8 +61,8 @@ impl Problem {
 
 impl IntoResponse for Problem {
     fn into_response(self) -> Response {
-        let status = StatusCode::from_u16(self.status).expect("status came from a StatusCode");
-        let mut response = (status, [(header::CONTENT_TYPE, PROBLEM_MEDIA_TYPE)], Json(&self)).into_response();
+        let status = StatusCode::from_u16(self.document.status).expect("status came from a StatusCode");
+        let mut response = (status, [(header::CONTENT_TYPE, PROBLEM_MEDIA_TYPE)], Json(&self.document)).into_response();
         if let Some(retry_after_s) = self.retry_after_s {
             response.headers_mut().insert(header::RETRY_AFTER, retry_after_s.into());
         }

@@ -9,8 +9,9 @@ use axum::http::request::Parts;
 use axum::http::{HeaderName, HeaderValue};
 use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
+use slotledger_http_api::AtHeight;
 use slotledger_ledger::Ledger;
-use utoipa::{IntoParams, ToSchema};
+use utoipa::IntoParams;
 
 use super::extract::QueryParameters;
 use super::problem::Problem;
@@ -65,29 +66,21 @@ impl FromRequestParts<Arc<Shared>> for Reading {
     }
 }
 
-/// A part of the state, with the height that it reflects.
-#[derive(Serialize, ToSchema)]
-pub(super) struct AtHeight<Content> {
-    /// The last block that the reply reflects.
-    height: u64,
-    /// Whether the node has not caught up since it started, so that later blocks may be missing.
-    stale: bool,
-    #[serde(flatten)]
-    content: Content,
-}
+/// A JSON reply with the header `Slotledger-Height`.
+pub(super) struct ReadReply<Content>(AtHeight<Content>);
 
 impl Reading {
     pub fn get_height_header(&self) -> [(HeaderName, HeaderValue); 1] {
         [(HEIGHT_HEADER, self.ledger.height().into())]
     }
 
-    pub fn create_reply<Content>(&self, content: Content) -> AtHeight<Content> {
-        AtHeight { height: self.ledger.height(), stale: self.is_stale, content }
+    pub fn create_reply<Content>(&self, content: Content) -> ReadReply<Content> {
+        ReadReply(AtHeight { height: self.ledger.height(), stale: self.is_stale, content })
     }
 }
 
-impl<Content: Serialize> IntoResponse for AtHeight<Content> {
+impl<Content: Serialize> IntoResponse for ReadReply<Content> {
     fn into_response(self) -> Response {
-        ([(HEIGHT_HEADER, self.height)], Json(self)).into_response()
+        ([(HEIGHT_HEADER, self.0.height)], Json(self.0)).into_response()
     }
 }

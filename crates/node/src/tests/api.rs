@@ -4,7 +4,8 @@ use std::net::TcpStream;
 
 use serde_json::json;
 use slotledger_crypto::Scheme;
-use slotledger_ledger::{Certificate, Genesis, Header};
+use slotledger_http_api::BlockReply;
+use slotledger_ledger::Genesis;
 
 use super::fixture::{AUDITOR, CLERK, Depot, RunningNode, SUPERVISOR, create_issue, wait_until};
 use super::storage::create_depot_with_history;
@@ -74,8 +75,7 @@ fn block_reply_verifies_against_the_genesis_alone() {
     let node = RunningNode::start(&depot.config);
     let genesis: Genesis = serde_json::from_value(node.send_get("/v1/genesis").json).unwrap();
     let block = node.send_get("/v1/blocks/1?allow_stale=true").json;
-    let header: Header = serde_json::from_value(block["header"].clone()).unwrap();
-    let certificate: Certificate = serde_json::from_value(block["certificate"].clone()).unwrap();
+    let BlockReply { header, certificate, .. } = serde_json::from_value(block.clone()).unwrap();
     let (chain_id, block_hash) = (genesis.chain_id(), header.compute_block_hash(&genesis.chain_id()));
     certificate.verify(&Scheme::bls(), genesis.committee(), &chain_id, 1, &block_hash, &header.state_root).unwrap();
     let entries = &block["entries"];

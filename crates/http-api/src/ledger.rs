@@ -1,0 +1,63 @@
+//! Reads of the current state.
+
+use serde::{Deserialize, Serialize};
+use slotledger_crypto::{NodeIndex, PublicKey};
+use slotledger_ledger::{Balance, LotView, TransferView};
+use utoipa::ToSchema;
+
+/// A part of the state, with the height that it reflects.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct AtHeight<Content> {
+    /// The last block that the reply reflects.
+    pub height: u64,
+    /// Whether the node may lack later blocks.
+    pub stale: bool,
+    /// The part of the state.
+    #[serde(flatten)]
+    pub content: Content,
+}
+
+/// The reply to `GET /v1/balances`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Balances {
+    /// One row for each depot and item.
+    pub balances: Vec<Balance>,
+}
+
+/// The reply to `GET /v1/transfers`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Transfers {
+    /// The open waybills.
+    pub transfers: Vec<TransferView>,
+}
+
+/// The reply to `GET /v1/lots`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Lots {
+    /// The lots by depot, item and expiry date.
+    pub lots: Vec<LotView>,
+}
+
+/// The reply to `GET /v1/committee`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Signers {
+    /// The number of signers that a commit needs.
+    pub quorum: usize,
+    /// Every depot that ever was a member, by index.
+    pub nodes: Vec<Signer>,
+}
+
+/// A depot's node.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Signer {
+    /// The depot.
+    #[schema(value_type = u16)]
+    pub index: NodeIndex,
+    /// A compressed G2 point of the ledger's curve, in hexadecimal.
+    #[schema(value_type = String)]
+    pub public_key: PublicKey,
+    /// False for a removed depot.
+    pub is_member: bool,
+    /// The depot's share of spare airtime.
+    pub weight: u16,
+}

@@ -1,0 +1,18 @@
+//! The reply bodies of the HTTP API. The node serializes them, the client and the commands deserialize them, and
+//! `/openapi.json` is derived from them.
+//!
+//! A field that release 0.1.0 lacks is optional or has a default, so that a client can read from a node of that release.
+
+mod blocks;
+mod entries;
+mod ledger;
+mod problem;
+mod session;
+mod status;
+
+pub use blocks::{BlockEntry, BlockReply, CommitteeChangeReply, CommitteeChanges, decode_history};
+pub use entries::{Entries, EntryReply, EntryStatus, Verdict};
+pub use ledger::{AtHeight, Balances, Lots, Signer, Signers, Transfers};
+pub use problem::ProblemDocument;
+pub use session::{Role, Session};
+pub use status::{CoreStatus, DownloadProgress, HistoryGap, NodeStatus, RadioHealth};

@@ -1,0 +1,18 @@
+//! The body of every error reply.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// An RFC 9457 problem document.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[schema(as = Problem)]
+pub struct ProblemDocument {
+    /// Always `about:blank`: `status` identifies the class of the problem.
+    pub r#type: String,
+    /// The reason phrase of `status`.
+    pub title: String,
+    /// The HTTP status code.
+    pub status: u16,
+    /// The cause.
+    pub detail: String,
+}
