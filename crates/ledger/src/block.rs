@@ -48,6 +48,14 @@ pub enum BlockError {
     /// This depot is not in the committee.
     #[error("depot {0} has a batch but is not a committee member")]
     NotMember(NodeIndex),
+    /// A quorum has started rules that this software lacks. It can execute no further block.
+    #[error("the ledger runs rule version {active}, and this software has versions up to {supported}; upgrade it")]
+    UnsupportedRuleVersion {
+        /// The ledger's rule version.
+        active: u32,
+        /// [`crate::RULE_VERSION`].
+        supported: u32,
+    },
 }
 
 /// Everything that a block hash covers, beside the chain id.

@@ -2,7 +2,7 @@
 
 use slotledger_crypto::NodeIndex;
 
-use crate::{Date, EncodedEntry, Entry, Ledger, state::CalendarRecord};
+use crate::{Date, EncodedEntry, Ledger};
 
 const MICROSECONDS_PER_DAY: i64 = 86_400_000_000;
 /// A wall clock that is further ahead of the ledger's date is treated as reset. Officers set the date after a longer outage.
@@ -43,10 +43,7 @@ impl DepotCalendar {
         let is_plausible =
             wall_date.add_days(1) >= ledger_date && wall_date <= ledger_date.add_days(MAX_WALL_CLOCK_LEAD_DAYS);
         let date = if is_plausible { wall_date } else { counted_date };
-        let reported_date =
-            ledger.state.get::<CalendarRecord>(()).and_then(|record| record.reports.get(&depot).copied());
-        (date > ledger_date && reported_date != Some(date))
-            .then(|| Entry::Calendar { date }.encode().expect("every calendar entry is valid"))
+        ledger.create_date_report(depot, date)
     }
 
     fn count_days(&mut self, ledger_date: Date, monotonic_us: i64) -> Date {

@@ -6,12 +6,9 @@ use serde::{Deserialize, Serialize};
 use slotledger_crypto::{Digest, PublicKey};
 
 use crate::{
-    AdminError, CardNumber, Catalog, CatalogError, Committee, CommitteeError, Date, Item, Officers, Recipient,
-    Registration, state::encode_value,
+    AdminError, CardNumber, Catalog, CatalogError, Committee, CommitteeError, Date, FIRST_RULE_VERSION, Item, Officers,
+    RULE_VERSION, Recipient, Registration, state::append_value,
 };
-
-const FORMAT_VERSION: u32 = 1;
-const CHAIN_ID_DOMAIN: &[u8] = b"slotledger/1/genesis";
 
 /// One depot at genesis.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,8 +22,10 @@ pub struct GenesisNode {
 }
 
 /// The content of a genesis, before validation.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct GenesisParameters {
+    /// The rules of the first block, and the version of the genesis file.
+    pub rule_version: u32,
     /// A label that distinguishes ledgers with otherwise equal parameters.
     pub name: String,
     /// The first day of every item's first ration period.
@@ -70,7 +69,7 @@ struct GenesisFile {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum GenesisError {
     /// The file has an unknown format version.
-    #[error("genesis version {0} is not supported; expected {FORMAT_VERSION}")]
+    #[error("genesis version {0} is not supported; expected {FIRST_RULE_VERSION} to {RULE_VERSION}")]
     UnsupportedVersion(u32),
     /// The file was edited after it was generated.
     #[error("{0} does not match the content of the genesis; generate the file again instead of editing it")]
@@ -96,6 +95,7 @@ impl GenesisParameters {
     /// Returns parameters with equal weights and without officers, recipients or register.
     pub fn new(items: Vec<Item>, public_keys: impl IntoIterator<Item = PublicKey>) -> Self {
         Self {
+            rule_version: RULE_VERSION,
             name: String::new(),
             start_date: Self::DEFAULT_START_DATE,
             nodes: public_keys.into_iter().map(|public_key| GenesisNode { public_key, weight: 1 }).collect(),
@@ -103,6 +103,14 @@ impl GenesisParameters {
             officers: Officers::default(),
             households: Vec::new(),
         }
+    }
+
+    /// Hashes an explicit list of fields, so that a new field cannot change the identifier of an existing ledger.
+    fn compute_chain_id(&self) -> Digest {
+        let Self { rule_version, name, start_date, nodes, catalog, officers, households } = self;
+        let mut input = format!("slotledger/{rule_version}/genesis").into_bytes();
+        append_value(&(name, start_date, nodes, catalog, officers, households), &mut input);
+        blake3::hash(&input).into()
     }
 }
 
@@ -114,6 +122,9 @@ impl Genesis {
 
     /// Validates `parameters` and derives the chain id from them.
     pub fn from_parameters(parameters: GenesisParameters) -> Result<Self, GenesisError> {
+        if !(FIRST_RULE_VERSION..=RULE_VERSION).contains(&parameters.rule_version) {
+            return Err(GenesisError::UnsupportedVersion(parameters.rule_version));
+        }
         parameters.catalog.validate()?;
         parameters.officers.validate()?;
         if let Some(depot) = parameters.nodes.iter().position(|node| node.weight == 0) {
@@ -128,14 +139,18 @@ impl Genesis {
                 return Err(GenesisError::DuplicateCard(registration.card));
             }
         }
-        let chain_id =
-            blake3::Hasher::new().update(CHAIN_ID_DOMAIN).update(&encode_value(&parameters)).finalize().into();
+        let chain_id = parameters.compute_chain_id();
         Ok(Self { parameters: Arc::new(parameters), committee: Arc::new(committee), chain_id })
     }
 
     /// Returns the hash of the parameters. Every signature covers it.
     pub fn chain_id(&self) -> Digest {
         self.chain_id
+    }
+
+    /// Returns the rule version of height 1.
+    pub fn rule_version(&self) -> u32 {
+        self.parameters.rule_version
     }
 
     /// Returns the signers of height 1.
@@ -160,12 +175,16 @@ impl TryFrom<GenesisFile> for Genesis {
     fn try_from(file: GenesisFile) -> Result<Self, GenesisError> {
         let GenesisFile { version, chain_id, quorum, name, start_date, items, recipients, officers, nodes, households } =
             file;
-        if version != FORMAT_VERSION {
-            return Err(GenesisError::UnsupportedVersion(version));
-        }
         let catalog = Catalog { items, recipients };
-        let genesis =
-            Self::from_parameters(GenesisParameters { name, start_date, nodes, catalog, officers, households })?;
+        let genesis = Self::from_parameters(GenesisParameters {
+            rule_version: version,
+            name,
+            start_date,
+            nodes,
+            catalog,
+            officers,
+            households,
+        })?;
         if genesis.chain_id != chain_id {
             return Err(GenesisError::DerivedFieldMismatch("chain_id"));
         }
@@ -179,10 +198,17 @@ impl TryFrom<GenesisFile> for Genesis {
 impl From<Genesis> for GenesisFile {
     fn from(genesis: Genesis) -> Self {
         let (chain_id, quorum) = (genesis.chain_id, genesis.committee.quorum());
-        let GenesisParameters { name, start_date, nodes, catalog: Catalog { items, recipients }, officers, households } =
-            Arc::unwrap_or_clone(genesis.parameters);
+        let GenesisParameters {
+            rule_version,
+            name,
+            start_date,
+            nodes,
+            catalog: Catalog { items, recipients },
+            officers,
+            households,
+        } = Arc::unwrap_or_clone(genesis.parameters);
         Self {
-            version: FORMAT_VERSION,
+            version: rule_version,
             chain_id,
             quorum,
             name,

@@ -8,10 +8,10 @@ use std::{
 use slotledger_crypto::{Digest, LinkKeyEnvelope, NodeIndex, Scheme};
 
 use crate::{
-    Block, BlockError, Catalog, Committee, Date, EncodedEntry, Execution, Genesis, Header, Outcome, hash_effects,
-    hash_outcomes,
+    Block, BlockError, Catalog, Committee, Date, EncodedEntry, Entry, Execution, Genesis, Header, Outcome,
+    RULE_VERSION, hash_effects, hash_outcomes,
     rules::{self, Executor},
-    state::{DepotRecord, State},
+    state::{CalendarRecord, DepotRecord, State},
 };
 
 const SHARED_EXECUTION_COUNT: usize = 16;
@@ -93,6 +93,18 @@ impl Ledger {
         self.state.globals.date
     }
 
+    /// Returns the date that `depot` has reported, if it is later than [`Ledger::date`].
+    pub fn get_date_report(&self, depot: NodeIndex) -> Option<Date> {
+        self.state.get::<CalendarRecord>(())?.reports.get(&depot).copied()
+    }
+
+    /// Returns the calendar entry that `depot` must submit if its own date is `date`: a report of a date after the
+    /// ledger's, or the withdrawal of a report that is no longer true.
+    pub fn create_date_report(&self, depot: NodeIndex, date: Date) -> Option<EncodedEntry> {
+        (self.get_date_report(depot) != (date > self.date()).then_some(date))
+            .then(|| Entry::Calendar { date }.encode().expect("every calendar entry is valid"))
+    }
+
     /// Returns the number of `depot`'s committed entries, of every kind and outcome.
     pub fn get_next_sequence(&self, depot: NodeIndex) -> u64 {
         self.state.get::<DepotRecord>(depot).map_or(0, |record| record.next_sequence)
@@ -142,6 +154,9 @@ impl Ledger {
     }
 
     fn validate_block(&self, block: &Block) -> Result<(), BlockError> {
+        if self.rule_version() > RULE_VERSION {
+            return Err(BlockError::UnsupportedRuleVersion { active: self.rule_version(), supported: RULE_VERSION });
+        }
         if block.height != self.height() + 1 {
             return Err(BlockError::WrongHeight { expected: self.height() + 1, actual: block.height });
         }

@@ -25,6 +25,7 @@ mod request;
 mod rules;
 mod snapshot;
 mod state;
+mod version;
 
 pub use admin::{
     AdminError, LinkKeyRotation, MAX_OPERATION_BYTES, Officers, Operation, OperationResult, Proposal, ProvenKey,
@@ -51,6 +52,7 @@ pub use outcome::{Amount, Collection, Outcome, Rejection};
 pub use query::{AdminView, AllowanceView, Balance, CardStatus, HouseholdView, LotView, TransferView};
 pub use request::{EntryKind, EntryRequest, LineRequest, Quantity, QuantityError, RequestError};
 pub use snapshot::SnapshotError;
+pub use version::{FIRST_RULE_VERSION, RULE_VERSION, RuleAnnouncer};
 
 /// The largest stock of one item at one depot: the largest integer that every JSON parser reads exactly.
 pub const MAX_STOCK: u64 = (1 << 53) - 1;

@@ -186,6 +186,9 @@ pub enum Entry {
 impl Entry {
     /// Returns whether a node generates entries of this kind by itself, without a client's request.
     pub fn is_system(&self) -> bool {
-        matches!(self, Self::Calendar { .. } | Self::Boot { .. })
+        match self {
+            Self::Admin(fragment) => fragment.get_announced_rule_version().is_some(),
+            _ => matches!(self, Self::Calendar { .. } | Self::Boot { .. }),
+        }
     }
 }

@@ -43,6 +43,9 @@ impl EntryRequest {
             let field = fields.as_object().into_iter().flat_map(|fields| fields.keys()).find(|name| *name != "kind");
             return Err(RequestError::UnexpectedField(self.kind, field.cloned().unwrap_or_default()));
         }
+        if entry.is_system() {
+            return Err(RequestError::SystemKind(EntryKind::Boot));
+        }
         Ok(entry.encode()?)
     }
 

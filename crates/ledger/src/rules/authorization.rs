@@ -11,6 +11,7 @@ const RETAINED_RESULT_COUNT: u64 = 256;
 
 impl Executor<'_> {
     pub(super) fn execute_fragment(&mut self, fragment: Fragment) -> Result<(), AdminError> {
+        self.has_announcement |= fragment.get_announced_rule_version().is_some();
         let Fragment { index, last_index, data } = fragment;
         let expected_fragment = self.depot_record.expected_fragment;
         if index > 0 && expected_fragment != Some((index, last_index)) {

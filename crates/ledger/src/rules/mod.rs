@@ -7,6 +7,7 @@ mod operations;
 mod reversal;
 mod stock;
 mod transfers;
+mod version;
 
 use std::sync::Arc;
 
@@ -14,8 +15,9 @@ use slotledger_crypto::{Digest, NodeIndex, Scheme};
 
 pub(crate) use self::households::Allowance;
 use crate::{
-    Block, Catalog, Committee, EncodedEntry, Entry, Genesis, Item, ItemIndex, Movement, Outcome, Rejection,
-    state::{DepotRecord, Globals, LinkKeyRecord, Parcel, QuotaUsage, State, Stock, Transaction, Trie},
+    Block, Catalog, Committee, EncodedEntry, Entry, FIRST_RULE_VERSION, Genesis, Item, ItemIndex, Movement, Outcome,
+    Rejection,
+    state::{DepotRecord, Globals, LinkKeyRecord, Parcel, QuotaUsage, RuleVersion, State, Stock, Transaction, Trie},
 };
 
 /// The part of an execution that the rules determine.
@@ -34,6 +36,7 @@ pub(crate) struct Executor<'a> {
     parent: &'a State,
     chain_id: Digest,
     height: u64,
+    rule_version: u32,
     scheme: &'a Scheme,
     transaction: Transaction<'a>,
     globals: Globals,
@@ -48,6 +51,8 @@ pub(crate) struct Executor<'a> {
     depot_record: DepotRecord,
     /// Whether an operation in the executing batch has failed authorization.
     has_failed_authorization: bool,
+    /// Whether an entry of the block has announced a rule version.
+    has_announcement: bool,
 }
 
 /// Returns the state at height 0.
@@ -58,6 +63,10 @@ pub(crate) fn create_genesis_state(genesis: &Genesis) -> State {
     let globals = Globals { start_date: parameters.start_date, date: parameters.start_date, ..Globals::default() };
     let empty_trie = Trie::default();
     let mut transaction = Transaction::new(&empty_trie);
+    let rule_version = genesis.rule_version();
+    if rule_version > FIRST_RULE_VERSION {
+        transaction.put((), &RuleVersion(rule_version));
+    }
     transaction.put((), &globals);
     transaction.put((), genesis.catalog());
     transaction.put((), genesis.committee());
@@ -69,7 +78,7 @@ pub(crate) fn create_genesis_state(genesis: &Genesis) -> State {
         }
     }
     let (catalog, committee) = (Arc::new(genesis.catalog().clone()), Arc::new(genesis.committee().clone()));
-    let state = State { trie: transaction.commit(), globals, catalog, committee, link_key: None };
+    let state = State { trie: transaction.commit(), rule_version, globals, catalog, committee, link_key: None };
     let scheme = Scheme::bls();
     parameters.households.chunks(REGISTRATIONS_PER_COMMIT).fold(state, |state, registrations| {
         let mut executor = Executor::new(&state, genesis.chain_id(), 0, &scheme);
@@ -84,6 +93,7 @@ impl<'a> Executor<'a> {
             parent,
             chain_id,
             height,
+            rule_version: parent.rule_version,
             scheme,
             transaction: Transaction::new(&parent.trie),
             globals: parent.globals,
@@ -95,6 +105,7 @@ impl<'a> Executor<'a> {
             depot: 0,
             depot_record: DepotRecord::default(),
             has_failed_authorization: false,
+            has_announcement: false,
         }
     }
 
@@ -112,6 +123,9 @@ impl<'a> Executor<'a> {
             self.transaction.put(batch.depot, &self.depot_record);
         }
         self.apply_scheduled_operations();
+        if self.has_announcement || !Arc::ptr_eq(&self.committee, &self.parent.committee) {
+            self.activate_announced_rules();
+        }
         let movements = std::mem::take(&mut self.movements);
         BlockResult { state: self.commit_state(), outcomes, sequences, movements }
     }
@@ -172,8 +186,8 @@ impl<'a> Executor<'a> {
         if self.globals != self.parent.globals {
             self.transaction.put((), &self.globals);
         }
-        let Self { transaction, globals, catalog, committee, link_key, .. } = self;
-        State { trie: transaction.commit(), globals, catalog, committee, link_key }
+        let Self { transaction, rule_version, globals, catalog, committee, link_key, .. } = self;
+        State { trie: transaction.commit(), rule_version, globals, catalog, committee, link_key }
     }
 
     fn get_item(&self, index: ItemIndex) -> Result<&Item, Rejection> {

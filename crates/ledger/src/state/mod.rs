@@ -14,7 +14,7 @@ pub(crate) use self::{
     transaction::Transaction,
     trie::{StreamDecoder, Trie},
 };
-use crate::{Catalog, Committee};
+use crate::{Catalog, Committee, FIRST_RULE_VERSION};
 
 /// A type of record, stored in postcard form in its own range of keys.
 pub(crate) trait Record: Serialize + DeserializeOwned {
@@ -82,6 +82,7 @@ impl<High: RecordId, Low: RecordId> RecordId for (High, Low) {
 #[derive(Clone, Debug)]
 pub(crate) struct State {
     pub trie: Trie,
+    pub rule_version: u32,
     pub globals: Globals,
     pub catalog: Arc<Catalog>,
     pub committee: Arc<Committee>,
@@ -95,6 +96,7 @@ impl State {
             postcard::from_bytes(trie.get(R::to_key(()))?).ok()
         }
         Some(Self {
+            rule_version: read(&trie).map_or(FIRST_RULE_VERSION, |RuleVersion(version)| version),
             globals: read(&trie)?,
             catalog: Arc::new(read(&trie)?),
             committee: Arc::new(read(&trie)?),

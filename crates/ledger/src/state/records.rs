@@ -1,4 +1,4 @@
-//! The schema of the state. Any change here changes state roots and the snapshot format.
+//! The schema of the state. State roots cover these layouts, so a new rule version only appends tables and variants.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -46,7 +46,12 @@ define_tables! {
     FragmentRecord: (NodeIndex, u8),
     ScheduledProposal: (u64, u32),
     OperationResult: u64,
+    RuleVersion: (),
 }
+
+/// The rules of the next block. It is absent under the first version.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct RuleVersion(pub u32);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Globals {

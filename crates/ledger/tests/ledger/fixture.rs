@@ -46,7 +46,16 @@ pub struct Fixture {
 
 impl Fixture {
     pub fn new() -> Self {
-        let genesis = Genesis::from_parameters(create_parameters()).unwrap();
+        Self::from_parameters(create_parameters())
+    }
+
+    pub fn with_released_rules() -> Self {
+        let genesis: Genesis = serde_json::from_str(include_str!("../../testdata/release-0.1.0/genesis.json")).unwrap();
+        Self::from_parameters(GenesisParameters { households: Vec::new(), ..genesis.parameters().clone() })
+    }
+
+    pub fn from_parameters(parameters: GenesisParameters) -> Self {
+        let genesis = Genesis::from_parameters(parameters).unwrap();
         Self { ledger: Ledger::new(&genesis), genesis }
     }
 

@@ -11,4 +11,5 @@ mod households;
 mod invariants;
 mod requests;
 mod stock;
+mod versions;
 mod workload;

@@ -1,0 +1,70 @@
+//! The released rules and formats, and the start of new rules.
+
+use serde_json::{Value, json};
+use slotledger_ledger::{Block, BlockError, EncodedEntry, Entry, Fragment, Ledger, RULE_VERSION, RuleAnnouncer};
+
+use crate::{fixture::Fixture, workload::create_block};
+
+/// Replays the random entries and operations that release 0.1.0 executed, and also returns the hash of their outcomes.
+pub fn replay_released_history() -> (Fixture, blake3::Hash) {
+    let genesis = serde_json::from_str(include_str!("../../testdata/release-0.1.0/genesis.json")).unwrap();
+    let (mut fixture, mut hasher) = (Fixture { ledger: Ledger::new(&genesis), genesis }, blake3::Hasher::new());
+    let mut bytes = &include_bytes!("../../testdata/release-0.1.0/blocks.bin")[..];
+    while !bytes.is_empty() {
+        let block;
+        (block, bytes) = Block::split_first(bytes).unwrap();
+        hasher.update(&postcard::to_stdvec(&fixture.commit_block(&block).outcomes).unwrap());
+    }
+    (fixture, hasher.finalize())
+}
+
+#[test]
+fn released_history_gives_its_recorded_hashes() {
+    let (Fixture { ledger, .. }, outcomes_hash) = replay_released_history();
+    let mut stream = Vec::new();
+    ledger.write_state_stream(&mut stream).unwrap();
+    let hashes = json!({
+        "block": hex::encode(ledger.block_hash()),
+        "outcomes": outcomes_hash.to_string(),
+        "snapshot": blake3::hash(&ledger.to_snapshot()).to_string(),
+        "stream": blake3::hash(&stream).to_string(),
+    });
+    assert_eq!(hashes, include_str!("../../testdata/release-0.1.0/hashes.json").parse::<Value>().unwrap());
+    assert_eq!(ledger.rule_version(), 1);
+}
+
+#[test]
+fn new_rules_start_after_the_block_in_which_a_quorum_has_announced() {
+    assert_eq!(Fixture::new().ledger.rule_version(), RULE_VERSION);
+    let mut fixture = Fixture::with_released_rules();
+    for depot in 0..5 {
+        assert_eq!(fixture.ledger.rule_version(), 1);
+        let entry = RuleAnnouncer::default().poll_entry(&fixture.ledger, depot, 0).unwrap().decode();
+        assert!(entry.is_system());
+        fixture.commit_entries([(depot, entry.clone()), (depot, entry)]);
+        assert_eq!(RuleAnnouncer::default().poll_entry(&fixture.ledger, depot, 0), None);
+    }
+    let restored_ledger = Ledger::from_snapshot(&fixture.genesis, &fixture.ledger.to_snapshot()).unwrap();
+    assert_eq!((fixture.ledger.rule_version(), restored_ledger.rule_version()), (RULE_VERSION, RULE_VERSION));
+    assert_eq!(RuleAnnouncer::default().poll_entry(&fixture.ledger, 6, 0), None);
+}
+
+#[test]
+fn software_without_the_active_rules_executes_no_block() {
+    let mut fixture = Fixture::new();
+    let announcement = EncodedEntry::announce_rule_version(9).decode();
+    fixture.commit_entries((0..4).map(|depot| (depot, announcement.clone())));
+    fixture.commit_entries([(4, announcement)]);
+    let error = fixture.ledger.execute(&create_block(3, [])).unwrap_err();
+    assert_eq!(error, BlockError::UnsupportedRuleVersion { active: 9, supported: RULE_VERSION });
+}
+
+#[test]
+fn announcement_waits_for_an_incomplete_operation_until_the_timeout() {
+    let (mut fixture, mut announcer) = (Fixture::with_released_rules(), RuleAnnouncer::default());
+    for (index, monotonic_us) in [(0, 0), (1, 200_000_000)] {
+        fixture.commit_entries([(0, Entry::Admin(Fragment { index, last_index: 5, data: vec![1] }))]);
+        assert_eq!(announcer.poll_entry(&fixture.ledger, 0, monotonic_us), None);
+    }
+    assert!(announcer.poll_entry(&fixture.ledger, 0, 320_000_000).is_some());
+}
