@@ -78,8 +78,10 @@ pub struct Figures {
     pub accepted_p99_slots: f64,
     /// Rows committed while the workload lasted, per second of it.
     pub committed_per_s: f64,
-    /// The longest gap between two commit replies.
+    /// The longest gap between two commit replies, or between one and the start or end of the load.
     pub max_stall_s: f64,
+    /// The longest that an honest node lacked a committed block, counted from the end of its own last fault.
+    pub max_lag_s: f64,
     /// The share of the run during which honest nodes transmitted.
     pub channel_use: f64,
     /// The largest share of the run during which one honest node transmitted.
@@ -106,16 +108,24 @@ impl Figures {
 
         let mut commit_times_us: Vec<i64> = record.entries.iter().filter_map(|entry| entry.commit_us).collect();
         commit_times_us.sort_unstable();
-        let max_stall_us = commit_times_us.windows(2).map(|pair| pair[1] - pair[0]).max();
         let load_from_us = scenario.workload.first().map_or(0, |row| row.time_us);
         let load_until_us = scenario.workload.last().map_or(0, |row| row.time_us);
         let committed_count = commit_times_us.partition_point(|&time_us| time_us <= load_until_us);
+        let gaps_us = commit_times_us.windows(2).map(|pair| pair[1] - pair[0]);
+        let first_gap_us = commit_times_us.first().map(|time_us| time_us - load_from_us);
+        let max_stall_us =
+            gaps_us.chain(first_gap_us).chain(commit_times_us.last().map(|time_us| load_until_us - time_us)).max();
 
         let hostile_nodes = record.get_fault_nodes(scenario, |fault| fault.kind.is_hostile());
         let mut airtimes_us = BTreeMap::<NodeIndex, i64>::new();
         for frame in record.frames.iter().filter(|frame| !hostile_nodes.contains(&frame.sender)) {
             *airtimes_us.entry(frame.sender).or_default() += frame.get_airtime_us(&scenario.radio);
         }
+        let honest_commits = record.commits.iter().rev().filter(|commit| !hostile_nodes.contains(&commit.node));
+        let first_commits_us = honest_commits.fold(BTreeMap::new(), |mut times_us, commit| {
+            times_us.insert(commit.height, commit.time_us);
+            times_us
+        });
         let get_share = |airtime_us: i64| airtime_us as f64 / scenario.duration_us as f64;
         Self {
             entry_count,
@@ -125,6 +135,13 @@ impl Figures {
             accepted_p99_slots: Distribution::new(accepted_latencies_s).p99 / slot_s,
             committed_per_s: committed_count as f64 / to_seconds((load_until_us - load_from_us).max(1)),
             max_stall_s: max_stall_us.map_or(f64::INFINITY, to_seconds),
+            max_lag_s: to_seconds(
+                (0..scenario.node_count as NodeIndex)
+                    .filter(|node| !hostile_nodes.contains(node))
+                    .map(|node| compute_max_lag_us(scenario, record, &first_commits_us, node))
+                    .max()
+                    .unwrap_or(0),
+            ),
             channel_use: get_share(airtimes_us.values().sum()),
             max_duty_cycle: get_share(airtimes_us.values().copied().max().unwrap_or(0)),
             recovery_s: (record.get_faults(scenario))
@@ -132,6 +149,33 @@ impl Figures {
                 .collect(),
         }
     }
+}
+
+fn compute_max_lag_us(
+    scenario: &Scenario,
+    record: &RunRecord,
+    first_commits_us: &BTreeMap<u64, i64>,
+    node: NodeIndex,
+) -> i64 {
+    let faults: Vec<_> =
+        record.get_faults(scenario).filter(|(_, nodes)| nodes.contains(&node)).map(|(fault, _)| fault).collect();
+    let commits =
+        record.commits.iter().filter(|commit| commit.node == node).map(|commit| (commit.time_us, commit.height));
+    let (mut max_lag_us, mut previous_us, mut height) = (0, 0, 0);
+    for (time_us, next_height) in commits.chain([(scenario.duration_us, 0)]) {
+        if let Some(&lag_start_us) = first_commits_us.get(&(height + 1)) {
+            // A fault that starts while the node lags ends one period of lag, and its end starts the next.
+            let fault_starts_us =
+                faults.iter().map(|fault| fault.at_us).filter(|at_us| (previous_us..time_us).contains(at_us));
+            for end_us in fault_starts_us.chain([time_us]) {
+                let fault_ends_us =
+                    faults.iter().filter(|fault| fault.at_us < end_us).map(|fault| fault.until_us.unwrap_or(i64::MAX));
+                max_lag_us = max_lag_us.max(end_us - fault_ends_us.fold(lag_start_us, i64::max));
+            }
+        }
+        (previous_us, height) = (time_us, next_height);
+    }
+    max_lag_us
 }
 
 fn compute_recovery_us(commits: &[CommitRow], nodes: &[NodeIndex], until_us: i64) -> Option<i64> {

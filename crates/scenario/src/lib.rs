@@ -26,7 +26,7 @@ pub use fault::{Fault, FaultKind, FaultNodes, Strategy};
 pub use figures::{Distribution, Figures, Selection};
 pub use host::HostParameters;
 pub use limits::{Figure, Level, Limits};
-pub use load::{LoadPhase, Skew, create_catalog, generate_workload};
+pub use load::{LoadPhase, Skew, TrafficShape, create_catalog, generate_workload};
 pub use record::{BalanceRow, Commit, CommitRow, EntryRow, FrameRow, LedgerRow, Mode, Outcome, RunMetadata, RunRecord};
 pub use scenario::Scenario;
 pub use slotledger_ledger::{Category, Item};

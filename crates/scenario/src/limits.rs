@@ -35,6 +35,7 @@ pub enum Figure {
     AcceptedP99Slots,
     CommittedPerS,
     MaxStallS,
+    MaxLagS,
 }
 
 impl Figure {
@@ -48,6 +49,7 @@ impl Figure {
             Self::AcceptedP99Slots => figures.accepted_p99_slots,
             Self::CommittedPerS => figures.committed_per_s,
             Self::MaxStallS => figures.max_stall_s,
+            Self::MaxLagS => figures.max_lag_s,
         }
     }
 }

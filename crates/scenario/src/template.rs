@@ -1,5 +1,7 @@
 //! Scenario templates: the files in `scenarios/`, from which a seed draws the faulty nodes and the workload.
 
+mod random;
+
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
@@ -15,10 +17,14 @@ use crate::files::read_text;
 use crate::scenario::{NODE_COUNTS, ScenarioFile};
 use crate::{
     Figure, FileError, HostParameters, Limits, LoadPhase, NodeIndex, RadioParameters, Scenario, Selection, Skew,
-    create_catalog, generate_workload,
+    TrafficShape, create_catalog, generate_workload, to_seconds,
 };
 
+const CARD_NUMBER_LIMITS: std::ops::RangeInclusive<u64> = 200_000..=1 << 32;
 const MAX_ROW_COUNT: f64 = 25e6;
+/// Under spam, only depots within a token bucket of this rate and size are promised admission.
+const BUSY_RATE_PER_S: f64 = 0.4;
+const BUSY_BURST_ROWS: f64 = 15.0;
 
 /// A scenario whose faulty nodes and workload are still to be drawn.
 #[derive(Clone, Debug, Deserialize)]
@@ -30,6 +36,11 @@ pub struct Template {
     duration_s: u32,
     #[serde(default)]
     skew: Skew,
+    max_visit_rows: Option<usize>,
+    card_number_limit: Option<u64>,
+    reshuffle_interval_s: Option<u32>,
+    #[serde(default)]
+    random: bool,
     load: Vec<LoadPhase>,
     #[serde(default)]
     medium: ChannelConfig,
@@ -65,7 +76,7 @@ struct Repeat {
 #[serde(default, deny_unknown_fields)]
 struct LimitsTemplate {
     from_s: f64,
-    /// The latency of depots with more rows than this is not limited.
+    /// The latency of depots with more rows than this is not limited, nor that of depots whose visits come in bursts.
     max_depot_row_count: Option<usize>,
     promise: BTreeMap<Figure, f64>,
     speed: BTreeMap<Figure, f64>,
@@ -81,14 +92,43 @@ impl Template {
     /// Draws the scenario and its limits for `seed`.
     pub fn generate(&self, seed: u64) -> Result<(Scenario, Limits), FileError> {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let mut scenario = self.draw_scenario(&mut rng).map_err(|cause| FileError::new(&self.path, cause))?;
-        scenario.workload = generate_workload(&scenario, &self.load, self.skew, &mut rng);
-        let LimitsTemplate { from_s, max_depot_row_count, promise, speed } = self.limits.clone();
-        let count_rows = |depot| scenario.workload.iter().filter(|row| row.depot == depot).count();
-        let excluded_depots = (0..self.node_count as NodeIndex)
-            .filter(|&depot| max_depot_row_count.is_some_and(|maximum| count_rows(depot) > maximum))
-            .collect();
+        let template = if self.random { &self.randomize(&mut rng) } else { self };
+        let mut scenario = template.draw_scenario(&mut rng).map_err(|cause| FileError::new(&self.path, cause))?;
+        scenario.workload = generate_workload(&scenario, &template.load, template.get_traffic_shape(), &mut rng);
+        let LimitsTemplate { from_s, promise, speed, .. } = template.limits.clone();
+        let excluded_depots =
+            (0..self.node_count as NodeIndex).filter(|&depot| template.is_excluded(&scenario, depot)).collect();
         Ok((scenario, Limits { selection: Selection { from_s, excluded_depots }, promise, speed }))
+    }
+
+    fn get_traffic_shape(&self) -> TrafficShape {
+        let default = TrafficShape::from(self.skew);
+        TrafficShape {
+            max_visit_rows: self.max_visit_rows.unwrap_or(default.max_visit_rows),
+            card_number_limit: self.card_number_limit.unwrap_or(default.card_number_limit),
+            reshuffle_interval_s: self.reshuffle_interval_s,
+            ..default
+        }
+    }
+
+    /// Returns whether the latency limits leave out `depot`.
+    fn is_excluded(&self, scenario: &Scenario, depot: NodeIndex) -> bool {
+        let get_rows = || scenario.workload.iter().filter(|row| row.depot == depot);
+        let mut drained_at_s: f64 = 0.0;
+        let exceeds_bucket = get_rows().map(|row| to_seconds(row.time_us)).any(|time_s| {
+            drained_at_s = drained_at_s.max(time_s) + 1.0 / BUSY_RATE_PER_S;
+            (drained_at_s - time_s) * BUSY_RATE_PER_S > BUSY_BURST_ROWS
+        });
+        let has_bursts = self.max_visit_rows > Some(1) || self.reshuffle_interval_s.is_some();
+        let is_busy = self
+            .limits
+            .max_depot_row_count
+            .is_some_and(|maximum| get_rows().count() > maximum || (has_bursts && exceeds_bucket));
+        let loses_disk = scenario.faults.iter().any(|fault| {
+            fault.kind.loses_disk()
+                && matches!(&fault.nodes, crate::FaultNodes::Listed(nodes) if nodes.contains(&depot))
+        });
+        is_busy || (self.random && loses_disk)
     }
 
     fn draw_scenario(&self, rng: &mut impl Rng) -> Result<Scenario, String> {
@@ -101,6 +141,13 @@ impl Template {
                 "load: rate_per_s is {rate_per_s}; expected above 0 and at most {MAX_ROW_COUNT} rows"
             );
         }
+        let TrafficShape { max_visit_rows, card_number_limit, reshuffle_interval_s, .. } = self.get_traffic_shape();
+        ensure!(max_visit_rows > 0, "max_visit_rows must be above 0");
+        ensure!(reshuffle_interval_s != Some(0), "reshuffle_interval_s must be above 0");
+        ensure!(
+            CARD_NUMBER_LIMITS.contains(&card_number_limit),
+            "card_number_limit is {card_number_limit}; expected {CARD_NUMBER_LIMITS:?}"
+        );
         let mut available_nodes: Vec<NodeIndex> = (0..node_count as NodeIndex).collect();
         available_nodes.shuffle(rng);
         let mut faults = Vec::new();

@@ -10,7 +10,7 @@ use std::{env, thread};
 use anyhow::ensure;
 use slotledger_cluster::{Cluster, ClusterDirectory, ClusterOptions, Traffic};
 use slotledger_ledger::Catalog;
-use slotledger_scenario::{LoadPhase, SECOND_US, Scenario, Skew, WorkloadRow, generate_workload};
+use slotledger_scenario::{LoadPhase, SECOND_US, Scenario, TrafficShape, WorkloadRow, generate_workload};
 
 use self::progress::Progress;
 use self::time_scale::{choose_time_scale, measure_verification_time};
@@ -97,7 +97,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     cluster.stop()
 }
 
-/// Generates uneven traffic over the sample catalog's items that need no lot.
+/// Generates counter traffic over the sample catalog's items that need no lot.
 fn generate_traffic(node_count: usize, phase: LoadPhase) -> Vec<WorkloadRow> {
     let scenario = Scenario {
         node_count,
@@ -109,7 +109,7 @@ fn generate_traffic(node_count: usize, phase: LoadPhase) -> Vec<WorkloadRow> {
         faults: Vec::new(),
         workload: Vec::new(),
     };
-    generate_workload(&scenario, &[phase], Skew::Lognormal, &mut rand::rng())
+    generate_workload(&scenario, &[phase], TrafficShape::COUNTER, &mut rand::rng())
 }
 
 /// Calls `is_done` until it returns true, which is the result, or until Ctrl-C. Fails at `deadline_us`.
