@@ -8,7 +8,7 @@ slot plus two phases is 446 of the promised 450 slots before any frame is lost. 
 work, and it was not obvious what would. Seven candidates were modelled before any product code was written.
 
 The models work at frame level, and a node acts only on frames that it received. Signatures are byte counts, erasure
-decoding counts equations, clocks are perfect and CPU time is zero. Two of them are in `experiments/`; their `silent`
+decoding counts equations, clocks are perfect and CPU time is zero. All are in `experiments/`. For `token` and `separate`, the `silent`
 rows were rerun after formatting and match `final.txt` digit for digit. The other figures are the study's, not rerun.
 
 ## Options
