@@ -1,5 +1,8 @@
 //! The `slotledger` command. Each subcommand is a file under `commands/` with an `Arguments` type and a `run` function.
 
+// These macros panic if the stream is closed or its device is full; `output` has the replacements.
+#![deny(clippy::print_stdout, clippy::print_stderr)]
+
 mod bulk_submission;
 mod commands;
 mod connection;
@@ -31,7 +34,7 @@ fn main() -> ExitCode {
         // The reader of standard output, such as `head`, has all that it wants.
         Err(error) if error.downcast_ref::<io::Error>().is_some_and(is_broken_pipe) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            output::print_diagnostic(format!("error: {error:#}"));
             ExitCode::FAILURE
         }
     }

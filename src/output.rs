@@ -1,13 +1,23 @@
-//! Writing results to standard output. Unlike `println!`, these functions return an error when the pipe is closed.
+//! Writing to standard output and standard error. Unlike `println!`, these functions never panic.
 
 use std::io::{self, Write};
 
+use anyhow::Context;
 use comfy_table::{Table, presets};
 use serde::Serialize;
 
-/// Prints `text` and a newline.
+/// Prints `text` and a newline to standard error. A failure is ignored, since there is nowhere to report it.
+pub fn print_diagnostic(text: impl std::fmt::Display) {
+    let _ = writeln!(io::stderr(), "{text}");
+}
+
+/// Prints `text` and a newline. If the reader has closed the pipe, the command continues, so that its exit code still
+/// tells its result.
 pub fn print_line(text: impl std::fmt::Display) -> anyhow::Result<()> {
-    Ok(writeln!(io::stdout(), "{text}")?)
+    match writeln!(io::stdout(), "{text}") {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+        result => result.context("cannot write to standard output"),
+    }
 }
 
 /// Prints `value` as indented JSON.

@@ -2,17 +2,20 @@
 
 mod fixture;
 
-use std::fs;
 use std::net::UdpSocket;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
-use std::process::Output;
+use std::process::{Command, Output};
+use std::{fs, thread};
 
-use fixture::{BackgroundProcess, create_command, expect_failure, expect_success, wait_until_ready};
+use fixture::{
+    BackgroundProcess, PROGRAM, create_command, expect_failure, expect_success, wait_until, wait_until_ready,
+};
 use serde_json::Value;
 use slotledger_ceremony::files::read_json;
 use slotledger_client::Client;
 use slotledger_cluster::find_free_addresses;
+use slotledger_http_api::{Role, Session};
 use slotledger_node::Config;
 use tempfile::TempDir;
 
@@ -69,6 +72,16 @@ fn separately_configured_nodes_serve_submit_balance_and_status() {
     assert!(first_output.starts_with("delivery: applied at height"), "{first_output}");
     assert_eq!(expect_success(run_client("submit receive rice 20000 --id delivery")), first_output);
     expect_failure(run_client("submit receive rice 1 --id delivery"), "409");
+    let other_config = Config::load(&directory.join("depot-1/node.toml")).unwrap();
+    let other_node = format!("--url http://{} --token {}", other_config.listen_address, other_config.tokens[0].token);
+    let failover_output = run_command(directory, &format!("submit receive rice 20000 --id delivery {other_node}"));
+    expect_failure(failover_output, "was first sent to depot 2");
+    expect_success(run_client("status --check"));
+    // A closed standard output does not turn a rejection into a success.
+    let rejected_command = format!("submit write_off rice 30000 --url {url} --token {token}");
+    let mut command = create_command(directory);
+    command.args(rejected_command.split_whitespace()).stdout(std::io::pipe().unwrap().1);
+    expect_failure(command.output().unwrap(), "entry rejected");
     expect_failure(run_client("submit issue rice 12001 --household 17"), "entry rejected");
     expect_failure(run_client("submit issue sugar 1 --household 17"), "sugar");
     let balance_output = expect_success(run_client("balance --depot 2"));
@@ -100,6 +113,106 @@ fn ceremony_refuses_forged_duplicate_and_foreign_keys_and_overwrites_nothing() {
 
     let join_command = format!("{JOIN_COMMAND} --secret-key officer.key --medium-address 127.0.0.1:1 --output other");
     expect_failure(run_command(directory, &join_command), "belongs to no depot");
+}
+
+/// Depot 0 of a new ledger, configured for a medium that never answers.
+struct LoneDepot {
+    directory: TempDir,
+    url: String,
+    _silent_medium: UdpSocket,
+}
+
+impl LoneDepot {
+    fn create() -> Self {
+        let (directory, socket) = (generate_keys(), UdpSocket::bind("127.0.0.1:0").unwrap());
+        let (medium_address, address) = (socket.local_addr().unwrap(), find_free_addresses(1).unwrap()[0]);
+        let depot = Self { directory, url: format!("http://{address}"), _silent_medium: socket };
+        expect_success(depot.run_command(&format!("{CREATE_COMMAND} depot-3/node.pub")));
+        expect_success(depot.run_join(0, &format!("--medium-address {medium_address} --listen-address {address}")));
+        depot
+    }
+
+    fn run_command(&self, command_line: &str) -> Output {
+        run_command(self.directory.path(), command_line)
+    }
+
+    fn run_join(&self, key_index: usize, options: &str) -> Output {
+        self.run_command(&format!("{JOIN_COMMAND} --secret-key depot-{key_index}/node.key --output . {options}"))
+    }
+
+    fn load_config(&self) -> Config {
+        Config::load(&self.directory.path().join("node.toml")).unwrap()
+    }
+
+    /// Starts the node with its log on a full device.
+    fn start_node(&self) -> BackgroundProcess {
+        let mut command = Command::new("sh");
+        command.args(["-c", r#"exec "$0" node --config node.toml 2>/dev/full"#, PROGRAM]);
+        let process = BackgroundProcess::start(command.current_dir(&self.directory));
+        let client = Client::new(&self.url, &self.load_config().tokens[0].token).unwrap();
+        wait_until("the node answers", || client.get_status().ok());
+        process
+    }
+}
+
+#[test]
+fn running_node_follows_added_and_revoked_tokens() {
+    let depot = LoneDepot::create();
+    let config_path = depot.directory.path().join("node.toml");
+    fs::write(&config_path, format!("# North store\n{}", fs::read_to_string(&config_path).unwrap())).unwrap();
+    let _node = depot.start_node();
+    let run_token = |arguments: &str| depot.run_command(&format!("token {arguments} --config node.toml"));
+    let secret = expect_success(run_token("add Amina --role supervisor"));
+    let client = Client::new(&depot.url, secret.trim()).unwrap();
+    let session: Session = client.read("/v1/session", &[]).unwrap();
+    assert_eq!((session.name.as_str(), session.role), ("Amina", Role::Supervisor));
+    expect_failure(run_token("add amina"), "has a token already");
+    expect_failure(run_token("add bao --role boss"), "expected auditor, clerk or supervisor");
+    let holders: Value = serde_json::from_str(&expect_success(run_token("list --json"))).unwrap();
+    assert_eq!(holders[3], serde_json::json!({"name": "Amina", "role": "supervisor"}));
+
+    expect_success(run_token("revoke amina"));
+    assert_eq!(client.get_status().unwrap_err().get_http_status(), Some(401));
+    expect_failure(run_token("revoke amina"), "has no token");
+    for name in ["supervisor", "clerk", "auditor"] {
+        expect_success(run_token(&format!("revoke {name}")));
+    }
+    thread::scope(|scope| {
+        for index in 0..8 {
+            scope.spawn(move || expect_success(run_token(&format!("add clerk-{index}"))));
+        }
+    });
+    assert_eq!(depot.load_config().tokens.len(), 8);
+    assert!(fs::read_to_string(&config_path).unwrap().starts_with("# North store\n"));
+}
+
+#[test]
+fn status_check_fails_unless_ready_and_full_devices_cause_no_panic() {
+    let depot = LoneDepot::create();
+    let node = depot.start_node();
+    let status_command = format!("status --url {} --token {}", depot.url, depot.load_config().tokens[0].token);
+    assert!(expect_success(depot.run_command(&status_command)).starts_with("no_radio"));
+    expect_failure(depot.run_command(&format!("{status_command} --check")), "the state is no_radio");
+    for command_line in [&status_command, "node --config missing.toml", "completions bash", "keygen --output new"] {
+        let open_full_device = || fs::File::options().write(true).open("/dev/full").unwrap();
+        let mut command = create_command(depot.directory.path());
+        command.args(command_line.split_whitespace()).stdout(open_full_device()).stderr(open_full_device());
+        assert_eq!(command.status().unwrap().code(), Some(1), "{command_line}");
+    }
+    assert!(node.terminate().success());
+}
+
+#[test]
+fn second_join_installs_the_link_key_and_keeps_the_configuration() {
+    let depot = LoneDepot::create();
+    let (config, link_key) = (depot.load_config(), depot.load_config().load_link_key().unwrap());
+    fs::write(&config.link_key_file, "00".repeat(16)).unwrap();
+    expect_failure(depot.run_join(1, ""), "configures depot 0, but the key is depot 1's");
+    expect_success(depot.run_join(0, "--data-dir moved"));
+    let new_config = depot.load_config();
+    assert_eq!(new_config.load_link_key().unwrap().0, link_key.0);
+    assert!(new_config.tokens == config.tokens && new_config.data_dir.ends_with("moved"));
+    assert_eq!((new_config.listen_address, new_config.medium_address), (config.listen_address, config.medium_address));
 }
 
 #[test]

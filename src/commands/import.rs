@@ -18,7 +18,7 @@ use slotledger_records::import::{
 use super::admin::write_proposals;
 use crate::bulk_submission::{BulkReply, TimeoutArguments, commit_in_order};
 use crate::connection::ConnectionArguments;
-use crate::output::{print_json, print_line};
+use crate::output::{print_diagnostic, print_json, print_line};
 
 /// The most registrations that always fit in one operation.
 const REGISTRATIONS_PER_OPERATION: usize = 3000;
@@ -108,7 +108,7 @@ fn read_content(arguments: &Arguments, ledger_options: ImportOptions) -> anyhow:
     read_result.with_context(|| format!("cannot read {}", file.display()))?;
     let ParsedFile { content, errors, notices } =
         parse_file(&bytes, &options).with_context(|| format!("cannot import {}", file.display()))?;
-    eprint!("{}", notices.iter().chain(&errors).map(|message| format!("{message}\n")).collect::<String>());
+    notices.iter().chain(&errors).for_each(print_diagnostic);
     ensure!(errors.is_empty(), "{} has invalid rows ({}); nothing was imported", file.display(), errors.len());
     Ok(content)
 }
@@ -124,10 +124,15 @@ fn import_entries(arguments: &Arguments, client: &Client, entries: &[ImportedEnt
     {
         failure_count += 1;
         match reply.status {
-            EntryStatus::Unknown => {
-                eprintln!("line {}: unknown: the node lost its disk since an earlier import", entry.line)
-            }
-            _ => eprintln!("line {}: rejected: {}", entry.line, reply.verdict.reason.as_deref().unwrap_or_default()),
+            EntryStatus::Unknown => print_diagnostic(format!(
+                "line {}: unknown: the node lost its disk since an earlier import",
+                entry.line
+            )),
+            _ => print_diagnostic(format!(
+                "line {}: rejected: {}",
+                entry.line,
+                reply.verdict.reason.as_deref().unwrap_or_default()
+            )),
         }
     }
     let repeat_count = replies.iter().filter(|result| result.is_repeat && result.reply.is_applied()).count();

@@ -5,6 +5,8 @@ use std::path::PathBuf;
 use slotledger_ceremony::files::read_toml;
 use slotledger_medium::{MediumConfig, MediumServer};
 
+use crate::output::print_diagnostic;
+
 /// Run the simulated radio channel behind a UDP socket
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -17,6 +19,6 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let mut config: MediumConfig = read_toml(&arguments.config_path)?;
     config.frame_log = config.frame_log.map(|path| arguments.config_path.with_file_name("").join(path));
     let server = MediumServer::start(&config)?;
-    eprintln!("medium for {} nodes listening on UDP {}", config.node_count, server.local_address());
+    print_diagnostic(format!("medium for {} nodes listening on UDP {}", config.node_count, server.local_address()));
     Ok(server.wait()?)
 }

@@ -25,6 +25,7 @@ mod search;
 mod sim;
 mod status;
 mod submit;
+mod token;
 mod verify;
 
 use clap::Subcommand;
@@ -42,6 +43,7 @@ pub enum Command {
     Medium(medium::Arguments),
     Keygen(keygen::Arguments),
     Genesis(genesis::Arguments),
+    Token(token::Arguments),
     Submit(submit::Arguments),
     Balance(balance::Arguments),
     Status(status::Arguments),
@@ -73,6 +75,7 @@ impl Command {
             Self::Medium(arguments) => medium::run(arguments),
             Self::Keygen(arguments) => keygen::run(arguments),
             Self::Genesis(arguments) => genesis::run(arguments),
+            Self::Token(arguments) => token::run(arguments),
             Self::Submit(arguments) => submit::run(arguments),
             Self::Balance(arguments) => balance::run(arguments),
             Self::Status(arguments) => status::run(arguments),

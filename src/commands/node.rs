@@ -26,6 +26,8 @@ impl Arguments {
             .flatten_event(true)
             .with_max_level(self.log_level)
             .with_writer(io::stderr)
+            // Reporting a failed write would panic on the same stream.
+            .log_internal_errors(false)
             .init();
         Ok(config)
     }

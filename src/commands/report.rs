@@ -11,7 +11,7 @@ use slotledger_records::report::{Month, MonthlyRow, StockCardRow, build_monthly_
 use slotledger_records::spreadsheet::SpreadsheetWriter;
 
 use super::verify::open_file;
-use crate::output::print_json;
+use crate::output::{print_diagnostic, print_json};
 
 /// Print a report from an archive as CSV, without a node
 ///
@@ -97,7 +97,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         Report::Monthly { table, month, depot } => {
             let report = build_monthly_report(&open_archive(&table.archive_path)?, month, depot)?;
             if !report.is_complete {
-                eprintln!("note: the archive ends within {month}, so the closing figures are not final");
+                print_diagnostic(format!(
+                    "note: the archive ends within {month}, so the closing figures are not final"
+                ));
             }
             table.print_report(&report, MonthlyRow::COLUMNS, &report.rows)
         }

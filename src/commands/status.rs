@@ -1,9 +1,11 @@
 //! `slotledger status`.
 
+use anyhow::ensure;
 use serde_json::Value;
+use slotledger_http_api::NodeStatus;
 
 use crate::connection::ConnectionArguments;
-use crate::output::{print_json, print_line, print_table};
+use crate::output::{print_diagnostic, print_json, print_line, print_table};
 
 /// Longer arrays, such as the nodes heard, are shown as a count.
 const MAX_LISTED_ELEMENTS: usize = 12;
@@ -14,6 +16,9 @@ pub struct Arguments {
     /// Print the node's reply as JSON
     #[arg(long)]
     json: bool,
+    /// Exit with code 1 unless the state is `ready`
+    #[arg(long)]
+    check: bool,
     #[command(flatten)]
     connection: ConnectionArguments,
 }
@@ -23,11 +28,17 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let status = client.get_status()?;
     let highest_height = client.get_highest_height()?;
     if status.height < highest_height {
-        eprintln!("warning: this node is at height {}, but this client has seen {highest_height}", status.height);
+        print_diagnostic(format!(
+            "warning: this node is at height {}, but this client has seen {highest_height}",
+            status.height
+        ));
     }
-    if arguments.json {
-        return print_json(&status);
-    }
+    if arguments.json { print_json(&status) } else { print_status(&status) }?;
+    ensure!(!arguments.check || status.is_ready(), "the state is {}: {}", status.state, status.explanation);
+    Ok(())
+}
+
+fn print_status(status: &NodeStatus) -> anyhow::Result<()> {
     print_line(format!("{} at height {}\n", status.state, status.height))?;
     let fields: serde_json::Map<String, Value> = serde_json::from_value(serde_json::to_value(status)?)?;
     print_table(fields.iter().flat_map(|(name, value)| format_field(name, value)))

@@ -1,27 +1,30 @@
 //! Reading and durably writing files, with the path in every error.
 
-use std::fs;
-use std::io::Write;
-use std::os::unix::fs::PermissionsExt;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt as _;
 use std::path::Path;
 
 use anyhow::Context;
+use atomic_write_file::AtomicWriteFile;
+use atomic_write_file::unix::OpenOptionsExt as _;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tempfile::NamedTempFile;
 
 /// Who may read a file.
 #[derive(Clone, Copy)]
 pub enum Access {
-    /// Mode 0644.
+    /// Mode 0644, less the umask.
     Public,
     /// Mode 0600.
     Secret,
 }
 
-/// Reads the text file at `path`.
+/// Reads the text file at `path`, without the byte order mark that some editors add.
 pub fn read_text(path: &Path) -> anyhow::Result<String> {
-    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+    let mut text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    text.drain(..text.len() - text.trim_start_matches('\u{feff}').len());
+    Ok(text)
 }
 
 /// Reads the JSON file at `path`.
@@ -39,27 +42,45 @@ pub fn format_json(value: &impl Serialize) -> anyhow::Result<String> {
     Ok(serde_json::to_string_pretty(value)? + "\n")
 }
 
-/// Atomically creates the file at `path` and its directory. Fails if the file exists.
+/// Fails if `path` exists. A command that creates several files checks them all before it writes the first.
+pub fn check_absent(path: &Path) -> anyhow::Result<()> {
+    anyhow::ensure!(path.symlink_metadata().is_err(), "cannot create {}: it exists already", path.display());
+    Ok(())
+}
+
+/// Atomically and durably creates the file at `path` and its directory. Fails if the file exists.
 pub fn create_file(path: &Path, text: &str, access: Access) -> anyhow::Result<()> {
-    let result = stage_file(path, text, access).and_then(|file| Ok(file.persist_noclobber(path)?));
-    result.map(drop).with_context(|| format!("cannot create {}", path.display()))
+    // The lock keeps a concurrent command from creating the file between the check and the rename.
+    let lock = create_parent_directory(path).and_then(|directory| directory.lock().map(|()| directory));
+    let _lock = lock.with_context(|| format!("cannot create {}", path.display()))?;
+    check_absent(path)?;
+    replace_file(path, text, access)
 }
 
-/// Atomically creates or replaces the file at `path`.
+/// Atomically and durably creates or replaces the file at `path`, or the target of a symbolic link there. A replaced
+/// file keeps its owner.
 pub fn replace_file(path: &Path, text: &str, access: Access) -> anyhow::Result<()> {
-    let result = stage_file(path, text, access).and_then(|file| Ok(file.persist(path)?));
-    result.map(drop).with_context(|| format!("cannot write {}", path.display()))
+    let mode = match access {
+        Access::Public => 0o644,
+        Access::Secret => 0o600,
+    };
+    let write_file = || {
+        create_parent_directory(path)?;
+        let target_path = if path.is_symlink() { fs::canonicalize(path)? } else { path.into() };
+        let mut file = AtomicWriteFile::options().preserve_mode(false).mode(mode).open(target_path)?;
+        file.write_all(text.as_bytes())?;
+        file.commit()
+    };
+    write_file().with_context(|| format!("cannot write {}", path.display()))
 }
 
-fn stage_file(path: &Path, text: &str, access: Access) -> std::io::Result<NamedTempFile> {
+/// Creates and opens the directory of `path`. Each new directory's parent is synced, so that a power cut keeps it.
+fn create_parent_directory(path: &Path) -> io::Result<File> {
     let directory = std::path::absolute(path)?.with_file_name("");
-    fs::create_dir_all(&directory)?;
-    // The file starts with mode 0600, so a secret is never readable by others.
-    let mut file = NamedTempFile::new_in(directory)?;
-    if let Access::Public = access {
-        file.as_file().set_permissions(fs::Permissions::from_mode(0o644))?;
+    if !directory.exists() {
+        let parent = create_parent_directory(&directory)?;
+        fs::create_dir_all(&directory)?;
+        parent.sync_all()?;
     }
-    file.write_all(text.as_bytes())?;
-    file.as_file().sync_all()?;
-    Ok(file)
+    File::open(directory)
 }

@@ -5,6 +5,7 @@
 //! 3. Each depot runs [`create_node_directory`] with the result and its own secret key.
 
 pub mod files;
+mod node_config;
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -13,9 +14,11 @@ use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use slotledger_crypto::{Digest, LinkKey, NodeIndex, PublicKey, SecretKey, open_link_key};
 use slotledger_ledger::{Committee, Genesis, LinkKeyRotation, ProvenKey};
-use slotledger_node::{Config, Limits, Role, Token};
+use slotledger_node::{Config, Limits, Role};
 
-use crate::files::{Access, create_file, format_json, read_json, read_text};
+use crate::files::{Access, check_absent, create_file, format_json, read_json, read_text, replace_file};
+pub use crate::node_config::{add_token, revoke_token};
+use crate::node_config::{edit_config, generate_token};
 
 /// The name of the genesis file.
 pub const GENESIS_FILE: &str = "genesis.json";
@@ -69,7 +72,7 @@ pub struct NodeSettings {
 /// Creates `STEM.key` (mode 0600) and `STEM.pub`, the public key with its proof of possession. Overwrites neither.
 pub fn generate_key(stem: &Path) -> anyhow::Result<SecretKey> {
     let (secret_key_path, public_key_path) = get_key_paths(stem);
-    ensure!(!public_key_path.exists(), "{} exists already", public_key_path.display());
+    check_absent(&public_key_path)?;
     let secret_key = SecretKey::from_seed(&rand::random());
     create_file(&secret_key_path, &(hex::encode(secret_key.to_bytes()) + "\n"), Access::Secret)?;
     create_file(&public_key_path, &format_json(&ProvenKey::new(&secret_key))?, Access::Public)?;
@@ -97,6 +100,7 @@ pub fn publish_genesis(genesis: &Genesis, output_directory: &Path) -> anyhow::Re
     let link_key = LinkKey(rand::random());
     let rotation = LinkKeyRotation::seal(&link_key, &SecretKey::from_seed(&rand::random()), genesis.committee());
     let sealed_link_key = SealedLinkKey::new(genesis.committee().clone(), rotation);
+    [GENESIS_FILE, SEALED_LINK_KEY_FILE].iter().try_for_each(|name| check_absent(&output_directory.join(name)))?;
     create_file(&output_directory.join(GENESIS_FILE), &format_json(genesis)?, Access::Public)?;
     create_file(&output_directory.join(SEALED_LINK_KEY_FILE), &format_json(&sealed_link_key)?, Access::Public)?;
     Ok(link_key)
@@ -116,12 +120,8 @@ pub fn create_node_directory(
     settings: NodeSettings,
 ) -> anyhow::Result<()> {
     let NodeSettings { genesis_file, secret_key_file, data_dir, listen_address, medium_address } = settings;
-    let roles = [("supervisor", Role::Supervisor), ("clerk", Role::Clerk), ("auditor", Role::Auditor)];
-    let create_token = |(name, role): (&str, Role)| Token {
-        name: name.to_owned(),
-        role,
-        token: hex::encode(rand::random::<[u8; 16]>()),
-    };
+    let config_path = directory.join(NODE_CONFIG_FILE);
+    check_absent(&config_path)?;
     let config = Config {
         index,
         genesis_file,
@@ -133,8 +133,40 @@ pub fn create_node_directory(
         radio: Default::default(),
         commit_log_file: None,
         limits: Limits::default(),
-        tokens: roles.map(create_token).into(),
+        tokens: [Role::Supervisor, Role::Clerk, Role::Auditor]
+            .map(|role| generate_token(&role.to_string(), role))
+            .into(),
+        source_path: None,
     };
-    create_file(&directory.join(NODE_CONFIG_FILE), &toml::to_string(&config)?, Access::Secret)?;
-    create_file(&directory.join(LINK_KEY_FILE), &(hex::encode(link_key.0) + "\n"), Access::Secret)
+    // The configuration comes last, so that an interrupted call can be repeated.
+    write_link_key(&directory.join(LINK_KEY_FILE), link_key)?;
+    create_file(&config_path, &toml::to_string(&config)?, Access::Secret)
+}
+
+/// Installs `link_key` at the node that `config_path` configures, and sets each key of `settings` in that file.
+/// The tokens and all other settings stay. Refuses the node of another depot or ledger.
+pub fn update_node_directory(
+    config_path: &Path,
+    genesis: &Genesis,
+    index: NodeIndex,
+    link_key: &LinkKey,
+    settings: &[(&str, String)],
+) -> anyhow::Result<()> {
+    edit_config(config_path, |config, document| {
+        let (path, configured_index) = (config_path.display(), config.index);
+        ensure!(
+            configured_index == index,
+            "{path} configures depot {configured_index}, but the key is depot {index}'s"
+        );
+        let is_same_ledger = !config.genesis_file.exists() || config.load_genesis()?.chain_id() == genesis.chain_id();
+        ensure!(is_same_ledger, "{path} configures a node of another ledger; choose another output directory");
+        for (key, value) in settings {
+            document[key] = toml_edit::value(value);
+        }
+        write_link_key(&config.link_key_file, link_key)
+    })
+}
+
+fn write_link_key(path: &Path, link_key: &LinkKey) -> anyhow::Result<()> {
+    replace_file(path, &(hex::encode(link_key.0) + "\n"), Access::Secret)
 }

@@ -1,7 +1,7 @@
 //! Requests and retries.
 
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -9,7 +9,7 @@ use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
-use slotledger_http_api::{AtHeight, Balances, EntryReply, EntryStatus, NodeStatus, ProblemDocument};
+use slotledger_http_api::{AtHeight, Balances, EntryReply, EntryStatus, NodeStatus, ProblemDocument, Session};
 use ureq::http::{Response, Uri};
 use ureq::{Agent, Body, RequestBuilder};
 
@@ -31,6 +31,8 @@ pub struct Client {
     url: String,
     authorization: String,
     history: Arc<History>,
+    /// The depot of the node, once it has answered.
+    depot: Arc<OnceLock<u16>>,
 }
 
 #[derive(Serialize)]
@@ -68,6 +70,7 @@ impl Client {
             url: url.trim_end_matches('/').to_owned(),
             authorization: format!("Bearer {token}"),
             history: Arc::new(History::open(Path::new(History::IN_MEMORY_PATH), String::new())?),
+            depot: Arc::default(),
         })
     }
 
@@ -97,7 +100,9 @@ impl Client {
 
     /// Returns the node's status. A node always answers this, so its height may be below the highest one seen.
     pub fn get_status(&self) -> Result<NodeStatus, ClientError> {
-        self.parse_reply(self.send_get("/v1/status", &[], 0)?, 0)
+        let status: NodeStatus = self.parse_reply(self.send_get("/v1/status", &[], 0)?, 0)?;
+        self.depot.get_or_init(|| status.depot);
+        Ok(status)
     }
 
     /// Returns the stock at `depot`, or at all depots.
@@ -131,6 +136,7 @@ impl Client {
 
     /// Tries once to submit `entry`, a JSON object without `id`, and waits up to `wait_s` for its commit.
     pub fn submit_entry(&self, id: &str, entry: &impl Serialize, wait_s: u64) -> Result<EntryReply, ClientError> {
+        self.check_depot(id, entry)?;
         let first_tried_height = self.history.record_try(id)?;
         self.post("/v1/entries", &Submission { id, first_tried_height, entry }, wait_s)
     }
@@ -167,6 +173,29 @@ impl Client {
                 _ => return result,
             }
         }
+    }
+
+    /// Refuses an entry that was tried with the same `id` and content at another depot.
+    fn check_depot(&self, id: &str, entry: &impl Serialize) -> Result<(), ClientError> {
+        let mut content = serde_json::to_value(entry)?;
+        content.sort_all_objects();
+        // An officers' operation has a nonce, so it applies once wherever it is submitted.
+        if content["kind"] == "admin" {
+            return Ok(());
+        }
+        let depot = self.get_depot()?;
+        match self.history.bind_entry(id, &content.to_string(), depot)? {
+            first_depot if first_depot != depot => Err(ClientError::OtherDepot { id: id.into(), first_depot, depot }),
+            _ => Ok(()),
+        }
+    }
+
+    fn get_depot(&self) -> Result<u16, ClientError> {
+        if let Some(&depot) = self.depot.get() {
+            return Ok(depot);
+        }
+        let session: Session = self.parse_reply(self.send_get("/v1/session", &[], 0)?, 0)?;
+        Ok(*self.depot.get_or_init(|| session.depot))
     }
 
     fn send_read(&self, path: &str, query: &[(&str, String)], wait_s: u64) -> Result<Response<Body>, ClientError> {

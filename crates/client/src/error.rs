@@ -44,6 +44,19 @@ pub enum ClientError {
         /// The height that the request demanded.
         min_height: u64,
     },
+    /// The entry was tried at another depot's node. Each node has its own ids, so both would apply it.
+    #[error(
+        "entry {id:?} was first sent to depot {first_depot}, where it may have applied, and depot {depot} would apply it \
+         again; ask depot {first_depot}'s node for its outcome, or use a new id for a separate entry"
+    )]
+    OtherDepot {
+        /// The entry's id.
+        id: String,
+        /// The depot of the first try.
+        first_depot: u16,
+        /// The depot of this client's node.
+        depot: u16,
+    },
     /// The history file cannot be read or written.
     #[error("cannot use the client history file {}", path.display())]
     History {

@@ -1,4 +1,4 @@
-//! What a client remembers about one chain: its highest height, and the height before each entry's first try.
+//! What a client remembers about one chain: its highest height, and the height and depot of each entry's first try.
 
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
@@ -12,6 +12,9 @@ const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS heights_v1 (chain_id TEXT PRIMARY KEY, height INTEGER NOT NULL) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS first_tries_v1 (
         chain_id TEXT, id TEXT, height INTEGER NOT NULL, PRIMARY KEY (chain_id, id)
+    ) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS entry_depots_v1 (
+        chain_id TEXT, id TEXT, content TEXT, depot INTEGER NOT NULL, PRIMARY KEY (chain_id, id, content)
     ) WITHOUT ROWID;";
 
 /// A SQLite database, so that concurrent processes can share it.
@@ -57,6 +60,16 @@ impl History {
             }
             let select = "SELECT height FROM first_tries_v1 WHERE chain_id = ?1 AND id = ?2";
             connection.query_row(select, params![self.chain_id, id], |row| row.get(0)).optional()
+        })
+    }
+
+    /// Binds the entry with `id` and `content` to `depot` unless it is bound already. Returns the entry's depot.
+    pub(crate) fn bind_entry(&self, id: &str, content: &str, depot: u16) -> Result<u16, ClientError> {
+        self.run_query(|connection| {
+            let insert = "INSERT OR IGNORE INTO entry_depots_v1 VALUES (?1, ?2, ?3, ?4)";
+            connection.execute(insert, params![self.chain_id, id, content, depot])?;
+            let select = "SELECT depot FROM entry_depots_v1 WHERE chain_id = ?1 AND id = ?2 AND content = ?3";
+            connection.query_row(select, params![self.chain_id, id, content], |row| row.get(0))
         })
     }
 

@@ -2,7 +2,8 @@
 //!
 //! The client upholds the caller's half of two guarantees. It sends the highest height that it has seen as
 //! `min_height` with every read, so that heights never fall. It sends `first_tried_height` with every retry of a
-//! submission, so that a node that lost its disk never applies the entry twice.
+//! submission, so that a node that lost its disk never applies the entry twice. It refuses to repeat an entry at another
+//! depot, whose node cannot recognize the id.
 
 mod client;
 mod error;

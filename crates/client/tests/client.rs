@@ -43,6 +43,10 @@ fn create_status_reply(chain_id: &str, height: u64) -> (u16, Value) {
     (200, status)
 }
 
+fn create_session_reply(depot: u16) -> (u16, Value) {
+    (200, json!({"name": "carl", "role": "clerk", "depot": depot}))
+}
+
 fn create_balances_reply(height: u64) -> (u16, Value) {
     (200, json!({"height": height, "stale": false, "balances": []}))
 }
@@ -77,25 +81,31 @@ fn reads_send_the_highest_height_to_every_node_and_refuse_older_replies() {
 #[test]
 fn retry_honours_retry_after_and_sends_first_tried_height() {
     let pending_reply = (202, create_entry_reply("pending", None, None));
-    let (url, server) = start_server(vec![create_problem_reply(429, "full"), pending_reply, create_commit_reply(12)]);
+    let (url, server) = start_server(vec![
+        create_session_reply(0),
+        create_problem_reply(429, "full"),
+        pending_reply,
+        create_commit_reply(12),
+    ]);
     let client = Client::new(&url, TOKEN).unwrap();
     client.raise_height(5).unwrap();
     let start = Instant::now();
     let reply = client.commit_entry("a", &json!({"kind": "receive"}), start + Duration::from_secs(600)).unwrap();
     assert!(start.elapsed() >= Duration::from_secs(2));
     assert_eq!((reply.status, client.get_highest_height().unwrap()), (EntryStatus::Committed, 12));
-    let bodies: Vec<Value> = server.join().unwrap().into_iter().map(|request| request.body).collect();
+    let bodies: Vec<Value> = server.join().unwrap().into_iter().skip(1).map(|request| request.body).collect();
     let retry_body = json!({"id": "a", "kind": "receive", "first_tried_height": 5});
     assert_eq!(bodies, [json!({"id": "a", "kind": "receive"}), retry_body.clone(), retry_body]);
 }
 
 #[test]
 fn permanent_refusal_is_not_retried_and_keeps_its_detail() {
-    let (url, server) = start_server(vec![create_problem_reply(409, "id a has other content")]);
+    let (url, server) =
+        start_server(vec![create_session_reply(0), create_problem_reply(409, "id a has other content")]);
     let deadline = Instant::now() + Duration::from_secs(600);
     let error = Client::new(&url, TOKEN).unwrap().commit_entry("a", &json!({}), deadline).unwrap_err();
     assert_eq!(error.to_string(), "the node answered HTTP 409: id a has other content");
-    assert_eq!(server.join().unwrap().len(), 1);
+    assert_eq!(server.join().unwrap().len(), 2);
 }
 
 #[test]
@@ -115,6 +125,21 @@ fn history_file_outlives_the_client_and_separates_chains() {
     client.submit_entry("a", &json!({}), 0).unwrap();
     assert_eq!(connect_client().get_highest_height().unwrap(), 1);
     assert_eq!(server.join().unwrap()[3].body["first_tried_height"], 4);
+}
+
+#[test]
+fn entry_is_not_repeated_at_another_depot() {
+    let (first_url, _) = start_server(vec![create_session_reply(0), create_problem_reply(503, "stopping")]);
+    let (second_url, second_server) = start_server(vec![create_session_reply(1), create_commit_reply(7)]);
+    let (client, entry) = (Client::new(&first_url, TOKEN).unwrap(), json!({"kind": "receive", "quantity": 1}));
+    client.submit_entry("a", &entry, 0).unwrap_err();
+    let client = client.switch_node(&second_url, TOKEN).unwrap();
+    let error = client.submit_entry("a", &entry, 0).unwrap_err();
+    assert!(matches!(error, ClientError::OtherDepot { first_depot: 0, depot: 1, .. }), "{error}");
+    assert_eq!(error.get_retry_delay(), None);
+    // Ids are unique only within a depot, so another entry may have the same one.
+    assert!(client.submit_entry("a", &json!({"kind": "receive", "quantity": 2}), 0).unwrap().is_applied());
+    assert_eq!(second_server.join().unwrap()[1].body["quantity"], 2);
 }
 
 #[test]

@@ -31,7 +31,7 @@ pub struct Config {
     /// The directory for ledger state. The node creates it.
     pub data_dir: PathBuf,
     /// The address of the HTTP API.
-    #[serde(default = "get_default_listen_address")]
+    #[serde(default = "Config::get_default_listen_address")]
     pub listen_address: SocketAddr,
     /// The UDP address of the medium, as `host:port`.
     pub medium_address: String,
@@ -46,11 +46,11 @@ pub struct Config {
     #[serde(default)]
     pub limits: Limits,
     /// The bearer tokens that the HTTP API accepts.
+    #[serde(default)]
     pub tokens: Vec<Token>,
-}
-
-fn get_default_listen_address() -> SocketAddr {
-    ([127, 0, 0, 1], 7001).into()
+    /// The file that [`Config::load`] read. A running node follows the changes of its `tokens`.
+    #[serde(skip)]
+    pub source_path: Option<PathBuf>,
 }
 
 /// The limits on HTTP requests.
@@ -61,6 +61,8 @@ pub struct Limits {
     pub requests_per_s: NonZeroU32,
     /// The number of open connections. Further ones get 503 and are closed.
     pub connection_count: NonZeroU16,
+    /// The time after which a connection whose client does not read its reply is closed.
+    pub write_timeout_s: NonZeroU16,
 }
 
 impl Default for Limits {
@@ -68,12 +70,13 @@ impl Default for Limits {
         Self {
             requests_per_s: const { NonZeroU32::new(2000).unwrap() },
             connection_count: const { NonZeroU16::new(512).unwrap() },
+            write_timeout_s: const { NonZeroU16::new(20).unwrap() },
         }
     }
 }
 
 /// A bearer token and its holder.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Token {
     /// The holder's name. The node records it with each submission and never transmits it.
@@ -126,6 +129,7 @@ impl Config {
             toml::from_str(&read_secret_file(path)?).map_err(|error| ConfigError::invalid(path, error))?;
         config.validate_tokens().map_err(|cause| ConfigError::invalid(path, cause))?;
         config.radio.validate().map_err(|error| ConfigError::invalid(path, error))?;
+        config.source_path = Some(path.into());
         let directory = path.parent().unwrap_or(path);
         let required_paths =
             [&mut config.genesis_file, &mut config.secret_key_file, &mut config.link_key_file, &mut config.data_dir];
@@ -133,6 +137,11 @@ impl Config {
             *path = directory.join(&path);
         }
         Ok(config)
+    }
+
+    /// Returns the `listen_address` of a file that sets none.
+    pub fn get_default_listen_address() -> SocketAddr {
+        ([127, 0, 0, 1], 7001).into()
     }
 
     /// Reads `genesis_file`.

@@ -17,6 +17,8 @@ use slotledger_ledger::{
 use super::documents::{FORMAT_VERSION, ProposalFile};
 use crate::connection::ConnectionArguments;
 
+use crate::output::print_diagnostic;
+
 /// Write a proposal file for the officers to sign
 ///
 /// It holds the ledger's next nonce, so submit it before you propose another.
@@ -228,10 +230,10 @@ fn rotate_link_key(
     let rotation = LinkKeyRotation::seal(&link_key, &SecretKey::from_seed(&rand::random()), &committee);
     if let Some(path) = link_keys_path {
         create_file(path, &format_json(&SealedLinkKey::new(committee, rotation.clone()))?, Access::Public)?;
-        eprintln!(
+        print_diagnostic(format!(
             "`genesis join` must print the fingerprint {}",
             compute_fingerprint(&fetch_chain_id(client)?, &link_key)
-        );
+        ));
     }
     Ok(rotation)
 }

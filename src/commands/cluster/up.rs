@@ -8,7 +8,7 @@ use anyhow::ensure;
 use slotledger_cluster::{Cluster, ClusterDirectory, ClusterOptions};
 use slotledger_ledger::Catalog;
 
-use crate::output::print_line;
+use crate::output::{print_diagnostic, print_line};
 use crate::shutdown::ShutdownSignal;
 
 const DEFAULT_NODE_COUNT: usize = 150;
@@ -65,7 +65,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         if shutdown.is_received() {
             return cluster.stop();
         }
-        exits.iter().for_each(|description| eprintln!("{description}"));
+        exits.iter().for_each(print_diagnostic);
         thread::sleep(POLL_INTERVAL);
     }
 }

@@ -15,7 +15,7 @@ use slotledger_scenario::{LoadPhase, SECOND_US, Scenario, TrafficShape, Workload
 use self::progress::Progress;
 use self::time_scale::{choose_time_scale, measure_verification_time};
 use crate::commands::cluster::print_addresses;
-use crate::output::print_line;
+use crate::output::{print_diagnostic, print_line};
 use crate::shutdown::ShutdownSignal;
 
 /// The channel time that the nodes get to become ready, and that the last entry gets to commit.
@@ -123,7 +123,7 @@ fn poll_until(
         if is_done(cluster)? {
             return Ok(true);
         }
-        cluster.poll_exits()?.iter().filter(|_| !shutdown.is_received()).for_each(|exit| eprintln!("{exit}"));
+        cluster.poll_exits()?.iter().filter(|_| !shutdown.is_received()).for_each(print_diagnostic);
         let late_frame_count = cluster.medium().get_statistics().late_frame_count;
         ensure!(
             cluster.medium().get_time_us() < deadline_us,

@@ -8,14 +8,17 @@ use serde_json::json;
 use slotledger_ceremony::files::read_json;
 use slotledger_ceremony::{
     NODE_CONFIG_FILE, NodeSettings, SealedLinkKey, compute_fingerprint, create_node_directory, read_secret_key,
+    update_node_directory,
 };
 use slotledger_ledger::Genesis;
+use slotledger_node::Config;
 
 use crate::output::{print_json, print_table};
 
 /// At a depot, decrypt the link key and write node.toml with a new token for each role
 ///
-/// Compare the printed fingerprint with the coordinator's before you start the node.
+/// Compare the printed fingerprint with the coordinator's before you start the node. If node.toml exists, the command
+/// installs the link key and the given options, and keeps the tokens and all other settings.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The coordinator's genesis.json; the node reads it from this path
@@ -27,12 +30,12 @@ pub struct Arguments {
     /// This depot's .key file; the node reads it from this path
     #[arg(long = "secret-key", value_name = "FILE")]
     secret_key_path: PathBuf,
-    /// The medium's UDP address
+    /// The medium's UDP address; required unless node.toml exists
     #[arg(long, value_name = "HOST:PORT")]
-    medium_address: String,
-    /// The address of the HTTP API and the console
-    #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:7001")]
-    listen_address: SocketAddr,
+    medium_address: Option<String>,
+    /// The address of the HTTP API and the console [default: 127.0.0.1:7001]
+    #[arg(long, value_name = "ADDRESS")]
+    listen_address: Option<SocketAddr>,
     /// The directory for ledger state [default: data in the output directory]
     #[arg(long = "data-dir", value_name = "DIR")]
     data_directory: Option<PathBuf>,
@@ -49,16 +52,31 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let sealed_link_key: SealedLinkKey = read_json(&arguments.sealed_link_key_path)?;
     let (index, link_key) = (sealed_link_key.open(&read_secret_key(&arguments.secret_key_path)?))
         .with_context(|| format!("cannot open {}", arguments.sealed_link_key_path.display()))?;
-    let settings = NodeSettings {
-        genesis_file: absolute(&arguments.genesis_path)?,
-        secret_key_file: absolute(&arguments.secret_key_path)?,
-        data_dir: arguments.data_directory.map_or(Ok("data".into()), absolute)?,
-        listen_address: arguments.listen_address,
-        medium_address: arguments.medium_address,
-    };
-    create_node_directory(&arguments.output_directory, index, &link_key, settings)?;
+    let (genesis_file, secret_key_file) = (absolute(&arguments.genesis_path)?, absolute(&arguments.secret_key_path)?);
+    let data_directory = arguments.data_directory.map(absolute).transpose()?;
+    let config_path = arguments.output_directory.join(NODE_CONFIG_FILE);
+    if config_path.exists() {
+        let settings = [
+            ("genesis_file", Some(genesis_file.display().to_string())),
+            ("secret_key_file", Some(secret_key_file.display().to_string())),
+            ("data_dir", data_directory.map(|path| path.display().to_string())),
+            ("listen_address", arguments.listen_address.map(|address| address.to_string())),
+            ("medium_address", arguments.medium_address),
+        ];
+        let settings = Vec::from_iter(settings.into_iter().filter_map(|(key, value)| Some((key, value?))));
+        update_node_directory(&config_path, &genesis, index, &link_key, &settings)?;
+    } else {
+        let settings = NodeSettings {
+            genesis_file,
+            secret_key_file,
+            data_dir: data_directory.unwrap_or("data".into()),
+            listen_address: arguments.listen_address.unwrap_or_else(Config::get_default_listen_address),
+            medium_address: arguments.medium_address.context("--medium-address is required for a new node.toml")?,
+        };
+        create_node_directory(&arguments.output_directory, index, &link_key, settings)?;
+    }
     let fingerprint = compute_fingerprint(&genesis.chain_id(), &link_key);
-    let config_file = arguments.output_directory.join(NODE_CONFIG_FILE).display().to_string();
+    let config_file = config_path.display().to_string();
     if arguments.json {
         return print_json(&json!({"depot": index, "fingerprint": fingerprint, "config_file": config_file}));
     }

@@ -1,5 +1,7 @@
-//! Bearer tokens and their request rates.
+//! Bearer tokens and their limits. A change of the configuration file's tokens governs the next request.
 
+use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 
 use axum::extract::{Request, State};
@@ -7,42 +9,84 @@ use axum::http::{StatusCode, header};
 use axum::middleware::Next;
 use axum::response::Response;
 use governor::{DefaultDirectRateLimiter, Quota, RateLimiter};
-use slotledger_http_api::Session;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 
 use super::problem::Problem;
-use crate::Config;
+use super::reply_budget::{ReplyBudget, create_node_budget};
+use crate::config::{Config, Token};
+
+/// The holder of a request's token.
+#[derive(Clone)]
+pub(super) struct Holder {
+    pub name: String,
+    pub role: slotledger_http_api::Role,
+}
 
 struct Account {
-    token: String,
-    session: Session,
+    token: Token,
     rate_limiter: DefaultDirectRateLimiter,
+    reply_budget: ReplyBudget,
+}
+
+#[derive(Default)]
+struct Accounts {
+    accounts: Vec<Arc<Account>>,
+    /// The inode, length and change time of the configuration file when it was last read.
+    file_version: Option<(u64, u64, i64, i64)>,
 }
 
 pub(super) struct Authenticator {
-    accounts: Vec<Account>,
-    requests_per_s: u32,
+    config: Config,
+    accounts: Mutex<Accounts>,
+    node_reply_budget: Arc<Semaphore>,
 }
 
 impl Authenticator {
     pub fn new(config: &Config) -> Self {
-        let accounts = config.tokens.iter().map(|token| Account {
-            token: token.token.clone(),
-            session: Session { name: token.name.clone(), role: token.role, depot: config.index },
-            rate_limiter: RateLimiter::direct(Quota::per_second(config.limits.requests_per_s)),
-        });
-        Self { accounts: accounts.collect(), requests_per_s: config.limits.requests_per_s.get() }
+        let authenticator =
+            Self { config: config.clone(), accounts: Mutex::default(), node_reply_budget: create_node_budget() };
+        authenticator.replace_tokens(&mut authenticator.accounts.lock().accounts, &config.tokens);
+        authenticator
     }
 
-    fn find_account(&self, request: &Request) -> Option<&Account> {
-        let (scheme, token) = request.headers().get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
-        let token = scheme.eq_ignore_ascii_case("Bearer").then_some(token.trim())?;
-        self.accounts
-            .iter()
-            .find(|account| constant_time_eq::constant_time_eq(account.token.as_bytes(), token.as_bytes()))
+    /// Keeps the account, and so the used limits, of each token that is unchanged.
+    fn replace_tokens(&self, accounts: &mut Vec<Arc<Account>>, tokens: &[Token]) {
+        let get_account = |token: &Token| {
+            accounts.iter().find(|account| account.token == *token).cloned().unwrap_or_else(|| {
+                Arc::new(Account {
+                    token: token.clone(),
+                    rate_limiter: RateLimiter::direct(Quota::per_second(self.config.limits.requests_per_s)),
+                    reply_budget: ReplyBudget::new(Arc::clone(&self.node_reply_budget)),
+                })
+            })
+        };
+        *accounts = tokens.iter().map(get_account).collect();
+    }
+
+    fn reload_changed_tokens(&self, state: &mut Accounts) {
+        let Some(path) = &self.config.source_path else { return };
+        let file_version =
+            fs::metadata(path).ok().map(|file| (file.ino(), file.len(), file.ctime(), file.ctime_nsec()));
+        if std::mem::replace(&mut state.file_version, file_version) != file_version {
+            match Config::load(path) {
+                Ok(config) => self.replace_tokens(&mut state.accounts, &config.tokens),
+                Err(error) => tracing::error!(%error, "the configuration is unusable; the previous tokens stay valid"),
+            }
+        }
+    }
+
+    fn find_account(&self, request: &Request) -> Option<Arc<Account>> {
+        let (scheme, secret) = request.headers().get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+        let secret = scheme.eq_ignore_ascii_case("Bearer").then_some(secret.trim().as_bytes())?;
+        let mut state = self.accounts.lock();
+        self.reload_changed_tokens(&mut state);
+        let mut accounts = state.accounts.iter();
+        accounts.find(|account| constant_time_eq::constant_time_eq(account.token.token.as_bytes(), secret)).cloned()
     }
 }
 
-/// Attaches the [`Session`] to the request, or refuses it.
+/// Attaches the [`Holder`] to the request, or refuses it.
 pub(super) async fn authenticate_request(
     State(authenticator): State<Arc<Authenticator>>,
     mut request: Request,
@@ -52,8 +96,9 @@ pub(super) async fn authenticate_request(
         Problem::new(StatusCode::UNAUTHORIZED, "expected `Authorization: Bearer TOKEN` with a token of this node")
     })?;
     account.rate_limiter.check().map_err(|_| {
-        Problem::too_many_requests(format!("the token exceeds {} requests per second", authenticator.requests_per_s), 1)
+        let requests_per_s = authenticator.config.limits.requests_per_s;
+        Problem::too_many_requests(format!("the token exceeds {requests_per_s} requests per second"), 1)
     })?;
-    request.extensions_mut().insert(account.session.clone());
-    Ok(next.run(request).await)
+    request.extensions_mut().insert(Holder { name: account.token.name.clone(), role: account.token.role });
+    account.reply_budget.charge_response(next.run(request).await).await
 }

@@ -1,4 +1,4 @@
-//! Accepts connections, with limits on their number, header size and idle time.
+//! Accepts connections, with limits on their number, header size, idle time and write time.
 
 use std::convert::Infallible;
 use std::io::{self, Write};
@@ -12,6 +12,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 
 use super::problem::Problem;
+use super::write_timeout::WriteTimeout;
 use crate::runtime::Shared;
 
 const MAX_HEADER_BYTES: usize = 16 * 1024;
@@ -22,10 +23,13 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 pub(crate) async fn serve_connections(listener: std::net::TcpListener, shared: Arc<Shared>) -> io::Result<Infallible> {
     let mut listener = TcpListener::from_std(listener)?;
     let connection_limit = shared.config.limits.connection_count.get();
+    let write_timeout = Duration::from_secs(shared.config.limits.write_timeout_s.get().into());
     let permits = Arc::new(Semaphore::new(connection_limit.into()));
     let service = TowerToHyperService::new(super::create_router(shared));
     let mut builder = http1::Builder::new();
     builder.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(MAX_HEADER_BYTES);
+    // Without vectored writes, hyper copies each body into a buffer that the reply budget does not cover.
+    builder.writev(true);
     loop {
         // Unlike the inherent method, this one retries after errors such as a full descriptor table.
         let (stream, _) = axum::serve::Listener::accept(&mut listener).await;
@@ -34,7 +38,8 @@ pub(crate) async fn serve_connections(listener: std::net::TcpListener, shared: A
             continue;
         };
         let _ = stream.set_nodelay(true);
-        let connection = builder.serve_connection(TokioIo::new(stream), service.clone());
+        let connection =
+            builder.serve_connection(TokioIo::new(WriteTimeout::new(stream, write_timeout)), service.clone());
         tokio::spawn(async move {
             if let Err(error) = connection.await {
                 tracing::debug!(%error, "HTTP connection failed");

@@ -8,7 +8,7 @@ use axum::response::IntoResponse;
 use axum::{Extension, Json};
 use serde::Deserialize;
 use serde_json::json;
-use slotledger_http_api::{AtHeight, Entries, EntryReply, EntryStatus, Role, Session, Verdict};
+use slotledger_http_api::{AtHeight, Entries, EntryReply, EntryStatus, Role, Verdict};
 use slotledger_ledger::{EntryKind, EntryRequest};
 use slotledger_protocol::{SubmitError, Ticket};
 use tokio::time::Instant;
@@ -16,6 +16,7 @@ use utoipa::openapi::{RefOr, Schema};
 use utoipa::{IntoParams, PartialSchema, ToSchema};
 
 use super::SharedState;
+use super::auth::Holder;
 use super::extract::{JsonObject, PathParameter, QueryParameters};
 use super::problem::{Problem, query_storage};
 use super::reading::{ReadParameters, ReadReply, Reading};
@@ -103,13 +104,13 @@ fn describe_submission(submission: Submission, reading: &Reading) -> EntryReply 
     }
 }
 
-fn check_permission(session: &Session, kind: EntryKind) -> Result<(), Problem> {
+fn check_permission(holder: &Holder, kind: EntryKind) -> Result<(), Problem> {
     use EntryKind::{Basket, Confirm, Issue, Receive, Transfer};
     let (role, role_name) = match kind {
         Receive | Issue | Basket | Transfer | Confirm => (Role::Clerk, "clerk or supervisor"),
         _ => (Role::Supervisor, "supervisor"),
     };
-    (session.role >= role)
+    (holder.role >= role)
         .then_some(())
         .ok_or_else(|| Problem::new(StatusCode::FORBIDDEN, format!("kind {kind} requires a {role_name} token")))
 }
@@ -125,7 +126,7 @@ fn check_permission(session: &Session, kind: EntryKind) -> Result<(), Problem> {
 ))]
 pub(super) async fn submit_entry(
     State(shared): SharedState,
-    Extension(session): Extension<Session>,
+    Extension(holder): Extension<Holder>,
     QueryParameters(wait): QueryParameters<WaitParameters>,
     mut body: JsonObject,
 ) -> Result<impl IntoResponse, Problem> {
@@ -135,7 +136,7 @@ pub(super) async fn submit_entry(
         return Err(Problem::unprocessable(format!("id must have 1 to {MAX_ID_LENGTH} characters")));
     }
     let request: EntryRequest = body.parse_fields()?;
-    check_permission(&session, request.kind)?;
+    check_permission(&holder, request.kind)?;
     let entry = {
         let reading = Reading::from(&*shared.view.borrow());
         // An old catalog could make a valid request look malformed.
@@ -145,7 +146,7 @@ pub(super) async fn submit_entry(
         request.resolve(reading.ledger.catalog()).map_err(Problem::unprocessable)?
     };
     let new_submission =
-        NewSubmission { id: Some(id.clone()), entry: entry.clone(), submitted_by: session.name, first_tried_height };
+        NewSubmission { id: Some(id.clone()), entry: entry.clone(), submitted_by: holder.name, first_tried_height };
     let ticket = shared.admission.admit_entry(&shared, new_submission).map_err(|error| match error {
         AdmissionError::Refused(SubmitError::NotRecovered) => Problem::not_recovered(&shared),
         AdmissionError::Refused(error @ SubmitError::OutOfSync) => Problem::unavailable(error),

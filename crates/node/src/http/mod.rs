@@ -11,6 +11,8 @@ mod node;
 mod openapi;
 mod problem;
 mod reading;
+mod reply_budget;
+mod write_timeout;
 
 use std::sync::Arc;
 

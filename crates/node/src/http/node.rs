@@ -9,6 +9,7 @@ use slotledger_http_api::{NodeStatus, Session};
 use tokio_util::io::ReaderStream;
 
 use super::SharedState;
+use super::auth::Holder;
 use super::extract::QueryParameters;
 use super::problem::Problem;
 use super::reading::ReadParameters;
@@ -31,8 +32,11 @@ pub(super) async fn get_status(
 
 /// Get the holder of the request's token
 #[utoipa::path(get, path = "/v1/session", responses((status = 200, description = "The holder", body = Session)))]
-pub(super) async fn get_session(Extension(session): Extension<Session>) -> Json<Session> {
-    Json(session)
+pub(super) async fn get_session(
+    State(shared): SharedState,
+    Extension(Holder { name, role }): Extension<Holder>,
+) -> Json<Session> {
+    Json(Session { name, role, depot: shared.config.index })
 }
 
 /// Get the genesis file

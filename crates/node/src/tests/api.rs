@@ -1,5 +1,6 @@
 //! The API of a node without a radio, which can answer only from its disk.
 
+use std::io::Write;
 use std::net::TcpStream;
 
 use serde_json::json;
@@ -11,6 +12,7 @@ use super::fixture::{AUDITOR, CLERK, Depot, RunningNode, SUPERVISOR, create_issu
 use super::storage::create_depot_with_history;
 use crate::decode_history;
 
+const LARGE_REPLY_PATH: &str = "/v1/blocks/1?allow_stale=true";
 const READ_PATHS: [&str; 12] = [
     "/v1/balances",
     "/v1/catalog",
@@ -144,7 +146,50 @@ fn connection_past_the_limit_is_refused_at_once() {
     let refusal = std::io::read_to_string(TcpStream::connect(node.address).unwrap()).unwrap();
     assert!(refusal.starts_with("HTTP/1.1 503") && refusal.contains("all 1 connections are in use"), "{refusal}");
     drop(first_connection);
+    wait_for_free_connection(&node);
+}
+
+fn wait_for_free_connection(node: &RunningNode) {
     wait_until(|| ureq::get(format!("http://{}/metrics", node.address)).config().proxy(None).build().call().is_ok());
+}
+
+/// Returns a depot that answers [`LARGE_REPLY_PATH`] with over 200 kB.
+fn create_depot_with_large_block() -> Depot {
+    let mut depot = Depot::new();
+    depot.append_block(vec![(2, vec![depot.encode_entry(create_issue(1)); 1000])]);
+    depot.restore_blocks().unwrap();
+    depot
+}
+
+/// Requests more than the socket buffers hold, and reads nothing.
+fn start_stalled_reader(node: &RunningNode) -> TcpStream {
+    let request = format!("GET {LARGE_REPLY_PATH} HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer {AUDITOR}\r\n\r\n");
+    let mut connection = TcpStream::connect(node.address).unwrap();
+    connection.write_all(request.repeat(60).as_bytes()).unwrap();
+    connection
+}
+
+#[test]
+fn stalled_readers_use_up_only_their_own_token_s_reply_budget() {
+    let mut depot = create_depot_with_large_block();
+    depot.config.limits.write_timeout_s = 600.try_into().unwrap();
+    let node = RunningNode::start(&depot.config);
+    let connections = Vec::from_iter((0..16).map(|_| start_stalled_reader(&node)));
+    wait_until(|| node.send_get(LARGE_REPLY_PATH).status == 503);
+    assert_eq!(node.send_get("/v1/session").status, 200);
+    assert_eq!(node.send_request("GET", LARGE_REPLY_PATH, CLERK, "").status, 200);
+    drop(connections);
+    wait_until(|| node.send_get(LARGE_REPLY_PATH).status == 200);
+}
+
+#[test]
+fn stalled_reader_loses_its_connection_after_the_write_timeout() {
+    let mut depot = create_depot_with_large_block();
+    depot.config.limits.write_timeout_s = 1.try_into().unwrap();
+    depot.config.limits.connection_count = 1.try_into().unwrap();
+    let node = RunningNode::start(&depot.config);
+    let _connection = start_stalled_reader(&node);
+    wait_for_free_connection(&node);
 }
 
 #[test]

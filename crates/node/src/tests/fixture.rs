@@ -66,6 +66,7 @@ pub fn create_config(directory: &Path, genesis: &Genesis, index: NodeIndex, medi
         radio: Default::default(),
         commit_log_file: None,
         limits: Limits::default(),
+        source_path: None,
         tokens: holders.map(|(name, role, token)| Token { name: name.into(), role, token: token.into() }).into(),
     };
     write_secret_file(&directory.join("node.toml"), &toml::to_string(&config).unwrap());
