@@ -72,7 +72,9 @@ def verify_certificate(block: Json, chain_id: bytes, committee: Committee) -> No
     height, voting_round = header["height"].to_bytes(8), block["certificate"]["round"].to_bytes(8)
     block_hash = compute_hash("header", [chain_id, height, *(bytes.fromhex(header[name]) for name in HEADER_HASHES)])
     state_root = bytes.fromhex(header["state_root"])
-    message = b"slotledger/1/finalize" + chain_id + height + voting_round + block_hash + state_root
+    child_hash = bytes.fromhex(block["certificate"].get("child_hash", ""))
+    domain = b"slotledger/2/finalize" if child_hash else b"slotledger/1/finalize"
+    message = domain + chain_id + height + voting_round + block_hash + state_root + child_hash
 
     public_keys = (committee[signer][0] for signer in signers)
     key_halves = (G2Compressed((int.from_bytes(key[:48]), int.from_bytes(key[48:]))) for key in public_keys)

@@ -70,8 +70,11 @@ fn extend_chain(cluster: &TestCluster, blocks: &mut Vec<CertifiedBlock>) {
         let (block_hash, state_root) = (ledger.block_hash(), ledger.state_root());
         let message = get_finalize_message(&ledger.chain_id(), height, 0, &block_hash, &state_root);
         let signature = scheme.add(&keys.each_ref().map(|key| scheme.sign(key, &message))).unwrap();
-        let certificate =
-            Certificate { round: 0, aggregate: Aggregate { signers: NodeSet::full(keys.len()), signature } };
+        let certificate = Certificate {
+            round: 0,
+            child_hash: None,
+            aggregate: Aggregate { signers: NodeSet::full(keys.len()), signature },
+        };
         blocks.push(CertifiedBlock { block, block_hash, state_root, certificate });
     }
 }

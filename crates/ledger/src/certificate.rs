@@ -1,19 +1,30 @@
 //! Commit certificates.
 
-use serde::{Deserialize, Serialize};
+use std::fmt;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use slotledger_crypto::{Aggregate, Digest, NodeIndex, NodeSet, Scheme, Signature};
 
 use crate::{Block, Committee, DecodeError, block::take_value, state::append_value};
 
 const FINALIZE_DOMAIN: &[u8] = b"slotledger/1/finalize";
+const CHAINED_FINALIZE_DOMAIN: &[u8] = b"slotledger/2/finalize";
 const FORMAT_VERSION: u8 = 1;
+/// Precedes `child_hash` in the compact form. No aggregate starts with it, because no signer bitmap is that long.
+const CHILD_HASH_TAG: u8 = 0xff;
+/// Replaces the round in postcard, where `round` and `child_hash` then follow it. No vote reaches this round.
+const ESCAPE_ROUND: u64 = u64::MAX;
 
-/// The finalize votes of a quorum for one block.
+/// The finalize votes of a quorum for one block. Without `child_hash`, each of its encodings is that of version 1.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Certificate {
-    /// The consensus round of the votes.
+    /// The consensus round of the votes. In round 0, the parent's certificate notarized the block.
     pub round: u64,
-    /// The signatures over [`get_finalize_message`].
+    /// The signers' commitment to what follows the block. It is opaque outside the consensus protocol.
+    #[serde(default, skip_serializing_if = "Option::is_none", with = "crate::compact::optional")]
+    pub child_hash: Option<Digest>,
+    /// The signatures over [`Certificate::get_message`].
     pub aggregate: Aggregate,
 }
 
@@ -51,7 +62,7 @@ pub enum CertificateError {
     InvalidSignature,
 }
 
-/// Returns the bytes that a finalize vote signs.
+/// Returns the bytes that a finalize vote without a `child_hash` signs.
 pub fn get_finalize_message(
     chain_id: &Digest,
     height: u64,
@@ -62,7 +73,28 @@ pub fn get_finalize_message(
     [FINALIZE_DOMAIN, chain_id, &height.to_be_bytes(), &round.to_be_bytes(), block_hash, state_root].concat()
 }
 
+/// Returns the bytes that a finalize vote with `child_hash` signs.
+pub fn get_chained_finalize_message(
+    chain_id: &Digest,
+    height: u64,
+    round: u64,
+    block_hash: &Digest,
+    state_root: &Digest,
+    child_hash: &Digest,
+) -> Vec<u8> {
+    let (height, round) = (height.to_be_bytes(), round.to_be_bytes());
+    [CHAINED_FINALIZE_DOMAIN, chain_id, &height, &round, block_hash, state_root, child_hash].concat()
+}
+
 impl Certificate {
+    /// Returns the bytes that the aggregate must sign to prove `block_hash` and `state_root` at `height`.
+    pub fn get_message(&self, chain_id: &Digest, height: u64, block_hash: &Digest, state_root: &Digest) -> Vec<u8> {
+        match &self.child_hash {
+            Some(hash) => get_chained_finalize_message(chain_id, height, self.round, block_hash, state_root, hash),
+            None => get_finalize_message(chain_id, height, self.round, block_hash, state_root),
+        }
+    }
+
     /// Checks that a quorum of `committee`, the signers of `height`, signed `block_hash` and `state_root`.
     pub fn verify(
         &self,
@@ -80,7 +112,7 @@ impl Certificate {
         if signers.len() < committee.quorum() {
             return Err(CertificateError::NoQuorum { signer_count: signers.len(), quorum: committee.quorum() });
         }
-        let message = get_finalize_message(chain_id, height, self.round, block_hash, state_root);
+        let message = self.get_message(chain_id, height, block_hash, state_root);
         let is_valid = scheme.verify_aggregate(committee.public_keys(), &message, &self.aggregate);
         is_valid.then_some(()).ok_or(CertificateError::InvalidSignature)
     }
@@ -88,12 +120,63 @@ impl Certificate {
     /// Appends the compact, self-delimiting form of the certificate to `output`.
     pub fn write_to(&self, output: &mut Vec<u8>) {
         append_value(&self.round, output);
+        if let Some(child_hash) = self.child_hash {
+            output.push(CHILD_HASH_TAG);
+            output.extend(child_hash);
+        }
         write_aggregate(&self.aggregate, output);
     }
 
     /// Splits the output of [`Certificate::write_to`] at the start of `bytes` from the bytes after it.
     pub fn split_first(mut bytes: &[u8]) -> Result<(Self, &[u8]), DecodeError> {
-        Ok((Self { round: take_value(&mut bytes, "round")?, aggregate: take_aggregate(&mut bytes)? }, bytes))
+        let round = take_value(&mut bytes, "round")?;
+        let mut child_hash = None;
+        if let [CHILD_HASH_TAG, remainder @ ..] = bytes {
+            bytes = remainder;
+            child_hash = Some(take_value(&mut bytes, "child_hash")?);
+        }
+        Ok((Self { round, child_hash, aggregate: take_aggregate(&mut bytes)? }, bytes))
+    }
+}
+
+impl Serialize for Certificate {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            Self::serialize(self, serializer)
+        } else if self.child_hash.is_none() && self.round != ESCAPE_ROUND {
+            (self.round, self.aggregate).serialize(serializer)
+        } else {
+            (ESCAPE_ROUND, (self.round, self.child_hash), self.aggregate).serialize(serializer)
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Certificate {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if deserializer.is_human_readable() {
+            Self::deserialize(deserializer)
+        } else {
+            deserializer.deserialize_tuple(3, BinaryCertificateVisitor)
+        }
+    }
+}
+
+struct BinaryCertificateVisitor;
+
+impl<'de> de::Visitor<'de> for BinaryCertificateVisitor {
+    type Value = Certificate;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a certificate")
+    }
+
+    fn visit_seq<A: de::SeqAccess<'de>>(self, mut fields: A) -> Result<Certificate, A::Error> {
+        let (round, child_hash) = match fields.next_element()?.ok_or_else(|| de::Error::missing_field("round"))? {
+            ESCAPE_ROUND => fields.next_element()?.ok_or_else(|| de::Error::missing_field("child_hash"))?,
+            round => (round, None),
+        };
+        let aggregate = fields.next_element()?.ok_or_else(|| de::Error::missing_field("aggregate"))?;
+        Ok(Certificate { round, child_hash, aggregate })
     }
 }
 

@@ -22,6 +22,30 @@ pub(crate) fn deserialize<'de, T: ByteString, D: Deserializer<'de>>(deserializer
     T::from_byte_string(bytes?).map_err(de::Error::custom)
 }
 
+/// The adapter for an optional byte string.
+pub(crate) mod optional {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use super::ByteString;
+
+    #[derive(Serialize, Deserialize)]
+    #[serde(transparent)]
+    struct Present<T: ByteString>(#[serde(with = "super")] T);
+
+    pub(crate) fn serialize<T: ByteString + Copy, S: Serializer>(
+        value: &Option<T>,
+        serializer: S,
+    ) -> Result<S::Ok, S::Error> {
+        value.map(Present).serialize(serializer)
+    }
+
+    pub(crate) fn deserialize<'de, T: ByteString, D: Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<Option<T>, D::Error> {
+        Ok(Option::deserialize(deserializer)?.map(|Present(value)| value))
+    }
+}
+
 impl ByteString for Vec<u8> {
     fn to_byte_string(&self) -> Vec<u8> {
         self.clone()

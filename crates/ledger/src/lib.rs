@@ -37,7 +37,9 @@ pub use catalog::{
     Catalog, CatalogError, Category, Item, ItemIndex, MAX_ITEM_COUNT, MAX_RECIPIENT_COUNT, Recipient, RecipientIndex,
     RecipientKind,
 };
-pub use certificate::{Certificate, CertificateError, CertifiedBlock, get_finalize_message};
+pub use certificate::{
+    Certificate, CertificateError, CertifiedBlock, get_chained_finalize_message, get_finalize_message,
+};
 pub use checkpoint::{CheckpointError, CommitProof, CommitteeChain, CommitteeChange, StateDownload};
 pub use committee::{Committee, CommitteeError, MAX_WEIGHT};
 pub use date::{Date, DateError};

@@ -23,8 +23,11 @@ pub fn store_history(
         let signers = &hosts[..ledger.committee().quorum()];
         let signatures = Vec::from_iter(signers.iter().map(|host| world.scheme.sign(&host.secret_key, &message)));
         let signature = world.scheme.add(&signatures).expect("a quorum has at least one valid signature");
-        let certificate =
-            Certificate { round: 0, aggregate: Aggregate { signers: NodeSet::full(signers.len()), signature } };
+        let certificate = Certificate {
+            round: 0,
+            child_hash: None,
+            aggregate: Aggregate { signers: NodeSet::full(signers.len()), signature },
+        };
         let proof = CommitProof { parent: *ledger.header(), header: execution.header, certificate };
         ledger.apply(execution);
         let certified = CertifiedBlock { block, block_hash, state_root, certificate };

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use slotledger_crypto::{Digest, NodeIndex, PublicKey, Scheme};
-use slotledger_ledger::{CertifiedBlock, Ledger, get_finalize_message};
+use slotledger_ledger::{CertifiedBlock, Ledger};
 use slotledger_protocol::Installation;
 
 /// The history that the honest nodes have committed so far.
@@ -73,13 +73,13 @@ impl SafetyChecker {
     }
 
     fn check_certificate(&self, block: &CertifiedBlock) -> Result<(), String> {
-        let (height, round, aggregate) = (block.block.height, block.certificate.round, &block.certificate.aggregate);
+        let (height, aggregate) = (block.block.height, &block.certificate.aggregate);
         // Two signer sets must share more than the f nodes that may be faulty.
         let (node_count, signer_count) = (self.public_keys.len(), aggregate.signers.len());
         if 2 * signer_count <= node_count + (node_count - 1) / 3 {
             return Err(format!("committed height {height} with only {signer_count} signers of {node_count}"));
         }
-        let message = get_finalize_message(&self.chain_id, height, round, &block.block_hash, &block.state_root);
+        let message = block.certificate.get_message(&self.chain_id, height, &block.block_hash, &block.state_root);
         if !self.scheme.verify_aggregate(&self.public_keys, &message, aggregate) {
             return Err(format!("committed height {height} with an invalid certificate"));
         }

@@ -3,9 +3,13 @@
 //! The rules see rounds and values. They know nothing of leaders, signatures, time or the radio, so safety cannot
 //! depend on any of these. Rule numbers refer to `docs/protocol.md`.
 
+mod chained;
+
 use serde::{Deserialize, Serialize};
 
-/// Numbers the proposals at one height. Round 0 is never voted in.
+pub use self::chained::{CHAINED_ROUND, ChainRefusal, ChainedVoter};
+
+/// Numbers the proposals at one height. Round 0 is [`CHAINED_ROUND`].
 pub type Round = u64;
 
 /// A vote in one round.
@@ -29,7 +33,7 @@ pub enum Refusal {
 }
 
 /// One node's votes at one height. The caller syncs it to disk before it transmits a vote that it allowed (rule V5).
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Voter<Value> {
     notarize_vote: Option<Vote<Value>>,
     lock: Option<Vote<Value>>,

@@ -18,7 +18,7 @@ fn certify_block(ledger: &Ledger, block: Block, signers: std::ops::Range<u16>) -
         get_finalize_message(&ledger.chain_id(), block.height, 3, &execution.block_hash, &execution.state_root);
     let signatures: Vec<_> = signers.clone().map(|signer| scheme.sign(&create_key(signer), &message)).collect();
     let aggregate = Aggregate { signers: signers.collect(), signature: scheme.add(&signatures).unwrap() };
-    let certificate = Certificate { round: 3, aggregate };
+    let certificate = Certificate { round: 3, child_hash: None, aggregate };
     CertifiedBlock { block, block_hash: execution.block_hash, state_root: execution.state_root, certificate }
 }
 

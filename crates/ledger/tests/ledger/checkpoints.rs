@@ -79,7 +79,7 @@ fn create_proof(fixture: &Fixture, parent: Header, key_indexes: &[u16]) -> Commi
     let signatures = Vec::from_iter(key_indexes.iter().map(|&index| scheme.sign(&create_key(index), &message)));
     let aggregate =
         Aggregate { signers: NodeSet::full(key_indexes.len()), signature: scheme.add(&signatures).unwrap() };
-    CommitProof { parent, header: *ledger.header(), certificate: Certificate { round: 0, aggregate } }
+    CommitProof { parent, header: *ledger.header(), certificate: Certificate { round: 0, child_hash: None, aggregate } }
 }
 
 #[test]

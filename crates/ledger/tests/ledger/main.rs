@@ -4,6 +4,7 @@ mod administration;
 mod blocks;
 mod bounds;
 mod calendar;
+mod certificates;
 mod checkpoints;
 mod encoding;
 mod fixture;

@@ -116,7 +116,7 @@ impl Depot {
             block,
             block_hash,
             state_root,
-            certificate: Certificate { round: 0, aggregate },
+            certificate: Certificate { round: 0, child_hash: None, aggregate },
         });
         self.ledger.apply(execution);
     }

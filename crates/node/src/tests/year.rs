@@ -105,7 +105,7 @@ fn generate_year_of_history() {
             snapshot_schedule.record_block(&block);
             let aggregate =
                 Aggregate { signers: NodeSet::full(DEPOT_COUNT.into()), signature: Signature(rng.random()) };
-            let certificate = Certificate { round: rng.random_range(0..1 << 30), aggregate };
+            let certificate = Certificate { round: rng.random_range(0..1 << 30), child_hash: None, aggregate };
             batch.chain_steps.push(ChainStep::Commit(Box::new(Commit {
                 block: CertifiedBlock {
                     block,

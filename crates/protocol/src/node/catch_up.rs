@@ -183,7 +183,7 @@ impl Node {
         );
         let is_certified = aggregate.signers.len() >= self.ledger.committee().quorum()
             && self.get_verifier().verify_aggregate(&message, &aggregate);
-        is_certified.then(|| self.commit_block(block, execution, Certificate { round, aggregate }))
+        is_certified.then(|| self.commit_block(block, execution, Certificate { round, child_hash: None, aggregate }))
     }
 
     fn adopt_notarized(&mut self, notarized: NotarizedBody) {

@@ -38,7 +38,7 @@ impl Node {
             tracing::warn!(height, "the leader ignored an appeal");
             self.pacemaker.condemn_leader(self.now_us);
         }
-        let certificate = Certificate { round: ballot.proposal.round, aggregate };
+        let certificate = Certificate { round: ballot.proposal.round, child_hash: None, aggregate };
         self.commit_block(ballot.candidate.block, ballot.candidate.execution, certificate);
         self.last_commit.token =
             Some(Token { statement_tag: ballot.finalize_tally.tag(), height: ShortHeight::new(height), aggregate });

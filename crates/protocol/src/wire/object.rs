@@ -90,7 +90,7 @@ pub struct ServedBlock {
 
 impl From<CertifiedBlock> for ServedBlock {
     fn from(certified: CertifiedBlock) -> Self {
-        let Certificate { round, aggregate } = certified.certificate;
+        let Certificate { round, aggregate, .. } = certified.certificate;
         Self { batches: Batches::new(certified.block.batches), round, aggregate }
     }
 }

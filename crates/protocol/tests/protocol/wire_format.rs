@@ -134,7 +134,7 @@ fn create_objects() -> Vec<(&'static str, Vec<u8>)> {
     let block = ServedBlock { batches: body.batches.clone(), round: 3, aggregate: create_aggregate() };
     let notarized = NotarizedBody { body: body.clone(), notarization: create_notarization() };
     let header = Header { height: 4096, state_root: [0xb3; 32], ..Header::default() };
-    let certificate = Certificate { round: 3, aggregate: create_aggregate() };
+    let certificate = Certificate { round: 3, child_hash: None, aggregate: create_aggregate() };
     let proof = CommitProof { parent: Header { height: 4095, ..header }, header, certificate };
     let offer = CheckpointOffer {
         blocks: vec![block.clone()],

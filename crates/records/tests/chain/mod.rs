@@ -61,7 +61,7 @@ impl<W: Write> Chain<W> {
         let signers = NodeSet::full(self.ledger().committee().quorum());
         let signature =
             if is_signed { self.sign_execution(&execution, signers) } else { Signature([0; Signature::BYTES]) };
-        let certificate = Certificate { round: 0, aggregate: Aggregate { signers, signature } };
+        let certificate = Certificate { round: 0, child_hash: None, aggregate: Aggregate { signers, signature } };
         let certified =
             CertifiedBlock { block, block_hash: execution.block_hash, state_root: execution.state_root, certificate };
         self.writer.append_executed_block(certified.clone(), execution).unwrap();

@@ -68,7 +68,12 @@ impl Attack {
         let finalize_message = get_finalize_message(&self.ledger.chain_id(), 1, round, &block_hash, &state_root);
         let aggregate =
             self.collect_quorum(poll_voters(&|voter| voter.finalize(vote).is_ok()), &finalize_message, quorum)?;
-        Some(CertifiedBlock { block, block_hash, state_root, certificate: Certificate { round, aggregate } })
+        Some(CertifiedBlock {
+            block,
+            block_hash,
+            state_root,
+            certificate: Certificate { round, child_hash: None, aggregate },
+        })
     }
 
     /// Shows one block to `first_count` honest nodes in round 1, then another to all of them in `second_round`.

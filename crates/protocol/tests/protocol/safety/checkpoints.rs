@@ -33,7 +33,7 @@ impl Script {
         }
         let (parent, block) = (*self.ledger.header(), self.create_served_block(&Body::default(), signers));
         self.ledger.apply(self.execute_body(&Body::default()));
-        let certificate = Certificate { round: block.round, aggregate: block.aggregate };
+        let certificate = Certificate { round: block.round, child_hash: None, aggregate: block.aggregate };
         let mut stream = Vec::new();
         self.ledger.write_state_stream(&mut stream).unwrap();
         PeerCheckpoint { proof: CommitProof { parent, header: *self.ledger.header(), certificate }, stream }
