@@ -56,6 +56,11 @@ impl SecretKey {
         self.public_key
     }
 
+    /// Returns the Diffie-Hellman secret that this key shares with `peer`, hashed with `domain`.
+    pub fn derive_shared_secret(&self, peer: &PublicKey, domain: &str) -> [u8; 32] {
+        blake3::derive_key(domain, &curve::encode_key_point(&curve::multiply_key_point(&peer.point, &self.scalar)))
+    }
+
     /// Signs the public key. Only keys with such a proof may join a committee, which rules out rogue-key attacks.
     pub fn prove_possession(&self) -> Signature {
         curve::sign_message(&self.scalar, &self.public_key.bytes, POSSESSION_DOMAIN)

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{PublicKey, SecretKey, curve};
+use crate::{PublicKey, SecretKey};
 
 /// The secret that all depots share. It serializes as hexadecimal text, and `Debug` does not print it.
 ///
@@ -80,7 +80,6 @@ pub fn open_link_key(envelope: &LinkKeyEnvelope, secret_key: &SecretKey) -> Link
 }
 
 fn apply_shared_pad(input: [u8; 16], secret_key: &SecretKey, peer: &PublicKey) -> [u8; 16] {
-    let shared_point = curve::encode_key_point(&curve::multiply_key_point(&peer.point, &secret_key.scalar));
-    let pad = blake3::derive_key("slotledger 1 link key envelope", &shared_point);
+    let pad = secret_key.derive_shared_secret(peer, "slotledger 1 link key envelope");
     std::array::from_fn(|index| input[index] ^ pad[index])
 }

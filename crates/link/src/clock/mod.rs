@@ -1,0 +1,384 @@
+//! Keeps a node on the shared slot grid, from the timestamps of the frames that it receives.
+//!
+//! A *grid* is one time base; several can exist after a cold start or a partition. All `_us` arguments are local time
+//! unless they are named grid time.
+
+mod extra_beacons;
+mod grid_table;
+mod line_fit;
+mod selection;
+mod tracker;
+
+use std::ops::Range;
+
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+use slotledger_crypto::NodeIndex;
+
+use crate::membership::Membership;
+use crate::owner_window::BeaconNeed;
+use crate::time::{SECOND_US, SLOT_US};
+use extra_beacons::ExtraBeacons;
+use grid_table::{Census, GridId, GridTable};
+use selection::{
+    MIN_REPLAY_DELAY_US, Standing, find_better_grid, find_merge_target, get_small_support, is_split_suspected,
+};
+pub use tracker::Sample;
+use tracker::Tracker;
+
+const MIN_LISTEN_US: i64 = 1_500_000;
+const LISTEN_RANGE_US: f64 = 3e6;
+const MIN_LISTEN_RANK: f64 = 0.25;
+/// A node that hears frames postpones founding a grid until this long after its start.
+const MAX_LISTEN_US: i64 = 20 * SECOND_US;
+/// Every boot is followed by a commit. In this range of times after joining a grid, its absence suggests a split.
+const FIRST_COMMIT_OVERDUE_US: Range<i64> = 25 * SECOND_US..55 * SECOND_US;
+/// A commit is recent for this long.
+const COMMIT_LIFETIME_US: i64 = 20 * SECOND_US;
+const SELECTION_INTERVAL_US: i64 = SECOND_US / 2;
+/// A longer interval between two calls of `advance` is a pause.
+const MIN_PAUSE_US: i64 = 2 * SECOND_US;
+/// After a longer pause the line may be stale.
+const MAX_HOLDOVER_US: i64 = 30 * SECOND_US;
+/// The node adds an own sample only for a slot that started this long ago, and whose owner's frame was therefore lost.
+const OWN_SAMPLE_DELAY_US: i64 = SLOT_US / 2;
+/// A founder skips this many slots after its time floor, and up to as many more at random, because the previous grid
+/// ran on after the floor was stored.
+const FOUNDING_GAP_SLOTS: u32 = 36_000;
+/// Liars could otherwise lead everyone to the end of the slot numbers. From here 3.4 years remain.
+const MAX_UNPROVEN_SLOT: u32 = 3 << 30;
+/// The node leaves a grid at this slot, a day before the slot numbers end.
+const LAST_SLOT: u32 = u32::MAX - 864_000;
+
+/// The node's state on its own grid.
+#[derive(Clone, Copy)]
+struct OwnGrid {
+    id: GridId,
+    is_synchronized: bool,
+    /// The number of other recent members on the grid.
+    support: usize,
+    beacon_need: BeaconNeed,
+    had_majority: bool,
+    joined_us: i64,
+    last_commit_us: Option<i64>,
+    extra_beacons: ExtraBeacons,
+    next_own_sample_us: i64,
+    /// Since when rule T8 has found a grid to merge into.
+    split_start_us: Option<i64>,
+}
+
+/// One node's estimate of grid time. Each sample moves it by a few microseconds, in either direction. It jumps by more
+/// than the gate of rule T1 only when the generation changes.
+pub struct GridClock {
+    own_index: NodeIndex,
+    jitter_us: i64,
+    table: GridTable,
+    own_grid: Option<OwnGrid>,
+    generation: u64,
+    /// Whether the node has seen a commit since it booted.
+    has_committed: bool,
+    floor_slot: u32,
+    start_us: i64,
+    /// When the node founds a grid, unless it is synchronized by then.
+    listen_until_us: i64,
+    /// The expected number of earlier deadlines, if all nodes started to listen together.
+    listen_rank: f64,
+    last_advance_us: i64,
+    next_selection_us: i64,
+    rng: ChaCha8Rng,
+}
+
+impl GridClock {
+    pub fn new(now_us: i64, own_index: NodeIndex, membership: Membership, jitter_us: i64, rng: ChaCha8Rng) -> Self {
+        let mut clock = Self {
+            own_index,
+            jitter_us,
+            table: GridTable::new(membership),
+            own_grid: None,
+            generation: 0,
+            has_committed: false,
+            floor_slot: 0,
+            start_us: now_us,
+            listen_until_us: now_us,
+            listen_rank: 1.0,
+            last_advance_us: now_us,
+            next_selection_us: now_us,
+            rng,
+        };
+        clock.restart_listen_timer(now_us);
+        clock
+    }
+
+    pub fn set_membership(&mut self, membership: Membership) {
+        self.table.membership = membership;
+    }
+
+    pub fn raise_floor(&mut self, slot: u32) {
+        if slot < MAX_UNPROVEN_SLOT - 3 * FOUNDING_GAP_SLOTS {
+            self.floor_slot = self.floor_slot.max(slot);
+        }
+    }
+
+    pub fn to_grid_us(&self, local_us: i64) -> Option<i64> {
+        self.get_tracker().map(|tracker| tracker.to_grid_us(local_us))
+    }
+
+    pub fn to_local_us(&self, grid_us: i64) -> Option<i64> {
+        self.get_tracker().map(|tracker| tracker.to_local_us(grid_us))
+    }
+
+    pub fn is_synchronized(&self) -> bool {
+        self.own_grid.is_some_and(|own| own.is_synchronized)
+    }
+
+    pub fn generation(&self) -> u64 {
+        self.generation
+    }
+
+    pub fn get_beacon_need(&self) -> BeaconNeed {
+        self.own_grid.map_or(BeaconNeed::Immediate, |own| own.beacon_need)
+    }
+
+    /// Returns the slot that starts at `local_us`, for each known grid on which one does.
+    pub fn iter_starting_slots(&self, local_us: i64) -> impl Iterator<Item = u32> {
+        self.table.grids.values().filter_map(move |grid| {
+            let slot = u32::try_from((grid.tracker.to_grid_us(local_us) + SLOT_US / 2) / SLOT_US).ok()?;
+            grid.tracker.matches_sample(&Sample { sender: self.own_index, slot, local_us }).then_some(slot)
+        })
+    }
+
+    /// Returns whether `sample` is on the own grid.
+    pub fn is_on_own_grid(&self, sample: &Sample) -> bool {
+        self.get_tracker().is_some_and(|tracker| tracker.matches_sample(sample))
+    }
+
+    /// Returns whether a signature on `sample` would only repeat its sender's claim on the own grid.
+    pub fn is_claim_known(&self, sample: &Sample) -> bool {
+        self.is_on_own_grid(sample)
+            && self.own_grid.is_some_and(|own| self.table.has_fresh_claim(sample.local_us, sample.sender, own.id))
+    }
+
+    /// Takes a frame that a link key authenticates.
+    pub fn handle_sample(&mut self, sample: Sample) {
+        if let Some(grid_id) = self.find_grid(&sample).filter(|_| sample.sender != self.own_index) {
+            self.record_sample(grid_id, sample);
+        }
+    }
+
+    /// Takes another member's verified beacon, of any grid.
+    pub fn handle_signed_sample(&mut self, now_us: i64, sample: Sample) {
+        let is_on_own_grid = self.is_on_own_grid(&sample);
+        // T9
+        let may_be_replayed = self.table.find_signed_grid(now_us, sample.sender).is_some_and(|grid| {
+            grid.tracker.to_grid_us(sample.local_us) - i64::from(sample.slot) * SLOT_US >= MIN_REPLAY_DELAY_US
+        });
+        if sample.slot >= LAST_SLOT || (may_be_replayed && !is_on_own_grid) {
+            return;
+        }
+        let grid_id =
+            self.find_grid(&sample).unwrap_or_else(|| self.table.create_grid(Tracker::new(sample, self.jitter_us)));
+        self.table.record_claim(grid_id, &sample);
+        self.record_sample(grid_id, sample);
+        if is_on_own_grid {
+            return;
+        }
+        self.select_grid(now_us);
+        // T5: the survivors of a power cut show their grid to a founder.
+        if let Some(own) = self.own_grid.as_mut().filter(|own| now_us - own.joined_us > MAX_LISTEN_US) {
+            own.extra_beacons.record_foreign_beacon(now_us);
+        }
+    }
+
+    /// Takes a frame that the node cannot read. It suggests that a grid exists, whose next beacon is worth waiting for.
+    pub fn handle_unreadable_frame(&mut self, now_us: i64) {
+        if !self.is_synchronized() && now_us - self.start_us < MAX_LISTEN_US {
+            self.restart_listen_timer(now_us);
+        }
+    }
+
+    pub fn handle_commit(&mut self, now_us: i64) {
+        self.has_committed = true;
+        if let Some(own) = &mut self.own_grid {
+            own.last_commit_us = Some(now_us);
+        }
+    }
+
+    pub fn advance(&mut self, now_us: i64) {
+        self.detect_pause(now_us);
+        if now_us >= self.next_selection_us {
+            if self.to_grid_us(now_us).is_some_and(|grid_us| grid_us >= i64::from(LAST_SLOT) * SLOT_US) {
+                (self.own_grid, self.floor_slot, self.table) = (None, 0, GridTable::new(self.table.membership));
+                self.generation += 1;
+                self.restart_listen_timer(now_us);
+            }
+            self.select_grid(now_us);
+        }
+        if !self.is_synchronized() && now_us >= self.listen_until_us {
+            self.found_grid(now_us);
+        }
+        let has_heard_peer =
+            |tracker: &Tracker| tracker.get_last_sample().is_some_and(|last| last.sender != self.own_index);
+        // A node that hears nobody adds no sample: the rate leak would erode its holdover.
+        if self.own_grid.is_some_and(|own| now_us >= own.next_own_sample_us)
+            && self.get_tracker().is_some_and(has_heard_peer)
+        {
+            self.add_own_sample(now_us);
+        }
+    }
+
+    /// Call it before anything else that happens at `now_us`.
+    pub fn detect_pause(&mut self, now_us: i64) {
+        let interval_us = now_us - std::mem::replace(&mut self.last_advance_us, now_us);
+        if interval_us > MIN_PAUSE_US {
+            self.table.record_pause(interval_us);
+            self.listen_until_us += interval_us;
+        }
+        if let Some(own) = self.own_grid.filter(|_| interval_us > MAX_HOLDOVER_US) {
+            self.table.get_grid_mut(own.id).tracker.clear_samples();
+            self.start_us = now_us;
+            self.update_synchronization(now_us);
+        }
+    }
+
+    /// Returns whether to send a beacon in the next slot, whoever owns it (T5). Call it once per slot.
+    pub fn draw_extra_beacon(&mut self, now_us: i64) -> bool {
+        let Some(own) = self.own_grid.filter(|own| own.is_synchronized) else { return false };
+        let is_drawn = own.support <= get_small_support(&self.table.membership)
+            && self.rng.random_bool(own.extra_beacons.get_probability(now_us, own.support));
+        if is_drawn {
+            self.add_own_sample(now_us);
+        }
+        is_drawn
+    }
+
+    fn get_tracker(&self) -> Option<&Tracker> {
+        self.own_grid.as_ref().map(|own| &self.table.grids[&own.id].tracker)
+    }
+
+    fn find_grid(&self, sample: &Sample) -> Option<GridId> {
+        if self.is_on_own_grid(sample) { self.own_grid.map(|own| own.id) } else { self.table.find_grid(sample) }
+    }
+
+    fn record_sample(&mut self, grid_id: GridId, sample: Sample) {
+        self.table.record_sample(grid_id, sample);
+        if self.own_grid.is_some_and(|own| own.id == grid_id && !own.is_synchronized) {
+            self.update_synchronization(sample.local_us);
+        }
+    }
+
+    fn select_grid(&mut self, now_us: i64) {
+        self.next_selection_us = now_us + SELECTION_INTERVAL_US;
+        let (own_id, membership) = (self.own_grid.map(|own| own.id), self.table.membership);
+        let other_ids = self.table.grids.keys().filter(|grid_id| Some(**grid_id) != own_id);
+        let mut others: Vec<_> = other_ids.map(|grid_id| self.table.take_census(now_us, *grid_id)).collect();
+        for unclaimed in others.extract_if(.., |other| other.signers.is_empty()) {
+            self.table.grids.remove(&unclaimed.grid_id);
+        }
+        others.retain(|other| {
+            other.grid_us < i64::from(MAX_UNPROVEN_SLOT) * SLOT_US || other.signers.len() > membership.max_faulty
+        });
+        let census = own_id.map_or(Census::default(), |id| self.table.take_census(now_us, id));
+        let standing = self.own_grid.map_or(Standing::default(), |own| Standing {
+            is_synchronized: own.is_synchronized,
+            had_majority: own.had_majority,
+            has_recent_commit: own.last_commit_us.is_some_and(|commit_us| now_us - commit_us < COMMIT_LIFETIME_US),
+            is_first_commit_overdue: !self.has_committed && FIRST_COMMIT_OVERDUE_US.contains(&(now_us - own.joined_us)),
+        });
+        if let Some(target) = find_better_grid(&self.table, now_us, &census, standing, &others) {
+            return self.move_to_grid(now_us, target);
+        }
+        let Some(own) = &mut self.own_grid else { return };
+        own.support = census.recent.len();
+        let is_majority = membership.is_majority(census.present.len() + 1);
+        own.had_majority |= is_majority && census.signers.len() > membership.max_faulty;
+        own.extra_beacons.record_support(now_us, (1..=get_small_support(&membership)).contains(&own.support));
+        own.beacon_need = if is_split_suspected(&membership, &census, &others) {
+            BeaconNeed::Immediate
+        } else if !is_majority || own.support <= membership.max_faulty / 2 {
+            BeaconNeed::Unsettled
+        } else {
+            BeaconNeed::Steady
+        };
+        let target = find_merge_target(&membership, &census, &others);
+        own.split_start_us = target.and(own.split_start_us.or(Some(now_us)));
+        if let Some((target, start_us)) = target.zip(own.split_start_us) {
+            // The nodes on the earlier grid move first, if they can.
+            let period_count = if target.grid_us > census.grid_us { 1 } else { 4 };
+            if now_us - start_us >= period_count * membership.recent_us {
+                self.move_to_grid(now_us, target);
+            }
+        }
+    }
+
+    fn move_to_grid(&mut self, now_us: i64, target: &Census) {
+        if let Some(own) = self.own_grid {
+            let step_us = target.grid_us - self.table.grids[&own.id].tracker.to_grid_us(now_us);
+            tracing::debug!(step_us, member_count = target.recent.len(), "moved to another grid");
+            // Other nodes move too, so the old grid's support is stale.
+            self.table.grids.remove(&own.id);
+        }
+        self.table.spend_members(now_us, target.recent);
+        self.join_grid(now_us, target.grid_id, target.recent.len());
+        self.update_synchronization(now_us);
+    }
+
+    fn join_grid(&mut self, now_us: i64, id: GridId, support: usize) {
+        self.own_grid = Some(OwnGrid {
+            id,
+            is_synchronized: false,
+            support,
+            beacon_need: BeaconNeed::Unsettled,
+            had_majority: false,
+            joined_us: now_us,
+            last_commit_us: None,
+            extra_beacons: ExtraBeacons::default(),
+            next_own_sample_us: now_us,
+            split_start_us: None,
+        });
+        self.generation += 1;
+    }
+
+    fn update_synchronization(&mut self, now_us: i64) {
+        self.restart_listen_timer(now_us);
+        if let Some(own) = &mut self.own_grid {
+            own.is_synchronized = self.table.grids[&own.id].tracker.is_accurate();
+        }
+    }
+
+    /// The density of the deadline rises exponentially, so that of many listeners only one or two expire first (T5).
+    fn restart_listen_timer(&mut self, now_us: i64) {
+        let max_rank = self.table.membership.members.len() as f64;
+        self.listen_rank = self.rng.random_range(MIN_LISTEN_RANK..max_rank);
+        let fraction = (self.listen_rank / MIN_LISTEN_RANK).ln() / (max_rank / MIN_LISTEN_RANK).ln();
+        self.listen_until_us = now_us + MIN_LISTEN_US + (fraction * LISTEN_RANGE_US) as i64;
+    }
+
+    /// Declares the own line, or else the own clock, to be the grid (T5).
+    fn found_grid(&mut self, now_us: i64) {
+        if self.own_grid.is_none() {
+            let slot = self.floor_slot + self.rng.random_range(FOUNDING_GAP_SLOTS..2 * FOUNDING_GAP_SLOTS);
+            let sample = Sample { sender: self.own_index, slot, local_us: now_us - SLOT_US / 2 };
+            let id = self.table.create_grid(Tracker::new(sample, self.jitter_us));
+            self.join_grid(now_us, id, 0);
+        }
+        if let Some(own) = &mut self.own_grid {
+            own.is_synchronized = true;
+            own.extra_beacons.record_founding(now_us, self.listen_rank);
+        }
+    }
+
+    /// Counts the node's own transmissions as samples, so that one liar among four nodes has a quarter of them and not a
+    /// third.
+    fn add_own_sample(&mut self, now_us: i64) {
+        let rotation_us = self.table.membership.members.len() as i64 * SLOT_US;
+        let Some(own) = self.own_grid.as_mut().filter(|own| own.is_synchronized) else { return };
+        let tracker = &mut self.table.get_grid_mut(own.id).tracker;
+        if let Ok(slot) = u32::try_from(tracker.to_grid_us(now_us - OWN_SAMPLE_DELAY_US) / SLOT_US)
+            && tracker.is_new_slot(slot)
+        {
+            own.next_own_sample_us = now_us + rotation_us;
+            let local_us = tracker.to_local_us(i64::from(slot) * SLOT_US);
+            tracker.add_sample(Sample { sender: self.own_index, slot, local_us });
+        }
+    }
+}

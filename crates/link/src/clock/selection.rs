@@ -1,0 +1,110 @@
+//! Decides whether a node moves to another grid (rules T6 to T8).
+
+use slotledger_crypto::NodeSet;
+
+use super::grid_table::{Census, GridTable};
+use crate::membership::Membership;
+
+/// A replayed frame is at least this late: it must be received, and handed to a radio.
+pub const MIN_REPLAY_DELAY_US: i64 = slotledger_radio::MIN_LEAD_US;
+/// A grid with at most this many members, and at most f, is *small*.
+const MAX_SMALL_SUPPORT: usize = 8;
+/// One member can forge the owner frames of all, so a grid's support is at most this many members per signer.
+const MAX_SUPPORT_PER_SIGNER: usize = 24;
+
+/// The node's relation to its own grid.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Standing {
+    pub is_synchronized: bool,
+    pub has_recent_commit: bool,
+    /// Whether the grid ever had a majority of the members, with more than f signers.
+    pub had_majority: bool,
+    /// Whether the node joined the grid a short time ago, and should have seen a commit on it by now.
+    pub is_first_commit_overdue: bool,
+}
+
+pub fn get_small_support(membership: &Membership) -> usize {
+    MAX_SMALL_SUPPORT.min(membership.max_faulty)
+}
+
+/// Returns the grid that ranks highest, if that is not `own` (T6).
+pub fn find_better_grid<'a>(
+    table: &GridTable,
+    now_us: i64,
+    own: &Census,
+    standing: Standing,
+    others: &'a [Census],
+) -> Option<&'a Census> {
+    let membership = &table.membership;
+    let get_support = |recent_count: usize, signer_count| recent_count.min(MAX_SUPPORT_PER_SIGNER * signer_count);
+    // Among small grids the later one wins, unless liars have exploited that.
+    let spent_count = membership.members.len() - table.count_unspent(now_us, membership.members);
+    let min_support = get_small_support(membership).saturating_sub(spent_count);
+    let get_rank = |support: usize, census: &Census| (support.max(min_support), census.grid_us);
+    let is_near = |other: &Census| (other.grid_us - own.grid_us).abs() < MIN_REPLAY_DELAY_US;
+    // T7
+    let is_established = |other: &Census| {
+        let is_proven = standing.has_recent_commit
+            || membership.is_majority(own.signers.len() + 1)
+            || (standing.had_majority && !is_near(other));
+        is_proven && own.recent.len() > membership.max_faulty / 4
+    };
+    let rank_grid = |other: &'a Census| {
+        // T9: a member that is heard on both grids counts for the later one, because the earlier may be a recording.
+        let (own_members, other_members) = if is_near(other) {
+            (own.recent, other.recent)
+        } else if other.grid_us > own.grid_us {
+            let may_be_original = other.past_signers.intersection(&own.present).len() > 1;
+            (if may_be_original { own.recent.difference(&other.present) } else { own.recent }, other.recent)
+        } else {
+            (own.recent, other.recent.difference(&own.present))
+        };
+        let own_support = get_support(own_members.len(), own.signers.len()) + usize::from(standing.is_synchronized);
+        let support =
+            get_support(table.count_unspent(now_us, other_members), table.count_unspent(now_us, other.past_signers));
+        let rank = get_rank(support, other);
+        (support > 0 && rank > get_rank(own_support, own)).then_some((rank, other))
+    };
+    let candidates = others
+        .iter()
+        .filter(|other| !is_established(other) || count_proven_signers(membership, own, other) > membership.max_faulty);
+    let best = candidates.filter_map(rank_grid).max_by_key(|(rank, _)| *rank).map(|(_, other)| other);
+    best.or_else(|| find_latest_grid(table, now_us, own, others).filter(|_| standing.is_first_commit_overdue))
+}
+
+/// Returns the latest grid with an unspent signer, if later grids have more than f / 3 of them (T8). Liars alone can
+/// cause that, but at most three times before they are spent.
+fn find_latest_grid<'a>(table: &GridTable, now_us: i64, own: &Census, others: &'a [Census]) -> Option<&'a Census> {
+    let count_signers = |other: &Census| table.count_unspent(now_us, other.signers);
+    let later_grids = others.iter().filter(|other| other.grid_us > own.grid_us && count_signers(other) > 0);
+    let signer_count: usize = later_grids.clone().map(count_signers).sum();
+    later_grids.max_by_key(|other| other.grid_us).filter(|_| 3 * signer_count > table.membership.max_faulty)
+}
+
+/// Counts the signers of `other`, without those that have probably returned to `own`, or whose beacons may be recordings.
+fn count_proven_signers(membership: &Membership, own: &Census, other: &Census) -> usize {
+    let absent_signers = other.signers.difference(&own.present);
+    let may_be_replayed =
+        own.grid_us - other.grid_us >= MIN_REPLAY_DELAY_US && own.signers.len() > membership.max_faulty;
+    if may_be_replayed { absent_signers.len() } else { absent_signers.union(&other.repeated_signers).len() }
+}
+
+/// Returns the grid to merge into, if signatures prove that an honest member is on another grid (T8). The own grid's
+/// support does not count, because liars can support every side of a split.
+pub fn find_merge_target<'a>(membership: &Membership, own: &Census, others: &'a [Census]) -> Option<&'a Census> {
+    let count_signers = |other| count_proven_signers(membership, own, other);
+    let mut later_grids: Vec<_> = others.iter().filter(|other| other.grid_us > own.grid_us).collect();
+    later_grids.sort_by_key(|other| std::cmp::Reverse(other.grid_us));
+    let mut signer_count = 0;
+    let later_target = later_grids.into_iter().find(|other| {
+        signer_count += count_signers(other);
+        signer_count > membership.max_faulty
+    });
+    later_target.or_else(|| others.iter().find(|other| count_signers(other) > membership.max_faulty))
+}
+
+/// Returns whether more than f members seem to be on other grids.
+pub fn is_split_suspected(membership: &Membership, own: &Census, others: &[Census]) -> bool {
+    let elsewhere = others.iter().fold(NodeSet::new(), |members, other| members.union(&other.present));
+    elsewhere.difference(&own.present).len() > membership.max_faulty
+}

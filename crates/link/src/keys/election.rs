@@ -1,0 +1,123 @@
+//! Chooses the setting that the node uses, from what its peers attest and use (rule K4).
+
+use std::collections::BTreeMap;
+
+use slotledger_crypto::{MAX_NODE_COUNT, NodeIndex};
+
+use super::{Attestation, Setting};
+use crate::membership::Membership;
+use crate::time::{LocalTime, SECOND_US};
+
+/// One member alone never moves a node to another setting.
+const MIN_ATTESTER_COUNT: usize = 2;
+const USAGE_WINDOW_US: i64 = 5 * SECOND_US;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Peer {
+    /// From the peer's last verified beacon.
+    pub attestation: Option<Attestation>,
+    /// The setting of the last frame in the peer's owner window, which any holder of that key can forge.
+    pub usage: Option<(Setting, LocalTime)>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Support {
+    /// The members that attest the setting for a later epoch than the own ledger's.
+    attester_count: usize,
+    /// The recent members that use the setting.
+    recent_count: usize,
+    /// Those of them that were heard within `USAGE_WINDOW_US`.
+    user_count: usize,
+}
+
+pub struct Election {
+    pub setting: Setting,
+    pub eligible_settings: Vec<Setting>,
+    /// The settings that members attest for later epochs, by descending number of users.
+    pub later_settings: Vec<Setting>,
+    /// The other settings that recent members attest and use.
+    pub earlier_settings: Vec<Setting>,
+    /// Whether more than f recent members use another setting than the node.
+    pub is_contested: bool,
+    /// Whether more recent members use `setting` than the node's current one.
+    pub has_more_users: bool,
+}
+
+pub struct PeerTable {
+    peers: Vec<Peer>,
+}
+
+impl PeerTable {
+    pub fn new() -> Self {
+        Self { peers: vec![Peer::default(); MAX_NODE_COUNT] }
+    }
+
+    pub fn get_peer(&self, index: NodeIndex) -> &Peer {
+        &self.peers[usize::from(index)]
+    }
+
+    pub fn remove_peer(&mut self, index: NodeIndex) {
+        self.peers[usize::from(index)] = Peer::default();
+    }
+
+    pub fn record_attestation(&mut self, sender: NodeIndex, attestation: Attestation) {
+        self.peers[usize::from(sender)].attestation = Some(attestation);
+    }
+
+    pub fn record_usage(&mut self, now: LocalTime, sender: NodeIndex, setting: Setting) {
+        let peer = &mut self.peers[usize::from(sender)];
+        if peer.usage.replace((setting, now)).is_some_and(|(previous, _)| previous != setting) {
+            // The peer's ledger has probably advanced.
+            peer.attestation.take_if(|attestation| attestation.setting != setting);
+        }
+    }
+
+    /// Runs the election for a node whose ledger prescribes `own` and that uses `current`.
+    pub fn elect_setting(
+        &self,
+        now: LocalTime,
+        membership: &Membership,
+        own: Attestation,
+        current: Setting,
+    ) -> Election {
+        let mut supports = BTreeMap::from([own.setting, current].map(|setting| (setting, Support::default())));
+        let (mut objector_count, mut earlier_settings) = (0, Vec::new());
+        for peer in membership.members.iter().map(|member| self.get_peer(member)) {
+            let used = peer.usage.filter(|(_, time)| now - *time < membership.recent_us);
+            if let Some((setting, time)) = used {
+                let support = supports.entry(setting).or_default();
+                support.recent_count += 1;
+                support.user_count += usize::from(now - time < USAGE_WINDOW_US);
+            }
+            let Some(Attestation { epoch, setting }) = peer.attestation else { continue };
+            if epoch > own.epoch {
+                supports.entry(setting).or_default().attester_count += 1;
+            } else {
+                objector_count += usize::from(used.is_some());
+                if peer.usage.is_some_and(|usage| usage.0 == setting) && !earlier_settings.contains(&setting) {
+                    earlier_settings.push(setting);
+                }
+            }
+        }
+        let is_proven = |setting: &Setting| supports[setting].attester_count > membership.max_faulty;
+        let is_eligible = |setting: &Setting| match *setting {
+            _ if is_proven(setting) => true,
+            _ if *setting == own.setting => !is_proven(&current),
+            _ => {
+                objector_count <= membership.max_faulty
+                    && (*setting == current || supports[setting].attester_count >= MIN_ATTESTER_COUNT)
+            }
+        };
+        let get_rank =
+            |setting: &Setting| (supports[setting].user_count + usize::from(*setting == current), *setting == current);
+        let eligible_settings: Vec<_> = supports.keys().copied().filter(is_eligible).collect();
+        let setting = eligible_settings.iter().copied().max_by_key(get_rank).unwrap_or(current);
+        let mut later_settings: Vec<_> =
+            supports.keys().copied().filter(|setting| supports[setting].attester_count > 0).collect();
+        later_settings.sort_by_key(|setting| std::cmp::Reverse(supports[setting].user_count));
+        let recent_count: usize = supports.values().map(|support| support.recent_count).sum();
+        let is_contested = recent_count - supports[&setting].recent_count > membership.max_faulty;
+        let has_more_users = supports[&setting].user_count > supports[&current].user_count;
+        Election { setting, eligible_settings, later_settings, earlier_settings, is_contested, has_more_users }
+    }
+}

@@ -1,0 +1,230 @@
+//! Decides under which link key and in which ring the node transmits and receives (rules K1 to K5).
+
+mod election;
+mod keyring;
+
+use rand::Rng;
+use slotledger_crypto::{LinkKey, NodeIndex, SecretKey};
+use slotledger_ledger::{Committee, Ledger};
+
+use crate::cipher::{Cipher, KeyId};
+use crate::control_frame::KeyGrant;
+use crate::membership::Membership;
+use crate::time::{LocalTime, SECOND_US};
+use election::{Election, PeerTable};
+use keyring::Keyring;
+
+/// After it commits a rotation, a node keeps its setting for this long, so that its peers learn of the commit. It
+/// accepts that setting for twice as long.
+const SWITCH_DELAY_US: i64 = 5 * SECOND_US;
+const ELECTION_INTERVAL_US: i64 = SECOND_US;
+
+/// What nodes must share to read each other's frames. Every change of the ring size rotates the key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Setting {
+    pub key_id: KeyId,
+    pub ring_size: u16,
+}
+
+/// The setting that a node's ledger prescribes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Attestation {
+    /// The height of the rotation; 0 for the installed key.
+    pub epoch: u32,
+    pub setting: Setting,
+}
+
+/// The time after the own ledger committed a rotation.
+#[derive(Clone, Copy)]
+struct Transition {
+    previous: Setting,
+    switch_time: LocalTime,
+    has_switched: bool,
+}
+
+pub struct LinkKeys {
+    keyring: Keyring,
+    peers: PeerTable,
+    membership: Membership,
+    attestation: Attestation,
+    transition: Option<Transition>,
+    election: Election,
+    next_election_time: LocalTime,
+    /// The settings under which any frame is accepted, the used one first.
+    trusted_settings: Vec<Setting>,
+}
+
+impl LinkKeys {
+    pub fn new(
+        own_index: NodeIndex,
+        secret_key: SecretKey,
+        installed_key: LinkKey,
+        ledger: &Ledger,
+        now: LocalTime,
+    ) -> Self {
+        let (mut keyring, installed_id) = Keyring::new(ledger.chain_id(), own_index, secret_key, installed_key);
+        let (epoch, key_id) = keyring.open_envelope(ledger, 0).unwrap_or((0, installed_id));
+        let setting = Setting { key_id, ring_size: ledger.committee().node_count() as u16 };
+        let (peers, membership, attestation) =
+            (PeerTable::new(), Membership::new(ledger.committee()), Attestation { epoch, setting });
+        let election = peers.elect_setting(now, &membership, attestation, setting);
+        Self {
+            keyring,
+            peers,
+            membership,
+            attestation,
+            transition: None,
+            election,
+            next_election_time: now,
+            trusted_settings: vec![setting],
+        }
+    }
+
+    pub fn attestation(&self) -> Attestation {
+        self.attestation
+    }
+
+    /// Returns the setting in use. The node may lack its key.
+    pub fn setting(&self) -> Setting {
+        self.election.setting
+    }
+
+    pub fn is_contested(&self) -> bool {
+        self.election.is_contested
+    }
+
+    pub fn is_key_missing(&self) -> bool {
+        self.find_cipher(self.setting().key_id).is_none()
+    }
+
+    /// Returns whether the node lacks the key of a setting that it uses or could elect.
+    pub fn needs_grant(&self) -> bool {
+        self.election.eligible_settings.iter().any(|setting| self.find_cipher(setting.key_id).is_none())
+    }
+
+    pub fn find_cipher(&self, key_id: KeyId) -> Option<&Cipher> {
+        self.keyring.find_cipher(key_id)
+    }
+
+    pub fn iter_ciphers(&self) -> impl Iterator<Item = &Cipher> {
+        self.keyring.iter_ciphers()
+    }
+
+    /// Returns the cipher of the setting in use, or of the ledger's setting while the key is missing.
+    pub fn get_transmit_cipher(&self) -> &Cipher {
+        (self.find_cipher(self.setting().key_id).or_else(|| self.find_cipher(self.attestation.setting.key_id)))
+            .expect("the keyring holds the attested key")
+    }
+
+    pub fn follow_ledger(&mut self, ledger: &Ledger, now: LocalTime) {
+        self.membership = Membership::new(ledger.committee());
+        self.keyring.retain_key(self.setting().key_id);
+        let Attestation { epoch, setting } = self.attestation;
+        let (epoch, key_id) = self.keyring.open_envelope(ledger, epoch).unwrap_or((epoch, setting.key_id));
+        self.attestation =
+            Attestation { epoch, setting: Setting { key_id, ring_size: ledger.committee().node_count() as u16 } };
+
+        if self.attestation.setting != setting {
+            let switch_time = now + SWITCH_DELAY_US;
+            self.transition = Some(Transition { previous: self.setting(), switch_time, has_switched: false });
+            self.run_election(now, self.setting());
+        }
+    }
+
+    pub fn advance(&mut self, now: LocalTime) {
+        if let Some(transition) =
+            self.transition.as_mut().filter(|transition| !transition.has_switched && now >= transition.switch_time)
+        {
+            transition.has_switched = true;
+            self.run_election(now, self.attestation.setting);
+        } else if now >= self.next_election_time {
+            self.transition.take_if(|transition| now - transition.switch_time >= SWITCH_DELAY_US);
+            self.run_election(now, self.setting());
+        }
+    }
+
+    /// Returns the ciphers under which lent frames are accepted. Each further one adds to the rate of forgeries.
+    pub fn iter_lent_ciphers(&self) -> impl Iterator<Item = &Cipher> {
+        let later_settings = self.election.later_settings.iter().take(1).filter(|setting| !self.is_trusted(**setting));
+        self.trusted_settings.iter().chain(later_settings).filter_map(|setting| self.find_cipher(setting.key_id))
+    }
+
+    /// Returns the settings under which an owner frame may open.
+    pub fn iter_owner_settings(&self) -> impl Iterator<Item = (Setting, &Cipher)> {
+        let peer_settings = self.election.later_settings.iter().chain(&self.election.earlier_settings);
+        let settings = self.trusted_settings.iter().chain(peer_settings.filter(|setting| !self.is_trusted(**setting)));
+        settings.filter_map(|setting| Some((*setting, self.find_cipher(setting.key_id)?)))
+    }
+
+    pub fn is_trusted(&self, setting: Setting) -> bool {
+        self.trusted_settings.contains(&setting)
+    }
+
+    pub fn is_later(&self, setting: Setting) -> bool {
+        self.election.later_settings.contains(&setting)
+    }
+
+    /// Forgets what was signed with the previous key of depot `index`.
+    pub fn remove_peer(&mut self, index: NodeIndex) {
+        self.peers.remove_peer(index);
+    }
+
+    pub fn get_attestation(&self, sender: NodeIndex) -> Option<Attestation> {
+        self.peers.get_peer(sender).attestation
+    }
+
+    /// Records that the frame in the owner window of `sender` used `setting`.
+    pub fn record_usage(&mut self, now: LocalTime, sender: NodeIndex, setting: Setting) {
+        self.peers.record_usage(now, sender, setting);
+        if setting.key_id == self.attestation.setting.key_id {
+            self.keyring.remove_request(sender);
+        }
+    }
+
+    /// Takes a member's verified beacon as a request for the ledger's key, unless it shows that key.
+    pub fn record_request(&mut self, now: LocalTime, sender: NodeIndex, attestation: Attestation, used: Setting) {
+        if ![attestation.setting.key_id, used.key_id].contains(&self.attestation.setting.key_id) {
+            self.keyring.record_request(now, sender);
+        }
+    }
+
+    pub fn record_attestation(&mut self, now: LocalTime, sender: NodeIndex, attestation: Attestation) {
+        let is_new = self.get_attestation(sender) != Some(attestation);
+        self.peers.record_attestation(sender, attestation);
+        if is_new && attestation != self.attestation {
+            self.run_election(now, self.setting());
+        }
+    }
+
+    pub fn create_grant(&mut self, now: LocalTime, committee: &Committee, rng: &mut impl Rng) -> Option<KeyGrant> {
+        self.keyring.create_grant(now, committee, rng)
+    }
+
+    pub fn accept_grant(&mut self, grant: &KeyGrant, committee: &Committee) {
+        self.keyring.accept_grant(grant, committee);
+    }
+
+    fn run_election(&mut self, now: LocalTime, current: Setting) {
+        let previous_setting = self.setting();
+        self.next_election_time = now + ELECTION_INTERVAL_US;
+        self.election = self.peers.elect_setting(now, &self.membership, self.attestation, current);
+        if let Some(transition) = self.transition.as_mut().filter(|transition| !transition.has_switched) {
+            if self.election.has_more_users {
+                transition.has_switched = true;
+            } else {
+                (self.election.setting, self.election.is_contested) = (transition.previous, false);
+            }
+        }
+        let setting = self.setting();
+        if setting != previous_setting {
+            let is_ahead_of_ledger = setting != self.attestation.setting;
+            tracing::info!(ring_size = setting.ring_size, is_ahead_of_ledger, "switched to another link key or ring");
+        }
+        self.keyring.retain_key(setting.key_id);
+        self.trusted_settings = vec![setting];
+        if let Some(transition) = self.transition {
+            let settings = [self.attestation.setting, transition.previous];
+            self.trusted_settings.extend(settings.into_iter().filter(|other| *other != setting));
+        }
+    }
+}

@@ -1,0 +1,27 @@
+//! The link layer: frame encryption, link keys, the grid clock and the slot ring. Deterministic, without I/O.
+//!
+//! [`Link`] documents the calling order. `docs/link.md` numbers the rules (T for time, K for keys).
+
+mod cipher;
+mod clock;
+mod control_frame;
+mod diagnostics;
+mod job;
+mod keys;
+mod link;
+mod membership;
+mod owner_window;
+mod ring;
+mod signatures;
+mod time;
+
+pub use cipher::{LENT_OVERHEAD_BYTES, OWNER_OVERHEAD_BYTES};
+pub use control_frame::MAX_LINK_PAYLOAD_BYTES;
+pub use diagnostics::ForeignCause;
+pub use job::{Job, JobResult};
+pub use link::{Link, Reception, SlotUse};
+pub use owner_window::Demand;
+pub use time::{GridTime, LocalTime, SLOT_US, get_guard_us, get_tolerance_us};
+
+/// The version of the radio format. It is authenticated in every frame, and not transmitted.
+pub const RADIO_FORMAT_VERSION: u8 = 2;

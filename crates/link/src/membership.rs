@@ -1,0 +1,31 @@
+//! The part of the committee that the link layer counts with.
+
+use slotledger_crypto::NodeSet;
+use slotledger_ledger::Committee;
+
+use crate::time::{SECOND_US, SLOT_US};
+
+const MIN_RECENT_US: i64 = 3 * SECOND_US;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Membership {
+    pub members: NodeSet,
+    /// At least 1, so that one member never decides alone.
+    pub max_faulty: usize,
+    /// A member is *recent* for this long after it was heard: one rotation, or longer in a small ring.
+    pub recent_us: i64,
+}
+
+impl Membership {
+    pub fn new(committee: &Committee) -> Self {
+        Self {
+            members: committee.members(),
+            max_faulty: committee.max_faulty().max(1),
+            recent_us: MIN_RECENT_US.max(committee.node_count() as i64 * SLOT_US),
+        }
+    }
+
+    pub fn is_majority(&self, member_count: usize) -> bool {
+        2 * member_count > self.members.len()
+    }
+}
