@@ -43,7 +43,7 @@ struct EntryArguments {
     /// The household that receives an issue
     #[arg(long)]
     #[serde(skip_serializing_if = "Option::is_none")]
-    household: Option<u32>,
+    household: Option<slotledger_ledger::Card>,
     /// The other depot of a transfer or confirm
     #[arg(long, value_name = "DEPOT")]
     #[serde(skip_serializing_if = "Option::is_none")]

@@ -1,6 +1,6 @@
 //! Measures execution time, memory and snapshot loading at 150 depots. Linux only.
 //!
-//! Usage: `measure_state [DAY_COUNT] [open|registered|hostile]`. Each day has 60,000 entries in blocks of 300.
+//! Usage: `measure_state [DAY_COUNT] [open|registered|printed|hostile]`. Each day has 60,000 entries in blocks of 300.
 //! `hostile` is `open` with as many further entries from 49 depots that try to grow the state.
 
 #[path = "../tests/ledger/workload.rs"]
@@ -40,7 +40,7 @@ fn generate_hostile_entry(rng: &mut impl Rng, height: u64) -> (u16, Entry) {
             data: vec![0; MAX_FRAGMENT_BYTES],
         }),
         _ => Entry::Issue {
-            beneficiary: Beneficiary::Household(rng.random()),
+            beneficiary: Beneficiary::Household(rng.random::<u32>().into()),
             lines: [(0, 60), (1, 9_000), (2, 4_500), (3, 10)]
                 .map(|(item, quantity)| create_line(item, quantity))
                 .into(),
@@ -61,12 +61,18 @@ fn time_block(ledger: &mut Ledger, block: &Block) -> (Duration, usize) {
 fn main() {
     let day_count: u16 = std::env::args().nth(1).map_or(365, |text| text.parse().expect("DAY_COUNT must be a number"));
     let mode = std::env::args().nth(2).unwrap_or("open".to_owned());
-    assert!(["open", "registered", "hostile"].contains(&mode.as_str()), "unknown mode {mode:?}");
+    assert!(["open", "registered", "printed", "hostile"].contains(&mode.as_str()), "unknown mode {mode:?}");
     let mut parameters =
         GenesisParameters::new(create_items(10_000), (0..DEPOT_COUNT).map(|index| create_key(index).public_key()));
-    if mode == "registered" {
-        let create_registration =
-            |card| Registration { card, size: (1 + card % 8) as u8, home_depot: Some((card % 150) as u16) };
+    if ["registered", "printed"].contains(&mode.as_str()) {
+        let format_card = |card: u32| {
+            if mode == "printed" { format!("SV-{:04}-{card:06}", 400 + card % 150) } else { card.to_string() }
+        };
+        let create_registration = |card| Registration {
+            card: format_card(card).parse().unwrap(),
+            size: (1 + card % 8) as u8,
+            home_depot: Some((card % 150) as u16),
+        };
         parameters.households = (0..HOUSEHOLD_COUNT).map(create_registration).collect();
     }
     let genesis = Genesis::from_parameters(parameters).unwrap();

@@ -5,12 +5,14 @@ use std::collections::HashSet;
 use serde::{Deserialize, Serialize};
 use slotledger_crypto::{Digest, MAX_NODE_COUNT, NodeIndex, NodeSet, PublicKey};
 
+use crate::DepotWeight;
+
 /// The largest airtime weight of a depot.
 pub const MAX_WEIGHT: u16 = 1000;
 const MIN_MEMBER_COUNT: usize = 4;
 const HASH_DOMAIN: &[u8] = b"slotledger/1/committee";
 
-/// The signers of one height. A removed depot keeps its index and its last key, with weight 0.
+/// The signers of one height. A suspended or removed depot keeps its index and its last key, with weight 0.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "CommitteeFields", into = "CommitteeFields")]
 pub struct Committee {
@@ -123,9 +125,9 @@ impl Committee {
         self.derive(|_, weights| weights[index] = weight)
     }
 
-    /// Returns the committee in which `depot` has `public_key`.
+    /// Returns the committee in which `depot`, which may be suspended, has `public_key`.
     pub fn replace_key(&self, depot: NodeIndex, public_key: PublicKey) -> Result<Self, CommitteeError> {
-        let index = self.get_member_index(depot)?;
+        let index = self.get_index(depot)?;
         self.derive(|public_keys, _| public_keys[index] = public_key)
     }
 
@@ -137,13 +139,36 @@ impl Committee {
         })
     }
 
-    /// Returns the committee without `depot`.
+    /// Returns the committee without `depot`, which may be suspended.
     pub fn remove_depot(&self, depot: NodeIndex) -> Result<Self, CommitteeError> {
-        let index = self.get_member_index(depot)?;
-        if self.members.len() <= MIN_MEMBER_COUNT {
+        self.get_index(depot)?;
+        if self.members.contains(depot) { self.suspend_depots(&[depot]) } else { Ok(self.clone()) }
+    }
+
+    /// Returns the committee without the members `depots`.
+    pub fn suspend_depots(&self, depots: &[NodeIndex]) -> Result<Self, CommitteeError> {
+        let indexes: HashSet<_> = depots.iter().map(|&depot| self.get_member_index(depot)).collect::<Result<_, _>>()?;
+        if self.members.len() < MIN_MEMBER_COUNT + indexes.len() {
             return Err(CommitteeError::TooFewMembers);
         }
-        self.derive(|_, weights| weights[index] = 0)
+        self.derive(|_, weights| indexes.into_iter().for_each(|index| weights[index] = 0))
+    }
+
+    /// Returns the committee in which `depots` are members again.
+    pub fn resume_depots(&self, depots: &[DepotWeight]) -> Result<Self, CommitteeError> {
+        let mut weights = self.weights.clone();
+        for &DepotWeight { depot, weight } in depots {
+            let index = self.get_index(depot)?;
+            if weight == 0 {
+                return Err(CommitteeError::InvalidWeight(index));
+            }
+            weights[index] = weight;
+        }
+        Self::new(self.public_keys.clone(), weights)
+    }
+
+    fn get_index(&self, depot: NodeIndex) -> Result<usize, CommitteeError> {
+        Some(depot.into()).filter(|&index| index < self.node_count()).ok_or(CommitteeError::NotMember(depot))
     }
 
     fn get_member_index(&self, depot: NodeIndex) -> Result<usize, CommitteeError> {

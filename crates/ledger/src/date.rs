@@ -2,7 +2,7 @@
 
 use std::{fmt, str::FromStr};
 
-use chrono::NaiveDate;
+use chrono::{Datelike, NaiveDate};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 const SECONDS_PER_DAY: i64 = 86_400;
@@ -36,6 +36,32 @@ impl Date {
     /// Returns the date `day_count` days later, saturating at the end of the supported range.
     pub const fn add_days(self, day_count: u16) -> Self {
         Self(self.0.saturating_add(day_count))
+    }
+
+    /// Returns the date `day_count` days earlier, saturating at the start of the supported range.
+    pub const fn subtract_days(self, day_count: u16) -> Self {
+        Self(self.0.saturating_sub(day_count))
+    }
+
+    /// Returns the number of days since `earlier_date`, or 0 if that is later.
+    pub const fn count_days_since(self, earlier_date: Self) -> u16 {
+        self.0.saturating_sub(earlier_date.0)
+    }
+
+    pub(crate) fn clamp_epoch_days(epoch_days: i32) -> Self {
+        Self(epoch_days.clamp(0, u16::MAX.into()) as u16)
+    }
+
+    /// Returns the number of months since January of year 0.
+    pub(crate) fn to_month_index(self) -> i32 {
+        let date = self.to_naive_date();
+        date.year() * 12 + date.month0() as i32
+    }
+
+    /// Returns the first day of a month, clamped to the supported range.
+    pub(crate) fn from_month_index(month_index: i32) -> Self {
+        let date = NaiveDate::from_ymd_opt(month_index / 12, month_index as u32 % 12 + 1, 1);
+        Self::clamp_epoch_days(date.expect("month_index is near the supported range").to_epoch_days())
     }
 
     /// Formats the date for a message to a clerk, as in "3 March".

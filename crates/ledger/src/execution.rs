@@ -54,6 +54,8 @@ pub enum MovementKind {
     CountAdjustment,
     /// Goods in transit to the depot were lost. This reduces the stock in transit, not the depot's stock.
     TransitLoss,
+    /// Goods were handed over on an earlier date, and booked by a late issue.
+    LateIssue,
 }
 
 /// One change to the stock of one item and lot.
@@ -61,7 +63,7 @@ pub enum MovementKind {
 pub struct Movement {
     /// The index of the entry in its block.
     pub entry_index: usize,
-    /// The depot that submitted the entry.
+    /// The depot whose stock changes. It submitted the entry, unless officers moved a departed depot's stock.
     pub depot: NodeIndex,
     /// The item.
     pub item: ItemIndex,

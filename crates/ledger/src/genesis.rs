@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use slotledger_crypto::{Digest, PublicKey};
 
 use crate::{
-    AdminError, CardNumber, Catalog, CatalogError, Committee, CommitteeError, Date, FIRST_RULE_VERSION, Item, Officers,
-    RULE_VERSION, Recipient, Registration, state::append_value,
+    AdminError, Card, Catalog, CatalogError, Committee, CommitteeError, Date, Depot, FIRST_RULE_VERSION, Item,
+    LateIssuePolicy, Officers, RULE_VERSION, Recipient, Registration, state::append_value,
 };
 
 /// One depot at genesis.
@@ -60,6 +60,10 @@ struct GenesisFile {
     start_date: Date,
     items: Vec<Item>,
     recipients: Vec<Recipient>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    depots: Vec<Depot>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    late_issues: Option<LateIssuePolicy>,
     officers: Officers,
     nodes: Vec<GenesisNode>,
     households: Vec<Registration>,
@@ -76,7 +80,13 @@ pub enum GenesisError {
     DerivedFieldMismatch(&'static str),
     /// The register lists a card twice.
     #[error("card {0} appears twice in households")]
-    DuplicateCard(CardNumber),
+    DuplicateCard(Card),
+    /// The catalog names more depots than there are.
+    #[error("the catalog names {0} depots, but there are only {1}")]
+    TooManyDepotNames(usize, usize),
+    /// A genesis of the first version has a later version's fields.
+    #[error("genesis version 1 has no names, months, late issues or cards other than 32-bit numbers")]
+    NewerVersionRequired,
     /// The catalog is invalid.
     #[error(transparent)]
     Catalog(#[from] CatalogError),
@@ -99,7 +109,7 @@ impl GenesisParameters {
             name: String::new(),
             start_date: Self::DEFAULT_START_DATE,
             nodes: public_keys.into_iter().map(|public_key| GenesisNode { public_key, weight: 1 }).collect(),
-            catalog: Catalog { items, recipients: Vec::new() },
+            catalog: Catalog { items, ..Catalog::default() },
             officers: Officers::default(),
             households: Vec::new(),
         }
@@ -125,6 +135,15 @@ impl Genesis {
         if !(FIRST_RULE_VERSION..=RULE_VERSION).contains(&parameters.rule_version) {
             return Err(GenesisError::UnsupportedVersion(parameters.rule_version));
         }
+        let GenesisParameters { catalog, nodes, households, .. } = &parameters;
+        if catalog.depots.len() > nodes.len() {
+            return Err(GenesisError::TooManyDepotNames(catalog.depots.len(), nodes.len()));
+        }
+        if parameters.rule_version == FIRST_RULE_VERSION
+            && !(catalog.is_released() && households.iter().all(|household| household.card.is_released()))
+        {
+            return Err(GenesisError::NewerVersionRequired);
+        }
         parameters.catalog.validate()?;
         parameters.officers.validate()?;
         if let Some(depot) = parameters.nodes.iter().position(|node| node.weight == 0) {
@@ -135,7 +154,7 @@ impl Genesis {
         let mut seen_cards = HashSet::new();
         for registration in &parameters.households {
             registration.validate(&committee)?;
-            if !seen_cards.insert(registration.card) {
+            if !seen_cards.insert(&registration.card) {
                 return Err(GenesisError::DuplicateCard(registration.card));
             }
         }
@@ -173,9 +192,21 @@ impl TryFrom<GenesisFile> for Genesis {
     type Error = GenesisError;
 
     fn try_from(file: GenesisFile) -> Result<Self, GenesisError> {
-        let GenesisFile { version, chain_id, quorum, name, start_date, items, recipients, officers, nodes, households } =
-            file;
-        let catalog = Catalog { items, recipients };
+        let GenesisFile {
+            version,
+            chain_id,
+            quorum,
+            name,
+            start_date,
+            items,
+            recipients,
+            depots,
+            late_issues,
+            officers,
+            nodes,
+            households,
+        } = file;
+        let catalog = Catalog { items, recipients, depots, late_issues };
         let genesis = Self::from_parameters(GenesisParameters {
             rule_version: version,
             name,
@@ -203,7 +234,7 @@ impl From<Genesis> for GenesisFile {
             name,
             start_date,
             nodes,
-            catalog: Catalog { items, recipients },
+            catalog: Catalog { items, recipients, depots, late_issues },
             officers,
             households,
         } = Arc::unwrap_or_clone(genesis.parameters);
@@ -215,6 +246,8 @@ impl From<Genesis> for GenesisFile {
             start_date,
             items,
             recipients,
+            depots,
+            late_issues,
             officers,
             nodes,
             households,

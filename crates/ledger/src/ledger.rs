@@ -175,7 +175,7 @@ impl Ledger {
         Ok(())
     }
 
-    fn create_executor(&self) -> Executor<'_> {
+    pub(crate) fn create_executor(&self) -> Executor<'_> {
         Executor::new(&self.state, self.chain_id, self.height() + 1, &self.scheme)
     }
 

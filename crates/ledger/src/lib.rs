@@ -9,6 +9,7 @@
 mod admin;
 mod block;
 mod calendar;
+mod card;
 mod catalog;
 mod certificate;
 mod checkpoint;
@@ -18,24 +19,28 @@ mod date;
 mod entry;
 mod execution;
 mod genesis;
+mod layout;
 mod ledger;
 mod outcome;
 mod query;
+mod reason;
 mod request;
 mod rules;
 mod snapshot;
 mod state;
+mod submitters;
 mod version;
 
 pub use admin::{
-    AdminError, LinkKeyRotation, MAX_OPERATION_BYTES, Officers, Operation, OperationResult, Proposal, ProvenKey,
-    Registration, SignedProposal,
+    AdminError, DepotLimits, DepotWeight, LinkKeyRotation, MAX_OPERATION_BYTES, Officers, Operation, OperationResult,
+    Proposal, ProvenKey, Registration, SignedProposal,
 };
 pub use block::{Batch, Block, BlockError, Header, hash_effects, hash_outcomes};
 pub use calendar::DepotCalendar;
+pub use card::{Card, CardError, CardNumber, MAX_CARD_NUMBER, PrintedCard, REGISTER_INDEX_BASE};
 pub use catalog::{
-    Catalog, CatalogError, Category, Item, ItemIndex, MAX_ITEM_COUNT, MAX_RECIPIENT_COUNT, Recipient, RecipientIndex,
-    RecipientKind,
+    Catalog, CatalogError, Category, Depot, Item, ItemIndex, LateIssuePolicy, MAX_ITEM_COUNT, MAX_RECIPIENT_COUNT,
+    Recipient, RecipientIndex, RecipientKind,
 };
 pub use certificate::{
     Certificate, CertificateError, CertifiedBlock, get_chained_finalize_message, get_finalize_message,
@@ -44,14 +49,18 @@ pub use checkpoint::{CheckpointError, CommitProof, CommitteeChain, CommitteeChan
 pub use committee::{Committee, CommitteeError, MAX_WEIGHT};
 pub use date::{Date, DateError};
 pub use entry::{
-    Beneficiary, CardNumber, DecodeError, EncodeError, EncodedEntry, Entry, Fragment, Line, LotCode, LotCodeError,
-    MAX_BASKET_LINES, MAX_ENTRY_BYTES, MAX_FRAGMENT_BYTES, MAX_QUANTITY, ReasonCode,
+    Beneficiary, DecodeError, EncodeError, EncodedEntry, Entry, FlagTarget, Fragment, Line, LotCode, LotCodeError,
+    MAX_BASKET_LINES, MAX_ENTRY_BYTES, MAX_FRAGMENT_BYTES, MAX_QUANTITY, MAX_REFERENCE_BYTES, MAX_WAYBILL_LINES,
+    ReasonCode,
 };
 pub use execution::{Execution, Movement, MovementKind};
 pub use genesis::{Genesis, GenesisError, GenesisNode, GenesisParameters};
 pub use ledger::Ledger;
-pub use outcome::{Amount, Collection, Outcome, Rejection};
-pub use query::{AdminView, AllowanceView, Balance, CardStatus, HouseholdView, LotView, TransferView};
+pub use outcome::{Amount, Collection, Outcome, Rejection, Remainder};
+pub use query::{
+    AdminView, AllowanceView, Balance, CardStatus, DepotStatus, DepotView, FlagView, HouseholdView, LotView,
+    TransferView, WaybillLineView, WaybillView,
+};
 pub use request::{EntryKind, EntryRequest, LineRequest, Quantity, QuantityError, RequestError};
 pub use snapshot::SnapshotError;
 pub use version::{FIRST_RULE_VERSION, RULE_VERSION, RuleAnnouncer};

@@ -18,7 +18,7 @@ use slotledger_ledger::{Beneficiary, Entry, Line, Registration};
 use slotledger_records::archive::MAX_SEGMENT_BLOCKS;
 
 const DEPOT_COUNT: NodeIndex = 150;
-const HOUSEHOLD_COUNT: u32 = 200_000;
+const HOUSEHOLD_COUNT: u64 = 200_000;
 const BLOCKS_PER_DAY: u64 = 10_800;
 /// The indexes of the sample catalog's items that are not tracked by lot.
 const ITEMS: std::ops::Range<u16> = 0..6;
@@ -27,8 +27,11 @@ fn main() -> Result<(), Box<dyn Error>> {
     let directory = PathBuf::from(std::env::args().nth(1).ok_or("usage: generate_history DIRECTORY [DAY_COUNT]")?);
     let day_count: u16 = std::env::args().nth(2).map_or(Ok(365), |text| text.parse())?;
     let mut rng = ChaCha8Rng::seed_from_u64(1);
-    let households =
-        (0..HOUSEHOLD_COUNT).map(|card| Registration { card, size: rng.random_range(1..10), home_depot: None });
+    let households = (0..HOUSEHOLD_COUNT).map(|card| Registration {
+        card: card.into(),
+        size: rng.random_range(1..10),
+        home_depot: None,
+    });
     let genesis = create_genesis(DEPOT_COUNT, households.collect());
     fs::create_dir_all(&directory)?;
     fs::write(directory.join("genesis.json"), serde_json::to_vec(&genesis)?)?;

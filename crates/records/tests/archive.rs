@@ -201,7 +201,7 @@ fn a_receipt_proves_its_outcome_and_fails_if_any_value_changes() {
         receipt.verify(&genesis).ok().cloned()
     };
     let claim = verify_json(receipt.clone()).unwrap();
-    assert_eq!((claim.depot, claim.is_applied, claim.entry.household), (2, false, Some(17)));
+    assert_eq!((claim.depot, claim.is_applied, claim.entry.household), (2, false, Some(17.into())));
     for pointer in list_scalar_pointers(&receipt, "") {
         let mut altered = receipt.clone();
         let value = altered.pointer_mut(&pointer).unwrap();

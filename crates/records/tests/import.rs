@@ -62,7 +62,7 @@ fn every_invalid_row_is_reported_with_its_line_number() {
                 d,issue,rice,5,\r\n\
                 a,issue,rice,5,18\r\n\
                 e,issue,rice,12.5,17\r\n\
-                f,issue,rice,5,4294967296\r\n\
+                f,issue,rice,5,99999999999999999999\r\n\
                 g,issue,rice,5,1.23457E+09\r\n\
                 h,issue,rice,12,5,17,x\r\n\
                 ,issue,rice,5,17\r\n\
@@ -73,7 +73,7 @@ fn every_invalid_row_is_reported_with_its_line_number() {
         "line 9: kind issue requires field household",
         "line 10: id \"a\" is already used on line 4",
         "line 11: quantity \"12.5\": expected a whole number",
-        "line 12: household \"4294967296\": the number is too large",
+        "line 12: household \"99999999999999999999\": the number is too large",
         "line 13: household \"1.23457E+09\": exponent notation may have lost digits",
         "line 14: the row has 7 cells and the header 6",
         "line 15: id is blank",

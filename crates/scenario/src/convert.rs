@@ -1,13 +1,13 @@
 //! Conversions between the rows of the files and the ledger's types.
 
-use slotledger_ledger::{self as ledger, Balance, Catalog, EntryRequest, Quantity};
+use slotledger_ledger::{self as ledger, Balance, Card, Catalog, EntryRequest, Quantity};
 
 use crate::{BalanceRow, EntryKind, LedgerRow, NodeIndex, Outcome, Scenario, WorkloadRow};
 
 impl Scenario {
     /// Returns the catalog of the scenario's genesis.
     pub fn create_catalog(&self) -> Catalog {
-        Catalog { items: self.items.clone(), recipients: Vec::new() }
+        Catalog { items: self.items.clone(), ..Catalog::default() }
     }
 }
 
@@ -22,7 +22,7 @@ impl WorkloadRow {
             EntryKind::WriteOff => ledger::EntryKind::WriteOff,
         };
         let request = EntryRequest::with_item(kind, &self.item, self.quantity);
-        EntryRequest { household: self.household, counterparty: self.counterparty, ..request }
+        EntryRequest { household: self.household.map(Card::from), counterparty: self.counterparty, ..request }
     }
 }
 
@@ -44,7 +44,7 @@ impl LedgerRow {
             _ => return None,
         };
         let Quantity::BaseUnits(quantity) = request.quantity? else { return None };
-        let EntryRequest { household, counterparty, .. } = request;
+        let (household, counterparty) = (request.household.and_then(Card::to_number), request.counterparty);
         Some(Self { height, index, depot, kind, item: request.item?, quantity, household, counterparty, outcome })
     }
 }

@@ -98,7 +98,7 @@ pub struct LedgerRow {
     pub kind: EntryKind,
     pub item: String,
     pub quantity: u64,
-    pub household: Option<u32>,
+    pub household: Option<u64>,
     pub counterparty: Option<NodeIndex>,
     pub outcome: Outcome,
 }

@@ -36,7 +36,7 @@ pub struct WorkloadRow {
     /// A positive number of base units.
     pub quantity: u64,
     /// Present exactly for an issue.
-    pub household: Option<u32>,
+    pub household: Option<u64>,
     /// Present exactly for a transfer or confirm.
     pub counterparty: Option<NodeIndex>,
 }

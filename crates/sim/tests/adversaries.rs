@@ -138,7 +138,7 @@ fn wiped_node_installs_a_checkpoint_despite_garbage() {
     let generate_block = |ledger: &Ledger| {
         let height = ledger.height() + 1;
         let create_issue = |index: u64| Entry::Issue {
-            beneficiary: Beneficiary::Household(((height * 10 + index).pow(3) % 199_999) as u32),
+            beneficiary: Beneficiary::Household((height * 10 + index).pow(3) % 199_999),
             lines: vec![Line { item: 0, quantity: 1, lot: None }],
         };
         let entries = (0..10).map(|index| create_issue(index).encode().unwrap());

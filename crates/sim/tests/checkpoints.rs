@@ -45,7 +45,7 @@ fn list_installed_heights(run: &Run, node: NodeIndex) -> Vec<u64> {
 fn generate_history_block(ledger: &Ledger) -> Option<Block> {
     let height = ledger.height() + 1;
     let create_issue = |index: u64| Entry::Issue {
-        beneficiary: Beneficiary::Household(((height * 10 + index).pow(3) % 199_999) as u32),
+        beneficiary: Beneficiary::Household((height * 10 + index).pow(3) % 199_999),
         lines: vec![Line { item: 0, quantity: 1 + index, lot: None }],
     };
     let entries = (0..10).map(|index| create_issue(index).encode().unwrap());

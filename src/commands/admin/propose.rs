@@ -10,8 +10,8 @@ use slotledger_client::Client;
 use slotledger_crypto::{Digest, LinkKey, NodeIndex, SecretKey};
 use slotledger_http_api::Signers;
 use slotledger_ledger::{
-    AdminView, CardNumber, Catalog, Committee, Date, LinkKeyRotation, LotCode, Operation, Proposal, ProvenKey,
-    Quantity, Recipient, RecipientKind, Registration,
+    AdminView, Card, Catalog, Committee, Date, LinkKeyRotation, LotCode, Operation, Proposal, ProvenKey, Quantity,
+    Recipient, RecipientKind, Registration,
 };
 
 use super::documents::{FORMAT_VERSION, ProposalFile};
@@ -68,7 +68,7 @@ enum Change {
     },
     /// Register or change one household; `import` reads a whole register
     SetHousehold {
-        card: CardNumber,
+        card: Card,
         /// The number of persons; 0 suspends the card
         size: u8,
         /// The only depot that may replace the card
@@ -81,7 +81,7 @@ enum Change {
         is_required: bool,
     },
     /// Clear what a household has collected of an item in this period
-    RestoreAllowance { card: CardNumber, item: String },
+    RestoreAllowance { card: Card, item: String },
     /// Block issues of a lot at every depot
     RecallLot { item: String, lot: LotCode },
     /// End a recall

@@ -7,14 +7,14 @@ use serde::Deserialize;
 use serde_json::json;
 use slotledger_ceremony::files::read_toml;
 use slotledger_ceremony::{compute_fingerprint, publish_genesis, read_public_key};
-use slotledger_ledger::{Catalog, Date, Genesis, GenesisParameters, Item, Officers, Recipient};
+use slotledger_ledger::{Catalog, Date, Depot, Genesis, GenesisParameters, Item, LateIssuePolicy, Officers, Recipient};
 
 use crate::output::{print_json, print_table};
 
 /// As the coordinator, write genesis.json and link-keys.json; neither is secret
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// A TOML file of [[items]] and [[recipients]]
+    /// A TOML file of [[items]], [[recipients]], [[depots]] and a late_issues table
     #[arg(long = "catalog", value_name = "FILE")]
     catalog_path: PathBuf,
     /// The depots' .pub files; the first is depot 0
@@ -47,6 +47,9 @@ struct CatalogFile {
     items: Vec<Item>,
     #[serde(default)]
     recipients: Vec<Recipient>,
+    #[serde(default)]
+    depots: Vec<Depot>,
+    late_issues: Option<LateIssuePolicy>,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
@@ -54,11 +57,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         |paths: &[PathBuf]| paths.iter().map(|path| read_public_key(path)).collect::<Result<Vec<_>, _>>();
     let depot_count = arguments.depot_key_paths.len();
     ensure!(depot_count >= 4, "--depots names {depot_count} files; tolerating one faulty node needs at least 4");
-    let CatalogFile { items, recipients } = read_toml(&arguments.catalog_path)?;
+    let CatalogFile { items, recipients, depots, late_issues } = read_toml(&arguments.catalog_path)?;
     let genesis = Genesis::from_parameters(GenesisParameters {
         name: arguments.name,
         start_date: arguments.start_date,
-        catalog: Catalog { items, recipients },
+        catalog: Catalog { items, recipients, depots, late_issues },
         officers: Officers {
             threshold: arguments.threshold,
             public_keys: read_public_keys(&arguments.officer_key_paths)?,

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::{
     keys::{LinkKeyRotation, Officers, ProvenKey},
-    operation::{Operation, Registration},
+    operation::{DepotLimits, DepotWeight, Operation, Registration},
     proposal::{MAX_OPERATION_BYTES, Proposal, SignedProposal},
 };
 use crate::{CatalogError, CommitteeError};
@@ -41,6 +41,8 @@ pub enum AdminError {
     Cancelled,
     #[error("{0}")]
     Invalid(String),
+    #[error("the operation needs rule version 2, which starts once a quorum of the depots has upgraded")]
+    NewerRulesRequired,
 }
 
 impl From<CatalogError> for AdminError {

@@ -3,24 +3,34 @@
 use serde::{Deserialize, Serialize};
 use slotledger_crypto::NodeIndex;
 
-use super::{AdminError, LinkKeyRotation, ProvenKey};
-use crate::{CardNumber, Committee, Date, Item, LotCode, Recipient};
+use super::{AdminError, LinkKeyRotation, MAX_OPERATION_BYTES, ProvenKey};
+use crate::{
+    Card, Committee, Date, Item, LateIssuePolicy, LotCode, REGISTER_INDEX_BASE, Recipient, state::encode_value,
+};
+
+/// More than the version, the signatures and the other fields of a proposal take.
+const PROPOSAL_OVERHEAD_BYTES: usize = 128;
+const MAX_REGISTRATIONS_PER_OPERATION: usize = 3000;
 
 /// One line of the household register.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Registration {
     /// The household's card.
-    pub card: CardNumber,
+    pub card: Card,
     /// The number of people. Size 0 suspends the card.
     pub size: u8,
-    /// The only depot that may replace the card. The household may collect at any depot.
+    /// The only depot that may replace the card. The household may collect at any depot. Without it, a registered
+    /// household keeps its home depot.
     #[serde(default)]
     pub home_depot: Option<NodeIndex>,
 }
 
 impl Registration {
     pub(crate) fn validate(&self, committee: &Committee) -> Result<(), AdminError> {
+        if matches!(self.card, Card::Number(REGISTER_INDEX_BASE..)) {
+            return Err(AdminError::Invalid(format!("{} is not a card", self.card)));
+        }
         match self.home_depot.filter(|&depot| usize::from(depot) >= committee.node_count()) {
             Some(depot) => Err(AdminError::Invalid(format!("home_depot {depot} of card {} does not exist", self.card))),
             None => Ok(()),
@@ -28,12 +38,40 @@ impl Registration {
     }
 }
 
+/// The most that one depot may do to households in a day, which bounds the harm of a stolen node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct DepotLimits {
+    /// The number of households that it may issue to.
+    pub daily_household_count: u32,
+    /// The number of cards that it may replace.
+    pub daily_replacement_count: u32,
+}
+
+impl Default for DepotLimits {
+    fn default() -> Self {
+        Self { daily_household_count: 20_000, daily_replacement_count: 200 }
+    }
+}
+
+/// A suspended depot with the weight that it resumes with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct DepotWeight {
+    /// The depot.
+    #[schema(value_type = u16)]
+    pub depot: NodeIndex,
+    /// Its share of spare airtime.
+    pub weight: u16,
+}
+
 /// An administrative change. New variants are appended, because signed bytes refer to them by position.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, strum::IntoStaticStr)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 #[strum(serialize_all = "snake_case")]
 pub enum Operation {
-    /// Adds an item without stock, or changes the category, ration and packs of the item with the same code.
+    /// Adds an item without stock, or changes the item with the same code. That item keeps its name, limit, period and
+    /// packs where this one has none. A pack of size 0 is removed.
     SetItem(Item),
     /// Changes an item's ration. What households have collected in the current period still counts.
     SetRation {
@@ -41,7 +79,7 @@ pub enum Operation {
         item: String,
         /// The allowance per person and period, or none for no limit.
         household_limit: Option<u64>,
-        /// The length of a period.
+        /// The length of a period. Without it, an item that keeps a limit keeps its period.
         period_days: Option<u16>,
     },
     /// Adds a recipient, or changes the one with the same code.
@@ -53,7 +91,7 @@ pub enum Operation {
     /// Clears what a household has collected of an item, after a depot charged it wrongly.
     RestoreAllowance {
         /// The household's card.
-        card: CardNumber,
+        card: Card,
         /// The item's code.
         item: String,
     },
@@ -110,7 +148,7 @@ pub enum Operation {
         /// The link key, sealed to [`Committee::add_depot`].
         rotation: LinkKeyRotation,
     },
-    /// Removes a depot permanently. Its stock stays on record.
+    /// Removes a depot permanently. Its stock stays on record until [`Operation::MoveStock`].
     RemoveDepot {
         /// The depot.
         depot: NodeIndex,
@@ -122,6 +160,55 @@ pub enum Operation {
         /// The link key, sealed to the current committee.
         rotation: LinkKeyRotation,
     },
+    /// Takes depots out of the committee and the quorum until they are resumed. They keep their stock.
+    SuspendDepots {
+        /// The depots.
+        depots: Vec<NodeIndex>,
+        /// The link key, sealed to [`Committee::suspend_depots`].
+        rotation: LinkKeyRotation,
+    },
+    /// Returns suspended depots to the committee.
+    ResumeDepots {
+        /// The depots.
+        depots: Vec<DepotWeight>,
+        /// The link key, sealed to [`Committee::resume_depots`].
+        rotation: LinkKeyRotation,
+    },
+    /// Moves the stock of a suspended or removed depot to an active one.
+    MoveStock {
+        /// The suspended or removed depot.
+        from: NodeIndex,
+        /// The active depot.
+        to: NodeIndex,
+    },
+    /// Undoes the card replacements of depots and returns the allowances that they charged.
+    UndoDepots {
+        /// The depots.
+        depots: Vec<NodeIndex>,
+        /// The first date to undo.
+        since: Date,
+    },
+    /// Returns a household to a card that was replaced, and withdraws the later cards.
+    RestoreCard {
+        /// The replaced card.
+        card: Card,
+    },
+    /// Removes a household's home depot.
+    ClearHomeDepot {
+        /// The household's card.
+        card: Card,
+    },
+    /// Names a depot.
+    SetDepotName {
+        /// The depot.
+        depot: NodeIndex,
+        /// The name, or an empty string for none.
+        name: String,
+    },
+    /// Sets the conditions for late issues, or disables them.
+    SetLateIssues(Option<LateIssuePolicy>),
+    /// Sets the daily limits of every depot.
+    SetDepotLimits(DepotLimits),
 }
 
 impl Operation {
@@ -130,12 +217,49 @@ impl Operation {
         self.into()
     }
 
+    /// Returns operations that register `registrations`, each of which fits in one proposal.
+    pub fn split_registrations(mut registrations: &[Registration]) -> Vec<Self> {
+        let mut operations = Vec::new();
+        while !registrations.is_empty() {
+            let mut byte_count = PROPOSAL_OVERHEAD_BYTES;
+            let chunk = registrations.iter().take(MAX_REGISTRATIONS_PER_OPERATION).take_while(|registration| {
+                byte_count += encode_value(registration).len();
+                byte_count <= MAX_OPERATION_BYTES
+            });
+            let chunk: Vec<_> = chunk.copied().collect();
+            registrations = &registrations[chunk.len()..];
+            operations.push(Self::RegisterHouseholds(chunk));
+        }
+        operations
+    }
+
+    /// Returns whether the first rule version has this operation.
+    pub fn is_released(&self) -> bool {
+        match self {
+            Self::SetItem(item) => item.is_released(),
+            Self::RegisterHouseholds(households) => households.iter().all(|household| household.card.is_released()),
+            Self::RestoreAllowance { card, .. } => card.is_released(),
+            Self::SuspendDepots { .. }
+            | Self::ResumeDepots { .. }
+            | Self::MoveStock { .. }
+            | Self::UndoDepots { .. }
+            | Self::RestoreCard { .. }
+            | Self::ClearHomeDepot { .. }
+            | Self::SetDepotName { .. }
+            | Self::SetLateIssues(_)
+            | Self::SetDepotLimits(_) => false,
+            _ => true,
+        }
+    }
+
     /// Returns the link key rotation that the operation carries.
     pub fn rotation(&self) -> Option<&LinkKeyRotation> {
         match self {
             Self::ReplaceKey { rotation, .. }
             | Self::AddDepot { rotation, .. }
             | Self::RemoveDepot { rotation, .. }
+            | Self::SuspendDepots { rotation, .. }
+            | Self::ResumeDepots { rotation, .. }
             | Self::RotateLinkKey { rotation } => Some(rotation),
             _ => None,
         }
@@ -148,6 +272,8 @@ impl Operation {
             Self::ReplaceKey { depot, key, .. } => committee.replace_key(*depot, key.verify()?)?,
             Self::AddDepot { key, .. } => committee.add_depot(key.verify()?)?,
             Self::RemoveDepot { depot, .. } => committee.remove_depot(*depot)?,
+            Self::SuspendDepots { depots, .. } => committee.suspend_depots(depots)?,
+            Self::ResumeDepots { depots, .. } => committee.resume_depots(depots)?,
             _ => committee.clone(),
         })
     }

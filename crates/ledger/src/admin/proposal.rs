@@ -5,14 +5,16 @@ use slotledger_crypto::{Aggregate, Digest, NodeIndex, PublicKey, Scheme, Signatu
 
 use super::{AdminError, Officers, Operation};
 use crate::{
-    EntryKind, EntryRequest, Fragment, MAX_FRAGMENT_BYTES,
+    Date, EntryKind, EntryRequest, Fragment, MAX_FRAGMENT_BYTES,
     certificate::{take_aggregate, write_aggregate},
     state::{append_value, encode_value},
 };
 
-/// The largest encoded [`SignedProposal`]. It holds at least 3,000 registrations.
+/// The largest encoded [`SignedProposal`].
 pub const MAX_OPERATION_BYTES: usize = 256 * MAX_FRAGMENT_BYTES;
 const FORMAT_VERSION: u8 = 1;
+/// An `effective_height` from this value on, which no ledger reaches, is this value plus the days since 1970.
+const EFFECTIVE_DATE_BASE: u64 = 1_000_000_000_000_000;
 const SIGNATURE_DOMAIN: &[u8] = b"slotledger/1/admin";
 
 /// An operation with the fields that prevent its replay.
@@ -22,6 +24,7 @@ pub struct Proposal {
     /// The number of operations that the ledger accepted before this one.
     pub nonce: u64,
     /// The first height that the operation governs. If that height is reached when it commits, it applies at once.
+    /// [`Proposal::encode_effective_date`] gives a value that stands for a date instead.
     #[serde(default)]
     pub effective_height: u64,
     /// The change.
@@ -38,6 +41,16 @@ pub struct SignedProposal {
 }
 
 impl Proposal {
+    /// Returns the `effective_height` of an operation that applies once the ledger's date reaches `date`.
+    pub fn encode_effective_date(date: Date) -> u64 {
+        EFFECTIVE_DATE_BASE + u64::from(date.to_epoch_days())
+    }
+
+    /// Returns the date that `effective_height` stands for, or `None` if it is a height.
+    pub fn get_effective_date(&self) -> Option<Date> {
+        self.effective_height.checked_sub(EFFECTIVE_DATE_BASE)?.try_into().ok().map(Date::from_epoch_days)
+    }
+
     /// Returns the bytes that officers sign, always with [`Scheme::bls`].
     pub fn get_message(&self, chain_id: &Digest) -> Vec<u8> {
         Self::create_message(chain_id, &encode_value(self))

@@ -14,11 +14,12 @@ const MAX_DECIMAL_EXPONENT: u32 = 3;
 const EXPONENT_BITS: u32 = 2;
 const MANTISSA_ORDER: u32 = 5;
 const REASON_BITS: u32 = 4;
+const TEXT_LENGTH_BITS: u32 = 6;
 const LOT_LENGTH_BITS: u32 = 5;
 const LOT_CHARACTER_BITS: u32 = 6;
 
 /// Writes fields, most significant bit first.
-pub(super) struct FieldWriter(BitWriter<Vec<u8>, BigEndian>);
+pub(crate) struct FieldWriter(BitWriter<Vec<u8>, BigEndian>);
 
 impl FieldWriter {
     pub fn new() -> Self {
@@ -83,6 +84,15 @@ impl FieldWriter {
         self.write_fixed(REASON_BITS, reason as u64);
     }
 
+    pub fn write_bytes(&mut self, length_bits: u32, bytes: &[u8]) {
+        self.write_fixed(length_bits, bytes.len() as u64);
+        self.0.write_bytes(bytes).expect("writing to a Vec cannot fail");
+    }
+
+    pub fn write_text(&mut self, text: &str) {
+        self.write_bytes(TEXT_LENGTH_BITS, text.as_bytes());
+    }
+
     pub fn write_lot(&mut self, lot: &LotCode) {
         self.write_fixed(LOT_LENGTH_BITS, lot.as_str().len() as u64);
         for byte in lot.as_str().bytes() {
@@ -93,7 +103,7 @@ impl FieldWriter {
 }
 
 /// Reads what [`FieldWriter`] writes.
-pub(super) struct FieldReader<'a>(BitReader<&'a [u8], BigEndian>);
+pub(crate) struct FieldReader<'a>(BitReader<&'a [u8], BigEndian>);
 
 impl<'a> FieldReader<'a> {
     pub fn new(bytes: &'a [u8]) -> Self {
@@ -151,6 +161,15 @@ impl<'a> FieldReader<'a> {
     pub fn read_reason(&mut self) -> Result<ReasonCode, DecodeError> {
         let index = self.read_fixed(REASON_BITS)? as usize;
         ReasonCode::VARIANTS.get(index).copied().ok_or(DecodeError::OutOfRange("reason"))
+    }
+
+    pub fn read_bytes(&mut self, length_bits: u32) -> Result<Vec<u8>, DecodeError> {
+        let length = self.read_fixed(length_bits)? as usize;
+        self.0.read_to_vec(length).map_err(|_| DecodeError::Truncated)
+    }
+
+    pub fn read_text(&mut self, field: &'static str) -> Result<String, DecodeError> {
+        String::from_utf8(self.read_bytes(TEXT_LENGTH_BITS)?).map_err(|_| DecodeError::OutOfRange(field))
     }
 
     pub fn read_lot(&mut self) -> Result<LotCode, DecodeError> {

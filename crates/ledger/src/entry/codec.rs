@@ -1,12 +1,15 @@
 //! The bit layout of each entry kind, as tabulated in `docs/ledger-formats.md`.
 
+use slotledger_crypto::NodeIndex;
+
 use super::{
-    Beneficiary, DecodeError, EncodeError, Entry, Fragment, Line, MAX_BASKET_LINES, MAX_FRAGMENT_BYTES, MAX_QUANTITY,
+    Beneficiary, DecodeError, Entry, FlagTarget, Fragment, Line, MAX_BASKET_LINES,
     bits::{FieldReader, FieldWriter},
 };
+use crate::{Card, CardNumber, REGISTER_INDEX_BASE};
 
 /// The short form of an issue holds card numbers of this width, enough for 262,144 households.
-const SHORT_CARD_BITS: u32 = 18;
+pub(crate) const SHORT_CARD_BITS: u32 = 18;
 const TAG_BITS: u32 = 4;
 const LINE_COUNT_BITS: u32 = MAX_BASKET_LINES.ilog2();
 const FRAGMENT_LENGTH_BITS: u32 = 7;
@@ -16,9 +19,10 @@ const ITEM_ORDER: u32 = 2;
 const DEPOT_ORDER: u32 = 7;
 const RECIPIENT_ORDER: u32 = 5;
 const CARD_ORDER: u32 = 20;
+const LINE_COUNT_ORDER: u32 = 2;
 const SEQUENCE_ORDER: u32 = 14;
 
-// Tags 11 to 15 are reserved for later versions.
+// Tags 13 and 14 are reserved for later versions, and tag 15 starts the submitter's prefix.
 const TAG_RECEIVE: u64 = 0;
 const TAG_ISSUE: u64 = 1;
 const TAG_TRANSFER: u64 = 2;
@@ -30,38 +34,19 @@ const TAG_REPLACE_CARD: u64 = 7;
 const TAG_CALENDAR: u64 = 8;
 const TAG_BOOT: u64 = 9;
 const TAG_ADMIN: u64 = 10;
+const TAG_INDEXED_ISSUE: u64 = 11;
+const TAG_EXTENDED: u64 = 12;
 
-/// Checks the constraints that the field types do not express.
-pub(super) fn validate_entry(entry: &Entry) -> Result<(), EncodeError> {
-    let check_quantity = |quantity: u64, minimum: u64| match (minimum..=MAX_QUANTITY).contains(&quantity) {
-        true => Ok(()),
-        false => Err(EncodeError::QuantityOutOfRange { quantity, minimum }),
-    };
-    match entry {
-        Entry::Receive { line, .. } | Entry::Transfer { line, .. } | Entry::WriteOff { line, .. } => {
-            check_quantity(line.quantity, 1)
-        }
-        Entry::Issue { lines, .. } if !(1..=MAX_BASKET_LINES).contains(&lines.len()) => {
-            Err(EncodeError::LineCountOutOfRange(lines.len()))
-        }
-        Entry::Issue { lines, .. } => lines.iter().try_for_each(|line| check_quantity(line.quantity, 1)),
-        Entry::Confirm { waybill: None, loss_reason: Some(_), .. } => Err(EncodeError::LossWithoutWaybill),
-        Entry::Confirm { line, loss_reason, .. } => check_quantity(line.quantity, loss_reason.is_none().into()),
-        Entry::Count { line, book_quantity, .. } => {
-            check_quantity(line.quantity, 0).and(check_quantity(book_quantity.unwrap_or(0), 0))
-        }
-        Entry::Admin(fragment) if fragment.data.len() > MAX_FRAGMENT_BYTES || fragment.index > fragment.last_index => {
-            Err(EncodeError::InvalidFragment)
-        }
-        Entry::Admin(_)
-        | Entry::Reverse { .. }
-        | Entry::ReplaceCard { .. }
-        | Entry::Calendar { .. }
-        | Entry::Boot { .. } => Ok(()),
-    }
-}
+// The rare kinds of rule version 2, which follow `TAG_EXTENDED`.
+const SUBTAG_LATE_ISSUE: u64 = 0;
+const SUBTAG_CONVOY: u64 = 1;
+const SUBTAG_CONFIRM_LINES: u64 = 2;
+const SUBTAG_RETURN: u64 = 3;
+const SUBTAG_FLAG: u64 = 4;
+const SUBTAG_CORRECT_EXPIRY: u64 = 5;
+const SUBTAG_REPLACE_CARD: u64 = 6;
 
-/// Encodes an entry that passed [`validate_entry`].
+/// Encodes an entry that is valid.
 pub(super) fn encode_entry(entry: &Entry) -> Vec<u8> {
     let mut writer = FieldWriter::new();
     if let Entry::Issue { beneficiary: Beneficiary::Household(card), lines } = entry
@@ -69,7 +54,7 @@ pub(super) fn encode_entry(entry: &Entry) -> Vec<u8> {
         && card >> SHORT_CARD_BITS == 0
     {
         writer.write_flag(false);
-        writer.write_fixed(SHORT_CARD_BITS, (*card).into());
+        writer.write_fixed(SHORT_CARD_BITS, *card);
         writer.write_golomb(ITEM_ORDER, item.into());
         writer.write_quantity(quantity);
     } else {
@@ -86,15 +71,15 @@ fn write_tagged_entry(writer: &mut FieldWriter, entry: &Entry) {
             write_line(writer, line);
             writer.write_option(*expires_on, FieldWriter::write_date);
         }
+        Entry::Issue { beneficiary: Beneficiary::Household(card @ REGISTER_INDEX_BASE..), lines } => {
+            writer.write_fixed(TAG_BITS, TAG_INDEXED_ISSUE);
+            writer.write_golomb(SHORT_CARD_BITS, card - REGISTER_INDEX_BASE);
+            writer.write_golomb(0, lines.len() as u64 - 1);
+            lines.iter().for_each(|line| write_line(writer, line));
+        }
         Entry::Issue { beneficiary, lines } => {
             writer.write_fixed(TAG_BITS, TAG_ISSUE);
-            writer.write_flag(matches!(beneficiary, Beneficiary::Recipient(_)));
-            match *beneficiary {
-                Beneficiary::Household(card) => writer.write_golomb(CARD_ORDER, card.into()),
-                Beneficiary::Recipient(index) => writer.write_golomb(RECIPIENT_ORDER, index.into()),
-            }
-            writer.write_fixed(LINE_COUNT_BITS, lines.len() as u64 - 1);
-            lines.iter().for_each(|line| write_line(writer, line));
+            write_basket(writer, *beneficiary, lines, |writer, card| writer.write_golomb(CARD_ORDER, card));
         }
         Entry::Transfer { line, counterparty } => {
             writer.write_fixed(TAG_BITS, TAG_TRANSFER);
@@ -125,10 +110,51 @@ fn write_tagged_entry(writer: &mut FieldWriter, entry: &Entry) {
             writer.write_golomb(SEQUENCE_ORDER, *sequence);
             writer.write_option(*reason, FieldWriter::write_reason);
         }
-        Entry::ReplaceCard { old_card, new_card } => {
+        Entry::ReplaceCard { old_card: old_card @ ..REGISTER_INDEX_BASE, new_card: Card::Number(new_card) } => {
             writer.write_fixed(TAG_BITS, TAG_REPLACE_CARD);
-            writer.write_golomb(CARD_ORDER, (*old_card).into());
-            writer.write_golomb(CARD_ORDER, (*new_card).into());
+            writer.write_golomb(CARD_ORDER, *old_card);
+            writer.write_golomb(CARD_ORDER, *new_card);
+        }
+        Entry::ReplaceCard { old_card, new_card } => {
+            write_subtag(writer, SUBTAG_REPLACE_CARD);
+            write_card(writer, *old_card);
+            writer.write_text(&new_card.to_string());
+        }
+        Entry::LateIssue { beneficiary, lines, issued_on } => {
+            write_subtag(writer, SUBTAG_LATE_ISSUE);
+            write_basket(writer, *beneficiary, lines, write_card);
+            writer.write_date(*issued_on);
+        }
+        Entry::Convoy { lines, counterparty, reference } => {
+            write_subtag(writer, SUBTAG_CONVOY);
+            write_waybill_lines(writer, lines, *counterparty);
+            writer.write_option(reference.as_deref(), FieldWriter::write_text);
+        }
+        Entry::ConfirmLines { lines, counterparty, waybill, loss_reason } => {
+            write_subtag(writer, SUBTAG_CONFIRM_LINES);
+            write_waybill_lines(writer, lines, *counterparty);
+            writer.write_golomb(SEQUENCE_ORDER, *waybill);
+            writer.write_option(*loss_reason, FieldWriter::write_reason);
+        }
+        Entry::Return { counterparty, waybill, reason } => {
+            write_subtag(writer, SUBTAG_RETURN);
+            writer.write_option(*counterparty, |writer, depot| writer.write_golomb(DEPOT_ORDER, depot.into()));
+            writer.write_golomb(SEQUENCE_ORDER, *waybill);
+            writer.write_option(*reason, FieldWriter::write_reason);
+        }
+        Entry::Flag(target) => {
+            write_subtag(writer, SUBTAG_FLAG);
+            writer.write_flag(matches!(target, FlagTarget::Card(_)));
+            match *target {
+                FlagTarget::Entry(sequence) => writer.write_golomb(SEQUENCE_ORDER, sequence),
+                FlagTarget::Card(card) => write_card(writer, card),
+            }
+        }
+        Entry::CorrectExpiry { item, lot, expires_on } => {
+            write_subtag(writer, SUBTAG_CORRECT_EXPIRY);
+            writer.write_golomb(ITEM_ORDER, (*item).into());
+            writer.write_lot(lot);
+            writer.write_date(*expires_on);
         }
         Entry::Calendar { date } => {
             writer.write_fixed(TAG_BITS, TAG_CALENDAR);
@@ -142,10 +168,43 @@ fn write_tagged_entry(writer: &mut FieldWriter, entry: &Entry) {
             writer.write_fixed(TAG_BITS, TAG_ADMIN);
             writer.write_fixed(u8::BITS, fragment.index.into());
             writer.write_fixed(u8::BITS, fragment.last_index.into());
-            writer.write_fixed(FRAGMENT_LENGTH_BITS, fragment.data.len() as u64);
-            fragment.data.iter().for_each(|&byte| writer.write_fixed(u8::BITS, byte.into()));
+            writer.write_bytes(FRAGMENT_LENGTH_BITS, &fragment.data);
         }
     }
+}
+
+fn write_subtag(writer: &mut FieldWriter, subtag: u64) {
+    writer.write_fixed(TAG_BITS, TAG_EXTENDED);
+    writer.write_fixed(TAG_BITS, subtag);
+}
+
+fn write_card(writer: &mut FieldWriter, card: CardNumber) {
+    writer.write_flag(card >= REGISTER_INDEX_BASE);
+    match card.checked_sub(REGISTER_INDEX_BASE) {
+        Some(index) => writer.write_golomb(SHORT_CARD_BITS, index),
+        None => writer.write_golomb(CARD_ORDER, card),
+    }
+}
+
+fn write_basket(
+    writer: &mut FieldWriter,
+    beneficiary: Beneficiary,
+    lines: &[Line],
+    write_card: fn(&mut FieldWriter, CardNumber),
+) {
+    writer.write_flag(matches!(beneficiary, Beneficiary::Recipient(_)));
+    match beneficiary {
+        Beneficiary::Household(card) => write_card(writer, card),
+        Beneficiary::Recipient(index) => writer.write_golomb(RECIPIENT_ORDER, index.into()),
+    }
+    writer.write_fixed(LINE_COUNT_BITS, lines.len() as u64 - 1);
+    lines.iter().for_each(|line| write_line(writer, line));
+}
+
+fn write_waybill_lines(writer: &mut FieldWriter, lines: &[Line], counterparty: NodeIndex) {
+    writer.write_golomb(LINE_COUNT_ORDER, lines.len() as u64);
+    lines.iter().for_each(|line| write_line(writer, line));
+    writer.write_golomb(DEPOT_ORDER, counterparty.into());
 }
 
 fn write_line(writer: &mut FieldWriter, line: &Line) {
@@ -154,13 +213,17 @@ fn write_line(writer: &mut FieldWriter, line: &Line) {
     writer.write_option(line.lot.as_ref(), FieldWriter::write_lot);
 }
 
+pub(super) fn is_calendar_or_boot(first_byte: u8) -> bool {
+    matches!(u64::from(first_byte >> 3).checked_sub(1 << TAG_BITS), Some(TAG_CALENDAR | TAG_BOOT))
+}
+
 /// Decodes the entry at the start of `bytes` and returns the bytes after it. Accepts non-canonical encodings.
 pub(super) fn decode_entry(bytes: &[u8]) -> Result<(Entry, &[u8]), DecodeError> {
     let mut reader = FieldReader::new(bytes);
     let entry = if reader.read_flag()? {
         read_tagged_entry(&mut reader)?
     } else {
-        let beneficiary = Beneficiary::Household(reader.read_fixed(SHORT_CARD_BITS)? as u32);
+        let beneficiary = Beneficiary::Household(reader.read_fixed(SHORT_CARD_BITS)?);
         let line = Line { item: reader.read_golomb(ITEM_ORDER, "item")?, quantity: reader.read_quantity()?, lot: None };
         Entry::Issue { beneficiary, lines: vec![line] }
     };
@@ -172,13 +235,16 @@ fn read_tagged_entry(reader: &mut FieldReader) -> Result<Entry, DecodeError> {
         TAG_RECEIVE => {
             Entry::Receive { line: read_line(reader)?, expires_on: reader.read_option(FieldReader::read_date)? }
         }
-        TAG_ISSUE => Entry::Issue {
-            beneficiary: match reader.read_flag()? {
-                false => Beneficiary::Household(reader.read_golomb(CARD_ORDER, "household")?),
-                true => Beneficiary::Recipient(reader.read_golomb(RECIPIENT_ORDER, "recipient")?),
-            },
-            lines: (0..=reader.read_fixed(LINE_COUNT_BITS)?).map(|_| read_line(reader)).collect::<Result<_, _>>()?,
-        },
+        TAG_ISSUE => {
+            let (beneficiary, lines) = read_basket(reader, |reader| reader.read_golomb(CARD_ORDER, "household"))?;
+            Entry::Issue { beneficiary, lines }
+        }
+        TAG_INDEXED_ISSUE => {
+            let beneficiary = Beneficiary::Household(read_register_index(reader)?);
+            let line_count = u64::from(reader.read_golomb::<u8>(0, "lines")?) + 1;
+            Entry::Issue { beneficiary, lines: read_lines(reader, line_count)? }
+        }
+        TAG_EXTENDED => read_extended_entry(reader)?,
         TAG_TRANSFER => {
             Entry::Transfer { line: read_line(reader)?, counterparty: reader.read_golomb(DEPOT_ORDER, "counterparty")? }
         }
@@ -203,19 +269,92 @@ fn read_tagged_entry(reader: &mut FieldReader) -> Result<Entry, DecodeError> {
         },
         TAG_REPLACE_CARD => Entry::ReplaceCard {
             old_card: reader.read_golomb(CARD_ORDER, "household")?,
-            new_card: reader.read_golomb(CARD_ORDER, "new_card")?,
+            new_card: Card::Number(reader.read_golomb(CARD_ORDER, "new_card")?),
         },
         TAG_CALENDAR => Entry::Calendar { date: reader.read_date()? },
         TAG_BOOT => Entry::Boot { boot_id: reader.read_fixed(u64::BITS)? },
         TAG_ADMIN => Entry::Admin(Fragment {
             index: reader.read_fixed(u8::BITS)? as u8,
             last_index: reader.read_fixed(u8::BITS)? as u8,
-            data: (0..reader.read_fixed(FRAGMENT_LENGTH_BITS)?)
-                .map(|_| reader.read_fixed(u8::BITS).map(|byte| byte as u8))
-                .collect::<Result<_, _>>()?,
+            data: reader.read_bytes(FRAGMENT_LENGTH_BITS)?,
         }),
         _ => return Err(DecodeError::OutOfRange("kind")),
     })
+}
+
+fn read_extended_entry(reader: &mut FieldReader) -> Result<Entry, DecodeError> {
+    Ok(match reader.read_fixed(TAG_BITS)? {
+        SUBTAG_LATE_ISSUE => {
+            let (beneficiary, lines) = read_basket(reader, read_card)?;
+            Entry::LateIssue { beneficiary, lines, issued_on: reader.read_date()? }
+        }
+        SUBTAG_CONVOY => {
+            let (lines, counterparty) = read_waybill_lines(reader)?;
+            Entry::Convoy {
+                lines,
+                counterparty,
+                reference: reader.read_option(|reader| reader.read_text("reference"))?,
+            }
+        }
+        SUBTAG_CONFIRM_LINES => {
+            let ((lines, counterparty), waybill) =
+                (read_waybill_lines(reader)?, reader.read_golomb(SEQUENCE_ORDER, "waybill")?);
+            Entry::ConfirmLines {
+                lines,
+                counterparty,
+                waybill,
+                loss_reason: reader.read_option(FieldReader::read_reason)?,
+            }
+        }
+        SUBTAG_RETURN => Entry::Return {
+            counterparty: reader.read_option(|reader| reader.read_golomb(DEPOT_ORDER, "counterparty"))?,
+            waybill: reader.read_golomb(SEQUENCE_ORDER, "waybill")?,
+            reason: reader.read_option(FieldReader::read_reason)?,
+        },
+        SUBTAG_FLAG => Entry::Flag(match reader.read_flag()? {
+            false => FlagTarget::Entry(reader.read_golomb(SEQUENCE_ORDER, "sequence")?),
+            true => FlagTarget::Card(read_card(reader)?),
+        }),
+        SUBTAG_CORRECT_EXPIRY => Entry::CorrectExpiry {
+            item: reader.read_golomb(ITEM_ORDER, "item")?,
+            lot: reader.read_lot()?,
+            expires_on: reader.read_date()?,
+        },
+        SUBTAG_REPLACE_CARD => Entry::ReplaceCard {
+            old_card: read_card(reader)?,
+            new_card: reader.read_text("new_card")?.parse().map_err(|_| DecodeError::OutOfRange("new_card"))?,
+        },
+        _ => return Err(DecodeError::OutOfRange("kind")),
+    })
+}
+
+fn read_register_index(reader: &mut FieldReader) -> Result<CardNumber, DecodeError> {
+    Ok(REGISTER_INDEX_BASE + u64::from(reader.read_golomb::<u32>(SHORT_CARD_BITS, "household")?))
+}
+
+fn read_card(reader: &mut FieldReader) -> Result<CardNumber, DecodeError> {
+    if reader.read_flag()? { read_register_index(reader) } else { reader.read_golomb(CARD_ORDER, "household") }
+}
+
+fn read_basket(
+    reader: &mut FieldReader,
+    read_card: fn(&mut FieldReader) -> Result<CardNumber, DecodeError>,
+) -> Result<(Beneficiary, Vec<Line>), DecodeError> {
+    let beneficiary = match reader.read_flag()? {
+        false => Beneficiary::Household(read_card(reader)?),
+        true => Beneficiary::Recipient(reader.read_golomb(RECIPIENT_ORDER, "recipient")?),
+    };
+    let line_count = reader.read_fixed(LINE_COUNT_BITS)? + 1;
+    Ok((beneficiary, read_lines(reader, line_count)?))
+}
+
+fn read_waybill_lines(reader: &mut FieldReader) -> Result<(Vec<Line>, NodeIndex), DecodeError> {
+    let line_count: u8 = reader.read_golomb(LINE_COUNT_ORDER, "lines")?;
+    Ok((read_lines(reader, line_count.into())?, reader.read_golomb(DEPOT_ORDER, "counterparty")?))
+}
+
+fn read_lines(reader: &mut FieldReader, line_count: u64) -> Result<Vec<Line>, DecodeError> {
+    (0..line_count).map(|_| read_line(reader)).collect()
 }
 
 fn read_line(reader: &mut FieldReader) -> Result<Line, DecodeError> {

@@ -4,7 +4,11 @@ use std::{fmt, sync::Arc};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::{Entry, MAX_BASKET_LINES, MAX_ENTRY_BYTES, MAX_FRAGMENT_BYTES, MAX_QUANTITY, codec};
+use super::{
+    Entry, MAX_BASKET_LINES, MAX_ENTRY_BYTES, MAX_FRAGMENT_BYTES, MAX_QUANTITY, MAX_REFERENCE_BYTES, MAX_WAYBILL_LINES,
+    Submitter, codec, validation::validate_entry,
+};
+use crate::MAX_CARD_NUMBER;
 
 /// The canonical encoding of one entry: self-delimiting, byte-aligned and independent of the ledger's state.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -31,8 +35,17 @@ pub enum EncodeError {
     #[error("a fragment has at most {MAX_FRAGMENT_BYTES} bytes of data and an index of at most last_index")]
     InvalidFragment,
     /// The encoding is too long.
-    #[error("the entry needs {0} bytes, and the limit is {MAX_ENTRY_BYTES}")]
+    #[error("the entry needs {0} bytes, and the limit is {MAX_ENTRY_BYTES}; split its lines between two entries")]
     TooLong(usize),
+    /// A transfer or confirmation has no line, or too many.
+    #[error("a waybill has 1 to {MAX_WAYBILL_LINES} lines, not {0}")]
+    WaybillLineCountOutOfRange(usize),
+    /// The sender's reference is malformed.
+    #[error("reference {0:?} must have 1 to {MAX_REFERENCE_BYTES} bytes and no control character")]
+    InvalidReference(String),
+    /// A card's number is too large.
+    #[error("card {0} exceeds {MAX_CARD_NUMBER}")]
+    CardOutOfRange(u64),
 }
 
 /// Bytes are not a valid encoding.
@@ -61,13 +74,8 @@ pub enum DecodeError {
 impl Entry {
     /// Validates and encodes the entry.
     pub fn encode(&self) -> Result<EncodedEntry, EncodeError> {
-        codec::validate_entry(self)?;
-        let bytes = codec::encode_entry(self);
-        if bytes.len() > MAX_ENTRY_BYTES {
-            Err(EncodeError::TooLong(bytes.len()))
-        } else {
-            Ok(EncodedEntry(bytes.into()))
-        }
+        validate_entry(self)?;
+        EncodedEntry::check_length(codec::encode_entry(self))
     }
 }
 
@@ -79,8 +87,15 @@ impl EncodedEntry {
 
     /// Splits the entry at the start of `bytes` from the bytes after it.
     pub fn split_first(bytes: &[u8]) -> Result<(Self, &[u8]), DecodeError> {
-        let (entry, remainder) = codec::decode_entry(bytes)?;
-        let encoded_entry = entry.encode()?;
+        let (submitter, body) = Submitter::split_first(bytes)?;
+        let (entry, remainder) = codec::decode_entry(body)?;
+        let mut encoded_entry = entry.encode()?;
+        if let Some(submitter) = submitter {
+            if entry.is_system() || matches!(entry, Entry::Admin(_)) {
+                return Err(DecodeError::OutOfRange("submitter"));
+            }
+            encoded_entry = Self::check_length([&submitter.to_bytes(), encoded_entry.as_bytes()].concat())?;
+        }
         if encoded_entry.as_bytes() != &bytes[..bytes.len() - remainder.len()] {
             return Err(DecodeError::NonCanonical);
         }
@@ -100,9 +115,36 @@ impl EncodedEntry {
         &self.0
     }
 
-    /// Returns the entry's fields.
+    /// Returns the entry's fields, which do not include its submitter.
     pub fn decode(&self) -> Entry {
-        codec::decode_entry(&self.0).expect("an EncodedEntry is validated on construction").0
+        codec::decode_entry(self.split_submitter().1).expect("an EncodedEntry is validated on construction").0
+    }
+
+    /// Splits the encoding into the prefix that names the submitter, which may be empty, and the entry without it.
+    pub fn split_submitter(&self) -> (&[u8], &[u8]) {
+        let (_, body) = Submitter::split_first(&self.0).expect("an EncodedEntry is validated on construction");
+        self.0.split_at(self.0.len() - body.len())
+    }
+
+    /// Returns the entry without its submitter. Two tries of one request are equal in this form.
+    pub fn without_submitter(&self) -> Self {
+        match self.split_submitter() {
+            ([], _) => self.clone(),
+            (_, body) => Self(body.into()),
+        }
+    }
+
+    pub(crate) fn get_submitter(&self) -> Option<Submitter<'_>> {
+        Submitter::split_first(&self.0).ok()?.0
+    }
+
+    /// Returns whether the entry is a calendar or boot entry, without decoding it.
+    pub(crate) fn affects_date(&self) -> bool {
+        codec::is_calendar_or_boot(self.0[0])
+    }
+
+    fn check_length(bytes: Vec<u8>) -> Result<Self, EncodeError> {
+        if bytes.len() > MAX_ENTRY_BYTES { Err(EncodeError::TooLong(bytes.len())) } else { Ok(Self(bytes.into())) }
     }
 }
 

@@ -4,15 +4,23 @@ mod bits;
 mod codec;
 mod encoded;
 mod lot_code;
+mod submitter;
+mod validation;
 
 use serde::{Deserialize, Serialize};
 use slotledger_crypto::NodeIndex;
 
+pub(crate) use self::{
+    bits::{FieldReader, FieldWriter},
+    codec::SHORT_CARD_BITS,
+    submitter::{MAX_SUBMITTER_BYTES, Submitter},
+    validation::is_valid_text,
+};
 pub use self::{
     encoded::{DecodeError, EncodeError, EncodedEntry},
     lot_code::{LotCode, LotCodeError},
 };
-use crate::{Date, ItemIndex, RecipientIndex};
+use crate::{Card, CardNumber, Date, ItemIndex, RecipientIndex};
 
 /// The largest encoded entry.
 pub const MAX_ENTRY_BYTES: usize = 128;
@@ -22,9 +30,10 @@ pub const MAX_QUANTITY: u64 = 1_000_000_000_000;
 pub const MAX_BASKET_LINES: usize = 8;
 /// The largest payload of one fragment of an administrative operation.
 pub const MAX_FRAGMENT_BYTES: usize = 123;
-
-/// The number on a household's ration card.
-pub type CardNumber = u32;
+/// The largest number of lines in a transfer or confirmation. [`MAX_ENTRY_BYTES`] may allow fewer.
+pub const MAX_WAYBILL_LINES: usize = 32;
+/// The longest sender's reference of a waybill.
+pub const MAX_REFERENCE_BYTES: usize = 40;
 
 /// Why stock was written off, lost in transit or corrected.
 #[derive(
@@ -86,6 +95,15 @@ pub enum Beneficiary {
     Household(CardNumber),
     /// A clinic, generator or other recipient in the catalog.
     Recipient(RecipientIndex),
+}
+
+/// What a clerk asks a supervisor to look at.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FlagTarget {
+    /// The depot's entry with this sequence number.
+    Entry(u64),
+    /// A card.
+    Card(CardNumber),
 }
 
 /// One part of a signed administrative operation.
@@ -167,7 +185,7 @@ pub enum Entry {
         /// The card to block.
         old_card: CardNumber,
         /// The unused card that replaces it.
-        new_card: CardNumber,
+        new_card: Card,
     },
     /// The depot reports the date on its own calendar.
     Calendar {
@@ -181,9 +199,73 @@ pub enum Entry {
     },
     /// A part of an administrative operation.
     Admin(Fragment),
+    /// Books goods that were handed over earlier, even beyond the household's allowance.
+    LateIssue {
+        /// Who received the goods.
+        beneficiary: Beneficiary,
+        /// 1 to [`MAX_BASKET_LINES`] lines.
+        lines: Vec<Line>,
+        /// The date of the handover, which selects the ration period.
+        issued_on: Date,
+    },
+    /// Several lines move into transit on one waybill, whose number is the entry's sequence number.
+    Convoy {
+        /// 1 to [`MAX_WAYBILL_LINES`] lines.
+        lines: Vec<Line>,
+        /// The destination depot.
+        counterparty: NodeIndex,
+        /// The sender's own name for the waybill.
+        reference: Option<String>,
+    },
+    /// Several lines of one waybill arrive.
+    ConfirmLines {
+        /// The goods that arrived.
+        lines: Vec<Line>,
+        /// The sending depot.
+        counterparty: NodeIndex,
+        /// The waybill.
+        waybill: u64,
+        /// If present, everything else on the waybill is closed as a transit loss with this reason.
+        loss_reason: Option<ReasonCode>,
+    },
+    /// The remainder of a waybill goes back to its sender.
+    Return {
+        /// The sender, to which the receiver opens a new waybill. Without it, the sender takes the goods into stock.
+        counterparty: Option<NodeIndex>,
+        /// The waybill.
+        waybill: u64,
+        /// The cause.
+        reason: Option<ReasonCode>,
+    },
+    /// Asks a supervisor to look at an entry or a card.
+    Flag(FlagTarget),
+    /// Changes the expiry date of the depot's stock of a lot.
+    CorrectExpiry {
+        /// The item.
+        item: ItemIndex,
+        /// The lot.
+        lot: LotCode,
+        /// The true expiry date.
+        expires_on: Date,
+    },
 }
 
 impl Entry {
+    /// Returns whether the first rule version has this entry.
+    pub(crate) fn is_released(&self) -> bool {
+        match *self {
+            Self::Issue { beneficiary: Beneficiary::Household(card), .. } => Card::Number(card).is_released(),
+            Self::ReplaceCard { old_card, new_card } => Card::Number(old_card).is_released() && new_card.is_released(),
+            Self::LateIssue { .. }
+            | Self::Convoy { .. }
+            | Self::ConfirmLines { .. }
+            | Self::Return { .. }
+            | Self::Flag(_)
+            | Self::CorrectExpiry { .. } => false,
+            _ => true,
+        }
+    }
+
     /// Returns whether a node generates entries of this kind by itself, without a client's request.
     pub fn is_system(&self) -> bool {
         match self {

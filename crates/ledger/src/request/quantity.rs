@@ -66,6 +66,34 @@ impl Quantity {
     }
 }
 
+impl Item {
+    /// Returns the unit in which people read the item: kg for g, l for ml, and otherwise the base unit.
+    pub fn get_display_unit(&self) -> &str {
+        match self.unit.as_str() {
+            "g" | "G" => "kg",
+            unit if unit.eq_ignore_ascii_case("ml") => "l",
+            unit => unit,
+        }
+    }
+
+    /// Converts `quantity` from base units to an exact decimal number and [`Item::get_display_unit`].
+    pub fn to_display_units(&self, quantity: impl Into<i128>) -> (String, &str) {
+        let (quantity, unit) = (quantity.into(), self.get_display_unit());
+        if unit == self.unit {
+            return (quantity.to_string(), unit);
+        }
+        let (sign, magnitude) = (if quantity < 0 { "-" } else { "" }, quantity.unsigned_abs());
+        let number = format!("{sign}{}.{:03}", magnitude / 1000, magnitude % 1000);
+        (number.trim_end_matches('0').trim_end_matches('.').to_owned(), unit)
+    }
+
+    /// Formats `quantity`, in base units, as in "12.5 kg".
+    pub fn format_quantity(&self, quantity: impl Into<i128>) -> String {
+        let (number, unit) = self.to_display_units(quantity);
+        format!("{number} {unit}")
+    }
+}
+
 fn parse_quantity(text: &str, item: &Item) -> Result<u64, QuantityError> {
     let (number, unit) = text.split_at(text.find(char::is_alphabetic).unwrap_or(text.len()));
     let number = number.trim_end();

@@ -1,7 +1,13 @@
 //! Conversion of a request to an entry.
 
 use super::{EntryKind, EntryRequest, LineRequest, QuantityError};
-use crate::{Beneficiary, Catalog, EncodeError, EncodedEntry, Entry, Line};
+use crate::{
+    Beneficiary, Card, CardNumber, Catalog, EncodeError, EncodedEntry, Entry, FIRST_RULE_VERSION, FlagTarget, Ledger,
+    Line,
+};
+
+/// Returns the number by which entries name a card.
+type FindCard<'a> = &'a dyn Fn(Card) -> Option<CardNumber>;
 
 /// A request is malformed. It never reaches the radio.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -24,6 +30,12 @@ pub enum RequestError {
     /// No recipient has this code.
     #[error("recipient {0:?} is not in the catalog")]
     UnknownRecipient(String),
+    /// A card that is not a number must be registered.
+    #[error("card {0} is not in the household register")]
+    UnregisteredCard(Card),
+    /// The ledger still runs the first rule version.
+    #[error("this {0} entry needs rule version 2, which starts once a quorum of the depots has upgraded")]
+    NewerRulesRequired(EntryKind),
     /// A quantity is invalid.
     #[error(transparent)]
     Quantity(#[from] QuantityError),
@@ -32,12 +44,33 @@ pub enum RequestError {
     Encode(#[from] EncodeError),
 }
 
+impl Ledger {
+    /// Resolves the codes, units and cards of `request` and encodes the entry.
+    pub fn resolve_request(&self, request: &EntryRequest) -> Result<EncodedEntry, RequestError> {
+        let entry = request.resolve_with(self.catalog(), &|card| self.find_card(card))?;
+        if self.rule_version() == FIRST_RULE_VERSION && !entry.decode().is_released() {
+            return Err(RequestError::NewerRulesRequired(request.kind));
+        }
+        Ok(entry)
+    }
+}
+
 impl EntryRequest {
-    /// Resolves codes and units against `catalog` and encodes the entry.
+    /// Resolves the request without a register, so `household` must be a number. See [`Ledger::resolve_request`].
     pub fn resolve(&self, catalog: &Catalog) -> Result<EncodedEntry, RequestError> {
+        self.resolve_with(catalog, &Card::to_number)
+    }
+
+    /// Checks everything but the register, and returns the request with `catalog`'s codes and in base units.
+    pub fn normalize(&self, catalog: &Catalog) -> Result<Self, RequestError> {
+        let entry = self.resolve_with(catalog, &|_| Some(0))?;
+        Ok(Self { household: self.household, ..Self::from_entry(&entry, catalog) })
+    }
+
+    fn resolve_with(&self, catalog: &Catalog, find_card: FindCard) -> Result<EncodedEntry, RequestError> {
         // Each field that the kind uses is taken out of the copy, so that any field left in it is unexpected.
         let mut remainder = self.clone();
-        let entry = remainder.take_entry(catalog)?;
+        let entry = remainder.take_entry(catalog, find_card)?;
         if remainder != Self::new(self.kind) {
             let fields = serde_json::to_value(&remainder).expect("a request is representable in JSON");
             let field = fields.as_object().into_iter().flat_map(|fields| fields.keys()).find(|name| *name != "kind");
@@ -49,21 +82,55 @@ impl EntryRequest {
         Ok(entry.encode()?)
     }
 
-    fn take_entry(&mut self, catalog: &Catalog) -> Result<Entry, RequestError> {
+    fn take_entry(&mut self, catalog: &Catalog, find_card: FindCard) -> Result<Entry, RequestError> {
         let kind = self.kind;
         Ok(match kind {
             EntryKind::Receive => Entry::Receive { line: self.take_line(catalog)?, expires_on: self.expires_on.take() },
-            EntryKind::Issue => {
-                Entry::Issue { lines: vec![self.take_line(catalog)?], beneficiary: self.take_beneficiary(catalog)? }
-            }
+            EntryKind::Issue => Entry::Issue {
+                lines: vec![self.take_line(catalog)?],
+                beneficiary: self.take_beneficiary(catalog, find_card)?,
+            },
             EntryKind::Basket => {
-                let lines = take_field(&mut self.lines, kind, "lines")?;
-                let lines = lines.into_iter().map(|line| resolve_line(line, catalog)).collect::<Result<_, _>>()?;
-                Entry::Issue { lines, beneficiary: self.take_beneficiary(catalog)? }
+                let lines = resolve_lines(take_field(&mut self.lines, kind, "lines")?, catalog)?;
+                Entry::Issue { lines, beneficiary: self.take_beneficiary(catalog, find_card)? }
             }
-            EntryKind::Transfer => Entry::Transfer {
-                line: self.take_line(catalog)?,
+            EntryKind::Transfer => {
+                let lines = self.take_lines(catalog)?;
+                let counterparty = take_field(&mut self.counterparty, kind, "counterparty")?;
+                let reference =
+                    self.reference.take().map(|text| text.trim().to_owned()).filter(|text| !text.is_empty());
+                match (&lines[..], &reference) {
+                    ([line], None) => Entry::Transfer { line: line.clone(), counterparty },
+                    _ => Entry::Convoy { lines, counterparty, reference },
+                }
+            }
+            EntryKind::LateIssue => Entry::LateIssue {
+                lines: self.take_lines(catalog)?,
+                beneficiary: self.take_beneficiary(catalog, find_card)?,
+                issued_on: take_field(&mut self.issued_on, kind, "issued_on")?,
+            },
+            EntryKind::Return => Entry::Return {
+                counterparty: self.counterparty.take(),
+                waybill: take_field(&mut self.waybill, kind, "waybill")?,
+                reason: self.reason_code.take(),
+            },
+            EntryKind::Flag => Entry::Flag(match self.target_sequence.take() {
+                Some(sequence) => FlagTarget::Entry(sequence),
+                None => FlagTarget::Card(self.take_card(find_card, "target_sequence or household")?),
+            }),
+            EntryKind::CorrectExpiry => {
+                let code = take_field(&mut self.item, kind, "item")?;
+                Entry::CorrectExpiry {
+                    item: catalog.find_item(&code).ok_or(RequestError::UnknownItem(code))?,
+                    lot: take_field(&mut self.lot, kind, "lot")?,
+                    expires_on: take_field(&mut self.expires_on, kind, "expires_on")?,
+                }
+            }
+            EntryKind::Confirm if self.lines.is_some() => Entry::ConfirmLines {
+                lines: self.take_lines(catalog)?,
                 counterparty: take_field(&mut self.counterparty, kind, "counterparty")?,
+                waybill: take_field(&mut self.waybill, kind, "waybill")?,
+                loss_reason: self.loss_reason.take(),
             },
             EntryKind::Confirm => Entry::Confirm {
                 line: self.take_line(catalog)?,
@@ -89,7 +156,7 @@ impl EntryRequest {
                 reason: self.reason_code.take(),
             },
             EntryKind::ReplaceCard => Entry::ReplaceCard {
-                old_card: take_field(&mut self.household, kind, "household")?,
+                old_card: self.take_card(find_card, "household")?,
                 new_card: take_field(&mut self.new_card, kind, "new_card")?,
             },
             EntryKind::Admin => Entry::Admin(take_field(&mut self.fragment, kind, "fragment")?),
@@ -103,20 +170,36 @@ impl EntryRequest {
         resolve_line(LineRequest { item, quantity, lot: self.lot.take() }, catalog)
     }
 
-    fn take_beneficiary(&mut self, catalog: &Catalog) -> Result<Beneficiary, RequestError> {
-        match (self.household.take(), self.recipient.take()) {
-            (Some(card), None) => Ok(Beneficiary::Household(card)),
-            (None, Some(code)) => {
+    /// Takes `lines`, or else the fields of a single line.
+    fn take_lines(&mut self, catalog: &Catalog) -> Result<Vec<Line>, RequestError> {
+        match self.lines.take() {
+            Some(lines) => resolve_lines(lines, catalog),
+            None => Ok(vec![self.take_line(catalog)?]),
+        }
+    }
+
+    fn take_card(&mut self, find_card: FindCard, field_name: &'static str) -> Result<CardNumber, RequestError> {
+        let card = take_field(&mut self.household, self.kind, field_name)?;
+        find_card(card).ok_or(RequestError::UnregisteredCard(card))
+    }
+
+    fn take_beneficiary(&mut self, catalog: &Catalog, find_card: FindCard) -> Result<Beneficiary, RequestError> {
+        match self.recipient.take() {
+            None => self.take_card(find_card, "household or recipient").map(Beneficiary::Household),
+            Some(_) if self.household.is_some() => Err(RequestError::AmbiguousBeneficiary),
+            Some(code) => {
                 catalog.find_recipient(&code).map(Beneficiary::Recipient).ok_or(RequestError::UnknownRecipient(code))
             }
-            (None, None) => Err(RequestError::MissingField(self.kind, "household or recipient")),
-            (Some(_), Some(_)) => Err(RequestError::AmbiguousBeneficiary),
         }
     }
 }
 
 fn take_field<T>(field: &mut Option<T>, kind: EntryKind, name: &'static str) -> Result<T, RequestError> {
     field.take().ok_or(RequestError::MissingField(kind, name))
+}
+
+fn resolve_lines(lines: Vec<LineRequest>, catalog: &Catalog) -> Result<Vec<Line>, RequestError> {
+    lines.into_iter().map(|line| resolve_line(line, catalog)).collect()
 }
 
 fn resolve_line(line: LineRequest, catalog: &Catalog) -> Result<Line, RequestError> {

@@ -2,7 +2,7 @@
 
 use super::Executor;
 use crate::{
-    AdminError, Fragment, Officers, OperationResult, Proposal, SignedProposal,
+    AdminError, Date, Fragment, Officers, Operation, OperationResult, Proposal, SignedProposal,
     state::{FragmentRecord, ScheduledProposal},
 };
 
@@ -41,7 +41,17 @@ impl Executor<'_> {
 
     /// Applies the operations that take effect at the next height.
     pub(super) fn apply_scheduled_operations(&mut self) {
-        let due_ids = (self.height + 1, 0)..=(self.height + 1, u32::MAX);
+        self.apply_due_operations(self.height + 1, self.height + 1);
+    }
+
+    /// Applies the operations whose effective date the ledger has reached.
+    pub(super) fn apply_dated_operations(&mut self) {
+        let [first_height, last_height] = [Date::default(), self.globals.date].map(Proposal::encode_effective_date);
+        self.apply_due_operations(first_height, last_height);
+    }
+
+    fn apply_due_operations(&mut self, first_height: u64, last_height: u64) {
+        let due_ids = (first_height, 0)..=(last_height, u32::MAX);
         let get_first_due = |executor: &Self| executor.transaction.scan(due_ids.clone()).next();
         while let Some((id, ScheduledProposal(proposal))) = get_first_due(self) {
             self.transaction.delete::<ScheduledProposal>(id);
@@ -69,9 +79,17 @@ impl Executor<'_> {
         if proposal.nonce != self.globals.next_nonce {
             return Err(AdminError::WrongNonce { expected: self.globals.next_nonce, actual: proposal.nonce });
         }
-        if proposal.effective_height <= self.height {
+        if self.has_released_rules() && !proposal.operation.is_released() {
+            return Err(AdminError::NewerRulesRequired);
+        }
+        let is_date_reached =
+            !self.has_released_rules() && proposal.get_effective_date().is_some_and(|date| date <= self.globals.date);
+        if proposal.effective_height <= self.height || is_date_reached {
             self.apply_operation(&proposal.operation)?;
             self.record_result(&proposal, None);
+        } else if matches!(proposal.operation, Operation::MoveStock { .. }) {
+            // Every movement belongs to an entry.
+            return Err(AdminError::Invalid("move_stock cannot be scheduled".to_owned()));
         } else {
             let scheduled_count = self.transaction.scan::<ScheduledProposal>((0, 0)..=(u64::MAX, u32::MAX)).count();
             if scheduled_count >= MAX_SCHEDULED_OPERATIONS {

@@ -1,22 +1,102 @@
-//! The date on which the depots agree.
+//! The date on which the depots agree, and officers' corrections of it.
+
+use std::sync::Arc;
+
+use slotledger_crypto::NodeIndex;
 
 use super::Executor;
-use crate::{Date, state::CalendarRecord};
+use crate::{
+    AdminError, Block, Date, Entry,
+    state::{CalendarRecord, DateCorrection, Settings, Usage},
+};
+
+/// One change of the date moves [`Settings::retention_date`] by at most this, so that a mistyped year deletes nothing.
+const MAX_RETENTION_STEP_DAYS: u16 = 7;
+
+impl Settings {
+    /// Returns the date of a collection after the corrections that followed it.
+    pub(super) fn correct_date(&self, usage: &Usage) -> Date {
+        let corrections = &self.date_corrections[usage.epoch as usize..];
+        corrections.iter().fold(usage.collection.date, |date, correction| match *correction {
+            DateCorrection::SetBack { to, is_undone: false, .. } => date.min(to),
+            DateCorrection::Undo { first_epoch, date: true_date } if usage.epoch >= first_epoch => date.max(true_date),
+            _ => date,
+        })
+    }
+
+    fn record_date_change(&mut self, old_date: Date, new_date: Date, is_reported: bool) {
+        let step_days = u32::from(new_date.count_days_since(old_date));
+        // A jump to where the date was before it was set back shows that setting it back was the mistake.
+        let is_undone_now = |correction: &DateCorrection| {
+            matches!(*correction, DateCorrection::SetBack { from, to, was_reported, is_undone: false }
+                if (old_date < from && from <= new_date)
+                    && 2 * step_days > from.count_days_since(to).into()
+                    && (was_reported || step_days > 1 && new_date <= from.add_days(1)))
+        };
+        let corrections = &mut self.date_corrections;
+        if new_date < old_date {
+            let was_reported = self.is_date_reported;
+            corrections.push(DateCorrection::SetBack { from: old_date, to: new_date, was_reported, is_undone: false });
+        } else if let Some(index) = corrections.iter().position(is_undone_now) {
+            for correction in &mut corrections[index..] {
+                if let DateCorrection::SetBack { is_undone, .. } = correction {
+                    *is_undone = true;
+                }
+            }
+            corrections.push(DateCorrection::Undo { first_epoch: index as u32 + 1, date: new_date });
+        }
+        self.is_date_reported = is_reported;
+        self.retention_date = self.retention_date.add_days(MAX_RETENTION_STEP_DAYS).min(new_date);
+    }
+}
 
 impl Executor<'_> {
-    /// Records the depot's date, and advances the agreed date to the latest one that half of the members have reached.
+    /// Counts the block's date reports before its other entries, so that the first block after an outage has the new
+    /// date. A restart may have corrected the depot's clock, so a boot entry withdraws its report.
+    pub(super) fn record_date_reports(&mut self, block: &Block) {
+        for (depot, entry) in block.iter_entries().filter(|(_, entry)| entry.affects_date()) {
+            let date = if let Entry::Calendar { date } = entry.decode() { date } else { Date::default() };
+            self.record_date_report(depot, date);
+        }
+    }
+
+    pub(super) fn record_date_report(&mut self, depot: NodeIndex, date: Date) {
+        let mut record: CalendarRecord = self.transaction.get(()).unwrap_or_default();
+        record.reports.insert(depot, date);
+        self.advance_date(record);
+    }
+
+    /// Advances the agreed date to the latest one that half of the members have reached.
     ///
     /// Half is more than the faulty members, who thus cannot advance the date, and at most the honest ones, who thus can.
-    pub(super) fn record_date_report(&mut self, date: Date) {
+    pub(super) fn advance_date(&mut self, mut record: CalendarRecord) {
         let members = self.committee.members();
-        let mut record: CalendarRecord = self.transaction.get(()).unwrap_or_default();
-        record.reports.insert(self.depot, date);
         record.reports.retain(|&depot, _| members.contains(depot));
         let mut dates: Vec<Date> = record.reports.values().copied().collect();
-        if let Some(rank) = dates.len().checked_sub(members.len().div_ceil(2)) {
-            self.globals.date = self.globals.date.max(*dates.select_nth_unstable(rank).1);
+        if let Some(rank) = dates.len().checked_sub(members.len().div_ceil(2))
+            && let date = *dates.select_nth_unstable(rank).1
+            && date > self.globals.date
+        {
+            self.change_date(date, true);
         }
         record.reports.retain(|_, date| *date > self.globals.date);
         self.transaction.put((), &record);
+    }
+
+    pub(super) fn set_date(&mut self, date: Date) -> Result<(), AdminError> {
+        if date < self.globals.start_date {
+            return Err(AdminError::Invalid(format!("{date} is before start_date {}", self.globals.start_date)));
+        }
+        self.change_date(date, false);
+        self.transaction.delete::<CalendarRecord>(());
+        self.reported_date = Date::default();
+        Ok(())
+    }
+
+    fn change_date(&mut self, date: Date, is_reported: bool) {
+        let old_date = std::mem::replace(&mut self.globals.date, date);
+        if !self.has_released_rules() && date != old_date {
+            Arc::make_mut(&mut self.settings).record_date_change(old_date, date, is_reported);
+        }
     }
 }

@@ -1,23 +1,34 @@
 //! The state transition: one file for each group of rules.
 
+mod allowances;
 mod authorization;
 mod calendar;
-mod households;
+mod cards;
+mod counts;
+mod flags;
+mod issues;
 mod operations;
+mod quotas;
+mod register;
+mod released;
 mod reversal;
 mod stock;
 mod transfers;
 mod version;
+mod waybills;
 
 use std::sync::Arc;
 
 use slotledger_crypto::{Digest, NodeIndex, Scheme};
 
-pub(crate) use self::households::Allowance;
+pub(crate) use self::allowances::Allowance;
 use crate::{
-    Block, Catalog, Committee, EncodedEntry, Entry, FIRST_RULE_VERSION, Genesis, Item, ItemIndex, Movement, Outcome,
-    Rejection,
-    state::{DepotRecord, Globals, LinkKeyRecord, Parcel, QuotaUsage, RuleVersion, State, Stock, Transaction, Trie},
+    Block, Catalog, Committee, Date, EncodedEntry, Entry, FIRST_RULE_VERSION, Genesis, Item, ItemIndex, Movement,
+    Outcome, Rejection,
+    state::{
+        CalendarRecord, DepotRecord, Globals, LinkKeyRecord, Parcel, RuleVersion, Settings, State, Stock, Transaction,
+        Trie,
+    },
 };
 
 /// The part of an execution that the rules determine.
@@ -30,16 +41,19 @@ pub(crate) struct BlockResult {
 
 /// The working state of one block.
 ///
-/// A rule may write to `transaction`, `globals` and `movements` before it rejects, because those are rolled back. It
-/// changes any other field only after its last check.
+/// A rule may write to the transactions, `globals`, `settings` and `movements` before it rejects, because those are
+/// rolled back. It changes any other field only after its last check.
 pub(crate) struct Executor<'a> {
     parent: &'a State,
     chain_id: Digest,
     height: u64,
+    /// The rules of the following block.
     rule_version: u32,
     scheme: &'a Scheme,
     transaction: Transaction<'a>,
+    card_hashes: Transaction<'a>,
     globals: Globals,
+    settings: Arc<Settings>,
     catalog: Arc<Catalog>,
     committee: Arc<Committee>,
     link_key: Option<Arc<LinkKeyRecord>>,
@@ -49,6 +63,8 @@ pub(crate) struct Executor<'a> {
     depot: NodeIndex,
     /// That depot's record, whose `next_sequence` is the sequence number of the executing entry.
     depot_record: DepotRecord,
+    /// The date that the depot has reported, if it is after the ledger's.
+    reported_date: Date,
     /// Whether an operation in the executing batch has failed authorization.
     has_failed_authorization: bool,
     /// Whether an entry of the block has announced a rule version.
@@ -64,7 +80,10 @@ pub(crate) fn create_genesis_state(genesis: &Genesis) -> State {
     let empty_trie = Trie::default();
     let mut transaction = Transaction::new(&empty_trie);
     let rule_version = genesis.rule_version();
+    let mut settings = Settings::default();
     if rule_version > FIRST_RULE_VERSION {
+        settings = Settings::new(&globals);
+        transaction.put((), &settings);
         transaction.put((), &RuleVersion(rule_version));
     }
     transaction.put((), &globals);
@@ -78,11 +97,26 @@ pub(crate) fn create_genesis_state(genesis: &Genesis) -> State {
         }
     }
     let (catalog, committee) = (Arc::new(genesis.catalog().clone()), Arc::new(genesis.committee().clone()));
-    let state = State { trie: transaction.commit(), rule_version, globals, catalog, committee, link_key: None };
+    let state = State {
+        trie: transaction.commit(),
+        card_hashes: Trie::default(),
+        settings: Arc::new(settings),
+        rule_version,
+        globals,
+        catalog,
+        committee,
+        link_key: None,
+    };
     let scheme = Scheme::bls();
     parameters.households.chunks(REGISTRATIONS_PER_COMMIT).fold(state, |state, registrations| {
         let mut executor = Executor::new(&state, genesis.chain_id(), 0, &scheme);
-        registrations.iter().for_each(|registration| executor.register_household(registration));
+        for registration in registrations {
+            let id = match executor.has_released_rules() {
+                true => executor.ensure_card_id(registration.card),
+                false => executor.assign_register_index(registration.card),
+            };
+            executor.register_household(id, registration);
+        }
         executor.commit_state()
     })
 }
@@ -96,7 +130,9 @@ impl<'a> Executor<'a> {
             rule_version: parent.rule_version,
             scheme,
             transaction: Transaction::new(&parent.trie),
+            card_hashes: Transaction::new(&parent.card_hashes),
             globals: parent.globals,
+            settings: parent.settings.clone(),
             catalog: parent.catalog.clone(),
             committee: parent.committee.clone(),
             link_key: parent.link_key.clone(),
@@ -104,6 +140,7 @@ impl<'a> Executor<'a> {
             entry_index: 0,
             depot: 0,
             depot_record: DepotRecord::default(),
+            reported_date: Date::default(),
             has_failed_authorization: false,
             has_announcement: false,
         }
@@ -114,6 +151,10 @@ impl<'a> Executor<'a> {
         let entry_count = block.count_entries();
         let (mut outcomes, mut sequences) = (Vec::with_capacity(entry_count), Vec::with_capacity(entry_count));
         self.collect_expired_households(entry_count);
+        if !self.has_released_rules() {
+            self.record_date_reports(block);
+            self.apply_dated_operations();
+        }
         for batch in &block.batches {
             self.start_batch(batch.depot);
             for entry in &batch.entries {
@@ -123,7 +164,14 @@ impl<'a> Executor<'a> {
             self.transaction.put(batch.depot, &self.depot_record);
         }
         self.apply_scheduled_operations();
-        if self.has_announcement || !Arc::ptr_eq(&self.committee, &self.parent.committee) {
+        let is_committee_changed = !Arc::ptr_eq(&self.committee, &self.parent.committee);
+        if !self.has_released_rules() {
+            if is_committee_changed {
+                self.advance_date(self.transaction.get(()).unwrap_or_default());
+            }
+            self.apply_dated_operations();
+        }
+        if self.has_announcement || is_committee_changed {
             self.activate_announced_rules();
         }
         let movements = std::mem::take(&mut self.movements);
@@ -139,23 +187,42 @@ impl<'a> Executor<'a> {
         self.depot = depot;
         self.depot_record = self.transaction.get(depot).unwrap_or_default();
         self.has_failed_authorization = false;
+        if !self.has_released_rules() {
+            let CalendarRecord { reports } = self.transaction.get(()).unwrap_or_default();
+            self.reported_date = reports.get(&depot).copied().unwrap_or_default();
+        }
     }
 
     fn execute_entry(&mut self, entry: &EncodedEntry) -> Outcome {
-        let result = self.run_atomically(|executor| executor.dispatch_entry(entry.decode()));
+        let result = self.run_atomically(|executor| executor.dispatch_entry(entry));
         self.entry_index += 1;
         self.depot_record.next_sequence += 1;
         result.map_or_else(Outcome::Rejected, |()| Outcome::Applied)
     }
 
-    fn dispatch_entry(&mut self, entry: Entry) -> Result<(), Rejection> {
+    fn dispatch_entry(&mut self, encoded_entry: &EncodedEntry) -> Result<(), Rejection> {
+        let (entry, submitter) = (encoded_entry.decode(), encoded_entry.get_submitter());
+        if self.has_released_rules() && (submitter.is_some() || !entry.is_released()) {
+            return Err(Rejection::NewerRulesRequired);
+        }
+        let submitter_name = submitter.map(|submitter| self.record_submitter(submitter)).transpose()?;
         match entry {
             Entry::Receive { line, expires_on } => self.execute_receive(&line, expires_on),
             Entry::Issue { beneficiary, lines } => self.execute_issue(beneficiary, &lines),
-            Entry::Transfer { line, counterparty } => self.execute_transfer(&line, counterparty),
-            Entry::Confirm { line, counterparty, waybill, loss_reason } => {
-                self.execute_confirm(&line, counterparty, waybill, loss_reason.is_some())
+            Entry::LateIssue { beneficiary, lines, issued_on } => {
+                self.execute_late_issue(beneficiary, &lines, issued_on)
             }
+            Entry::Transfer { line, counterparty } => self.execute_transfer(&[line], counterparty, None),
+            Entry::Convoy { lines, counterparty, reference } => self.execute_transfer(&lines, counterparty, reference),
+            Entry::Confirm { line, counterparty, waybill, loss_reason } => {
+                self.execute_confirm(&line, counterparty, waybill, loss_reason)
+            }
+            Entry::ConfirmLines { lines, counterparty, waybill, loss_reason } => {
+                self.execute_confirm_lines(&lines, counterparty, waybill, loss_reason)
+            }
+            Entry::Return { counterparty, waybill, .. } => self.execute_return(counterparty, waybill),
+            Entry::Flag(target) => self.execute_flag(target, submitter_name),
+            Entry::CorrectExpiry { item, lot, expires_on } => self.execute_correct_expiry(item, lot, expires_on),
             Entry::WriteOff { line, .. } => self.execute_write_off(&line),
             Entry::Count { line, book_quantity, expires_on, .. } => {
                 self.execute_count(&line, book_quantity, expires_on)
@@ -163,21 +230,23 @@ impl<'a> Executor<'a> {
             Entry::Reverse { sequence, .. } => self.execute_reverse(sequence),
             Entry::ReplaceCard { old_card, new_card } => self.execute_replace_card(old_card, new_card),
             Entry::Admin(fragment) => Ok(self.execute_fragment(fragment)?),
-            Entry::Calendar { date } => {
-                self.record_date_report(date);
+            Entry::Calendar { date } if self.has_released_rules() => {
+                self.record_date_report(self.depot, date);
                 Ok(())
             }
-            Entry::Boot { .. } => Ok(()),
+            Entry::Calendar { .. } | Entry::Boot { .. } => Ok(()),
         }
     }
 
     /// Runs `rule` and discards its writes if it fails.
     fn run_atomically<E>(&mut self, rule: impl FnOnce(&mut Self) -> Result<(), E>) -> Result<(), E> {
         self.transaction.set_savepoint();
-        let (globals, movement_count) = (self.globals, self.movements.len());
+        self.card_hashes.set_savepoint();
+        let (globals, settings, movement_count) = (self.globals, self.settings.clone(), self.movements.len());
         rule(self).inspect_err(|_| {
             self.transaction.roll_back();
-            self.globals = globals;
+            self.card_hashes.roll_back();
+            (self.globals, self.settings) = (globals, settings);
             self.movements.truncate(movement_count);
         })
     }
@@ -186,19 +255,28 @@ impl<'a> Executor<'a> {
         if self.globals != self.parent.globals {
             self.transaction.put((), &self.globals);
         }
-        let Self { transaction, rule_version, globals, catalog, committee, link_key, .. } = self;
-        State { trie: transaction.commit(), rule_version, globals, catalog, committee, link_key }
+        if !Arc::ptr_eq(&self.settings, &self.parent.settings) {
+            self.transaction.put((), &*self.settings);
+        }
+        let Self { transaction, card_hashes, settings, rule_version, globals, catalog, committee, link_key, .. } = self;
+        State {
+            trie: transaction.commit(),
+            card_hashes: card_hashes.commit(),
+            settings,
+            rule_version,
+            globals,
+            catalog,
+            committee,
+            link_key,
+        }
     }
 
     fn get_item(&self, index: ItemIndex) -> Result<&Item, Rejection> {
         self.catalog.get_item(index).ok_or(Rejection::UnknownItem(index))
     }
 
-    /// Changes `depot`'s quota usage and returns the new value.
-    fn update_quota_usage(&mut self, depot: NodeIndex, change: impl FnOnce(&mut QuotaUsage)) -> QuotaUsage {
-        let mut usage = self.transaction.get(depot).unwrap_or_default();
-        change(&mut usage);
-        self.transaction.put(depot, &usage);
-        usage
+    /// Returns whether the block has the rules of release 0.1.0, whose results must never change.
+    fn has_released_rules(&self) -> bool {
+        self.parent.rule_version == FIRST_RULE_VERSION
     }
 }

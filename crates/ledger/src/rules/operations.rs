@@ -2,10 +2,12 @@
 
 use std::sync::Arc;
 
+use slotledger_crypto::NodeIndex;
+
 use super::Executor;
 use crate::{
-    AdminError, Catalog, Item, ItemIndex, Officers, Operation,
-    state::{CalendarRecord, Card, LinkKeyRecord, RecalledLots},
+    AdminError, Catalog, CommitteeError, Depot, DepotWeight, Item, ItemIndex, Officers, Operation,
+    state::{LinkKeyRecord, RecalledLots, SuspendedDepot},
 };
 
 const MAX_RECALLED_LOTS: usize = 256;
@@ -13,10 +15,14 @@ const MAX_RECALLED_LOTS: usize = 256;
 impl Executor<'_> {
     pub(super) fn apply_operation(&mut self, operation: &Operation) -> Result<(), AdminError> {
         match operation {
-            Operation::SetItem(item) => self.set_item(item)?,
+            Operation::SetItem(item) => self.set_item(&self.complete_item(item))?,
             Operation::SetRation { item, household_limit, period_days } => {
-                let item = self.catalog.items[usize::from(self.find_item(item)?)].clone();
-                self.set_item(&Item { household_limit: *household_limit, period_days: *period_days, ..item })?;
+                let mut item = self.catalog.items[usize::from(self.find_item(item)?)].clone();
+                item.household_limit = *household_limit;
+                if self.has_released_rules() || household_limit.is_none() || period_days.is_some() {
+                    (item.period_days, item.period_months) = (*period_days, None);
+                }
+                self.set_item(&item)?;
             }
             Operation::SetRecipient(recipient) => {
                 let mut catalog = Catalog::clone(&self.catalog);
@@ -29,30 +35,24 @@ impl Executor<'_> {
             Operation::RegisterHouseholds(registrations) => {
                 for registration in registrations {
                     registration.validate(&self.committee)?;
-                    self.register_household(registration);
+                    let id = self.ensure_card_id(registration.card);
+                    self.register_household(id, registration);
                 }
             }
-            Operation::SetRegisterRequired(is_required) => self.globals.is_register_required = *is_required,
-            Operation::RestoreAllowance { card, item } => {
-                let index = self.find_item(item)?;
-                let Some(Card::Active(mut household)) = self.transaction.get(*card) else {
-                    return Err(AdminError::Invalid(format!("card {card} has no active household record")));
-                };
-                household.usages.retain(|usage| usage.item != index);
-                self.transaction.put(*card, &Card::Active(household));
+            Operation::SetRegisterRequired(is_required) => self.set_register_required(*is_required),
+            Operation::RestoreAllowance { card, item } => self.restore_allowance(*card, self.find_item(item)?)?,
+            Operation::RestoreCard { card } => self.restore_card(*card)?,
+            Operation::ClearHomeDepot { card } => self.clear_home_depot(*card)?,
+            Operation::UndoDepots { depots, since } => self.undo_depots(depots, *since)?,
+            Operation::MoveStock { from, to } => self.move_stock(*from, *to)?,
+            Operation::SetDepotName { depot, name } => self.set_depot_name(*depot, name)?,
+            Operation::SetLateIssues(policy) => {
+                self.replace_catalog(Catalog { late_issues: *policy, ..Catalog::clone(&self.catalog) })?
             }
+            Operation::SetDepotLimits(limits) => Arc::make_mut(&mut self.settings).depot_limits = *limits,
             Operation::RecallLot { item, lot } => self.update_recalled_lots(item, |lots| lots.0.insert(lot.clone()))?,
             Operation::ReleaseLot { item, lot } => self.update_recalled_lots(item, |lots| lots.0.remove(lot))?,
-            Operation::SetDate(date) => {
-                if *date < self.globals.start_date {
-                    return Err(AdminError::Invalid(format!(
-                        "{date} is before start_date {}",
-                        self.globals.start_date
-                    )));
-                }
-                self.globals.date = *date;
-                self.transaction.delete::<CalendarRecord>(());
-            }
+            Operation::SetDate(date) => self.set_date(*date)?,
             Operation::SetOfficers { threshold, keys } => {
                 let public_keys = keys.iter().map(|key| key.verify()).collect::<Result<_, _>>()?;
                 let officers = Officers { threshold: *threshold, public_keys };
@@ -69,6 +69,8 @@ impl Executor<'_> {
             | Operation::ReplaceKey { .. }
             | Operation::AddDepot { .. }
             | Operation::RemoveDepot { .. }
+            | Operation::SuspendDepots { .. }
+            | Operation::ResumeDepots { .. }
             | Operation::RotateLinkKey { .. } => self.change_committee(operation)?,
         }
         Ok(())
@@ -78,12 +80,63 @@ impl Executor<'_> {
         self.catalog.find_item(code).ok_or_else(|| AdminError::Invalid(format!("item {code:?} is not in the catalog")))
     }
 
+    /// Returns `item` with the values that it omits taken from the catalog.
+    fn complete_item(&self, item: &Item) -> Item {
+        let old_item = self.catalog.find_item(&item.code).and_then(|index| self.catalog.get_item(index));
+        let Some(old_item) = old_item.filter(|_| !self.has_released_rules()) else { return item.clone() };
+        let period_source = if item.period_days.is_some() || item.period_months.is_some() { item } else { old_item };
+        let mut packs = old_item.packs.clone();
+        packs.extend(item.packs.clone());
+        packs.retain(|_, size| *size > 0);
+        Item {
+            name: item.name.clone().or_else(|| old_item.name.clone()),
+            household_limit: item.household_limit.or(old_item.household_limit),
+            period_days: period_source.period_days,
+            period_months: period_source.period_months,
+            packs,
+            ..item.clone()
+        }
+    }
+
+    /// Rejects a change that ignores a field, or whose period would have to count collections that are not recorded.
+    fn check_item_change(&self, old_item: &Item, item: &Item) -> Result<(), AdminError> {
+        if ![0, old_item.opening_stock].contains(&item.opening_stock) {
+            return Err(AdminError::Invalid(format!("opening_stock of {} cannot change", old_item.code)));
+        }
+        let get_period = |item: &Item| item.get_period(self.globals.start_date, self.globals.date);
+        let history_start = self.get_retention_start(old_item).max(self.settings.history_start);
+        let history_start = get_period(old_item).map_or(history_start, |period| period.start.min(history_start));
+        match get_period(item) {
+            Some(period) if period.start.max(self.globals.start_date) < history_start => {
+                Err(AdminError::Invalid(format!(
+                    "the new period of {} began on {}, and collections are recorded only from {history_start}; \
+                 make the change effective on {}",
+                    old_item.code, period.start, period.end
+                )))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn set_depot_name(&mut self, depot: NodeIndex, name: &str) -> Result<(), AdminError> {
+        let (index, mut catalog) = (usize::from(depot), Catalog::clone(&self.catalog));
+        if index >= self.committee.node_count() {
+            return Err(AdminError::Invalid(format!("depot {depot} does not exist")));
+        }
+        catalog.depots.resize(catalog.depots.len().max(index + 1), Depot::default());
+        name.clone_into(&mut catalog.depots[index].name);
+        self.replace_catalog(catalog)
+    }
+
     fn set_item(&mut self, item: &Item) -> Result<(), AdminError> {
         let mut catalog = Catalog::clone(&self.catalog);
         if let Some(index) = catalog.find_item(&item.code) {
             let old_item = &mut catalog.items[usize::from(index)];
             if (&old_item.unit, old_item.is_lot_tracked) != (&item.unit, item.is_lot_tracked) {
                 return Err(AdminError::Invalid(format!("unit and is_lot_tracked of {} cannot change", old_item.code)));
+            }
+            if !self.has_released_rules() {
+                self.check_item_change(old_item, item)?;
             }
             *old_item = Item { code: old_item.code.clone(), opening_stock: old_item.opening_stock, ..item.clone() };
         } else if item.opening_stock > 0 {
@@ -121,8 +174,37 @@ impl Executor<'_> {
         Ok(())
     }
 
+    /// Records which depots are suspended. The committee alone cannot tell them from removed ones.
+    fn update_suspensions(&mut self, operation: &Operation) -> Result<(), AdminError> {
+        let is_suspended = |executor: &Self, depot| executor.transaction.get::<SuspendedDepot>(depot).is_some();
+        match *operation {
+            Operation::ReplaceKey { depot, .. } | Operation::RemoveDepot { depot, .. }
+                if !self.committee.members().contains(depot) && !is_suspended(self, depot) =>
+            {
+                return Err(CommitteeError::NotMember(depot).into());
+            }
+            Operation::RemoveDepot { depot, .. } => self.transaction.delete::<SuspendedDepot>(depot),
+            Operation::SuspendDepots { ref depots, .. } => {
+                for &depot in depots {
+                    self.transaction.put(depot, &SuspendedDepot { weight: self.committee.get_weight(depot) });
+                }
+            }
+            Operation::ResumeDepots { ref depots, .. } => {
+                for &DepotWeight { depot, .. } in depots {
+                    if !is_suspended(self, depot) {
+                        return Err(AdminError::Invalid(format!("depot {depot} is not suspended")));
+                    }
+                    self.transaction.delete::<SuspendedDepot>(depot);
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
     fn change_committee(&mut self, operation: &Operation) -> Result<(), AdminError> {
         let committee = operation.derive_committee(&self.committee)?;
+        self.update_suspensions(operation)?;
         if let Some(rotation) = operation.rotation() {
             rotation.validate(&committee)?;
             let record = LinkKeyRecord { height: self.height, rotation: rotation.clone() };

@@ -2,12 +2,13 @@
 
 use super::{Executor, stock::Cause};
 use crate::{
-    ItemIndex, Line, MovementKind, Rejection,
-    state::{DepotRecord, Parcel, Route, UndoRecord, Waybill, WaybillRoute, sum_quantities},
+    ItemIndex, MovementKind, Rejection,
+    state::{DepotRecord, Flag, Handover, Parcel, UndoRecord},
 };
 
 /// The size of one depot's undo log: about 2,000 issues.
-const MAX_UNDO_LOG_BYTES: usize = 48 * 1024;
+const MAX_UNDO_LOG_BYTES: usize = 54 * 1024;
+const RELEASED_MAX_UNDO_LOG_BYTES: usize = 48 * 1024;
 /// What the trie spends on a record beside its value.
 const RECORD_OVERHEAD_BYTES: usize = 10;
 /// Eviction frees this much beyond the excess, so that the log's oldest leaf is not rewritten for every entry.
@@ -16,12 +17,13 @@ const EVICTION_BYTES: usize = 1024;
 impl Executor<'_> {
     pub(super) fn execute_reverse(&mut self, sequence: u64) -> Result<(), Rejection> {
         let id = (self.depot, sequence);
-        if let Some(WaybillRoute(route)) = self.transaction.get(id) {
-            self.undo_transfer(sequence, route)?;
-        } else {
-            self.undo_entry(sequence, self.transaction.get(id).ok_or(Rejection::NotReversible(sequence))?)?;
+        if let Some(record) = self.transaction.get(id) {
+            self.undo_entry(sequence, record)?;
             self.depot_record.undo_log_bytes -= self.transaction.get_size::<UndoRecord>(id) + RECORD_OVERHEAD_BYTES;
+        } else if self.transaction.get::<Flag>(id).is_none() {
+            self.undo_transfer(sequence)?;
         }
+        self.close_flags(sequence);
         self.put_undo_record(sequence, &UndoRecord::Reversed { reversed_by: self.depot_record.next_sequence });
         Ok(())
     }
@@ -33,45 +35,43 @@ impl Executor<'_> {
 
     fn undo_entry(&mut self, sequence: u64, record: UndoRecord) -> Result<(), Rejection> {
         match record {
-            UndoRecord::Reversed { reversed_by } => return Err(Rejection::AlreadyReversed { sequence, reversed_by }),
-            UndoRecord::Issue { card, date, lines } => {
-                for line in &lines {
-                    self.restore_stock(sequence, line.item, &line.parcels, create_cause(MovementKind::Issue))?;
-                }
-                if let Some(card) = card {
-                    self.refund_household(card, date, &lines);
-                }
-            }
+            UndoRecord::Reversed { reversed_by } => Err(Rejection::AlreadyReversed { sequence, reversed_by }),
+            UndoRecord::Issue(handover) => self.undo_handover(sequence, &handover, MovementKind::Issue),
+            UndoRecord::LateIssue(handover) => self.undo_handover(sequence, &handover, MovementKind::LateIssue),
             UndoRecord::WriteOff { item, parcels } => {
-                self.restore_stock(sequence, item, &parcels, create_cause(MovementKind::WriteOff))?;
+                self.restore_stock(sequence, item, &parcels, MovementKind::WriteOff)
             }
             UndoRecord::Receive { item, parcel } => {
-                check_not_counted_since(sequence, self.get_stock(item).shortage_sequence)?;
-                let line = Line { item, quantity: parcel.quantity, lot: parcel.lot_code().cloned() };
-                self.remove_stock(&line, create_cause(MovementKind::Receive))?;
+                let parcels = [parcel];
+                self.check_not_counted_by_released_rules(sequence, item, false)?;
+                self.check_not_counted(sequence, item, &parcels, false)?;
+                self.remove_parcels(item, &parcels, Cause::create_reversal(MovementKind::Receive))
             }
+            UndoRecord::Count { item, parcels, is_surplus } => self.undo_count(sequence, item, &parcels, is_surplus),
+            UndoRecord::ReplaceCard { old_card, new_card } => self.undo_replace_card(old_card, new_card),
+            UndoRecord::CorrectExpiry { item, old_parcels, new_lot } => {
+                self.undo_correct_expiry(item, old_parcels, &new_lot)
+            }
+            UndoRecord::Settlement { settlement, shipments } => self.undo_settlement(sequence, &settlement, shipments),
         }
-        Ok(())
     }
 
-    fn undo_transfer(&mut self, sequence: u64, route: Route) -> Result<(), Rejection> {
-        let ((receiver, _), item) = route;
-        let mut waybill: Waybill = self.transaction.get((route, sequence)).expect("a WaybillRoute has its Waybill");
-        let parcels = std::mem::take(&mut waybill.parcels);
-        if sum_quantities(&parcels) < waybill.sent_quantity {
-            return Err(Rejection::TransferConfirmed(sequence));
+    fn undo_handover(&mut self, sequence: u64, handover: &Handover, kind: MovementKind) -> Result<(), Rejection> {
+        let Handover { card, date, lines } = handover;
+        lines.iter().try_for_each(|line| self.restore_stock(sequence, line.item, &line.parcels, kind))?;
+        if let Some((card, mut household)) = card.and_then(|card| self.find_former_holder(card)) {
+            lines.iter().rev().for_each(|line| self.refund_line(&mut household, line, *date));
+            self.put_household(card, household);
         }
-        let cause = Cause { counterparty: Some(receiver), ..create_cause(MovementKind::TransferOut) };
-        self.restore_stock(sequence, item, &parcels, cause)?;
-        self.update_waybill((route, sequence), &waybill, parcels.len());
         Ok(())
     }
 
     fn put_undo_record(&mut self, sequence: u64, record: &UndoRecord) {
+        let max_bytes = if self.has_released_rules() { RELEASED_MAX_UNDO_LOG_BYTES } else { MAX_UNDO_LOG_BYTES };
         let DepotRecord { undo_log_bytes: log_bytes, undo_log_start: log_start, .. } = &mut self.depot_record;
         *log_start = sequence.min(*log_start);
         *log_bytes += self.transaction.put((self.depot, sequence), record) + RECORD_OVERHEAD_BYTES;
-        if *log_bytes <= MAX_UNDO_LOG_BYTES {
+        if *log_bytes <= max_bytes {
             return;
         }
         let mut evicted_ids = Vec::new();
@@ -79,7 +79,7 @@ impl Executor<'_> {
             *log_bytes -= self.transaction.get_size::<UndoRecord>(id) + RECORD_OVERHEAD_BYTES;
             *log_start = id.1;
             evicted_ids.push(id);
-            if *log_bytes <= MAX_UNDO_LOG_BYTES - EVICTION_BYTES {
+            if *log_bytes <= max_bytes - EVICTION_BYTES {
                 break;
             }
         }
@@ -91,21 +91,10 @@ impl Executor<'_> {
         sequence: u64,
         item: ItemIndex,
         parcels: &[Parcel],
-        cause: Cause,
+        kind: MovementKind,
     ) -> Result<(), Rejection> {
-        check_not_counted_since(sequence, self.get_stock(item).surplus_sequence)?;
-        self.add_stock(item, parcels, cause)
-    }
-}
-
-fn create_cause(kind: MovementKind) -> Cause {
-    Cause { kind, is_reversal: true, counterparty: None }
-}
-
-/// A later count that moved the stock in the same direction as the reversal may have corrected the same error.
-fn check_not_counted_since(sequence: u64, count_sequence: Option<u64>) -> Result<(), Rejection> {
-    match count_sequence {
-        Some(count_sequence) if count_sequence > sequence => Err(Rejection::CorrectedByCount(count_sequence)),
-        _ => Ok(()),
+        self.check_not_counted_by_released_rules(sequence, item, true)?;
+        self.check_not_counted(sequence, item, parcels, true)?;
+        self.add_stock(item, parcels, Cause::create_reversal(kind))
     }
 }

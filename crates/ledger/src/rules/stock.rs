@@ -1,11 +1,11 @@
-//! A depot's stock: receipts, write-offs, counts and lots.
+//! A depot's stock: receipts, write-offs and lots.
 
 use slotledger_crypto::NodeIndex;
 
 use super::Executor;
 use crate::{
     Amount, Date, ItemIndex, Line, LotCode, MAX_STOCK, Movement, MovementKind, Rejection,
-    state::{Lot, Parcel, RecalledLots, Stock, UndoRecord, sum_quantities},
+    state::{Lot, Parcel, RecalledLots, Stock, UndoRecord, merge_parcels, sum_quantities},
 };
 
 const MAX_LOTS_PER_ITEM: usize = 32;
@@ -21,6 +21,19 @@ pub(super) struct Cause {
 impl From<MovementKind> for Cause {
     fn from(kind: MovementKind) -> Self {
         Self { kind, is_reversal: false, counterparty: None }
+    }
+}
+
+impl Cause {
+    pub fn create_reversal(kind: MovementKind) -> Self {
+        Self { is_reversal: true, ..kind.into() }
+    }
+}
+
+impl Line {
+    /// Returns whether the line names `parcel`'s lot, or no lot.
+    pub(super) fn allows_parcel(&self, parcel: &Parcel) -> bool {
+        self.lot.is_none() || self.lot.as_ref() == parcel.lot_code()
     }
 }
 
@@ -58,95 +71,171 @@ impl Executor<'_> {
         Ok(())
     }
 
-    pub(super) fn execute_count(
+    pub(super) fn execute_correct_expiry(
         &mut self,
-        line: &Line,
-        book_quantity: Option<u64>,
-        expires_on: Option<Date>,
+        item: ItemIndex,
+        code: LotCode,
+        expires_on: Date,
     ) -> Result<(), Rejection> {
-        self.require_lot_if_tracked(line)?;
-        let held_quantity = self.find_parcel(line.item, line.lot.as_ref()).map_or(0, |parcel| parcel.quantity);
-        let difference = line.quantity as i64 - book_quantity.unwrap_or(held_quantity) as i64;
-        let cause = MovementKind::CountAdjustment.into();
-        if difference == 0 {
-            self.record_movement(line.item, line.lot.as_ref(), 0, cause);
-            return Ok(());
+        let (mut stock, new_lot) = (self.get_stock(item), Lot { code: code.clone(), expires_on });
+        self.forbid_lot_if_untracked(&Line { item, quantity: 0, lot: Some(code.clone()) })?;
+        if stock.get_lot_quantity(Some(&code)) == 0 {
+            return Err(Rejection::UnknownLot(code));
         }
-        let quantity = difference.unsigned_abs();
-        if difference > 0 {
-            let parcel = Parcel { lot: self.resolve_lot(line, expires_on)?, quantity };
-            self.add_stock(line.item, &[parcel], cause)?;
-        } else {
-            self.remove_stock(&Line { quantity, ..line.clone() }, cause)?;
+        let old_parcels = take_parcels(&mut stock.parcels, u64::MAX, |parcel| {
+            parcel.lot.as_ref().is_some_and(|lot| lot.code == code && lot.expires_on != expires_on)
+        });
+        if old_parcels.is_empty() {
+            return Err(Rejection::ExpiryUnchanged { lot: code, expires_on });
         }
-        let mut stock = self.get_stock(line.item);
-        let last_sequence = if difference > 0 { &mut stock.surplus_sequence } else { &mut stock.shortage_sequence };
-        *last_sequence = Some(self.depot_record.next_sequence);
-        self.transaction.put((self.depot, line.item), &stock);
+        merge_parcels(
+            &mut stock.parcels,
+            &[Parcel { lot: Some(new_lot.clone()), quantity: sum_quantities(&old_parcels) }],
+        );
+        self.put_stock(item, &stock);
+        self.append_undo_record(&UndoRecord::CorrectExpiry { item, old_parcels, new_lot });
         Ok(())
+    }
+
+    /// Gives what remains of `new_lot` its former expiry dates.
+    pub(super) fn undo_correct_expiry(
+        &mut self,
+        item: ItemIndex,
+        old_parcels: Vec<Parcel>,
+        new_lot: &Lot,
+    ) -> Result<(), Rejection> {
+        let (mut stock, mut result) = (self.get_stock(item), Err(Rejection::UnknownLot(new_lot.code.clone())));
+        for Parcel { lot, quantity } in old_parcels {
+            for parcel in take_parcels(&mut stock.parcels, quantity, |parcel| parcel.lot.as_ref() == Some(new_lot)) {
+                merge_parcels(&mut stock.parcels, &[Parcel { lot: lot.clone(), ..parcel }]);
+                result = Ok(());
+            }
+        }
+        self.put_stock(item, &stock);
+        result
     }
 
     pub(super) fn get_stock(&self, item: ItemIndex) -> Stock {
         self.transaction.get((self.depot, item)).unwrap_or_default()
     }
 
-    /// Adds non-empty `parcels` to the depot's stock. If a lot arrives with two expiry dates, the earlier one holds.
+    pub(super) fn put_stock(&mut self, item: ItemIndex, stock: &Stock) {
+        self.transaction.put((self.depot, item), stock);
+        self.record_levels(item, stock);
+    }
+
+    /// Adds non-empty `parcels` to the depot's stock.
     pub(super) fn add_stock(&mut self, item: ItemIndex, parcels: &[Parcel], cause: Cause) -> Result<(), Rejection> {
+        self.add_stock_within(item, parcels, cause, MAX_LOTS_PER_ITEM)
+    }
+
+    pub(super) fn add_stock_within(
+        &mut self,
+        item: ItemIndex,
+        parcels: &[Parcel],
+        cause: Cause,
+        max_lot_count: usize,
+    ) -> Result<(), Rejection> {
         let mut stock = self.get_stock(item);
-        for parcel in parcels {
-            match stock.parcels.iter_mut().find(|held_parcel| held_parcel.lot_code() == parcel.lot_code()) {
-                Some(held_parcel) => {
-                    held_parcel.quantity += parcel.quantity;
-                    held_parcel.lot = held_parcel.lot.take().min(parcel.lot.clone());
-                }
-                None => stock.parcels.push(parcel.clone()),
+        let previous_lot_count = stock.parcels.len();
+        for mut parcel in parcels.iter().cloned() {
+            // The first rule version gives all stock of a lot code the earlier of two expiry dates.
+            if self.has_released_rules()
+                && let Some(index) = stock.parcels.iter().position(|held| held.lot_code() == parcel.lot_code())
+            {
+                let held_parcel = stock.parcels.remove(index);
+                parcel =
+                    Parcel { lot: parcel.lot.min(held_parcel.lot), quantity: parcel.quantity + held_parcel.quantity };
             }
-            self.record_movement(item, parcel.lot_code(), parcel.quantity as i64, cause);
+            merge_parcels(&mut stock.parcels, &[parcel]);
         }
+        self.record_parcels(item, parcels, 1, cause);
         if sum_quantities(&stock.parcels) > MAX_STOCK {
             return Err(Rejection::StockOverflow);
         }
-        if stock.parcels.len() > MAX_LOTS_PER_ITEM {
-            return Err(Rejection::TooManyLots(MAX_LOTS_PER_ITEM));
+        if stock.parcels.len() > max_lot_count.max(previous_lot_count) {
+            return Err(Rejection::TooManyLots(max_lot_count));
         }
-        stock.parcels.sort_by(|left, right| left.lot.cmp(&right.lot));
-        self.transaction.put((self.depot, item), &stock);
+        self.put_stock(item, &stock);
         Ok(())
     }
 
     /// Removes `line` from the depot's stock: from its lot if it names one, else from the usable lots that expire first.
     pub(super) fn remove_stock(&mut self, line: &Line, cause: Cause) -> Result<Vec<Parcel>, Rejection> {
+        // Of a lot code with two expiry dates, a loss takes the earlier one, and anything else the usable one.
+        let is_loss = matches!(cause.kind, MovementKind::WriteOff | MovementKind::CountAdjustment);
+        self.take_stock(line, cause, line.lot.is_some(), |executor, parcel| {
+            is_loss || executor.check_usable(line.item, parcel).is_ok()
+        })
+    }
+
+    /// Removes the goods of a late issue: from the lots that were usable on `date`, and then from any.
+    pub(super) fn remove_issued_stock(&mut self, line: &Line, date: Date) -> Result<Vec<Parcel>, Rejection> {
+        self.take_stock(line, MovementKind::LateIssue.into(), true, |executor, parcel| {
+            executor.check_usable_on(line.item, parcel, date).is_ok()
+        })
+    }
+
+    /// Removes what an earlier entry added. A lot whose expiry date has been corrected since still matches.
+    pub(super) fn remove_parcels(
+        &mut self,
+        item: ItemIndex,
+        parcels: &[Parcel],
+        cause: Cause,
+    ) -> Result<(), Rejection> {
+        parcels.iter().try_for_each(|parcel| {
+            let line = Line { item, quantity: parcel.quantity, lot: parcel.lot_code().cloned() };
+            self.take_stock(&line, cause, true, |_, held_parcel| held_parcel.lot == parcel.lot).map(drop)
+        })
+    }
+
+    /// Removes `line` from the preferred parcels that it allows and then, if `takes_others`, from the rest of those.
+    fn take_stock(
+        &mut self,
+        line: &Line,
+        cause: Cause,
+        takes_others: bool,
+        is_preferred: impl Fn(&Self, &Parcel) -> bool,
+    ) -> Result<Vec<Parcel>, Rejection> {
         self.forbid_lot_if_untracked(line)?;
         let mut stock = self.get_stock(line.item);
-        let parcels = take_parcels(&mut stock.parcels, line.quantity, |parcel| match &line.lot {
-            Some(code) => parcel.lot_code() == Some(code),
-            None => self.check_usable(line.item, parcel).is_ok(),
+        let mut parcels = take_parcels(&mut stock.parcels, line.quantity, |parcel| {
+            line.allows_parcel(parcel) && is_preferred(self, parcel)
         });
+        let missing_quantity = line.quantity - sum_quantities(&parcels);
+        parcels.extend(take_parcels(&mut stock.parcels, missing_quantity, |parcel| {
+            takes_others && line.allows_parcel(parcel)
+        }));
         let available_quantity = sum_quantities(&parcels);
         if available_quantity < line.quantity {
             return Err(Rejection::InsufficientStock(Amount::new(available_quantity, self.get_item(line.item)?)));
         }
-        self.record_decreases(line.item, &parcels, cause);
-        self.transaction.put((self.depot, line.item), &stock);
+        self.record_parcels(line.item, &parcels, -1, cause);
+        self.put_stock(line.item, &stock);
         Ok(parcels)
     }
 
-    /// Checks that `parcel` is neither recalled nor expired.
+    /// Checks that `parcel` is neither recalled nor expired, by the ledger's date or by the depot's own.
     pub(super) fn check_usable(&self, item: ItemIndex, parcel: &Parcel) -> Result<(), Rejection> {
+        self.check_usable_on(item, parcel, self.globals.date.max(self.reported_date))
+    }
+
+    fn check_usable_on(&self, item: ItemIndex, parcel: &Parcel, date: Date) -> Result<(), Rejection> {
         let Some(Lot { code, expires_on }) = &parcel.lot else { return Ok(()) };
         if self.transaction.get::<RecalledLots>(item).is_some_and(|lots| lots.0.contains(code)) {
             return Err(Rejection::RecalledLot(code.clone()));
         }
-        if *expires_on < self.globals.date {
+        if *expires_on < date {
             return Err(Rejection::ExpiredLot { lot: code.clone(), expires_on: *expires_on });
         }
         Ok(())
     }
 
-    pub(super) fn record_decreases(&mut self, item: ItemIndex, parcels: &[Parcel], cause: Cause) {
-        parcels
-            .iter()
-            .for_each(|parcel| self.record_movement(item, parcel.lot_code(), -(parcel.quantity as i64), cause));
+    /// Records a movement for each parcel. `sign` is 1 for an increase and -1 for a decrease.
+    pub(super) fn record_parcels(&mut self, item: ItemIndex, parcels: &[Parcel], sign: i64, cause: Cause) {
+        for parcel in parcels {
+            self.record_movement(item, parcel.lot_code(), sign * parcel.quantity as i64, cause);
+        }
     }
 
     pub(super) fn forbid_lot_if_untracked(&self, line: &Line) -> Result<(), Rejection> {
@@ -158,18 +247,14 @@ impl Executor<'_> {
         }
     }
 
-    fn require_lot_if_tracked(&self, line: &Line) -> Result<(), Rejection> {
+    pub(super) fn require_lot_if_tracked(&self, line: &Line) -> Result<(), Rejection> {
         self.forbid_lot_if_untracked(line)?;
         let item = self.get_item(line.item)?;
         if line.lot.is_none() && item.is_lot_tracked { Err(Rejection::LotRequired(item.code.clone())) } else { Ok(()) }
     }
 
-    fn find_parcel(&self, item: ItemIndex, code: Option<&LotCode>) -> Option<Parcel> {
-        self.get_stock(item).parcels.into_iter().find(|parcel| parcel.lot_code() == code)
-    }
-
     /// Returns the lot of arriving goods, with the expiry date from the entry or from the depot's stock of that lot.
-    fn resolve_lot(&self, line: &Line, expires_on: Option<Date>) -> Result<Option<Lot>, Rejection> {
+    pub(super) fn resolve_lot(&self, line: &Line, expires_on: Option<Date>) -> Result<Option<Lot>, Rejection> {
         self.require_lot_if_tracked(line)?;
         let Some(code) = &line.lot else {
             return match expires_on {
@@ -177,7 +262,10 @@ impl Executor<'_> {
                 None => Ok(None),
             };
         };
-        match (self.find_parcel(line.item, Some(code)).and_then(|parcel| parcel.lot), expires_on) {
+        let held_parcels = self.get_stock(line.item).parcels.into_iter().filter(|parcel| line.allows_parcel(parcel));
+        let best_parcel = held_parcels
+            .max_by_key(|parcel| (parcel.lot.as_ref().map(|lot| lot.expires_on) == expires_on, parcel.quantity));
+        match (best_parcel.and_then(|parcel| parcel.lot), expires_on) {
             (Some(lot), Some(date)) if lot.expires_on != date => {
                 Err(Rejection::ExpiryMismatch { lot: lot.code, expires_on: lot.expires_on })
             }
@@ -187,7 +275,7 @@ impl Executor<'_> {
         }
     }
 
-    fn record_movement(&mut self, item: ItemIndex, lot: Option<&LotCode>, quantity: i64, cause: Cause) {
+    pub(super) fn record_movement(&mut self, item: ItemIndex, lot: Option<&LotCode>, quantity: i64, cause: Cause) {
         let Cause { kind, is_reversal, counterparty } = cause;
         let (entry_index, depot, lot) = (self.entry_index, self.depot, lot.cloned());
         self.movements.push(Movement { entry_index, depot, item, kind, is_reversal, quantity, lot, counterparty });

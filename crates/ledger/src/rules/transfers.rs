@@ -1,95 +1,303 @@
-//! Transfers between depots.
+//! Transfers between depots: sending, confirming, losing and returning goods.
+
+use std::collections::BTreeMap;
 
 use slotledger_crypto::NodeIndex;
 
-use super::{
-    Executor,
-    stock::{Cause, take_parcels},
-};
+use super::{Executor, stock::Cause};
 use crate::{
-    Amount, Line, MovementKind, Rejection,
-    state::{Route, Waybill, WaybillRoute, sum_quantities},
+    AdminError, Amount, ItemIndex, Line,
+    MovementKind::{self, TransferIn, TransferOut, TransitLoss},
+    ReasonCode, Rejection,
+    state::{Cargo, Destination, Settlement, Shipment, Stock, UndoRecord, WaybillRoute, merge_parcels, sum_quantities},
 };
 
-/// Bounds the state that one depot's unconfirmed transfers occupy. A waybill has one parcel for each lot on it.
+/// Bounds the state that one depot's unconfirmed transfers occupy. A waybill has one parcel for each item and lot on it.
 const MAX_TRANSIT_PARCELS: u32 = 4096;
-/// Bounds the work of one confirmation that names no waybill.
-const MAX_CONFIRMED_WAYBILLS: usize = 64;
+
+fn create_cause(kind: MovementKind, counterparty: NodeIndex, is_reversal: bool) -> Cause {
+    Cause { kind, is_reversal, counterparty: Some(counterparty) }
+}
+
+/// Checks that `cargos` are everything that was sent on waybill `number`.
+fn check_complete(number: u64, shipment: &Shipment, cargos: &[Cargo]) -> Result<(), Rejection> {
+    let sent_quantities = shipment.lines.iter().map(|line| line.sent_quantity);
+    let is_complete = sent_quantities.eq(cargos.iter().map(|cargo| sum_quantities(&cargo.parcels)));
+    is_complete.then_some(()).ok_or(Rejection::TransferConfirmed(number))
+}
 
 impl Executor<'_> {
-    pub(super) fn execute_transfer(&mut self, line: &Line, receiver: NodeIndex) -> Result<(), Rejection> {
-        if receiver == self.depot || !self.committee.members().contains(receiver) {
-            return Err(Rejection::InvalidCounterparty(receiver));
+    pub(super) fn execute_transfer(
+        &mut self,
+        lines: &[Line],
+        receiver: NodeIndex,
+        reference: Option<String>,
+    ) -> Result<(), Rejection> {
+        self.check_counterparty(receiver)?;
+        let mut cargos = Vec::with_capacity(lines.len());
+        for line in lines {
+            let parcels = self.remove_stock(line, create_cause(TransferOut, receiver, false))?;
+            cargos.push(Cargo { waybill: self.depot_record.next_sequence, item: line.item, parcels });
         }
-        let parcels =
-            self.remove_stock(line, Cause { counterparty: Some(receiver), ..MovementKind::TransferOut.into() })?;
-        let usage = self.update_quota_usage(self.depot, |usage| usage.transit_parcel_count += parcels.len() as u32);
-        if usage.transit_parcel_count > MAX_TRANSIT_PARCELS {
-            return Err(Rejection::TransitQuotaExceeded(MAX_TRANSIT_PARCELS));
-        }
-        let waybill = Waybill { sent_on: self.globals.date, sent_quantity: line.quantity, parcels };
-        let (route, number) = (((receiver, self.depot), line.item), self.depot_record.next_sequence);
-        self.transaction.put((route, number), &waybill);
-        self.transaction.put((self.depot, number), &WaybillRoute(route));
-        Ok(())
+        self.open_shipment(Shipment { receiver, reference, ..Shipment::default() }, &cargos)
     }
 
+    /// A `loss_reason` closes what remains of `line`'s item, and of its lot if it names one.
     pub(super) fn execute_confirm(
         &mut self,
         line: &Line,
         sender: NodeIndex,
         named_waybill: Option<u64>,
-        is_remainder_lost: bool,
+        loss_reason: Option<ReasonCode>,
     ) -> Result<(), Rejection> {
-        self.forbid_lot_if_untracked(line)?;
-        let route = ((self.depot, sender), line.item);
-        let ids = (route, named_waybill.unwrap_or(0))..=(route, named_waybill.unwrap_or(u64::MAX));
-        let mut missing_quantity = line.quantity;
-        let (mut arrived_parcels, mut changed_waybills) = (Vec::new(), Vec::new());
-        for (id, mut waybill) in self.transaction.scan::<Waybill>(ids) {
-            if changed_waybills.len() == MAX_CONFIRMED_WAYBILLS {
-                return Err(Rejection::TooManyWaybills(MAX_CONFIRMED_WAYBILLS));
-            }
-            let parcel_count = waybill.parcels.len();
-            let parcels = take_parcels(&mut waybill.parcels, missing_quantity, |parcel| {
-                line.lot.is_none() || parcel.lot_code() == line.lot.as_ref()
+        let delivered = self.take_line(line, sender, named_waybill)?;
+        let (mut lost, closes_all_lots) = (Vec::new(), self.has_released_rules());
+        if let Some(number) = named_waybill.filter(|_| loss_reason.is_some())
+            && let Some(shipment) = self.get_shipment(sender, number)
+        {
+            lost = self.take_remainder(sender, number, &shipment, |item, parcel| {
+                item == line.item && (closes_all_lots || line.allows_parcel(parcel))
             });
-            missing_quantity -= sum_quantities(&parcels);
-            arrived_parcels.extend(parcels);
-            changed_waybills.push((id, waybill, parcel_count));
-            if missing_quantity == 0 {
-                break;
+        }
+        self.receive_cargos(sender, delivered, lost, loss_reason)
+    }
+
+    /// A `loss_reason` closes everything that remains on the waybill.
+    pub(super) fn execute_confirm_lines(
+        &mut self,
+        lines: &[Line],
+        sender: NodeIndex,
+        number: u64,
+        loss_reason: Option<ReasonCode>,
+    ) -> Result<(), Rejection> {
+        let shipment = self.get_open_shipment(sender, number, Some(self.depot))?;
+        let mut delivered = Vec::with_capacity(lines.len());
+        for line in lines {
+            let available = Amount::new(0, self.get_item(line.item)?);
+            delivered.extend(self.take_line(line, sender, Some(number)).map_err(|rejection| match rejection {
+                Rejection::UnknownWaybill { .. } => Rejection::InsufficientTransit { sender, available },
+                rejection => rejection,
+            })?);
+        }
+        let lost = self.take_remainder(sender, number, &shipment, |_, _| loss_reason.is_some());
+        self.receive_cargos(sender, delivered, lost, loss_reason)
+    }
+
+    /// At the receiver, the remainder goes onto a new waybill, because only the sender can say that it has arrived.
+    pub(super) fn execute_return(&mut self, counterparty: Option<NodeIndex>, number: u64) -> Result<(), Rejection> {
+        let sender = counterparty.unwrap_or(self.depot);
+        let shipment = self.get_open_shipment(sender, number, counterparty.and(Some(self.depot)))?;
+        let (delivered, receiver) = (self.take_remainder(sender, number, &shipment, |_, _| true), shipment.receiver);
+        let destination = if counterparty.is_some() {
+            self.check_counterparty(sender)?;
+            self.record_turnaround(sender, &delivered, false);
+            self.open_shipment(
+                Shipment { receiver: sender, return_of: Some(number), ..Shipment::default() },
+                &delivered,
+            )?;
+            Destination::ReturnWaybill
+        } else {
+            self.restore_sent_stock(receiver, &delivered)?;
+            Destination::SenderStock
+        };
+        self.record_settlement(Settlement { destination, sender, receiver, delivered, lost: Vec::new() }, None);
+        Ok(())
+    }
+
+    /// Reverses a transfer of which nothing has arrived, or the remainder of one whose receiver has departed.
+    pub(super) fn undo_transfer(&mut self, number: u64) -> Result<(), Rejection> {
+        let shipment =
+            self.get_open_shipment(self.depot, number, None).ok().filter(|shipment| shipment.return_of.is_none());
+        let mut shipment = shipment.ok_or(Rejection::NotReversible(number))?;
+        let cargos = self.take_remainder(self.depot, number, &shipment, |_, _| true);
+        if self.has_released_rules() || self.committee.members().contains(shipment.receiver) {
+            check_complete(number, &shipment, &cargos)?;
+        }
+        if self.has_released_rules() {
+            self.check_not_counted_by_released_rules(number, cargos[0].item, true)?;
+        } else {
+            cargos
+                .iter()
+                .for_each(|cargo| shipment.ensure_line(cargo.item).returned_quantity += sum_quantities(&cargo.parcels));
+            self.put_shipment(self.depot, number, &shipment);
+        }
+        self.restore_sent_stock(shipment.receiver, &cargos)
+    }
+
+    /// Puts everything that the confirmation or return `sequence` settled back in transit.
+    pub(super) fn undo_settlement(
+        &mut self,
+        sequence: u64,
+        settlement: &Settlement,
+        shipments: Vec<(u64, Shipment)>,
+    ) -> Result<(), Rejection> {
+        let Settlement { destination, sender, receiver, ref delivered, ref lost } = *settlement;
+        if destination == Destination::ReturnWaybill {
+            let shipment =
+                self.get_open_shipment(self.depot, sequence, None).map_err(|_| Rejection::NotReversible(sequence))?;
+            check_complete(sequence, &shipment, &self.take_remainder(self.depot, sequence, &shipment, |_, _| true))?;
+            self.transaction.delete::<Shipment>((self.depot, sequence));
+            self.record_turnaround(sender, delivered, true);
+        } else {
+            let cause = match destination {
+                Destination::SenderStock => create_cause(TransferOut, receiver, false),
+                _ => create_cause(TransferIn, sender, true),
+            };
+            for Cargo { item, parcels, .. } in delivered {
+                self.check_not_counted(sequence, *item, parcels, false)?;
+                self.remove_parcels(*item, parcels, cause)?;
             }
         }
-        if let Some(waybill) = named_waybill.filter(|_| changed_waybills.is_empty()) {
-            return Err(Rejection::UnknownWaybill { sender, waybill });
-        }
-        if missing_quantity > 0 {
-            let available = Amount::new(line.quantity - missing_quantity, self.get_item(line.item)?);
-            return Err(Rejection::InsufficientTransit { sender, available });
-        }
-        let cause = Cause { counterparty: Some(sender), ..MovementKind::TransferIn.into() };
-        self.add_stock(line.item, &arrived_parcels, cause)?;
-        for (id, mut waybill, parcel_count) in changed_waybills {
-            if is_remainder_lost {
-                let lost_parcels = std::mem::take(&mut waybill.parcels);
-                self.record_decreases(line.item, &lost_parcels, Cause { kind: MovementKind::TransitLoss, ..cause });
+        lost.iter().for_each(|cargo| {
+            self.record_parcels(cargo.item, &cargo.parcels, 1, create_cause(TransitLoss, sender, true))
+        });
+        for (number, saved_shipment) in shipments {
+            let mut shipment = self.get_shipment(sender, number).unwrap_or(saved_shipment);
+            for (cargos, is_lost) in [(delivered, false), (lost, true)] {
+                for cargo in cargos.iter().filter(|cargo| cargo.waybill == number) {
+                    let (line, quantity) = (shipment.ensure_line(cargo.item), sum_quantities(&cargo.parcels));
+                    if is_lost {
+                        line.lost_quantity = line.lost_quantity.saturating_sub(quantity);
+                    } else if destination != Destination::ReceiverStock {
+                        line.returned_quantity = line.returned_quantity.saturating_sub(quantity);
+                    }
+                    self.add_transit(sender, &mut shipment, cargo);
+                }
             }
-            self.update_waybill(id, &waybill, parcel_count);
+            self.put_shipment(sender, number, &shipment);
         }
         Ok(())
     }
 
-    /// Stores `waybill`, or deletes it if it is empty, and returns the quota of its removed parcels to the sender.
-    pub(super) fn update_waybill(&mut self, id: (Route, u64), waybill: &Waybill, previous_parcel_count: usize) {
-        let (((_, sender), _), number) = id;
-        let removed_count = (previous_parcel_count - waybill.parcels.len()) as u32;
-        self.update_quota_usage(sender, |usage| usage.transit_parcel_count -= removed_count);
-        if waybill.parcels.is_empty() {
-            self.transaction.delete::<Waybill>(id);
-            self.transaction.delete::<WaybillRoute>((sender, number));
-        } else {
-            self.transaction.put(id, waybill);
+    /// Moves the stock of the departed depot `from` to the member `to`, with what other departed depots have sent to it.
+    pub(super) fn move_stock(&mut self, from: NodeIndex, to: NodeIndex) -> Result<(), AdminError> {
+        let members = self.committee.members();
+        if usize::from(from) >= self.committee.node_count() || members.contains(from) || !members.contains(to) {
+            return Err(AdminError::Invalid(format!(
+                "depot {from} must be suspended or removed, and depot {to} active"
+            )));
         }
+        let mut stocks = BTreeMap::from_iter(self.transaction.scan::<Stock>((from, 0)..=(from, ItemIndex::MAX)));
+        let shipments = self.transaction.scan::<Shipment>((0, 0)..=(NodeIndex::MAX, u64::MAX));
+        let shipments =
+            Vec::from_iter(shipments.filter(|((sender, _), it)| it.receiver == from && !members.contains(*sender)));
+        let submitting_depot = std::mem::replace(&mut self.depot, from);
+        for ((sender, number), shipment) in shipments {
+            for Cargo { item, parcels, .. } in self.take_remainder(sender, number, &shipment, |_, _| true) {
+                self.record_parcels(item, &parcels, 1, create_cause(TransferIn, sender, false));
+                merge_parcels(&mut stocks.entry((from, item)).or_default().parcels, &parcels);
+                self.put_shipment(sender, number, &shipment);
+            }
+        }
+        let mut result = Err(AdminError::Invalid(format!("depot {from} has no stock")));
+        for ((_, item), mut stock) in stocks.into_iter().filter(|(_, stock)| !stock.parcels.is_empty()) {
+            let parcels = std::mem::take(&mut stock.parcels);
+            self.depot = from;
+            self.record_parcels(item, &parcels, -1, create_cause(TransferOut, to, false));
+            self.put_stock(item, &stock);
+            self.depot = to;
+            result = self
+                .add_stock_within(item, &parcels, create_cause(TransferIn, from, false), usize::MAX)
+                .map_err(|rejection| AdminError::Invalid(rejection.to_string()));
+            if result.is_err() {
+                break;
+            }
+        }
+        self.depot = submitting_depot;
+        result
+    }
+
+    fn check_counterparty(&self, depot: NodeIndex) -> Result<(), Rejection> {
+        let is_valid = depot != self.depot && self.committee.members().contains(depot);
+        is_valid.then_some(()).ok_or(Rejection::InvalidCounterparty(depot))
+    }
+
+    fn get_open_shipment(
+        &self,
+        sender: NodeIndex,
+        number: u64,
+        receiver: Option<NodeIndex>,
+    ) -> Result<Shipment, Rejection> {
+        self.get_shipment(sender, number)
+            .filter(|shipment| {
+                receiver.is_none_or(|depot| depot == shipment.receiver) && self.is_open(sender, number, shipment)
+            })
+            .ok_or(Rejection::UnknownWaybill { sender, waybill: number })
+    }
+
+    /// Puts the parcels of `cargos` on a waybill whose number is the executing entry's.
+    fn open_shipment(&mut self, mut shipment: Shipment, cargos: &[Cargo]) -> Result<(), Rejection> {
+        let (sender, number) = (self.depot, self.depot_record.next_sequence);
+        shipment.sent_on = self.globals.date;
+        for Cargo { item, parcels, .. } in cargos {
+            shipment.ensure_line(*item).sent_quantity += sum_quantities(parcels);
+            let cargo = Cargo { waybill: number, item: *item, parcels: parcels.clone() };
+            if self.add_transit(sender, &mut shipment, &cargo) > MAX_TRANSIT_PARCELS {
+                return Err(Rejection::TransitQuotaExceeded(MAX_TRANSIT_PARCELS));
+            }
+        }
+        if self.has_released_rules() {
+            self.transaction.put((sender, number), &WaybillRoute(((shipment.receiver, sender), cargos[0].item)));
+        } else {
+            self.transaction.put((sender, number), &shipment);
+        }
+        Ok(())
+    }
+
+    fn receive_cargos(
+        &mut self,
+        sender: NodeIndex,
+        delivered: Vec<Cargo>,
+        lost: Vec<Cargo>,
+        loss_reason: Option<ReasonCode>,
+    ) -> Result<(), Rejection> {
+        for Cargo { item, parcels, .. } in &delivered {
+            self.add_stock(*item, parcels, create_cause(TransferIn, sender, false))?;
+        }
+        lost.iter().for_each(|cargo| {
+            self.record_parcels(cargo.item, &cargo.parcels, -1, create_cause(TransitLoss, sender, false))
+        });
+        if !self.has_released_rules() {
+            let (destination, receiver) = (Destination::ReceiverStock, self.depot);
+            self.record_settlement(Settlement { destination, sender, receiver, delivered, lost }, loss_reason);
+        }
+        Ok(())
+    }
+
+    fn restore_sent_stock(&mut self, receiver: NodeIndex, cargos: &[Cargo]) -> Result<(), Rejection> {
+        cargos.iter().try_for_each(|Cargo { waybill, item, parcels }| {
+            self.check_not_counted(*waybill, *item, parcels, true)?;
+            self.add_stock(*item, parcels, create_cause(TransferOut, receiver, true))
+        })
+    }
+
+    /// Records that `cargos` arrived from `sender` and left for it again, or the reversal of that.
+    fn record_turnaround(&mut self, sender: NodeIndex, cargos: &[Cargo], is_reversal: bool) {
+        let kinds = if is_reversal { [TransferOut, TransferIn] } else { [TransferIn, TransferOut] };
+        for Cargo { item, parcels, .. } in cargos {
+            for (kind, sign) in kinds.into_iter().zip([1, -1]) {
+                self.record_parcels(*item, parcels, sign, create_cause(kind, sender, is_reversal));
+            }
+        }
+    }
+
+    /// Shows on the waybills what became of the goods, and makes the entry reversible. It must be the rule's last step.
+    fn record_settlement(&mut self, settlement: Settlement, loss_reason: Option<ReasonCode>) {
+        let mut shipments = BTreeMap::new();
+        for (cargos, is_lost) in [(&settlement.delivered, false), (&settlement.lost, true)] {
+            for Cargo { waybill, item, parcels } in cargos.iter().filter(|cargo| !cargo.parcels.is_empty()) {
+                let get_shipment =
+                    || self.get_shipment(settlement.sender, *waybill).expect("goods in transit have a Shipment");
+                let line = shipments.entry(*waybill).or_insert_with(get_shipment).ensure_line(*item);
+                if is_lost {
+                    line.lost_quantity += sum_quantities(parcels);
+                    line.loss_reason = loss_reason;
+                } else if settlement.destination != Destination::ReceiverStock {
+                    line.returned_quantity += sum_quantities(parcels);
+                }
+            }
+        }
+        shipments.iter().for_each(|(&number, shipment)| self.put_shipment(settlement.sender, number, shipment));
+        self.append_undo_record(&UndoRecord::Settlement { settlement, shipments: shipments.into_iter().collect() });
     }
 }

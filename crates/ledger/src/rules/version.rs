@@ -1,10 +1,25 @@
 //! The start of a new rule version.
 
+use std::sync::Arc;
+
+use slotledger_crypto::NodeIndex;
+
 use super::Executor;
 use crate::{
-    state::{FragmentRecord, RuleVersion},
+    state::{FragmentRecord, Globals, RuleVersion, Settings, WaybillRoute},
     version::parse_announcement,
 };
+
+impl Settings {
+    pub(super) fn new(globals: &Globals) -> Self {
+        Self {
+            history_start: globals.date,
+            retention_date: globals.date,
+            is_register_choice_made: globals.registered_count > 0,
+            ..Self::default()
+        }
+    }
+}
 
 impl Executor<'_> {
     /// From the next block, selects the latest rule version that a quorum of the members has announced.
@@ -16,6 +31,20 @@ impl Executor<'_> {
         if version > self.rule_version {
             self.rule_version = version;
             self.transaction.put((), &RuleVersion(version));
+            if self.has_released_rules() {
+                self.migrate_released_state();
+            }
+        }
+    }
+
+    /// Households are converted when they are next written, so that this block is no slower than others.
+    fn migrate_released_state(&mut self) {
+        self.settings = Arc::new(Settings::new(&self.globals));
+        let routes = Vec::from_iter(self.transaction.scan::<WaybillRoute>((0, 0)..=(NodeIndex::MAX, u64::MAX)));
+        for (id @ (sender, number), _) in routes {
+            let shipment = self.get_shipment(sender, number).expect("a WaybillRoute has its Waybill");
+            self.transaction.put(id, &shipment);
+            self.transaction.delete::<WaybillRoute>(id);
         }
     }
 }

@@ -1,8 +1,10 @@
 //! The ledger's state: typed records in one authenticated trie.
 
+mod household;
 mod records;
 mod transaction;
 mod trie;
+mod undo;
 
 use std::{ops::RangeInclusive, sync::Arc};
 
@@ -10,9 +12,11 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use self::trie::Key;
 pub(crate) use self::{
+    household::*,
     records::*,
     transaction::Transaction,
     trie::{StreamDecoder, Trie},
+    undo::*,
 };
 use crate::{Catalog, Committee, FIRST_RULE_VERSION};
 
@@ -84,6 +88,9 @@ pub(crate) struct State {
     pub trie: Trie,
     pub rule_version: u32,
     pub globals: Globals,
+    pub settings: Arc<Settings>,
+    /// The [`CardHash`] records, which are not part of the state root.
+    pub card_hashes: Trie,
     pub catalog: Arc<Catalog>,
     pub committee: Arc<Committee>,
     pub link_key: Option<Arc<LinkKeyRecord>>,
@@ -98,6 +105,8 @@ impl State {
         Some(Self {
             rule_version: read(&trie).map_or(FIRST_RULE_VERSION, |RuleVersion(version)| version),
             globals: read(&trie)?,
+            settings: Arc::new(read(&trie).unwrap_or_default()),
+            card_hashes: hash_cards(&trie),
             catalog: Arc::new(read(&trie)?),
             committee: Arc::new(read(&trie)?),
             link_key: read(&trie).map(Arc::new),
@@ -113,6 +122,16 @@ impl State {
     pub fn scan<R: Record>(&self, ids: RangeInclusive<R::Id>) -> impl Iterator<Item = (R::Id, R)> {
         decode_range(self.trie.iter_from(R::to_key(*ids.start())), *ids.end())
     }
+}
+
+fn hash_cards(trie: &Trie) -> Trie {
+    let cards = decode_range::<IndexedCard>(trie.iter_from(IndexedCard::to_key(0)), u32::MAX);
+    let mut ids: Vec<_> = cards.map(|(index, IndexedCard(text))| (CardHash::compute(&text), index)).collect();
+    ids.sort_unstable();
+    // Chunks bound the temporary memory.
+    ids.chunks(4096).fold(Trie::default(), |hashes, ids| {
+        hashes.update(&Vec::from_iter(ids.iter().map(|&id| (CardHash::to_key(id), Some(&[][..])))))
+    })
 }
 
 fn decode_range<'a, R: Record>(

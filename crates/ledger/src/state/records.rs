@@ -5,10 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use slotledger_crypto::NodeIndex;
 
-use super::Record;
+use super::{CardRecord, Record, UndoRecord};
 use crate::{
-    CardNumber, Catalog, Collection, Committee, Date, ItemIndex, LinkKeyRotation, LotCode, Officers, OperationResult,
-    Proposal,
+    CardNumber, Catalog, Committee, Date, DepotLimits, ItemIndex, LinkKeyRotation, LotCode, Officers, OperationResult,
+    Proposal, ReasonCode,
 };
 
 /// The receiving depot, the sending depot and the item of a transfer.
@@ -33,7 +33,7 @@ define_tables! {
     DepotRecord: NodeIndex,
     QuotaUsage: NodeIndex,
     Stock: (NodeIndex, ItemIndex),
-    Card: CardNumber,
+    CardRecord: CardNumber,
     Waybill: (Route, u64),
     WaybillRoute: (NodeIndex, u64),
     UndoRecord: (NodeIndex, u64),
@@ -47,6 +47,17 @@ define_tables! {
     ScheduledProposal: (u64, u32),
     OperationResult: u64,
     RuleVersion: (),
+    Settings: (),
+    DepotActivity: NodeIndex,
+    CountLog: (NodeIndex, ItemIndex),
+    Shipment: (NodeIndex, u64),
+    ClosedShipments: NodeIndex,
+    Flag: (NodeIndex, u64),
+    SubmitterName: (NodeIndex, u8),
+    SuspendedDepot: NodeIndex,
+    NextRegisterIndex: (),
+    IndexedCard: u32,
+    CardHash: (u32, u32),
 }
 
 /// The rules of the next block. It is absent under the first version.
@@ -64,6 +75,75 @@ pub(crate) struct Globals {
     /// The next card that garbage collection examines.
     pub collection_cursor: CardNumber,
     pub next_nonce: u64,
+}
+
+/// The ledger-wide values that the first rule version lacks.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Settings {
+    /// The date from which every collection is recorded with its own date.
+    pub history_start: Date,
+    /// Follows the ledger's date in bounded steps. Collections expire by this date.
+    pub retention_date: Date,
+    /// Whether the depots' reports, not officers, set the present date.
+    pub is_date_reported: bool,
+    pub date_corrections: Vec<DateCorrection>,
+    /// Whether a registration leaves [`Globals::is_register_required`] alone.
+    pub is_register_choice_made: bool,
+    pub depot_limits: DepotLimits,
+}
+
+/// A change of the date that shows earlier collections to have the wrong date.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum DateCorrection {
+    /// No earlier collection can have been made after `to`.
+    SetBack { from: Date, to: Date, was_reported: bool, is_undone: bool },
+    /// The date was set back by mistake before `first_epoch`, so the collections since were made on `date`.
+    Undo { first_epoch: u32, date: Date },
+}
+
+/// What a depot has done on `date`, or in its month.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct DepotActivity {
+    pub date: Date,
+    pub household_count: u32,
+    pub replacement_count: u32,
+    pub monthly_late_issue_count: u32,
+}
+
+/// An open flag, identified by its depot and its own sequence number.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Flag {
+    pub date: Date,
+    pub target_sequence: Option<u64>,
+    pub card: Option<CardNumber>,
+    pub submitter: Option<String>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct SubmitterName(pub String);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct SuspendedDepot {
+    /// The weight before the suspension.
+    pub weight: u16,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct NextRegisterIndex(pub u32);
+
+/// The text of the card with this register index. It never changes.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct IndexedCard(pub String);
+
+/// Identified by the hash and the index of an [`IndexedCard`]. These records are derived, in a trie of their own,
+/// because hashes would be the largest part of a compressed checkpoint.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct CardHash;
+
+impl CardHash {
+    pub fn compute(text: &str) -> u32 {
+        u32::from_le_bytes(*blake3::hash(text.as_bytes()).as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    }
 }
 
 /// The state that only the depot's own entries change.
@@ -111,52 +191,51 @@ pub(crate) fn sum_quantities(parcels: &[Parcel]) -> u64 {
     parcels.iter().map(|parcel| parcel.quantity).sum()
 }
 
+/// Adds `added_parcels` to `parcels`, which stay in order of expiry. A lot code with two expiry dates is two lots.
+pub(crate) fn merge_parcels(parcels: &mut Vec<Parcel>, added_parcels: &[Parcel]) {
+    for parcel in added_parcels {
+        match parcels.binary_search_by(|other| other.lot.cmp(&parcel.lot)) {
+            Ok(index) => parcels[index].quantity += parcel.quantity,
+            Err(index) => parcels.insert(index, parcel.clone()),
+        }
+    }
+}
+
 /// One depot's stock of one item.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Stock {
-    /// Non-empty parcels with distinct lot codes, in order of expiry.
+    /// Non-empty parcels of distinct lots, in order of expiry.
     pub parcels: Vec<Parcel>,
-    /// The sequence number of the last count that raised the stock.
+    /// The sequence number of the last count that raised the stock under the first rule version.
     pub surplus_sequence: Option<u64>,
-    /// The sequence number of the last count that lowered the stock.
+    /// The sequence number of the last count that lowered the stock under the first rule version.
     pub shortage_sequence: Option<u64>,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum Card {
-    Active(Household),
-    Replaced { new_card: CardNumber, depot: NodeIndex, date: Date },
+impl Stock {
+    pub fn get_lot_quantity(&self, code: Option<&LotCode>) -> u64 {
+        self.parcels.iter().filter(|parcel| parcel.lot_code() == code).map(|parcel| parcel.quantity).sum()
+    }
 }
+
+/// The latest counts that changed a depot's stock of an item, oldest first.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct CountLog(pub Vec<CountRecord>);
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Household {
-    pub status: HouseholdStatus,
-    /// At most one for each item.
-    pub usages: Vec<Usage>,
+pub(crate) struct CountRecord {
+    pub lot: Option<LotCode>,
+    pub sequence: u64,
+    pub date: Date,
+    pub book_quantity: u64,
+    pub difference: i64,
+    /// Whether this is a reversed count or the reversal of one.
+    pub is_reversed: bool,
+    /// Ascending inclusive ranges that cover every quantity that the lot has had until its next count.
+    pub levels: Vec<(u64, u64)>,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) enum HouseholdStatus {
-    /// The record counts against the quota of the depot that first served the card.
-    Unregistered {
-        sponsor: NodeIndex,
-    },
-    Registered {
-        size: u8,
-        home_depot: Option<NodeIndex>,
-        replacement_count: u8,
-    },
-}
-
-/// What a household collected of one item in the period of its last collection.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Usage {
-    pub item: ItemIndex,
-    pub quantity: u64,
-    pub last_collection: Collection,
-}
-
-/// An open transfer, identified by its route and its sequence number at the sending depot.
+/// One item of an open transfer, identified by its route and its sequence number at the sending depot.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Waybill {
     pub sent_on: Date,
@@ -169,29 +248,39 @@ pub(crate) struct Waybill {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct WaybillRoute(pub Route);
 
-/// What `reverse` needs to undo the entry with this depot and sequence number.
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum UndoRecord {
-    Issue { card: Option<CardNumber>, date: Date, lines: Vec<IssuedLine> },
-    Receive { item: ItemIndex, parcel: Parcel },
-    WriteOff { item: ItemIndex, parcels: Vec<Parcel> },
-    Reversed { reversed_by: u64 },
+/// The whole waybill with this sender and number. It replaces [`WaybillRoute`] after the first rule version.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Shipment {
+    pub receiver: NodeIndex,
+    pub sent_on: Date,
+    pub reference: Option<String>,
+    pub return_of: Option<u64>,
+    pub lines: Vec<ShipmentLine>,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct IssuedLine {
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ShipmentLine {
     pub item: ItemIndex,
-    pub parcels: Vec<Parcel>,
-    pub charge: Charge,
+    pub sent_quantity: u64,
+    pub lost_quantity: u64,
+    pub loss_reason: Option<ReasonCode>,
+    pub returned_quantity: u64,
 }
 
-/// How an issued line changed a household's [`Usage`].
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) enum Charge {
-    Unlimited,
-    FirstInPeriod,
-    After(Collection),
+impl Shipment {
+    /// Returns the line of `item`, and adds it if it is absent.
+    pub fn ensure_line(&mut self, item: ItemIndex) -> &mut ShipmentLine {
+        let index = self.lines.iter().position(|line| line.item == item).unwrap_or(self.lines.len());
+        if index == self.lines.len() {
+            self.lines.push(ShipmentLine { item, ..ShipmentLine::default() });
+        }
+        &mut self.lines[index]
+    }
 }
+
+/// The numbers of a sender's closed [`Shipment`]s, in order of closing.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ClosedShipments(pub Vec<u64>);
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct RecalledLots(pub BTreeSet<LotCode>);

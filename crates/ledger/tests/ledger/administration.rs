@@ -81,8 +81,11 @@ fn scheduled_operation_governs_its_effective_height_unless_cancelled() {
 fn largest_register_operation_is_reassembled_across_blocks() {
     let mut fixture = Fixture::new();
     let create_requests = |fixture: &Fixture, count: u32| {
-        let registrations =
-            (0..count).map(|index| Registration { card: u32::MAX - index, size: 255, home_depot: Some(6) });
+        let registrations = (0..count).map(|index| Registration {
+            card: u64::from(u32::MAX - index).into(),
+            size: 255,
+            home_depot: Some(6),
+        });
         let proposal = fixture.create_proposal(Operation::RegisterHouseholds(registrations.collect()));
         fixture.sign_proposal(proposal, &[0, 1]).to_requests()
     };

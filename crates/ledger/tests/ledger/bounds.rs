@@ -15,7 +15,7 @@ fn create_beans_line(quantity: u64) -> Line {
     Line { item: 1, quantity, lot: None }
 }
 
-fn issue_to_cards(fixture: &mut Fixture, depot: u16, cards: std::ops::Range<u32>) -> u64 {
+fn issue_to_cards(fixture: &mut Fixture, depot: u16, cards: std::ops::Range<u64>) -> u64 {
     let create_entry =
         |card| Entry::Issue { beneficiary: Beneficiary::Household(card), lines: vec![create_beans_line(1)] };
     count_applied(&fixture.commit_entries(cards.map(|card| (depot, create_entry(card)))))
@@ -24,10 +24,12 @@ fn issue_to_cards(fixture: &mut Fixture, depot: u16, cards: std::ops::Range<u32>
 #[test]
 fn invented_cards_exhaust_only_the_shared_quota_and_expire() {
     let mut fixture = Fixture::new();
+    fixture
+        .apply_operation(json!({"set_depot_limits": {"daily_household_count": 300_000, "daily_replacement_count": 0}}));
     assert_eq!(issue_to_cards(&mut fixture, 0, 0..260_000), 250_000);
     assert_eq!(issue_to_cards(&mut fixture, 1, 300_000..350_000), 300_000 / 7);
     fixture.assert_applied(0, create_issue(5, 1));
-    fixture.advance_date("2027-03-31");
+    fixture.advance_days(63);
     assert_eq!(issue_to_cards(&mut fixture, 0, 400_000..600_000), 200_000);
 }
 

@@ -16,8 +16,8 @@ use crate::{
 fn create_state() -> (Ledger, Vec<u8>) {
     let mut fixture = Fixture::with_released_rules();
     let rice = fixture.ledger.catalog().find_item("rice").unwrap();
-    let issues = (0..1500_u32).map(|index| {
-        let lines = vec![Line { item: rice, quantity: u64::from(1 + index % 3), lot: None }];
+    let issues = (0..1500_u64).map(|index| {
+        let lines = vec![Line { item: rice, quantity: 1 + index % 3, lot: None }];
         (index as NodeIndex % DEPOT_COUNT, Entry::Issue { beneficiary: Beneficiary::Household(index * 131), lines })
     });
     fixture.commit_entries(issues);

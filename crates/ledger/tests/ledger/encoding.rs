@@ -2,8 +2,8 @@
 
 use proptest::{collection::vec, option, prelude::*};
 use slotledger_ledger::{
-    Beneficiary, Date, DecodeError, EncodeError, EncodedEntry, Entry, Fragment, Line, MAX_ENTRY_BYTES, MAX_QUANTITY,
-    ReasonCode,
+    Beneficiary, Card, Date, DecodeError, EncodeError, EncodedEntry, Entry, FlagTarget, Fragment, Line,
+    MAX_ENTRY_BYTES, MAX_QUANTITY, REGISTER_INDEX_BASE, ReasonCode,
 };
 use strum::VariantArray;
 
@@ -18,7 +18,11 @@ fn generate_entry() -> impl Strategy<Value = Entry> {
     let quantity = (generate_integer(40), 0..6_u32)
         .prop_map(|(value, exponent)| (value * 10_u64.pow(exponent)).clamp(1, MAX_QUANTITY));
     let index = generate_integer(16).prop_map(|value| value as u16);
-    let card = generate_integer(32).prop_map(|value| value as u32);
+    let card = prop_oneof![generate_integer(53), generate_integer(32).prop_map(|index| REGISTER_INDEX_BASE + index)];
+    let new_card = prop_oneof![
+        generate_integer(53).prop_map(Card::from),
+        "[A-Z][0-9A-Z/-]{0,26}[0-9]".prop_map(|text| text.parse().unwrap())
+    ];
     let line = (index.clone(), quantity.clone(), option::weighted(0.3, "[0-9A-Z/._-]{1,20}"))
         .prop_map(|(item, quantity, lot)| Line { item, quantity, lot: lot.map(|lot| lot.parse().unwrap()) })
         .boxed();
@@ -27,6 +31,27 @@ fn generate_entry() -> impl Strategy<Value = Entry> {
     let beneficiary =
         prop_oneof![card.clone().prop_map(Beneficiary::Household), index.clone().prop_map(Beneficiary::Recipient)];
     prop_oneof![
+        (beneficiary.clone(), vec(line.clone(), 1..=8), date.clone())
+            .prop_map(|(beneficiary, lines, issued_on)| Entry::LateIssue { beneficiary, lines, issued_on }),
+        (vec(line.clone(), 1..9), index.clone(), option::of("[a-zé/0-9]{1,20}"))
+            .prop_map(|(lines, counterparty, reference)| Entry::Convoy { lines, counterparty, reference }),
+        (vec(line.clone(), 1..9), index.clone(), generate_integer(64), reason.clone()).prop_map(
+            |(lines, counterparty, waybill, loss_reason)| Entry::ConfirmLines {
+                lines,
+                counterparty,
+                waybill,
+                loss_reason
+            }
+        ),
+        (option::of(index.clone()), generate_integer(64), reason.clone())
+            .prop_map(|(counterparty, waybill, reason)| Entry::Return { counterparty, waybill, reason }),
+        prop_oneof![generate_integer(64).prop_map(FlagTarget::Entry), card.clone().prop_map(FlagTarget::Card)]
+            .prop_map(Entry::Flag),
+        (index.clone(), date.clone()).prop_map(|(item, expires_on)| Entry::CorrectExpiry {
+            item,
+            lot: "K7".parse().unwrap(),
+            expires_on
+        }),
         (line.clone(), option::of(date.clone())).prop_map(|(line, expires_on)| Entry::Receive { line, expires_on }),
         (beneficiary, prop_oneof![vec(line.clone(), 1), vec(line.clone(), 2..=8)])
             .prop_map(|(beneficiary, lines)| Entry::Issue { beneficiary, lines }),
@@ -41,7 +66,7 @@ fn generate_entry() -> impl Strategy<Value = Entry> {
             |(line, book_quantity, expires_on, reason)| Entry::Count { line, book_quantity, expires_on, reason }
         ),
         (generate_integer(64), reason).prop_map(|(sequence, reason)| Entry::Reverse { sequence, reason }),
-        (card.clone(), card).prop_map(|(old_card, new_card)| Entry::ReplaceCard { old_card, new_card }),
+        (card, new_card).prop_map(|(old_card, new_card)| Entry::ReplaceCard { old_card, new_card }),
         date.prop_map(|date| Entry::Calendar { date }),
         any::<u64>().prop_map(|boot_id| Entry::Boot { boot_id }),
         (any::<u8>(), vec(any::<u8>(), 0..=123)).prop_map(|(last_index, data)| Entry::Admin(Fragment {
@@ -70,7 +95,7 @@ proptest! {
     fn arbitrary_bytes_decode_canonically_or_fail(bytes in vec(prop_oneof![any::<u8>(), Just(0), Just(255)], 0..300)) {
         if let Ok((entry, remainder)) = EncodedEntry::split_first(&bytes) {
             prop_assert!(entry.as_bytes().len() <= MAX_ENTRY_BYTES);
-            prop_assert_eq!([entry.decode().encode().unwrap().as_bytes(), remainder].concat(), bytes.clone());
+            prop_assert_eq!([entry.split_submitter().0, entry.decode().encode().unwrap().as_bytes(), remainder].concat(), bytes.clone());
         }
     }
 

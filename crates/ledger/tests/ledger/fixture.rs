@@ -31,7 +31,7 @@ pub fn create_parameters() -> GenesisParameters {
     }
 }
 
-pub fn create_issue(card: u32, quantity: u64) -> Value {
+pub fn create_issue(card: u64, quantity: u64) -> Value {
     json!({"kind": "issue", "item": "rice", "quantity": quantity, "household": card})
 }
 
@@ -70,12 +70,12 @@ impl Fixture {
     }
 
     pub fn commit_requests(&mut self, depot: NodeIndex, requests: &[EntryRequest]) -> Execution {
-        let entries = requests.iter().map(|request| request.resolve(self.ledger.catalog()).unwrap()).collect();
+        let entries = requests.iter().map(|request| self.ledger.resolve_request(request).unwrap()).collect();
         self.commit_block(&Block { height: self.ledger.height() + 1, batches: vec![Batch { depot, entries }] })
     }
 
     pub fn resolve_request(&self, request: Value) -> EncodedEntry {
-        serde_json::from_value::<EntryRequest>(request).unwrap().resolve(self.ledger.catalog()).unwrap()
+        self.ledger.resolve_request(&serde_json::from_value(request).unwrap()).unwrap()
     }
 
     pub fn submit_request(&mut self, depot: NodeIndex, request: Value) -> Execution {
@@ -136,6 +136,11 @@ impl Fixture {
 
     pub fn report_date(&mut self, depots: std::ops::Range<NodeIndex>, date: &str) {
         self.commit_entries(depots.map(|depot| (depot, Entry::Calendar { date: parse_date(date) })));
+    }
+
+    /// Advances the date one day at a time, as time does.
+    pub fn advance_days(&mut self, day_count: u16) {
+        (0..day_count).for_each(|_| self.advance_date(&self.ledger.date().add_days(1).to_string()));
     }
 
     pub fn advance_date(&mut self, date: &str) {

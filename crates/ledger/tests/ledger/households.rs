@@ -1,7 +1,7 @@
 //! Allowances, baskets, the register and cards.
 
 use serde_json::json;
-use slotledger_ledger::{CardStatus, Outcome};
+use slotledger_ledger::{CardStatus, MAX_CARD_NUMBER, Outcome};
 
 use crate::fixture::{Fixture, create_issue, create_reverse};
 
@@ -17,8 +17,8 @@ fn create_registered_fixture() -> Fixture {
 fn limit_holds_across_depots_and_rejection_names_depot_and_date() {
     let mut fixture = Fixture::new();
     fixture.advance_date("2027-03-03");
-    fixture.assert_applied(5, create_issue(u32::MAX, 50));
-    let reason = fixture.assert_rejected(1, create_issue(u32::MAX, 1), "household_limit");
+    fixture.assert_applied(5, create_issue(MAX_CARD_NUMBER, 50));
+    let reason = fixture.assert_rejected(1, create_issue(MAX_CARD_NUMBER, 1), "household_limit");
     assert_eq!(reason, "collected at depot 5 on 3 March; 0 kg of rice left until 31 March");
 }
 
@@ -74,13 +74,13 @@ fn replaced_card_is_blocked_and_usage_carries_over() {
     fixture.assert_rejected(0, create_issue(10, 1), "household_limit");
     fixture.apply_operation(json!({"register_households": [{"card": 1, "size": 3}]}));
     fixture.assert_rejected(0, create_issue(1, 1), "replaced_card");
-    assert_eq!(fixture.ledger.get_household(1).replaced_by, Some(10));
-    for card in 10..14 {
+    assert_eq!(fixture.ledger.get_household(1).replaced_by, Some(10.into()));
+    for card in 10..15 {
         fixture.assert_applied(2, create_replacement(card, card + 1));
     }
-    fixture.assert_rejected(2, create_replacement(14, 15), "too_many_replacements");
+    fixture.assert_rejected(2, create_replacement(15, 16), "too_many_replacements");
     fixture.assert_applied(0, create_reverse(sequence));
-    fixture.assert_applied(0, create_issue(14, 150));
+    fixture.assert_applied(0, create_issue(15, 150));
 }
 
 #[test]

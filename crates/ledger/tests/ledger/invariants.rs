@@ -18,7 +18,7 @@ use crate::{
 struct ReferenceModel {
     stock: HashMap<(u16, u16), u64>,
     in_transit: HashMap<(u16, u16, u16), u64>,
-    issued: HashMap<(u32, u16), u64>,
+    issued: HashMap<(u64, u16), u64>,
 }
 
 impl ReferenceModel {
@@ -112,7 +112,7 @@ fn generate_entry(rng: &mut ChaCha8Rng, ledger: &Ledger) -> (u16, Entry) {
             reason: None,
         },
         8 => Entry::Reverse { sequence: generate_sequence(rng, depot), reason: None },
-        9 => Entry::ReplaceCard { old_card: card, new_card: other_card },
+        9 => Entry::ReplaceCard { old_card: card, new_card: other_card.into() },
         10 => Entry::Calendar { date: ledger.date().add_days(rng.random_range(0..3)) },
         _ => Entry::Admin(Fragment { index: rng.random_range(0..3), last_index: 2, data: vec![1; 40] }),
     };

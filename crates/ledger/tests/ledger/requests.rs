@@ -51,7 +51,7 @@ fn malformed_requests_name_their_cause() {
         ("quantity", json!(null), "requires field quantity"),
         ("item", json!("gold"), "\"gold\" is not in the catalog"),
         ("household", json!(null), "requires field household"),
-        ("household", json!(1_u64 << 32), "expected u32"),
+        ("household", json!(1_u64 << 53), "invalid card"),
         ("recipient", json!("clinic-1"), "mutually exclusive"),
         ("counterparty", json!(1), "does not take field counterparty"),
         ("lot", json!("a b"), "invalid lot"),

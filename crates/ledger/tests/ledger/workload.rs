@@ -79,7 +79,10 @@ impl Iterator for Workload {
             }
             _ => {
                 let card_count = if rng.random_bool(0.02) { 50 } else { HOUSEHOLD_COUNT };
-                Entry::Issue { beneficiary: Beneficiary::Household(rng.random_range(0..card_count)), lines: vec![line] }
+                Entry::Issue {
+                    beneficiary: Beneficiary::Household(rng.random_range(0..card_count).into()),
+                    lines: vec![line],
+                }
             }
         };
         Some((depot, entry))

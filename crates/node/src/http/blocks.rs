@@ -6,7 +6,7 @@ use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use serde::Deserialize;
 use slotledger_http_api::{AtHeight, BlockEntry, BlockReply, CommitteeChangeReply, CommitteeChanges};
-use slotledger_ledger::{CommitProof, EntryRequest};
+use slotledger_ledger::CommitProof;
 use utoipa::IntoParams;
 
 use super::SharedState;
@@ -44,7 +44,7 @@ pub(super) async fn get_block(
         index,
         depot,
         encoded: entry.clone(),
-        entry: EntryRequest::from_entry(entry, ledger.catalog()),
+        entry: ledger.describe_entry(entry),
         verdict: stored.get_outcome(index).into(),
     });
     let reply = BlockReply {

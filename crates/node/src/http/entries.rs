@@ -100,7 +100,7 @@ fn describe_submission(submission: Submission, reading: &Reading) -> EntryReply 
         submitted_by: submission.submitted_by,
         submitted_unix_ms: submission.submitted_unix_ms,
         stale: reading.is_stale,
-        entry: EntryRequest::from_entry(&submission.entry, reading.ledger.catalog()),
+        entry: reading.ledger.describe_entry(&submission.entry),
     }
 }
 
@@ -143,7 +143,7 @@ pub(super) async fn submit_entry(
         if reading.is_stale {
             return Err(Problem::not_recovered(&shared));
         }
-        request.resolve(reading.ledger.catalog()).map_err(Problem::unprocessable)?
+        reading.ledger.resolve_request(&request).map_err(Problem::unprocessable)?
     };
     let new_submission =
         NewSubmission { id: Some(id.clone()), entry: entry.clone(), submitted_by: holder.name, first_tried_height };
@@ -247,7 +247,6 @@ pub(super) async fn predict_outcome(
     reading: Reading,
     body: JsonObject,
 ) -> Result<ReadReply<Verdict>, Problem> {
-    let entry =
-        body.parse_fields::<EntryRequest>()?.resolve(reading.ledger.catalog()).map_err(Problem::unprocessable)?;
+    let entry = reading.ledger.resolve_request(&body.parse_fields()?).map_err(Problem::unprocessable)?;
     Ok(reading.create_reply(Verdict::from(&reading.ledger.predict_outcome(shared.config.index, &entry))))
 }

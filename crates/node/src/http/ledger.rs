@@ -3,7 +3,7 @@
 use serde::Deserialize;
 use slotledger_crypto::NodeIndex;
 use slotledger_http_api::{AtHeight, Balances, Lots, Signer, Signers, Transfers};
-use slotledger_ledger::{AdminView, CardNumber, Catalog, HouseholdView};
+use slotledger_ledger::{AdminView, Card, Catalog, HouseholdView};
 use utoipa::IntoParams;
 
 use super::extract::{PathParameter, QueryParameters};
@@ -75,14 +75,16 @@ pub(super) async fn get_catalog(reading: Reading) -> ReadReply<Catalog> {
 }
 
 /// Get a card's status and allowances
-#[utoipa::path(get, path = "/v1/households/{card}", params(("card" = u32, Path), ReadParameters), responses(
+#[utoipa::path(get, path = "/v1/households/{card}", params(("card" = String, Path), ReadParameters), responses(
     (status = 200, description = "The household; `status` says if the card is unknown", body = AtHeight<HouseholdView>),
 ))]
 pub(super) async fn get_household(
-    PathParameter(card): PathParameter<CardNumber>,
+    PathParameter(card): PathParameter<String>,
     reading: Reading,
-) -> ReadReply<HouseholdView> {
-    reading.create_reply(reading.ledger.get_household(card))
+) -> Result<ReadReply<HouseholdView>, Problem> {
+    let card: Card =
+        card.parse().map_err(|error| Problem::new(axum::http::StatusCode::BAD_REQUEST, format!("{error}")))?;
+    Ok(reading.create_reply(reading.ledger.get_household(card)))
 }
 
 /// Get the officers, the next nonce and the latest administrative operations

@@ -16,7 +16,7 @@ use crate::storage::{Storage, Submission, SubmissionState, write_snapshot};
 use crate::write_queue::{ChainStep, WriteBatch};
 
 const DEPOT_COUNT: NodeIndex = 150;
-const HOUSEHOLD_COUNT: u32 = 200_000;
+const HOUSEHOLD_COUNT: u64 = 200_000;
 const DAY_COUNT: u16 = 366;
 const BLOCKS_PER_DAY: usize = 11_000;
 /// The first blocks of each day have entries, 60,000 in all; the others are empty.
@@ -79,7 +79,11 @@ fn generate_year_of_history() {
     let directory = PathBuf::from(std::env::var_os("SLOTLEDGER_YEAR_DIRECTORY").expect("set the output directory"));
     let mut rng = ChaCha8Rng::seed_from_u64(1);
     let households = (0..HOUSEHOLD_COUNT)
-        .map(|card| Registration { card, size: rng.random_range(1..=9), home_depot: Some(card as u16 % DEPOT_COUNT) })
+        .map(|card| Registration {
+            card: card.into(),
+            size: rng.random_range(1..=9),
+            home_depot: Some(card as u16 % DEPOT_COUNT),
+        })
         .collect();
     let genesis = Genesis::from_parameters(GenesisParameters { households, ..create_parameters(DEPOT_COUNT) }).unwrap();
     // The measuring script supplies `medium_address`.

@@ -103,7 +103,7 @@ impl RowParser<'_> {
         let mut request = EntryRequest {
             item: header.get_cell(row, Column::Item).map(str::to_ascii_lowercase),
             quantity,
-            household: self.parse_integer(row, Column::Household)?,
+            household: self.parse_integer::<u64>(row, Column::Household)?.map(Into::into),
             counterparty: self.parse_integer(row, Column::Counterparty)?,
             recipient: header.get_cell(row, Column::Recipient).map(str::to_ascii_lowercase),
             lot: header.parse_cell(row, Column::Lot, parse_lot)?,
@@ -196,7 +196,7 @@ fn validate_request(request: &mut EntryRequest, catalog: Option<&Catalog>) -> Re
             *quantity = Quantity::BaseUnits(is_positive.into());
         }
     }
-    let catalog = Catalog { items, recipients: recipient.into_iter().collect() };
+    let catalog = Catalog { items, recipients: recipient.into_iter().collect(), ..Catalog::default() };
     request.resolve(&catalog).map(drop).map_err(|error| error.to_string())
 }
 

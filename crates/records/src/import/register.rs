@@ -31,9 +31,11 @@ pub(super) fn parse_register(
         let home_depot =
             table.header.parse_cell(row, Column::HomeDepot, |text| parse_integer(text, options.decimal_mark))?;
         match *lines_by_household.entry(household).or_insert(row.line) {
-            line if line == row.line => {
-                Ok(Registration { card: household, size: size.ok_or("size is blank")?, home_depot })
-            }
+            line if line == row.line => Ok(Registration {
+                card: slotledger_ledger::Card::Number(household),
+                size: size.ok_or("size is blank")?,
+                home_depot,
+            }),
             line => Err(format!("household {household} is already on line {line}")),
         }
     };

@@ -4,7 +4,7 @@ use std::io::{Read, Seek};
 
 use serde::Serialize;
 use slotledger_crypto::NodeIndex;
-use slotledger_ledger::{CardNumber, EntryRequest, LotCode, MovementKind, ReasonCode};
+use slotledger_ledger::{Card, EntryRequest, LotCode, MovementKind, ReasonCode};
 
 use super::{
     entries::{EntryPosition, for_each_entry},
@@ -33,7 +33,7 @@ pub struct StockCardRow {
     pub position: EntryPosition,
     pub movement: MovementKind,
     pub reversed_sequence: Option<u64>,
-    pub household: Option<CardNumber>,
+    pub household: Option<Card>,
     pub recipient: Option<String>,
     pub counterparty: Option<NodeIndex>,
     pub lot: Option<LotCode>,

@@ -9,7 +9,7 @@ use crate::{EntryKind, LedgerRow, NodeIndex, WorkloadRow};
 /// A real client and its node read the medium's clock separately.
 const CLOCK_TOLERANCE_US: i64 = 50_000;
 
-type Content<'a> = (NodeIndex, EntryKind, &'a str, u64, Option<u32>, Option<NodeIndex>);
+type Content<'a> = (NodeIndex, EntryKind, &'a str, u64, Option<u64>, Option<NodeIndex>);
 
 fn get_requested_content(row: &WorkloadRow) -> Content<'_> {
     (row.depot, row.kind, &row.item, row.quantity, row.household, row.counterparty)

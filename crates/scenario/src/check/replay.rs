@@ -12,7 +12,7 @@ struct Model<'a> {
     /// By sender, receiver and item.
     in_transit: BTreeMap<(NodeIndex, NodeIndex, &'a str), u64>,
     /// By household and item.
-    issued: BTreeMap<(u32, &'a str), u64>,
+    issued: BTreeMap<(u64, &'a str), u64>,
 }
 
 impl<'a> Model<'a> {

@@ -21,7 +21,7 @@ struct PeerCheckpoint {
 impl Script {
     /// Commits issues that make a stream of several units, and then empty blocks up to `height`, at the peers only.
     fn advance_peers(&mut self, height: u64, signers: NodeSet) -> PeerCheckpoint {
-        let create_issue = |card: u32| {
+        let create_issue = |card: u64| {
             let lines = vec![Line { item: 0, quantity: 1, lot: None }];
             Entry::Issue { beneficiary: Beneficiary::Household(card.pow(3) % 199_999), lines }.encode().unwrap()
         };

@@ -1,10 +1,14 @@
-//! The items that the ledger tracks and the institutions that may receive them.
+//! The items that the ledger tracks, the institutions that may receive them, and the depots' names.
+
+mod encoding;
+mod period;
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use slotledger_crypto::NodeIndex;
 
-use crate::{MAX_QUANTITY, MAX_STOCK};
+use crate::{MAX_QUANTITY, MAX_STOCK, entry::is_valid_text};
 
 /// An item's position in the catalog. Items are never removed, so an index keeps its meaning.
 pub type ItemIndex = u16;
@@ -16,6 +20,7 @@ pub const MAX_ITEM_COUNT: usize = 1024;
 /// The largest number of recipients in a catalog.
 pub const MAX_RECIPIENT_COUNT: usize = 4096;
 const MAX_CODE_BYTES: usize = 32;
+const MAX_NAME_BYTES: usize = 80;
 const MAX_PACK_COUNT: usize = 8;
 
 /// The class of an item.
@@ -33,10 +38,13 @@ pub enum Category {
 
 /// One catalog item. All quantities are in the base unit.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
-#[serde(deny_unknown_fields)]
+#[serde(remote = "Self", deny_unknown_fields)]
 pub struct Item {
     /// The identifier in requests, matched without regard to ASCII case.
     pub code: String,
+    /// The name that people see.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub name: Option<String>,
     /// The class of the item.
     pub category: Category,
     /// The base unit.
@@ -47,9 +55,12 @@ pub struct Item {
     /// The allowance per period for a household of size 1. It is multiplied by the registered size.
     #[serde(default)]
     pub household_limit: Option<u64>,
-    /// The length of a ration period. Present exactly if `household_limit` is.
+    /// The length of a ration period. An item with `household_limit` has this or `period_months`.
     #[serde(default)]
     pub period_days: Option<u16>,
+    /// The length of a ration period in calendar months.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub period_months: Option<u8>,
     /// Whether stock is held by lot, with an expiry date.
     #[serde(default)]
     pub is_lot_tracked: bool,
@@ -88,14 +99,47 @@ pub struct Recipient {
     pub is_suspended: bool,
 }
 
+/// What people know a depot by.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Depot {
+    /// The name; empty if the depot has none.
+    pub name: String,
+}
+
+/// The conditions under which depots may book goods that they handed out on paper.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct LateIssuePolicy {
+    /// The most days by which `issued_on` may precede the ledger's date.
+    pub max_age_days: u16,
+    /// The most late issues that one depot may book in a calendar month.
+    pub max_monthly_count: u32,
+    /// Whether only a household's home depot may book a late issue to it.
+    pub is_home_depot_only: bool,
+}
+
+impl Default for LateIssuePolicy {
+    fn default() -> Self {
+        Self { max_age_days: 62, max_monthly_count: 10_000, is_home_depot_only: false }
+    }
+}
+
 /// The items and recipients, against which requests are resolved.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+#[serde(remote = "Self")]
 pub struct Catalog {
     /// The items by [`ItemIndex`].
     pub items: Vec<Item>,
     /// The recipients by [`RecipientIndex`].
     #[serde(default)]
     pub recipients: Vec<Recipient>,
+    /// The depots' names by index. Depots beyond the list have none.
+    #[serde(default)]
+    pub depots: Vec<Depot>,
+    /// The conditions for late issues, or `null` if they are rejected.
+    #[serde(default)]
+    pub late_issues: Option<LateIssuePolicy>,
 }
 
 /// A catalog breaks a constraint.
@@ -107,6 +151,12 @@ pub enum CatalogError {
     /// Two items or two recipients have the same code.
     #[error("code {0:?} appears twice")]
     DuplicateCode(String),
+    /// A name is malformed.
+    #[error("name {0:?} must have 1 to {MAX_NAME_BYTES} bytes and no space at either end, and must not be a number")]
+    InvalidName(String),
+    /// A name would identify two items or two depots.
+    #[error("name {0:?} also identifies another item or depot")]
+    DuplicateName(String),
     /// An item's fields are inconsistent or out of range.
     #[error("item {code:?}: {cause}")]
     InvalidItem {
@@ -125,11 +175,13 @@ impl Item {
     pub fn new(code: &str, category: Category, unit: &str, opening_stock: u64) -> Self {
         Self {
             code: code.to_owned(),
+            name: None,
             category,
             unit: unit.to_owned(),
             opening_stock,
             household_limit: None,
             period_days: None,
+            period_months: None,
             is_lot_tracked: false,
             packs: BTreeMap::new(),
         }
@@ -146,9 +198,18 @@ impl Item {
         self
     }
 
+    /// Returns the name, or the code if the item has none.
+    pub fn get_name(&self) -> &str {
+        self.name.as_deref().unwrap_or(&self.code)
+    }
+
     fn validate(&self) -> Result<(), CatalogError> {
         validate_codes([&self.unit].into_iter().chain(self.packs.keys()))?;
-        let cause = if self.household_limit.is_some() != self.period_days.is_some() {
+        let cause = if self.period_days.is_some() && self.period_months.is_some() {
+            "period_days and period_months are mutually exclusive".to_owned()
+        } else if self.period_months.is_some() && (self.household_limit.is_none() || self.period_months == Some(0)) {
+            "period_months must be positive and needs household_limit".to_owned()
+        } else if self.period_months.is_none() && self.household_limit.is_some() != self.period_days.is_some() {
             "household_limit and period_days must be given together".to_owned()
         } else if self.period_days == Some(0) {
             "period_days must be positive".to_owned()
@@ -183,7 +244,7 @@ impl Catalog {
         ];
         let recipients = [("clinic-1", RecipientKind::Clinic), ("generator-1", RecipientKind::Generator)]
             .map(|(code, kind)| Recipient { code: code.to_owned(), kind, is_suspended: false });
-        Self { items, recipients: recipients.into() }
+        Self { items, recipients: recipients.into(), depots: Vec::new(), late_issues: Some(LateIssuePolicy::default()) }
     }
 
     /// Returns the item at `index`.
@@ -191,9 +252,26 @@ impl Catalog {
         self.items.get(usize::from(index))
     }
 
-    /// Returns the index of the item with `code`.
-    pub fn find_item(&self, code: &str) -> Option<ItemIndex> {
-        self.items.iter().position(|item| item.code.eq_ignore_ascii_case(code)).map(|index| index as ItemIndex)
+    /// Returns the index of the item whose code, or else whose name, is `text`.
+    pub fn find_item(&self, text: &str) -> Option<ItemIndex> {
+        let has_name = |item: &Item| item.name.as_ref().is_some_and(|name| is_same_name(name, text));
+        let index = self.items.iter().position(|item| item.code.eq_ignore_ascii_case(text));
+        index.or_else(|| self.items.iter().position(has_name)).map(|index| index as ItemIndex)
+    }
+
+    /// Returns the name of `depot`, or text such as "depot 17" if it has none.
+    pub fn get_depot_name(&self, depot: NodeIndex) -> String {
+        match self.depots.get(usize::from(depot)) {
+            Some(Depot { name }) if !name.is_empty() => name.clone(),
+            _ => format!("depot {depot}"),
+        }
+    }
+
+    /// Returns the depot that `text` names: by name, or by index as in "17" or "depot 17". An index may not exist.
+    pub fn find_depot(&self, text: &str) -> Option<NodeIndex> {
+        let index = self.depots.iter().position(|depot| !depot.name.is_empty() && is_same_name(&depot.name, text));
+        let parse_index = || text.trim().to_lowercase().trim_start_matches("depot").trim_start().parse().ok();
+        index.map(|index| index as NodeIndex).or_else(parse_index)
     }
 
     /// Returns the index of the recipient with `code`.
@@ -209,8 +287,28 @@ impl Catalog {
         }
         validate_codes(self.items.iter().map(|item| &item.code))?;
         validate_codes(self.recipients.iter().map(|recipient| &recipient.code))?;
+        for (index, name) in (0..).zip(&self.items).filter_map(|(index, item)| Some((index, item.name.as_ref()?))) {
+            validate_name(name, self.find_item(name) == Some(index))?;
+        }
+        for (index, Depot { name }) in self.depots.iter().enumerate().filter(|(_, depot)| !depot.name.is_empty()) {
+            validate_name(name, self.find_depot(name).map(usize::from) == Some(index))?;
+        }
         self.items.iter().try_for_each(Item::validate)
     }
+}
+
+/// Compares names without regard to letter case and spacing.
+fn is_same_name(left: &str, right: &str) -> bool {
+    let [left, right] =
+        [left, right].map(|name| name.chars().filter(|it| !it.is_whitespace()).flat_map(char::to_lowercase));
+    left.eq(right)
+}
+
+fn validate_name(name: &str, is_unique: bool) -> Result<(), CatalogError> {
+    if !is_valid_text(name, MAX_NAME_BYTES) || name.bytes().all(|byte| byte.is_ascii_digit()) {
+        return Err(CatalogError::InvalidName(name.to_owned()));
+    }
+    is_unique.then_some(()).ok_or_else(|| CatalogError::DuplicateName(name.to_owned()))
 }
 
 /// Checks that `codes` are well-formed and distinct without regard to ASCII case.

@@ -1,14 +1,20 @@
 //! Read-only views of the state, in the form that the HTTP API serves.
 
+mod depots;
+mod households;
+mod waybills;
+
 use serde::{Deserialize, Serialize};
 use slotledger_crypto::NodeIndex;
 
+pub use self::{
+    depots::{DepotStatus, DepotView, FlagView},
+    households::{AllowanceView, CardStatus, HouseholdView},
+    waybills::{WaybillLineView, WaybillView},
+};
 use crate::{
-    CardNumber, Collection, Date, ItemIndex, Ledger, LotCode, Officers, OperationResult, Proposal,
-    rules::Allowance,
-    state::{
-        Card, Household, HouseholdStatus, Parcel, RecalledLots, ScheduledProposal, Stock, Waybill, sum_quantities,
-    },
+    Date, DepotLimits, DepotWeight, ItemIndex, Ledger, LotCode, Officers, OperationResult, Proposal,
+    state::{Parcel, RecalledLots, ScheduledProposal, Shipment, Stock, SuspendedDepot, Waybill, sum_quantities},
 };
 
 /// One depot's stock of one item.
@@ -43,7 +49,7 @@ pub struct LotView {
     pub is_recalled: bool,
 }
 
-/// An open waybill.
+/// What is still in transit of one item on a waybill.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct TransferView {
     /// The sending depot.
@@ -54,6 +60,8 @@ pub struct TransferView {
     pub receiver: NodeIndex,
     /// The transfer's sequence number at the sender.
     pub waybill: u64,
+    /// The sender's own name for the waybill.
+    pub reference: Option<String>,
     /// The item's code.
     pub item: String,
     /// The quantity that was sent.
@@ -64,61 +72,6 @@ pub struct TransferView {
     pub sent_on: Date,
     /// The lots that are not confirmed yet.
     pub lots: Vec<LotView>,
-}
-
-/// Whether a card may collect.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum CardStatus {
-    /// The card is in the register.
-    Registered,
-    /// The card is not in the register, which is not required: it is a household of size 1.
-    Unregistered,
-    /// The card is not in the register, which is required.
-    Unknown,
-    /// Officers suspended the card.
-    Suspended,
-    /// Another card replaced it.
-    Replaced,
-}
-
-/// A household's entitlement to one limited item in the current period.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
-pub struct AllowanceView {
-    /// The item's code.
-    pub item: String,
-    /// The allowance for the whole household, in base units.
-    pub limit: u64,
-    /// The quantity collected.
-    pub used: u64,
-    /// The quantity that may still be collected.
-    pub remaining: u64,
-    /// The first day of the period.
-    pub period_start: Date,
-    /// The first day of the next period.
-    pub renews_on: Date,
-    /// The last collection in the period.
-    pub last_collection: Option<Collection>,
-}
-
-/// What the ledger records about a card.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
-pub struct HouseholdView {
-    /// The card.
-    #[schema(value_type = u32)]
-    pub card: CardNumber,
-    /// Whether it may collect.
-    pub status: CardStatus,
-    /// The number of people; 0 if the card may not collect.
-    pub size: u8,
-    /// The depot that may replace the card.
-    #[schema(value_type = Option<u16>)]
-    pub home_depot: Option<NodeIndex>,
-    /// The card that replaced it.
-    #[schema(value_type = Option<u32>)]
-    pub replaced_by: Option<CardNumber>,
-    /// One for each limited item; empty if the card may not collect.
-    pub allowances: Vec<AllowanceView>,
 }
 
 /// The state of administration.
@@ -138,6 +91,15 @@ pub struct AdminView {
     pub scheduled: Vec<Proposal>,
     /// The results of the latest operations, in order of nonce.
     pub results: Vec<OperationResult>,
+    /// The ledger's rule version.
+    #[serde(default)]
+    pub rule_version: u32,
+    /// The depots that officers can resume.
+    #[serde(default)]
+    pub suspended_depots: Vec<DepotWeight>,
+    /// The daily limits of every depot.
+    #[serde(default)]
+    pub depot_limits: DepotLimits,
 }
 
 impl Ledger {
@@ -185,10 +147,11 @@ impl Ledger {
                     sender,
                     receiver,
                     waybill: number,
+                    reference: self.state.get::<Shipment>((sender, number)).and_then(|shipment| shipment.reference),
                     item: self.get_item_code(item),
                     sent_quantity: waybill.sent_quantity,
                     remaining_quantity: sum_quantities(&waybill.parcels),
-                    sent_on: waybill.sent_on,
+                    sent_on: waybill.sent_on.min(self.date()),
                     lots: self.describe_lots(receiver, item, waybill.parcels),
                 });
             }
@@ -196,49 +159,12 @@ impl Ledger {
         transfers
     }
 
-    /// Returns the status and the allowances of `card`.
-    pub fn get_household(&self, card: CardNumber) -> HouseholdView {
-        let create_view = |status| HouseholdView {
-            card,
-            status,
-            size: 0,
-            home_depot: None,
-            replaced_by: None,
-            allowances: Vec::new(),
-        };
-        let household = match self.state.get(card) {
-            Some(Card::Replaced { new_card, .. }) => {
-                return HouseholdView { replaced_by: Some(new_card), ..create_view(CardStatus::Replaced) };
-            }
-            Some(Card::Active(household)) => household,
-            None => Household { status: HouseholdStatus::Unregistered { sponsor: 0 }, usages: Vec::new() },
-        };
-        let view = match household.status {
-            HouseholdStatus::Unregistered { .. } if self.state.globals.is_register_required => {
-                return create_view(CardStatus::Unknown);
-            }
-            HouseholdStatus::Registered { size: 0, home_depot, .. } => {
-                return HouseholdView { home_depot, ..create_view(CardStatus::Suspended) };
-            }
-            HouseholdStatus::Unregistered { .. } => create_view(CardStatus::Unregistered),
-            HouseholdStatus::Registered { home_depot, .. } => {
-                HouseholdView { home_depot, ..create_view(CardStatus::Registered) }
-            }
-        };
-        let allowances = (0..).zip(&self.catalog().items).filter_map(|(index, item)| {
-            let allowance = Allowance::compute(&household, index, self.catalog(), &self.state.globals)?;
-            let Allowance { limit, used, period_start, renews_on, last_collection } = allowance;
-            let (item, remaining) = (item.code.clone(), allowance.get_remaining());
-            Some(AllowanceView { item, limit, used, remaining, period_start, renews_on, last_collection })
-        });
-        HouseholdView { size: household.get_size(), allowances: allowances.collect(), ..view }
-    }
-
     /// Returns the officers, the next nonce and the scheduled and latest operations.
     pub fn get_admin_view(&self) -> AdminView {
         let scheduled = self.state.scan((0, 0)..=(u64::MAX, u32::MAX));
         let mut results: Vec<OperationResult> = self.state.scan(0..=u64::MAX).map(|(_, result)| result).collect();
         results.sort_by_key(|result| result.nonce);
+        let suspended_depots = self.state.scan(0..=NodeIndex::MAX);
         AdminView {
             officers: self.state.get(()).unwrap_or_default(),
             next_nonce: self.state.globals.next_nonce,
@@ -246,6 +172,11 @@ impl Ledger {
             registered_count: self.state.globals.registered_count,
             scheduled: scheduled.map(|(_, ScheduledProposal(proposal))| proposal).collect(),
             results,
+            rule_version: self.rule_version(),
+            suspended_depots: suspended_depots
+                .map(|(depot, SuspendedDepot { weight })| DepotWeight { depot, weight })
+                .collect(),
+            depot_limits: self.state.settings.depot_limits,
         }
     }
 

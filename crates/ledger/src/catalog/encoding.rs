@@ -1,0 +1,105 @@
+//! The serialized forms of items and catalogs. The binary ones extend the released layouts.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use super::{Catalog, Category, Depot, Item, LateIssuePolicy, Recipient};
+use crate::layout::Layout;
+
+/// `code`, `category`, `unit`, `opening_stock`, `household_limit`, `period_days`, `is_lot_tracked` and `packs`.
+type ReleasedItem = (String, Category, String, u64, Option<u64>, Option<u16>, bool, BTreeMap<String, u64>);
+type ItemLayout = Layout<ReleasedItem, (ReleasedItem, Option<String>, Option<u8>)>;
+type ReleasedCatalog = (Vec<Item>, Vec<Recipient>);
+type CatalogLayout = Layout<ReleasedCatalog, (ReleasedCatalog, Vec<Depot>, Option<LateIssuePolicy>)>;
+
+impl Item {
+    /// Returns whether the item uses only fields of the first rule version.
+    pub(crate) fn is_released(&self) -> bool {
+        self.name.is_none() && self.period_months.is_none()
+    }
+
+    fn into_released(self) -> ReleasedItem {
+        let Self { code, category, unit, opening_stock, household_limit, period_days, is_lot_tracked, packs, .. } =
+            self;
+        (code, category, unit, opening_stock, household_limit, period_days, is_lot_tracked, packs)
+    }
+
+    fn create_marker() -> ReleasedItem {
+        Self::new("", Category::Ration, "", 0).into_released()
+    }
+}
+
+impl Serialize for Item {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            return Self::serialize(self, serializer);
+        }
+        let (fields, marker) = (self.clone().into_released(), Self::create_marker());
+        let layout = match self.is_released() && fields != marker {
+            true => ItemLayout::Released(fields),
+            false => ItemLayout::Extended((fields, self.name.clone(), self.period_months)),
+        };
+        layout.serialize(marker, serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Item {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if deserializer.is_human_readable() {
+            return Self::deserialize(deserializer);
+        }
+        let (fields, name, period_months) = match ItemLayout::deserialize(Self::create_marker(), deserializer)? {
+            Layout::Released(fields) => (fields, None, None),
+            Layout::Extended(fields) => fields,
+        };
+        let (code, category, unit, opening_stock, household_limit, period_days, is_lot_tracked, packs) = fields;
+        Ok(Self {
+            code,
+            name,
+            category,
+            unit,
+            opening_stock,
+            household_limit,
+            period_days,
+            period_months,
+            is_lot_tracked,
+            packs,
+        })
+    }
+}
+
+impl Catalog {
+    /// Returns whether the catalog uses only fields of the first rule version.
+    pub(crate) fn is_released(&self) -> bool {
+        self.depots.is_empty() && self.late_issues.is_none() && self.items.iter().all(Item::is_released)
+    }
+}
+
+impl Serialize for Catalog {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            return Self::serialize(self, serializer);
+        }
+        let Self { items, recipients, depots, late_issues } = self.clone();
+        let layout = match self.is_released() && !items.is_empty() {
+            true => CatalogLayout::Released((items, recipients)),
+            false => CatalogLayout::Extended(((items, recipients), depots, late_issues)),
+        };
+        layout.serialize(ReleasedCatalog::default(), serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Catalog {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if deserializer.is_human_readable() {
+            return Self::deserialize(deserializer);
+        }
+        Ok(match CatalogLayout::deserialize(ReleasedCatalog::default(), deserializer)? {
+            Layout::Released((items, recipients)) => Self { items, recipients, ..Self::default() },
+            Layout::Extended(((items, recipients), depots, late_issues)) => {
+                Self { items, recipients, depots, late_issues }
+            }
+        })
+    }
+}

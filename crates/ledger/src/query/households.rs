@@ -1,0 +1,118 @@
+//! Cards and their allowances.
+
+use serde::{Deserialize, Serialize};
+use slotledger_crypto::NodeIndex;
+
+use crate::{
+    Card, CardNumber, Collection, Date, Ledger,
+    state::{CardRecord, Household},
+};
+
+/// Whether a card may collect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum CardStatus {
+    /// The card is in the register.
+    Registered,
+    /// The card is not in the register, which is not required: it is a household of size 1.
+    Unregistered,
+    /// The card is not in the register, which is required.
+    Unknown,
+    /// Officers suspended the card.
+    Suspended,
+    /// Another card replaced it.
+    Replaced,
+}
+
+/// A household's entitlement to one limited item in the current period.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct AllowanceView {
+    /// The item's code.
+    pub item: String,
+    /// The allowance for the whole household, in base units.
+    pub limit: u64,
+    /// The quantity collected.
+    pub used: u64,
+    /// The quantity that may still be collected.
+    pub remaining: u64,
+    /// The first day of the period.
+    pub period_start: Date,
+    /// The first day of the next period.
+    pub renews_on: Date,
+    /// The last collection in the period.
+    pub last_collection: Option<Collection>,
+}
+
+/// What the ledger records about a card.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct HouseholdView {
+    /// The card.
+    pub card: Card,
+    /// Whether it may collect.
+    pub status: CardStatus,
+    /// The number of people; 0 if the card may not collect.
+    pub size: u8,
+    /// The depot that may replace the card.
+    #[schema(value_type = Option<u16>)]
+    pub home_depot: Option<NodeIndex>,
+    /// The card that replaced it.
+    pub replaced_by: Option<Card>,
+    /// One for each limited item; empty if the card may not collect.
+    pub allowances: Vec<AllowanceView>,
+}
+
+impl Ledger {
+    /// Returns the number by which entries name `card`, or `None` for a printed card that was never registered.
+    pub fn find_card(&self, card: Card) -> Option<CardNumber> {
+        self.create_executor().find_card(card)
+    }
+
+    /// Returns the card that entries name by `number`.
+    pub fn get_card(&self, number: CardNumber) -> Card {
+        self.create_executor().get_card(number)
+    }
+
+    /// Returns the status and the allowances of `card`.
+    pub fn get_household(&self, card: impl Into<Card>) -> HouseholdView {
+        let (card, executor) = (card.into(), self.create_executor());
+        let mut view = HouseholdView {
+            card,
+            status: CardStatus::Unknown,
+            size: 0,
+            home_depot: None,
+            replaced_by: None,
+            allowances: Vec::new(),
+        };
+        let Some(id) = executor.find_card_id(card) else { return view };
+        let record = self.state.get(id);
+        if let Some(CardRecord::Replaced { new_card, .. }) = record {
+            return HouseholdView {
+                status: CardStatus::Replaced,
+                replaced_by: Some(executor.get_card(new_card)),
+                ..view
+            };
+        }
+        let household = record.and_then(CardRecord::into_household).unwrap_or(Household::create_unregistered(0));
+        if executor.check_registered(id, Some(&household)).is_err() {
+            return view;
+        }
+        (view.size, view.home_depot) = (household.get_size(), household.get_home_depot());
+        if view.size == 0 {
+            return HouseholdView { status: CardStatus::Suspended, ..view };
+        }
+        view.status = if household.is_registered() { CardStatus::Registered } else { CardStatus::Unregistered };
+        view.allowances.extend((0..).zip(&self.catalog().items).filter_map(|(index, item)| {
+            let allowance = executor.get_allowance(&household, index)?;
+            Some(AllowanceView {
+                item: item.code.clone(),
+                limit: allowance.limit,
+                used: allowance.used,
+                remaining: allowance.get_remaining(),
+                period_start: allowance.period.start,
+                renews_on: allowance.period.end,
+                last_collection: allowance.last_collection,
+            })
+        }));
+        view
+    }
+}

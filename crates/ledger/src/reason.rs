@@ -1,0 +1,113 @@
+//! The text of each rejection, which clerks read.
+
+use crate::{Amount, Catalog, Collection, MAX_STOCK, Rejection, Remainder};
+
+impl Rejection {
+    /// Returns the reason, with the names and display units of `catalog`.
+    pub fn describe(&self, catalog: &Catalog) -> String {
+        let find_item = |code: &str| catalog.get_item(catalog.find_item(code)?);
+        let name_item = |code: &str| find_item(code).map_or(code, |item| item.get_name()).to_owned();
+        let name_depot = |depot: &u16| catalog.get_depot_name(*depot);
+        let format_quantity = |quantity: u64, unit: &str, code: &str| match find_item(code) {
+            Some(item) => format!("{} of {}", item.format_quantity(quantity), item.get_name()),
+            None => format!("{quantity} {unit} of {code}"),
+        };
+        let format_amount = |amount: &Amount| format_quantity(amount.quantity, &amount.unit, &amount.item);
+        match self {
+            Self::UnknownItem(index) => format!("item #{index} is not in the catalog"),
+            Self::InsufficientStock(amount) => format!("insufficient stock: {} available", format_amount(amount)),
+            Self::StockOverflow => format!("the stock would exceed the maximum of {MAX_STOCK}"),
+            Self::HouseholdLimit { last_collection, remaining, renews_on } => {
+                let cause = match last_collection {
+                    Some(Collection { depot, date }) => {
+                        format!("collected at {} on {}", name_depot(depot), date.format_day_and_month())
+                    }
+                    None => "over the household's allowance".to_owned(),
+                };
+                format!("{cause}; {} left until {}", format_amount(remaining), renews_on.format_day_and_month())
+            }
+            Self::UnregisteredCard(card) => format!("card {card} is not in the household register"),
+            Self::SuspendedCard(card) => format!("card {card} is suspended"),
+            Self::ReplacedCard { card, depot, date } => {
+                format!("card {card} was replaced at {} on {}", name_depot(depot), date.format_day_and_month())
+            }
+            Self::CardInUse(card) => format!("card {card} is already in use"),
+            Self::NotHomeDepot(depot) => {
+                format!("only {}, the household's home depot, may replace its card", name_depot(depot))
+            }
+            Self::TooManyReplacements(count) => {
+                format!("the household's card was replaced {count} times; officers must register it again first")
+            }
+            Self::CardQuotaExceeded => {
+                "the depot has used its quota of card records; officers must register the household".to_owned()
+            }
+            Self::UnknownRecipient(index) => format!("recipient #{index} is not in the catalog"),
+            Self::SuspendedRecipient(code) => format!("recipient {code} is suspended"),
+            Self::InvalidCounterparty(depot) => format!("{} is not another active depot", name_depot(depot)),
+            Self::InsufficientTransit { sender, available } => {
+                format!("only {} in transit from {}", format_amount(available), name_depot(sender))
+            }
+            Self::UnknownWaybill { sender, waybill } => {
+                format!("no open waybill {sender}-{waybill} for this item and depot")
+            }
+            Self::TooManyWaybills(limit) => {
+                format!("the confirmation spans more than {limit} waybills; confirm them separately")
+            }
+            Self::TransitQuotaExceeded(limit) => {
+                format!("the depot has too many unconfirmed transfers; the limit is {limit}")
+            }
+            Self::LotRequired(item) => format!("{} is tracked by lot; lot is required", name_item(item)),
+            Self::LotNotTracked(item) => {
+                format!("{} is not tracked by lot; it takes no lot and no expiry date", name_item(item))
+            }
+            Self::ExpiryRequired(lot) => format!("lot {lot} is new at this depot; its expiry date is required"),
+            Self::ExpiryMismatch { lot, expires_on } => format!("lot {lot} is recorded with expiry date {expires_on}"),
+            Self::ExpiredLot { lot, expires_on } => format!("lot {lot} expired on {expires_on}"),
+            Self::RecalledLot(lot) => format!("lot {lot} is recalled"),
+            Self::TooManyLots(limit) => format!("a depot holds at most {limit} lots of one item"),
+            Self::NotReversible(sequence) => format!(
+                "entry {sequence} of this depot cannot be reversed: it is too old, was not applied, \
+                 is a closed transfer or is itself a reversal"
+            ),
+            Self::AlreadyReversed { sequence, reversed_by } => {
+                format!("entry {sequence} was already reversed by entry {reversed_by}")
+            }
+            Self::CorrectedByCount(sequence) => format!(
+                "the count in entry {sequence} has already corrected this stock; if it has not, reverse that count first"
+            ),
+            Self::TransferConfirmed(waybill) => {
+                format!("transfer {waybill} has been confirmed in part; return its remainder instead")
+            }
+            Self::Admin(error) => error.to_string(),
+            Self::NewerRulesRequired => "the entry needs rules that start once most depots have upgraded".to_owned(),
+            Self::WithRemainders { cause, remainders } if remainders.len() == 1 => cause.describe(catalog),
+            Self::WithRemainders { cause, remainders } => {
+                let amounts = remainders
+                    .iter()
+                    .map(|Remainder { available, unit, item, .. }| format_quantity(*available, unit, item));
+                format!("{}; this basket can have {}", cause.describe(catalog), Vec::from_iter(amounts).join(", "))
+            }
+            Self::LateIssuesDisabled => "officers have not enabled late issues".to_owned(),
+            Self::LateIssueDate { first_date, last_date } => {
+                format!("the date of a late issue must be from {first_date} to {last_date}")
+            }
+            Self::LateIssueAwayFromHome(card) => format!("only the home depot of card {card} may book a late issue"),
+            Self::LateIssueLimit(limit) => {
+                format!("the depot has booked its {limit} late issues of this month; officers can raise the limit")
+            }
+            Self::DailyHouseholdLimit(limit) => {
+                format!("the depot has served its {limit} households of today; officers can raise the limit")
+            }
+            Self::DailyReplacementLimit(limit) => {
+                format!("the depot has replaced its {limit} cards of today; officers can raise the limit")
+            }
+            Self::CardChanged(card) => format!("card {card} has been replaced or withdrawn since"),
+            Self::UnknownLot(lot) => format!("the depot holds nothing of lot {lot}"),
+            Self::ExpiryUnchanged { lot, expires_on } => format!("lot {lot} already has expiry date {expires_on}"),
+            Self::UnknownEntry(sequence) => format!("this depot has no entry {sequence}"),
+            Self::AlreadyFlagged(sequence) => format!("entry {sequence} has already flagged this"),
+            Self::TooManyFlags(limit) => format!("the depot has {limit} open flags; a supervisor must close some"),
+            Self::UnknownSubmitter(index) => format!("this depot has no submitter #{index}"),
+        }
+    }
+}

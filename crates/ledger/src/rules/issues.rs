@@ -1,0 +1,198 @@
+//! Issues and late issues.
+
+use super::Executor;
+use crate::{
+    Amount, Beneficiary, CardNumber, Date, ItemIndex, Line, MovementKind, Rejection, Remainder,
+    state::{Charge, Handover, Household, IssuedLine, UndoRecord},
+};
+
+/// Iterates over the first line of each item.
+fn iter_distinct_items(lines: &[Line]) -> impl Iterator<Item = &Line> {
+    let is_first = |(index, line): &(usize, &Line)| lines[..*index].iter().all(|other| other.item != line.item);
+    lines.iter().enumerate().filter(is_first).map(|(_, line)| line)
+}
+
+fn sum_requested(lines: &[Line], line: &Line) -> u64 {
+    lines.iter().filter(|other| other.item == line.item).map(|other| other.quantity).sum()
+}
+
+impl Executor<'_> {
+    pub(super) fn execute_issue(&mut self, beneficiary: Beneficiary, lines: &[Line]) -> Result<(), Rejection> {
+        let card = self.resolve_beneficiary(beneficiary)?;
+        self.hand_over(card, lines).map_err(|cause| self.add_remainders(cause, card, lines))
+    }
+
+    /// The goods are gone, so a late issue is booked beyond the limit, to a blocked card and from an unusable lot too.
+    pub(super) fn execute_late_issue(
+        &mut self,
+        beneficiary: Beneficiary,
+        lines: &[Line],
+        date: Date,
+    ) -> Result<(), Rejection> {
+        let policy = self.catalog.late_issues.ok_or(Rejection::LateIssuesDisabled)?;
+        let (first_date, last_date) = (self.globals.date.subtract_days(policy.max_age_days), self.globals.date);
+        if !(first_date..=last_date).contains(&date) {
+            return Err(Rejection::LateIssueDate { first_date, last_date });
+        }
+        if self.increment_activity(|activity| &mut activity.monthly_late_issue_count) > policy.max_monthly_count {
+            return Err(Rejection::LateIssueLimit(policy.max_monthly_count));
+        }
+        let card = self.resolve_beneficiary(beneficiary)?.map(|card| self.find_current_card(card));
+        let mut charges = vec![Charge::None; lines.len()];
+        if let Some(card) = card {
+            let record = self.get_household(card);
+            self.check_registered(card, record.as_ref())?;
+            if policy.is_home_depot_only && record.as_ref().and_then(Household::get_home_depot) != Some(self.depot) {
+                return Err(Rejection::LateIssueAwayFromHome(self.get_card(card)));
+            }
+            charges = self.charge_household(card, record, lines, Some(date))?;
+        }
+        let mut issued_lines = Vec::with_capacity(lines.len());
+        for (line, charge) in lines.iter().zip(charges) {
+            issued_lines.push(IssuedLine { item: line.item, parcels: self.remove_issued_stock(line, date)?, charge });
+        }
+        self.append_undo_record(&UndoRecord::LateIssue(Handover { card, date, lines: issued_lines }));
+        Ok(())
+    }
+
+    /// Returns the identifier of a household's record, or `None` for a recipient that may receive goods.
+    fn resolve_beneficiary(&self, beneficiary: Beneficiary) -> Result<Option<CardNumber>, Rejection> {
+        match beneficiary {
+            Beneficiary::Household(number) => self.resolve_card(number).map(Some),
+            Beneficiary::Recipient(index) => match self.catalog.recipients.get(usize::from(index)) {
+                None => Err(Rejection::UnknownRecipient(index)),
+                Some(recipient) if recipient.is_suspended => Err(Rejection::SuspendedRecipient(recipient.code.clone())),
+                Some(_) => Ok(None),
+            },
+        }
+    }
+
+    fn hand_over(&mut self, card: Option<CardNumber>, lines: &[Line]) -> Result<(), Rejection> {
+        let mut charges = vec![Charge::None; lines.len()];
+        if let Some(card) = card {
+            let record = self.get_active_household(card)?;
+            self.check_registered(card, record.as_ref())?;
+            charges = self.charge_household(card, record, lines, None)?;
+        }
+        let mut issued_lines = Vec::with_capacity(lines.len());
+        for (line, charge) in lines.iter().zip(charges) {
+            let parcels = self.remove_stock(line, MovementKind::Issue.into())?;
+            parcels.iter().try_for_each(|parcel| self.check_usable(line.item, parcel))?;
+            issued_lines.push(IssuedLine { item: line.item, parcels, charge });
+        }
+        self.append_undo_record(&UndoRecord::Issue(Handover { card, date: self.globals.date, lines: issued_lines }));
+        Ok(())
+    }
+
+    /// `late_date` is the date of a late issue, to which no allowance applies.
+    fn charge_household(
+        &mut self,
+        card: CardNumber,
+        record: Option<Household>,
+        lines: &[Line],
+        late_date: Option<Date>,
+    ) -> Result<Vec<Charge>, Rejection> {
+        let is_new_record = record.is_none();
+        let mut household = record.unwrap_or(Household::create_unregistered(self.depot));
+        let mut charges = Vec::with_capacity(lines.len());
+        if self.has_released_rules() {
+            for line in lines {
+                self.check_allowance(&household, line, line.quantity)?;
+                charges.push(self.add_released_usage(&mut household, line));
+            }
+        } else {
+            if late_date.is_none() {
+                iter_distinct_items(lines)
+                    .try_for_each(|line| self.check_allowance(&household, line, sum_requested(lines, line)))?;
+                self.count_served_household(&household, lines)?;
+            }
+            let date = late_date.unwrap_or(self.globals.date);
+            charges.extend(lines.iter().map(|line| self.add_usage(&mut household, line.item, line.quantity, date)));
+        }
+        // Items without a limit are recorded in case officers add one, but never cause a rejection for lack of quota.
+        if !lines.iter().any(|line| self.has_limit(line.item))
+            && (self.has_released_rules() || is_new_record && !self.has_card_quota())
+        {
+            return Ok(vec![Charge::None; lines.len()]);
+        }
+        if is_new_record {
+            self.acquire_card_quota()?;
+        }
+        self.put_household(card, household);
+        Ok(charges)
+    }
+
+    fn has_limit(&self, item: ItemIndex) -> bool {
+        self.catalog.get_item(item).is_some_and(|item| item.household_limit.is_some())
+    }
+
+    fn check_allowance(&self, household: &Household, line: &Line, quantity: u64) -> Result<(), Rejection> {
+        match self.get_allowance(household, line.item) {
+            Some(allowance) if quantity > allowance.get_remaining() => Err(Rejection::HouseholdLimit {
+                last_collection: allowance.last_collection,
+                remaining: Amount::new(allowance.get_remaining(), self.get_item(line.item)?),
+                renews_on: allowance.period.end,
+            }),
+            _ => Ok(()),
+        }
+    }
+
+    /// Bounds the number of households whose allowance the depot spends in a day.
+    fn count_served_household(&mut self, household: &Household, lines: &[Line]) -> Result<(), Rejection> {
+        let is_counted = household.usages.iter().any(|usage| {
+            (usage.collection.depot, usage.collection.date) == (self.depot, self.globals.date)
+                && self.has_limit(usage.item)
+        });
+        let limit = self.settings.depot_limits.daily_household_count;
+        if !is_counted
+            && lines.iter().any(|line| self.has_limit(line.item))
+            && self.increment_activity(|activity| &mut activity.household_count) > limit
+        {
+            return Err(Rejection::DailyHouseholdLimit(limit));
+        }
+        Ok(())
+    }
+
+    /// Adds what remains of each item to a rejection for lack of allowance or of usable stock.
+    fn add_remainders(&mut self, mut cause: Rejection, card: Option<CardNumber>, lines: &[Line]) -> Rejection {
+        use Rejection::{ExpiredLot, HouseholdLimit, InsufficientStock, RecalledLot};
+        if self.has_released_rules()
+            || !matches!(cause, HouseholdLimit { .. } | InsufficientStock(_) | ExpiredLot { .. } | RecalledLot(_))
+        {
+            return cause;
+        }
+        self.transaction.roll_back();
+        let household = card.map(|card| self.get_household(card).unwrap_or(Household::create_unregistered(self.depot)));
+        let mut remainders = Vec::new();
+        for line in iter_distinct_items(lines) {
+            let item = match self.get_item(line.item) {
+                Ok(item) => item,
+                Err(rejection) => return rejection,
+            };
+            let usable_parcels = self.get_stock(line.item).parcels.into_iter().filter(|parcel| {
+                let allows_parcel = |other: &Line| other.item == line.item && other.allows_parcel(parcel);
+                lines.iter().any(allows_parcel) && self.check_usable(line.item, parcel).is_ok()
+            });
+            let (requested, stock) = (sum_requested(lines, line), usable_parcels.map(|parcel| parcel.quantity).sum());
+            let allowance = household.as_ref().and_then(|household| self.get_allowance(household, line.item));
+            let allowance = allowance.map(|allowance| allowance.get_remaining());
+            // The failing line saw the stock after the basket's earlier lines, which were not issued.
+            if let InsufficientStock(amount) = &mut cause
+                && amount.item == item.code
+                && stock < requested
+            {
+                amount.quantity = stock;
+            }
+            let available = requested.min(stock).min(allowance.unwrap_or(u64::MAX));
+            remainders.push(Remainder {
+                item: item.code.clone(),
+                unit: item.unit.clone(),
+                requested,
+                allowance,
+                stock,
+                available,
+            });
+        }
+        Rejection::WithRemainders { cause: Box::new(cause), remainders }
+    }
+}

@@ -1,0 +1,88 @@
+//! The limits on the records that a depot creates and on the households that it affects.
+
+use slotledger_crypto::NodeIndex;
+
+use super::Executor;
+use crate::{
+    CardNumber, Rejection,
+    state::{CardRecord, DepotActivity, Household, HouseholdStatus, QuotaUsage},
+};
+
+/// Any depot may create card records while all depots together have created fewer than this.
+const SHARED_CARD_QUOTA: u32 = 250_000;
+/// Beyond the shared quota, each depot is still guaranteed an even share of this many.
+const GUARANTEED_CARD_QUOTA: u32 = 300_000;
+/// The number of cards that garbage collection examines for each entry. An entry creates at most one record.
+const COLLECTED_CARDS_PER_ENTRY: usize = 2;
+
+impl Executor<'_> {
+    /// Changes `depot`'s quota usage and returns the new value.
+    pub(super) fn update_quota_usage(&mut self, depot: NodeIndex, change: impl FnOnce(&mut QuotaUsage)) -> QuotaUsage {
+        let mut usage = self.transaction.get(depot).unwrap_or_default();
+        change(&mut usage);
+        self.transaction.put(depot, &usage);
+        usage
+    }
+
+    pub(super) fn has_card_quota(&self) -> bool {
+        let guaranteed_count = GUARANTEED_CARD_QUOTA / self.committee.node_count() as u32;
+        self.globals.quota_card_count < SHARED_CARD_QUOTA
+            || self.transaction.get::<QuotaUsage>(self.depot).unwrap_or_default().card_count < guaranteed_count
+    }
+
+    pub(super) fn acquire_card_quota(&mut self) -> Result<(), Rejection> {
+        if !self.has_card_quota() {
+            return Err(Rejection::CardQuotaExceeded);
+        }
+        self.globals.quota_card_count += 1;
+        self.update_quota_usage(self.depot, |usage| usage.card_count += 1);
+        Ok(())
+    }
+
+    pub(super) fn release_card_quota(&mut self, sponsor: NodeIndex) {
+        self.globals.quota_card_count -= 1;
+        self.update_quota_usage(sponsor, |usage| usage.card_count -= 1);
+    }
+
+    /// Increments one of the depot's counters of the current day or month, and returns its new value.
+    pub(super) fn increment_activity(&mut self, select_count: fn(&mut DepotActivity) -> &mut u32) -> u32 {
+        let (mut activity, date) =
+            (self.transaction.get::<DepotActivity>(self.depot).unwrap_or_default(), self.globals.date);
+        if activity.date != date {
+            let is_same_month = activity.date.to_month_index() == date.to_month_index();
+            let monthly_late_issue_count = if is_same_month { activity.monthly_late_issue_count } else { 0 };
+            activity = DepotActivity { date, monthly_late_issue_count, ..DepotActivity::default() };
+        }
+        let count = select_count(&mut activity).saturating_add(1);
+        *select_count(&mut activity) = count;
+        self.transaction.put(self.depot, &activity);
+        count
+    }
+
+    /// Deletes unregistered households whose collections no longer matter, examining a few cards per entry.
+    pub(super) fn collect_expired_households(&mut self, entry_count: usize) {
+        if entry_count == 0 || self.globals.quota_card_count == 0 {
+            return;
+        }
+        let (parent, cursor) = (self.parent, self.globals.collection_cursor);
+        let wrapped_cards = parent.scan::<CardRecord>(0..=cursor).take_while(|(card, _)| *card < cursor);
+        let mut cards = parent.scan::<CardRecord>(cursor..=CardNumber::MAX).chain(wrapped_cards);
+        for (card, record) in cards.by_ref().take(entry_count * COLLECTED_CARDS_PER_ENTRY) {
+            if let Some(household) = record.into_household()
+                && let HouseholdStatus::Unregistered { sponsor } = household.status
+                && self.is_expired(&household)
+            {
+                self.transaction.delete::<CardRecord>(card);
+                self.release_card_quota(sponsor);
+            }
+        }
+        self.globals.collection_cursor = cards.next().map_or(0, |(card, _)| card);
+    }
+
+    fn is_expired(&self, household: &Household) -> bool {
+        household.usages.iter().all(|usage| match self.has_released_rules() {
+            true => self.get_allowance(household, usage.item).is_none_or(|allowance| allowance.used == 0),
+            false => !self.is_retained(usage),
+        })
+    }
+}

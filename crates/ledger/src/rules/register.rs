@@ -1,0 +1,147 @@
+//! The household register, and the indexes by which entries name long cards.
+
+use super::Executor;
+use crate::{
+    AdminError, Card, CardNumber, ItemIndex, REGISTER_INDEX_BASE, Registration, Rejection,
+    card::get_register_index,
+    entry::SHORT_CARD_BITS,
+    state::{CardHash, CardRecord, Household, HouseholdStatus, IndexedCard, NextRegisterIndex},
+};
+
+impl Executor<'_> {
+    /// Returns the number by which entries name `card`. It never changes once it exists, so a retry has the same bytes.
+    pub fn find_card(&self, card: Card) -> Option<CardNumber> {
+        let text = card.to_string();
+        let hash = CardHash::compute(&text);
+        let mut indexes = self.card_hashes.scan::<CardHash>((hash, 0)..=(hash, u32::MAX)).map(|((_, index), _)| index);
+        let index = indexes.find(|&index| self.transaction.get(index).is_some_and(|IndexedCard(other)| other == text));
+        index.map(|index| REGISTER_INDEX_BASE + u64::from(index)).or(card.to_number())
+    }
+
+    /// Returns the card that an entry names by `number`.
+    pub fn get_card(&self, number: CardNumber) -> Card {
+        let record = get_register_index(number).and_then(|index| self.transaction.get(index));
+        record.and_then(|IndexedCard(text)| text.parse().ok()).unwrap_or(Card::Number(number))
+    }
+
+    /// Returns the identifier of the [`CardRecord`] of the card that an entry names by `number`.
+    pub(super) fn resolve_card(&self, number: CardNumber) -> Result<CardNumber, Rejection> {
+        match self.get_card(number) {
+            Card::Printed(_) => Ok(number),
+            card => card.to_number().ok_or(Rejection::UnregisteredCard(card)),
+        }
+    }
+
+    /// Returns the identifier of the [`CardRecord`] of `card`, or `None` for a printed card without an index.
+    pub fn find_card_id(&self, card: Card) -> Option<CardNumber> {
+        card.to_number().or_else(|| self.find_card(card))
+    }
+
+    /// As [`Executor::find_card_id`], but gives a new printed card the next register index.
+    pub(super) fn ensure_card_id(&mut self, card: Card) -> CardNumber {
+        self.find_card_id(card).unwrap_or_else(|| self.assign_register_index(card))
+    }
+
+    /// Gives `card` the next index. A number that is no longer than an index only skips it.
+    pub(super) fn assign_register_index(&mut self, card: Card) -> CardNumber {
+        let NextRegisterIndex(index) = self.transaction.get(()).unwrap_or_default();
+        self.transaction.put((), &NextRegisterIndex(index + 1));
+        if card.to_number().is_none_or(|number| number >> SHORT_CARD_BITS > 0) {
+            let text = card.to_string();
+            self.card_hashes.put((CardHash::compute(&text), index), &CardHash);
+            self.transaction.put(index, &IndexedCard(text));
+        }
+        card.to_number().unwrap_or(REGISTER_INDEX_BASE + u64::from(index))
+    }
+
+    /// Rejects a card that is not registered if the register is required. A printed card always requires it.
+    pub fn check_registered(&self, card: CardNumber, record: Option<&Household>) -> Result<(), Rejection> {
+        let is_required = self.globals.is_register_required || card >= REGISTER_INDEX_BASE;
+        if is_required && !record.is_some_and(Household::is_registered) {
+            return Err(Rejection::UnregisteredCard(self.get_card(card)));
+        }
+        Ok(())
+    }
+
+    /// Adds a household with the record identifier `card`, or updates the one that holds or held that card.
+    pub(super) fn register_household(&mut self, card: CardNumber, registration: &Registration) {
+        let Registration { size, mut home_depot, .. } = *registration;
+        let current_card = self.find_current_card(card);
+        if self.has_released_rules() && current_card != card {
+            return;
+        }
+        let record = self.get_household(current_card);
+        match record.as_ref().map(|household| household.status) {
+            Some(HouseholdStatus::Registered { home_depot: previous_depot, .. }) => {
+                home_depot = home_depot.or(previous_depot.filter(|_| !self.has_released_rules()));
+            }
+            previous_status => {
+                if let Some(HouseholdStatus::Unregistered { sponsor }) = previous_status {
+                    self.release_card_quota(sponsor);
+                }
+                self.globals.is_register_required |= self.has_released_rules() && self.globals.registered_count == 0;
+                self.globals.registered_count += 1;
+            }
+        }
+        // Suspending one card must not lock out all others, and officers' own choice stands.
+        if !self.has_released_rules() && size > 0 && !self.settings.is_register_choice_made {
+            self.set_register_required(true);
+        }
+        let status = HouseholdStatus::Registered { size, home_depot, replacement_count: 0 };
+        let usages = record.map_or_else(Vec::new, |household| household.usages);
+        self.put_household(current_card, Household { status, usages });
+    }
+
+    pub(super) fn set_register_required(&mut self, is_required: bool) {
+        self.globals.is_register_required = is_required;
+        if !self.has_released_rules() {
+            std::sync::Arc::make_mut(&mut self.settings).is_register_choice_made = true;
+        }
+    }
+
+    pub(super) fn clear_home_depot(&mut self, card: Card) -> Result<(), AdminError> {
+        let (id, mut household) = self.find_household(card)?;
+        let HouseholdStatus::Registered { home_depot: home_depot @ Some(_), .. } = &mut household.status else {
+            return Err(AdminError::Invalid(format!("card {card} has no home depot")));
+        };
+        *home_depot = None;
+        self.put_household(id, household);
+        Ok(())
+    }
+
+    pub(super) fn restore_allowance(&mut self, card: Card, item: ItemIndex) -> Result<(), AdminError> {
+        let (id, mut household) = self.find_household(card)?;
+        if self.has_released_rules() {
+            household.usages.retain(|usage| usage.item != item);
+        } else {
+            let Some(allowance) = self.get_allowance(&household, item).filter(|allowance| allowance.used > 0) else {
+                let code = &self.catalog.items[usize::from(item)].code;
+                return Err(AdminError::Invalid(format!("card {card} has used no allowance of {code} in this period")));
+            };
+            self.clear_usage(&mut household, item, allowance.period.start);
+        }
+        self.put_household(id, household);
+        Ok(())
+    }
+
+    /// Returns the household that an operation names by its present or, after the first rule version, a replaced card.
+    fn find_household(&self, card: Card) -> Result<(CardNumber, Household), AdminError> {
+        let id =
+            self.find_card_id(card).map(|id| if self.has_released_rules() { id } else { self.find_current_card(id) });
+        let record = id.and_then(|id| Some((id, self.get_household(id)?)));
+        record.ok_or_else(|| AdminError::Invalid(format!("card {card} has no active household record")))
+    }
+
+    pub fn get_household(&self, card: CardNumber) -> Option<Household> {
+        self.transaction.get(card).and_then(CardRecord::into_household)
+    }
+
+    pub(super) fn put_household(&mut self, card: CardNumber, mut household: Household) {
+        if self.has_released_rules() {
+            self.transaction.put(card, &CardRecord::Released(household));
+        } else {
+            self.compact_usages(&mut household.usages);
+            self.transaction.put(card, &CardRecord::Active(household));
+        }
+    }
+}

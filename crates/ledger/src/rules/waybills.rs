@@ -1,0 +1,136 @@
+//! The records of goods in transit.
+
+use slotledger_crypto::NodeIndex;
+
+use super::{Executor, stock::take_parcels};
+use crate::{
+    Amount, ItemIndex, Line, Rejection,
+    state::{Cargo, ClosedShipments, Parcel, Route, Shipment, Waybill, WaybillRoute, merge_parcels, sum_quantities},
+};
+
+/// Bounds the work of one confirmation that names no waybill.
+const MAX_CONFIRMED_WAYBILLS: usize = 64;
+/// The number of each sender's closed waybills that stay visible.
+const MAX_CLOSED_SHIPMENTS: usize = 64;
+
+impl Executor<'_> {
+    /// Returns an open or recently closed waybill. The first rule version stores only the route of an open one.
+    pub fn get_shipment(&self, sender: NodeIndex, number: u64) -> Option<Shipment> {
+        self.transaction.get((sender, number)).or_else(|| {
+            let WaybillRoute(route @ ((receiver, _), item)) = self.transaction.get((sender, number))?;
+            let Waybill { sent_on, sent_quantity, .. } = self.transaction.get((route, number))?;
+            let mut shipment = Shipment { receiver, sent_on, ..Shipment::default() };
+            shipment.ensure_line(item).sent_quantity = sent_quantity;
+            Some(shipment)
+        })
+    }
+
+    /// Stores `shipment` after its goods changed, and deletes the sender's oldest closed one if there are too many.
+    pub(super) fn put_shipment(&mut self, sender: NodeIndex, number: u64, shipment: &Shipment) {
+        self.transaction.put((sender, number), shipment);
+        let ClosedShipments(mut numbers) = self.transaction.get(sender).unwrap_or_default();
+        numbers.retain(|&other| other != number);
+        if !self.is_open(sender, number, shipment) {
+            numbers.push(number);
+        }
+        if numbers.len() > MAX_CLOSED_SHIPMENTS {
+            self.transaction.delete::<Shipment>((sender, numbers.remove(0)));
+        }
+        self.transaction.put(sender, &ClosedShipments(numbers));
+    }
+
+    pub(super) fn is_open(&self, sender: NodeIndex, number: u64, shipment: &Shipment) -> bool {
+        let mut ids = shipment.lines.iter().map(|line| (((shipment.receiver, sender), line.item), number));
+        ids.any(|id| self.transaction.get_size::<Waybill>(id) > 0)
+    }
+
+    /// Puts `cargo` in transit on `shipment`, and returns the sender's number of parcels in transit.
+    pub(super) fn add_transit(&mut self, sender: NodeIndex, shipment: &mut Shipment, cargo: &Cargo) -> u32 {
+        let id = (((shipment.receiver, sender), cargo.item), cargo.waybill);
+        let mut parcels = self.transaction.get::<Waybill>(id).map_or_else(Vec::new, |waybill| waybill.parcels);
+        let previous_count = parcels.len();
+        merge_parcels(&mut parcels, &cargo.parcels);
+        let sent_quantity = shipment.ensure_line(cargo.item).sent_quantity;
+        self.update_waybill(id, &Waybill { sent_on: shipment.sent_on, sent_quantity, parcels }, previous_count)
+    }
+
+    /// Takes `line` out of transit from `sender`: from `named_waybill`, or else from the oldest waybills.
+    pub(super) fn take_line(
+        &mut self,
+        line: &Line,
+        sender: NodeIndex,
+        named_waybill: Option<u64>,
+    ) -> Result<Vec<Cargo>, Rejection> {
+        self.forbid_lot_if_untracked(line)?;
+        let route = ((self.depot, sender), line.item);
+        let (mut missing_quantity, mut cargos) = (line.quantity, Vec::<Cargo>::new());
+        while missing_quantity > 0 || cargos.is_empty() {
+            let first_number = cargos.last().map_or(named_waybill.unwrap_or(0), |cargo| cargo.waybill + 1);
+            let next_waybill = self.transaction.scan::<Waybill>((route, first_number)..=(route, u64::MAX)).next();
+            let Some((id, mut waybill)) =
+                next_waybill.filter(|(id, _)| named_waybill.is_none_or(|number| number == id.1))
+            else {
+                break;
+            };
+            if cargos.len() == MAX_CONFIRMED_WAYBILLS {
+                return Err(Rejection::TooManyWaybills(MAX_CONFIRMED_WAYBILLS));
+            }
+            // Only the receiver knows which lot a part of several lots is.
+            if !self.has_released_rules()
+                && line.lot.is_none()
+                && (1..sum_quantities(&waybill.parcels)).contains(&missing_quantity)
+                && waybill.parcels.windows(2).any(|pair| pair[0].lot_code() != pair[1].lot_code())
+            {
+                return Err(Rejection::LotRequired(self.get_item(line.item)?.code.clone()));
+            }
+            let parcel_count = waybill.parcels.len();
+            let parcels = take_parcels(&mut waybill.parcels, missing_quantity, |parcel| line.allows_parcel(parcel));
+            missing_quantity -= sum_quantities(&parcels);
+            self.update_waybill(id, &waybill, parcel_count);
+            cargos.push(Cargo { waybill: id.1, item: line.item, parcels });
+        }
+        if let Some(waybill) = named_waybill.filter(|_| cargos.is_empty()) {
+            return Err(Rejection::UnknownWaybill { sender, waybill });
+        }
+        if missing_quantity > 0 {
+            let available = Amount::new(line.quantity - missing_quantity, self.get_item(line.item)?);
+            return Err(Rejection::InsufficientTransit { sender, available });
+        }
+        Ok(cargos)
+    }
+
+    /// Takes the selected parcels of what remains on a waybill out of transit.
+    pub(super) fn take_remainder(
+        &mut self,
+        sender: NodeIndex,
+        number: u64,
+        shipment: &Shipment,
+        is_selected: impl Fn(ItemIndex, &Parcel) -> bool,
+    ) -> Vec<Cargo> {
+        let take_item = |item| {
+            let id = (((shipment.receiver, sender), item), number);
+            let mut waybill: Waybill = self.transaction.get(id)?;
+            let parcel_count = waybill.parcels.len();
+            let parcels = take_parcels(&mut waybill.parcels, u64::MAX, |parcel| is_selected(item, parcel));
+            self.update_waybill(id, &waybill, parcel_count);
+            (!parcels.is_empty()).then_some(Cargo { waybill: number, item, parcels })
+        };
+        shipment.lines.iter().map(|line| line.item).filter_map(take_item).collect()
+    }
+
+    /// Stores `waybill`, or deletes it if it is empty, and returns the sender's number of parcels in transit.
+    fn update_waybill(&mut self, id: (Route, u64), waybill: &Waybill, previous_parcel_count: usize) -> u32 {
+        let (((_, sender), _), number) = id;
+        if waybill.parcels.is_empty() {
+            self.transaction.delete::<Waybill>(id);
+            self.transaction.delete::<WaybillRoute>((sender, number));
+        } else {
+            self.transaction.put(id, waybill);
+        }
+        let usage = self.update_quota_usage(sender, |usage| {
+            usage.transit_parcel_count += waybill.parcels.len() as u32;
+            usage.transit_parcel_count -= previous_parcel_count as u32;
+        });
+        usage.transit_parcel_count
+    }
+}

@@ -1,0 +1,156 @@
+//! The records of cards and households.
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use slotledger_crypto::NodeIndex;
+
+use crate::{
+    CardNumber, Collection, Date, DecodeError, ItemIndex, MAX_QUANTITY,
+    entry::{FieldReader, FieldWriter},
+};
+
+// Orders of the exponential-Golomb codes.
+const COUNT_ORDER: u32 = 3;
+const DAY_ORDER: u32 = 2;
+const DEPOT_ORDER: u32 = 7;
+const ITEM_ORDER: u32 = 2;
+const QUANTITY_ORDER: u32 = 7;
+
+/// Identified by the card's number, or by the register index of a printed card.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum CardRecord {
+    /// A household as the first rule version stores it.
+    Released(Household),
+    Replaced {
+        new_card: CardNumber,
+        depot: NodeIndex,
+        date: Date,
+    },
+    Active(#[serde(serialize_with = "serialize_packed", deserialize_with = "deserialize_packed")] Household),
+    /// The card's replacement of `old_card` was undone. It is unused, but a reversal must still find its household.
+    Withdrawn {
+        old_card: CardNumber,
+    },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Household {
+    pub status: HouseholdStatus,
+    /// In order of execution. The first rule version keeps at most one for each item.
+    pub usages: Vec<Usage>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum HouseholdStatus {
+    /// The record counts against the quota of the depot that first served the card.
+    Unregistered {
+        sponsor: NodeIndex,
+    },
+    Registered {
+        size: u8,
+        home_depot: Option<NodeIndex>,
+        replacement_count: u8,
+    },
+}
+
+/// What a household collected of one item.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Usage {
+    pub item: ItemIndex,
+    pub quantity: u64,
+    pub collection: Collection,
+    /// The number of date corrections before the collection.
+    #[serde(skip)]
+    pub epoch: u32,
+    /// Distinguishes usages with the same item, collection and epoch. `None` marks a sum of several collections in one
+    /// period, of which `collection` is the last.
+    #[serde(skip)]
+    pub ordinal: Option<u32>,
+}
+
+impl CardRecord {
+    pub fn into_household(self) -> Option<Household> {
+        match self {
+            Self::Released(household) | Self::Active(household) => Some(household),
+            Self::Replaced { .. } | Self::Withdrawn { .. } => None,
+        }
+    }
+}
+
+impl Household {
+    pub fn create_unregistered(sponsor: NodeIndex) -> Self {
+        Self { status: HouseholdStatus::Unregistered { sponsor }, usages: Vec::new() }
+    }
+
+    pub fn is_registered(&self) -> bool {
+        matches!(self.status, HouseholdStatus::Registered { .. })
+    }
+
+    pub fn get_size(&self) -> u8 {
+        match self.status {
+            HouseholdStatus::Unregistered { .. } => 1,
+            HouseholdStatus::Registered { size, .. } => size,
+        }
+    }
+
+    pub fn get_home_depot(&self) -> Option<NodeIndex> {
+        match self.status {
+            HouseholdStatus::Unregistered { .. } => None,
+            HouseholdStatus::Registered { home_depot, .. } => home_depot,
+        }
+    }
+}
+
+/// Codes each usage relative to the previous one, in 2 to 4 bytes, because usages are most of a node's memory.
+fn serialize_packed<S: Serializer>(household: &Household, serializer: S) -> Result<S::Ok, S::Error> {
+    let (mut writer, mut previous) = (FieldWriter::new(), Usage::default());
+    writer.write_golomb(COUNT_ORDER, household.usages.len() as u64);
+    for usage in &household.usages {
+        let Usage { item, quantity, collection: Collection { depot, date }, epoch, ordinal } = *usage;
+        let is_common = (1..=MAX_QUANTITY).contains(&quantity)
+            && (epoch, ordinal) == (previous.epoch, Some(0))
+            && (previous.collection.date..previous.collection.date.add_days(256)).contains(&date);
+        writer.write_golomb(ITEM_ORDER, item.into());
+        writer.write_option(Some(depot).filter(|&depot| depot != previous.collection.depot), |writer, depot| {
+            writer.write_golomb(DEPOT_ORDER, depot.into());
+        });
+        writer.write_flag(is_common);
+        if is_common {
+            writer.write_golomb(DAY_ORDER, date.count_days_since(previous.collection.date).into());
+            writer.write_quantity(quantity);
+        } else {
+            writer.write_date(date);
+            writer.write_golomb(QUANTITY_ORDER, quantity);
+            writer.write_golomb(0, epoch.into());
+            writer.write_option(ordinal, |writer, ordinal| writer.write_golomb(0, ordinal.into()));
+        }
+        previous = *usage;
+    }
+    (household.status, writer.into_bytes()).serialize(serializer)
+}
+
+fn deserialize_packed<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Household, D::Error> {
+    let (status, bytes) = Deserialize::deserialize(deserializer)?;
+    Ok(Household { status, usages: read_usages(&mut FieldReader::new(bytes)).map_err(de::Error::custom)? })
+}
+
+fn read_usages(reader: &mut FieldReader) -> Result<Vec<Usage>, DecodeError> {
+    let usage_count: usize = reader.read_golomb::<u16>(COUNT_ORDER, "usage count")?.into();
+    let (mut usages, mut usage) = (Vec::with_capacity(usage_count + 1), Usage::default());
+    for _ in 0..usage_count {
+        usage.item = reader.read_golomb(ITEM_ORDER, "item")?;
+        if reader.read_flag()? {
+            usage.collection.depot = reader.read_golomb(DEPOT_ORDER, "depot")?;
+        }
+        if reader.read_flag()? {
+            usage.collection.date = usage.collection.date.add_days(reader.read_golomb(DAY_ORDER, "date")?);
+            (usage.quantity, usage.ordinal) = (reader.read_quantity()?, Some(0));
+        } else {
+            usage.collection.date = reader.read_date()?;
+            usage.quantity = reader.read_golomb(QUANTITY_ORDER, "quantity")?;
+            usage.epoch = reader.read_golomb(0, "epoch")?;
+            usage.ordinal = reader.read_option(|reader| reader.read_golomb(0, "ordinal"))?;
+        }
+        usages.push(usage);
+    }
+    Ok(usages)
+}
