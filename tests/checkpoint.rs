@@ -9,10 +9,10 @@ use fixture::{TestCluster, expect_failure, expect_success, wait_until};
 use serde_json::{Value, json};
 use slotledger_ceremony::{NODE_CONFIG_FILE, read_secret_key};
 use slotledger_client::EntryStatus;
+use slotledger_core_api::CHECKPOINT_INTERVAL_BLOCKS;
 use slotledger_crypto::{Aggregate, NodeIndex, NodeSet, Scheme};
 use slotledger_ledger::{Batch, Block, Certificate, CertifiedBlock, Ledger, Operation, Proposal, get_finalize_message};
 use slotledger_node::{Config, decode_history, restore};
-use slotledger_protocol::CHECKPOINT_INTERVAL_BLOCKS;
 
 const NODES: [NodeIndex; 4] = [0, 1, 2, 3];
 /// The committee changes at each multiple of this height, more often than one offer holds.

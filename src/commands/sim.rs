@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, bail};
-use slotledger_protocol::Options;
+use slotledger_core_api::{CoreKind, Options};
 use slotledger_scenario::{Figures, Scenario, Selection};
 use slotledger_sim::{Settings, simulate};
 use tracing_subscriber::EnvFilter;
@@ -34,6 +34,9 @@ pub struct Arguments {
     /// Print run.json instead of a summary.
     #[arg(long)]
     json: bool,
+    /// The protocol core
+    #[arg(long, value_enum, default_value_t)]
+    core: CoreKind,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
@@ -43,7 +46,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let settings = Settings {
         seed: arguments.seed,
         uses_stand_in_signatures: arguments.stand_in_signatures,
-        options,
+        options: Options { core: arguments.core, ..options },
         ..Settings::default()
     };
     let run = simulate(&scenario, &settings)?;

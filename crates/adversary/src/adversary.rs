@@ -4,40 +4,30 @@ use std::collections::VecDeque;
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
+use slotledger_core_api::Core;
 use slotledger_crypto::NodeIndex;
-use slotledger_medium::Variant;
 use slotledger_protocol::ring::{SLOT_US, get_owner_payload_bytes, get_slot};
 use slotledger_protocol::wire::{Frame, Step};
 use slotledger_protocol::{EARLY_DECISION_US, Node};
 use slotledger_scenario::FaultKind;
 
-use crate::Identity;
 use crate::context::{Context, Resources, Turn};
 use crate::strategies::{Strategy, create_strategy};
+use crate::{Adversary, Identity, Transmission};
 
 /// Covers the rounding between the grid and the node's clock.
 const TIMER_MARGIN_US: i64 = 100;
+const WRONG_CORE: &str = "the adversary was created for CoreKind::Polled";
 
-/// A transmission of a hostile node.
-#[derive(Clone, Debug)]
-pub struct Transmission {
-    /// The start on the node's clock.
-    pub start_us: i64,
-    /// The bytes, and who can receive them.
-    pub variants: Vec<Variant>,
-}
-
-/// One hostile node. A driver calls these methods instead of the core's methods of the same names, passes the core's
-/// frames to [`Adversary::handle_transmit`], and then drains [`Adversary::poll_transmission`]. The core's disk writes
-/// are handled as for an honest node. All times are on the node's clock.
-pub struct Adversary {
+/// The [`Adversary`] around a [`Node`].
+pub struct PolledAdversary {
     strategy: Box<dyn Strategy>,
     resources: Resources,
     /// The start on the grid of the last plan that the strategy was told of.
     plan_start_us: Option<i64>,
 }
 
-impl Adversary {
+impl PolledAdversary {
     /// Returns the adversary for the node at `position` in the node list of a fault of `kind`, or `None` if that kind is
     /// not hostile.
     pub fn new(kind: &FaultKind, position: usize, identity: Identity, seed: u64) -> Option<Self> {
@@ -46,8 +36,19 @@ impl Adversary {
         Some(Self { strategy: create_strategy(kind, position)?, resources, plan_start_us: None })
     }
 
-    /// Handles a received frame.
-    pub fn handle_frame(&mut self, node: &mut Node, now_us: i64, frame_start_us: i64, payload: &[u8]) {
+    fn report_new_plan(&mut self, node: &Node, now_us: i64) {
+        if let Some(plan) = node.plan()
+            && self.plan_start_us.replace(plan.start_us) != Some(plan.start_us)
+        {
+            self.resources.own_plan_end_us.take_if(|_| plan.signed.directive.leader != self.resources.identity.index);
+            self.strategy.handle_plan(&mut Context::new(node, now_us, &mut self.resources), plan);
+        }
+    }
+}
+
+impl Adversary for PolledAdversary {
+    fn handle_frame(&mut self, core: &mut dyn Core, now_us: i64, frame_start_us: i64, payload: &[u8]) {
+        let node: &mut Node = core.downcast_mut().expect(WRONG_CORE);
         let grid_us = node.clock().to_grid_us(frame_start_us).unwrap_or(0);
         let (link_key, slot) = (self.resources.identity.link_key.clone(), get_slot(grid_us));
         let Ok((sender, frame)) = Frame::open(&link_key, slot, payload) else {
@@ -60,15 +61,16 @@ impl Adversary {
         self.report_new_plan(node, now_us);
     }
 
-    /// Returns the time at which [`Adversary::handle_timer`] is next due.
-    pub fn next_timer_us(&self, node: &Node) -> i64 {
+    fn next_timer_us(&self, core: &dyn Core) -> i64 {
+        let node: &Node = core.downcast_ref().expect(WRONG_CORE);
         let timer_us =
             self.resources.own_plan_end_us.unwrap_or_else(|| get_core_timer_us(node, self.resources.identity.index));
         timer_us.min(self.strategy.next_timer_us().unwrap_or(i64::MAX))
     }
 
-    /// Does the work that is due at `now_us`. The core's timer is suspended while a plan of the strategy runs.
-    pub fn handle_timer(&mut self, node: &mut Node, now_us: i64) {
+    /// The core's timer is suspended while a plan of the strategy runs.
+    fn handle_timer(&mut self, core: &mut dyn Core, now_us: i64) {
+        let node: &mut Node = core.downcast_mut().expect(WRONG_CORE);
         let is_own_plan_over = self.resources.own_plan_end_us.take_if(|end_us| now_us >= *end_us).is_some();
         let context = &mut Context::new(node, now_us, &mut self.resources);
         self.strategy.handle_timer(context);
@@ -82,8 +84,8 @@ impl Adversary {
         }
     }
 
-    /// Handles a frame that the core emitted for `start_us`.
-    pub fn handle_transmit(&mut self, node: &Node, now_us: i64, start_us: i64, payload: &[u8]) {
+    fn handle_transmit(&mut self, core: &dyn Core, now_us: i64, start_us: i64, payload: &[u8]) {
+        let node: &Node = core.downcast_ref().expect(WRONG_CORE);
         let Some(grid_us) = node.clock().to_grid_us(start_us) else { return };
         let Ok((index, frame)) = Frame::open(&self.resources.identity.link_key, get_slot(grid_us), payload) else {
             return;
@@ -100,18 +102,8 @@ impl Adversary {
         self.strategy.use_turn(&mut Context::new(node, now_us, &mut self.resources), &turn, frame);
     }
 
-    /// Returns the next frame for the radio.
-    pub fn poll_transmission(&mut self) -> Option<Transmission> {
+    fn poll_transmission(&mut self) -> Option<Transmission> {
         self.resources.outbox.pop_front()
-    }
-
-    fn report_new_plan(&mut self, node: &Node, now_us: i64) {
-        if let Some(plan) = node.plan()
-            && self.plan_start_us.replace(plan.start_us) != Some(plan.start_us)
-        {
-            self.resources.own_plan_end_us.take_if(|_| plan.signed.directive.leader != self.resources.identity.index);
-            self.strategy.handle_plan(&mut Context::new(node, now_us, &mut self.resources), plan);
-        }
     }
 }
 

@@ -1,6 +1,6 @@
 //! Hostile strategies for fault injection. `docs/adversaries.md` describes each one.
 //!
-//! An [`Adversary`] sits between an unmodified [`Node`](slotledger_protocol::Node) and its radio. The core keeps the
+//! An [`Adversary`] sits between an unmodified [`Core`](slotledger_core_api::Core) and its radio. The core keeps the
 //! clock, the ledger and the schedule; the strategy decides what the core receives and what goes on air in its turns.
 
 mod adversary;
@@ -8,8 +8,9 @@ mod ballot;
 mod context;
 mod entries;
 mod identity;
+mod interface;
 mod leading;
 mod strategies;
 
-pub use adversary::{Adversary, Transmission};
 pub use identity::{Identity, find_hostile_fault, select_coalition};
+pub use interface::{Adversary, Transmission, create_adversary};

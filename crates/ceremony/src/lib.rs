@@ -132,6 +132,7 @@ pub fn create_node_directory(
         medium_address,
         radio: Default::default(),
         commit_log_file: None,
+        options: Default::default(),
         limits: Limits::default(),
         tokens: [Role::Supervisor, Role::Clerk, Role::Auditor]
             .map(|role| generate_token(&role.to_string(), role))

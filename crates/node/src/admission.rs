@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 
 use parking_lot::Mutex;
+use slotledger_core_api::{SubmitError, Ticket};
 use slotledger_ledger::EncodedEntry;
-use slotledger_protocol::{SubmitError, Ticket};
 
 use crate::runtime::{Shared, get_unix_time};
 use crate::storage::{StorageError, Submission, SubmissionState};

@@ -3,8 +3,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use slotledger_core_api::{BlockStore, Checkpoint};
 use slotledger_ledger::{CertifiedBlock, CommitteeChange};
-use slotledger_protocol::{BlockStore, Checkpoint};
 
 use crate::error::FailureSender;
 use crate::storage::{Checkpoints, Reader, StorageError};

@@ -9,6 +9,7 @@ use std::{fs, io};
 use serde::de::DeserializeOwned;
 use serde::de::value::{Error as ValueError, StrDeserializer};
 use serde::{Deserialize, Serialize};
+use slotledger_core_api::Options;
 use slotledger_crypto::{LinkKey, NodeIndex, SecretKey};
 use slotledger_http_api::Role;
 use slotledger_ledger::Genesis;
@@ -42,6 +43,9 @@ pub struct Config {
     /// block, before any client learns of the block. It is meant for measurements and grows without bound.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub commit_log_file: Option<PathBuf>,
+    /// The protocol's design switches.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub options: Options,
     /// The limits on HTTP requests.
     #[serde(default)]
     pub limits: Limits,
@@ -192,4 +196,8 @@ fn read_secret_file(path: &Path) -> Result<String, ConfigError> {
         return Err(ConfigError::Permissions { path: path.into(), mode });
     }
     fs::read_to_string(path).map_err(to_read_error)
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
 }

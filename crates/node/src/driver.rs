@@ -9,9 +9,10 @@ use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
 use prometheus_client::metrics::histogram::Histogram;
-use slotledger_protocol::{Event, Node, Output, Setup, Status, SubmitError, WriteId};
+use slotledger_core_api::{Core, Event, JobQueue, Output, Setup, Status, SubmitError, WriteId};
 use slotledger_radio::{Radio, RadioConnector, RadioError, RadioStatus};
 
+use crate::cores::create_core;
 use crate::error::FailureSender;
 use crate::storage::Submission;
 use crate::write_queue::{WriteBatch, WriteQueue};
@@ -33,10 +34,12 @@ struct BootedCore {
     radio: Arc<dyn Radio>,
     state: Mutex<CoreState>,
     deadline_advanced: Condvar,
+    jobs: Mutex<JobQueue>,
+    job_queued: Condvar,
 }
 
 struct CoreState {
-    core: Node,
+    core: Box<dyn Core>,
     link: Box<dyn Link>,
     /// The time of the next timer.
     deadline_us: i64,
@@ -56,9 +59,11 @@ impl Driver {
     ) -> Result<bool, NodeError> {
         let Some(radio) = self.connect_radio(connector)? else { return Ok(false) };
         let now_us = radio.read_clock_us();
-        let state = Mutex::new(CoreState { core: Node::new(setup, now_us)?, link, deadline_us: now_us });
+        let state = Mutex::new(CoreState { core: create_core(setup, now_us)?, link, deadline_us: now_us });
         tracing::info!("radio connected");
-        Ok(self.booted.set(BootedCore { radio, state, deadline_advanced: Condvar::new() }).is_ok())
+        let (deadline_advanced, job_queued) = (Condvar::new(), Condvar::new());
+        let booted = BootedCore { radio, state, deadline_advanced, jobs: Mutex::default(), job_queued };
+        Ok(self.booted.set(booted).is_ok())
     }
 
     fn connect_radio(&self, connector: &dyn RadioConnector) -> Result<Option<Arc<dyn Radio>>, RadioError> {
@@ -86,7 +91,7 @@ impl Driver {
             if let Some(frame) = booted.radio.receive(STOP_CHECK_INTERVAL)? {
                 let state = &mut *booted.state.lock();
                 let now_us = booted.radio.read_clock_us();
-                state.link.deliver_frame(&mut state.core, now_us, frame.start_us, &frame.payload);
+                state.link.deliver_frame(&mut *state.core, now_us, frame.start_us, &frame.payload);
                 self.try_drain_outputs(booted, state)?;
             }
         }
@@ -104,7 +109,7 @@ impl Driver {
             if now_us >= state.deadline_us {
                 lateness.observe((now_us - state.deadline_us) as f64 / 1e6);
                 let CoreState { core, link, .. } = &mut *state;
-                link.fire_timer(core, now_us);
+                link.fire_timer(&mut **core, now_us);
                 self.try_drain_outputs(booted, &mut state)?;
             }
             let timeout = booted.radio.get_wall_time_until(state.deadline_us).min(STOP_CHECK_INTERVAL);
@@ -113,11 +118,29 @@ impl Driver {
         Ok(())
     }
 
+    /// Runs the core's jobs, without its mutex, until the node stops. Requires a successful [`Self::boot_core`].
+    pub fn run_jobs(&self) -> Result<(), NodeError> {
+        let booted = self.booted.wait();
+        while !self.is_stopping() {
+            let mut jobs = booted.jobs.lock();
+            let Some(job) = jobs.pop() else {
+                booted.job_queued.wait_for(&mut jobs, STOP_CHECK_INTERVAL);
+                continue;
+            };
+            drop(jobs);
+            let result = (job.work)();
+            let state = &mut *booted.state.lock();
+            state.link.deliver_result(&mut *state.core, booted.radio.read_clock_us(), result);
+            self.try_drain_outputs(booted, state)?;
+        }
+        Ok(())
+    }
+
     /// Offers an entry to the core and, if the core accepts it, queues `submission` for the disk.
     pub fn submit_entry(&self, submission: Submission) -> Result<(), SubmitError> {
         let booted = self.booted.get().ok_or(SubmitError::NotRecovered)?;
         let state = &mut *booted.state.lock();
-        state.core.submit(submission.ticket, submission.entry.clone())?;
+        state.core.submit(booted.radio.read_clock_us(), submission.ticket, submission.entry.clone())?;
         self.write_queue.push_submission(submission);
         self.drain_outputs(booted, state);
         Ok(())
@@ -127,7 +150,7 @@ impl Driver {
     pub fn confirm_sync(&self, write_id: WriteId) {
         let booted = self.booted.wait();
         let state = &mut *booted.state.lock();
-        state.core.handle_synced(write_id);
+        state.core.handle_synced(booted.radio.read_clock_us(), write_id);
         self.drain_outputs(booted, state);
     }
 
@@ -155,6 +178,7 @@ impl Driver {
 
     fn try_drain_outputs(&self, booted: &BootedCore, state: &mut CoreState) -> Result<(), RadioError> {
         let CoreState { core, link, deadline_us } = state;
+        let core = &mut **core;
         let mut batch = WriteBatch::default();
         let mut events = Vec::new();
         let mut frames = Vec::new();
@@ -162,6 +186,10 @@ impl Driver {
             match output {
                 Output::Transmit { start_us, payload } => frames.push((start_us, payload)),
                 Output::Write { id, write } => batch.push_write(id, write),
+                Output::Compute(job) => {
+                    booted.jobs.lock().push(job);
+                    booted.job_queued.notify_one();
+                }
                 Output::Event(event) => events.push(event),
             }
         }

@@ -4,7 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use slotledger_protocol::SetupError;
+use slotledger_core_api::SetupError;
 use slotledger_radio::RadioError;
 
 use crate::ConfigError;

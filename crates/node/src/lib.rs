@@ -1,7 +1,8 @@
 //! The node process: storage, radio driver and HTTP API around the protocol core.
 //!
-//! Four threads run. `radio` and `timer` give the core its frames and timeouts. `storage` makes the core's writes
-//! durable, confirms them to the core and publishes the durable view. The main thread serves HTTP from that view.
+//! Five threads run. `radio` and `timer` give the core its frames and timeouts, and `worker` runs its jobs. `storage`
+//! makes the core's writes durable, confirms them to the core and publishes the durable view.
+//! The main thread serves HTTP from that view.
 //!
 //! An entry goes from `http::entries` through `admission` and `driver` into the core, and its block comes back through
 //! `write_queue`, `persister` and `storage`.
@@ -11,6 +12,7 @@ mod block_store;
 mod calendar;
 mod commit_log;
 mod config;
+mod cores;
 mod driver;
 mod error;
 mod http;

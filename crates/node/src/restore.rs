@@ -2,9 +2,9 @@
 
 use std::collections::VecDeque;
 
+use slotledger_core_api::{CHECKPOINT_INTERVAL_BLOCKS, CertifiedState, Commit, OwnEntry};
 use slotledger_crypto::{NodeIndex, Scheme};
 use slotledger_ledger::{Block, CertifiedBlock, Committee, Ledger};
-use slotledger_protocol::{CHECKPOINT_INTERVAL_BLOCKS, CertifiedState, Commit, OwnEntry};
 
 use crate::storage::{Reader, Storage, StorageError, Submission, write_snapshot};
 use crate::write_queue::{ChainStep, WriteBatch};

@@ -8,9 +8,9 @@ use std::thread::{self, Scope, ScopedJoinHandle};
 use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
+use slotledger_core_api::{Setup, Ticket};
 use slotledger_crypto::Scheme;
 use slotledger_ledger::Ledger;
-use slotledger_protocol::{Options, Setup, Ticket};
 use slotledger_radio::RadioConnector;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, watch};
@@ -120,7 +120,8 @@ impl Server {
                 failures: failures.clone(),
             }),
             seed,
-            options: Options::default(),
+            radio: config.radio,
+            options: config.options,
         };
         let address = config.listen_address;
         let to_listen_error = |cause| NodeError::Listen { address, cause };
@@ -172,6 +173,7 @@ impl Server {
             spawn_thread(scope, "radio", failures, || {
                 if driver.boot_core(connector, setup, link)? {
                     spawn_thread(scope, "timer", failures, || driver.run_timers(&shared.metrics.timer_lateness));
+                    spawn_thread(scope, "worker", failures, || driver.run_jobs());
                     driver.run_receiver()?;
                 }
                 Ok(())

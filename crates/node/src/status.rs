@@ -2,8 +2,8 @@
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use slotledger_core_api::{State, Status};
 use slotledger_http_api::{CoreStatus, DownloadProgress, HistoryGap, NodeStatus, RadioHealth};
-use slotledger_protocol::{State, Status};
 
 use crate::runtime::Shared;
 

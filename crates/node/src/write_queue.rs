@@ -1,8 +1,8 @@
 //! The writes that wait for the storage thread. All that accumulate during one sync share the next.
 
 use parking_lot::{Condvar, Mutex};
+use slotledger_core_api::{CertifiedState, Commit, Installation, Write, WriteId};
 use slotledger_ledger::Ledger;
-use slotledger_protocol::{CertifiedState, Commit, Installation, Write, WriteId};
 
 use crate::storage::Submission;
 

@@ -4,9 +4,7 @@
 //! each of them drains [`Node::poll_output`]. The real node and the simulator are such drivers. Rule numbers in
 //! comments refer to `docs/protocol.md`.
 
-mod api;
 mod appeals;
-mod checkpoint;
 pub mod erasure;
 mod leader;
 mod load;
@@ -23,6 +21,5 @@ pub mod statement;
 mod tally;
 pub mod wire;
 
-pub use api::*;
-pub use checkpoint::*;
-pub use node::{EARLY_DECISION_US, Node, SetupError, encode_idle_voting_state};
+pub use node::{EARLY_DECISION_US, Node, encode_idle_voting_state};
+pub use slotledger_core_api::*;

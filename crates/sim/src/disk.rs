@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
+use slotledger_core_api::{BlockStore, Checkpoint, RETAINED_CHECKPOINT_COUNT, Ticket, Write, WriteId};
 use slotledger_ledger::{CertifiedBlock, CommitProof, CommitteeChange, EncodedEntry, Ledger};
-use slotledger_protocol::{BlockStore, Checkpoint, RETAINED_CHECKPOINT_COUNT, Ticket, Write, WriteId};
 use slotledger_scenario::Reply;
 
 /// The duration of a sync.

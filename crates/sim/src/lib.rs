@@ -2,6 +2,7 @@
 //!
 //! The same scenario and [`Settings`] give the same record, byte for byte. [`search`] draws random scenarios.
 
+mod cores;
 mod disk;
 mod faults;
 mod history;

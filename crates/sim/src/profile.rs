@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 
 use serde::Serialize;
 use slotledger_clock::SLOT_US;
+use slotledger_core_api::{Event, StepKind, Ticket};
 use slotledger_crypto::NodeIndex;
 use slotledger_protocol::wire::FrameKind;
-use slotledger_protocol::{Event, StepKind, Ticket};
 use slotledger_radio::RadioParameters;
 use slotledger_scenario::{Distribution, EntryRow, Scenario, to_seconds};
 

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use slotledger_core_api::Installation;
 use slotledger_crypto::{Digest, NodeIndex, PublicKey, Scheme};
 use slotledger_ledger::{CertifiedBlock, Ledger};
-use slotledger_protocol::Installation;
 
 /// The history that the honest nodes have committed so far.
 pub struct SafetyChecker {

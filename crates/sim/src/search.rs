@@ -14,6 +14,7 @@ use std::{iter, thread};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use slotledger_core_api::{CoreKind, Options};
 use slotledger_crypto::NodeIndex;
 use slotledger_medium::{ChannelConfig, LossModel, Topology};
 use slotledger_scenario::{
@@ -54,7 +55,7 @@ pub struct Case {
 
 impl Case {
     /// Draws the case of `seed`.
-    pub fn draw(size: Size, seed: u64) -> Self {
+    pub fn draw(core: CoreKind, size: Size, seed: u64) -> Self {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
         let node_count = if size == Size::Small { rng.random_range(4..=16) } else { 150 };
         let mut scenario = Scenario {
@@ -79,7 +80,8 @@ impl Case {
         let is_degraded = rng.random();
         let max_loss = if is_degraded { MAX_SAFETY_LOSS } else { scenario.medium.loss };
         let safety_phase_loss = rng.random_range(scenario.medium.loss..=max_loss);
-        let settings = Settings { seed, uses_stand_in_signatures: size == Size::Small, ..Settings::default() };
+        let options = Options { core, ..Options::default() };
+        let settings = Settings { seed, uses_stand_in_signatures: size == Size::Small, options, ..Settings::default() };
         Self { scenario, settings, safety_phase_loss }
     }
 
@@ -210,12 +212,20 @@ fn draw_subset(nodes: &[NodeIndex], rng: &mut impl Rng) -> Vec<NodeIndex> {
 }
 
 /// Plays the cases of `seeds` on `thread_count` threads, and passes each one's seed and failures to `report`.
-pub fn search(size: Size, seeds: Range<u64>, thread_count: usize, report: impl Fn(u64, Vec<String>) + Sync) {
+pub fn search(
+    core: CoreKind,
+    size: Size,
+    seeds: Range<u64>,
+    thread_count: usize,
+    report: impl Fn(u64, Vec<String>) + Sync,
+) {
     let seeds = Mutex::new(seeds);
     let take_seed = || seeds.lock().ok()?.next();
     thread::scope(|scope| {
         for _ in 0..thread_count {
-            scope.spawn(|| iter::from_fn(take_seed).for_each(|seed| report(seed, Case::draw(size, seed).play().1)));
+            scope.spawn(|| {
+                iter::from_fn(take_seed).for_each(|seed| report(seed, Case::draw(core, size, seed).play().1))
+            });
         }
     });
 }

@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use slotledger_core_api::{Options, Status};
 use slotledger_crypto::{LinkKey, NodeIndex, Scheme, SecretKey};
 use slotledger_ledger::{Block, BlockError, Genesis, GenesisError, Ledger, RequestError};
 use slotledger_medium::{Channel, ConfigError, Delivery};
-use slotledger_protocol::{Options, Status};
 use slotledger_scenario::{DepotClient, FrameRow, RunRecord, Scenario};
 
 use crate::faults::FaultState;
@@ -111,6 +111,7 @@ impl<'a> Simulation<'a> {
             safety: SafetyChecker::new(&genesis_ledger, scheme.clone()),
             genesis_ledger,
             scheme,
+            radio: scenario.radio,
             options: settings.options,
             entries,
             violation: None,

@@ -5,10 +5,11 @@ use std::io;
 use std::sync::{Arc, Weak};
 
 use rand_chacha::ChaCha8Rng;
+use slotledger_core_api::Options;
 use slotledger_crypto::{Digest, LinkKey, NodeIndex, Scheme};
 use slotledger_ledger::{EncodedEntry, Ledger};
 use slotledger_medium::Channel;
-use slotledger_protocol::Options;
+use slotledger_radio::RadioParameters;
 use slotledger_scenario::CommitRow;
 
 use crate::profile::Profile;
@@ -25,6 +26,7 @@ pub struct World {
     pub genesis_ledger: Ledger,
     pub link_key: LinkKey,
     pub scheme: Scheme,
+    pub radio: RadioParameters,
     pub options: Options,
     /// The entry of each workload row. A row's index is also its ticket.
     pub entries: Vec<EncodedEntry>,

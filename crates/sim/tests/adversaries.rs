@@ -3,8 +3,8 @@
 mod common;
 
 use common::{create_fault, create_scenario, create_settings, play_checked};
+use slotledger_core_api::CHECKPOINT_INTERVAL_BLOCKS;
 use slotledger_ledger::{Batch, Beneficiary, Block, Entry, Ledger, Line};
-use slotledger_protocol::CHECKPOINT_INTERVAL_BLOCKS;
 use slotledger_radio::RadioParameters;
 use slotledger_scenario::*;
 use slotledger_sim::{Settings, Simulation, simulate};

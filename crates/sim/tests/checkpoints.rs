@@ -6,8 +6,8 @@ mod common;
 use std::num::NonZeroU64;
 
 use common::{create_fault, create_scenario, create_settings};
+use slotledger_core_api::{CHECKPOINT_INTERVAL_BLOCKS, State};
 use slotledger_ledger::{Batch, Beneficiary, Block, Entry, Ledger, Line};
-use slotledger_protocol::{CHECKPOINT_INTERVAL_BLOCKS, State};
 use slotledger_scenario::*;
 use slotledger_sim::{Run, Settings, Simulation};
 

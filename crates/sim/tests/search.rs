@@ -1,10 +1,13 @@
 //! A slice of the random fault search. `slotledger search` runs any number of seeds.
 
+use slotledger_core_api::CoreKind;
 use slotledger_sim::search::{Case, Size};
 
 fn check_seeds(size: Size, seeds: impl IntoIterator<Item = u64>) {
     let failures: Vec<_> = (seeds.into_iter())
-        .filter_map(|seed| Some(format!("seed {seed}: {}", Case::draw(size, seed).play().1.first()?)))
+        .filter_map(|seed| {
+            Some(format!("seed {seed}: {}", Case::draw(CoreKind::default(), size, seed).play().1.first()?))
+        })
         .collect();
     let size_argument = format!("{size:?}").to_lowercase();
     assert!(

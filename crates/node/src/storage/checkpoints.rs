@@ -10,8 +10,8 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
+use slotledger_core_api::{CertifiedState, Checkpoint, RETAINED_CHECKPOINT_COUNT};
 use slotledger_ledger::{Ledger, StateDownload};
-use slotledger_protocol::{CertifiedState, Checkpoint, RETAINED_CHECKPOINT_COUNT};
 
 use super::rows::{append_checksum, strip_checksum};
 use super::{Reader, StorageError, StorageFault, replace_file, run_in_directory};

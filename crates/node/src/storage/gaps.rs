@@ -2,8 +2,8 @@
 
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
+use slotledger_core_api::{Commit, Installation};
 use slotledger_crypto::Digest;
-use slotledger_protocol::{Commit, Installation};
 
 use super::rows::{append_checksum, strip_checksum};
 use super::writer::{insert_block, insert_committee, insert_orphan, resolve_submission};

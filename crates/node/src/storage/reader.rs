@@ -5,9 +5,9 @@ use std::path::{Path, PathBuf};
 
 use rusqlite::{Connection, OpenFlags, OptionalExtension, Params};
 use serde_json::value::RawValue;
+use slotledger_core_api::Ticket;
 use slotledger_crypto::Digest;
 use slotledger_ledger::{CommitteeChange, EncodedEntry, Header, hash_outcomes};
-use slotledger_protocol::Ticket;
 
 use super::gaps::select_gaps;
 use super::rows::{StoredBlock, Submission, strip_checksum};

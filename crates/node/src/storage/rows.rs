@@ -1,9 +1,9 @@
 //! The values in the database's `data` columns. SQLite has no checksums of its own, so each value carries one.
 
 use serde::{Deserialize, Serialize};
+use slotledger_core_api::{Commit, Ticket};
 use slotledger_crypto::Digest;
 use slotledger_ledger::{CertifiedBlock, EncodedEntry, Outcome};
-use slotledger_protocol::{Commit, Ticket};
 
 use super::StorageFault;
 

@@ -4,9 +4,9 @@ use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use rusqlite::Connection;
+use slotledger_core_api::{Commit, OwnEntry, Ticket};
 use slotledger_crypto::NodeIndex;
 use slotledger_ledger::{Committee, CommitteeChange, EncodedEntry, Ledger};
-use slotledger_protocol::{Commit, OwnEntry, Ticket};
 
 use super::gaps::{insert_installation, insert_missing_blocks};
 use super::reader::select_submissions;

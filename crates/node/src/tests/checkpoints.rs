@@ -2,8 +2,8 @@
 
 use std::fs;
 
+use slotledger_core_api::{CertifiedState, Installation, Write};
 use slotledger_ledger::{CommitProof, Ledger};
-use slotledger_protocol::{CertifiedState, Installation, Write};
 
 use super::fixture::{Depot, assert_error_contains, create_issue};
 use super::restore::store_pending_submission;

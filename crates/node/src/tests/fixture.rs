@@ -65,6 +65,7 @@ pub fn create_config(directory: &Path, genesis: &Genesis, index: NodeIndex, medi
         medium_address: medium_address.to_string(),
         radio: Default::default(),
         commit_log_file: None,
+        options: Default::default(),
         limits: Limits::default(),
         source_path: None,
         tokens: holders.map(|(name, role, token)| Token { name: name.into(), role, token: token.into() }).into(),

@@ -4,12 +4,12 @@ use std::path::PathBuf;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use slotledger_core_api::{Commit, OwnEntry};
 use slotledger_crypto::{Aggregate, NodeIndex, NodeSet, Signature};
 use slotledger_ledger::{
     Batch, Beneficiary, Block, Certificate, CertifiedBlock, EncodedEntry, Entry, Genesis, GenesisParameters, Ledger,
     Line, Registration,
 };
-use slotledger_protocol::{Commit, OwnEntry};
 
 use super::fixture::{create_config, create_parameters};
 use crate::storage::{Storage, Submission, SubmissionState, write_snapshot};

@@ -35,7 +35,10 @@ use crate::queue::Queue;
 use crate::ring::{LEAD_US, Ring, SLOT_US, get_slot};
 use crate::tally::Verifier;
 use crate::wire::Proposal;
-use crate::{BlockStore, Counters, Event, Options, Output, Setup, SubmitError, Ticket, Write, WriteId};
+use crate::{
+    BlockStore, Core, Counters, Event, JobResult, Options, Output, Setup, SetupError, Status, SubmitError, Ticket,
+    Write, WriteId,
+};
 use catch_up::{OverheardBlock, ServeTransfer};
 use collection::Collection;
 use commit::LastCommit;
@@ -48,23 +51,10 @@ use recovery::Recovery;
 use voting::HeightState;
 pub use voting::encode_idle_voting_state;
 
-/// The reason why a node cannot start from its disk.
-#[derive(Debug, thiserror::Error)]
-pub enum SetupError {
-    /// The voting state is from a later release.
-    #[error("the stored voting state has format version {0}, which this release cannot read")]
-    UnknownVersion(u8),
-    /// The voting state does not decode.
-    #[error("the stored voting state is corrupt")]
-    CorruptVotingState(#[from] crate::wire::WireError),
-    /// The voting state is ahead of the blocks, so blocks are missing from the disk.
-    #[error("the stored voting state is for height {voting_height}, but the stored ledger ends at {ledger_height}")]
-    MissingBlocks {
-        /// The height of the stored votes.
-        voting_height: u64,
-        /// The height of the last stored block.
-        ledger_height: u64,
-    },
+impl From<crate::wire::WireError> for SetupError {
+    fn from(error: crate::wire::WireError) -> Self {
+        Self::CorruptVotingState(error.into())
+    }
 }
 
 /// The deterministic core of one depot's node. All `_us` arguments are times on the node's own clock.
@@ -138,6 +128,7 @@ impl Node {
             block_store,
             seed,
             options,
+            radio: _,
         } = setup;
         let mut rng = ChaCha8Rng::from_seed(seed);
         let node_count = ledger.committee().node_count();
@@ -349,5 +340,42 @@ impl Node {
 
     fn get_hearing_period_us(&self) -> i64 {
         (2 * self.ledger.committee().node_count() as i64 + 50) * SLOT_US
+    }
+}
+
+impl Core for Node {
+    fn handle_frame(&mut self, now_us: i64, frame_start_us: i64, payload: &[u8]) {
+        self.handle_frame(now_us, frame_start_us, payload);
+    }
+
+    fn handle_timer(&mut self, now_us: i64) {
+        self.handle_timer(now_us);
+    }
+
+    fn next_timer_us(&self) -> i64 {
+        self.next_timer_us()
+    }
+
+    fn submit(&mut self, _now_us: i64, ticket: Ticket, entry: EncodedEntry) -> Result<(), SubmitError> {
+        self.submit(ticket, entry)
+    }
+
+    fn handle_synced(&mut self, _now_us: i64, id: WriteId) {
+        self.handle_synced(id);
+    }
+
+    /// This core emits no jobs.
+    fn handle_computed(&mut self, _now_us: i64, _result: JobResult) {}
+
+    fn poll_output(&mut self) -> Option<Output> {
+        self.poll_output()
+    }
+
+    fn ledger(&self) -> &Ledger {
+        self.ledger()
+    }
+
+    fn get_status(&self, now_us: i64) -> Status {
+        self.get_status(now_us)
     }
 }

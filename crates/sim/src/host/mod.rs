@@ -7,13 +7,14 @@ use std::collections::VecDeque;
 
 use rand::Rng;
 use slotledger_adversary::{Adversary, Transmission};
+use slotledger_core_api::{Core, Event as ProtocolEvent, JobQueue, Output, Setup, Status, Ticket, WriteId};
 use slotledger_crypto::{NodeIndex, SecretKey};
 use slotledger_ledger::Ledger;
 use slotledger_medium::TransmitError;
-use slotledger_protocol::{Event as ProtocolEvent, Node, Output, Setup, Status, Ticket, WriteId};
 use slotledger_scenario::{DepotClient, to_seconds};
 use tracing::span::EnteredSpan;
 
+use crate::cores::create_core;
 use crate::disk::{Disk, WriteBuffer};
 use crate::queue::Event;
 use crate::world::World;
@@ -32,7 +33,8 @@ enum Readiness {
 
 /// What a power cut destroys.
 struct Process {
-    node: Node,
+    node: Box<dyn Core>,
+    jobs: JobQueue,
     write_buffer: WriteBuffer,
     /// The height of the last commit that the core wrote, synced or not.
     written_height: u64,
@@ -58,7 +60,7 @@ pub struct Host {
     armed_submit_us: Option<i64>,
     process: Option<Process>,
     is_paused: bool,
-    adversary: Option<Adversary>,
+    adversary: Option<Box<dyn Adversary>>,
     /// Whether the node has never been hostile.
     pub is_honest: bool,
 }
@@ -109,15 +111,17 @@ impl Host {
             download: self.disk.download.clone(),
             block_store: Box::new(self.disk.chain.clone()),
             seed: world.rng.random(),
+            radio: world.radio,
             options: world.options,
         };
         tracing::info!(height = written_height, "boot");
-        let node = match Node::new(setup, world.get_local_us(self.index)) {
+        let node = match create_core(setup, world.get_local_us(self.index)) {
             Ok(node) => node,
             Err(error) => return world.report_violation(self.index, format!("cannot start: {error}")),
         };
         self.process = Some(Process {
             node,
+            jobs: JobQueue::default(),
             write_buffer: WriteBuffer::default(),
             written_height,
             cluster_height_at_boot: world.safety.get_height(),
@@ -149,7 +153,7 @@ impl Host {
     }
 
     /// Makes the node hostile, or with `None` lets it follow the protocol again.
-    pub fn set_adversary(&mut self, world: &mut World, adversary: Option<Adversary>) {
+    pub fn set_adversary(&mut self, world: &mut World, adversary: Option<Box<dyn Adversary>>) {
         self.is_honest &= adversary.is_none();
         self.adversary = adversary;
         self.handle_timer(world);
@@ -166,7 +170,7 @@ impl Host {
         }
         let now_us = world.get_local_us(self.index);
         match &mut self.adversary {
-            Some(adversary) => adversary.handle_frame(&mut process.node, now_us, frame_start_us, payload),
+            Some(adversary) => adversary.handle_frame(&mut *process.node, now_us, frame_start_us, payload),
             None => process.node.handle_frame(now_us, frame_start_us, payload),
         }
         self.handle_outputs(world);
@@ -178,7 +182,7 @@ impl Host {
         let Some(process) = self.process.as_mut().filter(|_| !self.is_paused) else { return };
         process.armed_timer_us.take_if(|armed_us| *armed_us <= now_us);
         match &mut self.adversary {
-            Some(adversary) => adversary.handle_timer(&mut process.node, now_us),
+            Some(adversary) => adversary.handle_timer(&mut *process.node, now_us),
             None if process.node.next_timer_us() <= now_us => process.node.handle_timer(now_us),
             None => {}
         }
@@ -195,7 +199,7 @@ impl Host {
         while let Some(process) = &mut self.process {
             match (process.node.poll_output(), &mut self.adversary) {
                 (Some(Output::Transmit { start_us, payload, .. }), Some(adversary)) => {
-                    adversary.handle_transmit(&process.node, now_us, start_us, &payload);
+                    adversary.handle_transmit(&*process.node, now_us, start_us, &payload);
                 }
                 (Some(Output::Transmit { start_us, payload, .. }), None) => {
                     world.profile.record_frame(&payload);
@@ -207,8 +211,16 @@ impl Host {
                 }
                 (Some(Output::Write { id, write }), _) => self.queue_write(world, id, write),
                 (Some(Output::Event(event)), _) => self.handle_event(world, &event),
+                (Some(Output::Compute(job)), _) => process.jobs.push(job),
                 (None, adversary) => {
-                    let transmission = adversary.as_mut().and_then(Adversary::poll_transmission);
+                    if let Some(job) = process.jobs.pop() {
+                        match adversary {
+                            Some(adversary) => adversary.handle_computed(&mut *process.node, now_us, (job.work)()),
+                            None => process.node.handle_computed(now_us, (job.work)()),
+                        }
+                        continue;
+                    }
+                    let transmission = adversary.as_deref_mut().and_then(Adversary::poll_transmission);
                     let Some(Transmission { start_us, variants }) = transmission else { break };
                     if let Err(error) = world.channel.transmit_variants(world.now_us, self.index, start_us, variants) {
                         tracing::warn!(%error, "hostile frame dropped");
@@ -225,7 +237,7 @@ impl Host {
         if let Some(end_us) = process.write_buffer.start_sync(world.now_us) {
             world.events.push(end_us, Event::Sync(self.index));
         }
-        let hostile_timer_us = self.adversary.as_ref().map(|adversary| adversary.next_timer_us(&process.node));
+        let hostile_timer_us = self.adversary.as_ref().map(|adversary| adversary.next_timer_us(&*process.node));
         let timer_us = hostile_timer_us.unwrap_or_else(|| process.node.next_timer_us());
         if process.armed_timer_us.is_none_or(|armed_us| timer_us < armed_us) {
             process.armed_timer_us = Some(timer_us);

@@ -1,6 +1,6 @@
 //! The depot's client and the node's answers to it: what the HTTP API does on a real node.
 
-use slotledger_protocol::{SubmitError, Ticket};
+use slotledger_core_api::{SubmitError, Ticket};
 use slotledger_scenario::{Reply, SECOND_US, Submission};
 
 use super::{Host, Readiness};
@@ -39,7 +39,7 @@ impl Host {
             return self.reply(world, ticket, reply);
         }
         let Some(process) = &mut self.process else { return };
-        match process.node.submit(ticket, entry) {
+        match process.node.submit(world.get_local_us(self.index), ticket, entry) {
             Ok(()) => process.unanswered_ticket = Some(ticket),
             Err(SubmitError::NotRecovered | SubmitError::OutOfSync) => self.reply_failed(world, ticket, None),
             Err(SubmitError::QueueFull { retry_after_s }) => {

@@ -1,7 +1,7 @@
 //! The path of the core's writes to the disk, and back at boot.
 
+use slotledger_core_api::{CertifiedState, Commit, Installation, Ticket, Write, WriteId};
 use slotledger_ledger::Ledger;
-use slotledger_protocol::{CertifiedState, Commit, Installation, Ticket, Write, WriteId};
 use slotledger_scenario::{CommitRow, Reply};
 
 use super::{Host, Readiness};
@@ -65,7 +65,7 @@ impl Host {
         let writes = process.write_buffer.finish_sync(world.now_us);
         let Some(&(last_id, _)) = writes.last() else { return };
         let is_recovery_synced = matches!(process.readiness, Readiness::AwaitingSync(id) if id <= last_id);
-        process.node.handle_synced(last_id);
+        process.node.handle_synced(world.get_local_us(self.index), last_id);
         for (_, write) in writes {
             match write {
                 Write::VotingState(state) => self.disk.voting_state = Some(state),

@@ -80,6 +80,7 @@ fn boot_node(fixture: &Fixture, index: NodeIndex, disk: &Disk, boot_count: u8, n
         download: disk.download.clone(),
         block_store: Box::new(disk.blocks.clone()),
         seed: blake3::hash(&[index as u8, boot_count]).into(),
+        radio: Default::default(),
         options: Options::default(),
     };
     Node::new(setup, now_us).unwrap()
@@ -140,6 +141,7 @@ impl Host {
                 }
                 Output::Write { id, write } => self.unsynced_writes.push((id, write)),
                 Output::Event(_) => {}
+                Output::Compute(job) => panic!("unexpected {job:?}"),
             }
         }
         if self.is_sync_enabled {

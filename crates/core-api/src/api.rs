@@ -4,17 +4,18 @@ use std::num::NonZeroU64;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use slotledger_crypto::{LinkKey, NodeIndex, NodeSet, Scheme, SecretKey};
+use slotledger_crypto::{LinkKey, NodeIndex, Scheme, SecretKey};
 use slotledger_ledger::{
     CertifiedBlock, CommitProof, Committee, CommitteeChange, EncodedEntry, Header, Ledger, Outcome,
 };
+use slotledger_radio::RadioParameters;
 
-use crate::{CertifiedState, Checkpoint, Installation};
+use crate::{CertifiedState, Checkpoint, Installation, Job};
 
 /// The driver's name for a submitted entry. Tickets of pending entries must be distinct.
 pub type Ticket = u64;
 
-/// Identifies a [`Write`]. Identifiers increase by one for each write of a [`Node`](crate::Node), starting at 1.
+/// Identifies a [`Write`]. Identifiers increase by one for each write of a [`Core`](crate::Core), starting at 1.
 pub type WriteId = u64;
 
 /// Read access to the committed blocks and the checkpoints on the node's disk, for serving nodes that lag.
@@ -51,14 +52,29 @@ pub struct Setup {
     pub block_store: Box<dyn BlockStore>,
     /// Secret randomness that is new on every boot.
     pub seed: [u8; 32],
+    /// The parameters of the radio.
+    pub radio: RadioParameters,
     /// Design switches.
     pub options: Options,
 }
 
-/// Design switches. Nodes with different options work together.
+/// A protocol core. All nodes of a cluster must run the same one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum CoreKind {
+    /// The leader polls the nodes.
+    #[default]
+    Polled,
+    /// The leader holds a lease that the nodes enforce.
+    Leased,
+}
+
+/// Design switches. Nodes with the same `core` and otherwise different options work together.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Options {
+    /// The protocol core.
+    pub core: CoreKind,
     /// Signs every batch instead of authenticating it by the depot's notarize vote. A block then never waits for a
     /// particular depot's vote. It is off because it costs 48 bytes per batch and so lengthens every block; turn it
     /// on at a depot whose votes are often lost. See `journal/batch-authentication.md`.
@@ -69,7 +85,7 @@ pub struct Options {
 }
 
 /// A request from the core to its driver. The driver handles outputs in order.
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 pub enum Output {
     /// Hand `payload` to the radio now.
     Transmit {
@@ -79,13 +95,15 @@ pub enum Output {
         payload: Vec<u8>,
     },
     /// Append `write` to the disk atomically and in order, sync it, then call
-    /// [`Node::handle_synced`](crate::Node::handle_synced). One sync may cover several writes.
+    /// [`Core::handle_synced`](crate::Core::handle_synced). One sync may cover several writes.
     Write {
         /// The argument for `handle_synced`, which also confirms all earlier writes.
         id: WriteId,
         /// The data.
         write: Write,
     },
+    /// Run the job on the worker, then call [`Core::handle_computed`](crate::Core::handle_computed).
+    Compute(Job),
     /// Something happened that is worth logging or measuring. It needs no action.
     Event(Event),
 }
@@ -190,7 +208,7 @@ pub enum StepKind {
     Idle,
 }
 
-/// The reason why [`Node::submit`](crate::Node::submit) refused an entry.
+/// The reason why [`Core::submit`](crate::Core::submit) refused an entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SubmitError {
     /// The node has not passed its recovery point (HTTP 503).
@@ -207,85 +225,21 @@ pub enum SubmitError {
     },
 }
 
-/// Whether entries commit at this node and, if not, why.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum State {
-    /// The node is recovered and blocks commit.
-    Ready,
-    /// The node's key is not in the committee at its height.
-    NotAMember,
-    /// The node has not found the slot grid.
-    Synchronizing,
-    /// Other nodes report a greater height.
-    CatchingUp,
-    /// The node waits for its boot entry to commit.
-    Recovering,
-    /// Fewer nodes than a quorum are heard.
-    NoQuorum,
-    /// The leader failed and no successor is elected yet.
-    Electing,
-    /// A quorum is heard and a leader is known, but nothing commits.
-    Stalled,
-}
-
-/// A snapshot of the core for `/v1/status`, `/metrics` and the console.
-#[derive(Clone, Debug, Serialize)]
-pub struct Status {
-    /// The summary.
-    pub state: State,
-    /// Whether the node passed its recovery point. Until then it must not answer reads.
-    pub is_recovered: bool,
-    /// Whether the node's clock follows the slot grid.
-    pub is_clock_synchronized: bool,
-    /// The current slot and its owner, if the node has a grid.
-    pub slot: Option<(u32, NodeIndex)>,
-    /// The leader that the node follows.
-    pub leader: Option<NodeIndex>,
-    /// The purpose of the directive in force.
-    pub step: Option<StepKind>,
-    /// The nodes whose vote in the current phase this node has heard, directly or in a token; not all are verified.
-    pub voters: NodeSet,
-    /// The nodes heard during the last two rotations, this one included.
-    pub heard_nodes: NodeSet,
-    /// The time since the last commit, or since the boot.
-    pub commit_age_us: i64,
-    /// The number of accepted entries that are not committed.
-    pub pending_count: usize,
-    /// Whether frames arrive that no member sent on schedule, at a rate that suggests jamming.
-    pub is_jamming_suspected: bool,
-    /// The nodes that signed two conflicting directives.
-    pub offenders: NodeSet,
-    /// The nodes in whose windows invalid signatures or repair data arrived recently. This is no proof.
-    pub suspects: NodeSet,
-    /// The checkpoint that the node is downloading.
-    pub download: Option<DownloadStatus>,
-    /// Counters since the boot.
-    pub counters: Counters,
-}
-
-/// The progress of a checkpoint's download.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-pub struct DownloadStatus {
-    /// The checkpoint's height.
-    pub height: u64,
-    /// The length of the received part of its state stream.
-    pub received_bytes: usize,
-}
-
-/// Frame counters.
-#[derive(Clone, Copy, Debug, Default, Serialize)]
-pub struct Counters {
-    /// Frames handed to the radio.
-    pub transmitted_frames: u64,
-    /// The airtime of those frames.
-    pub transmitted_us: u64,
-    /// Frames that decrypted and decoded.
-    pub received_frames: u64,
-    /// Frames that failed authentication or decoding.
-    pub invalid_frames: u64,
-    /// Valid frames that arrived outside their sender's window.
-    pub unscheduled_frames: u64,
-    /// Windows that the node left unused because it was woken too late.
-    pub missed_windows: u64,
+/// The reason why a node cannot start from its disk.
+#[derive(Debug, thiserror::Error)]
+pub enum SetupError {
+    /// The voting state is from a later release.
+    #[error("the stored voting state has format version {0}, which this release cannot read")]
+    UnknownVersion(u8),
+    /// The voting state does not decode.
+    #[error("the stored voting state is corrupt")]
+    CorruptVotingState(#[source] Box<dyn std::error::Error + Send + Sync>),
+    /// The voting state is ahead of the blocks, so blocks are missing from the disk.
+    #[error("the stored voting state is for height {voting_height}, but the stored ledger ends at {ledger_height}")]
+    MissingBlocks {
+        /// The height of the stored votes.
+        voting_height: u64,
+        /// The height of the last stored block.
+        ledger_height: u64,
+    },
 }

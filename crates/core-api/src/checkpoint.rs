@@ -1,9 +1,9 @@
 //! The checkpoints that a driver keeps for serving, and the choice between one and the blocks (rules S3 and S4).
 
 use serde::{Deserialize, Serialize};
+use slotledger_crypto::Signature;
 use slotledger_ledger::{CertifiedBlock, CommitProof, Committee, CommitteeChange, Ledger};
 
-use crate::wire::{ServedBlock, encode};
 use crate::{Options, Ticket};
 
 /// The heights between two checkpoints. The least serving credit of that many blocks must carry a whole state stream.
@@ -61,10 +61,10 @@ impl Checkpoint {
         stream_bytes: usize,
         mut get_block: impl FnMut(u64) -> Option<CertifiedBlock>,
     ) -> Self {
-        let (mut height, mut remaining_bytes) = (proof.header.height, stream_bytes + encode(&proof).len());
+        let (mut height, mut remaining_bytes) = (proof.header.height, stream_bytes + size_of::<CommitProof>());
         while height > 0
             && let Some(block) = get_block(height)
-            && let Some(rest_bytes) = remaining_bytes.checked_sub(encode(&ServedBlock::from(block)).len())
+            && let Some(rest_bytes) = remaining_bytes.checked_sub(estimate_served_bytes(&block))
         {
             (height, remaining_bytes) = (height - 1, rest_bytes);
         }
@@ -75,4 +75,12 @@ impl Checkpoint {
     pub fn height(&self) -> u64 {
         self.proof.header.height
     }
+}
+
+/// Returns the approximate size of `certified` on air: its entries, a length for each batch, and its certificate.
+fn estimate_served_bytes(certified: &CertifiedBlock) -> usize {
+    let batches = &certified.block.batches;
+    let entry_bytes: usize = batches.iter().flat_map(|batch| &batch.entries).map(|entry| entry.as_bytes().len()).sum();
+    let node_set_bytes = 1 + certified.certificate.aggregate.signers.len().div_ceil(8);
+    entry_bytes + batches.len() + 2 * node_set_bytes + Signature::BYTES
 }

@@ -1,0 +1,63 @@
+//! The interface between a protocol core and its driver.
+//!
+//! A [`Core`] is a deterministic state machine with no I/O, clock or threads. The node process and the simulator are
+//! its drivers.
+
+mod api;
+mod checkpoint;
+mod job;
+mod status;
+
+use std::any::Any;
+
+use slotledger_ledger::{EncodedEntry, Ledger};
+
+pub use api::*;
+pub use checkpoint::*;
+pub use job::{Job, JobQueue, JobResult};
+pub use status::*;
+
+/// The deterministic core of one depot's node. All `_us` arguments are times on the node's own clock.
+///
+/// Any call that takes `&mut self` may change [`Core::next_timer_us`] and produce outputs, so the driver drains
+/// [`Core::poll_output`] after each.
+pub trait Core: Any + Send {
+    /// Handles a frame whose transmission started at `frame_start_us`. The bytes may be hostile.
+    fn handle_frame(&mut self, now_us: i64, frame_start_us: i64, payload: &[u8]);
+
+    /// Does the work that is due at `now_us`. An early call is harmless.
+    fn handle_timer(&mut self, now_us: i64);
+
+    /// Returns the time at which [`Core::handle_timer`] is next due.
+    fn next_timer_us(&self) -> i64;
+
+    /// Accepts an entry of this depot. The core emits [`Write::Pending`] for it at once.
+    fn submit(&mut self, now_us: i64, ticket: Ticket, entry: EncodedEntry) -> Result<(), SubmitError>;
+
+    /// Reports that the write `id` and all earlier ones are on disk.
+    fn handle_synced(&mut self, now_us: i64, id: WriteId);
+
+    /// Delivers the result of a [`Job`] that this core emitted.
+    fn handle_computed(&mut self, now_us: i64, result: JobResult);
+
+    /// Returns the next request to the driver.
+    fn poll_output(&mut self) -> Option<Output>;
+
+    /// Returns the committed state. It is ahead of the disk by the commits that are not synced yet.
+    fn ledger(&self) -> &Ledger;
+
+    /// Returns a snapshot of the core.
+    fn get_status(&self, now_us: i64) -> Status;
+}
+
+impl dyn Core {
+    /// Returns the concrete core, if it is a `T`.
+    pub fn downcast_ref<T: Core>(&self) -> Option<&T> {
+        (self as &dyn Any).downcast_ref()
+    }
+
+    /// Returns the concrete core, if it is a `T`.
+    pub fn downcast_mut<T: Core>(&mut self) -> Option<&mut T> {
+        (self as &mut dyn Any).downcast_mut()
+    }
+}

@@ -1,0 +1,89 @@
+//! What a core reports about itself and its peers.
+
+use serde::Serialize;
+use slotledger_crypto::{NodeIndex, NodeSet};
+
+use crate::StepKind;
+
+/// Whether entries commit at this node and, if not, why.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum State {
+    /// The node is recovered and blocks commit.
+    Ready,
+    /// The node's key is not in the committee at its height.
+    NotAMember,
+    /// The node has not found the slot grid.
+    Synchronizing,
+    /// Other nodes report a greater height.
+    CatchingUp,
+    /// The node waits for its boot entry to commit.
+    Recovering,
+    /// Fewer nodes than a quorum are heard.
+    NoQuorum,
+    /// The leader failed and no successor is elected yet.
+    Electing,
+    /// A quorum is heard and a leader is known, but nothing commits.
+    Stalled,
+}
+
+/// A snapshot of the core for `/v1/status`, `/metrics` and the console.
+#[derive(Clone, Debug, Serialize)]
+pub struct Status {
+    /// The summary.
+    pub state: State,
+    /// Whether the node passed its recovery point. Until then it must not answer reads.
+    pub is_recovered: bool,
+    /// Whether the node's clock follows the slot grid.
+    pub is_clock_synchronized: bool,
+    /// The current slot and its owner, if the node has a grid.
+    pub slot: Option<(u32, NodeIndex)>,
+    /// The leader that the node follows.
+    pub leader: Option<NodeIndex>,
+    /// The purpose of the directive in force.
+    pub step: Option<StepKind>,
+    /// The nodes whose vote in the current phase this node has heard, directly or in a token; not all are verified.
+    pub voters: NodeSet,
+    /// The nodes heard during the last two rotations, this one included.
+    pub heard_nodes: NodeSet,
+    /// The time since the last commit, or since the boot.
+    pub commit_age_us: i64,
+    /// The number of accepted entries that are not committed.
+    pub pending_count: usize,
+    /// Whether frames arrive that no member sent on schedule, at a rate that suggests jamming.
+    pub is_jamming_suspected: bool,
+    /// The nodes that signed two conflicting directives.
+    pub offenders: NodeSet,
+    /// The nodes in whose windows invalid signatures or repair data arrived recently. This is no proof.
+    pub suspects: NodeSet,
+    /// The checkpoint that the node is downloading.
+    pub download: Option<DownloadStatus>,
+    /// Counters since the boot.
+    pub counters: Counters,
+}
+
+/// The progress of a checkpoint's download.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct DownloadStatus {
+    /// The checkpoint's height.
+    pub height: u64,
+    /// The length of the received part of its state stream.
+    pub received_bytes: usize,
+}
+
+/// Frame counters.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Counters {
+    /// Frames handed to the radio.
+    pub transmitted_frames: u64,
+    /// The airtime of those frames.
+    pub transmitted_us: u64,
+    /// Frames that decrypted and decoded.
+    pub received_frames: u64,
+    /// Frames that failed authentication or decoding.
+    pub invalid_frames: u64,
+    /// Valid frames that arrived outside their sender's window.
+    pub unscheduled_frames: u64,
+    /// Windows that the node left unused because it was woken too late.
+    pub missed_windows: u64,
+}
