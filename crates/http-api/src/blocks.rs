@@ -23,7 +23,7 @@ pub struct BlockReply {
     pub header: Header,
     /// The entries in order of execution.
     pub entries: Vec<BlockEntry>,
-    /// `round`, and `aggregate` with `signers` and `signature`.
+    /// `round`, an optional `child_hash`, and `aggregate` with `signers` and `signature`.
     #[schema(value_type = Object)]
     pub certificate: Certificate,
 }

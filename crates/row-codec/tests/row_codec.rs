@@ -1,0 +1,175 @@
+//! Round trips, size limits and compression of the row codec.
+
+use proptest::{collection::vec, prelude::*};
+use rand::{Rng as _, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use slotledger_ledger::{Beneficiary, EncodedEntry, Entry, Line, MAX_CARD_NUMBER, MAX_QUANTITY, REGISTER_INDEX_BASE};
+use slotledger_row_codec::{MAX_ENTRIES_PER_BYTE, MAX_EXPANSION_FACTOR, RowDecodeError, RowModel, RowStatistics};
+
+type Batch = Vec<EncodedEntry>;
+
+fn create_issue(card: u64, lines: &[Line]) -> EncodedEntry {
+    Entry::Issue { beneficiary: Beneficiary::Household(card), lines: lines.to_vec() }.encode().unwrap()
+}
+
+/// Returns batches of one or two visits, each with 1 to 5 lines, which `create_entries` turns into entries.
+fn generate_visits(seed: u64, create_entries: impl Fn(&mut ChaCha8Rng, &[Line]) -> Batch) -> Vec<Batch> {
+    let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+    let mut generate_visit = || {
+        let portions = (0..).zip([6, 900, 450, 1, 3]).take(rng.random_range(1..=5));
+        let create_line = |(item, portion)| Line { item, quantity: portion * rng.random_range(1..=10_u64), lot: None };
+        let lines: Vec<_> = portions.map(create_line).collect();
+        create_entries(rng, &lines)
+    };
+    (0..400).map(|index| (0..=index % 2).flat_map(|_| generate_visit()).collect()).collect()
+}
+
+fn generate_counter_batches(seed: u64, first_card: u64, card_count: u64) -> Vec<Batch> {
+    generate_visits(seed, |rng, lines| {
+        let card = first_card + rng.random_range(0..card_count);
+        lines.chunks(1).map(|line| create_issue(card, line)).collect()
+    })
+}
+
+/// Draws entries by parsing random bytes, which reaches every kind that the ledger has.
+fn generate_arbitrary_entries(seed: u64, entry_count: usize) -> Batch {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    let candidates = std::iter::repeat_with(|| {
+        let mut bytes: [u8; 128] = std::array::from_fn(|_| rng.random::<u8>() & rng.random::<u8>());
+        rng.fill(&mut bytes[..2]);
+        EncodedEntry::split_first(&bytes).map(|(entry, _)| vec![entry; rng.random_range(1..=2)])
+    });
+    candidates.flatten().flatten().take(entry_count).collect()
+}
+
+fn train_model(batches: &[Batch]) -> RowModel {
+    let mut statistics = RowStatistics::new();
+    batches.iter().for_each(|batch| statistics.record_batch(batch));
+    RowModel::from_statistics(&statistics)
+}
+
+fn create_models() -> [RowModel; 3] {
+    let arbitrary_batches: Vec<_> = (0..100).map(|seed| generate_arbitrary_entries(seed, 20)).collect();
+    [RowModel::new(), train_model(&generate_counter_batches(0, 0, 1 << 32)), train_model(&arbitrary_batches)]
+}
+
+/// Checks that `batches` round-trip, and returns the encoded bytes per entry.
+fn measure_row_bytes(model: &RowModel, batches: &[Batch]) -> f64 {
+    let mut byte_count = 0;
+    for batch in batches {
+        let bytes = model.encode(batch);
+        assert_eq!(model.decode(&bytes).as_ref(), Ok(batch));
+        byte_count += bytes.len();
+    }
+    byte_count as f64 / batches.concat().len() as f64
+}
+
+#[test]
+fn entries_of_every_kind_round_trip_under_every_model() {
+    let batches: Vec<_> = (0..3000).map(|seed| generate_arbitrary_entries(seed, seed as usize % 12)).collect();
+    let entries = batches.concat();
+    let raw_row_bytes = entries.iter().map(|entry| entry.as_bytes().len()).sum::<usize>() as f64 / entries.len() as f64;
+    for model in create_models() {
+        assert!(measure_row_bytes(&model, &batches) < raw_row_bytes + 4.0);
+    }
+}
+
+#[test]
+fn extreme_values_round_trip() {
+    let line = Line { item: u16::MAX, quantity: MAX_QUANTITY - 1, lot: Some("_".repeat(20).parse().unwrap()) };
+    let confirmation =
+        Entry::Confirm { line: line.clone(), counterparty: u16::MAX, waybill: Some(1 << 60), loss_reason: None };
+    let lines = [line];
+    let batches =
+        [vec![create_issue(0, &lines), create_issue(MAX_CARD_NUMBER, &lines), confirmation.encode().unwrap()]];
+    for model in [RowModel::new(), train_model(&vec![batches[0].clone(); 10])] {
+        assert_eq!(model.decode(&model.encode(&batches[0])).unwrap(), batches[0]);
+    }
+}
+
+#[test]
+fn no_entries_are_no_bytes() {
+    assert_eq!(RowModel::new().encode(&[]), [0_u8; 0]);
+    assert_eq!(RowModel::new().decode(&[]), Ok(Vec::new()));
+}
+
+#[test]
+fn counter_rows_meet_their_size_targets() {
+    // The limits are for no training, for about 100 rows and for about 1,800.
+    for (first_card, card_count, limits) in [
+        (0, 1_000_000_000, [3.4, 2.5, 2.1]),
+        (REGISTER_INDEX_BASE, 200_000, [3.0, 2.0, 1.6]),
+        (412_000_000_000, 200_000, [3.8, 2.0, 1.6]),
+    ] {
+        let [training, batches] = [1, 2].map(|seed| generate_counter_batches(seed, first_card, card_count));
+        for (batch_count, limit) in [0, 22, 400].into_iter().zip(limits) {
+            let row_bytes = measure_row_bytes(&train_model(&training[..batch_count]), &batches);
+            assert!(row_bytes < limit, "cards from {first_card}, {batch_count} training batches: {row_bytes} bytes");
+        }
+    }
+}
+
+#[test]
+fn a_basket_with_a_submitter_takes_under_five_bytes() {
+    let [training, batches] = [1, 2].map(|seed| {
+        generate_visits(seed, |rng, lines| {
+            let basket = create_issue(REGISTER_INDEX_BASE + rng.random_range(0..200_000), lines);
+            vec![EncodedEntry::from_bytes(&[&[rng.random_range(0xf8..=0xfa)], basket.as_bytes()].concat()).unwrap()]
+        })
+    });
+    let basket_bytes = measure_row_bytes(&train_model(&training), &batches);
+    assert!(basket_bytes < 5.0, "{basket_bytes} bytes");
+}
+
+#[test]
+fn a_prefix_is_the_longest_that_fits() {
+    let entries = [generate_counter_batches(3, 0, 200_000)[..8].concat(), generate_arbitrary_entries(3, 10)].concat();
+    for model in create_models() {
+        let encodings: Vec<_> = (0..=entries.len()).map(|count| model.encode(&entries[..count])).collect();
+        for max_bytes in 0..400 {
+            let expected_count = encodings.iter().rposition(|bytes| bytes.len() <= max_bytes).unwrap();
+            assert_eq!(model.encode_prefix(&entries, max_bytes), (expected_count, encodings[expected_count].clone()));
+        }
+    }
+}
+
+#[test]
+fn a_repetitive_batch_is_padded_and_is_refused_without_its_padding() {
+    let batches = [vec![create_issue(7, &[Line { item: 0, quantity: 1, lot: None }]); 1000]];
+    let model = train_model(&batches);
+    let bytes = model.encode(&batches[0]);
+    assert_eq!(bytes.len(), 500);
+    assert_eq!(model.decode(&bytes).unwrap(), batches[0]);
+    assert_eq!(model.decode(&bytes[..499]), Err(RowDecodeError::ExpansionLimit));
+    assert_eq!(model.encode_prefix(&batches[0], 100).0, 200);
+}
+
+#[test]
+fn equal_histories_give_equal_models_after_rare_values_are_dropped() {
+    let history: Vec<_> = (0..1000).map(|seed| generate_arbitrary_entries(seed, 64)).collect();
+    let entries = history[990..].concat();
+    assert_eq!(train_model(&history).encode(&entries), train_model(&history).encode(&entries));
+}
+
+#[test]
+fn the_radio_format_is_pinned() {
+    let batches = generate_counter_batches(4, 0, 1_000_000_000);
+    let encodings = [RowModel::new(), train_model(&batches)].map(|model| hex::encode(model.encode(&batches[1])));
+    assert_eq!(encodings, ["5db2e927f4e67f0ce79a6b1c80", "a06b9ab158c93dab7d80"]);
+}
+
+#[test]
+fn arbitrary_bytes_decode_within_the_expansion_limits() {
+    let models = create_models();
+    let byte_strategy = prop_oneof![4 => any::<u8>(), 1 => Just(0), 1 => Just(0xff)];
+    proptest!(ProptestConfig::with_cases(20_000), |(bytes in vec(byte_strategy, 0..60))| {
+        for entries in models.iter().filter_map(|model| model.decode(&bytes).ok()) {
+            let entry_bytes: usize = entries.iter().map(|entry| entry.as_bytes().len()).sum();
+            prop_assert!(entries.len() <= MAX_ENTRIES_PER_BYTE * bytes.len());
+            prop_assert!(entry_bytes <= MAX_EXPANSION_FACTOR * bytes.len());
+            for entry in entries {
+                prop_assert_eq!(EncodedEntry::from_bytes(entry.as_bytes()), Ok(entry));
+            }
+        }
+    });
+}
