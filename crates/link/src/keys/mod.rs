@@ -215,6 +215,10 @@ impl LinkKeys {
                 (self.election.setting, self.election.is_contested) = (transition.previous, false);
             }
         }
+        // Just after the switch, most peers were last heard under the revoked key.
+        if self.transition.is_some_and(|transition| transition.previous == self.setting()) {
+            self.election.setting = previous_setting;
+        }
         let setting = self.setting();
         if setting != previous_setting {
             let is_ahead_of_ledger = setting != self.attestation.setting;

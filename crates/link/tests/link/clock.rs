@@ -1,0 +1,158 @@
+//! Synchronization without commits, under liars, partitions and power cuts (rules T1 to T9).
+
+use slotledger_link::{Demand, SLOT_US, get_guard_us};
+use slotledger_medium::Topology;
+
+use crate::list_seeds;
+use crate::network::{Attack, Conditions, Network, SECOND_US};
+
+const VALLEY: Conditions = Conditions { topology: Topology::Valley, demand: Demand::Idle, ..Conditions::DEFAULT };
+const MAX_PROPAGATION_US: i64 = 104;
+
+#[track_caller]
+fn assert_frames_cannot_overlap(network: &mut Network, duration_s: i64) {
+    let spread_us = network.measure_max_spread_us(duration_s);
+    assert!(
+        spread_us <= get_guard_us(&network.radio) - MAX_PROPAGATION_US,
+        "spread {spread_us} us, {}",
+        network.describe_grids()
+    );
+}
+
+#[test]
+fn cold_start_of_150_nodes_takes_under_12_s() {
+    for seed in list_seeds(4) {
+        for conditions in [Conditions::DEFAULT, VALLEY] {
+            let mut network = Network::new(conditions, seed);
+            network.can_commit = false;
+            network.wait_until_converged(12);
+        }
+    }
+}
+
+#[test]
+fn grid_holds_under_49_liars() {
+    let attacks = [
+        Attack::Shift(400),
+        Attack::Oscillate(300),
+        Attack::Split(300),
+        Attack::FalseGrids(2),
+        Attack::EscalatingGrid,
+        Attack::Replay,
+        Attack::Lure,
+        Attack::ForgedGrid,
+        Attack::Silent,
+    ];
+    for seed in list_seeds(attacks.len() as u64) {
+        let mut network = Network::start(Conditions { attack: Attack::Conform, ..VALLEY }, seed);
+        network.run_for(90 * SECOND_US);
+        network.attack = attacks[seed as usize % attacks.len()];
+        if network.attack == Attack::ForgedGrid {
+            // A frame in every slot of the true grid's phase would jam all owner windows.
+            network.false_grid_phase_us = (network.now_us + SLOT_US / 2
+                - network.get_grid_time(0, network.now_us).unwrap().0)
+                .rem_euclid(SLOT_US);
+        }
+        assert_frames_cannot_overlap(&mut network, 120);
+    }
+}
+
+#[test]
+fn guard_covers_the_spread_with_300_us_of_jitter() {
+    for seed in list_seeds(1) {
+        let mut network = Network::start(Conditions { jitter_us: 300, ..VALLEY }, seed);
+        network.run_for(30 * SECOND_US);
+        assert_frames_cannot_overlap(&mut network, 120);
+    }
+}
+
+#[test]
+fn cold_start_ends_although_liars_support_every_side() {
+    for seed in list_seeds(1) {
+        Network::new(Conditions { attack: Attack::Echo(2), ..VALLEY }, seed).wait_until_converged(120);
+    }
+    for seed in list_seeds(5) {
+        let mut network =
+            Network::new(Conditions { node_count: 7, attack: Attack::Echo(2), ..Conditions::DEFAULT }, seed);
+        network.can_commit = false;
+        network.wait_until_converged(120);
+    }
+}
+
+#[test]
+fn rebooted_and_unpaused_nodes_return_in_3_s_on_average() {
+    let mut network = Network::start(Conditions { demand: Demand::Normal, ..VALLEY }, 0);
+    network.run_for(30 * SECOND_US);
+    let measure_reboot = |index| {
+        network.start_node(index, 0, 0);
+        network.measure_time_s(10, Network::is_converged)
+    };
+    let total_s: f64 = (0..8).map(measure_reboot).sum();
+    assert!(total_s / 8.0 <= 3.0, "8 reboots took {total_s} s");
+    network.get_node_mut(9).is_paused = true;
+    network.run_for(60 * SECOND_US);
+    network.get_node_mut(9).is_paused = false;
+    network.wait_until_converged(3);
+}
+
+#[test]
+fn halves_that_started_apart_merge() {
+    for (node_count, seed) in
+        list_seeds(8).map(|seed| (4 + seed as usize % 8, seed)).chain(list_seeds(1).map(|seed| (150, seed)))
+    {
+        let mut network = Network::new(Conditions { node_count, demand: Demand::Idle, ..Conditions::DEFAULT }, seed);
+        network.channel.set_partitions(&[(0..node_count as u16 / 2).collect()]);
+        network.run_for(90 * SECOND_US);
+        assert!(!network.is_converged());
+        network.channel.set_partitions(&[]);
+        network.wait_until_converged(60);
+    }
+}
+
+#[test]
+fn grid_time_survives_power_cuts_in_waves() {
+    for seed in list_seeds(2) {
+        let mut network = Network::start(VALLEY, seed);
+        let get_offset_us = |network: &Network| network.get_grid_time(0, network.now_us).unwrap().0 - network.now_us;
+        let offset_us = get_offset_us(&network);
+        for wave in [0..100, 50..150, 3..150, 0..140] {
+            wave.clone().for_each(|index| _ = network.stop_node(index));
+            network.run_for(20 * SECOND_US);
+            wave.for_each(|index| network.start_node(index, 0, 0));
+            network.wait_until_converged(40);
+            assert!((get_offset_us(&network) - offset_us).abs() < SECOND_US, "{}", network.describe_grids());
+        }
+    }
+}
+
+#[test]
+fn grid_founded_after_a_total_power_cut_starts_after_the_time_floor() {
+    let mut network = Network::start(Conditions { node_count: 7, ..Conditions::DEFAULT }, 0);
+    for _ in 0..5 {
+        let floor = network.get_grid_time(0, network.now_us).unwrap();
+        for index in 0..7 {
+            network.start_node(index, 0, 0);
+            network.get_node_mut(index).link.raise_time_floor(floor);
+        }
+        network.wait_until_converged(20);
+        assert!(network.get_grid_time(0, network.now_us).unwrap() > floor);
+    }
+}
+
+#[test]
+fn steady_state_takes_a_tenth_of_the_owner_windows_and_few_jobs() {
+    let mut network = Network::start(Conditions { node_count: 16, ..Conditions::DEFAULT }, 0);
+    network.run_for(60 * SECOND_US);
+    let sum_counts = |network: &Network| {
+        let nodes = (0..16).map(|index| network.get_node(index));
+        nodes.fold([0; 3], |sums, node| {
+            [sums[0] + node.owner_window_count, sums[1] + node.link_frame_count, sums[2] + node.job_count]
+        })
+    };
+    let before = sum_counts(&network);
+    network.run_for(200 * SECOND_US);
+    let [window_count, link_frame_count, job_count] =
+        [0, 1, 2].map(|index| sum_counts(&network)[index] - before[index]);
+    assert!(window_count >= 1_990 && link_frame_count <= window_count / 10 + 1, "{link_frame_count} of {window_count}");
+    assert!(job_count < 16 * 200 / 3, "{job_count} jobs");
+}

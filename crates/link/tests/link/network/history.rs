@@ -1,0 +1,92 @@
+//! A chain of ledgers in which each block rotates the link key.
+
+use slotledger_crypto::{LinkKey, NodeIndex, Scheme, SecretKey};
+use slotledger_ledger::{
+    Batch, Block, Catalog, Committee, Genesis, GenesisParameters, Ledger, LinkKeyRotation, Officers, Operation,
+    Proposal, ProvenKey,
+};
+
+const OFFICER_SEED: u16 = 1000;
+
+pub fn create_secret_key(seed: u16) -> SecretKey {
+    SecretKey::from_seed(blake3::hash(&seed.to_le_bytes()).as_bytes())
+}
+
+/// Returns the link key that the ledger at `height` prescribes.
+pub fn get_link_key(height: usize) -> LinkKey {
+    LinkKey([height as u8; 16])
+}
+
+pub struct History {
+    /// By height.
+    pub ledgers: Vec<Ledger>,
+}
+
+impl History {
+    pub fn new(node_count: usize) -> Self {
+        let public_keys = (0..node_count as NodeIndex).map(|index| create_secret_key(index).public_key());
+        let parameters = GenesisParameters {
+            catalog: Catalog::create_sample(),
+            officers: Officers { threshold: 1, public_keys: vec![create_secret_key(OFFICER_SEED).public_key()] },
+            ..GenesisParameters::new(Vec::new(), public_keys)
+        };
+        Self { ledgers: vec![Ledger::new(&Genesis::from_parameters(parameters).unwrap())] }
+    }
+
+    pub fn height(&self) -> usize {
+        self.ledgers.len() - 1
+    }
+
+    pub fn committee(&self) -> &Committee {
+        self.ledgers[self.height()].committee()
+    }
+
+    pub fn rotate_key(&mut self) {
+        self.append_operation(Operation::RotateLinkKey { rotation: self.create_rotation(self.committee()) });
+    }
+
+    pub fn remove_depot(&mut self, depot: NodeIndex) {
+        let rotation = self.create_rotation(&self.committee().remove_depot(depot).unwrap());
+        self.append_operation(Operation::RemoveDepot { depot, rotation });
+    }
+
+    pub fn add_depot(&mut self) -> NodeIndex {
+        let index = self.committee().node_count() as NodeIndex;
+        let key = ProvenKey::new(&create_secret_key(index));
+        let rotation = self.create_rotation(&self.committee().add_depot(key.public_key).unwrap());
+        self.append_operation(Operation::AddDepot { key, rotation });
+        index
+    }
+
+    pub fn replace_key(&mut self, depot: NodeIndex, secret_key: &SecretKey) {
+        let key = ProvenKey::new(secret_key);
+        let rotation = self.create_rotation(&self.committee().replace_key(depot, key.public_key).unwrap());
+        self.append_operation(Operation::ReplaceKey { depot, key, rotation });
+    }
+
+    /// Appends a rotation back to `link_key`, which only a liar's private ledger would have.
+    pub fn rotate_to_key(&mut self, link_key: &LinkKey) {
+        let rotation = LinkKeyRotation::seal(link_key, &create_secret_key(3000), self.committee());
+        self.append_operation(Operation::RotateLinkKey { rotation });
+    }
+
+    fn create_rotation(&self, committee: &Committee) -> LinkKeyRotation {
+        let height = self.height() + 1;
+        LinkKeyRotation::seal(&get_link_key(height), &create_secret_key(2000 + height as u16), committee)
+    }
+
+    fn append_operation(&mut self, operation: Operation) {
+        let mut ledger = self.ledgers[self.height()].clone();
+        let (view, chain_id) = (ledger.get_admin_view(), ledger.chain_id());
+        let proposal = Proposal { nonce: view.next_nonce, effective_height: 0, operation };
+        let officer_key = create_secret_key(OFFICER_SEED);
+        let signature = (officer_key.public_key(), Scheme::bls().sign(&officer_key, &proposal.get_message(&chain_id)));
+        let requests =
+            proposal.attach_signatures(&chain_id, &view.officers, &[signature]).unwrap().to_requests().unwrap();
+        let entries = requests.iter().map(|request| request.resolve(ledger.catalog()).unwrap()).collect();
+        let block = Block { height: ledger.height() + 1, batches: vec![Batch { depot: 0, entries }] };
+        ledger.apply(ledger.execute(&block).unwrap());
+        assert_eq!(ledger.get_link_key_envelope(0).unwrap().0, ledger.height(), "the operation was rejected");
+        self.ledgers.push(ledger);
+    }
+}
