@@ -1,8 +1,8 @@
 //! Connects the clock, the keys and the ring to the frames that a node sends and receives.
 
-use crate::job::{Job, JobResult};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use slotledger_core_api::{Job, JobResult};
 use slotledger_crypto::{Digest, LinkKey, NodeIndex, PublicKey, Scheme, SecretKey, Signature};
 use slotledger_ledger::{Committee, Ledger};
 use slotledger_radio::RadioParameters;

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use crate::job::{Job, JobResult};
+use slotledger_core_api::{Job, JobResult};
 use slotledger_crypto::{Digest, PublicKey, Scheme, SecretKey, Signature};
 
 use crate::clock::Sample;
