@@ -178,12 +178,14 @@ fn stored_download_resumes_unless_it_is_damaged() {
     let mut laggard = Laggard::start_download();
     (0..6).for_each(|_| assert_eq!(laggard.fetch_segment(&STORE), None));
     assert!(Laggard::boot(laggard.disk.clone()).finish_download(&STORE) <= count_segments() - 3);
-    for offset in [0, 100, laggard.disk.len() - 100] {
+    let state_root = STORE.checkpoint.proof.header.state_root;
+    let root_offset = laggard.disk.windows(32).position(|bytes| bytes == state_root).unwrap();
+    for offset in [0, root_offset, laggard.disk.len() - 100] {
         let mut damaged = laggard.disk.clone();
         damaged[offset] ^= 1;
         for disk in [damaged, laggard.disk[..offset].to_vec()] {
             let mut restarted = Laggard::boot(disk);
-            assert!(restarted.downloader.get_status().is_none());
+            assert!(restarted.downloader.get_status().is_none(), "offset {offset}");
             restarted.finish_download(&STORE);
         }
     }
