@@ -1,0 +1,116 @@
+//! Cluster directories that release 0.1.0 wrote resume under `cluster up` with no manual step.
+
+mod fixture;
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use fixture::{
+    BackgroundProcess, commit_entry, create_command, expect_success, get_stock, wait_until, wait_until_ready,
+};
+use serde_json::{Value, json};
+use slotledger_ceremony::files::read_json;
+use slotledger_client::Client;
+use slotledger_cluster::Manifest;
+use tempfile::TempDir;
+
+/// A running copy of a directory in `tests/data/release-0.1.0`.
+struct UpgradedCluster {
+    _process: BackgroundProcess,
+    directory: TempDir,
+    manifest: Manifest,
+    expected: Value,
+}
+
+/// Git does not keep the mode 0600 that a node requires of its secrets.
+fn copy_private_files(source: &Path, destination: &Path) {
+    if source.is_dir() {
+        fs::create_dir_all(destination).unwrap();
+        for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
+            copy_private_files(&entry.path(), &destination.join(entry.file_name()));
+        }
+    } else {
+        fs::copy(source, destination).unwrap();
+        fs::set_permissions(destination, fs::Permissions::from_mode(0o600)).unwrap();
+    }
+}
+
+impl UpgradedCluster {
+    fn start(name: &str) -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path();
+        copy_private_files(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/data/release-0.1.0").join(name), path);
+        let arguments = ["cluster", "up", "--data-dir", ".", "--base-port", "0"];
+        let process = BackgroundProcess::start(create_command(path).args(arguments));
+        let manifest = wait_until("cluster.json exists", || read_json(&path.join("cluster.json")).ok());
+        Self { _process: process, manifest, expected: read_json(&path.join("expected.json")).unwrap(), directory }
+    }
+
+    fn get_ready_client(&self, index: usize) -> Client {
+        let node = &self.manifest.nodes[index];
+        let client = Client::new(&node.url, &node.token).unwrap();
+        wait_until_ready(&client);
+        client
+    }
+
+    /// Each committed id gives its first result, and each pending id commits without a new submission.
+    fn check_ids(&self) {
+        let get_rows = |key: &str| self.expected[key].as_array().unwrap().iter();
+        let get_client = |row: &Value| self.get_ready_client(row["depot"].as_u64().unwrap() as usize);
+        for row in get_rows("pending") {
+            let (client, id) = (get_client(row), row["id"].as_str().unwrap());
+            let get_outcome = || json!(client.get_entry(id, 0).ok()?)["outcome"].as_str().map(str::to_owned);
+            assert_eq!(wait_until("the pending entry commits", get_outcome), "applied");
+        }
+        for row in get_rows("committed") {
+            let reply = json!(commit_entry(&get_client(row), row["id"].as_str().unwrap(), &row["entry"]));
+            for field in ["outcome", "height", "index"] {
+                assert_eq!(reply[field], row[field], "{field} of {row}");
+            }
+        }
+    }
+
+    /// Runs `command_line` against node 0, and returns its output.
+    fn run_command(&self, command_line: &str) -> String {
+        let (mut command, node) = (create_command(self.directory.path()), &self.manifest.nodes[0]);
+        command.env("SLOTLEDGER_URL", &node.url).env("SLOTLEDGER_TOKEN", &node.token).args(command_line.split(' '));
+        expect_success(command.output().unwrap())
+    }
+}
+
+#[test]
+fn cluster_with_a_pending_entry_a_lagging_node_and_a_rotated_link_key_resumes() {
+    let cluster = UpgradedCluster::start("cluster");
+    for file_name in ["ledger.archive", "receipt.json"] {
+        cluster.run_command(&format!("verify {file_name} --genesis genesis.json"));
+    }
+    cluster.check_ids();
+    let client = cluster.get_ready_client(0);
+    let issue = json!({"kind": "issue", "item": "rice", "quantity": 1, "household": 17});
+    let height = commit_entry(&client, "after-upgrade", &issue).height.unwrap();
+    assert_eq!(get_stock(&client, 0, "rice"), 100_000 - 5 - 49 - 4 - 1);
+
+    cluster.run_command("export archive ledger.archive");
+    cluster.run_command("verify ledger.archive --genesis genesis.json --all-certificates");
+    let receipt = cluster.run_command(&format!("export receipt --archive ledger.archive --height {height} --index 0"));
+    fs::write(cluster.directory.path().join("new-receipt.json"), receipt).unwrap();
+    cluster.run_command("verify new-receipt.json --genesis genesis.json");
+}
+
+#[test]
+fn locked_block_is_the_one_that_commits() {
+    let cluster = UpgradedCluster::start("lock");
+    cluster.check_ids();
+    let (lock, client) = (&cluster.expected["lock"], cluster.get_ready_client(0));
+    let block: Value = client.read(&format!("/v1/blocks/{}", lock["height"]), &[]).unwrap();
+    assert_eq!(block["block_hash"], lock["block_hash"]);
+    assert_eq!(get_stock(&client, 0, "rice"), 100_000 - 1 - 2 - 3);
+}
+
+#[test]
+fn partial_download_of_a_checkpoint_completes() {
+    let cluster = UpgradedCluster::start("checkpoint");
+    cluster.check_ids();
+    assert_eq!(get_stock(&cluster.get_ready_client(0), 2, "rice"), cluster.expected["rice_stock_of_depot_2"]);
+}
