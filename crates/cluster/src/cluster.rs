@@ -118,9 +118,7 @@ impl Cluster {
                 options: Options { core: options.core, ..Options::default() },
                 ..read_toml(&config_path)?
             };
-            // No sync: 150 of them would delay the nodes' start, and the tokens can be created again.
-            fs::write(&config_path, toml::to_string(&config)?)
-                .with_context(|| format!("cannot write {}", config_path.display()))?;
+            replace_file(&config_path, &toml::to_string(&config)?, Access::Secret)?;
             let node = describe_node(&config, &config_path, &options.program)?;
             processes.push(NodeProcess::new(node.command.clone(), node_directory.join("node.log")));
             manifest.nodes.push(node);
@@ -276,16 +274,15 @@ fn remove_manifest(directory: &Path) {
 
 fn describe_node(config: &Config, config_path: &Path, program: &Path) -> anyhow::Result<ManifestNode> {
     let get_token = |role| {
-        let token = config.tokens.iter().find(|token| token.role == role).map(|token| token.token.clone());
-        token.with_context(|| format!("{} has no token with role {role:?}", config_path.display()))
+        config.tokens.iter().find(|token| token.role == role).map(|token| token.token.clone()).unwrap_or_default()
     };
     let to_text = |path: &Path| path.to_str().map(str::to_owned).with_context(|| format!("path {path:?} is not UTF-8"));
     Ok(ManifestNode {
         index: config.index,
         url: format!("http://{}", config.listen_address),
-        token: get_token(Role::Supervisor)?,
-        clerk_token: get_token(Role::Clerk)?,
-        auditor_token: get_token(Role::Auditor)?,
+        token: get_token(Role::Supervisor),
+        clerk_token: get_token(Role::Clerk),
+        auditor_token: get_token(Role::Auditor),
         pid: None,
         data_dir: config_path.with_file_name("").join(&config.data_dir),
         command: vec![to_text(program)?, "node".to_owned(), "--config".to_owned(), to_text(config_path)?],

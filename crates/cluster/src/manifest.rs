@@ -26,11 +26,11 @@ pub struct ManifestNode {
     pub index: NodeIndex,
     /// The base URL of the HTTP API and the console.
     pub url: String,
-    /// A token with the supervisor role.
+    /// A token with the supervisor role, or empty if the node has none.
     pub token: String,
-    /// A token with the clerk role.
+    /// A token with the clerk role, or empty if the node has none.
     pub clerk_token: String,
-    /// A token with the auditor role.
+    /// A token with the auditor role, or empty if the node has none.
     pub auditor_token: String,
     /// The process id when the file was written.
     pub pid: Option<u32>,
