@@ -44,7 +44,7 @@ pub enum Command {
     Keygen(keygen::Arguments),
     Genesis(genesis::Arguments),
     Token(token::Arguments),
-    Submit(submit::Arguments),
+    Submit(Box<submit::Arguments>),
     Balance(balance::Arguments),
     Status(status::Arguments),
     #[cfg(feature = "simulation")]
@@ -76,7 +76,7 @@ impl Command {
             Self::Keygen(arguments) => keygen::run(arguments),
             Self::Genesis(arguments) => genesis::run(arguments),
             Self::Token(arguments) => token::run(arguments),
-            Self::Submit(arguments) => submit::run(arguments),
+            Self::Submit(arguments) => submit::run(*arguments),
             Self::Balance(arguments) => balance::run(arguments),
             Self::Status(arguments) => status::run(arguments),
             #[cfg(feature = "simulation")]

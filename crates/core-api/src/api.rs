@@ -140,6 +140,12 @@ pub struct Commit {
     pub next_committee: Committee,
     /// One outcome for each entry, in block order.
     pub outcomes: Vec<Outcome>,
+    /// By entry index, the entry's sequence number at its depot.
+    pub sequences: Vec<u64>,
+    /// The stock movements of the applied entries, in entry order.
+    pub movements: Vec<slotledger_ledger::Movement>,
+    /// The agreed date after the block.
+    pub date: slotledger_ledger::Date,
     /// This depot's entries in the block, without this boot's own boot entry.
     pub own_entries: Vec<OwnEntry>,
 }

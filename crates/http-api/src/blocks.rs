@@ -46,6 +46,11 @@ pub struct BlockEntry {
     /// The entry's effect.
     #[serde(flatten)]
     pub verdict: Verdict,
+    /// The depot's name.
+    #[serde(default)]
+    pub depot_name: String,
+    /// The token holder whom the depot named.
+    pub submitted_by: Option<String>,
 }
 
 /// The reply to `GET /v1/committee/changes`.

@@ -1,7 +1,8 @@
 //! Submitted entries and their results.
 
 use serde::{Deserialize, Serialize};
-use slotledger_ledger::{EntryRequest, Outcome};
+use slotledger_crypto::NodeIndex;
+use slotledger_ledger::{Catalog, Date, EntryRequest, LotCode, MovementKind, Outcome, ReasonCode, Remainder};
 use utoipa::ToSchema;
 
 /// The progress of a submitted entry.
@@ -26,22 +27,26 @@ pub struct Verdict {
     pub reason: Option<String>,
     /// The cause of a rejection as a stable identifier, such as `household_limit`.
     pub rejection_code: Option<String>,
+    /// For an issue beyond an allowance or the stock: what remains of each of its items.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub remainders: Vec<Remainder>,
 }
 
 impl Verdict {
+    /// Describes `outcome` with the names and display units of `catalog`.
+    pub fn new(outcome: &Outcome, catalog: &Catalog) -> Self {
+        let rejection = outcome.rejection();
+        Self {
+            outcome: Some(outcome.as_str().into()),
+            reason: rejection.map(|rejection| rejection.describe(catalog)),
+            rejection_code: rejection.map(|rejection| rejection.code().into()),
+            remainders: rejection.map(|rejection| rejection.get_remainders().to_vec()).unwrap_or_default(),
+        }
+    }
+
     /// Returns whether the entry changed the ledger.
     pub fn is_applied(&self) -> bool {
         self.outcome.as_deref() == Some(Outcome::Applied.as_str())
-    }
-}
-
-impl From<&Outcome> for Verdict {
-    fn from(outcome: &Outcome) -> Self {
-        Self {
-            outcome: Some(outcome.as_str().into()),
-            reason: outcome.rejection().map(ToString::to_string),
-            rejection_code: outcome.rejection().map(|rejection| rejection.code().into()),
-        }
     }
 }
 
@@ -62,6 +67,12 @@ pub struct EntryReply {
     pub index: Option<u64>,
     /// The entry's number at this depot: the `target_sequence` of a reversal, and the `waybill` of a transfer.
     pub sequence: Option<u64>,
+    /// The ledger's date at the commit. It is null for an entry that release 0.1.0 stored.
+    pub date: Option<Date>,
+    /// The changes of stock, with the lots that the ledger picked. They are null whenever `date` is.
+    pub movements: Option<Vec<EntryMovement>>,
+    /// The entry that undid this one. `outcome` stays `applied`, but the goods must not be handed over.
+    pub reversed_by: Option<ReversedBy>,
     /// The order of submission on this node's disk.
     pub ticket: u64,
     /// The name of the token that submitted the entry.
@@ -72,6 +83,8 @@ pub struct EntryReply {
     pub stale: bool,
     /// The entry's fields, with quantities in base units.
     pub entry: EntryRequest,
+    /// The name of the entry's `counterparty`.
+    pub counterparty_name: Option<String>,
 }
 
 impl EntryReply {
@@ -79,6 +92,38 @@ impl EntryReply {
     pub fn is_applied(&self) -> bool {
         self.verdict.is_applied()
     }
+}
+
+/// One change to the stock of one item and lot.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct EntryMovement {
+    /// The cause, such as `issue`, `transfer_in`, `count_adjustment` or `transit_loss`.
+    #[schema(value_type = String)]
+    pub kind: MovementKind,
+    /// The item's code.
+    pub item: String,
+    /// The item's name.
+    pub item_name: String,
+    /// The change in base units: positive for an increase, negative for a decrease or a loss.
+    pub quantity: i64,
+    /// The lot, if the item is tracked by lot.
+    pub lot: Option<LotCode>,
+    /// The other depot of a transfer.
+    #[schema(value_type = Option<u16>)]
+    pub counterparty: Option<NodeIndex>,
+    /// Whether the movement undoes an earlier one of the same `kind`.
+    pub is_reversal: bool,
+}
+
+/// An applied `reverse` entry.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ReversedBy {
+    /// Its number at this depot.
+    pub sequence: u64,
+    /// The height of its block; null if the node lacks that block.
+    pub height: Option<u64>,
+    /// Its reason.
+    pub reason_code: Option<ReasonCode>,
 }
 
 /// The reply to `GET /v1/entries`.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use slotledger_crypto::{NodeIndex, PublicKey};
-use slotledger_ledger::{Balance, LotView, TransferView};
+use slotledger_ledger::{Balance, DepotView, FlagView, LotView, TransferView, WaybillView};
 use utoipa::ToSchema;
 
 /// A part of the state, with the height that it reflects.
@@ -27,8 +27,29 @@ pub struct Balances {
 /// The reply to `GET /v1/transfers`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Transfers {
-    /// The open waybills.
+    /// One row for each item of an open waybill.
     pub transfers: Vec<TransferView>,
+}
+
+/// The reply to `GET /v1/waybills`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Waybills {
+    /// The open and the recently closed waybills.
+    pub waybills: Vec<WaybillView>,
+}
+
+/// The reply to `GET /v1/flags`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Flags {
+    /// The flags that no supervisor has resolved.
+    pub flags: Vec<FlagView>,
+}
+
+/// The reply to `GET /v1/depots`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Depots {
+    /// Every depot that ever was a member, by index.
+    pub depots: Vec<DepotView>,
 }
 
 /// The reply to `GET /v1/lots`.

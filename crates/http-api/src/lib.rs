@@ -6,13 +6,17 @@
 mod blocks;
 mod entries;
 mod ledger;
+mod overview;
 mod problem;
 mod session;
 mod status;
 
 pub use blocks::{BlockEntry, BlockReply, CommitteeChangeReply, CommitteeChanges, decode_history};
-pub use entries::{Entries, EntryReply, EntryStatus, Verdict};
-pub use ledger::{AtHeight, Balances, Lots, Signer, Signers, Transfers};
+pub use entries::{Entries, EntryMovement, EntryReply, EntryStatus, ReversedBy, Verdict};
+pub use ledger::{AtHeight, Balances, Depots, Flags, Lots, Signer, Signers, Transfers, Waybills};
+pub use overview::{DepotCover, ItemCover, ItemTotal, OldWaybill, Overview};
 pub use problem::ProblemDocument;
 pub use session::{Role, Session};
-pub use status::{CoreStatus, DownloadProgress, HistoryGap, NodeStatus, RadioHealth};
+pub use status::{
+    CoreStatus, DepotCondition, DepotHealth, DownloadProgress, HistoryGap, Membership, NodeStatus, RadioHealth,
+};

@@ -40,4 +40,7 @@ pub struct Session {
     /// The depot at which the holder submits entries.
     #[schema(value_type = u16)]
     pub depot: NodeIndex,
+    /// The depot's name.
+    #[serde(default)]
+    pub depot_name: String,
 }

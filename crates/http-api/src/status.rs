@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use slotledger_crypto::NodeIndex;
-use slotledger_ledger::Date;
+use slotledger_ledger::{Date, DepotStatus};
 use utoipa::ToSchema;
 
 /// The state of the node. It is available at all times, so its `height` may be old.
@@ -38,6 +38,28 @@ pub struct NodeStatus {
     pub node_count: usize,
     /// The number of signers that a commit needs.
     pub quorum: usize,
+    /// The number of depots that are neither suspended nor removed.
+    #[serde(default)]
+    pub member_count: usize,
+    /// This depot's name.
+    #[serde(default)]
+    pub depot_name: String,
+    /// The release that this node runs.
+    #[serde(default)]
+    pub software_version: String,
+    /// The version of the rules that govern the next block.
+    #[serde(default)]
+    pub rule_version: u32,
+    /// The latest rule version that this node's software has.
+    #[serde(default)]
+    pub max_rule_version: u32,
+    /// The depots that have a `problem`.
+    #[serde(default)]
+    #[schema(value_type = Vec<u16>)]
+    pub depots_to_call: Vec<NodeIndex>,
+    /// Every depot, by index.
+    #[serde(default)]
+    pub depots: Vec<DepotHealth>,
     /// What the node observes on the channel.
     #[serde(flatten)]
     pub core: CoreStatus,
@@ -118,4 +140,86 @@ pub struct RadioHealth {
     pub late_frame_count: u64,
     /// A bound on the error of reading the radio's clock.
     pub clock_error_us: i64,
+}
+
+/// A depot's standing in the committee.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Membership {
+    /// The depot signs blocks and submits entries.
+    Member,
+    /// Officers suspended the depot, and can resume it.
+    Suspended,
+    /// Officers removed the depot.
+    Removed,
+}
+
+impl From<DepotStatus> for Membership {
+    fn from(status: DepotStatus) -> Self {
+        match status {
+            DepotStatus::Active => Self::Member,
+            DepotStatus::Suspended => Self::Suspended,
+            DepotStatus::Removed => Self::Removed,
+        }
+    }
+}
+
+/// What this node observes of a depot's node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema, strum::Display)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum DepotCondition {
+    /// It is heard and up to date.
+    Ok,
+    /// This node cannot tell, because it receives nothing itself.
+    Unknown,
+    /// It has not been heard recently.
+    NotHeard,
+    /// It transmits but does not receive.
+    Deaf,
+    /// It lacks blocks.
+    Lagging,
+    /// Its frames have another radio format.
+    OtherRadioFormat,
+    /// It transmits with a key that was replaced.
+    OldKey,
+    /// Its software lacks the rule version in force.
+    Outdated,
+    /// It is no member, but still transmits.
+    EvictedTransmitting,
+    /// It is no member, and is silent as it should be.
+    Inactive,
+}
+
+impl DepotCondition {
+    /// Returns whether a member with this condition is known to take no part in commits.
+    pub fn is_down(self) -> bool {
+        !matches!(self, Self::Ok | Self::Unknown | Self::EvictedTransmitting | Self::Inactive)
+    }
+}
+
+/// One depot's node, as this node observes it. Heights and software versions are the depot's own claims.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct DepotHealth {
+    /// The depot.
+    #[schema(value_type = u16)]
+    pub depot: NodeIndex,
+    /// The depot's name.
+    pub name: String,
+    /// Whether the depot is in the committee.
+    pub membership: Membership,
+    /// The diagnosis.
+    pub condition: DepotCondition,
+    /// `condition` in words, if somebody should call the depot.
+    pub problem: Option<String>,
+    /// The height that the depot last reported.
+    pub height: Option<u64>,
+    /// The number of this node's blocks above `height`.
+    pub lag_blocks: Option<u64>,
+    /// The time since this node last heard the depot; null if it has not since it started.
+    pub last_heard_age_s: Option<u64>,
+    /// The release that the depot runs.
+    pub software_version: Option<String>,
+    /// The latest rule version that the depot has announced in the ledger.
+    pub max_rule_version: Option<u32>,
 }

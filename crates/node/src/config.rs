@@ -83,7 +83,7 @@ impl Default for Limits {
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Token {
-    /// The holder's name. The node records it with each submission and never transmits it.
+    /// The holder's name. The ledger records it with each of the holder's entries, so every depot can read it.
     pub name: String,
     /// The holder's permissions.
     pub role: Role,

@@ -13,6 +13,7 @@ mod calendar;
 mod commit_log;
 mod config;
 mod cores;
+mod diagnosis;
 mod driver;
 mod error;
 mod http;

@@ -116,6 +116,9 @@ fn apply_block(ledger: &mut Ledger, block: CertifiedBlock, scheme: &Scheme, is_l
         header: execution.header,
         parent_header: *ledger.header(),
         outcomes: execution.outcomes.clone(),
+        sequences: execution.sequences.clone(),
+        movements: execution.movements.clone(),
+        date: execution.date(),
         own_entries: Vec::new(),
         next_committee,
     };

@@ -3,8 +3,9 @@
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use slotledger_core_api::{State, Status};
-use slotledger_http_api::{CoreStatus, DownloadProgress, HistoryGap, NodeStatus, RadioHealth};
+use slotledger_http_api::{CoreStatus, HistoryGap, NodeStatus, RadioHealth};
 
+use crate::diagnosis::{diagnose_depots, explain_state};
 use crate::runtime::Shared;
 
 const NO_RADIO_STATE: &str = "no_radio";
@@ -12,7 +13,10 @@ const NO_RADIO_STATE: &str = "no_radio";
 pub(crate) fn collect_status(shared: &Shared, min_height: u64) -> NodeStatus {
     let view = shared.view.borrow().clone();
     let (ledger, committee) = (&view.ledger, view.ledger.committee());
-    let (state, core, radio) = match shared.driver.get_status() {
+    let driver_status = shared.driver.get_status();
+    let core_status = driver_status.as_ref().and_then(|(status, radio)| radio.is_connected.then_some(status));
+    let depots = diagnose_depots(ledger, shared.config.index, core_status);
+    let (state, core, radio) = match driver_status {
         None => (None, CoreStatus::default(), RadioHealth::default()),
         Some((status, radio)) => {
             // The core is ahead of the disk by one sync.
@@ -26,11 +30,11 @@ pub(crate) fn collect_status(shared: &Shared, min_height: u64) -> NodeStatus {
             (state, describe_core(status), radio)
         }
     };
-    NodeStatus {
+    let status = NodeStatus {
         height: ledger.height(),
         state_root: hex::encode(ledger.state_root()),
         state: state.map_or(NO_RADIO_STATE.into(), convert_through_json),
-        explanation: explain_state(state, &core, committee.quorum(), committee.members().len()),
+        explanation: String::new(),
         stale: !view.is_recovered || ledger.height() < min_height,
         is_recovered: view.is_recovered,
         history_gaps: (view.gaps.iter())
@@ -42,9 +46,17 @@ pub(crate) fn collect_status(shared: &Shared, min_height: u64) -> NodeStatus {
         date: ledger.date(),
         node_count: committee.node_count(),
         quorum: committee.quorum(),
+        member_count: committee.members().len(),
+        depot_name: ledger.catalog().get_depot_name(shared.config.index),
+        software_version: env!("CARGO_PKG_VERSION").into(),
+        rule_version: ledger.rule_version(),
+        max_rule_version: slotledger_ledger::RULE_VERSION,
+        depots_to_call: depots.iter().filter(|health| health.problem.is_some()).map(|health| health.depot).collect(),
+        depots,
         core,
         radio,
-    }
+    };
+    NodeStatus { explanation: explain_state(state, &status), ..status }
 }
 
 fn describe_core(status: Status) -> CoreStatus {
@@ -69,41 +81,4 @@ fn describe_core(status: Status) -> CoreStatus {
 /// Takes the names of the core's variants and counters from their serialized form, so that they are defined once.
 fn convert_through_json<Output: DeserializeOwned>(value: impl Serialize) -> Output {
     serde_json::to_value(value).and_then(serde_json::from_value).expect("the core's status has a fixed JSON shape")
-}
-
-fn explain_state(state: Option<State>, core: &CoreStatus, quorum: usize, member_count: usize) -> String {
-    let heard = format!("{} of {member_count} nodes are heard, and a commit needs {quorum}", core.heard_nodes.len());
-    let age_s = core.commit_age_us / 1_000_000;
-    let Some(state) = state else {
-        return "The radio does not answer. Check medium_address and that the medium is running.".into();
-    };
-    let mut explanation = match state {
-        State::Ready => format!("Entries commit. The last block was {age_s} s ago; {heard}."),
-        State::NotAMember => "This node's key is not in the committee at its height. Check index and \
-                              secret_key_file, or wait for the officers' operation that adds the key."
-            .into(),
-        State::Synchronizing => format!(
-            "The node has not found the slot grid; {heard}. If this lasts, check the antenna and link_key_file."
-        ),
-        State::CatchingUp => "Other nodes have later blocks, which this node is fetching by radio. After a long \
-                              absence, restoring an export is faster."
-            .into(),
-        State::Recovering => format!("The node answers once a block confirms its restart; {heard}."),
-        State::NoQuorum => format!("Nothing has committed for {age_s} s: only {heard}."),
-        State::Electing => format!("Nothing has committed for {age_s} s: a new leader is being elected; {heard}."),
-        State::Stalled => format!(
-            "Nothing has committed for {age_s} s: only {} votes of the current phase have arrived, although {heard}.",
-            core.voters.len()
-        ),
-    };
-    if let Some(DownloadProgress { height, received_bytes }) = core.download {
-        explanation += &format!(" It has {} kB of the checkpoint at height {height}.", received_bytes / 1000);
-    }
-    if core.is_jamming_suspected {
-        explanation += " Frames arrive out of schedule: the channel may be jammed.";
-    }
-    if !core.offenders.is_empty() {
-        explanation += &format!(" Nodes {:?} signed conflicting directives.", core.offenders);
-    }
-    explanation
 }

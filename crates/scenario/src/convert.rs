@@ -56,7 +56,7 @@ impl From<&ledger::Outcome> for Outcome {
 }
 
 impl From<Balance> for BalanceRow {
-    fn from(Balance { depot, item, stock }: Balance) -> Self {
+    fn from(Balance { depot, item, stock, .. }: Balance) -> Self {
         Self { depot, item, stock }
     }
 }

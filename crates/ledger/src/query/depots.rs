@@ -54,6 +54,9 @@ pub struct FlagView {
     pub household: Option<Card>,
     /// Who raised it.
     pub submitted_by: Option<String>,
+    /// The depot's name.
+    #[serde(default)]
+    pub depot_name: String,
 }
 
 impl Ledger {
@@ -80,7 +83,15 @@ impl Ledger {
         let ids = (depot.unwrap_or(0), 0)..=(depot.unwrap_or(NodeIndex::MAX), u64::MAX);
         let describe_flag = |((depot, sequence), Flag { date, target_sequence, card, submitter })| {
             let household = card.map(|card| self.get_card(card));
-            FlagView { depot, sequence, date, target_sequence, household, submitted_by: submitter }
+            FlagView {
+                depot,
+                depot_name: self.catalog().get_depot_name(depot),
+                sequence,
+                date,
+                target_sequence,
+                household,
+                submitted_by: submitter,
+            }
         };
         self.state.scan(ids).map(describe_flag).collect()
     }

@@ -41,6 +41,11 @@ pub struct AllowanceView {
     pub renews_on: Date,
     /// The last collection in the period.
     pub last_collection: Option<Collection>,
+    /// The item's name.
+    #[serde(default)]
+    pub item_name: String,
+    /// The name of the depot of `last_collection`.
+    pub last_collection_depot_name: Option<String>,
 }
 
 /// What the ledger records about a card.
@@ -59,6 +64,8 @@ pub struct HouseholdView {
     pub replaced_by: Option<Card>,
     /// One for each limited item; empty if the card may not collect.
     pub allowances: Vec<AllowanceView>,
+    /// The name of `home_depot`.
+    pub home_depot_name: Option<String>,
 }
 
 impl Ledger {
@@ -80,6 +87,7 @@ impl Ledger {
             status: CardStatus::Unknown,
             size: 0,
             home_depot: None,
+            home_depot_name: None,
             replaced_by: None,
             allowances: Vec::new(),
         };
@@ -97,6 +105,7 @@ impl Ledger {
             return view;
         }
         (view.size, view.home_depot) = (household.get_size(), household.get_home_depot());
+        view.home_depot_name = view.home_depot.map(|depot| self.catalog().get_depot_name(depot));
         if view.size == 0 {
             return HouseholdView { status: CardStatus::Suspended, ..view };
         }
@@ -105,12 +114,16 @@ impl Ledger {
             let allowance = executor.get_allowance(&household, index)?;
             Some(AllowanceView {
                 item: item.code.clone(),
+                item_name: item.get_name().into(),
                 limit: allowance.limit,
                 used: allowance.used,
                 remaining: allowance.get_remaining(),
                 period_start: allowance.period.start,
                 renews_on: allowance.period.end,
                 last_collection: allowance.last_collection,
+                last_collection_depot_name: allowance
+                    .last_collection
+                    .map(|last| self.catalog().get_depot_name(last.depot)),
             })
         }));
         view

@@ -27,6 +27,12 @@ pub struct Balance {
     pub item: String,
     /// The stock in base units, expired and recalled lots included.
     pub stock: u64,
+    /// The depot's name.
+    #[serde(default)]
+    pub depot_name: String,
+    /// The item's name.
+    #[serde(default)]
+    pub item_name: String,
 }
 
 /// A quantity of one lot, at a depot or on a waybill.
@@ -47,6 +53,12 @@ pub struct LotView {
     pub is_expired: bool,
     /// Whether officers recalled it.
     pub is_recalled: bool,
+    /// The depot's name.
+    #[serde(default)]
+    pub depot_name: String,
+    /// The item's name.
+    #[serde(default)]
+    pub item_name: String,
 }
 
 /// What is still in transit of one item on a waybill.
@@ -72,6 +84,15 @@ pub struct TransferView {
     pub sent_on: Date,
     /// The lots that are not confirmed yet.
     pub lots: Vec<LotView>,
+    /// The sending depot's name.
+    #[serde(default)]
+    pub sender_name: String,
+    /// The receiving depot's name.
+    #[serde(default)]
+    pub receiver_name: String,
+    /// The item's name.
+    #[serde(default)]
+    pub item_name: String,
 }
 
 /// The state of administration.
@@ -117,6 +138,8 @@ impl Ledger {
             items.map(move |(index, item)| Balance {
                 depot,
                 item: item.code.clone(),
+                item_name: item.get_name().into(),
+                depot_name: self.catalog().get_depot_name(depot),
                 stock: self.get_stock(depot, index),
             })
         };
@@ -146,9 +169,12 @@ impl Ledger {
                 transfers.push(TransferView {
                     sender,
                     receiver,
+                    sender_name: self.catalog().get_depot_name(sender),
+                    receiver_name: self.catalog().get_depot_name(receiver),
                     waybill: number,
                     reference: self.state.get::<Shipment>((sender, number)).and_then(|shipment| shipment.reference),
                     item: self.get_item_code(item),
+                    item_name: self.get_item_name(item),
                     sent_quantity: waybill.sent_quantity,
                     remaining_quantity: sum_quantities(&waybill.parcels),
                     sent_on: waybill.sent_on.min(self.date()),
@@ -184,12 +210,18 @@ impl Ledger {
         self.catalog().items[usize::from(item)].code.clone()
     }
 
+    fn get_item_name(&self, item: ItemIndex) -> String {
+        self.catalog().items[usize::from(item)].get_name().into()
+    }
+
     fn describe_lots(&self, depot: NodeIndex, item: ItemIndex, parcels: Vec<Parcel>) -> Vec<LotView> {
         let recalled_lots = self.get_recalled_lots(item);
         let describe_parcel = |parcel: Parcel| {
             parcel.lot.map(|lot| LotView {
                 depot,
                 item: self.get_item_code(item),
+                item_name: self.get_item_name(item),
+                depot_name: self.catalog().get_depot_name(depot),
                 quantity: parcel.quantity,
                 expires_on: lot.expires_on,
                 is_expired: lot.expires_on < self.date(),

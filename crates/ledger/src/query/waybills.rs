@@ -30,6 +30,12 @@ pub struct WaybillView {
     pub return_of: Option<u64>,
     /// One for each item.
     pub lines: Vec<WaybillLineView>,
+    /// The sending depot's name.
+    #[serde(default)]
+    pub sender_name: String,
+    /// The receiving depot's name.
+    #[serde(default)]
+    pub receiver_name: String,
 }
 
 /// One item on a waybill. The sent quantity is the sum of the four others.
@@ -51,6 +57,9 @@ pub struct WaybillLineView {
     pub remaining_quantity: u64,
     /// The lots that are still in transit.
     pub lots: Vec<LotView>,
+    /// The item's name.
+    #[serde(default)]
+    pub item_name: String,
 }
 
 impl Ledger {
@@ -75,6 +84,7 @@ impl Ledger {
             let remaining_quantity = sum_quantities(&parcels);
             WaybillLineView {
                 item: self.get_item_code(item),
+                item_name: self.get_item_name(item),
                 sent_quantity,
                 confirmed_quantity: sent_quantity
                     .saturating_sub(lost_quantity + returned_quantity + remaining_quantity),
@@ -90,6 +100,8 @@ impl Ledger {
         WaybillView {
             sender,
             receiver,
+            sender_name: self.catalog().get_depot_name(sender),
+            receiver_name: self.catalog().get_depot_name(receiver),
             waybill,
             reference,
             sent_on: sent_on.min(self.date()),

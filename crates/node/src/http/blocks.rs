@@ -5,7 +5,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use serde::Deserialize;
-use slotledger_http_api::{AtHeight, BlockEntry, BlockReply, CommitteeChangeReply, CommitteeChanges};
+use slotledger_http_api::{AtHeight, BlockEntry, BlockReply, CommitteeChangeReply, CommitteeChanges, Verdict};
 use slotledger_ledger::CommitProof;
 use utoipa::IntoParams;
 
@@ -45,7 +45,9 @@ pub(super) async fn get_block(
         depot,
         encoded: entry.clone(),
         entry: ledger.describe_entry(entry),
-        verdict: stored.get_outcome(index).into(),
+        verdict: Verdict::new(stored.get_outcome(index), ledger.catalog()),
+        depot_name: ledger.catalog().get_depot_name(depot),
+        submitted_by: ledger.get_submitter(depot, entry),
     });
     let reply = BlockReply {
         height,

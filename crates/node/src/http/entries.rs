@@ -8,26 +8,25 @@ use axum::response::IntoResponse;
 use axum::{Extension, Json};
 use serde::Deserialize;
 use serde_json::json;
-use slotledger_core_api::{SubmitError, Ticket};
-use slotledger_http_api::{AtHeight, Entries, EntryReply, EntryStatus, Role, Verdict};
-use slotledger_ledger::{EntryKind, EntryRequest};
+use slotledger_core_api::SubmitError;
+use slotledger_http_api::{AtHeight, EntryReply, EntryStatus, Role, Verdict};
+use slotledger_ledger::EntryRequest;
 use tokio::time::Instant;
 use utoipa::openapi::{RefOr, Schema};
 use utoipa::{IntoParams, PartialSchema, ToSchema};
 
 use super::SharedState;
 use super::auth::Holder;
+use super::entry_reply::describe_submission;
 use super::extract::{JsonObject, PathParameter, QueryParameters};
 use super::problem::{Problem, query_storage};
 use super::reading::{ReadParameters, ReadReply, Reading};
 use crate::admission::{AdmissionError, NewSubmission};
 use crate::runtime::Shared;
-use crate::storage::{Submission, SubmissionState};
+use crate::storage::Submission;
 
 const MAX_ID_LENGTH: usize = 256;
 const MAX_WAIT: Duration = Duration::from_secs(300);
-const DEFAULT_LIST_LIMIT: u32 = 50;
-const MAX_LIST_LIMIT: u32 = 1000;
 
 /// The fields that a submission has beside those of its entry.
 #[derive(Deserialize, ToSchema)]
@@ -80,35 +79,12 @@ impl WaitParameters {
     }
 }
 
-fn describe_submission(submission: Submission, reading: &Reading) -> EntryReply {
-    let (status, position, verdict) = match &submission.state {
-        // The database is ahead of the reading while the storage thread publishes a block.
-        SubmissionState::Committed(position, outcome) if position.height <= reading.ledger.height() => {
-            (EntryStatus::Committed, Some(position), outcome.into())
-        }
-        SubmissionState::Unknown => (EntryStatus::Unknown, None, Verdict::default()),
-        _ => (EntryStatus::Pending, None, Verdict::default()),
-    };
-    EntryReply {
-        id: submission.id.unwrap_or_default(),
-        status,
-        verdict,
-        height: position.map(|position| position.height),
-        index: position.map(|position| position.index as u64),
-        sequence: position.map(|position| position.sequence),
-        ticket: submission.ticket,
-        submitted_by: submission.submitted_by,
-        submitted_unix_ms: submission.submitted_unix_ms,
-        stale: reading.is_stale,
-        entry: reading.ledger.describe_entry(&submission.entry),
-    }
-}
-
-fn check_permission(holder: &Holder, kind: EntryKind) -> Result<(), Problem> {
-    use EntryKind::{Basket, Confirm, Issue, Receive, Transfer};
-    let (role, role_name) = match kind {
-        Receive | Issue | Basket | Transfer | Confirm => (Role::Clerk, "clerk or supervisor"),
-        _ => (Role::Supervisor, "supervisor"),
+fn check_permission(holder: &Holder, request: &EntryRequest) -> Result<(), Problem> {
+    let kind = request.kind;
+    let (role, role_name) = if request.needs_supervisor() {
+        (Role::Supervisor, "supervisor")
+    } else {
+        (Role::Clerk, "clerk or supervisor")
     };
     (holder.role >= role)
         .then_some(())
@@ -117,7 +93,7 @@ fn check_permission(holder: &Holder, kind: EntryKind) -> Result<(), Problem> {
 
 /// Submit an entry
 ///
-/// The same `id` with the same content returns the first result.
+/// The same `id` with the same content returns the first result, to every role.
 #[utoipa::path(post, path = "/v1/entries", params(WaitParameters), request_body = inline(SubmitRequest), responses(
     (status = 200, description = "The entry is committed, or its status is unknown", body = EntryReply),
     (status = 202, description = "The entry is on this node's disk", body = EntryReply),
@@ -136,14 +112,18 @@ pub(super) async fn submit_entry(
         return Err(Problem::unprocessable(format!("id must have 1 to {MAX_ID_LENGTH} characters")));
     }
     let request: EntryRequest = body.parse_fields()?;
-    check_permission(&holder, request.kind)?;
+    // A repeat records nothing, so every role may use it to learn a result whose reply was lost.
+    if let Err(problem) = check_permission(&holder, &request) {
+        query_storage(&shared, |reader| reader.find_submission(&id))?.ok_or(problem)?;
+    }
     let entry = {
         let reading = Reading::from(&*shared.view.borrow());
         // An old catalog could make a valid request look malformed.
         if reading.is_stale {
             return Err(Problem::not_recovered(&shared));
         }
-        reading.ledger.resolve_request(&request).map_err(Problem::unprocessable)?
+        let entry = reading.ledger.resolve_request(&request).map_err(Problem::unprocessable)?;
+        reading.ledger.attribute_entry(shared.config.index, &entry, &holder.name)
     };
     let new_submission =
         NewSubmission { id: Some(id.clone()), entry: entry.clone(), submitted_by: holder.name, first_tried_height };
@@ -156,7 +136,7 @@ pub(super) async fn submit_entry(
         AdmissionError::Storage(error) => Problem::from_storage_failure(&shared, error),
     })?;
     let _ = shared.view.subscribe().wait_for(|view| view.last_ticket >= ticket).await;
-    if load_submission(&shared, &id)?.entry != entry {
+    if load_submission(&shared, &id)?.entry.without_submitter() != entry.without_submitter() {
         return Err(Problem::new(StatusCode::CONFLICT, format!("id {id:?} was already used with other content")));
     }
     let (reading, reply) = wait_for_commit(&shared, &id, deadline).await?;
@@ -191,7 +171,9 @@ async fn wait_for_commit(shared: &Shared, id: &str, deadline: Instant) -> Result
     loop {
         let height = {
             let reading = Reading::from(&*views.borrow());
-            let reply = describe_submission(load_submission(shared, id)?, &reading);
+            let submission = load_submission(shared, id)?;
+            let reply =
+                query_storage(shared, |reader| describe_submission(reader, shared.config.index, submission, &reading))?;
             if reply.status != EntryStatus::Pending || Instant::now() >= deadline {
                 return Ok((reading, reply));
             }
@@ -199,40 +181,6 @@ async fn wait_for_commit(shared: &Shared, id: &str, deadline: Instant) -> Result
         };
         let _ = tokio::time::timeout_at(deadline, views.wait_for(|view| view.ledger.height() > height)).await;
     }
-}
-
-#[derive(Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-enum StatusFilter {
-    Pending,
-}
-
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-pub(super) struct ListParameters {
-    /// Lists only the submissions with this status.
-    #[param(inline)]
-    status: Option<StatusFilter>,
-    /// Lists only the submissions with a lower `ticket`.
-    #[param(value_type = Option<u64>)]
-    before: Option<Ticket>,
-    /// The largest number of submissions: 50 by default. Values above 1000 count as 1000.
-    limit: Option<u32>,
-}
-
-/// List this depot's submissions, newest first
-#[utoipa::path(get, path = "/v1/entries", params(ListParameters, ReadParameters), responses(
-    (status = 200, description = "The submissions", body = AtHeight<Entries>),
-))]
-pub(super) async fn list_submissions(
-    State(shared): SharedState,
-    QueryParameters(ListParameters { status, before, limit }): QueryParameters<ListParameters>,
-    reading: Reading,
-) -> Result<ReadReply<Entries>, Problem> {
-    let (before, limit) = (before.unwrap_or(Ticket::MAX), limit.unwrap_or(DEFAULT_LIST_LIMIT).min(MAX_LIST_LIMIT));
-    let submissions = query_storage(&shared, |reader| reader.list_submissions(status.is_some(), before, limit))?;
-    let entries = submissions.into_iter().map(|submission| describe_submission(submission, &reading)).collect();
-    Ok(reading.create_reply(Entries { entries }))
 }
 
 /// Predict an entry's outcome
@@ -248,5 +196,6 @@ pub(super) async fn predict_outcome(
     body: JsonObject,
 ) -> Result<ReadReply<Verdict>, Problem> {
     let entry = reading.ledger.resolve_request(&body.parse_fields()?).map_err(Problem::unprocessable)?;
-    Ok(reading.create_reply(Verdict::from(&reading.ledger.predict_outcome(shared.config.index, &entry))))
+    let outcome = reading.ledger.predict_outcome(shared.config.index, &entry);
+    Ok(reading.create_reply(Verdict::new(&outcome, reading.ledger.catalog())))
 }

@@ -2,7 +2,7 @@
 
 use serde::Deserialize;
 use slotledger_crypto::NodeIndex;
-use slotledger_http_api::{AtHeight, Balances, Lots, Signer, Signers, Transfers};
+use slotledger_http_api::{AtHeight, Balances, Depots, Flags, Lots, Signer, Signers, Transfers, Waybills};
 use slotledger_ledger::{AdminView, Card, Catalog, HouseholdView};
 use utoipa::IntoParams;
 
@@ -13,20 +13,17 @@ use super::reading::{ReadParameters, ReadReply, Reading};
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(super) struct DepotFilter {
-    /// Restricts the reply to this depot.
-    #[param(value_type = Option<u16>)]
-    depot: Option<NodeIndex>,
+    /// Restricts the reply to the depot with this index or name.
+    depot: Option<String>,
 }
 
 impl DepotFilter {
     fn resolve_depot(self, reading: &Reading) -> Result<Option<NodeIndex>, Problem> {
         let node_count = reading.ledger.committee().node_count();
-        match self.depot {
-            Some(depot) if usize::from(depot) >= node_count => {
-                Err(Problem::not_found(format!("depot {depot} does not exist; expected 0 to {}", node_count - 1)))
-            }
-            depot => Ok(depot),
-        }
+        let Some(text) = self.depot else { return Ok(None) };
+        let depot = reading.ledger.catalog().find_depot(&text).filter(|&depot| usize::from(depot) < node_count);
+        let detail = || format!("depot {text} does not exist; expected a depot's name, or 0 to {}", node_count - 1);
+        depot.map(Some).ok_or_else(|| Problem::not_found(detail()))
     }
 }
 
@@ -52,6 +49,38 @@ pub(super) async fn get_transfers(
     reading: Reading,
 ) -> Result<ReadReply<Transfers>, Problem> {
     Ok(reading.create_reply(Transfers { transfers: reading.ledger.get_transfers(filter.resolve_depot(&reading)?) }))
+}
+
+/// List whole waybills, with what became of each line
+#[utoipa::path(get, path = "/v1/waybills", params(DepotFilter, ReadParameters), responses(
+    (status = 200, description = "The waybills from or to the depot", body = AtHeight<Waybills>),
+    (status = 404, description = "No such depot"),
+))]
+pub(super) async fn get_waybills(
+    QueryParameters(filter): QueryParameters<DepotFilter>,
+    reading: Reading,
+) -> Result<ReadReply<Waybills>, Problem> {
+    Ok(reading.create_reply(Waybills { waybills: reading.ledger.get_waybills(filter.resolve_depot(&reading)?) }))
+}
+
+/// List the clerks' open flags
+#[utoipa::path(get, path = "/v1/flags", params(DepotFilter, ReadParameters), responses(
+    (status = 200, description = "The flags by depot and number", body = AtHeight<Flags>),
+    (status = 404, description = "No such depot"),
+))]
+pub(super) async fn get_flags(
+    QueryParameters(filter): QueryParameters<DepotFilter>,
+    reading: Reading,
+) -> Result<ReadReply<Flags>, Problem> {
+    Ok(reading.create_reply(Flags { flags: reading.ledger.get_flags(filter.resolve_depot(&reading)?) }))
+}
+
+/// List the depots with their names
+#[utoipa::path(get, path = "/v1/depots", params(ReadParameters), responses(
+    (status = 200, description = "The depots", body = AtHeight<Depots>),
+))]
+pub(super) async fn get_depots(reading: Reading) -> ReadReply<Depots> {
+    reading.create_reply(Depots { depots: reading.ledger.get_depots() })
 }
 
 /// List the lots in stock

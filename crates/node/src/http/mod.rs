@@ -5,13 +5,16 @@ mod blocks;
 mod connections;
 mod console;
 mod entries;
+mod entry_reply;
 mod extract;
 mod ledger;
 mod node;
 mod openapi;
+mod overview;
 mod problem;
 mod reading;
 mod reply_budget;
+mod search;
 mod write_timeout;
 
 use std::sync::Arc;
@@ -39,16 +42,20 @@ type SharedState = State<Arc<Shared>>;
 fn create_router(shared: Arc<Shared>) -> Router {
     let authenticator = Arc::new(Authenticator::new(&shared.config));
     let (router, description) = OpenApiRouter::new()
-        .routes(routes!(entries::submit_entry, entries::list_submissions))
+        .routes(routes!(entries::submit_entry, search::list_submissions))
         .routes(routes!(entries::get_submission))
         .routes(routes!(entries::predict_outcome))
         .routes(routes!(ledger::get_balances))
         .routes(routes!(ledger::get_catalog))
         .routes(routes!(ledger::get_household))
         .routes(routes!(ledger::get_transfers))
+        .routes(routes!(ledger::get_waybills))
+        .routes(routes!(ledger::get_flags))
+        .routes(routes!(ledger::get_depots))
         .routes(routes!(ledger::get_lots))
         .routes(routes!(ledger::get_committee))
         .routes(routes!(ledger::get_administration))
+        .routes(routes!(overview::get_overview))
         .routes(routes!(blocks::get_block))
         .routes(routes!(blocks::get_history))
         .routes(routes!(blocks::get_committee_changes))

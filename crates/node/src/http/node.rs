@@ -36,7 +36,8 @@ pub(super) async fn get_session(
     State(shared): SharedState,
     Extension(Holder { name, role }): Extension<Holder>,
 ) -> Json<Session> {
-    Json(Session { name, role, depot: shared.config.index })
+    let depot = shared.config.index;
+    Json(Session { name, role, depot, depot_name: shared.view.borrow().ledger.catalog().get_depot_name(depot) })
 }
 
 /// Get the genesis file

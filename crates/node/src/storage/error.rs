@@ -31,7 +31,7 @@ pub enum StorageFault {
     #[error("the database is corrupt ({0}); move the directory aside, then restore an export or start the node empty")]
     Corrupt(String),
     /// Another release wrote the database.
-    #[error("the database has format version {0}, but this release supports only version {FORMAT_VERSION}")]
+    #[error("the database has format version {0}, but this release supports only versions up to {FORMAT_VERSION}")]
     UnsupportedVersion(u32),
     /// The database belongs to another chain or depot.
     #[error("it belongs to depot {depot} of chain {chain_id}, which differs from index or genesis_file")]

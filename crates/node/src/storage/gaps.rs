@@ -7,7 +7,7 @@ use slotledger_crypto::Digest;
 
 use super::rows::{append_checksum, strip_checksum};
 use super::writer::{insert_block, insert_committee, insert_orphan, resolve_submission};
-use super::{StorageFault, SubmissionState};
+use super::{StorageFault, SubmissionState, activity, daily_issues};
 
 /// Consecutive heights whose blocks the node lacks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,6 +65,7 @@ fn store_gap(connection: &Connection, gap: &Gap) -> Result<(), StorageFault> {
 /// Records the skipped heights with their committee changes, and the submissions whose outcome they hide.
 pub(super) fn insert_installation(connection: &Connection, installation: &Installation) -> Result<(), StorageFault> {
     store_gap(connection, &installation.into())?;
+    daily_issues::delete_issues(connection)?;
     for (change, committee) in &installation.committee_changes {
         insert_committee(connection, Some(change), committee)?;
     }
@@ -87,6 +88,7 @@ pub(super) fn insert_missing_blocks(connection: &Connection, commits: &[Commit])
                 return Err(StorageFault::Corrupt(format!("block {height} differs from the installed checkpoint")));
             }
             insert_block(connection, commit)?;
+            activity::index_commit(connection, commit)?;
             commit.own_entries.iter().try_for_each(|own| insert_orphan(connection, &own.entry, height))?;
             gap.first_height = height + 1;
         }

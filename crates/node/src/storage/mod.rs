@@ -1,6 +1,8 @@
 //! The data directory: a SQLite database, a state snapshot and checkpoints. `docs/storage.md` specifies them.
 
+mod activity;
 mod checkpoints;
+mod daily_issues;
 mod error;
 mod gaps;
 mod reader;
@@ -13,7 +15,9 @@ use std::io::{self, BufWriter, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{self, Path};
 
+pub(crate) use activity::SubmissionFilter;
 pub(crate) use checkpoints::Checkpoints;
+pub(crate) use daily_issues::IssueTotals;
 use error::run_in_directory;
 pub use error::{StorageError, StorageFault};
 pub(crate) use gaps::Gap;
@@ -26,7 +30,7 @@ pub(crate) use snapshot::{SnapshotSchedule, write_snapshot};
 pub(crate) use writer::Writer;
 
 /// The version of the database's schema and row encodings.
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 /// Marks the database file as this program's: "SLDG".
 const APPLICATION_ID: u32 = 0x534c_4447;
 const DATABASE_FILE: &str = "ledger.db";
@@ -126,7 +130,7 @@ fn open_database(directory: &Path, genesis: &Genesis, depot: NodeIndex) -> Resul
     if get_pragma("schema_version")? == 0 {
         transaction.execute_batch(SCHEMA)?;
         transaction.pragma_update(None, "application_id", APPLICATION_ID)?;
-        transaction.pragma_update(None, "user_version", FORMAT_VERSION)?;
+        transaction.pragma_update(None, "user_version", 1)?;
         transaction.execute("INSERT INTO identity VALUES (?1, ?2)", (genesis.chain_id(), depot))?;
         writer::insert_committee(&transaction, None, genesis.committee())?;
     }
@@ -135,6 +139,11 @@ fn open_database(directory: &Path, genesis: &Genesis, depot: NodeIndex) -> Resul
     }
     match get_pragma("user_version")? as u32 {
         FORMAT_VERSION => {}
+        1 => {
+            tracing::info!("indexing the submissions");
+            activity::create_tables(&transaction)?;
+            transaction.pragma_update(None, "user_version", FORMAT_VERSION)?;
+        }
         version => return Err(StorageFault::UnsupportedVersion(version)),
     }
     let (chain_id, stored_depot): ([u8; 32], NodeIndex) =

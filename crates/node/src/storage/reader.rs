@@ -7,10 +7,12 @@ use rusqlite::{Connection, OpenFlags, OptionalExtension, Params};
 use serde_json::value::RawValue;
 use slotledger_core_api::Ticket;
 use slotledger_crypto::Digest;
-use slotledger_ledger::{CommitteeChange, EncodedEntry, Header, hash_outcomes};
+use slotledger_ledger::{CommitteeChange, Date, EncodedEntry, Header, hash_outcomes};
 
+use super::activity::{self, Effects, Reversal, SubmissionFilter};
+use super::daily_issues::{IssueTotals, select_issue_totals};
 use super::gaps::select_gaps;
-use super::rows::{StoredBlock, Submission, strip_checksum};
+use super::rows::{StoredBlock, Submission, select_submissions, strip_checksum};
 use super::{DATABASE_FILE, Gap, StorageError, StorageFault, run_in_directory};
 
 /// A read-only connection.
@@ -135,7 +137,9 @@ impl Reader {
     /// Returns the last height at which this depot may have committed `entry` without a submission on this disk.
     pub fn get_orphan_height(&self, entry: &EncodedEntry) -> Result<Option<u64>, StorageError> {
         let gap_height = self.get_gaps()?.iter().rfind(|gap| gap.has_own_entries).map(|gap| gap.last_height);
-        Ok(gap_height.max(self.query_value("SELECT height FROM orphans WHERE entry = ?1", [entry.as_bytes()])?))
+        Ok(gap_height.max(
+            self.query_value("SELECT height FROM orphans WHERE entry = ?1", [entry.without_submitter().as_bytes()])?,
+        ))
     }
 
     pub fn find_submission(&self, id: &str) -> Result<Option<Submission>, StorageError> {
@@ -147,18 +151,24 @@ impl Reader {
         run_in_directory(&self.directory, || select_submissions(&self.connection, "is_pending ORDER BY ticket", []))
     }
 
-    /// Returns up to `limit` of the clients' submissions below `before_ticket`, newest first.
-    pub fn list_submissions(
-        &self,
-        only_pending: bool,
-        before_ticket: Ticket,
-        limit: u32,
-    ) -> Result<Vec<Submission>, StorageError> {
-        let filter = if only_pending { "is_pending AND" } else { "" };
-        // The unary plus keeps SQLite from scanning the index on `id`.
-        let clause = format!("{filter} +id NOT NULL AND ticket < ?1 ORDER BY ticket DESC LIMIT ?2");
-        let before_ticket = i64::try_from(before_ticket).unwrap_or(i64::MAX);
-        run_in_directory(&self.directory, || select_submissions(&self.connection, &clause, (before_ticket, limit)))
+    /// Returns the clients' submissions that match `filter`, newest first.
+    pub fn search_submissions(&self, filter: &SubmissionFilter) -> Result<Vec<Submission>, StorageError> {
+        run_in_directory(&self.directory, || activity::search_submissions(&self.connection, filter))
+    }
+
+    /// Returns the effects of this depot's entry with `sequence`, if they are stored.
+    pub fn get_effects(&self, sequence: u64) -> Result<Option<Effects>, StorageError> {
+        run_in_directory(&self.directory, || activity::select_effects(&self.connection, sequence))
+    }
+
+    /// Returns what reversed this depot's entry with `sequence`.
+    pub fn get_reversal(&self, sequence: u64) -> Result<Option<Reversal>, StorageError> {
+        run_in_directory(&self.directory, || activity::select_reversal(&self.connection, sequence))
+    }
+
+    /// Returns all depots' issues of at most `max_day_count` dates that end with `last_date`.
+    pub fn get_issue_totals(&self, last_date: Date, max_day_count: u16) -> Result<IssueTotals, StorageError> {
+        run_in_directory(&self.directory, || select_issue_totals(&self.connection, last_date, max_day_count))
     }
 
     fn query_value<T: rusqlite::types::FromSql>(
@@ -170,15 +180,4 @@ impl Reader {
             Ok(self.connection.prepare_cached(query)?.query_row(parameters, |row| row.get(0)).optional()?)
         })
     }
-}
-
-pub(super) fn select_submissions(
-    connection: &Connection,
-    clause: &str,
-    parameters: impl Params,
-) -> Result<Vec<Submission>, StorageFault> {
-    connection
-        .prepare_cached(&format!("SELECT ticket, id, data FROM submissions WHERE {clause}"))?
-        .query_and_then(parameters, |row| Submission::decode_row(row.get(0)?, row.get(1)?, &row.get::<_, Vec<u8>>(2)?))?
-        .collect()
 }

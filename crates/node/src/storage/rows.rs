@@ -1,5 +1,7 @@
 //! The values in the database's `data` columns. SQLite has no checksums of its own, so each value carries one.
 
+use rusqlite::{Connection, Params};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use slotledger_core_api::{Commit, Ticket};
 use slotledger_crypto::Digest;
@@ -54,6 +56,17 @@ impl Submission {
     }
 }
 
+pub(super) fn select_submissions(
+    connection: &Connection,
+    clause: &str,
+    parameters: impl Params,
+) -> Result<Vec<Submission>, StorageFault> {
+    connection
+        .prepare_cached(&format!("SELECT ticket, id, data FROM submissions WHERE {clause}"))?
+        .query_and_then(parameters, |row| Submission::decode_row(row.get(0)?, row.get(1)?, &row.get::<_, Vec<u8>>(2)?))?
+        .collect()
+}
+
 fn get_submission_key(ticket: Ticket, id: &Option<String>) -> Vec<u8> {
     [&ticket.to_le_bytes(), id.as_deref().unwrap_or_default().as_bytes()].concat()
 }
@@ -90,6 +103,17 @@ impl StoredBlock {
             })
             .ok_or_else(|| StorageFault::Corrupt(format!("block {height} fails its checksum")))
     }
+}
+
+/// Encodes the `data` of the row with `key`.
+pub(super) fn encode_value(key: &[u8], value: &impl Serialize) -> Vec<u8> {
+    append_checksum(key, postcard::to_stdvec(value).expect("a row's value is serializable"))
+}
+
+/// Decodes the output of [`encode_value`] from a row of `table`.
+pub(super) fn decode_value<T: DeserializeOwned>(table: &str, key: &[u8], data: &[u8]) -> Result<T, StorageFault> {
+    let value = strip_checksum(key, data).and_then(|bytes| postcard::from_bytes(bytes).ok());
+    value.ok_or_else(|| StorageFault::Corrupt(format!("a row of {table} fails its checksum")))
 }
 
 pub(super) fn append_checksum(key: &[u8], mut bytes: Vec<u8>) -> Vec<u8> {

@@ -9,9 +9,10 @@ use slotledger_crypto::NodeIndex;
 use slotledger_ledger::{Committee, CommitteeChange, EncodedEntry, Ledger};
 
 use super::gaps::{insert_installation, insert_missing_blocks};
-use super::reader::select_submissions;
-use super::rows::{StoredBlock, append_checksum};
-use super::{Position, StorageError, StorageFault, Submission, SubmissionState, run_in_directory};
+use super::rows::{StoredBlock, append_checksum, select_submissions};
+use super::{
+    Position, StorageError, StorageFault, Submission, SubmissionState, activity, daily_issues, run_in_directory,
+};
 use crate::write_queue::{ChainStep, DownloadUpdate, WriteBatch};
 
 /// The number of changed rows after which the write-ahead log, about 3 MB by then, is moved into the database file.
@@ -61,6 +62,7 @@ impl Writer {
                 let is_pending = matches!(submission.state, SubmissionState::Pending);
                 let row = (submission.ticket, &submission.id, is_pending, submission.encode_row());
                 transaction.prepare_cached("INSERT INTO submissions VALUES (?1, ?2, ?3, ?4)")?.execute(row)?;
+                activity::index_submission(&transaction, submission)?;
             }
             insert_missing_blocks(&transaction, &batch.missing_commits)?;
             for step in &batch.chain_steps {
@@ -127,6 +129,8 @@ fn insert_commit(
     let block = &commit.block.block;
     let height = block.height;
     insert_block(connection, commit)?;
+    activity::index_commit(connection, commit)?;
+    daily_issues::add_issues(connection, commit)?;
     let first_index = block.get_first_entry_index(depot);
     for &OwnEntry { index, ref entry, ticket } in &commit.own_entries {
         if let Some(ticket) = ticket {
@@ -163,7 +167,7 @@ pub(super) fn resolve_submission(
 pub(super) fn insert_orphan(connection: &Connection, entry: &EncodedEntry, height: u64) -> Result<(), StorageFault> {
     if !entry.decode().is_system() {
         let query = "INSERT INTO orphans VALUES (?1, ?2) ON CONFLICT DO UPDATE SET height = max(height, ?2)";
-        connection.prepare_cached(query)?.execute((entry.as_bytes(), height))?;
+        connection.prepare_cached(query)?.execute((entry.without_submitter().as_bytes(), height))?;
     }
     Ok(())
 }

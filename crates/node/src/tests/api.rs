@@ -13,7 +13,11 @@ use super::storage::create_depot_with_history;
 use crate::decode_history;
 
 const LARGE_REPLY_PATH: &str = "/v1/blocks/1?allow_stale=true";
-const READ_PATHS: [&str; 12] = [
+const READ_PATHS: [&str; 16] = [
+    "/v1/overview",
+    "/v1/waybills",
+    "/v1/flags",
+    "/v1/depots",
     "/v1/balances",
     "/v1/catalog",
     "/v1/households/17",
@@ -37,7 +41,7 @@ fn reads_before_recovery_are_refused_unless_marked_stale() {
         reply.assert_problem(503, "has not caught up since it started. The radio does not answer.");
         assert_eq!(reply.headers["retry-after"], "1");
     }
-    for path in &READ_PATHS[..10] {
+    for path in &READ_PATHS[..14] {
         let reply = node.send_get(&format!("{path}?allow_stale=true&min_height=3"));
         assert_eq!((&reply.json["height"], &reply.json["stale"]), (&json!(3), &json!(true)), "{path}");
         assert_eq!(reply.headers["slotledger-height"], "3");
@@ -52,7 +56,10 @@ fn reads_reflect_the_stored_blocks() {
     let depot = create_depot_with_history();
     let node = RunningNode::start(&depot.config);
     let balances = node.send_get("/v1/balances?depot=1&allow_stale=true").json;
-    assert_eq!(balances["balances"][0], json!({"depot": 1, "item": "rice", "stock": 99_970}));
+    assert_eq!(
+        balances["balances"][0],
+        json!({"depot": 1, "item": "rice", "stock": 99_970, "depot_name": "depot 1", "item_name": "rice"})
+    );
     assert_eq!(node.send_get("/v1/households/17?allow_stale=true").json["allowances"][0]["remaining"], 20);
     let changes = node.send_get("/v1/committee/changes?allow_stale=true").json;
     let certified = node.send_get("/v1/blocks/3?allow_stale=true").json;
@@ -63,6 +70,7 @@ fn reads_reflect_the_stored_blocks() {
     let prediction =
         node.send_request("POST", "/v1/predictions?allow_stale=true", AUDITOR, &create_issue(21).to_string());
     assert_eq!(prediction.json["rejection_code"], "household_limit");
+    assert_eq!(prediction.json["remainders"][0]["available"], 20);
     let history = node.send_get("/v1/history?from_height=2&limit=1&allow_stale=true").bytes;
     assert_eq!(decode_history(&history).unwrap(), depot.blocks[1..2]);
     assert!(decode_history(&history[..history.len() - 1]).is_err());
@@ -94,12 +102,14 @@ fn tokens_limit_what_their_holders_may_do() {
     }
     assert_eq!(
         node.send_request("GET", "/v1/session", CLERK, "").json,
-        json!({"name": "carl", "role": "clerk", "depot": 1})
+        json!({"name": "carl", "role": "clerk", "depot": 1, "depot_name": "depot 1"})
     );
     let issue = r#"{"id": "a", "kind": "issue", "item": "rice", "quantity": 1, "household": 17}"#;
     let reversal = r#"{"id": "b", "kind": "reverse", "target_sequence": 1}"#;
     node.send_request("POST", "/v1/entries", AUDITOR, issue).assert_problem(403, "clerk or supervisor");
     node.send_request("POST", "/v1/entries", CLERK, reversal).assert_problem(403, "requires a supervisor");
+    let late_issue = issue.replace(r#""issue""#, r#""late_issue", "issued_on": "2025-01-01""#);
+    node.send_request("POST", "/v1/entries", CLERK, &late_issue).assert_problem(403, "requires a supervisor");
     node.send_request("POST", "/v1/entries", CLERK, issue).assert_problem(503, "not caught up");
     node.send_request("POST", "/v1/entries", SUPERVISOR, reversal).assert_problem(503, "not caught up");
 }
@@ -121,7 +131,7 @@ fn malformed_requests_get_problem_documents_that_name_the_cause() {
     }
     node.send_request("POST", "/v1/entries?wait_s=NaN", CLERK, "{}").assert_problem(400, "wait_s is NaN");
     node.send_get("/v1/balances?min_height=x").assert_problem(400, "min_height");
-    node.send_get("/v1/households/4294967296").assert_problem(400, "4294967296");
+    node.send_get("/v1/households/9007199254740992?allow_stale=true").assert_problem(400, "9007199254740992");
     node.send_get("/v1/absent").assert_problem(404, "no route for GET /v1/absent");
     node.send_request("PUT", "/v1/status", CLERK, "").assert_problem(405, "Allow");
 }

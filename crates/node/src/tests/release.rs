@@ -7,6 +7,7 @@ use serde_json::{Value, json};
 use slotledger_crypto::Scheme;
 use slotledger_ledger::{EntryRequest, Genesis, Ledger, Operation};
 
+use super::activity::search_ids;
 use super::cluster::{Cluster, get_today, start_medium};
 use super::fixture::{RunningNode, SUPERVISOR, copy_directory, create_config, sign_operation, wait_until};
 use crate::storage::{Reader, Storage, write_snapshot};
@@ -48,6 +49,11 @@ fn data_directory_of_release_0_1_0_opens_whole() {
     let node = RunningNode::start(&config);
     wait_until(|| node.send_get("/v1/status").json["pending_count"] == 1);
     assert_eq!(list_results(&node), read_json::<Value>(source.join("submissions.json")));
+    assert_eq!(search_ids(&node, "card=5"), ["entry-5", "entry-2"]);
+    assert_eq!(search_ids(&node, "item=amoxicillin"), ["entry-1", "entry-0"]);
+    assert_eq!(search_ids(&node, "card=17&status=pending"), ["pending"]);
+    let count = node.send_get("/v1/entries/entry-4?allow_stale=true").json;
+    assert_eq!(search_ids(&node, &format!("sequence={}", count["sequence"])), ["entry-4"]);
     node.stop_node();
 }
 

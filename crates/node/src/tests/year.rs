@@ -120,6 +120,9 @@ fn generate_year_of_history() {
                 header: execution.header,
                 parent_header: *ledger.header(),
                 outcomes: execution.outcomes.clone(),
+                sequences: execution.sequences.clone(),
+                movements: execution.movements.clone(),
+                date: execution.date(),
                 own_entries,
                 next_committee: execution.next_committee().clone(),
             })));

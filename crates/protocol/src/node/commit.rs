@@ -51,6 +51,7 @@ impl Node {
         let (header, next_committee) = (execution.header, execution.next_committee().clone());
         let is_committee_changed = next_committee != *self.ledger.committee();
         let parent_header = *self.ledger.header();
+        let (sequences, movements, date) = (execution.sequences.clone(), execution.movements.clone(), execution.date());
         self.ledger.apply(execution);
         if is_committee_changed {
             self.follow_committee();
@@ -69,7 +70,17 @@ impl Node {
 
         let block = CertifiedBlock { block, block_hash, state_root, certificate };
         self.last_commit = LastCommit { time_us: self.now_us, block: Some(block.clone()), token: None };
-        let commit = Box::new(Commit { block, header, parent_header, next_committee, outcomes, own_entries });
+        let commit = Box::new(Commit {
+            block,
+            header,
+            parent_header,
+            next_committee,
+            outcomes,
+            sequences,
+            movements,
+            date,
+            own_entries,
+        });
         let proof = commit.get_proof();
         self.request_write(Write::Commit(commit));
         self.save_due_checkpoint(proof);

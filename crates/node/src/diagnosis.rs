@@ -1,0 +1,121 @@
+//! Says which depots are at fault and why entries do not commit.
+
+use std::collections::BTreeMap;
+
+use slotledger_core_api::{State, Status};
+use slotledger_crypto::NodeIndex;
+use slotledger_http_api::{DepotCondition, DepotHealth, DownloadProgress, Membership, NodeStatus};
+use slotledger_ledger::{DepotView, Ledger};
+
+/// An explanation names this many depots for each cause.
+const MAX_NAMED_DEPOTS: usize = 12;
+
+/// Returns the health of every depot. `status` is `None` while the radio does not answer.
+pub(crate) fn diagnose_depots(ledger: &Ledger, own_depot: NodeIndex, status: Option<&Status>) -> Vec<DepotHealth> {
+    let is_receiving = status.is_some_and(|status| status.heard_nodes.iter().any(|depot| depot != own_depot));
+    let diagnose_depot = |DepotView { depot, name, status: standing, .. }| {
+        let membership = Membership::from(standing);
+        let is_heard = depot == own_depot || status.is_some_and(|status| status.heard_nodes.contains(depot));
+        let condition = match membership {
+            Membership::Member if is_heard => DepotCondition::Ok,
+            Membership::Member if is_receiving => DepotCondition::NotHeard,
+            Membership::Member => DepotCondition::Unknown,
+            _ => DepotCondition::Inactive,
+        };
+        DepotHealth {
+            depot,
+            name,
+            membership,
+            condition,
+            problem: describe_condition(condition).map(|(cause, action)| format!("{cause}. {action}.")),
+            height: None,
+            lag_blocks: None,
+            last_heard_age_s: None,
+            software_version: None,
+            max_rule_version: ledger.get_announced_rule_version(depot),
+        }
+    };
+    ledger.get_depots().into_iter().map(diagnose_depot).collect()
+}
+
+/// Returns the cause and the remedy, if somebody should call a depot with `condition`.
+fn describe_condition(condition: DepotCondition) -> Option<(&'static str, &'static str)> {
+    Some(match condition {
+        DepotCondition::Ok | DepotCondition::Unknown | DepotCondition::Inactive => return None,
+        DepotCondition::NotHeard => ("Not heard", "Have the power and the antenna checked"),
+        DepotCondition::Deaf => ("Transmitting but not receiving", "Have the receiver and the antenna checked"),
+        DepotCondition::Lagging => ("Behind the other depots", "If this lasts, restore a recent archive there"),
+        DepotCondition::OtherRadioFormat => ("Using another radio format", "Install the same release everywhere"),
+        DepotCondition::OldKey => ("Transmitting with a replaced key", "If this lasts, have the node's keys checked"),
+        DepotCondition::Outdated => ("Unable to follow the ledger's rules", "Install the current release there"),
+        DepotCondition::EvictedTransmitting => ("No member but still transmitting", "Have the node switched off"),
+    })
+}
+
+/// Returns `state` in words, with the depots to call. `state` is `None` while the radio does not answer.
+pub(crate) fn explain_state(state: Option<State>, status: &NodeStatus) -> String {
+    let Some(state) = state else {
+        return "The radio does not answer. Check medium_address and that the medium is running.".into();
+    };
+    let mut sentences = vec![summarize_state(state, status)];
+    if let Some(DownloadProgress { height, received_bytes }) = status.core.download {
+        sentences.push(format!("It has {} kB of the checkpoint at height {height}.", received_bytes / 1000));
+    }
+    let mut depots_by_problem = BTreeMap::<_, Vec<_>>::new();
+    for health in &status.depots {
+        depots_by_problem.entry(describe_condition(health.condition)).or_default().push(health.depot);
+    }
+    for (problem, depots) in depots_by_problem {
+        sentences.extend(problem.map(|(cause, action)| format!("{cause}: {}. {action}.", list_names(status, &depots))));
+    }
+    // A known transmitter explains the frames that this node cannot use.
+    let has_foreign_sender = status.depots.iter().any(|health| {
+        use DepotCondition::{EvictedTransmitting, OldKey, OtherRadioFormat};
+        matches!(health.condition, EvictedTransmitting | OldKey | OtherRadioFormat)
+    });
+    if status.core.is_jamming_suspected && !has_foreign_sender {
+        sentences.push("Frames arrive out of schedule: the channel may be jammed.".into());
+    }
+    if !status.core.offenders.is_empty() {
+        sentences.push(format!("Signed conflicting messages: {}.", list_names(status, &status.core.offenders)));
+    }
+    sentences.join(" ")
+}
+
+fn summarize_state(state: State, status: &NodeStatus) -> String {
+    let NodeStatus { quorum, member_count, .. } = status;
+    let count_depots = |condition| status.depots.iter().filter(|health| health.condition == condition).count();
+    let working_count = count_depots(DepotCondition::Ok);
+    let working = format!("{working_count} of {member_count} depots take part, and a commit needs {quorum}");
+    let age_s = status.core.commit_age_us / 1_000_000;
+    match state {
+        State::NotAMember => "This node's key is not in the committee at its height. Check index and \
+                              secret_key_file, or wait for the officers' operation that adds or resumes the depot."
+            .into(),
+        _ if count_depots(DepotCondition::Unknown) > 0 => {
+            "This node hears no other depot. Unless all of them are off, check its antenna and link_key_file.".into()
+        }
+        State::Synchronizing => format!("The node has not found the slot grid yet; {working}."),
+        State::CatchingUp => "Other depots have later blocks, which this node is fetching by radio. After a long \
+                              absence, restoring an archive is faster."
+            .into(),
+        _ if working_count < *quorum => format!("Entries wait: only {working}. The last block was {age_s} s ago."),
+        State::Ready => format!("Entries commit: {working}."),
+        State::Recovering => format!("The node answers once a block confirms its restart; {working}."),
+        State::NoQuorum | State::Electing => format!("Entries wait while the depots choose a leader; {working}."),
+        State::Stalled => {
+            format!(
+                "Nothing has committed for {age_s} s, but {working}. After an outage, commits resume by themselves."
+            )
+        }
+    }
+}
+
+fn list_names(status: &NodeStatus, depots: &[NodeIndex]) -> String {
+    let healths = depots.iter().filter_map(|&depot| status.depots.get(usize::from(depot)));
+    let names = Vec::from_iter(healths.take(MAX_NAMED_DEPOTS).map(|health| health.name.as_str())).join(", ");
+    match depots.len().saturating_sub(MAX_NAMED_DEPOTS) {
+        0 => names,
+        omitted_count => format!("{names} and {omitted_count} more"),
+    }
+}

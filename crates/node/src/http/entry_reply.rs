@@ -1,0 +1,87 @@
+//! Describes a submission, with what it did and what reversed it.
+
+use slotledger_crypto::NodeIndex;
+use slotledger_http_api::{EntryMovement, EntryReply, EntryStatus, ReversedBy, Verdict};
+use slotledger_ledger::{Ledger, Movement};
+
+use super::reading::Reading;
+use crate::storage::{Reader, StorageError, Submission, SubmissionState};
+
+/// Describes `submission` at the height of `reading`. The database is ahead of that height while the storage thread
+/// publishes a block.
+pub(super) fn describe_submission(
+    reader: &Reader,
+    depot: NodeIndex,
+    submission: Submission,
+    reading: &Reading,
+) -> Result<EntryReply, StorageError> {
+    let ledger = &reading.ledger;
+    let entry = ledger.describe_entry(&submission.entry);
+    let mut reply = EntryReply {
+        id: submission.id.unwrap_or_default(),
+        status: EntryStatus::Pending,
+        verdict: Verdict::default(),
+        height: None,
+        index: None,
+        sequence: None,
+        date: None,
+        movements: None,
+        reversed_by: None,
+        ticket: submission.ticket,
+        submitted_by: submission.submitted_by,
+        submitted_unix_ms: submission.submitted_unix_ms,
+        stale: reading.is_stale,
+        counterparty_name: entry.counterparty.map(|depot| ledger.catalog().get_depot_name(depot)),
+        entry,
+    };
+    match submission.state {
+        SubmissionState::Committed(position, outcome) if position.height <= ledger.height() => {
+            (reply.status, reply.verdict) = (EntryStatus::Committed, Verdict::new(&outcome, ledger.catalog()));
+            (reply.height, reply.index) = (Some(position.height), Some(position.index as u64));
+            reply.sequence = Some(position.sequence);
+            if let Some(effects) = reader.get_effects(position.sequence)? {
+                let movements = effects.movements.into_iter().map(|movement| describe_movement(movement, ledger));
+                (reply.date, reply.movements) = (Some(effects.date), Some(movements.collect()));
+            }
+            reply.reversed_by = find_reversal(reader, ledger, depot, position.sequence)?;
+        }
+        SubmissionState::Unknown => reply.status = EntryStatus::Unknown,
+        _ => {}
+    }
+    Ok(reply)
+}
+
+fn find_reversal(
+    reader: &Reader,
+    ledger: &Ledger,
+    depot: NodeIndex,
+    target: u64,
+) -> Result<Option<ReversedBy>, StorageError> {
+    Ok(match reader.get_reversal(target)?.filter(|reversal| reversal.height <= ledger.height()) {
+        Some(reversal) => Some(ReversedBy {
+            sequence: reversal.sequence,
+            height: Some(reversal.height),
+            reason_code: reversal.reason,
+        }),
+        // The state also has the recent reversals in a gap of the history.
+        None => ledger.get_reversing_sequence(depot, target).map(|sequence| ReversedBy {
+            sequence,
+            height: None,
+            reason_code: None,
+        }),
+    })
+}
+
+fn describe_movement(movement: Movement, ledger: &Ledger) -> EntryMovement {
+    let Movement { item, kind, is_reversal, quantity, lot, counterparty, .. } = movement;
+    let item = &ledger.catalog().items[usize::from(item)];
+    EntryMovement {
+        kind,
+        item: item.code.clone(),
+        item_name: item.get_name().into(),
+        quantity,
+        lot,
+        counterparty,
+        is_reversal,
+    }
+}

@@ -1,0 +1,223 @@
+//! What this depot's entries did, and the search for them. `activity.sql` has the tables.
+
+use rusqlite::{Connection, OptionalExtension, named_params};
+use serde::{Deserialize, Serialize};
+use slotledger_core_api::{Commit, Ticket};
+use slotledger_ledger::{Beneficiary, Card, Date, Entry, FlagTarget, ItemIndex, Line, Movement, Outcome, ReasonCode};
+
+use super::error::StorageFault;
+use super::rows::{Submission, SubmissionState, decode_value, encode_value, select_submissions};
+
+/// What only the execution of a committed entry could tell.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Effects {
+    /// The ledger's date after the entry's block.
+    pub date: Date,
+    pub movements: Vec<Movement>,
+}
+
+/// The applied `reverse` entry that undid another.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Reversal {
+    pub sequence: u64,
+    pub height: u64,
+    pub reason: Option<ReasonCode>,
+}
+
+/// The conditions that each result of a search meets.
+pub(crate) struct SubmissionFilter {
+    pub is_pending_only: bool,
+    /// The card as printed and by its register index. Entries have both forms.
+    pub card: Option<[Card; 2]>,
+    pub item: Option<ItemIndex>,
+    pub sequence: Option<u64>,
+    pub id_prefix: Option<String>,
+    /// The entry was reversed in a block above this height.
+    pub reversed_after_height: Option<u64>,
+    pub before_ticket: Ticket,
+    pub limit: u32,
+}
+
+/// Creates the tables, and fills them from the submissions that the database has.
+pub(super) fn create_tables(connection: &Connection) -> Result<(), StorageFault> {
+    connection.execute_batch(include_str!("activity.sql"))?;
+    // Sorting the keys once is much faster than inserting them in random order through the small page cache.
+    connection.execute_batch("CREATE TABLE unsorted_keys (key INTEGER, ticket INTEGER)")?;
+    let mut statement = connection.prepare("SELECT ticket, id, data FROM submissions")?;
+    let mut rows = statement.query([])?;
+    while let Some(row) = rows.next()? {
+        let Submission { ticket, entry, state, .. } =
+            Submission::decode_row(row.get(0)?, row.get(1)?, &row.get::<_, Vec<u8>>(2)?)?;
+        let entry = entry.decode();
+        for key in list_search_keys(&entry) {
+            connection.prepare_cached("INSERT INTO unsorted_keys VALUES (?1, ?2)")?.execute((key, ticket))?;
+        }
+        if let SubmissionState::Committed(position, outcome) = state {
+            insert_effects(connection, position.sequence, ticket, None)?;
+            insert_reversal(connection, &entry, &outcome, position.sequence, position.height)?;
+        }
+    }
+    Ok(connection.execute_batch(
+        "INSERT OR IGNORE INTO search_keys SELECT * FROM unsorted_keys ORDER BY key, ticket; DROP TABLE unsorted_keys",
+    )?)
+}
+
+/// Makes a new submission searchable.
+pub(super) fn index_submission(connection: &Connection, submission: &Submission) -> Result<(), StorageFault> {
+    insert_search_keys(connection, &submission.entry.decode(), submission.ticket)
+}
+
+/// Records the effects and the reversals of this depot's entries in `commit`. A reversal or a flag gets the search
+/// keys of its target.
+pub(super) fn index_commit(connection: &Connection, commit: &Commit) -> Result<(), StorageFault> {
+    for own in &commit.own_entries {
+        let sequence = commit.sequences[own.index];
+        let entry = own.entry.decode();
+        insert_reversal(connection, &entry, &commit.outcomes[own.index], sequence, commit.header.height)?;
+        if let Some(ticket) = own.ticket {
+            let movements = commit.movements.iter().filter(|movement| movement.entry_index == own.index);
+            let effects = Effects { date: commit.date, movements: movements.cloned().collect() };
+            insert_effects(connection, sequence, ticket, Some(effects))?;
+            if let Entry::Reverse { sequence: target, .. } | Entry::Flag(FlagTarget::Entry(target)) = entry {
+                let condition = "ticket = (SELECT ticket FROM effects WHERE sequence = ?1)";
+                for target in select_submissions(connection, condition, [target.min(i64::MAX as u64)])? {
+                    insert_search_keys(connection, &target.entry.decode(), ticket)?;
+                }
+            }
+        }
+    }
+    Ok(())
+}
+
+pub(super) fn select_effects(connection: &Connection, sequence: u64) -> Result<Option<Effects>, StorageFault> {
+    select_by_sequence(connection, "effects", sequence)
+}
+
+pub(super) fn select_reversal(connection: &Connection, sequence: u64) -> Result<Option<Reversal>, StorageFault> {
+    select_by_sequence(connection, "reversals", sequence)
+}
+
+/// Returns the clients' submissions that match `filter`, newest first.
+pub(super) fn search_submissions(
+    connection: &Connection,
+    filter: &SubmissionFilter,
+) -> Result<Vec<Submission>, StorageFault> {
+    // The most selective condition yields the candidates through its index. Every condition then checks them.
+    let candidates = match filter {
+        SubmissionFilter { sequence: Some(_), .. } => "effects WHERE sequence = :sequence",
+        SubmissionFilter { is_pending_only: true, .. } => "submissions WHERE is_pending",
+        SubmissionFilter { card: Some(_), .. } => "search_keys WHERE key IN (:card, :card_index)",
+        SubmissionFilter { reversed_after_height: Some(_), .. } => {
+            "reversals CROSS JOIN effects USING (sequence) WHERE height > :reversed_after"
+        }
+        // The index has the tickets, so sorting them here avoids reading the row of every match.
+        SubmissionFilter { id_prefix: Some(_), .. } => {
+            "(SELECT ticket FROM submissions WHERE id >= :prefix AND id < :prefix || x'ff' ORDER BY +ticket DESC)"
+        }
+        SubmissionFilter { item: Some(_), .. } => "search_keys WHERE key = :item",
+        _ => "submissions",
+    };
+    let clause = format!(
+        "ticket IN (
+             SELECT ticket FROM (SELECT ticket FROM {candidates}) AS candidate CROSS JOIN submissions USING (ticket)
+             WHERE candidate.ticket < :before AND +id NOT NULL
+                 AND (is_pending OR NOT :is_pending_only)
+                 AND (:prefix IS NULL OR substr(id, 1, length(:prefix)) = :prefix)
+                 AND (:card IS NULL OR EXISTS (
+                     SELECT 1 FROM search_keys WHERE key IN (:card, :card_index) AND ticket = candidate.ticket))
+                 AND (:item IS NULL OR EXISTS (SELECT 1 FROM search_keys WHERE key = :item AND ticket = candidate.ticket))
+                 AND (:reversed_after IS NULL OR candidate.ticket IN (
+                     SELECT ticket FROM reversals CROSS JOIN effects USING (sequence) WHERE height > :reversed_after))
+             ORDER BY candidate.ticket DESC LIMIT :limit)
+         ORDER BY ticket DESC"
+    );
+    let to_key = |number: u64| i64::try_from(number).unwrap_or(i64::MAX);
+    let parameters = named_params! {
+        ":before": to_key(filter.before_ticket),
+        ":is_pending_only": filter.is_pending_only,
+        ":prefix": filter.id_prefix,
+        ":card": filter.card.map(|[card, _]| get_card_key(card)),
+        ":card_index": filter.card.map(|[_, card]| get_card_key(card)),
+        ":item": filter.item.map(get_item_key),
+        ":reversed_after": filter.reversed_after_height.map(to_key),
+        ":limit": filter.limit,
+    };
+    let sequence = filter.sequence.map(to_key);
+    let parameters = [parameters, &named_params! {":sequence": sequence}[..usize::from(sequence.is_some())]].concat();
+    select_submissions(connection, &clause, &*parameters)
+}
+
+fn get_card_key(card: Card) -> i64 {
+    match card {
+        Card::Number(number) => number as i64,
+        Card::Printed(_) => {
+            let hash = blake3::hash(card.to_string().as_bytes());
+            i64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes")) & i64::MAX | 1 << 62
+        }
+    }
+}
+
+fn get_item_key(item: ItemIndex) -> i64 {
+    -1 - i64::from(item)
+}
+
+fn list_search_keys(entry: &Entry) -> Vec<i64> {
+    let (lines, cards): (&[Line], Vec<Card>) = match entry {
+        Entry::Issue { beneficiary, lines } | Entry::LateIssue { beneficiary, lines, .. } => match *beneficiary {
+            Beneficiary::Household(card) => (lines, vec![card.into()]),
+            Beneficiary::Recipient(_) => (lines, Vec::new()),
+        },
+        Entry::Convoy { lines, .. } | Entry::ConfirmLines { lines, .. } => (lines, Vec::new()),
+        Entry::Receive { line, .. }
+        | Entry::Transfer { line, .. }
+        | Entry::Confirm { line, .. }
+        | Entry::WriteOff { line, .. }
+        | Entry::Count { line, .. } => (std::slice::from_ref(line), Vec::new()),
+        &Entry::ReplaceCard { old_card, new_card } => (&[], vec![old_card.into(), new_card]),
+        &Entry::Flag(FlagTarget::Card(card)) => (&[], vec![card.into()]),
+        &Entry::CorrectExpiry { item, .. } => return vec![get_item_key(item)],
+        _ => return Vec::new(),
+    };
+    lines.iter().map(|line| get_item_key(line.item)).chain(cards.into_iter().map(get_card_key)).collect()
+}
+
+fn insert_search_keys(connection: &Connection, entry: &Entry, ticket: Ticket) -> Result<(), StorageFault> {
+    let mut statement = connection.prepare_cached("INSERT OR IGNORE INTO search_keys VALUES (?1, ?2)")?;
+    Ok(list_search_keys(entry).into_iter().try_for_each(|key| statement.execute((key, ticket)).map(drop))?)
+}
+
+fn insert_effects(
+    connection: &Connection,
+    sequence: u64,
+    ticket: Ticket,
+    effects: Option<Effects>,
+) -> Result<(), StorageFault> {
+    let data = effects.map(|effects| encode_value(&sequence.to_le_bytes(), &effects));
+    connection.prepare_cached("INSERT INTO effects VALUES (?1, ?2, ?3)")?.execute((sequence, ticket, data))?;
+    Ok(())
+}
+
+/// Does nothing unless `entry` is an applied reversal.
+fn insert_reversal(
+    connection: &Connection,
+    entry: &Entry,
+    outcome: &Outcome,
+    sequence: u64,
+    height: u64,
+) -> Result<(), StorageFault> {
+    if let (&Entry::Reverse { sequence: target, reason }, Outcome::Applied) = (entry, outcome) {
+        let data = encode_value(&target.to_le_bytes(), &Reversal { sequence, height, reason });
+        connection.prepare_cached("INSERT INTO reversals VALUES (?1, ?2, ?3)")?.execute((target, height, data))?;
+    }
+    Ok(())
+}
+
+fn select_by_sequence<T: serde::de::DeserializeOwned>(
+    connection: &Connection,
+    table: &str,
+    sequence: u64,
+) -> Result<Option<T>, StorageFault> {
+    let mut statement = connection.prepare_cached(&format!("SELECT data FROM {table} WHERE sequence = ?1"))?;
+    let data: Option<Vec<u8>> = statement.query_row([sequence], |row| row.get(0)).optional()?.flatten();
+    data.map(|data| decode_value(table, &sequence.to_le_bytes(), &data)).transpose()
+}

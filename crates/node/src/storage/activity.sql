@@ -1,0 +1,20 @@
+-- The tables that are derived from the blocks and the submissions, for search and for the overview.
+
+-- The cards and items of each submission. A card's key is its number, or a hash of its text with bit 62 set. An
+-- item's key is -1 minus its index.
+CREATE TABLE search_keys (key INTEGER, ticket INTEGER, PRIMARY KEY (key, ticket)) STRICT, WITHOUT ROWID;
+
+-- The date and the stock movements of each committed submission. `data` is NULL if format version 1 stored it.
+CREATE TABLE effects (sequence INTEGER PRIMARY KEY, ticket INTEGER NOT NULL, data BLOB) STRICT;
+
+-- The reversed entries of this depot, each with the height of its reversal.
+CREATE TABLE reversals (sequence INTEGER PRIMARY KEY, height INTEGER NOT NULL, data BLOB NOT NULL) STRICT;
+CREATE INDEX reversals_by_height ON reversals (height);
+
+-- The net quantity of each item that a depot issued on a date, since the last gap.
+CREATE TABLE daily_issues (
+    date INTEGER,
+    depot INTEGER,
+    data BLOB NOT NULL,
+    PRIMARY KEY (date, depot)
+) STRICT, WITHOUT ROWID;

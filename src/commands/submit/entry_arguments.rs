@@ -1,0 +1,117 @@
+//! One argument for each field of an entry.
+
+use anyhow::Context;
+use clap::builder::{PossibleValue, PossibleValuesParser, TypedValueParser};
+use slotledger_ledger::{
+    Card, Catalog, Date, EntryKind, EntryRequest, Fragment, LineRequest, LotCode, Quantity, ReasonCode,
+};
+use strum::VariantArray;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Entry")]
+pub struct EntryArguments {
+    /// The entry's kind
+    #[arg(ignore_case = true, value_parser = create_variant_parser(&[EntryKind::Calendar, EntryKind::Boot]))]
+    kind: EntryKind,
+    /// The item's code or name
+    item: Option<String>,
+    /// A number of base units, or a number and a unit, such as 12.5 kg or 3 bags
+    #[arg(num_args = 1..=2, value_names = ["QUANTITY", "UNIT"])]
+    quantity: Option<Vec<String>>,
+    /// One line of a basket, a waybill or a late issue, such as "rice=12.5 kg"; repeat it for each line
+    #[arg(long = "line", value_name = "ITEM=QUANTITY[@LOT]", value_parser = parse_line, conflicts_with = "item")]
+    lines: Vec<LineRequest>,
+    /// The household's card, as printed
+    #[arg(long, value_name = "CARD")]
+    household: Option<Card>,
+    /// The code of a clinic, generator or other recipient
+    #[arg(long, value_name = "CODE")]
+    recipient: Option<String>,
+    /// The index or name of the other depot
+    #[arg(long, value_name = "DEPOT")]
+    counterparty: Option<String>,
+    /// The lot
+    #[arg(long)]
+    lot: Option<LotCode>,
+    /// The last date on which the lot may be issued
+    #[arg(long, value_name = "YYYY-MM-DD")]
+    expires_on: Option<Date>,
+    /// The date on which the goods of a late issue were handed over
+    #[arg(long, value_name = "YYYY-MM-DD")]
+    issued_on: Option<Date>,
+    /// The sender's own name for a waybill
+    #[arg(long, value_name = "TEXT")]
+    reference: Option<String>,
+    /// The number of the transfer at the sending depot
+    #[arg(long, value_name = "NUMBER")]
+    waybill: Option<u64>,
+    /// Close the waybill, and record its remainder as lost for this reason
+    #[arg(long, value_name = "REASON", ignore_case = true, value_parser = create_variant_parser::<ReasonCode>(&[]))]
+    loss_reason: Option<ReasonCode>,
+    /// The cause of a write-off, count difference, return or reversal
+    #[arg(long, value_name = "REASON", ignore_case = true, value_parser = create_variant_parser::<ReasonCode>(&[]))]
+    reason_code: Option<ReasonCode>,
+    /// The ledger's stock at the time of the count
+    #[arg(long, value_name = "QUANTITY")]
+    book_quantity: Option<String>,
+    /// The number of this depot's entry to reverse or flag
+    #[arg(long, value_name = "NUMBER")]
+    target_sequence: Option<u64>,
+    /// The card that replaces --household
+    #[arg(long, value_name = "CARD")]
+    new_card: Option<Card>,
+    /// A part of a signed operation; `admin submit` sends all parts by itself
+    #[arg(long, value_name = "JSON", value_parser = |text: &str| serde_json::from_str::<Fragment>(text))]
+    fragment: Option<Fragment>,
+}
+
+impl EntryArguments {
+    /// Returns the request with `catalog`'s codes and in base units, so that every spelling of it is the same entry.
+    pub fn into_request(self, catalog: &Catalog) -> anyhow::Result<EntryRequest> {
+        let find_depot =
+            |text: String| catalog.find_depot(&text).with_context(|| format!("no depot is named {text:?}"));
+        // A confirmation without lines records that nothing arrived.
+        let has_lines = !self.lines.is_empty() || self.item.is_none() && self.loss_reason.is_some();
+        let request = EntryRequest {
+            kind: if has_lines && self.kind == EntryKind::Issue { EntryKind::Basket } else { self.kind },
+            item: self.item,
+            quantity: self.quantity.map(|words| Quantity::from(&*words.join(" "))),
+            lines: has_lines.then_some(self.lines),
+            household: self.household,
+            recipient: self.recipient,
+            counterparty: self.counterparty.map(find_depot).transpose()?,
+            lot: self.lot,
+            expires_on: self.expires_on,
+            issued_on: self.issued_on,
+            reference: self.reference,
+            waybill: self.waybill,
+            loss_reason: self.loss_reason,
+            reason_code: self.reason_code,
+            book_quantity: self.book_quantity.as_deref().map(Quantity::from),
+            target_sequence: self.target_sequence,
+            new_card: self.new_card,
+            fragment: self.fragment,
+            date: None,
+        };
+        Ok(request.normalize(catalog)?)
+    }
+}
+
+/// Accepts the name of each variant but those in `excluded`, with underscores or hyphens.
+fn create_variant_parser<T>(excluded: &[T]) -> impl TypedValueParser<Value = T> + use<T>
+where
+    T: VariantArray + ToString + Copy + PartialEq + Send + Sync,
+{
+    let names = T::VARIANTS.iter().filter(|variant| !excluded.contains(variant)).map(T::to_string);
+    let values = names.map(|name| PossibleValue::new(&name).alias(name.replace('_', "-")));
+    PossibleValuesParser::new(values).map(|name| {
+        let is_match = |variant: &&T| variant.to_string().eq_ignore_ascii_case(&name.replace('-', "_"));
+        *T::VARIANTS.iter().find(is_match).expect("name is one of the possible values")
+    })
+}
+
+fn parse_line(text: &str) -> anyhow::Result<LineRequest> {
+    let (item, amount) = text.rsplit_once('=').context("expected ITEM=QUANTITY or ITEM=QUANTITY@LOT")?;
+    let (quantity, lot) = amount.split_once('@').map_or((amount, None), |(quantity, lot)| (quantity, Some(lot.trim())));
+    Ok(LineRequest { item: item.trim().into(), quantity: quantity.into(), lot: lot.map(str::parse).transpose()? })
+}

@@ -1,0 +1,90 @@
+//! `slotledger submit`.
+
+mod entry_arguments;
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail};
+use slotledger_client::{EntryReply, EntryStatus};
+use slotledger_ledger::Catalog;
+
+use self::entry_arguments::EntryArguments;
+use crate::connection::ConnectionArguments;
+use crate::output::{print_json, print_line, print_table};
+
+/// Submit one entry and wait for its commit
+///
+/// Fails unless the entry is committed and applied, or accepted with --no-wait.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The entry's name; submitting the same id again never applies the entry twice [default: random]
+    #[arg(long)]
+    id: Option<String>,
+    /// Return once the entry is on the node's disk, before it commits
+    #[arg(long)]
+    no_wait: bool,
+    /// Stop retrying and waiting after this many seconds
+    #[arg(long, value_name = "SECONDS", default_value_t = 120)]
+    timeout_s: u32,
+    /// Print the node's reply as JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    entry: EntryArguments,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let client = arguments.connection.connect()?;
+    let id = arguments.id.unwrap_or_else(|| hex::encode(rand::random::<[u8; 8]>()));
+    let deadline = Instant::now() + Duration::from_secs(arguments.timeout_s.into());
+    let catalog: Catalog = client.retry_until(deadline, |client| client.read("/v1/catalog", &[]))?;
+    let request = arguments.entry.into_request(&catalog)?;
+    let result = if arguments.no_wait {
+        client.retry_until(deadline, |client| client.submit_entry(&id, &request, 0))
+    } else {
+        client.commit_entry(&id, &request, deadline)
+    };
+    let retry_hint = format!("entry is not confirmed; repeat the command with --id {id:?} to learn its outcome");
+    let reply = match result {
+        Err(error) if error.get_retry_delay().is_some() => Err(error).context(retry_hint.clone())?,
+        result => result?,
+    };
+    if arguments.json { print_json(&reply) } else { print_reply(&reply, &catalog) }?;
+    match (reply.status, reply.verdict.reason, reply.reversed_by) {
+        (EntryStatus::Pending, ..) if !arguments.no_wait => bail!(retry_hint),
+        (EntryStatus::Unknown, ..) => bail!("the node lost its disk and cannot tell whether entry {id:?} was recorded"),
+        (_, Some(reason), _) => bail!("entry rejected: {reason}"),
+        (_, _, Some(reversal)) => bail!("entry {id:?} was applied, but entry {} reversed it", reversal.sequence),
+        _ => Ok(()),
+    }
+}
+
+fn print_reply(reply: &EntryReply, catalog: &Catalog) -> anyhow::Result<()> {
+    let id = &reply.id;
+    let (Some(outcome), Some(height), Some(index), Some(sequence)) =
+        (&reply.verdict.outcome, reply.height, reply.index, reply.sequence)
+    else {
+        return print_line(format!(
+            "{id}: {}",
+            if reply.status == EntryStatus::Unknown { "unknown" } else { "pending" }
+        ));
+    };
+    print_line(format!("{id}: {outcome} at height {height}, index {index}\nentry number {sequence}"))?;
+    let format_quantity = |code: &str, quantity: i128| {
+        let item = catalog.find_item(code).and_then(|index| catalog.get_item(index));
+        item.map_or(quantity.to_string(), |item| item.format_quantity(quantity))
+    };
+    let movements = reply.movements.iter().flatten().map(|movement| {
+        let quantity = format_quantity(&movement.item, movement.quantity.into());
+        let lot = movement.lot.as_ref().map(|lot| format!("lot {lot}"));
+        [movement.kind.to_string(), movement.item_name.clone(), quantity, lot.unwrap_or_default()]
+    });
+    let remainders = reply.verdict.remainders.iter().map(|remainder| {
+        let quantity = format_quantity(&remainder.item, remainder.available.into());
+        ["available".into(), remainder.item.clone(), quantity, String::new()]
+    });
+    let rows = Vec::from_iter(movements.chain(remainders));
+    if rows.is_empty() { Ok(()) } else { print_table(rows) }
+}
