@@ -1,24 +1,19 @@
 //! `slotledger export`.
 
 use std::io::{BufWriter, Write};
-use std::path::{Path, PathBuf, absolute};
+use std::path::PathBuf;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use serde::Deserialize;
 use slotledger_client::Client;
-use slotledger_ledger::{Batch, Block, CertifiedBlock, Committee, EncodedEntry, Genesis};
-use slotledger_node::decode_history;
-use slotledger_records::archive::{ArchiveWriter, CertificateCheck};
+use slotledger_ledger::{Batch, Block, Committee, EncodedEntry};
 use slotledger_records::receipt::{CertifiedHeader, CommitteeChange, Receipt, extract_receipt};
 use slotledger_records::report::{EntryRow, Month, for_each_entry_row};
-use tempfile::NamedTempFile;
 
+use super::export_archive;
 use super::report::{TableArguments, open_archive};
-use super::verify::{print_verified_archive, verify_archive_file};
-use crate::bulk_submission::TimeoutArguments;
 use crate::connection::ConnectionArguments;
 use crate::output::print_json;
-use crate::progress::create_progress_bar;
 
 /// Export the whole ledger, one entry's receipt, or entries for a spreadsheet
 #[derive(clap::Args)]
@@ -30,18 +25,7 @@ pub struct Arguments {
 #[derive(clap::Subcommand)]
 enum Export {
     /// Write the node's history to a file for `verify`, `report` and `restore`, or bring that file up to date
-    Archive {
-        /// The archive to create or update
-        #[arg(value_name = "ARCHIVE")]
-        archive_path: PathBuf,
-        /// Print the archive's height and state root as JSON
-        #[arg(long)]
-        json: bool,
-        #[command(flatten)]
-        timeout: TimeoutArguments,
-        #[command(flatten)]
-        connection: ConnectionArguments,
-    },
+    Archive(export_archive::Arguments),
     /// Print the proof of one entry's commit, as JSON for `verify`
     Receipt {
         /// The id under which the entry was submitted at this node
@@ -77,9 +61,7 @@ enum Export {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     match arguments.export {
-        Export::Archive { archive_path, json, timeout, connection } => {
-            export_archive(&connection.connect()?, &archive_path, &timeout, json)
-        }
+        Export::Archive(arguments) => export_archive::run(&arguments),
         Export::Receipt { id, height, index, archive_path, connection, .. } => {
             let receipt = match (archive_path, height.zip(index)) {
                 (Some(path), Some((height, index))) => extract_receipt(&open_archive(&path)?, height, index)?,
@@ -106,44 +88,6 @@ fn export_entries(table: &TableArguments, month: Option<Month>, depot: Option<u1
     let mut writer = table.create_writer(EntryRow::COLUMNS)?;
     for_each_entry_row(&archive, month, depot, |row| anyhow::Ok(writer.write_row(&row)?))?;
     Ok(writer.finish()?)
-}
-
-/// Replaces the file at `path` only once its successor is complete, synced and verified.
-fn export_archive(client: &Client, path: &Path, timeout: &TimeoutArguments, is_json: bool) -> anyhow::Result<()> {
-    let genesis: Genesis = client.read("/v1/genesis", &[])?;
-    let staged_file = NamedTempFile::new_in(absolute(path)?.with_file_name(""));
-    let staged_file = staged_file.with_context(|| format!("cannot write next to {}", path.display()))?;
-    let output = BufWriter::new(staged_file.as_file());
-    let mut writer = if path.exists() {
-        let archive = open_archive(path)?;
-        ensure!(archive.genesis() == &genesis, "{} belongs to another ledger than the node", path.display());
-        ArchiveWriter::resume(output, &archive)?
-    } else {
-        ArchiveWriter::create(output, &genesis)?
-    };
-    let last_height = client.get_highest_height()?;
-    let bar = create_progress_bar("exporting", last_height).with_position(writer.ledger().height());
-    while writer.ledger().height() < last_height {
-        let from_height = writer.ledger().height() + 1;
-        let blocks = fetch_blocks(client, from_height, timeout)?;
-        ensure!(!blocks.is_empty(), "the node has no block at height {from_height}");
-        blocks.into_iter().try_for_each(|block| writer.append_block(block))?;
-        bar.set_position(writer.ledger().height());
-    }
-    drop(bar);
-    writer.finish()?;
-    staged_file.as_file().sync_all()?;
-    let verified_archive = verify_archive_file(staged_file.path(), &genesis, CertificateCheck::Checkpoints);
-    let verified_archive =
-        verified_archive.with_context(|| format!("the new content of {} is invalid", path.display()))?;
-    staged_file.persist(path).with_context(|| format!("cannot write {}", path.display()))?;
-    print_verified_archive(&verified_archive, is_json)
-}
-
-fn fetch_blocks(client: &Client, from_height: u64, timeout: &TimeoutArguments) -> anyhow::Result<Vec<CertifiedBlock>> {
-    let query = [("from_height", from_height.to_string())];
-    let response = client.retry_until(timeout.compute_deadline(), |client| client.read_raw("/v1/history", &query))?;
-    Ok(decode_history(&response.into_body().read_to_vec()?)?)
 }
 
 fn find_entry(client: &Client, id: &str) -> anyhow::Result<(u64, usize)> {

@@ -8,6 +8,7 @@ mod completions;
 #[cfg(feature = "simulation")]
 mod demo;
 mod export;
+mod export_archive;
 mod genesis;
 #[cfg(feature = "simulation")]
 mod hostile_node;

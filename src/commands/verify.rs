@@ -1,13 +1,13 @@
 //! `slotledger verify`.
 
 use std::fs::File;
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Read, Seek};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use slotledger_ceremony::files::read_json;
 use slotledger_ledger::Genesis;
-use slotledger_records::archive::{CertificateCheck, VerifiedArchive, verify_archive};
+use slotledger_records::archive::{ArchiveError, CertificateCheck, VerifiedArchive, verify_archive};
 use slotledger_records::receipt::Receipt;
 
 use crate::output::{print_json, print_line};
@@ -61,13 +61,21 @@ pub(super) fn verify_archive_file(
     genesis: &Genesis,
     certificate_check: CertificateCheck,
 ) -> anyhow::Result<VerifiedArchive> {
+    verify_with_progress(open_file(path)?, genesis, certificate_check)
+        .with_context(|| format!("{} is invalid", path.display()))
+}
+
+pub(super) fn verify_with_progress(
+    input: impl Read + Seek,
+    genesis: &Genesis,
+    certificate_check: CertificateCheck,
+) -> Result<VerifiedArchive, ArchiveError> {
     let bar = create_progress_bar("verifying", 0);
     let report_progress = |height, last_height| {
         bar.set_length(last_height);
         bar.set_position(height);
     };
-    verify_archive(open_file(path)?, genesis, certificate_check, report_progress)
-        .with_context(|| format!("{} is invalid", path.display()))
+    verify_archive(input, genesis, certificate_check, report_progress)
 }
 
 pub(super) fn print_verified_archive(archive: &VerifiedArchive, is_json: bool) -> anyhow::Result<()> {

@@ -40,7 +40,7 @@ fn a_large_import_applies_once_and_an_absent_node_is_restored() {
         expect_failure(output, "line 2: rejected");
     }
     cluster.write_file("issues.csv", &file.replace("row-0,issue,rice,1", "row-0,issue,rice,2"));
-    expect_failure(cluster.run_command_line(0, "import issues.csv"), "stopped at line 3");
+    expect_failure(cluster.run_command_line(0, "import issues.csv"), "line 3: id \"row-0\" was used");
 
     let archive = expect_success(cluster.run_command_line(0, "export archive ledger.archive --json"));
     let height = serde_json::from_str::<Value>(&archive).unwrap()["height"].as_u64().unwrap();

@@ -1,6 +1,7 @@
 //! `import`, `export`, `report`, `verify`, `restore` and `admin`, on real processes.
 
 mod commands;
+mod export;
 #[path = "../fixture/mod.rs"]
 mod fixture;
 mod story;

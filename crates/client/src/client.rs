@@ -33,6 +33,7 @@ pub struct Client {
     history: Arc<History>,
     /// The depot of the node, once it has answered.
     depot: Arc<OnceLock<u16>>,
+    assumes_earlier_tries: bool,
 }
 
 #[derive(Serialize)]
@@ -71,6 +72,7 @@ impl Client {
             authorization: format!("Bearer {token}"),
             history: Arc::new(History::open(Path::new(History::IN_MEMORY_PATH), String::new())?),
             depot: Arc::default(),
+            assumes_earlier_tries: false,
         })
     }
 
@@ -86,6 +88,11 @@ impl Client {
     /// Returns a client for another node of the same chain that shares this client's history.
     pub fn switch_node(&self, url: &str, token: &str) -> Result<Self, ClientError> {
         Ok(Self { history: Arc::clone(&self.history), ..Self::new(url, token)? })
+    }
+
+    /// With `true`, returns a client that submits each id as one that another client may have tried at any height.
+    pub fn assume_earlier_tries(&self, assumes_earlier_tries: bool) -> Self {
+        Self { assumes_earlier_tries, ..self.clone() }
     }
 
     /// Returns the highest height that this client has seen.
@@ -137,7 +144,7 @@ impl Client {
     /// Tries once to submit `entry`, a JSON object without `id`, and waits up to `wait_s` for its commit.
     pub fn submit_entry(&self, id: &str, entry: &impl Serialize, wait_s: u64) -> Result<EntryReply, ClientError> {
         self.check_depot(id, entry)?;
-        let first_tried_height = self.history.record_try(id)?;
+        let first_tried_height = if self.assumes_earlier_tries { Some(0) } else { self.history.record_try(id)? };
         self.post("/v1/entries", &Submission { id, first_tried_height, entry }, wait_s)
     }
 

@@ -2,8 +2,6 @@
 
 use std::str::FromStr;
 
-use slotledger_ledger::Quantity;
-
 /// Separators that only ever group thousands.
 const GROUP_SEPARATORS: [char; 5] = [' ', '\u{a0}', '\u{202f}', '\'', '\u{2019}'];
 
@@ -25,25 +23,11 @@ pub(super) fn parse_integer<T: FromStr>(text: &str, decimal_mark: Option<Decimal
     number.parse().map_err(|_| "the number is too large".to_owned())
 }
 
-/// Parses a number with an optional unit. `default_unit` applies if `text` has none.
-pub(super) fn parse_quantity(
-    text: &str,
-    default_unit: Option<&str>,
-    decimal_mark: Option<DecimalMark>,
-) -> Result<Quantity, String> {
+/// Splits a quantity into its normalized number and its unit, if it has one.
+pub(super) fn split_quantity(text: &str, decimal_mark: Option<DecimalMark>) -> Result<(String, Option<&str>), String> {
     let unit_offset = text.find(char::is_alphabetic).filter(|_| split_exponent(text).is_none());
     let (number, unit) = text.split_at(unit_offset.unwrap_or(text.len()));
-    if !unit.chars().all(|character| character.is_alphanumeric() || "_-.".contains(character)) {
-        return Err("expected a number and at most one word for its unit".to_owned());
-    }
-    let number = normalize_number(number.trim_end(), decimal_mark)?;
-    match Some(unit).filter(|unit| !unit.is_empty()).or(default_unit) {
-        Some(unit) => Ok(Quantity::Text(format!("{number} {}", unit.to_ascii_lowercase()))),
-        None if number.contains('.') => {
-            Err("expected a whole number of base units, or a unit as in 12.5 kg".to_owned())
-        }
-        None => parse_integer(&number, None).map(Quantity::BaseUnits),
-    }
+    Ok((normalize_number(number.trim_end(), decimal_mark)?, Some(unit).filter(|unit| !unit.is_empty())))
 }
 
 /// Returns `text` as digits with an optional `.` and fraction, without grouping or trailing zeros.

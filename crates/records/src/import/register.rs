@@ -4,41 +4,35 @@ use std::collections::HashMap;
 
 use slotledger_ledger::Registration;
 
-use super::{
-    ImportOptions, LineMessage,
-    columns::Column,
-    number::parse_integer,
-    table::{Row, Table},
-};
+use super::{columns::Column, messages::Messages, row::Row, table::Table};
 
-/// Returns the valid households of `table`, and appends to `errors` for the other rows.
-pub(super) fn parse_register(
-    table: &Table,
-    options: &ImportOptions,
-    errors: &mut Vec<LineMessage>,
-) -> Vec<Registration> {
-    let mut lines_by_household = HashMap::new();
+/// Returns the valid households of `table`, and adds an error to `messages` for each other row.
+pub(super) fn parse_register(table: &Table, messages: &mut Messages) -> Vec<Registration> {
+    let header = &table.header;
+    let depot_column = if header.contains(Column::HomeDepot) { Column::HomeDepot } else { Column::Depot };
+    let (mut lines_by_card, mut first_unresolved_line) = (HashMap::new(), None);
     let mut parse_row = |row: &Row| {
-        table.header.check_width(row)?;
-        let household =
-            table.header.parse_cell(row, Column::Household, |text| parse_integer(text, options.decimal_mark))?;
-        let household = household.ok_or("household is blank")?;
-        let size =
-            table.header.parse_cell(row, Column::Size, |text| match parse_integer(text, options.decimal_mark)? {
-                0 => Err("a household has at least one person".to_owned()),
-                size => Ok(size),
-            })?;
-        let home_depot =
-            table.header.parse_cell(row, Column::HomeDepot, |text| parse_integer(text, options.decimal_mark))?;
-        match *lines_by_household.entry(household).or_insert(row.line) {
-            line if line == row.line => Ok(Registration {
-                card: slotledger_ledger::Card::Number(household),
-                size: size.ok_or("size is blank")?,
-                home_depot,
-            }),
-            line => Err(format!("household {household} is already on line {line}")),
+        let card = header.parse_card(row, Column::Household)?.ok_or("household is blank")?;
+        let size = header.parse_integer(row, Column::Size)?.ok_or("size is blank")?;
+        if size == 0 {
+            return Err("size is 0, but a household has at least one person".to_owned());
+        }
+        let is_name = header.get_cell(row, depot_column).is_some_and(|text| text.starts_with(char::is_alphabetic));
+        let home_depot = match header.parse_depot(row, depot_column) {
+            Err(_) if is_name && header.options.catalog.is_none() => {
+                first_unresolved_line.get_or_insert(row.line);
+                None
+            }
+            result => result?,
+        };
+        match *lines_by_card.entry(card).or_insert(row.line) {
+            line if line == row.line => Ok(Registration { card, size, home_depot }),
+            line => Err(format!("household {card} is already on line {line}")),
         }
     };
-    let parse_or_report = |row| parse_row(row).map_err(|message| errors.push(LineMessage::new(row.line, message))).ok();
-    table.rows.iter().filter_map(parse_or_report).collect()
+    let households = table.rows.iter().filter_map(|row| messages.record_result(row.line, parse_row(row))).collect();
+    if let Some(line) = first_unresolved_line {
+        messages.add_notice(line, "the names of depots are neither checked nor shown in a dry run without --genesis");
+    }
+    households
 }

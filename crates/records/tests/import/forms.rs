@@ -1,27 +1,14 @@
 //! Reading CSV files as their users save them.
 
-use serde_json::{Value, json};
-use slotledger_ledger::Catalog;
+use serde_json::json;
 use slotledger_records::import::{DateOrder, DecimalMark, ImportError, ImportOptions, parse_file};
+
+use crate::{assert_entries, assert_refused, create_catalog_options, list_errors, list_notices, parse_valid};
 
 const CLEAN_FILE: &str = "id,kind,item,quantity,household,counterparty\n\
                           001,issue,rice,5,17,\n\
                           002,write_off,diesel,1200,,\n\
                           003,transfer,rice,40,,2\n";
-
-fn parse_valid(file: impl AsRef<[u8]>, options: &ImportOptions) -> Value {
-    let parsed = parse_file(file.as_ref(), options).unwrap();
-    assert_eq!(parsed.errors, []);
-    serde_json::to_value(parsed.content).unwrap()
-}
-
-fn list_errors(file: &str, options: &ImportOptions) -> Vec<String> {
-    parse_file(file.as_bytes(), options).unwrap().errors.iter().map(ToString::to_string).collect()
-}
-
-fn create_catalog_options() -> ImportOptions {
-    ImportOptions { catalog: Some(Catalog::create_sample()), ..Default::default() }
-}
 
 #[test]
 fn saved_variants_equal_the_clean_file() {
@@ -40,11 +27,7 @@ fn saved_variants_equal_the_clean_file() {
         CLEAN_FILE.replace(",5,17", ",5.0,0017").replace("1200", "\"1\u{a0}200,00\"").replace(",rice", ", \"rice\""),
         CLEAN_FILE.replace("1200", "1.2e+03").replace(",17,", ",1.70E+01,"),
         format!("{CLEAN_FILE}Total,,,1245,,\n"),
-        "start;g/kind;g/item;g/quantity;household;counterparty;note;_id;_uuid;meta/rootUuid\n\
-         2027-01-08T09:00:00;issue;rice;5;17;;\"two\nlines\";91;a;001\n\
-         2027-01-08T09:01:00;write_off;diesel;1200;;;;92;b;002\n\
-         2027-01-08T09:02:00;transfer;rice;40;;2;;93;c;003\n"
-            .to_owned(),
+        CLEAN_FILE.replace("kind,item,quantity,", "Goods/kind,Goods/item,Goods/quantity,group_1/"),
     ];
     for variant in variants {
         assert_eq!(parse_valid(&variant, &ImportOptions::default()), expected, "{variant:?}");
@@ -114,8 +97,8 @@ fn dates_are_read_only_if_unambiguous() {
     for date in ["2028-03-21", "2028/3/21 00:00:00", "21 March 2028", "Mar 21, 2028", "21.03.2028", "3/21/2028"] {
         assert_eq!(parse_valid(create_file(date), &ImportOptions::default())[0]["expires_on"], "2028-03-21", "{date}");
     }
-    assert!(list_errors(&create_file("01/02/2028"), &ImportOptions::default())[0].contains("--date-order"));
-    assert!(list_errors(&create_file("21/03/28"), &ImportOptions::default())[0].contains("four-digit year"));
+    assert!(list_errors(create_file("01/02/2028"), &ImportOptions::default())[0].contains("--date-order"));
+    assert!(list_errors(create_file("21/03/28"), &ImportOptions::default())[0].contains("four-digit year"));
     for (date_order, expected) in [(DateOrder::DayFirst, "2028-02-01"), (DateOrder::MonthFirst, "2028-01-02")] {
         let options = ImportOptions { date_order: Some(date_order), ..Default::default() };
         assert_eq!(parse_valid(create_file("01/02/2028"), &options)[0]["expires_on"], expected);
@@ -130,7 +113,7 @@ fn a_blank_count_is_skipped_and_a_zero_count_is_kept() {
         parse_valid(file, &options),
         json!([{"id": "march/1", "kind": "count", "item": "diesel", "quantity": 0}])
     );
-    assert_eq!(parse_file(file.as_bytes(), &options).unwrap().notices[0].line, 2);
+    assert_eq!(list_notices(file)[1], "line 2: ignored: the quantity is blank, so nothing was counted");
 }
 
 #[test]
@@ -147,15 +130,21 @@ fn rows_with_one_id_form_a_basket() {
     let lines = json!([{"item": "rice", "quantity": 5}, {"item": "oil", "quantity": 1000}]);
     let expected = json!([{"id": "b1", "kind": "basket", "household": 17, "lines": lines}]);
     assert_eq!(parse_valid(file, &create_catalog_options()), expected);
-    let errors = list_errors(&format!("{file}b1,basket,beans,5,18\n"), &create_catalog_options());
+    let errors = list_errors(format!("{file}b1,basket,beans,5,18\n"), &create_catalog_options());
     assert_eq!(errors, ["line 4: id \"b1\" is already used on line 2"]);
 }
 
 #[test]
-fn rows_of_another_depot_are_errors() {
-    let options = ImportOptions { depot: Some(3), ..Default::default() };
-    let errors = list_errors("depot,kind,item,quantity\n3,receive,rice,5\n4,receive,rice,5\n", &options);
-    assert_eq!(errors, ["line 3: depot is 4, but the node is depot 3"]);
+fn an_expiry_month_lasts_through_its_last_day() {
+    let create_file = |date: &str| format!("kind;item;quantity;lot;Exp.\nreceive;amoxicillin;9;A1;{date}\n");
+    for date in
+        ["02/2028", "2-2028", "2028-02", "Feb 2028", "FEBRUARY-2028", "02.2028", "20280229", "Tue, 29th Feb 2028"]
+    {
+        assert_entries(create_file(date), &["receive amoxicillin 9 expires_on=2028-02-29 lot=A1"]);
+    }
+    for date in ["02/28", "Feb-28", "13/2028", "2028", "46812"] {
+        assert_refused(create_file(date), 2, "four-digit year");
+    }
 }
 
 #[test]
@@ -164,9 +153,9 @@ fn a_register_omits_names() {
     let expected = json!([{"card": 17, "size": 4, "home_depot": 2}, {"card": 18, "size": 9, "home_depot": null}]);
     assert_eq!(parse_valid(file, &ImportOptions::default()), expected);
     assert_eq!(parse_valid(format!("{file}Total;35;13\n"), &ImportOptions::default()), expected);
-    let errors = list_errors(&format!("{file}x;17;2\ny;19;0\nz;20;\n"), &ImportOptions::default());
+    let errors = list_errors(format!("{file}x;17;2\ny;19;0\nz;20;\n"), &ImportOptions::default());
     assert_eq!(errors[0], "line 4: household 17 is already on line 2");
-    assert_eq!(errors[1..], ["line 5: size \"0\": a household has at least one person", "line 6: size is blank"]);
+    assert_eq!(errors[1..], ["line 5: size is 0, but a household has at least one person", "line 6: size is blank"]);
 
     let legacy_file = encoding_rs::WINDOWS_1252.encode(file).0;
     assert_eq!(parse_file(&legacy_file, &ImportOptions::default()), Err(ImportError::InvalidEncoding("UTF-8")));
@@ -179,16 +168,16 @@ fn files_that_are_not_tables_are_refused() {
     let get_error = |file: &str| parse_file(file.as_bytes(), &ImportOptions::default()).unwrap_err();
     assert_eq!(get_error(""), ImportError::MissingHeader);
     assert_eq!(get_error("issue,rice,5\n"), ImportError::MissingHeader);
-    assert!(matches!(get_error("item,quantity,Qty\n"), ImportError::DuplicateColumn { line: 1, .. }));
+    assert_refused("item,quantity,Qty\n", 1, "have the same meaning");
     let file = "kind,item,quantity,note\nreceive,rice,5,\"open\nreceive,rice,6,\n";
     assert_eq!(get_error(file), ImportError::UnterminatedQuote { line: 2 });
 }
 
 proptest::proptest! {
     #[test]
-    fn arbitrary_rows_never_panic(body in "([-0-9,;\"#. :/\r\né]|issue|count|basket|rice|kg|Mar){0,60}") {
-        let file = format!("kind,item,quantity,household,expires_on,id\n{body}");
+    fn arbitrary_rows_never_panic(header in "kind,item,quantity,household,expires_on,id|item,counted,bin,date,unit|card,size,depot", body in "([-0-9,;\"#. :/\r\né]|issue|count|basket|rice|kg|Mar|Total|#a){0,60}") {
+        let file = format!("{header}\n{body}");
         let result = parse_file(file.as_bytes(), &ImportOptions::default());
-        proptest::prop_assert!(matches!(result, Ok(_) | Err(ImportError::UnterminatedQuote { .. })), "{result:?}");
+        proptest::prop_assert!(matches!(result, Ok(_) | Err(ImportError::UnterminatedQuote { .. } | ImportError::InvalidHeader(_))), "{result:?}");
     }
 }

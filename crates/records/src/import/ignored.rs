@@ -1,0 +1,172 @@
+//! Lists the columns and titles that an import does not read, and refuses those that seem to change a row's meaning.
+
+use slotledger_ledger::{Date, Item, LotCode};
+
+use super::{
+    columns::Column,
+    date::find_dates,
+    header::{Header, HeaderCell, Layout, Role, find_labelled_value},
+    messages::Messages,
+    row::Row,
+    table::{Table, VOID_STATUSES},
+    units::{is_base_unit, is_unit},
+    words::{is_among, normalize_key, parse_kind, split_words},
+};
+
+/// Words that suggest a field. They matter only if no other column holds that field.
+const FIELD_WORDS: [(Column, &str); 6] = [
+    (Column::Lot, "lot lots batch batches"),
+    (Column::ExpiresOn, "expiry expiration expires exp"),
+    (Column::Unit, "unit units uom"),
+    (Column::Waybill, "waybill"),
+    (Column::Depot, "depot warehouse"),
+    (Column::BookQuantity, "book"),
+];
+/// Words of columns that scale or reduce a quantity.
+const QUANTITY_WORDS: &str = "pack packs packsize packaging multiplier factor returned returns damaged lost";
+/// Words of columns that cancel a row.
+const VOID_WORDS: &str = "void voided cancelled canceled deleted reversed rejected duplicate suspended inactive";
+/// Words of columns in which "no" cancels a row.
+const COMPLETION_WORDS: &str = "collected received delivered issued distributed served approved valid active confirmed";
+/// Words that make a column descriptive, as in `Unit price`.
+const DESCRIPTIVE_WORDS: &str = "price cost value by manager officer clerk phone note notes comment comments";
+const NEGATIVE_VALUES: &str = "no n false 0";
+/// The longest value that can be a unit, a kind or a status.
+const MAX_KEYWORD_BYTES: usize = 32;
+
+/// Adds a notice for each title and for the columns that are not read, and an error for each suspicious column.
+pub(super) fn report_ignored_parts(table: &Table, messages: &mut Messages) {
+    let header = &table.header;
+    for row in &table.title_rows {
+        messages.add_notice(row.line, format!("ignored: the title {:?}", row.join_values()));
+    }
+    if let Some((line, name)) = find_labelled_value(&table.title_rows, Column::Depot)
+        && let Some(depot) = header.options.depot.as_ref().filter(|_| header.layout != Layout::Register)
+        && header.resolve_depot(name).is_ok_and(|index| index != depot.index)
+    {
+        messages.add_error(line, format!("depot is {name}, but the node is depot {}", depot.index));
+    }
+    let mut names = Vec::new();
+    for (cell_index, cell) in header.cells.iter().enumerate().filter(|(_, cell)| !is_read(cell, header)) {
+        if cell.name.is_empty() && table.rows.iter().all(|row| row.get_value(cell_index).is_none()) {
+            continue;
+        }
+        let name =
+            if cell.name.is_empty() { format!("{} (unnamed)", cell_index + 1) } else { format!("{:?}", cell.name) };
+        if let Some((line, cause)) =
+            (cell.role == Role::Unknown).then(|| find_suspicious_value(table, cell_index)).flatten()
+        {
+            let remedy = "rename it, pass --column NAME=FIELD, or pass --ignore-column NAME if it does not matter";
+            messages.add_error(line, format!("column {name} is not understood, but {cause}; {remedy}"));
+        }
+        names.push(name);
+    }
+    if !names.is_empty() {
+        messages.add_notice(header.line, format!("ignored columns: {}", names.join(", ")));
+    }
+}
+
+fn is_read(cell: &HeaderCell, header: &Header) -> bool {
+    use Column::*;
+    match (&cell.role, header.layout) {
+        (Role::Field(Depot, _), Layout::Register) => !header.contains(HomeDepot),
+        (Role::Field(column, _), Layout::Register) => {
+            matches!(column, Household | Size | HomeDepot | Status | KoboValidationStatus)
+        }
+        (Role::Field(column, _), _) => !matches!(column, Size | HomeDepot),
+        (role, _) => matches!(role, Role::Item(_)),
+    }
+}
+
+/// Returns the first line at which the unknown column at `cell_index` seems to matter, with the reason.
+fn find_suspicious_value(table: &Table, cell_index: usize) -> Option<(u64, String)> {
+    let (header, options) = (&table.header, table.header.options);
+    let name = &header.cells[cell_index].name;
+    let words = split_words(name);
+    let has_word = |keywords| words.iter().any(|word| is_among(word, keywords));
+    if name.starts_with('_') {
+        return None;
+    }
+    if header.layout == Layout::Tally && header.holds_quantities(cell_index, &table.rows) {
+        return Some((header.line, "it seems to hold quantities, and no item has that name".to_owned()));
+    }
+    let has_goods = header.layout != Layout::Register;
+    let lacks = |column| match column {
+        Column::Depot => !header.contains(column) && (has_goods || !header.contains(Column::HomeDepot)),
+        _ => has_goods && !header.contains(column),
+    };
+    let is_descriptive = has_word(DESCRIPTIVE_WORDS);
+    let suggested_field =
+        FIELD_WORDS.iter().find(|(column, keywords)| !is_descriptive && lacks(*column) && has_word(keywords));
+    let is_ratio = has_word("per") || name.contains('/');
+    let changes_quantity = has_goods
+        && !is_descriptive
+        && (has_word(QUANTITY_WORDS)
+            || (has_word("bag sack box carton tin drum unit") && (is_ratio || has_word("size weight"))));
+    let (is_void_flag, is_completion_flag) = (has_word(VOID_WORDS), has_word(COMPLETION_WORDS));
+    let lots = options.depot.as_ref().map_or(&[][..], |depot| &depot.lots);
+    let is_held_lot = |value: &str| value.parse::<LotCode>().is_ok_and(|code| lots.iter().any(|(_, lot)| *lot == code));
+    // One cell can resemble a unit or a kind by chance, as the initial "G" does.
+    let holds_only = |column, is_match: &dyn Fn(&str) -> bool| {
+        lacks(column) && table.rows.iter().filter_map(|row| row.get_value(cell_index)).all(is_match)
+    };
+    let suggested_field = (suggested_field.map(|(column, _)| *column))
+        .or(holds_only(Column::Unit, &|value| is_unit(value, options.catalog.as_ref())).then_some(Column::Unit))
+        .or(holds_only(Column::Kind, &is_direction).then_some(Column::Kind))
+        .or((has_word("location facility place")
+            && holds_only(Column::Depot, &|value| options.find_depot(value).is_some()))
+        .then_some(Column::Depot));
+    table.rows.iter().find_map(|row| {
+        let value = row.get_value(cell_index)?;
+        let key = if value.len() <= MAX_KEYWORD_BYTES { normalize_key(value) } else { value.to_owned() };
+        let is_negative = is_among(&key, NEGATIVE_VALUES);
+        let effect = match suggested_field {
+            _ if key.is_empty() => return None,
+            Some(column) => format!("be the row's {column}"),
+            None if changes_quantity && !is_negative => "change the row's quantity".to_owned(),
+            None if is_among(&key, VOID_STATUSES) || if is_negative { is_completion_flag } else { is_void_flag } => {
+                "cancel the row".to_owned()
+            }
+            None if lacks(Column::Lot) && is_held_lot(value) => "be the row's lot".to_owned(),
+            None => return None,
+        };
+        Some((row.line, format!("its value {value:?} may {effect}")))
+    })
+}
+
+fn is_direction(value: &str) -> bool {
+    is_among(&normalize_key(value), "in out receipt received issued dispatch loss return") || parse_kind(value).is_ok()
+}
+
+/// The units and dates that the titles mention.
+pub(super) struct TitleHints {
+    units: Vec<String>,
+    dates: Vec<Date>,
+}
+
+impl TitleHints {
+    pub fn new(table: &Table) -> Self {
+        let options = table.header.options;
+        let values = table.title_rows.iter().flat_map(Row::values);
+        let candidates = values.flat_map(|(_, value)| {
+            let words = split_words(&format!("in {}", value.replace('(', " in ")));
+            let pairs = words.windows(2).filter(|pair| is_among(&pair[0], "in unit units uom"));
+            pairs.map(|pair| pair[1].clone()).collect::<Vec<_>>()
+        });
+        Self {
+            units: candidates.filter(|word| is_unit(word, options.catalog.as_ref())).collect(),
+            dates: table.title_rows.iter().flat_map(|row| find_dates(&row.join_values(), options.date_order)).collect(),
+        }
+    }
+
+    /// Returns a unit in a title that contradicts reading a bare number as base units of `item`.
+    pub fn find_other_unit(&self, item: &Item) -> Option<&str> {
+        self.units.iter().map(String::as_str).find(|unit| !is_base_unit(unit, item))
+    }
+
+    /// Returns the dates in the titles and in the unknown columns of `row`.
+    pub fn list_dates(&self, header: &Header, row: &Row) -> Vec<Date> {
+        let values = row.values().filter(|(cell_index, _)| header.cells[*cell_index].role == Role::Unknown);
+        values.flat_map(|(_, value)| find_dates(value, header.options.date_order)).chain(self.dates.clone()).collect()
+    }
+}

@@ -1,0 +1,67 @@
+//! One row of a CSV file or a worksheet.
+
+use csv::StringRecord;
+
+/// A row with at least one non-blank cell.
+#[derive(Clone, Default)]
+pub(super) struct Row {
+    /// The 1-based number of the line on which the row starts.
+    pub line: u64,
+    pub record: StringRecord,
+    /// The cells that a worksheet stores as numbers. Their decimal mark is a point in every locale.
+    pub number_indexes: Vec<usize>,
+}
+
+impl Row {
+    pub fn cells(&self) -> impl Iterator<Item = &str> {
+        self.record.iter().map(trim_cell)
+    }
+
+    /// Iterates over the non-blank cells, each with its index.
+    pub fn values(&self) -> impl Iterator<Item = (usize, &str)> {
+        self.cells().enumerate().filter(|(_, cell)| !cell.is_empty())
+    }
+
+    /// Returns the trimmed cell at `cell_index`, unless it is blank.
+    pub fn get_value(&self, cell_index: usize) -> Option<&str> {
+        self.record.get(cell_index).map(trim_cell).filter(|cell| !cell.is_empty())
+    }
+
+    pub fn join_values(&self) -> String {
+        self.values().map(|(_, value)| value).collect::<Vec<_>>().join(" ")
+    }
+
+    /// Returns whether at least half of the values are hashtags, which is how libhxl recognizes an HXL row.
+    pub fn is_hashtag_row(&self) -> bool {
+        2 * self.values().filter(|(_, value)| is_hashtag(value)).count() >= self.values().count()
+    }
+}
+
+/// Returns whether `cell` is an HXL hashtag with optional attributes, such as `#item +code`.
+pub(super) fn is_hashtag(cell: &str) -> bool {
+    let is_token = |token: &str| {
+        token.starts_with(|character: char| character.is_ascii_alphabetic())
+            && token.trim_end().chars().all(|character| character.is_ascii_alphanumeric() || character == '_')
+    };
+    cell.strip_prefix('#').is_some_and(|tokens| tokens.split('+').all(is_token)) && !is_formula_error(cell)
+}
+
+/// Returns whether `cell` is the result of a failed formula, such as `#N/A`, `#REF!` or LibreOffice's `Err:502`.
+pub(super) fn is_formula_error(cell: &str) -> bool {
+    match cell.strip_prefix('#') {
+        Some(code) => {
+            (code.ends_with(['!', '?']) && !code.contains(' '))
+                || ["N/A", "N/D", "N/B", "NV", "GETTING_DATA"].iter().any(|name| code.eq_ignore_ascii_case(name))
+                || (code.len() > 1 && code.bytes().all(|byte| byte == b'#'))
+        }
+        None => cell.strip_prefix("Err:").is_some_and(|code| code.parse::<u16>().is_ok()),
+    }
+}
+
+/// Removes padding, and the quotes that the parser keeps when padding precedes them.
+fn trim_cell(cell: &str) -> &str {
+    let trimmed =
+        cell.trim_matches(|character: char| character.is_whitespace() || "\u{feff}\u{200b}".contains(character));
+    let unquoted = trimmed.strip_prefix('"').and_then(|rest| rest.strip_suffix('"'));
+    unquoted.filter(|_| cell.starts_with(char::is_whitespace)).map_or(trimmed, str::trim)
+}

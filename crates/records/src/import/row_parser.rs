@@ -1,0 +1,349 @@
+//! Converts one row to entry requests.
+
+use slotledger_crypto::NodeIndex;
+use slotledger_ledger::{Date, EntryKind, EntryRequest, Item, LotCode, Quantity, ReasonCode, WaybillView};
+use strum::VariantArray;
+
+use super::{
+    columns::Column,
+    date::{DateOrder, find_date_order, parse_date, parse_expiry},
+    header::{Header, Layout, find_labelled_value},
+    identity::ImportedEntry,
+    ignored::TitleHints,
+    messages::Messages,
+    number::{parse_integer, split_quantity},
+    options::ImportOptions,
+    row::Row,
+    table::Table,
+    units::{build_quantity, has_small_base_unit, is_base_unit, normalize_unit},
+    words::{normalize_key, parse_keyword, parse_kind},
+};
+
+pub(super) struct RowParser<'a> {
+    header: &'a Header<'a>,
+    options: &'a ImportOptions,
+    hints: TitleHints,
+    /// The date of rows that name none.
+    default_date: Option<Date>,
+}
+
+impl<'a> RowParser<'a> {
+    pub fn new(table: &'a Table, messages: &mut Messages) -> Self {
+        let (header, options) = (&table.header, table.header.options);
+        // Above other tables, a date may be that of the export.
+        let uses_title = header.layout == Layout::Tally && options.date.is_none();
+        let title = find_labelled_value(&table.title_rows, Column::Date).filter(|_| uses_title);
+        let title_date = title.and_then(|(line, text)| {
+            messages.record_result(
+                line,
+                parse_date(text, options.date_order).map_err(|cause| format!("date {text:?}: {cause}")),
+            )
+        });
+        Self { header, options, hints: TitleHints::new(table), default_date: options.date.or(title_date) }
+    }
+
+    /// Returns the row's entries, without ids. A count has no quantity if its cell is blank.
+    pub fn parse_row(&self, row: &Row, messages: &mut Messages) -> Result<Vec<ImportedEntry>, String> {
+        let header = self.header;
+        let layout_kind = match header.layout {
+            Layout::Tally => Some(EntryKind::Issue),
+            _ => header.contains(Column::Counted).then_some(EntryKind::Count),
+        };
+        let kind = header.parse_cell(row, Column::Kind, parse_kind)?.or(self.options.kind).or(layout_kind);
+        let kind = kind.ok_or("kind is blank; fill in a kind column or pass --kind")?;
+        if header.layout == Layout::Tally {
+            return self.parse_tally_row(row, kind, messages);
+        }
+        let is_counted = kind == EntryKind::Count && header.contains(Column::Counted);
+        let [column, other_column] =
+            if is_counted { [Column::Counted, Column::Quantity] } else { [Column::Quantity, Column::Counted] };
+        self.ignore_cell(row, other_column, &format!("kind {kind} takes its quantity from {column}"), messages);
+        let code = header.get_cell(row, Column::Item);
+        let quantity = self.parse_quantity(row, column, code)?;
+        Ok(vec![self.build_entry(
+            row,
+            EntryRequest { item: code.map(Into::into), quantity, ..EntryRequest::new(kind) },
+            messages,
+        )?])
+    }
+
+    fn parse_tally_row(
+        &self,
+        row: &Row,
+        kind: EntryKind,
+        messages: &mut Messages,
+    ) -> Result<Vec<ImportedEntry>, String> {
+        let mut entries = Vec::new();
+        for (cell_index, code) in self.header.item_columns() {
+            let is_nothing = |text: &str| {
+                ["-", "–", "—"].contains(&text) || split_quantity(text, None).is_ok_and(|(number, _)| number == "0")
+            };
+            let Some(text) = row.get_value(cell_index).filter(|text| !is_nothing(text)) else { continue };
+            let quantity = self.parse_quantity_cell(row, cell_index, text, self.options.find_item(code));
+            let quantity = quantity.map_err(|cause| format!("{code} {text:?}: {cause}"))?;
+            entries.push(self.build_entry(row, EntryRequest::with_item(kind, code, quantity), messages)?);
+        }
+        if entries.is_empty() {
+            messages.add_notice(row.line, "ignored: every quantity is blank or 0");
+        }
+        Ok(entries)
+    }
+
+    /// Completes `goods`, which has the kind, the item and the quantity.
+    fn build_entry(&self, row: &Row, goods: EntryRequest, messages: &mut Messages) -> Result<ImportedEntry, String> {
+        let (header, kind) = (self.header, goods.kind);
+        let item = goods.item.as_deref().and_then(|code| self.options.find_item(code));
+        let parse_reason = |text: &str| parse_keyword(text, ReasonCode::VARIANTS);
+        let expiry_order = self.get_date_order(Column::ExpiresOn);
+        let mut request = EntryRequest {
+            item: goods.item.as_ref().map(|code| item.map_or(code, |item| &item.code).to_ascii_lowercase()),
+            household: header.parse_card(row, Column::Household)?,
+            counterparty: self.parse_counterparty(row, kind, messages)?,
+            recipient: header.get_cell(row, Column::Recipient).map(str::to_ascii_lowercase),
+            lot: header
+                .parse_cell(row, Column::Lot, |text| text.parse::<LotCode>().map_err(|error| error.to_string()))?,
+            expires_on: header.parse_cell(row, Column::ExpiresOn, |text| parse_expiry(text, expiry_order))?,
+            loss_reason: header.parse_cell(row, Column::LossReason, parse_reason)?,
+            reason_code: header.parse_cell(row, Column::ReasonCode, parse_reason)?,
+            book_quantity: self.parse_quantity(row, Column::BookQuantity, goods.item.as_deref())?,
+            target_sequence: header.parse_integer(row, Column::TargetSequence)?,
+            new_card: header.parse_card(row, Column::NewCard)?,
+            ..goods
+        };
+        self.parse_waybill(row, &mut request, messages)?;
+        check_book_unit(&request, item)?;
+        let mut bin = header.get_cell(row, Column::Bin).map(str::to_lowercase);
+        if let Some(item) = item.filter(|item| !item.is_lot_tracked) {
+            for column in [Column::Lot, Column::ExpiresOn] {
+                self.ignore_cell(row, column, &format!("{} is not tracked by lot", item.code), messages);
+            }
+            // The counts of such lots add up, as those of bins do.
+            bin = request.lot.take().map(|lot| format!("{lot} {}", bin.as_deref().unwrap_or_default())).or(bin);
+            request.expires_on = None;
+        }
+        let date = self.parse_event_date(row, &request, messages)?;
+        self.apply_date(row, &mut request, date, item)?;
+        Ok(ImportedEntry::new(row.line, request, date, bin))
+    }
+
+    fn ignore_cell(&self, row: &Row, column: Column, cause: &str, messages: &mut Messages) {
+        if self.header.get_cell(row, column).is_some() {
+            messages.add_notice(row.line, format!("ignored {column}: {cause}"));
+        }
+    }
+
+    /// Returns the other depot of a transfer, and checks the columns that must name the submitting depot.
+    fn parse_counterparty(
+        &self,
+        row: &Row,
+        kind: EntryKind,
+        messages: &mut Messages,
+    ) -> Result<Option<NodeIndex>, String> {
+        let header = self.header;
+        let [own_column, other_column] = match kind {
+            EntryKind::Receive | EntryKind::Confirm | EntryKind::Return => [Column::Destination, Column::Origin],
+            _ => [Column::Origin, Column::Destination],
+        };
+        if let Some(node_depot) = &self.options.depot {
+            for column in [Column::Depot, own_column] {
+                if let Some(depot) = header.parse_depot(row, column)?.filter(|&depot| depot != node_depot.index) {
+                    return Err(format!("{column} is {depot}, but the node is depot {}", node_depot.index));
+                }
+            }
+        }
+        let counterparty = header.parse_depot(row, Column::Counterparty)?;
+        if !matches!(kind, EntryKind::Transfer | EntryKind::Confirm | EntryKind::Return) {
+            if let Some(name) =
+                header.get_cell(row, other_column).filter(|name| self.options.find_depot(name).is_some())
+            {
+                return Err(format!(
+                    "{other_column} {name:?} is a depot, so the kind must be transfer or confirm, not {kind}"
+                ));
+            }
+            self.ignore_cell(row, other_column, &format!("kind {kind} has none"), messages);
+            return Ok(counterparty);
+        }
+        match (counterparty, header.parse_depot(row, other_column)?) {
+            (Some(first), Some(second)) if first != second => {
+                Err(format!("counterparty is {first}, but {other_column} is {second}"))
+            }
+            (first, second) => Ok(first.or(second)),
+        }
+    }
+
+    fn parse_waybill(&self, row: &Row, request: &mut EntryRequest, messages: &mut Messages) -> Result<(), String> {
+        match request.kind {
+            EntryKind::Transfer => request.reference = self.header.get_cell(row, Column::Waybill).map(Into::into),
+            EntryKind::Confirm | EntryKind::Return => {
+                let waybill = self
+                    .header
+                    .parse_cell(row, Column::Waybill, |text| self.resolve_waybill(text, request.counterparty))?;
+                if let Some((sender, number)) = waybill {
+                    (request.counterparty, request.waybill) = (sender, Some(number));
+                }
+            }
+            kind => self.ignore_cell(row, Column::Waybill, &format!("kind {kind} has none"), messages),
+        }
+        Ok(())
+    }
+
+    /// Returns the sender and the number of a waybill that `text` names as `1042`, as `3-1042` or by its reference.
+    fn resolve_waybill(&self, text: &str, sender: Option<NodeIndex>) -> Result<(Option<NodeIndex>, u64), String> {
+        let numbered = match text.split_once('-') {
+            Some((depot, number)) => (depot.parse().ok().filter(|&depot| sender.is_none_or(|sender| sender == depot)))
+                .map(Some)
+                .zip(number.parse().ok()),
+            None => parse_integer(text, self.options.decimal_mark).ok().map(|number| (sender, number)),
+        };
+        let Some(depot) = &self.options.depot else {
+            return numbered.ok_or_else(|| "a sender's reference cannot be resolved in a dry run".to_owned());
+        };
+        let is_incoming =
+            |view: &&WaybillView| view.receiver == depot.index && sender.is_none_or(|sender| sender == view.sender);
+        let matches = depot.waybills.iter().filter(is_incoming).filter(|view| {
+            view.reference.as_ref().is_some_and(|reference| normalize_key(reference) == normalize_key(text))
+                || numbered.is_some_and(|(sender, number)| {
+                    number == view.waybill && sender.is_none_or(|sender| sender == view.sender)
+                })
+        });
+        match matches.collect::<Vec<_>>()[..] {
+            [] => numbered.ok_or_else(|| "no open waybill to this depot has this reference".to_owned()),
+            [view] => Ok((Some(view.sender), view.waybill)),
+            [first, second, ..] => Err(format!(
+                "it may be waybill {}-{} or {}-{}; write one of those",
+                first.sender, first.waybill, second.sender, second.waybill
+            )),
+        }
+    }
+
+    fn get_date_order(&self, column: Column) -> Option<DateOrder> {
+        let stated_order = find_date_order(&self.header.cells[self.header.get_index(column)?].name);
+        self.options.date_order.or(stated_order).or(self.header.is_openboxes.then_some(DateOrder::MonthFirst))
+    }
+
+    fn parse_event_date(
+        &self,
+        row: &Row,
+        request: &EntryRequest,
+        messages: &mut Messages,
+    ) -> Result<Option<Date>, String> {
+        let result =
+            self.header.parse_cell(row, Column::Date, |text| parse_date(text, self.get_date_order(Column::Date)));
+        match result.map(|date| date.or(self.default_date)) {
+            Err(_) if !is_issue(request) && request.kind != EntryKind::Count => {
+                messages.add_notice(
+                    row.line,
+                    format!("ignored date: it is not readable, and kind {} needs none", request.kind),
+                );
+                Ok(None)
+            }
+            Ok(None) if is_issue(request) && self.header.contains(Column::Date) => {
+                Err("date is blank; fill it in or pass --date".to_owned())
+            }
+            result => result,
+        }
+    }
+
+    fn is_late(&self, request: &EntryRequest) -> bool {
+        self.options.is_late || request.kind == EntryKind::LateIssue
+    }
+
+    /// Makes sure that an issue is charged to the ration period of its date.
+    fn apply_date(
+        &self,
+        row: &Row,
+        request: &mut EntryRequest,
+        date: Option<Date>,
+        item: Option<&Item>,
+    ) -> Result<(), String> {
+        if !is_issue(request) {
+            return Ok(());
+        }
+        let depot = self.options.depot.as_ref().filter(|_| request.household.is_some());
+        let period = depot.zip(item).and_then(|(depot, item)| depot.ration_periods.get(&item.code));
+        match (date, period) {
+            (Some(date), Some(period)) if date >= period.end => {
+                Err(format!("date {date} is in a later ration period than the ledger's"))
+            }
+            (Some(date), _) => {
+                if self.is_late(request)
+                    || self.header.layout == Layout::Tally
+                    || period.is_some_and(|period| date < period.start)
+                {
+                    (request.kind, request.issued_on) = (EntryKind::LateIssue, Some(date));
+                }
+                Ok(())
+            }
+            (None, _) if self.is_late(request) => {
+                Err("a late issue needs its date; add a column date or pass --date".to_owned())
+            }
+            (None, None) => Ok(()),
+            (None, Some(period)) => {
+                let is_earlier = |date: &Date| *date < period.start && date.add_days(366) > period.start;
+                self.hints.list_dates(self.header, row).into_iter().find(is_earlier).map_or(Ok(()), |date| {
+                    Err(format!(
+                        "a title or an ignored column has the date {date}, which is in an earlier ration period; \
+                         pass --date or --column NAME=date"
+                    ))
+                })
+            }
+        }
+    }
+
+    fn parse_quantity(&self, row: &Row, column: Column, code: Option<&str>) -> Result<Option<Quantity>, String> {
+        let Some(cell_index) = self.header.get_index(column) else { return Ok(None) };
+        let item = code.and_then(|code| self.options.find_item(code));
+        self.header.parse_cell(row, column, |text| self.parse_quantity_cell(row, cell_index, text, item))
+    }
+
+    fn parse_quantity_cell(
+        &self,
+        row: &Row,
+        cell_index: usize,
+        text: &str,
+        item: Option<&Item>,
+    ) -> Result<Quantity, String> {
+        let header = self.header;
+        let (number, cell_unit) = split_quantity(text, header.get_decimal_mark(row, Some(cell_index)))?;
+        let (unit, row_unit) =
+            (cell_unit.or(header.cells[cell_index].unit.as_deref()), header.get_cell(row, Column::Unit));
+        if let Some((unit, row_unit)) =
+            unit.zip(row_unit).filter(|(left, right)| normalize_unit(left) != normalize_unit(right))
+        {
+            return Err(format!("its unit is {unit:?}, but the column of units has {row_unit:?}"));
+        }
+        if let Some(item) = item.filter(|_| unit.or(row_unit).is_none() && number != "0") {
+            let expects_unit = header.layout == Layout::Tally || header.contains(Column::Unit);
+            let doubt = (self.hints.find_other_unit(item).map(|unit| format!("a title names the unit {unit}")))
+                .or((expects_unit && has_small_base_unit(item)).then(|| "the unit is missing".to_owned()));
+            if let Some(doubt) = doubt {
+                let Item { code, unit, .. } = item;
+                return Err(format!(
+                    "{doubt}, and {code} is held in {unit}; name the unit in the cell or in the header"
+                ));
+            }
+        }
+        build_quantity(&number, unit.or(row_unit), item)
+    }
+}
+
+fn is_issue(request: &EntryRequest) -> bool {
+    matches!(request.kind, EntryKind::Issue | EntryKind::Basket | EntryKind::LateIssue)
+}
+
+/// Fails if only one of a count's two figures has a unit, and that is not the base unit.
+fn check_book_unit(request: &EntryRequest, item: Option<&Item>) -> Result<(), String> {
+    let ((Some(Quantity::Text(text)), Some(Quantity::BaseUnits(number @ 1..)))
+    | (Some(Quantity::BaseUnits(number @ 1..)), Some(Quantity::Text(text)))) =
+        (&request.quantity, &request.book_quantity)
+    else {
+        return Ok(());
+    };
+    match item.zip(text.split_once(' ')).filter(|(item, (_, unit))| !is_base_unit(unit, item)) {
+        Some((item, (_, unit))) => Err(format!(
+            "{number} may be in {unit} or in {}; name the unit of both the count and book_quantity",
+            item.unit
+        )),
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,156 @@
+//! Recognizes totals rows. A label alone does not decide, because "Total" also names a supplier of fuel: a row that
+//! could be an entry is ignored only if its figures are sums of other rows.
+
+use std::collections::HashMap;
+
+use super::{
+    columns::Column,
+    header::{Header, Layout, Role},
+    messages::Messages,
+    number::split_quantity,
+    row::Row,
+    words::{is_among, split_words},
+};
+
+const LABEL_WORDS: &str = "total totals subtotal subtotals sum totaux totale totales summe gesamt forward";
+const QUALIFIER_WORDS: &str = "grand sub sous page running carried brought balance";
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Label {
+    None,
+    /// A label in an ignored column after the row's first value, or one with digits, such as the id `Total-17`.
+    Weak,
+    /// The row's first value is a label, in an ignored column.
+    Leading,
+    /// A column that is read holds a label.
+    InField,
+}
+
+/// The sum of each numeric column over some rows.
+#[derive(Clone, Default)]
+struct Sums {
+    figures: Vec<f64>,
+    row_count: usize,
+}
+
+/// Sums over all rows (the key `None`) and over the rows of each item.
+type SumsByItem = HashMap<Option<String>, Sums>;
+
+/// Removes the totals rows with a notice, and with an error the rows that may or may not be totals.
+pub(super) fn remove_totals(rows: &mut Vec<Row>, header: &Header, messages: &mut Messages) {
+    let figure_indexes: Vec<usize> = match header.layout {
+        Layout::Entries => {
+            [Column::Quantity, Column::Counted].iter().filter_map(|&column| header.get_index(column)).collect()
+        }
+        Layout::Tally => header.item_columns().map(|(cell_index, _)| cell_index).collect(),
+        Layout::Register => header.get_index(Column::Size).into_iter().collect(),
+    };
+    let key_columns: &[Column] = match header.layout {
+        Layout::Entries => &[Column::Item, Column::TargetSequence, Column::NewCard],
+        _ => &[Column::Household, Column::Recipient],
+    };
+    let has_key = |row: &Row| {
+        key_columns
+            .iter()
+            .filter_map(|&column| header.get_cell(row, column))
+            .any(|value| !is_label(value, header) || has_digit(value))
+    };
+    let labels: Vec<_> = rows.iter().map(|row| find_label(row, header)).collect();
+    let is_candidate = |row: &Row, label| label != Label::None || !has_key(row);
+    if !rows.iter().zip(&labels).any(|(row, &label)| is_candidate(row, label)) {
+        return;
+    }
+    let read_figures = |row: &Row| -> Vec<f64> {
+        let read_figure = |&cell_index: &usize| {
+            let decimal_mark = header.get_decimal_mark(row, Some(cell_index));
+            split_quantity(row.get_value(cell_index)?, decimal_mark).ok()?.0.parse().ok()
+        };
+        figure_indexes.iter().map(|cell_index| read_figure(cell_index).unwrap_or_default()).collect()
+    };
+    let list_keys =
+        |row: &Row| [None].into_iter().chain(header.get_cell(row, Column::Item).map(|item| Some(item.to_lowercase())));
+    let add_row = |sums: &mut SumsByItem, row: &Row| {
+        list_keys(row).for_each(|key| sums.entry(key).or_default().add_figures(&read_figures(row)));
+    };
+    let [mut file_sums, mut running_sums, mut section_sums] =
+        [const { None }; 3].map(Option::<SumsByItem>::unwrap_or_default);
+    for (row, _) in rows.iter().zip(&labels).filter(|(row, label)| **label <= Label::Weak && has_key(row)) {
+        add_row(&mut file_sums, row);
+    }
+    let mut labels = labels.into_iter();
+    rows.retain(|row| {
+        let label = labels.next().unwrap_or(Label::None);
+        let count_summed_rows = || {
+            // A row with a weak label is itself a part of the file's sums.
+            let sums = [&running_sums, &section_sums].into_iter().chain((label != Label::Weak).then_some(&file_sums));
+            let sums = sums.flat_map(|sums| list_keys(row).filter_map(|key| sums.get(&key)));
+            sums.filter(|sums| sums.equals(&read_figures(row))).map(|sums| sums.row_count).max().unwrap_or(0)
+        };
+        let is_total = match (label, has_key(row)) {
+            (Label::None, true) => Some(false),
+            (Label::None, false) => Some(header.get_cell(row, Column::Kind).is_none() && count_summed_rows() > 1),
+            (Label::Weak, false) => Some(header.get_cell(row, Column::Kind).is_none() || count_summed_rows() > 0),
+            (_, false) => Some(true),
+            (Label::Weak, true) => (count_summed_rows() <= 1).then_some(false),
+            (Label::Leading, true) => (count_summed_rows() > 1).then_some(true),
+            (Label::InField, true) => (count_summed_rows() > 0).then_some(true),
+        };
+        match is_total {
+            Some(false) => [&mut running_sums, &mut section_sums].into_iter().for_each(|sums| add_row(sums, row)),
+            Some(true) => {
+                messages.add_notice(row.line, "ignored: a totals row");
+                section_sums.retain(|key, _| has_key(row) && !list_keys(row).any(|own_key| own_key == *key));
+            }
+            None => messages.add_error(
+                row.line,
+                "the row is labelled as a total, but its figures do not show whether it is one; remove the row or the label",
+            ),
+        }
+        is_total == Some(false)
+    });
+}
+
+fn find_label(row: &Row, header: &Header) -> Label {
+    let labelled_cells = row.values().enumerate().filter(|(_, (_, value))| is_label(value, header));
+    let labels = labelled_cells.map(|(value_index, (cell_index, value))| match header.cells[cell_index].role {
+        Role::Excluded => Label::None,
+        Role::Field(..) | Role::Item(_) if !has_digit(value) || value.contains(' ') => Label::InField,
+        // In a list of households, the first column holds names, such as "Sum Wai".
+        Role::Unknown | Role::Superseded
+            if value_index == 0 && (header.layout == Layout::Entries || is_only_label(value)) =>
+        {
+            Label::Leading
+        }
+        _ => Label::Weak,
+    });
+    labels.max().unwrap_or(Label::None)
+}
+
+/// Returns whether `value` is like `Total`, `Sub-total`, `Total diesel` or `January total`, and names nothing else.
+fn is_label(value: &str, header: &Header) -> bool {
+    let mut words = value.split(|character: char| !character.is_alphanumeric());
+    words.any(|word| word.len() > 2 && LABEL_WORDS.split(' ').any(|label| word.eq_ignore_ascii_case(label)))
+        && header.options.find_item(value).is_none()
+        && header.options.find_depot(value).is_none()
+        && header.options.catalog.as_ref().is_none_or(|catalog| catalog.find_recipient(value).is_none())
+}
+
+fn is_only_label(value: &str) -> bool {
+    split_words(value).iter().all(|word| is_among(word, LABEL_WORDS) || is_among(word, QUALIFIER_WORDS))
+}
+
+fn has_digit(value: &str) -> bool {
+    value.contains(|character: char| character.is_ascii_digit())
+}
+
+impl Sums {
+    fn add_figures(&mut self, figures: &[f64]) {
+        self.figures.resize(figures.len(), 0.0);
+        self.figures.iter_mut().zip(figures).for_each(|(sum, figure)| *sum += figure);
+        self.row_count += 1;
+    }
+
+    fn equals(&self, figures: &[f64]) -> bool {
+        self.figures.iter().zip(figures).all(|(sum, figure)| (sum - figure).abs() <= sum * 1e-9)
+    }
+}

@@ -1,0 +1,38 @@
+//! Comparison of names and keywords without regard to letter case, spaces or punctuation.
+
+use heck::ToSnakeCase;
+use slotledger_ledger::EntryKind;
+
+const IMPORTABLE_KINDS: &[EntryKind] = {
+    use EntryKind::*;
+    &[Receive, Issue, Transfer, Confirm, WriteOff, Basket, Count, Reverse, ReplaceCard, LateIssue, Return]
+};
+
+/// Returns the letters and digits of `text` in lower case.
+pub(super) fn normalize_key(text: &str) -> String {
+    text.chars().filter(|character| character.is_alphanumeric()).flat_map(char::to_lowercase).collect()
+}
+
+/// Returns the words of `text` in lower case. A change of case, as in `lotNumber`, separates words too.
+pub(super) fn split_words(text: &str) -> Vec<String> {
+    text.to_snake_case().split_terminator('_').map(str::to_owned).collect()
+}
+
+/// Returns whether the space-separated `keywords` include `word`.
+pub(super) fn is_among(word: &str, keywords: &str) -> bool {
+    keywords.split(' ').any(|keyword| keyword == word)
+}
+
+/// Parses the name of a kind that a file may contain, such as `issue` or `Write-off`.
+pub fn parse_kind(text: &str) -> Result<EntryKind, String> {
+    parse_keyword(text, IMPORTABLE_KINDS)
+}
+
+pub(super) fn parse_keyword<T: Copy + ToString>(text: &str, keywords: &[T]) -> Result<T, String> {
+    let key = normalize_key(text);
+    keywords
+        .iter()
+        .copied()
+        .find(|keyword| normalize_key(&keyword.to_string()) == key)
+        .ok_or_else(|| format!("expected one of {}", keywords.iter().map(T::to_string).collect::<Vec<_>>().join(", ")))
+}

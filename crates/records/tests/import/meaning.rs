@@ -1,0 +1,225 @@
+//! Nothing that changes a row's meaning is dropped.
+
+use serde_json::json;
+use slotledger_records::import::{Column, ImportOptions};
+
+use crate::{assert_entries, assert_refused, create_catalog_options, format_entries, list_notices, parse_valid};
+
+const TWO_RECEIPTS: [&str; 2] = ["receive diesel 400", "receive diesel 200"];
+
+#[test]
+fn totals_are_not_booked() {
+    let rows = "id,kind,item,quantity,supplier\nG-1,receive,diesel,400,\nG-2,receive,diesel,200,\n";
+    for total in [
+        "Total,receive,diesel,600",
+        "SUB-TOTAL:,receive,diesel,600",
+        "Total diesel,receive,diesel,600 l",
+        "January 2027 total,receive,diesel,600",
+        "Carried forward,receive,diesel,600",
+        ",Sum,diesel,600",
+        "G-3,,Total,600",
+        ",,,600,Total",
+        ",,,600",
+        "Subtotal,receive,diesel,600\nGrand total,receive,diesel,600",
+    ] {
+        assert_entries(format!("{rows}{total}\n"), &TWO_RECEIPTS);
+        assert!(
+            list_notices(format!("{rows}{total}\n")).contains(&"line 4: ignored: a totals row".to_owned()),
+            "{total}"
+        );
+    }
+    assert_entries(rows.replacen('\n', "\nTotal,receive,diesel,600\n", 1), &TWO_RECEIPTS);
+    assert_entries(
+        "note,kind,item,qty\n,receive,diesel,400\n,receive,diesel,200\nTotal,receive,diesel,600\n",
+        &TWO_RECEIPTS,
+    );
+    assert_refused(format!("{rows}Total,receive,diesel,650\n"), 4, "labelled as a total");
+    assert_refused(format!("{rows}G-3,receive,diesel,600,Total\n"), 4, "labelled as a total");
+}
+
+#[test]
+fn a_supplier_or_a_person_named_like_a_total_is_kept() {
+    assert_entries(
+        "id,kind,item,qty,supplier\nTotal-1,receive,diesel,400,Total\nG-2,receive,diesel,200,Total\n",
+        &TWO_RECEIPTS,
+    );
+    assert_refused(
+        "supplier,kind,item,qty\nShell,receive,diesel,400\nTotal,receive,diesel,400\n",
+        3,
+        "labelled as a total",
+    );
+    let register = parse_valid("Name,Card,Size\nAmina,1,4\nSum Wai,2,4\n", &ImportOptions::default());
+    assert_eq!(register[1]["card"], 2);
+}
+
+#[test]
+fn a_unit_applies_wherever_it_stands() {
+    for (columns, cells) in [
+        ("Qty,UoM", "500,kg"),
+        ("Qty,Unit of measure", "500,Kilograms"),
+        ("Qty,Units", "0.5,MT"),
+        ("Qty,U/M", "500 kg,KGS"),
+        ("Quantity in kg", "500"),
+        ("Quantity [in kg]", "500"),
+        ("qty_kg", "500"),
+    ] {
+        assert_entries(format!("kind,item,{columns}\nreceive,beans,{cells}\n"), &["receive beans 500000"]);
+    }
+}
+
+#[test]
+fn doubtful_units_are_refused() {
+    assert_refused("item,Counted (kg),book_quantity\nbeans,19980,20000\n", 2, "20000 may be in kg or in g");
+    assert_refused("item,counted,book_quantity\nbeans,19980,20000 kg\n", 2, "19980 may be in kg or in g");
+    assert_entries("item,Counted (kg),book_quantity\nrice,80,90\n", &["count rice 80 book_quantity=90"]);
+    assert_refused("kind,item,Quantity (kg),unit\nreceive,rice,3,bags\n", 2, "the column of units has \"bags\"");
+    assert_refused("kind,item,quantity,unit\nreceive,beans,3,kg\nreceive,beans,4,\n", 3, "the unit is missing");
+    assert_refused("All quantities in kg\nkind,item,quantity\nreceive,beans,3\n", 3, "a title names the unit kg");
+    assert_entries("All quantities in kg\nkind,item,quantity\nreceive,rice,3\n", &["receive rice 3"]);
+}
+
+#[test]
+fn other_names_of_a_column_are_read() {
+    for name in ["Batch No", "Lot No.", "Batch #", "Lot/Batch", "batchNumber", "LOT CODE", "Lot n°"] {
+        let file = format!("id,kind,item,quantity,{name},counterparty\nWB-77,transfer,amoxicillin,100,AMX2,3\n");
+        assert_entries(file, &["transfer amoxicillin 100 counterparty=3 lot=AMX2"]);
+    }
+    assert_entries(
+        "kind,item,qty,From,Waybill No\nconfirm,rice,5,3,12\n",
+        &["confirm rice 5 counterparty=3 waybill=12"],
+    );
+    assert_entries("kind,item,qty,From,To\ntransfer,rice,5,0,Depot 3\n", &["transfer rice 5 counterparty=3"]);
+    let expected = json!([{"card": 1, "size": 4, "home_depot": 2}]);
+    assert_eq!(parse_valid("household,size,depot\n1,4,2\n", &create_catalog_options()), expected);
+    assert_eq!(
+        parse_valid("Card No,Persons/household,Distribution point\n1,4,2\n", &create_catalog_options()),
+        expected
+    );
+}
+
+#[test]
+fn rows_of_another_depot_are_refused() {
+    for name in ["depot", "Warehouse", "Site", "Destination"] {
+        assert_refused(
+            format!("{name},kind,item,qty\n0,receive,rice,5\n4,receive,rice,5\n"),
+            3,
+            "is 4, but the node is depot 0",
+        );
+    }
+    assert_refused("Depot:,4\nkind,item,qty\nreceive,rice,5\n", 1, "is 4, but the node is depot 0");
+}
+
+#[test]
+fn a_ratio_is_not_the_column_after_its_slash() {
+    for name in ["Persons/household", "persons/household", "kg/household", "Qty/card", "Household (size)"] {
+        assert_refused(format!("kind,item,quantity,{name}\nissue,rice,5,4\n"), 2, "requires field household");
+        assert_entries(
+            format!("kind,item,quantity,{name},Card,_id\nissue,rice,5,4,17,1\n"),
+            &["issue rice 5 household=17"],
+        );
+    }
+    assert_entries("kind,item,quantity,Price/unit,Price/item\nreceive,rice,5,4,3\n", &["receive rice 5"]);
+}
+
+#[test]
+fn an_unknown_column_that_seems_to_matter_is_refused() {
+    for (name, value, expected_cause) in [
+        ("Manufacturer's batch", "X9", "be the row's lot"),
+        ("Charge", "amx2", "be the row's lot"),
+        ("Einheit", "kg", "be the row's unit"),
+        ("Pack size", "100", "change the row's quantity"),
+        ("Doses per box", "100", "change the row's quantity"),
+        ("Qty damaged", "3", "change the row's quantity"),
+        ("Void?", "yes", "cancel the row"),
+        ("Delivered", "No", "cancel the row"),
+        ("Remarks", "CANCELLED", "cancel the row"),
+    ] {
+        let file = format!(
+            "kind,item,quantity,counterparty,{name}\ntransfer,amoxicillin,9,3,\ntransfer,amoxicillin,8,3,{value}\n"
+        );
+        assert_refused(&file, 3, expected_cause);
+        let options = ImportOptions { column_overrides: vec![(name.to_owned(), None)], ..create_catalog_options() };
+        assert_eq!(format_entries(&file, &options)[1], "transfer amoxicillin 8 counterparty=3");
+    }
+    let options =
+        ImportOptions { column_overrides: vec![("charge".into(), Some(Column::Lot))], ..create_catalog_options() };
+    assert_eq!(
+        format_entries("kind,item,qty,Charge\nwrite_off,amoxicillin,8,X9\n", &options),
+        ["write_off amoxicillin 8 lot=X9"]
+    );
+    assert_refused("item,counted,Direction\nrice,5,OUT\n", 2, "be the row's kind");
+}
+
+#[test]
+fn only_rows_with_a_completed_status_are_booked() {
+    let file = "kind,item,qty,Status\nreceive,diesel,400,Received\nreceive,diesel,9,Cancelled\nreceive,diesel,200,\n";
+    assert_entries(file, &TWO_RECEIPTS);
+    assert_refused(file.replace("Cancelled", "Ordered"), 3, "status \"Ordered\"");
+    assert_refused("card,size,status\n1,4,cancelled\n", 2, "status \"cancelled\"");
+}
+
+#[test]
+fn a_spreadsheet_error_is_an_error_with_its_line() {
+    for row in
+        ["#N/A,#N/A,#N/A,#N/A", "#N/A", "#N/A,receive,rice,5", "#REF!,,,", "#NV,#NV,#NV,#NV", "b,receive,rice,#####"]
+    {
+        assert_refused(format!("id,kind,item,quantity\n{row}\na,receive,rice,5\n"), 2, "spreadsheet error");
+    }
+}
+
+#[test]
+fn every_ignored_column_and_row_is_listed() {
+    let file = "Receipts\nkind,item,qty,Driver,Unit price,Lot\n# checked\nreceive,rice,5,Bao,2,R1\nkind,item,qty,Driver,Unit price,Lot\n";
+    let expected = [
+        "line 1: ignored: the title \"Receipts\"",
+        "line 2: ignored columns: \"Driver\", \"Unit price\"",
+        "line 3: ignored: a comment",
+        "line 4: ignored lot: rice is not tracked by lot",
+        "line 5: ignored: a repeated header",
+    ];
+    assert_eq!(list_notices(file), expected);
+}
+
+#[test]
+fn counts_of_one_item_in_several_places_add_up() {
+    assert_entries("item,Stack,counted\nrice,1,2 bags\ndiesel,1,7\nRICE,2,30\n", &["count rice 80", "count diesel 7"]);
+    assert_entries("item,lot,counted,book\nrice,A,10,11\nrice,B,20,22\n", &["count rice 30 book_quantity=33"]);
+    assert_refused("item,counted\nrice,10\nrice,20\n", 3, "line 2 counts the same goods");
+    assert_refused("item,bin,counted\nrice,A,10\nrice,B,\n", 3, "another row counts the same goods");
+    assert_refused("item,bin,counted,book\nrice,A,10,31\nrice,B,20,31\n", 3, "each bin's or the depot's");
+    assert_refused("item,counted,date\nrice,10,2027-02-02\nrice,20,2027-02-01\n", 3, "sort the rows by date");
+    assert_entries(
+        "kind,item,qty\ncount,rice,1\nreceive,rice,2\ncount,rice,3\n",
+        &["count rice 1", "receive rice 2", "count rice 3"],
+    );
+}
+
+#[test]
+fn an_export_of_the_ledger_is_refused() {
+    assert_refused(
+        "date,height,index,depot,sequence,kind,item,quantity\n2027-02-01,5,0,0,1,receive,rice,5\n",
+        1,
+        "already booked",
+    );
+    assert_refused("outcome,kind,item,quantity\nrejected,receive,rice,5\n", 1, "already booked");
+}
+
+#[test]
+fn an_issue_never_spends_the_ration_of_another_period() {
+    let create_file = |name: &str, date: &str| {
+        format!("id,kind,item,Quantity (kg),Card number,{name}\nS2-1,issue,rice,12,04001,{date}\n")
+    };
+    assert_entries(create_file("Date", "2027-02-01"), &["issue rice 12 household=4001"]);
+    for name in ["Date", "Distribution date", "_submission_time"] {
+        assert_entries(create_file(name, "2027-01-31"), &["late_issue rice 12 household=4001 issued_on=2027-01-31"]);
+    }
+    let options = ImportOptions { is_late: true, ..create_catalog_options() };
+    assert_eq!(
+        format_entries(create_file("Date", "2027-02-01"), &options),
+        ["late_issue rice 12 household=4001 issued_on=2027-02-01"]
+    );
+    assert_refused(create_file("Date", "2027-03-03"), 2, "2027-03-03");
+    assert_refused(create_file("Date", ""), 2, "date is blank");
+    assert_refused(create_file("Fecha", "31/01/2027"), 2, "earlier ration period");
+    assert_refused(format!("Tally of 8 January 2027\n{}", create_file("Note", "")), 3, "earlier ration period");
+}

@@ -1,0 +1,196 @@
+//! No event is booked twice, and none is taken for an earlier one.
+
+use slotledger_records::import::{ImportOptions, MatchingRows, PlanOptions, Submission, SubmissionState, plan_import};
+
+use crate::{create_catalog_options, format_request, parse_date, parse_entries};
+
+const FIRST_FILE: &str = "kind,item,quantity\nreceive,diesel,40\nreceive,diesel,60\n";
+const SKIP: PlanOptions = PlanOptions { matching_rows: Some(MatchingRows::Skip), retry_rejected: false };
+const BOOK: PlanOptions = PlanOptions { matching_rows: Some(MatchingRows::Book), retry_rejected: false };
+const RETRY: PlanOptions = PlanOptions { matching_rows: None, retry_rejected: true };
+
+/// Accepts each id once, as a node does.
+struct Node {
+    options: ImportOptions,
+    submissions: Vec<Submission>,
+}
+
+impl Node {
+    fn with_file(file: &str) -> Self {
+        let mut node = Self { options: create_catalog_options(), submissions: Vec::new() };
+        assert!(!node.import_file(file, PlanOptions::default()).unwrap().is_empty());
+        node
+    }
+
+    /// Returns the entries that the import books, or its first error.
+    fn import_file(&mut self, file: &str, plan_options: PlanOptions) -> Result<Vec<String>, String> {
+        let (entries, earlier_submissions) = (parse_entries(file, &self.options), self.submissions.clone());
+        let plan = plan_import(&entries, &earlier_submissions, plan_options);
+        if let Some(error) = plan.messages.errors.first() {
+            return Err(error.to_string());
+        }
+        let date = self.options.depot.as_ref().unwrap().date;
+        for (id, request) in plan.submissions {
+            match self.submissions.iter().find(|submission| submission.id == id) {
+                Some(submission) => assert_eq!(submission.request, *request, "the node would answer 409 for {id}"),
+                None => self.submissions.push(Submission {
+                    id,
+                    request: request.clone(),
+                    state: SubmissionState::Accepted,
+                    date,
+                }),
+            }
+        }
+        Ok(self.submissions[earlier_submissions.len()..]
+            .iter()
+            .map(|submission| format_request(&submission.request))
+            .collect())
+    }
+
+    #[track_caller]
+    fn assert_booked(&mut self, file: &str, plan_options: PlanOptions, expected: &[&str]) {
+        assert_eq!(self.import_file(file, plan_options).unwrap(), expected);
+        assert_eq!(self.import_file(file, plan_options), Ok(Vec::new()), "a repeat must book nothing");
+    }
+
+    #[track_caller]
+    fn assert_refused(&mut self, file: &str, expected_cause: &str) {
+        let error = self.import_file(file, PlanOptions::default()).unwrap_err();
+        assert!(error.contains(expected_cause), "{error}");
+    }
+}
+
+#[test]
+fn an_edited_file_without_ids_needs_a_decision() {
+    for (rows, expected) in [
+        ("receive,diesel,40\nreceive,diesel,60\nreceive,diesel,10", &["receive diesel 10"][..]),
+        ("receive,diesel,10\nreceive,diesel,60\nreceive,diesel,40 l", &["receive diesel 10"]),
+        ("receive,diesel,40\nreceive,diesel,60\nreceive,diesel,40", &["receive diesel 40"]),
+        ("receive,diesel,60", &[]),
+    ] {
+        let (mut node, file) = (Node::with_file(FIRST_FILE), format!("kind,item,quantity\n{rows}\n"));
+        node.assert_refused(&file, "an equal row was imported on 2027-02-10");
+        node.assert_booked(&file, SKIP, expected);
+    }
+    let dated_file = "kind,item,quantity,date\nreceive,diesel,40,2027-02-01\n";
+    Node::with_file(FIRST_FILE).assert_refused(dated_file, "an equal row");
+    Node::with_file(dated_file).assert_refused(FIRST_FILE, "an equal row");
+}
+
+#[test]
+fn an_interrupted_import_resumes_however_the_file_is_saved() {
+    let mut node = Node::with_file(FIRST_FILE);
+    node.submissions.pop();
+    node.assert_booked(&FIRST_FILE.to_uppercase().replace(',', ";"), PlanOptions::default(), &["receive diesel 60"]);
+}
+
+#[test]
+fn an_equal_row_of_another_event_is_not_dropped() {
+    let create_file = |name: &str, value: &str| format!("item,counted,{name}\nrice,0,{value}\n");
+    let mut node = Node::with_file(&create_file("date", "2027-01-31"));
+    node.assert_booked(&create_file("date", "2027-02-28"), PlanOptions::default(), &["count rice 0"]);
+
+    let mut node = Node::with_file(&create_file("Month", "January"));
+    node.assert_refused(&create_file("Month", "February"), "--matching-rows book");
+    node.assert_booked(&create_file("Month", "February"), BOOK, &["count rice 0"]);
+    node.options.file_stem = "next-year".to_owned();
+    node.assert_refused(&create_file("Month", "January"), "--matching-rows book");
+
+    let file = "id,kind,item,qty,date\n1,receive,rice,5,2027-02-10\n";
+    Node::with_file(file).assert_refused(&file.replace("02-10", "02-20"), "id \"1\" was used on 2027-02-10");
+}
+
+#[test]
+fn a_change_of_the_catalog_books_nothing_again() {
+    let file = "kind,item,quantity\nreceive,rice,2 bags\nreceive,diesel,5\n";
+    let mut node = Node::with_file(file);
+    let items = &mut node.options.catalog.as_mut().unwrap().items;
+    items[0].packs.insert("bag".to_owned(), 50);
+    items[4].code = "DIESEL".to_owned();
+    node.assert_booked(file, PlanOptions::default(), &[]);
+}
+
+#[test]
+fn a_kobo_submission_is_booked_once_whichever_columns_are_exported() {
+    let create_file = |names: &str, values: &str| format!("kind;item;qty;{names}\nreceive;rice;5;{values}\n");
+    let files = [
+        create_file("_id;_uuid", "91;first"),
+        create_file("_id;_uuid", "91;edited"),
+        create_file("_id;_uuid;meta/rootUuid", "91;edited;uuid:first"),
+        create_file("_uuid;rootUuid", "edited;first"),
+        create_file("_id", "91"),
+    ];
+    for (first_index, first_file) in files.iter().enumerate() {
+        for (index, file) in files.iter().enumerate() {
+            match Node::with_file(first_file).import_file(file, PlanOptions::default()) {
+                Ok(booked_entries) => assert!(booked_entries.is_empty(), "{first_file} {file}"),
+                Err(error) => {
+                    assert!([first_index, index].contains(&3) && error.contains("export both columns"), "{error}")
+                }
+            }
+        }
+    }
+    let (mut node, edited_file) =
+        (Node::with_file(&files[0]), files[1].replace(";5;", ";6;") + "receive;rice;7;92;second\n");
+    node.assert_refused(&edited_file, "other content");
+    node.assert_booked(&edited_file, SKIP, &["receive rice 7"]);
+}
+
+#[test]
+fn the_ids_of_the_first_release_are_recognized() {
+    for (file, released_id) in [
+        ("kind,item,quantity,household\nissue,rice,2 bags,17\n", "import-b141eff3fb7a1127/1"),
+        ("kind;item;qty;_id\nreceive;rice;5;91\n", "91"),
+        ("kind;item;qty;_id;meta/rootUuid\nreceive;rice;5;91;uuid:a\n", "uuid:a"),
+    ] {
+        let mut node = Node::with_file(file);
+        node.submissions[0].id = released_id.to_owned();
+        node.assert_booked(file, PlanOptions::default(), &[]);
+    }
+}
+
+#[test]
+fn an_id_that_a_spreadsheet_rewrote_is_not_a_new_event() {
+    let file = "id,kind,item,qty\n0041,receive,rice,5\n";
+    Node::with_file(file).assert_refused(&file.replace("0041", "41"), "an equal row");
+    Node::with_file(file).assert_booked(&file.replace("0041", "42"), PlanOptions::default(), &["receive rice 5"]);
+}
+
+#[test]
+fn only_rows_that_booked_nothing_are_retried() {
+    for file in [FIRST_FILE, "id,kind,item,quantity\na,receive,diesel,40\nb,receive,diesel,60\n"] {
+        let mut node = Node::with_file(file);
+        for (state, plan_options) in [(SubmissionState::Rejected, RETRY), (SubmissionState::Unknown, BOOK)] {
+            node.submissions.last_mut().unwrap().state = state;
+            node.assert_booked(file, PlanOptions::default(), &[]);
+            node.assert_booked(file, plan_options, &["receive diesel 60"]);
+        }
+    }
+}
+
+#[test]
+fn an_old_count_does_not_overwrite_later_movements() {
+    let mut node = Node::with_file("kind,item,qty,card\nissue,rice,5,17\n");
+    node.options.depot.as_mut().unwrap().date = parse_date("2027-02-11");
+    node.assert_refused("item,counted,date\nrice,90,2027-02-09\n", "add a column book_quantity");
+    let expected = ["count rice 90 book_quantity=95", "count diesel 7"];
+    node.assert_booked(
+        "item,counted,book,date\nrice,90,95,2027-02-09\ndiesel,7,,2027-02-09\n",
+        PlanOptions::default(),
+        &expected,
+    );
+}
+
+#[test]
+fn an_issue_is_not_booked_again_as_a_late_issue() {
+    for file in [
+        "id,kind,item,qty,card,date\na,issue,rice,5,17,2027-02-09\n",
+        "kind,item,qty,card,date\nissue,rice,5,17,2027-02-09\n",
+    ] {
+        let mut node = Node::with_file(file);
+        node.options.is_late = true;
+        node.assert_booked(file, PlanOptions::default(), &[]);
+        node.submissions[0].state = SubmissionState::Rejected;
+        node.assert_booked(file, RETRY, &["late_issue rice 5 household=17 issued_on=2027-02-09"]);
+    }
+}

@@ -1,0 +1,141 @@
+//! `slotledger export archive`.
+
+use std::fs::{self, File};
+use std::io::{self, BufReader, BufWriter, Read, Seek};
+use std::os::unix::fs::OpenOptionsExt as _;
+use std::path::{Path, PathBuf, absolute};
+
+use anyhow::{Context, ensure};
+use atomic_write_file::AtomicWriteFile;
+use atomic_write_file::unix::OpenOptionsExt as _;
+use slotledger_client::Client;
+use slotledger_http_api::decode_history;
+use slotledger_ledger::{CertifiedBlock, Genesis};
+use slotledger_records::archive::{Archive, ArchiveWriter, CertificateCheck};
+
+use super::report::open_archive;
+use super::verify::{print_verified_archive, verify_with_progress};
+use crate::bulk_submission::TimeoutArguments;
+use crate::connection::ConnectionArguments;
+use crate::output::print_diagnostic;
+use crate::progress::create_progress_bar;
+
+/// The start of an archive of any version.
+const MAGIC_PREFIX: &[u8] = b"slotledger archive";
+/// `atomic-write-file` names a temporary file `.NAME.` and this many random letters and digits.
+const TEMPORARY_SUFFIX_BYTES: usize = 6;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The archive to create or update
+    #[arg(value_name = "ARCHIVE")]
+    archive_path: PathBuf,
+    /// Export what the node has stored although it has not caught up, as during an outage
+    #[arg(long)]
+    allow_stale: bool,
+    /// Print the archive's height and state root as JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    timeout: TimeoutArguments,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+/// Replaces the archive only once its successor is complete, verified and synced.
+pub fn run(arguments: &Arguments) -> anyhow::Result<()> {
+    let client = arguments.connection.connect()?;
+    let genesis: Genesis = client.read("/v1/genesis", &[])?;
+    let describe_failure = || format!("cannot write {}", arguments.archive_path.display());
+    let path = resolve_links(&arguments.archive_path).with_context(describe_failure)?;
+    let staged_file = create_staged_file(&path).with_context(describe_failure)?;
+    let output = BufWriter::new(&staged_file);
+    let mut writer = if path.exists() {
+        let archive = open_archive(&path)?;
+        ensure!(
+            archive.genesis().chain_id() == genesis.chain_id(),
+            "{} belongs to another ledger than the node",
+            path.display()
+        );
+        ArchiveWriter::resume(output, &archive)?
+    } else {
+        ArchiveWriter::create(output, &genesis)?
+    };
+    if client.get_status()?.stale {
+        let consequence = if arguments.allow_stale {
+            "the archive may lack the latest blocks"
+        } else {
+            "waiting, unless you pass --allow-stale"
+        };
+        print_diagnostic(format!("note: the node has not caught up; {consequence}"));
+    }
+    // The node's height is the ledger's only once it answers a read.
+    let mut blocks = fetch_blocks(&client, writer.ledger().height() + 1, arguments)?;
+    let last_height = client.get_status()?.height;
+    let bar = create_progress_bar("exporting", last_height).with_position(writer.ledger().height());
+    loop {
+        blocks.into_iter().try_for_each(|block| writer.append_block(block))?;
+        let height = writer.ledger().height();
+        if height >= last_height {
+            break;
+        }
+        bar.set_position(height);
+        blocks = fetch_blocks(&client, height + 1, arguments)?;
+        ensure!(!blocks.is_empty(), "the node has no block at height {}", height + 1);
+    }
+    drop(bar);
+    writer.finish()?;
+    (&staged_file).rewind()?;
+    let verified_archive = verify_with_progress(BufReader::new(&staged_file), &genesis, CertificateCheck::Checkpoints);
+    let verified_archive =
+        verified_archive.with_context(|| format!("the new content of {} is invalid", path.display()))?;
+    staged_file.commit().with_context(describe_failure)?;
+    print_verified_archive(&verified_archive, arguments.json)
+}
+
+fn fetch_blocks(client: &Client, from_height: u64, arguments: &Arguments) -> anyhow::Result<Vec<CertifiedBlock>> {
+    let query = [("from_height", from_height.to_string()), ("allow_stale", arguments.allow_stale.to_string())];
+    let response =
+        client.retry_until(arguments.timeout.compute_deadline(), |client| client.read_raw("/v1/history", &query))?;
+    Ok(decode_history(&response.into_body().read_to_vec()?)?)
+}
+
+/// Returns the absolute path of the file that `path` names through any symbolic links. The file need not exist.
+fn resolve_links(path: &Path) -> io::Result<PathBuf> {
+    match (fs::canonicalize(path), fs::read_link(path)) {
+        (Err(error), Ok(target)) if error.kind() == io::ErrorKind::NotFound => {
+            resolve_links(&path.with_file_name(target))
+        }
+        (Err(error), Err(_)) if error.kind() == io::ErrorKind::NotFound => absolute(path),
+        (result, _) => result,
+    }
+}
+
+/// Opens the successor of `path`, after removing the temporary files of interrupted exports. Those have names only on a
+/// file system without `O_TMPFILE`, such as a USB stick's, or if the export was killed just before its rename.
+fn create_staged_file(path: &Path) -> io::Result<AtomicWriteFile> {
+    let prefix = format!(".{}.", path.file_name().unwrap_or_default().display());
+    for entry in fs::read_dir(path.with_file_name(""))? {
+        let entry = entry?;
+        let file_name = entry.file_name();
+        let suffix = file_name.to_str().and_then(|name| name.strip_prefix(&prefix));
+        if suffix.is_some_and(|suffix| is_abandoned(&entry.path(), suffix).unwrap_or(false)) {
+            fs::remove_file(entry.path())?;
+        }
+    }
+    let file = AtomicWriteFile::options().read(true).preserve_mode(false).mode(0o600).open(path)?;
+    file.lock().map(|()| file)
+}
+
+fn is_abandoned(path: &Path, suffix: &str) -> io::Result<bool> {
+    if suffix.len() != TEMPORARY_SUFFIX_BYTES || !path.is_file() {
+        return Ok(false);
+    }
+    let (mut file, mut first_bytes) = (File::open(path)?, Vec::new());
+    (&file).take(MAGIC_PREFIX.len() as u64).read_to_end(&mut first_bytes)?;
+    file.rewind()?;
+    // A complete archive with a suffix such as "backup" or "270108" is the user's.
+    let is_random = suffix.chars().skip(1).any(char::is_uppercase);
+    let is_complete = || Archive::open(BufReader::new(&file)).is_ok_and(|archive| archive.read_closing_state().is_ok());
+    Ok(MAGIC_PREFIX.starts_with(&first_bytes) && file.try_lock().is_ok() && (is_random || !is_complete()))
+}

@@ -1,0 +1,109 @@
+//! The options that describe a spreadsheet, and reading it.
+
+use std::fs::File;
+use std::io::Read;
+use std::path::Path;
+
+use anyhow::{Context, bail, ensure};
+use clap::ValueEnum;
+use encoding_rs::Encoding;
+use slotledger_ledger::{Catalog, Registration};
+use slotledger_records::import::{
+    Column, Content, DateOrder, DecimalMark, ImportOptions, MAX_FILE_BYTES, Messages, ParsedFile, parse_file,
+};
+
+use crate::output::print_diagnostic;
+
+/// Flatten this into the arguments of each command that reads a spreadsheet.
+#[derive(clap::Args)]
+#[command(next_help_heading = "File format")]
+pub struct FormatArguments {
+    /// Read the column NAME as FIELD, as in --column "Charge=lot"
+    #[arg(long = "column", value_name = "NAME=FIELD", value_parser = parse_column)]
+    columns: Vec<(String, Column)>,
+    /// Do not read this column
+    #[arg(long = "ignore-column", value_name = "NAME")]
+    ignored_columns: Vec<String>,
+    /// How to read a number such as 1,250
+    #[arg(long)]
+    decimal_mark: Option<DecimalMark>,
+    /// How to read a date such as 01/02/2027
+    #[arg(long)]
+    date_order: Option<DateOrder>,
+    /// The encoding of a CSV file without a byte-order mark, such as windows-1252 [default: utf-8]
+    #[arg(long, value_parser = parse_encoding)]
+    encoding: Option<&'static Encoding>,
+}
+
+fn parse_column(text: &str) -> Result<(String, Column), String> {
+    let parts = text.rsplit_once('=');
+    parts.and_then(|(name, field)| Some((name.to_owned(), Column::from_str(field.trim(), true).ok()?))).ok_or_else(
+        || {
+            let fields: Vec<_> = Column::value_variants().iter().map(Column::to_string).collect();
+            format!("expected NAME=FIELD, where FIELD is one of {}", fields.join(", "))
+        },
+    )
+}
+
+fn parse_encoding(label: &str) -> Result<&'static Encoding, &'static str> {
+    Encoding::for_label(label.as_bytes()).ok_or("expected a WHATWG encoding label, such as windows-1252")
+}
+
+impl FormatArguments {
+    /// Reads the household register at `path`. `catalog` has the names of the depots.
+    #[allow(dead_code, reason = "`genesis create --register` calls it")]
+    pub fn read_register(&self, path: &Path, catalog: &Catalog) -> anyhow::Result<Vec<Registration>> {
+        let options = ImportOptions { catalog: Some(catalog.clone()), is_register: true, ..Default::default() };
+        match self.open_file(path, options)?.read_content()? {
+            Content::Register(households) if !households.is_empty() => Ok(households),
+            _ => bail!("{} has no households; a register has the columns household and size", path.display()),
+        }
+    }
+
+    /// Reads the file at `path`, and completes `other_options` with the user's.
+    pub(super) fn open_file<'a>(
+        &self,
+        path: &'a Path,
+        other_options: ImportOptions,
+    ) -> anyhow::Result<Spreadsheet<'a>> {
+        let columns = self.columns.iter().map(|(name, column)| (name.clone(), Some(*column)));
+        let options = ImportOptions {
+            encoding: self.encoding,
+            decimal_mark: self.decimal_mark,
+            date_order: self.date_order,
+            column_overrides: columns.chain(self.ignored_columns.iter().map(|name| (name.clone(), None))).collect(),
+            file_stem: path.file_stem().unwrap_or_default().to_string_lossy().into(),
+            ..other_options
+        };
+        let mut bytes = Vec::new();
+        let read_result =
+            File::open(path).and_then(|input| input.take(MAX_FILE_BYTES as u64 + 1).read_to_end(&mut bytes));
+        read_result.with_context(|| format!("cannot read {}", path.display()))?;
+        Ok(Spreadsheet { path, bytes, options })
+    }
+}
+
+pub(super) struct Spreadsheet<'a> {
+    path: &'a Path,
+    bytes: Vec<u8>,
+    pub options: ImportOptions,
+}
+
+impl Spreadsheet<'_> {
+    pub fn parse_rows(&self) -> anyhow::Result<ParsedFile> {
+        parse_file(&self.bytes, &self.options).with_context(|| format!("cannot import {}", self.path.display()))
+    }
+
+    /// Parses the file, prints its notices and errors, and fails if there is an error.
+    pub fn read_content(&self) -> anyhow::Result<Content> {
+        let ParsedFile { content, messages } = self.parse_rows()?;
+        check_messages(self.path, &messages).map(|()| content)
+    }
+}
+
+/// Prints `messages`, and fails if one is an error.
+pub(super) fn check_messages(path: &Path, Messages { errors, notices }: &Messages) -> anyhow::Result<()> {
+    notices.iter().chain(errors).for_each(|message| print_diagnostic(message.to_string()));
+    ensure!(errors.is_empty(), "{} has invalid rows ({}); nothing was imported", path.display(), errors.len());
+    Ok(())
+}
