@@ -85,9 +85,15 @@ pub fn describe_proposal(proposal: &Proposal) -> String {
             parameters.to_string()
         }
     };
-    let effective_time = match proposal.effective_height {
-        0 => "on commit".to_owned(),
-        height => format!("from height {height}"),
-    };
+    let effective_time = describe_effective_time(proposal);
     format!("nonce {}, effective {effective_time}: {} {parameters}", proposal.nonce, proposal.operation.name())
+}
+
+/// Returns when `proposal` applies, as in "from 2027-03-01".
+pub fn describe_effective_time(proposal: &Proposal) -> String {
+    match (proposal.get_effective_date(), proposal.effective_height) {
+        (Some(date), _) => format!("from {date}"),
+        (None, 0) => "on commit".to_owned(),
+        (None, height) => format!("from height {height}"),
+    }
 }

@@ -9,7 +9,7 @@ use slotledger_client::{Client, EntryReply, EntryStatus};
 use slotledger_crypto::{Digest, PublicKey, Scheme, Signature};
 use slotledger_ledger::{AdminView, Proposal};
 
-use super::documents::{ProposalFile, SignatureFile};
+use super::documents::{ProposalFile, SignatureFile, describe_effective_time};
 use crate::bulk_submission::{TimeoutArguments, commit_in_order};
 use crate::connection::ConnectionArguments;
 use crate::output::{print_json, print_line};
@@ -47,12 +47,13 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     for (index, proposal) in file.proposals.into_iter().enumerate() {
         let (nonce, operation, effective_height) =
             (proposal.nonce, proposal.operation.name(), proposal.effective_height);
+        let effective_time = describe_effective_time(&proposal);
         let signatures: Vec<_> = signature_files.iter().map(|file| (file.public_key, file.signatures[index])).collect();
         let reply = commit_proposal(&client, &file.chain_id, proposal, &signatures, &arguments.timeout);
         let height =
             reply.with_context(|| format!("{operation} with nonce {nonce} is not confirmed"))?.height.unwrap_or(0);
         if !arguments.json {
-            let schedule = (effective_height > height).then(|| format!(", scheduled for height {effective_height}"));
+            let schedule = (effective_height > height).then(|| format!(", effective {effective_time}"));
             print_line(format!(
                 "nonce {nonce}: {operation} committed at height {height}{}",
                 schedule.unwrap_or_default()

@@ -7,7 +7,7 @@ use slotledger_crypto::NodeIndex;
 use super::Executor;
 use crate::{
     AdminError, Catalog, CommitteeError, Depot, DepotWeight, Item, ItemIndex, Officers, Operation,
-    state::{LinkKeyRecord, RecalledLots, SuspendedDepot},
+    state::{LinkKeyRecord, RecalledLots, Stock, SuspendedDepot},
 };
 
 const MAX_RECALLED_LOTS: usize = 256;
@@ -118,6 +118,12 @@ impl Executor<'_> {
         }
     }
 
+    /// Returns whether an item's unit and lot tracking can no longer be corrected, because a depot has held it.
+    fn is_item_fixed(&self, item: ItemIndex) -> bool {
+        let mut depots = 0..self.committee.node_count() as NodeIndex;
+        self.has_released_rules() || depots.any(|depot| self.transaction.get_size::<Stock>((depot, item)) > 0)
+    }
+
     fn set_depot_name(&mut self, depot: NodeIndex, name: &str) -> Result<(), AdminError> {
         let (index, mut catalog) = (usize::from(depot), Catalog::clone(&self.catalog));
         if index >= self.committee.node_count() {
@@ -132,7 +138,9 @@ impl Executor<'_> {
         let mut catalog = Catalog::clone(&self.catalog);
         if let Some(index) = catalog.find_item(&item.code) {
             let old_item = &mut catalog.items[usize::from(index)];
-            if (&old_item.unit, old_item.is_lot_tracked) != (&item.unit, item.is_lot_tracked) {
+            if (&old_item.unit, old_item.is_lot_tracked) != (&item.unit, item.is_lot_tracked)
+                && self.is_item_fixed(index)
+            {
                 return Err(AdminError::Invalid(format!("unit and is_lot_tracked of {} cannot change", old_item.code)));
             }
             if !self.has_released_rules() {

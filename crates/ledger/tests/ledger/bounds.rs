@@ -1,15 +1,9 @@
 //! The limits that keep one depot from growing the state or the execution time without bound.
 
 use serde_json::json;
-use slotledger_ledger::{
-    AdminError, Beneficiary, Entry, Execution, Fragment, Line, MAX_QUANTITY, MAX_STOCK, Outcome, Rejection,
-};
+use slotledger_ledger::{AdminError, Beneficiary, Entry, Fragment, Line, MAX_QUANTITY, MAX_STOCK, Outcome, Rejection};
 
-use crate::fixture::{Fixture, create_issue, create_reverse};
-
-fn count_applied(execution: &Execution) -> u64 {
-    execution.outcomes.iter().filter(|outcome| outcome.is_applied()).count() as u64
-}
+use crate::fixture::{Fixture, count_applied, create_issue, create_reverse};
 
 fn create_beans_line(quantity: u64) -> Line {
     Line { item: 1, quantity, lot: None }

@@ -1,10 +1,11 @@
 //! A seven-depot ledger with the sample catalog and two-of-three officers.
 
 use serde_json::{Value, json};
-use slotledger_crypto::{NodeIndex, Scheme, SecretKey};
+use slotledger_crypto::{LinkKey, NodeIndex, Scheme, SecretKey};
 use slotledger_ledger::{
-    Batch, Block, Catalog, Date, EncodedEntry, Entry, EntryRequest, Execution, Genesis, GenesisParameters, Ledger,
-    Officers, Operation, Outcome, Proposal, Rejection, SignedProposal,
+    AllowanceView, Batch, Block, Catalog, Committee, Date, DepotWeight, EncodedEntry, Entry, EntryRequest, Execution,
+    Genesis, GenesisParameters, Ledger, LinkKeyRotation, Officers, Operation, Outcome, Proposal, Rejection,
+    SignedProposal,
 };
 
 use crate::workload::{create_block, create_key};
@@ -31,12 +32,28 @@ pub fn create_parameters() -> GenesisParameters {
     }
 }
 
-pub fn create_issue(card: u64, quantity: u64) -> Value {
-    json!({"kind": "issue", "item": "rice", "quantity": quantity, "household": card})
+pub fn create_issue(card: impl Into<Value>, quantity: u64) -> Value {
+    json!({"kind": "issue", "item": "rice", "quantity": quantity, "household": card.into()})
 }
 
 pub fn create_reverse(sequence: u64) -> Value {
     json!({"kind": "reverse", "target_sequence": sequence})
+}
+
+pub fn create_transfer(quantity: u64, counterparty: u16) -> Value {
+    json!({"kind": "transfer", "item": "rice", "quantity": quantity, "counterparty": counterparty})
+}
+
+pub fn create_lot_receive(lot: &str, expires_on: Option<&str>) -> Value {
+    json!({"kind": "receive", "item": "amoxicillin", "quantity": 10, "lot": lot, "expires_on": expires_on})
+}
+
+pub fn count_applied(execution: &Execution) -> u64 {
+    execution.outcomes.iter().filter(|outcome| outcome.is_applied()).count() as u64
+}
+
+pub fn seal_link_key(committee: &Committee) -> LinkKeyRotation {
+    LinkKeyRotation::seal(&LinkKey([7; 16]), &create_key(500), committee)
 }
 
 pub struct Fixture {
@@ -103,6 +120,24 @@ impl Fixture {
 
     pub fn get_stock(&self, depot: NodeIndex, code: &str) -> u64 {
         self.ledger.get_stock(depot, self.ledger.catalog().find_item(code).unwrap())
+    }
+
+    pub fn list_lots(&self, depot: NodeIndex) -> Vec<String> {
+        self.ledger.get_lots(Some(depot)).iter().map(|lot| format!("{} {}", lot.lot, lot.quantity)).collect()
+    }
+
+    pub fn get_rice_allowance(&self, card: u64) -> AllowanceView {
+        self.ledger.get_household(card).allowances.remove(0)
+    }
+
+    pub fn suspend_depots(&mut self, depots: &[NodeIndex]) -> Result<(), String> {
+        let rotation = seal_link_key(&self.ledger.committee().suspend_depots(depots).unwrap());
+        self.submit_operation(Operation::SuspendDepots { depots: depots.into(), rotation })
+    }
+
+    pub fn resume_depots(&mut self, depots: &[DepotWeight]) -> Result<(), String> {
+        let rotation = seal_link_key(&self.ledger.committee().resume_depots(depots).unwrap());
+        self.submit_operation(Operation::ResumeDepots { depots: depots.into(), rotation })
     }
 
     /// Signs with the given officers, whether or not they reach the threshold.

@@ -3,18 +3,10 @@
 use serde_json::{Value, json};
 use slotledger_ledger::{Execution, MovementKind};
 
-use crate::fixture::{Fixture, create_issue, create_reverse};
-
-fn create_transfer(quantity: u64, counterparty: u16) -> Value {
-    json!({"kind": "transfer", "item": "rice", "quantity": quantity, "counterparty": counterparty})
-}
+use crate::fixture::{Fixture, create_issue, create_lot_receive, create_reverse, create_transfer};
 
 fn create_confirm(quantity: u64, waybill: Option<u64>, loss_reason: Option<&str>) -> Value {
     json!({"kind": "confirm", "item": "rice", "quantity": quantity, "counterparty": 0, "waybill": waybill, "loss_reason": loss_reason})
-}
-
-fn create_lot_receive(lot: &str, expires_on: Option<&str>) -> Value {
-    json!({"kind": "receive", "item": "amoxicillin", "quantity": 10, "lot": lot, "expires_on": expires_on})
 }
 
 fn create_lot_issue(quantity: u64, lot: Option<&str>) -> Value {
@@ -23,10 +15,6 @@ fn create_lot_issue(quantity: u64, lot: Option<&str>) -> Value {
 
 fn list_movements(execution: &Execution) -> Vec<(MovementKind, i64)> {
     execution.movements.iter().map(|movement| (movement.kind, movement.quantity)).collect()
-}
-
-fn list_lots(fixture: &Fixture, depot: u16) -> Vec<String> {
-    fixture.ledger.get_lots(Some(depot)).iter().map(|lot| format!("{} {}", lot.lot, lot.quantity)).collect()
 }
 
 #[test]
@@ -110,7 +98,7 @@ fn lot_fields_must_match_the_item() {
     fixture.assert_applied(0, create_lot_receive("a", Some("2028-01-01")));
     fixture.assert_rejected(0, create_lot_receive("A", Some("2029-01-01")), "expiry_mismatch");
     fixture.assert_applied(0, create_lot_receive("A", None));
-    assert_eq!(list_lots(&fixture, 0), ["A 20"]);
+    assert_eq!(fixture.list_lots(0), ["A 20"]);
 }
 
 #[test]
@@ -119,11 +107,11 @@ fn lots_leave_in_order_of_expiry_and_travel_with_transfers() {
     fixture.assert_applied(0, create_lot_receive("LATE", Some("2028-01-01")));
     fixture.assert_applied(0, create_lot_receive("00392/174", Some("2027-06-01")));
     let sequence = fixture.assert_applied(0, create_lot_issue(12, None));
-    assert_eq!(list_lots(&fixture, 0), ["LATE 8"]);
+    assert_eq!(fixture.list_lots(0), ["LATE 8"]);
     fixture.assert_applied(0, create_reverse(sequence));
     fixture.assert_applied(0, json!({"kind": "transfer", "item": "amoxicillin", "quantity": 15, "counterparty": 1}));
     fixture.assert_applied(1, json!({"kind": "confirm", "item": "amoxicillin", "quantity": 15, "counterparty": 0}));
-    assert_eq!(list_lots(&fixture, 1), ["00392/174 10", "LATE 5"]);
+    assert_eq!(fixture.list_lots(1), ["00392/174 10", "LATE 5"]);
 }
 
 #[test]
@@ -144,7 +132,7 @@ fn expired_and_recalled_lots_are_not_issued_but_can_be_written_off() {
         0,
         json!({"kind": "write_off", "item": "amoxicillin", "quantity": 9, "lot": "OLD", "reason_code": "expired"}),
     );
-    assert_eq!(list_lots(&fixture, 0), ["BAD 10"]);
+    assert_eq!(fixture.list_lots(0), ["BAD 10"]);
     fixture.apply_operation(json!({"release_lot": {"item": "amoxicillin", "lot": "BAD"}}));
     fixture.assert_applied(0, create_lot_issue(10, None));
 }

@@ -1,12 +1,17 @@
 //! The released rules and formats, and the start of new rules.
 
 use serde_json::{Value, json};
-use slotledger_ledger::{Block, BlockError, EncodedEntry, Entry, Fragment, Ledger, RULE_VERSION, RuleAnnouncer};
+use slotledger_ledger::{
+    Block, BlockError, EncodedEntry, Entry, Fragment, Ledger, RULE_VERSION, RequestError, RuleAnnouncer,
+};
 
-use crate::{fixture::Fixture, workload::create_block};
+use crate::{
+    fixture::{Fixture, create_issue, create_reverse, create_transfer},
+    workload::create_block,
+};
 
 /// Replays the random entries and operations that release 0.1.0 executed, and also returns the hash of their outcomes.
-pub fn replay_released_history() -> (Fixture, blake3::Hash) {
+fn replay_released_history() -> (Fixture, blake3::Hash) {
     let genesis = serde_json::from_str(include_str!("../../testdata/release-0.1.0/genesis.json")).unwrap();
     let (mut fixture, mut hasher) = (Fixture { ledger: Ledger::new(&genesis), genesis }, blake3::Hasher::new());
     let mut bytes = &include_bytes!("../../testdata/release-0.1.0/blocks.bin")[..];
@@ -67,4 +72,37 @@ fn announcement_waits_for_an_incomplete_operation_until_the_timeout() {
         assert_eq!(announcer.poll_entry(&fixture.ledger, 0, monotonic_us), None);
     }
     assert!(announcer.poll_entry(&fixture.ledger, 0, 320_000_000).is_some());
+}
+
+#[test]
+fn first_version_refuses_what_the_released_software_cannot_read() {
+    let mut fixture = Fixture::with_released_rules();
+    let request = serde_json::from_value(create_issue(1_u64 << 32, 1)).unwrap();
+    assert!(matches!(fixture.ledger.resolve_request(&request), Err(RequestError::NewerRulesRequired(_))));
+    let outcome = fixture.ledger.predict_outcome(0, &request.resolve(fixture.ledger.catalog()).unwrap());
+    assert_eq!(outcome.rejection().unwrap().code(), "newer_rules_required");
+    assert!(fixture.suspend_depots(&[6]).unwrap_err().contains("needs rule version 2"));
+}
+
+#[test]
+fn upgrade_keeps_the_state_and_earlier_entries_stay_reversible() {
+    let (mut fixture, _) = replay_released_history();
+    let issue = fixture.assert_applied(5, create_issue(777, 5));
+    let waybill = fixture.assert_applied(5, create_transfer(500, 1));
+    fixture.assert_applied(1, json!({"kind": "confirm", "item": "rice", "quantity": 100, "counterparty": 5}));
+    let get_views = |ledger: &Ledger| {
+        (
+            ledger.get_balances(None),
+            ledger.get_waybills(None),
+            Vec::from_iter((0..800).map(|card| ledger.get_household(card))),
+        )
+    };
+    let expected_views = get_views(&fixture.ledger);
+    fixture.commit_entries((0..7).map(|depot| (depot, EncodedEntry::announce_rule_version(2).decode())));
+    assert_eq!(fixture.ledger.rule_version(), 2);
+    assert!(get_views(&fixture.ledger) == expected_views);
+    fixture.assert_applied(4, create_issue(777, 2));
+    fixture.assert_applied(5, create_reverse(issue));
+    fixture.assert_applied(5, json!({"kind": "return", "waybill": waybill}));
+    assert_eq!((fixture.get_rice_allowance(777).used, fixture.get_stock(5, "rice")), (2, 99_900));
 }

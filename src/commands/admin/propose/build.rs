@@ -1,0 +1,220 @@
+//! Builds an operation from its arguments and the node's state.
+
+use std::path::Path;
+
+use anyhow::{Context, bail, ensure};
+use serde_json::{Map, Value, json};
+use slotledger_ceremony::files::{Access, create_file, format_json, read_json};
+use slotledger_ceremony::{SealedLinkKey, compute_fingerprint};
+use slotledger_client::{Client, encode_path_segment};
+use slotledger_crypto::{LinkKey, NodeIndex, SecretKey};
+use slotledger_http_api::Signers;
+use slotledger_ledger::{
+    AdminView, Card, CardStatus, Catalog, Committee, DepotLimits, DepotWeight, HouseholdView, Item, LateIssuePolicy,
+    LinkKeyRotation, Operation, ProvenKey, Quantity, Recipient, Registration,
+};
+
+use super::{change::Change, fetch_chain_id};
+
+/// Checks what it can against the node's state, so that officers do not sign an operation that must fail.
+pub fn build_operation(change: Change, client: &Client) -> anyhow::Result<Operation> {
+    let catalog: Catalog = client.read("/v1/catalog", &[])?;
+    let find_item = |code: &str| {
+        let item = catalog.find_item(code).and_then(|index| catalog.get_item(index));
+        item.with_context(|| format!("item {code:?} is not in the catalog"))
+    };
+    let Signers { nodes, .. } = client.read("/v1/committee", &[])?;
+    let (public_keys, weights) = nodes.into_iter().map(|node| (node.public_key, node.weight)).unzip();
+    let committee = Committee::new(public_keys, weights)?;
+    let view: AdminView = client.read("/v1/admin", &[])?;
+    let find_depot = |text: &str| {
+        let depot = catalog.find_depot(text).filter(|&depot| usize::from(depot) < committee.node_count());
+        depot.with_context(|| format!("no depot has the name or index {text:?}"))
+    };
+    let find_depots = |texts: &[String]| texts.iter().map(|text| find_depot(text)).collect::<Result<Vec<_>, _>>();
+    let find_suspension = |depot: NodeIndex| -> anyhow::Result<DepotWeight> {
+        let suspension = view.suspended_depots.iter().find(|suspension| suspension.depot == depot);
+        suspension.copied().with_context(|| format!("{} is not suspended", catalog.get_depot_name(depot)))
+    };
+    let find_unremoved_depot = |text: &str| {
+        let depot = find_depot(text)?;
+        ensure!(
+            committee.members().contains(depot) || find_suspension(depot).is_ok(),
+            "depot {depot} is not a committee member"
+        );
+        Ok(depot)
+    };
+    let operation = match change {
+        Change::SetItem { file } => Operation::SetItem(read_item(&file, &catalog)?),
+        Change::SetRation { item, limit: None, period_days: None, period_months: None } => {
+            Operation::SetRation { item: find_item(&item)?.code.clone(), household_limit: None, period_days: None }
+        }
+        Change::SetRation { item, limit, period_days, period_months } => {
+            let item = find_item(&item)?;
+            let limit = limit.map(|limit| Quantity::from(&*limit).to_base_units(item)).transpose()?;
+            let (code, household_limit, period_days) =
+                (item.code.clone(), limit.or(item.household_limit), period_days.or(item.period_days));
+            ensure!(
+                household_limit.is_some() && (period_days.is_some() || period_months.or(item.period_months).is_some()),
+                "{code} has no limit yet; pass --limit, and --period-days or --period-months"
+            );
+            match period_months {
+                Some(_) => Operation::SetItem(Item {
+                    household_limit,
+                    period_months,
+                    is_lot_tracked: item.is_lot_tracked,
+                    ..Item::new(&code, item.category, &item.unit, 0)
+                }),
+                None => Operation::SetRation { item: code, household_limit, period_days },
+            }
+        }
+        Change::SetRecipient { code, kind, suspended, active } => {
+            let old_recipient = catalog.find_recipient(&code).map(|index| &catalog.recipients[usize::from(index)]);
+            // With the same kind and no option, ending the suspension is the only change that can be meant.
+            let stays_suspended = !active && old_recipient.is_some_and(|old| old.is_suspended && old.kind != kind);
+            Operation::SetRecipient(Recipient { code, kind, is_suspended: suspended || stays_suspended })
+        }
+        Change::SetHousehold { card, size, home_depot } => {
+            let size = match (size, fetch_household(client, card)?) {
+                (Some(size), _)
+                | (None, HouseholdView { status: CardStatus::Registered | CardStatus::Suspended, size, .. }) => size,
+                (None, _) => bail!("card {card} is not registered, so SIZE is required"),
+            };
+            Operation::RegisterHouseholds(vec![Registration {
+                card,
+                size,
+                home_depot: home_depot.as_deref().map(find_depot).transpose()?,
+            }])
+        }
+        Change::ClearHomeDepot { card } => Operation::ClearHomeDepot { card },
+        Change::RestoreCard { card } => {
+            ensure!(fetch_household(client, card)?.card != card, "card {card} is not replaced");
+            Operation::RestoreCard { card }
+        }
+        Change::UndoDepots { depots, since } => Operation::UndoDepots { depots: find_depots(&depots)?, since },
+        Change::SetLateIssues { is_enabled, max_age_days, max_monthly_count, home_depot_only } => {
+            ensure!(
+                is_enabled || (max_age_days, max_monthly_count, home_depot_only) == (None, None, None),
+                "disabled late issues take no options"
+            );
+            let old_policy = catalog.late_issues.unwrap_or_default();
+            Operation::SetLateIssues(is_enabled.then_some(LateIssuePolicy {
+                max_age_days: max_age_days.unwrap_or(old_policy.max_age_days),
+                max_monthly_count: max_monthly_count.unwrap_or(old_policy.max_monthly_count),
+                is_home_depot_only: home_depot_only.unwrap_or(old_policy.is_home_depot_only),
+            }))
+        }
+        Change::SetDepotLimits { daily_households, daily_replacements } => Operation::SetDepotLimits(DepotLimits {
+            daily_household_count: daily_households.unwrap_or(view.depot_limits.daily_household_count),
+            daily_replacement_count: daily_replacements.unwrap_or(view.depot_limits.daily_replacement_count),
+        }),
+        Change::SetDepotName { depot, name } => {
+            Operation::SetDepotName { depot: find_depot(&depot)?, name: name.trim().to_owned() }
+        }
+        Change::SuspendDepots { depots } => {
+            let depots = find_depots(&depots)?;
+            Operation::SuspendDepots {
+                rotation: rotate_link_key(client, committee.suspend_depots(&depots)?, None)?,
+                depots,
+            }
+        }
+        Change::ResumeDepots { depots, link_keys_path } => {
+            let depots = find_depots(&depots)?.into_iter().map(find_suspension).collect::<Result<Vec<_>, _>>()?;
+            let rotation = rotate_link_key(client, committee.resume_depots(&depots)?, link_keys_path.as_deref())?;
+            Operation::ResumeDepots { depots, rotation }
+        }
+        Change::MoveStock { from, to } => {
+            let (from, to, members) = (find_depot(&from)?, find_depot(&to)?, committee.members());
+            ensure!(!members.contains(from), "depot {from} is active; it can transfer its stock itself");
+            ensure!(members.contains(to), "depot {to} is not active");
+            Operation::MoveStock { from, to }
+        }
+        Change::SetRegisterRequired { is_required } => Operation::SetRegisterRequired(is_required),
+        Change::RestoreAllowance { card, item } => {
+            Operation::RestoreAllowance { card, item: find_item(&item)?.code.clone() }
+        }
+        Change::RecallLot { item, lot } => Operation::RecallLot { item: find_item(&item)?.code.clone(), lot },
+        Change::ReleaseLot { item, lot } => Operation::ReleaseLot { item: find_item(&item)?.code.clone(), lot },
+        Change::SetDate { date } => Operation::SetDate(date),
+        Change::SetOfficers { threshold, public_key_files } => {
+            let keys = public_key_files.iter().map(|path| read_json(path)).collect::<Result<_, _>>()?;
+            Operation::SetOfficers { threshold, keys }
+        }
+        Change::Cancel { nonce } => {
+            let view: AdminView = client.read("/v1/admin", &[])?;
+            let proposal = view.scheduled.iter().find(|proposal| proposal.nonce == nonce);
+            let proposal = proposal.with_context(|| format!("no operation with nonce {nonce} is scheduled"))?;
+            Operation::CancelScheduled { nonce, effective_height: proposal.effective_height }
+        }
+        Change::SetWeight { depot, weight } => {
+            let depot = find_depot(&depot)?;
+            committee.set_weight(depot, weight)?;
+            Operation::SetWeight { depot, weight }
+        }
+        Change::ReplaceKey { depot, node } => {
+            let depot = find_unremoved_depot(&depot)?;
+            let key: ProvenKey = read_json(&node.public_key_file)?;
+            let rotation =
+                rotate_link_key(client, committee.replace_key(depot, key.verify()?)?, Some(&node.link_keys_path))?;
+            Operation::ReplaceKey { depot, key, rotation }
+        }
+        Change::AddDepot(node) => {
+            let key: ProvenKey = read_json(&node.public_key_file)?;
+            let rotation = rotate_link_key(client, committee.add_depot(key.verify()?)?, Some(&node.link_keys_path))?;
+            Operation::AddDepot { key, rotation }
+        }
+        Change::RemoveDepot { depot } => {
+            let depot = find_unremoved_depot(&depot)?;
+            Operation::RemoveDepot { depot, rotation: rotate_link_key(client, committee.remove_depot(depot)?, None)? }
+        }
+        Change::RotateLinkKey { link_keys_path } => {
+            Operation::RotateLinkKey { rotation: rotate_link_key(client, committee, link_keys_path.as_deref())? }
+        }
+    };
+    Ok(operation)
+}
+
+/// Returns the household that holds `card`, or that held it before a replacement.
+pub fn fetch_household(client: &Client, mut card: Card) -> anyhow::Result<HouseholdView> {
+    loop {
+        let household: HouseholdView =
+            client.read(&format!("/v1/households/{}", encode_path_segment(&card.to_string())), &[])?;
+        let Some(new_card) = household.replaced_by else { return Ok(household) };
+        card = new_card;
+    }
+}
+
+/// Reads an item. If `catalog` has it, the file needs only `code` and the fields to change.
+fn read_item(path: &Path, catalog: &Catalog) -> anyhow::Result<Item> {
+    let mut fields: Map<String, Value> = read_json(path)?;
+    let code = fields.get("code").and_then(Value::as_str);
+    if let Some(item) = code.and_then(|code| catalog.get_item(catalog.find_item(code)?)) {
+        ensure!(
+            item.household_limit.is_none() || fields.get("household_limit") != Some(&Value::Null),
+            "to remove the limit, propose `set-ration {}` without options",
+            item.code
+        );
+        for name in ["category", "unit", "is_lot_tracked"] {
+            fields.entry(name).or_insert(json!(item)[name].take());
+        }
+    }
+    serde_json::from_value(fields.into()).with_context(|| format!("{} is not an item", path.display()))
+}
+
+/// Seals a new random link key to `committee`. The key itself is never written.
+fn rotate_link_key(
+    client: &Client,
+    committee: Committee,
+    link_keys_path: Option<&Path>,
+) -> anyhow::Result<LinkKeyRotation> {
+    let link_key = LinkKey(rand::random());
+    let rotation = LinkKeyRotation::seal(&link_key, &SecretKey::from_seed(&rand::random()), &committee);
+    if let Some(path) = link_keys_path {
+        create_file(path, &format_json(&SealedLinkKey::new(committee, rotation.clone()))?, Access::Public)?;
+        print_diagnostic(format!(
+            "`genesis join` must print the fingerprint {}",
+            compute_fingerprint(&fetch_chain_id(client)?, &link_key)
+        ));
+    }
+    Ok(rotation)
+}

@@ -1,0 +1,156 @@
+//! The changes that the command line can propose.
+
+use std::path::PathBuf;
+
+use slotledger_ledger::{Card, Date, LotCode, RecipientKind};
+
+#[derive(clap::Subcommand)]
+pub enum Change {
+    /// Add an item, or change the fields that the file names
+    SetItem {
+        /// A JSON file with one item, as in the genesis file
+        file: PathBuf,
+    },
+    /// Set an item's allowance per person and period, or without options remove its limit
+    SetRation {
+        item: String,
+        /// The allowance, such as 12 or "12.5 kg" [default: unchanged]
+        #[arg(long, value_name = "QUANTITY")]
+        limit: Option<String>,
+        /// The length of a period in days [default: unchanged]
+        #[arg(long, value_name = "DAYS")]
+        period_days: Option<u16>,
+        /// The length of a period in calendar months
+        #[arg(long, value_name = "MONTHS", conflicts_with = "period_days")]
+        period_months: Option<u8>,
+    },
+    /// Add or change a recipient that is not a household
+    SetRecipient {
+        code: String,
+        /// clinic, generator, vehicle or other
+        kind: RecipientKind,
+        /// Reject issues to the recipient
+        #[arg(long)]
+        suspended: bool,
+        /// End its suspension
+        #[arg(long, conflicts_with = "suspended")]
+        active: bool,
+    },
+    /// Register or change one household; `import` reads a whole register
+    SetHousehold {
+        card: Card,
+        /// The number of persons; 0 suspends the card [default: unchanged]
+        size: Option<u8>,
+        /// The only depot that may replace the card [default: unchanged]
+        #[arg(long, value_name = "DEPOT")]
+        home_depot: Option<String>,
+    },
+    /// Remove a household's home depot
+    ClearHomeDepot { card: Card },
+    /// Return a household to a card that was replaced
+    RestoreCard { card: Card },
+    /// Undo the card replacements of depots, and return the allowances that they charged
+    UndoDepots {
+        #[arg(required = true)]
+        depots: Vec<String>,
+        /// The first date to undo
+        #[arg(long, value_name = "YYYY-MM-DD")]
+        since: Date,
+    },
+    /// Enable, cap or disable late issues; an omitted option keeps its value
+    SetLateIssues {
+        #[arg(action = clap::ArgAction::Set)]
+        is_enabled: bool,
+        /// The most days between a handover and its late issue
+        #[arg(long, value_name = "DAYS")]
+        max_age_days: Option<u16>,
+        /// The most late issues of one depot in a calendar month
+        #[arg(long, value_name = "COUNT")]
+        max_monthly_count: Option<u32>,
+        /// Whether only a household's home depot may book one
+        #[arg(long, value_name = "BOOL")]
+        home_depot_only: Option<bool>,
+    },
+    /// Set how many households each depot may affect in a day; an omitted option keeps its value
+    #[group(required = true)]
+    SetDepotLimits {
+        /// The households that it may issue rations to
+        #[arg(long, value_name = "COUNT")]
+        daily_households: Option<u32>,
+        /// The cards that it may replace
+        #[arg(long, value_name = "COUNT")]
+        daily_replacements: Option<u32>,
+    },
+    /// Set whether issues to unregistered cards are rejected
+    SetRegisterRequired {
+        #[arg(action = clap::ArgAction::Set)]
+        is_required: bool,
+    },
+    /// Clear what a household has collected of an item in this period
+    RestoreAllowance { card: Card, item: String },
+    /// Block issues of a lot at every depot
+    RecallLot { item: String, lot: LotCode },
+    /// End a recall
+    ReleaseLot { item: String, lot: LotCode },
+    /// Set the ledger's date, as after a long outage
+    SetDate {
+        /// YYYY-MM-DD
+        date: Date,
+    },
+    /// Replace all officers
+    SetOfficers {
+        /// The number of signatures that an operation needs
+        threshold: usize,
+        /// The new officers' .pub files
+        #[arg(required = true)]
+        public_key_files: Vec<PathBuf>,
+    },
+    /// Drop a scheduled operation
+    Cancel { nonce: u64 },
+    /// Set a depot's share of spare airtime
+    SetWeight { depot: String, weight: u16 },
+    /// Replace a node's key, and the link key that it held
+    ReplaceKey {
+        depot: String,
+        #[command(flatten)]
+        node: NewNodeArguments,
+    },
+    /// Add a depot with the next index
+    AddDepot(NewNodeArguments),
+    /// Name a depot
+    SetDepotName { depot: String, name: String },
+    /// Take depots out of the quorum until they are resumed, and replace the link key that they held
+    #[command(alias = "suspend-depot")]
+    SuspendDepots {
+        #[arg(required = true)]
+        depots: Vec<String>,
+    },
+    /// Return suspended depots to the quorum, with their stock
+    #[command(alias = "resume-depot")]
+    ResumeDepots {
+        #[arg(required = true)]
+        depots: Vec<String>,
+        /// Also write the sealed link key here, for `genesis join` at a depot with a new node
+        #[arg(long = "link-keys", value_name = "FILE")]
+        link_keys_path: Option<PathBuf>,
+    },
+    /// Move all stock of a suspended or removed depot to an active one
+    MoveStock { from: String, to: String },
+    /// Remove a depot permanently, and replace the link key that it held
+    RemoveDepot { depot: String },
+    /// Replace the link key
+    RotateLinkKey {
+        /// Also write the sealed key here, for `genesis join` at nodes that miss the change
+        #[arg(long = "link-keys", value_name = "FILE")]
+        link_keys_path: Option<PathBuf>,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct NewNodeArguments {
+    /// The new node's .pub file
+    pub public_key_file: PathBuf,
+    /// The file to create for `genesis join` at the new node; it holds the link key, sealed to each depot
+    #[arg(long = "link-keys", value_name = "FILE")]
+    pub link_keys_path: PathBuf,
+}

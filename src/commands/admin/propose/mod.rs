@@ -1,0 +1,83 @@
+//! `slotledger admin propose`.
+
+mod build;
+mod change;
+mod warnings;
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use hex::FromHex;
+use slotledger_ceremony::files::{Access, create_file, format_json};
+use slotledger_client::Client;
+use slotledger_crypto::Digest;
+use slotledger_ledger::{AdminError, AdminView, Date, FIRST_RULE_VERSION, Operation, Proposal};
+
+use self::{build::build_operation, change::Change, warnings::collect_warnings};
+use super::documents::{FORMAT_VERSION, ProposalFile};
+use crate::connection::ConnectionArguments;
+use crate::output::print_diagnostic;
+
+/// Write a proposal file for the officers to sign
+///
+/// It holds the ledger's next nonce, so submit it before you propose another. A depot is given by its name or index.
+#[derive(clap::Args)]
+#[command(mut_args(|argument| argument.global(true)))]
+pub struct Arguments {
+    /// The proposal file to create
+    #[arg(long = "output", value_name = "FILE", default_value = "proposal.json")]
+    output_path: PathBuf,
+    /// The first height that the change governs [default: it applies when it commits]
+    #[arg(long, value_name = "HEIGHT")]
+    effective_height: Option<u64>,
+    /// The first date that the change governs
+    #[arg(long, value_name = "YYYY-MM-DD", conflicts_with = "effective_height")]
+    effective_date: Option<Date>,
+    /// Print the proposal as JSON
+    #[arg(long)]
+    json: bool,
+    #[command(subcommand)]
+    change: Change,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let Arguments { output_path, effective_height, effective_date, json, change, connection } = arguments;
+    ensure!(!output_path.exists(), "{} exists already", output_path.display());
+    let client = connection.connect()?;
+    let effective_height = effective_date.map(Proposal::encode_effective_date).or(effective_height);
+    write_proposals(&client, vec![build_operation(change, &client)?], effective_height.unwrap_or(0), &output_path, json)
+}
+
+/// Creates a proposal file in which `operations` have the ledger's next nonces, and prints it.
+pub fn write_proposals(
+    client: &Client,
+    operations: Vec<Operation>,
+    effective_height: u64,
+    output_path: &Path,
+    is_json: bool,
+) -> anyhow::Result<()> {
+    let view: AdminView = client.read("/v1/admin", &[])?;
+    ensure!(!view.officers.public_keys.is_empty(), "the ledger has no officers, so its settings cannot change");
+    ensure!(
+        view.rule_version > FIRST_RULE_VERSION || operations.iter().all(Operation::is_released),
+        AdminError::NewerRulesRequired
+    );
+    let mut warnings = BTreeSet::new();
+    for operation in &operations {
+        warnings.extend(collect_warnings(client, &view, operation)?);
+    }
+    warnings.iter().for_each(|warning| print_diagnostic(format!("warning: {warning}")));
+    let proposals =
+        (view.next_nonce..).zip(operations).map(|(nonce, operation)| Proposal { nonce, effective_height, operation });
+    let file =
+        ProposalFile { version: FORMAT_VERSION, chain_id: fetch_chain_id(client)?, proposals: proposals.collect() };
+    create_file(output_path, &format_json(&file)?, Access::Public)?;
+    file.print(is_json)
+}
+
+fn fetch_chain_id(client: &Client) -> anyhow::Result<Digest> {
+    Digest::from_hex(client.get_status()?.chain_id).context("the node's chain_id is malformed")
+}

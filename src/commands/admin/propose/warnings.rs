@@ -1,0 +1,83 @@
+//! What officers should know about an operation before they sign it.
+
+use std::time::SystemTime;
+
+use slotledger_client::Client;
+use slotledger_crypto::NodeIndex;
+use slotledger_http_api::{Lots, Transfers};
+use slotledger_ledger::{AdminView, CardStatus, Date, LotCode, Operation, Registration};
+
+use super::build::fetch_household;
+
+/// Returns the consequences of `operation` that its author may not intend.
+pub fn collect_warnings(client: &Client, view: &AdminView, operation: &Operation) -> anyhow::Result<Vec<String>> {
+    let mut warnings = Vec::new();
+    match operation {
+        Operation::RecallLot { item, lot } if !is_lot_held(client, item, lot)? => {
+            warnings.push(format!("no depot holds lot {lot} of {item}, and none is in transit; check the code"));
+        }
+        Operation::RegisterHouseholds(registrations) => {
+            if view.registered_count == 0 && registrations.iter().any(|registration| registration.size > 0) {
+                warnings.push("after the first registration, unregistered cards are rejected unless officers have chosen `set-register-required false`".to_owned());
+            }
+            if let [registration] = registrations[..] {
+                warnings.extend(check_registration(client, registration)?);
+            }
+        }
+        Operation::SetDate(date) => {
+            let today = Date::from_unix_seconds(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as i64);
+            if *date != today {
+                let ledger_date = client.get_status()?.date;
+                warnings
+                    .push(format!("{date} is not this computer's UTC date, {today}; the ledger's is {ledger_date}"));
+            }
+        }
+        Operation::RemoveDepot { depot, .. } => {
+            warnings.push("removal is permanent; `suspend-depots` can be undone".to_owned());
+            warnings.extend(check_departure(client, *depot)?);
+        }
+        Operation::SuspendDepots { depots, .. } => {
+            for &depot in depots {
+                warnings.extend(check_departure(client, depot)?);
+            }
+        }
+        Operation::ResumeDepots { .. } => {
+            warnings
+                .push("these depots count towards the quorum at once; start their nodes before you submit".to_owned());
+        }
+        _ => {}
+    }
+    Ok(warnings)
+}
+
+fn is_lot_held(client: &Client, item: &str, lot: &LotCode) -> anyhow::Result<bool> {
+    let (Lots { lots }, Transfers { transfers }) = (client.read("/v1/lots", &[])?, client.read("/v1/transfers", &[])?);
+    let mut views = lots.iter().chain(transfers.iter().flat_map(|transfer| &transfer.lots));
+    Ok(views.any(|view| view.item == item && view.lot == *lot))
+}
+
+fn check_registration(client: &Client, registration: Registration) -> anyhow::Result<Option<String>> {
+    let Registration { card, size, .. } = registration;
+    let household = fetch_household(client, card)?;
+    Ok(if household.card != card {
+        Some(format!(
+            "card {card} was replaced and stays blocked; the change applies to card {}, and `restore-card` undoes the replacement",
+            household.card
+        ))
+    } else {
+        (size == 0 && household.status == CardStatus::Unknown)
+            .then(|| format!("card {card} is not in the register; check it"))
+    })
+}
+
+fn check_departure(client: &Client, depot: NodeIndex) -> anyhow::Result<Option<String>> {
+    let item_count = client.get_balances(Some(depot))?.content.balances.iter().filter(|row| row.stock > 0).count();
+    let Transfers { transfers } = client.read("/v1/transfers", &[("depot", depot.to_string())])?;
+    let line_count = transfers.iter().filter(|transfer| transfer.receiver == depot).count();
+    Ok((item_count + line_count > 0).then(|| {
+        format!(
+            "depot {depot} has stock of {item_count} items, and {line_count} waybill lines are in transit to it; \
+             afterwards `move-stock` moves the stock, and each sender can take its goods back with a `return` entry"
+        )
+    }))
+}
