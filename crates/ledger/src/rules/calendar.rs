@@ -19,7 +19,9 @@ impl Settings {
         let corrections = &self.date_corrections[usage.epoch as usize..];
         corrections.iter().fold(usage.collection.date, |date, correction| match *correction {
             DateCorrection::SetBack { to, is_undone: false, .. } => date.min(to),
-            DateCorrection::Undo { first_epoch, date: true_date } if usage.epoch >= first_epoch => date.max(true_date),
+            DateCorrection::Undo { first_epoch, from, to } if usage.epoch >= first_epoch && date >= from => {
+                date.max(to)
+            }
             _ => date,
         })
     }
@@ -31,21 +33,27 @@ impl Settings {
             matches!(*correction, DateCorrection::SetBack { from, to, was_reported, is_undone: false }
                 if (old_date < from && from <= new_date)
                     && 2 * step_days > from.count_days_since(to).into()
-                    && (was_reported || step_days > 1 && new_date <= from.add_days(1)))
+                    && (was_reported || !is_reported && old_date <= to && new_date <= from.add_days(1)))
         };
         let corrections = &mut self.date_corrections;
         if new_date < old_date {
-            let was_reported = self.is_date_reported;
+            let was_reported = old_date == self.last_reported_date;
             corrections.push(DateCorrection::SetBack { from: old_date, to: new_date, was_reported, is_undone: false });
         } else if let Some(index) = corrections.iter().position(is_undone_now) {
+            let mut from = old_date;
             for correction in &mut corrections[index..] {
-                if let DateCorrection::SetBack { is_undone, .. } = correction {
+                if let DateCorrection::SetBack { to, is_undone, .. } = correction {
+                    if !*is_undone {
+                        from = from.min(*to);
+                    }
                     *is_undone = true;
                 }
             }
-            corrections.push(DateCorrection::Undo { first_epoch: index as u32 + 1, date: new_date });
+            corrections.push(DateCorrection::Undo { first_epoch: index as u32 + 1, from, to: new_date });
         }
-        self.is_date_reported = is_reported;
+        if is_reported {
+            self.last_reported_date = new_date;
+        }
         self.retention_date = self.retention_date.add_days(MAX_RETENTION_STEP_DAYS).min(new_date);
     }
 }

@@ -14,6 +14,7 @@ impl Settings {
     pub(super) fn new(globals: &Globals) -> Self {
         Self {
             history_start: globals.date,
+            last_reported_date: globals.date,
             retention_date: globals.date,
             is_register_choice_made: globals.registered_count > 0,
             ..Self::default()

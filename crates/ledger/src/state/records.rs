@@ -84,8 +84,8 @@ pub(crate) struct Settings {
     pub history_start: Date,
     /// Follows the ledger's date in bounded steps. Collections expire by this date.
     pub retention_date: Date,
-    /// Whether the depots' reports, not officers, set the present date.
-    pub is_date_reported: bool,
+    /// The last date that the depots' reports, not officers, have set.
+    pub last_reported_date: Date,
     pub date_corrections: Vec<DateCorrection>,
     /// Whether a registration leaves [`Globals::is_register_required`] alone.
     pub is_register_choice_made: bool,
@@ -97,8 +97,8 @@ pub(crate) struct Settings {
 pub(crate) enum DateCorrection {
     /// No earlier collection can have been made after `to`.
     SetBack { from: Date, to: Date, was_reported: bool, is_undone: bool },
-    /// The date was set back by mistake before `first_epoch`, so the collections since were made on `date`.
-    Undo { first_epoch: u32, date: Date },
+    /// The date was set back to `from` by mistake before `first_epoch`, so the collections since were made on `to`.
+    Undo { first_epoch: u32, from: Date, to: Date },
 }
 
 /// What a depot has done on `date`, or in its month.

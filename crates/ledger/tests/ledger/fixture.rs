@@ -21,6 +21,10 @@ pub fn create_officer_key(index: u16) -> SecretKey {
 }
 
 pub fn create_parameters() -> GenesisParameters {
+    create_parameters_for(DEPOT_COUNT)
+}
+
+fn create_parameters_for(depot_count: u16) -> GenesisParameters {
     GenesisParameters {
         start_date: parse_date("2027-03-01"),
         catalog: Catalog::create_sample(),
@@ -28,7 +32,7 @@ pub fn create_parameters() -> GenesisParameters {
             threshold: 2,
             public_keys: (0..3).map(|index| create_officer_key(index).public_key()).collect(),
         },
-        ..GenesisParameters::new(Vec::new(), (0..DEPOT_COUNT).map(|index| create_key(index).public_key()))
+        ..GenesisParameters::new(Vec::new(), (0..depot_count).map(|index| create_key(index).public_key()))
     }
 }
 
@@ -64,6 +68,10 @@ pub struct Fixture {
 impl Fixture {
     pub fn new() -> Self {
         Self::from_parameters(create_parameters())
+    }
+
+    pub fn with_depot_count(depot_count: u16) -> Self {
+        Self::from_parameters(create_parameters_for(depot_count))
     }
 
     pub fn with_released_rules() -> Self {

@@ -15,6 +15,7 @@ mod fixture;
 mod households;
 mod invariants;
 mod periods;
+mod reference;
 mod requests;
 mod stock;
 mod versions;

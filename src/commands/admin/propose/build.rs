@@ -15,6 +15,7 @@ use slotledger_ledger::{
 };
 
 use super::{change::Change, fetch_chain_id};
+use crate::output::print_diagnostic;
 
 /// Checks what it can against the node's state, so that officers do not sign an operation that must fail.
 pub fn build_operation(change: Change, client: &Client) -> anyhow::Result<Operation> {

@@ -1,0 +1,248 @@
+//! Seeded random sequences of every entry kind and operation, compared with a plain reference model after each step.
+
+mod generator;
+mod model;
+mod operations;
+mod stock;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde_json::{Value, json};
+use slotledger_ledger::{
+    Card, CardStatus, Entry, EntryKind, Execution, GenesisParameters, LotView, MovementKind, Operation, Registration,
+    Rejection,
+};
+use strum::{VariantArray, VariantNames};
+
+use self::{generator::Generator, model::Model, stock::Location};
+use crate::fixture::{DEPOT_COUNT, Fixture, create_parameters};
+
+const STEP_COUNT: usize = 400;
+
+struct Comparison {
+    fixture: Fixture,
+    model: Model,
+    generator: Generator,
+    /// By depot and item, the opening stock plus all movements.
+    movement_sums: BTreeMap<(u16, u16), i64>,
+    /// The kinds and operations that were applied.
+    applied_names: BTreeSet<&'static str>,
+}
+
+impl Comparison {
+    fn new(seed: u64) -> Self {
+        let cards: Vec<Card> = ["1", "2", "SV-3", "9876543210", "5", "6"].map(|text| text.parse().unwrap()).into();
+        let households = Vec::from_iter(cards[..4].iter().map(|&card| Registration {
+            card,
+            size: 2,
+            home_depot: (card == cards[0]).then_some(0),
+        }));
+        let parameters = GenesisParameters { households: households.clone(), ..create_parameters() };
+        let (catalog, date) = (parameters.catalog.clone(), parameters.start_date);
+        let mut model = Model {
+            catalog,
+            start_date: date,
+            date,
+            members: (0..DEPOT_COUNT).collect(),
+            is_register_required: true,
+            ..Model::default()
+        };
+        model.apply_operation(Operation::RegisterHouseholds(households), DEPOT_COUNT).unwrap();
+        let mut movement_sums = BTreeMap::new();
+        for depot in 0..DEPOT_COUNT {
+            for (index, item) in (0..).zip(&parameters.catalog.items) {
+                model
+                    .stock
+                    .move_goods(Location::Outside, Location::Depot(depot), &(index, None), item.opening_stock)
+                    .unwrap();
+                movement_sums.insert((depot, index), item.opening_stock as i64);
+            }
+        }
+        let generator = Generator { rng: ChaCha8Rng::seed_from_u64(seed), cards };
+        Self {
+            fixture: Fixture::from_parameters(parameters),
+            model,
+            generator,
+            movement_sums,
+            applied_names: BTreeSet::new(),
+        }
+    }
+
+    fn run_step(&mut self) {
+        let ledger = self.fixture.ledger.clone();
+        let (depot, day_count) = (self.generator.choose_depot(&ledger), self.generator.rng.random_range(0..8));
+        match self.generator.rng.random_range(0..50) {
+            0 | 1 => {
+                for depot in ledger.committee().members().iter().skip(day_count.into()) {
+                    self.submit_entry(depot, &Entry::Calendar { date: ledger.date().add_days(8 - day_count) });
+                }
+                // Without open reports, a change of the committee leaves the date alone.
+                ledger
+                    .committee()
+                    .members()
+                    .iter()
+                    .for_each(|depot| _ = self.submit_entry(depot, &Entry::Boot { boot_id: 1 }));
+            }
+            2 => {
+                let (expected_views, date) = (self.get_views(), ledger.date());
+                let wrong_date =
+                    if day_count < 4 { self.model.start_date } else { date.add_days(day_count * day_count * 8) };
+                [wrong_date, date].into_iter().for_each(|date| _ = self.commit_operation(Operation::SetDate(date)));
+                assert_eq!(self.get_views(), expected_views, "after {wrong_date} was corrected to {date}");
+            }
+            3..=8 => self
+                .generator
+                .generate_operation(&ledger)
+                .into_iter()
+                .for_each(|operation| self.submit_operation(operation)),
+            _ => {
+                let request = serde_json::from_value(self.generator.generate_request(&ledger, depot)).unwrap();
+                match ledger.resolve_request(&request) {
+                    Ok(entry) => self.submit_and_reverse(depot, &entry.decode()),
+                    Err(error) => assert_eq!(self.model.find_household(request.household.unwrap()), None, "{error}"),
+                }
+            }
+        }
+    }
+
+    /// Submits `entry`, and sometimes checks that an immediate reversal restores everything.
+    fn submit_and_reverse(&mut self, depot: u16, entry: &Entry) {
+        let is_reversed = matches!(entry, Entry::CorrectExpiry { .. }) || self.generator.rng.random_bool(0.2);
+        let (expected_views, sequence) =
+            (is_reversed.then(|| self.get_views()), self.fixture.ledger.get_next_sequence(depot));
+        if self.submit_entry(depot, entry) && is_reversed && !matches!(entry, Entry::Reverse { .. }) {
+            assert!(self.submit_entry(depot, &Entry::Reverse { sequence, reason: None }), "{entry:?}");
+            assert_eq!(Some(self.get_views()), expected_views, "{entry:?}");
+        }
+    }
+
+    fn get_views(&self) -> Value {
+        let ledger = &self.fixture.ledger;
+        let households = Vec::from_iter(self.generator.cards.iter().map(|&card| ledger.get_household(card)));
+        json!([
+            households,
+            ledger.get_lots(None),
+            ledger.get_transfers(None),
+            ledger.get_flags(None),
+            ledger.get_balances(None)
+        ])
+    }
+
+    fn submit_entry(&mut self, depot: u16, entry: &Entry) -> bool {
+        let request = self.fixture.ledger.describe_entry(&entry.encode().unwrap());
+        let execution = self.fixture.commit_entries([(depot, entry.clone())]);
+        let mut model = self.model.clone();
+        let mut result = model.apply_entry(depot, execution.sequences[0], entry, request.household);
+        // The tests in `counts.rs` fix when a count has corrected an entry. Here it must only exist.
+        if let Some(Rejection::CorrectedByCount(_)) = execution.outcomes[0].rejection() {
+            assert!(self.model.has_later_count(depot, request.target_sequence.or(request.waybill).unwrap()));
+            result = None;
+        }
+        self.compare_step(request.kind.into(), &format!("depot {depot}: {entry:?}"), &execution, result.map(|()| model))
+    }
+
+    fn commit_operation(&mut self, operation: Operation) -> Execution {
+        let proposal = self.fixture.sign_proposal(self.fixture.create_proposal(operation), &[0, 1]);
+        self.fixture.commit_requests(*self.model.members.last().unwrap(), &proposal.to_requests().unwrap())
+    }
+
+    fn submit_operation(&mut self, operation: Operation) {
+        let mut model = self.model.clone();
+        let result = model.apply_operation(operation.clone(), self.fixture.ledger.committee().node_count() as u16);
+        let execution = self.commit_operation(operation.clone());
+        self.compare_step(operation.name(), &format!("{operation:?}"), &execution, result.map(|()| model));
+    }
+
+    fn compare_step(
+        &mut self,
+        name: &'static str,
+        step: &str,
+        execution: &Execution,
+        new_model: Option<Model>,
+    ) -> bool {
+        let outcome = execution.outcomes.last().unwrap();
+        assert_eq!(outcome.is_applied(), new_model.is_some(), "{step}: {outcome:?}");
+        if let Some(model) = new_model {
+            self.model = model;
+            self.applied_names.insert(name);
+        }
+        for movement in execution.movements.iter().filter(|movement| movement.kind != MovementKind::TransitLoss) {
+            *self.movement_sums.entry((movement.depot, movement.item)).or_default() += movement.quantity;
+        }
+        let ledger = &self.fixture.ledger;
+        assert!(
+            self.movement_sums.iter().all(|(&(depot, item), &sum)| ledger.get_stock(depot, item) as i64 == sum),
+            "{step}"
+        );
+        assert_eq!((ledger.date(), &ledger.catalog().items), (self.model.date, &self.model.catalog.items), "{step}");
+        self.compare_stock(step);
+        self.generator.cards.iter().for_each(|&card| self.compare_household(card, step));
+        outcome.is_applied()
+    }
+
+    /// Compares every lot at every depot and on every waybill.
+    fn compare_stock(&self, step: &str) {
+        let (ledger, mut quantities) = (&self.fixture.ledger, BTreeMap::new());
+        let mut insert_line = |location, code: &str, quantity: u64, lots: &[LotView]| {
+            let item = ledger.catalog().find_item(code).unwrap();
+            let lots = Vec::from_iter(lots.iter().filter(|lot| lot.item == code));
+            quantities.extend(lots.iter().map(|lot| ((location, (item, Some(lot.lot.clone()))), lot.quantity)));
+            quantities.extend((lots.is_empty() && quantity > 0).then_some(((location, (item, None)), quantity)));
+        };
+        for balance in ledger.get_balances(None) {
+            let lots = if balance.item == "amoxicillin" { ledger.get_lots(Some(balance.depot)) } else { Vec::new() };
+            insert_line(Location::Depot(balance.depot), &balance.item, balance.stock, &lots);
+        }
+        for view in ledger.get_waybills(None) {
+            let location = Location::Transit { receiver: view.receiver, sender: view.sender, waybill: view.waybill };
+            for line in view.lines {
+                insert_line(location, &line.item, line.remaining_quantity, &line.lots);
+                let item = ledger.catalog().find_item(&line.item).unwrap();
+                let expected_quantities = [Location::Depot(view.receiver), Location::Outside].map(|destination| {
+                    let moves =
+                        self.model.entries.values().flat_map(|(_, moves)| moves).chain(&self.model.operation_moves);
+                    moves
+                        .filter(|(from, to, goods, _)| (*from, *to, goods.0) == (location, destination, item))
+                        .map(|it| it.3)
+                        .sum::<u64>()
+                });
+                assert_eq!([line.confirmed_quantity, line.lost_quantity], expected_quantities, "{step}");
+            }
+        }
+        assert_eq!(quantities, self.model.stock.quantities, "{step}");
+    }
+
+    fn compare_household(&self, card: Card, step: &str) {
+        let (view, model) = (self.fixture.ledger.get_household(card), &self.model);
+        let household = model.find_household(card).map(|index| model.households[index].clone()).unwrap_or_default();
+        let expected_status = match household.size {
+            _ if household.cards.last().is_some_and(|(last_card, _)| *last_card != card) => CardStatus::Replaced,
+            None if model.is_register_required || card.to_number().is_none() => CardStatus::Unknown,
+            None => CardStatus::Unregistered,
+            Some(0) => CardStatus::Suspended,
+            Some(_) => CardStatus::Registered,
+        };
+        assert_eq!(view.status, expected_status, "card {card} after {step}");
+        for allowance in view.allowances {
+            let expected_usage = model.get_usage(&household, model.catalog.find_item(&allowance.item).unwrap());
+            assert_eq!((allowance.used, allowance.last_collection), expected_usage, "card {card} after {step}");
+            assert_eq!((view.size, view.home_depot), (household.size.unwrap_or(1), household.home_depot), "{step}");
+        }
+    }
+}
+
+/// `SEED_COUNT` in the environment runs more seeds.
+#[test]
+fn every_kind_and_operation_matches_the_reference_model() {
+    let mut applied_names = BTreeSet::new();
+    for seed in 0..std::env::var("SEED_COUNT").map_or(16, |count| count.parse().unwrap()) {
+        println!("seed {seed}");
+        let mut comparison = Comparison::new(seed);
+        (0..STEP_COUNT).for_each(|_| comparison.run_step());
+        applied_names.append(&mut comparison.applied_names);
+    }
+    let names = EntryKind::VARIANTS.iter().map(Into::into).chain(Operation::VARIANTS.iter().copied());
+    assert_eq!(Vec::from_iter(names.filter(|name| !applied_names.contains(name))), ["admin", "cancel_scheduled"]);
+}

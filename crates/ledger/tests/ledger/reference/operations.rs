@@ -1,0 +1,104 @@
+//! The model's rules for officers' operations.
+
+use slotledger_ledger::{Collection, Operation};
+
+use super::{
+    model::{Model, require},
+    stock::Location::Depot,
+};
+
+impl Model {
+    /// `node_count` is the number of depots before the operation.
+    pub fn apply_operation(&mut self, operation: Operation, node_count: u16) -> Option<()> {
+        match operation {
+            Operation::SetItem(item) => {
+                let index = usize::from(self.catalog.find_item(&item.code)?);
+                self.catalog.items[index].name = item.name;
+            }
+            Operation::SetRation { item, household_limit, period_days } => {
+                let index = usize::from(self.catalog.find_item(&item)?);
+                (self.catalog.items[index].household_limit, self.catalog.items[index].period_days) =
+                    (household_limit, period_days);
+            }
+            Operation::SetRecipient(recipient) => self.catalog.recipients[0] = recipient,
+            Operation::SetLateIssues(policy) => self.catalog.late_issues = policy,
+            Operation::SetRegisterRequired(is_required) => self.is_register_required = is_required,
+            Operation::RegisterHouseholds(registrations) => {
+                for registration in registrations {
+                    let index = self.ensure_household(registration.card);
+                    let household = &mut self.households[index];
+                    (household.size, household.home_depot) =
+                        (Some(registration.size), registration.home_depot.or(household.home_depot));
+                }
+            }
+            Operation::ClearHomeDepot { card } => {
+                let index = self.find_household(card)?;
+                self.households[index].home_depot.take()?;
+            }
+            Operation::RestoreAllowance { card, item } => {
+                let (index, item) = (self.find_household(card)?, self.catalog.find_item(&item)?);
+                let mut household = self.households[index].clone();
+                require(
+                    self.catalog.get_item(item)?.household_limit.is_some() && self.get_usage(&household, item).0 > 0,
+                )?;
+                household
+                    .collections
+                    .retain(|(_, line, collection)| line.item != item || !self.is_in_period(item, collection.date));
+                self.households[index] = household;
+            }
+            Operation::RestoreCard { card } => {
+                let index = self.find_household(card)?;
+                let cards = &mut self.households[index].cards;
+                require(cards.last()?.0 != card)?;
+                while cards.pop_if(|(other, _)| *other != card).is_some() {}
+            }
+            Operation::UndoDepots { depots, since } => {
+                let is_undone =
+                    |collection: &Collection| depots.contains(&collection.depot) && collection.date >= since;
+                let mut is_changed = false;
+                for household in &mut self.households {
+                    is_changed |=
+                        household.collections.extract_if(.., |(.., collection)| is_undone(collection)).count() > 0;
+                    while household.cards.pop_if(|(_, replacement)| is_undone(replacement)).is_some() {
+                        is_changed = true;
+                    }
+                }
+                require(is_changed)?;
+            }
+            Operation::RecallLot { item, lot } => {
+                require(self.recalled_goods.insert((self.catalog.find_item(&item)?, Some(lot))))?
+            }
+            Operation::ReleaseLot { item, lot } => {
+                require(self.recalled_goods.remove(&(self.catalog.find_item(&item)?, Some(lot))))?
+            }
+            Operation::SetDate(date) => {
+                self.date = date;
+                self.reports.clear();
+            }
+            Operation::AddDepot { .. } => self.members.extend([node_count]),
+            Operation::RemoveDepot { depot, .. } => self.members.retain(|&member| member != depot),
+            Operation::SuspendDepots { depots, .. } => self.members.retain(|member| !depots.contains(member)),
+            Operation::ResumeDepots { depots, .. } => self.members.extend(depots.iter().map(|it| it.depot)),
+            Operation::MoveStock { from, to } => {
+                self.stock.moves.clear();
+                require(!self.members.contains(&from) && self.members.contains(&to))?;
+                for location in
+                    self.find_waybills(|receiver, sender, _| receiver == from && !self.members.contains(&sender))
+                {
+                    self.stock.move_all(location, Depot(from))?;
+                }
+                self.stock.move_all(Depot(from), Depot(to))?;
+                self.operation_moves.append(&mut self.stock.moves);
+            }
+            // The generator schedules nothing.
+            Operation::CancelScheduled { .. } => return None,
+            Operation::SetOfficers { .. }
+            | Operation::SetWeight { .. }
+            | Operation::ReplaceKey { .. }
+            | Operation::RotateLinkKey { .. }
+            | Operation::SetDepotName { .. }
+            | Operation::SetDepotLimits(_) => {}
+        }
+        Some(())
+    }
+}
