@@ -1,6 +1,5 @@
 //! `slotledger export`.
 
-use std::io::{BufWriter, Write};
 use std::path::PathBuf;
 
 use anyhow::Context;
@@ -8,7 +7,7 @@ use serde::Deserialize;
 use slotledger_client::Client;
 use slotledger_ledger::{Batch, Block, Committee, EncodedEntry};
 use slotledger_records::receipt::{CertifiedHeader, CommitteeChange, Receipt, extract_receipt};
-use slotledger_records::report::{EntryRow, Month, for_each_entry_row};
+use slotledger_records::report::Month;
 
 use super::export_archive;
 use super::report::{TableArguments, open_archive};
@@ -53,9 +52,9 @@ enum Export {
         /// Show only this month, as YYYY-MM
         #[arg(long)]
         month: Option<Month>,
-        /// Show only this depot's entries
+        /// Show only this depot's entries, by index or name
         #[arg(long)]
-        depot: Option<u16>,
+        depot: Option<String>,
     },
 }
 
@@ -73,21 +72,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             };
             print_json(&receipt)
         }
-        Export::Entries { table, month, depot } => export_entries(&table, month, depot),
+        Export::Entries { table, month, depot } => table.print_entries(month, depot),
     }
-}
-
-fn export_entries(table: &TableArguments, month: Option<Month>, depot: Option<u16>) -> anyhow::Result<()> {
-    let archive = open_archive(&table.archive_path)?;
-    if table.json {
-        let mut output = BufWriter::new(std::io::stdout().lock());
-        let write_row = |row| anyhow::Ok(writeln!(output, "{}", serde_json::to_string(&row)?)?);
-        for_each_entry_row(&archive, month, depot, write_row)?;
-        return Ok(output.flush()?);
-    }
-    let mut writer = table.create_writer(EntryRow::COLUMNS)?;
-    for_each_entry_row(&archive, month, depot, |row| anyhow::Ok(writer.write_row(&row)?))?;
-    Ok(writer.finish()?)
 }
 
 fn find_entry(client: &Client, id: &str) -> anyhow::Result<(u64, usize)> {

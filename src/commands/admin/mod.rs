@@ -6,6 +6,7 @@ mod sign;
 mod status;
 mod submit;
 
+pub use documents::describe_proposal;
 pub use propose::write_proposals;
 
 /// Change the catalog, the register or the committee, with the signatures of enough officers

@@ -5,12 +5,14 @@
 
 mod frame;
 mod reader;
+mod scan;
 mod segment;
 mod verify;
 mod writer;
 
 use std::io;
 
+pub(crate) use self::scan::{BlockFilter, EncodedSegment};
 pub use self::{
     frame::MAGIC,
     reader::{Archive, Segment},

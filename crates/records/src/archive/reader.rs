@@ -9,7 +9,7 @@ use slotledger_crypto::Digest;
 use slotledger_ledger::{Catalog, Genesis, Ledger};
 
 use super::{
-    ArchiveError, ArchivedBlock, MAGIC, MAX_SEGMENT_BLOCKS, Summary,
+    ArchiveError, MAGIC, MAX_SEGMENT_BLOCKS, Summary,
     frame::{Frame, FrameError, FrameKind, Prefix},
 };
 
@@ -77,17 +77,6 @@ impl<R: Read + Seek> Archive<R> {
     pub fn get_catalog(&self) -> &Catalog {
         let last_change = self.segments.iter().rev().find_map(|segment| segment.summary.new_catalog.as_ref());
         last_change.unwrap_or(self.genesis.catalog())
-    }
-
-    /// Returns the blocks of `segment`.
-    pub fn read_blocks(&self, segment: &Segment) -> Result<Vec<ArchivedBlock>, ArchiveError> {
-        let payload = self.read_blocks_frame(segment)?.into_intact_payload();
-        let payload = payload.map_err(|error| ArchiveError::at_height(segment.first_height, error))?;
-        let mut bytes = &payload[..];
-        let take_block = |height| {
-            ArchivedBlock::take_from(&mut bytes, height).map_err(|cause| ArchiveError::at_height(height, cause))
-        };
-        (segment.first_height..=segment.get_last_height()).map(take_block).collect()
     }
 
     /// Returns the ledger after the last block, and checks that the file ends there.

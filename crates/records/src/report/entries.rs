@@ -4,129 +4,79 @@ use std::io::{Read, Seek};
 
 use serde::Serialize;
 use slotledger_crypto::NodeIndex;
-use slotledger_ledger::{Catalog, Date, EncodedEntry, EntryKind, EntryRequest, Movement};
+use slotledger_ledger::{EntryKind, EntryRequest, Movement, MovementKind, Quantity};
 
-use super::period::{Month, Period};
+use super::{
+    fields::EntryPosition,
+    period::{Month, Period},
+    scan::{CommittedEntry, Scanner},
+};
 use crate::archive::{Archive, ArchiveError};
 
-/// The position of a committed entry.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-pub struct EntryPosition {
-    /// The ledger's date after the entry's block.
-    pub date: Date,
-    /// The block's height.
-    pub height: u64,
-    /// The entry's index in the block.
-    pub index: usize,
-    /// The submitting depot.
-    pub depot: NodeIndex,
-    /// The entry's number at that depot: the target of a reversal, and the waybill number of a transfer.
-    pub sequence: u64,
-}
-
-/// One entry, or one line of a basket.
+/// One entry, or one line and lot of it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[allow(missing_docs, reason = "docs/records.md defines the columns")]
 pub struct EntryRow {
-    /// Where the entry is.
     #[serde(flatten)]
     pub position: EntryPosition,
-    /// `applied` or `rejected`.
+    pub depot: NodeIndex,
+    pub sequence: u64,
     pub outcome: &'static str,
-    /// The base unit of `quantity`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub unit: Option<String>,
-    /// The entry's fields.
     #[serde(flatten)]
     pub request: EntryRequest,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub submitted_by: Option<String>,
+    pub depot_name: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub item_name: Option<String>,
 }
 
 impl EntryRow {
     /// The CSV header.
-    pub const COLUMNS: &[&str] = &[
-        "date",
-        "height",
-        "index",
-        "depot",
-        "sequence",
-        "outcome",
-        "kind",
-        "item",
-        "quantity",
-        "unit",
-        "household",
-        "counterparty",
-        "recipient",
-        "lot",
-        "expires_on",
-        "waybill",
-        "loss_reason",
-        "reason_code",
-        "book_quantity",
-        "target_sequence",
-        "new_card",
-    ];
+    pub const COLUMNS: &str = "date,height,index,depot,sequence,outcome,kind,item,quantity,unit,household,counterparty,\
+                               recipient,lot,expires_on,waybill,loss_reason,reason_code,book_quantity,target_sequence,\
+                               new_card,issued_on,reference,submitted_by,depot_name,item_name";
 }
 
-/// A committed entry with its results.
-pub(super) struct CommittedEntry<'a> {
-    pub position: EntryPosition,
-    pub entry: &'a EncodedEntry,
-    pub is_applied: bool,
-    pub movements: &'a [Movement],
-}
-
-/// Calls `visit` in ledger order for the entries of `period` that `depot`, or any depot, submitted.
-pub(super) fn for_each_entry<E: From<ArchiveError>>(
-    archive: &Archive<impl Read + Seek>,
-    period: &Period,
-    depot: Option<NodeIndex>,
-    mut visit: impl FnMut(CommittedEntry) -> Result<(), E>,
-) -> Result<(), E> {
-    period.check_depot(depot)?;
-    let mut next_sequences = period.earlier_totals.entry_counts.clone();
-    for segment in period.segments {
-        for block in archive.read_blocks(segment)? {
-            let mut movements = &block.movements[..];
-            let entries = block.certified.block.iter_entries().zip(&block.applied_flags);
-            for (index, ((entry_depot, entry), &is_applied)) in entries.enumerate() {
-                let movement_count = movements.iter().take_while(|movement| movement.entry_index == index).count();
-                let entry_movements;
-                (entry_movements, movements) = movements.split_at(movement_count);
-                if depot.is_some_and(|depot| depot != entry_depot) {
-                    continue;
-                }
-                let next_sequence = next_sequences.entry(entry_depot).or_default();
-                let sequence = std::mem::replace(next_sequence, next_sequence.saturating_add(1));
-                let (date, height) = (segment.summary.date, block.height());
-                let position = EntryPosition { date, height, index, depot: entry_depot, sequence };
-                visit(CommittedEntry { position, entry, is_applied, movements: entry_movements })?;
-            }
-        }
-    }
-    Ok(())
-}
-
-/// Calls `write_row` for the entries of `month` and `depot`, or of all. It omits boot, calendar and admin entries.
-pub fn for_each_entry_row<E: From<ArchiveError>>(
+/// Calls `write_rows` with consecutive entries of `month` and `depot`, or of all. It omits boot, calendar and admin entries.
+pub fn for_each_entry_chunk<E: From<ArchiveError>>(
     archive: &Archive<impl Read + Seek>,
     month: Option<Month>,
     depot: Option<NodeIndex>,
-    mut write_row: impl FnMut(EntryRow) -> Result<(), E>,
+    write_rows: impl FnMut(Vec<EntryRow>) -> Result<(), E>,
 ) -> Result<(), E> {
-    let catalog = archive.get_catalog();
-    for_each_entry(archive, &Period::select(archive, month)?, depot, |entry| {
-        let outcome = if entry.is_applied { "applied" } else { "rejected" };
-        split_lines(EntryRequest::from_entry(entry.entry, catalog)).into_iter().try_for_each(|request| {
-            write_row(EntryRow { position: entry.position, outcome, unit: get_unit(&request, catalog), request })
-        })
-    })
+    let (scanner, period) = (Scanner::new(archive)?, Period::select(archive, month)?);
+    period.check_depot(depot)?;
+    let (ledger, catalog) = (&scanner.ledger, archive.get_catalog());
+    let add_rows = |entry: &CommittedEntry, rows: &mut Vec<EntryRow>| {
+        if depot.is_some_and(|depot| depot != entry.depot) {
+            return;
+        }
+        for request in split_lots(split_lines(ledger.describe_entry(entry.entry)), entry.movements) {
+            let item = request.item.as_ref().and_then(|code| catalog.get_item(catalog.find_item(code)?));
+            rows.push(EntryRow {
+                position: entry.position,
+                depot: entry.depot,
+                sequence: (entry.get_sequence)(),
+                outcome: if entry.is_applied { "applied" } else { "rejected" },
+                unit: item.map(|item| item.unit.clone()),
+                request,
+                submitted_by: ledger.get_submitter(entry.depot, entry.entry),
+                depot_name: catalog.get_depot_name(entry.depot),
+                item_name: item.map(|item| item.get_name().to_owned()),
+            });
+        }
+    };
+    scanner.for_each_chunk(period.get_segment_indexes(), None, add_rows, write_rows)
 }
 
 fn split_lines(mut request: EntryRequest) -> Vec<EntryRequest> {
     if matches!(request.kind, EntryKind::Boot | EntryKind::Calendar | EntryKind::Admin) {
         return Vec::new();
     }
-    let Some(lines) = request.lines.take() else { return vec![request] };
+    let Some(lines) = request.lines.take().filter(|lines| !lines.is_empty()) else { return vec![request] };
     let requests = lines.into_iter().map(|line| EntryRequest {
         item: Some(line.item),
         quantity: Some(line.quantity),
@@ -136,6 +86,31 @@ fn split_lines(mut request: EntryRequest) -> Vec<EntryRequest> {
     requests.collect()
 }
 
-fn get_unit(request: &EntryRequest, catalog: &Catalog) -> Option<String> {
-    Some(catalog.get_item(catalog.find_item(request.item.as_ref()?)?)?.unit.clone())
+/// Replaces each of `lines` with one for each lot that the ledger picked. `movements` follow the order of the lines.
+fn split_lots(lines: Vec<EntryRequest>, movements: &[Movement]) -> Vec<EntryRequest> {
+    if movements.iter().all(|movement| movement.lot.is_none()) {
+        return lines;
+    }
+    let mut movements = movements
+        .iter()
+        .filter(|movement| !matches!(movement.kind, MovementKind::TransitLoss | MovementKind::CountAdjustment));
+    let mut parts = Vec::new();
+    for line in lines {
+        let mut remaining_quantity = if let Some(Quantity::BaseUnits(quantity)) = line.quantity { quantity } else { 0 };
+        let first_part_index = parts.len();
+        while remaining_quantity > 0
+            && let Some(Movement { quantity, lot, .. }) = movements.next()
+        {
+            remaining_quantity = remaining_quantity.saturating_sub(quantity.unsigned_abs());
+            parts.push(EntryRequest {
+                quantity: Some(quantity.unsigned_abs().into()),
+                lot: lot.clone(),
+                ..line.clone()
+            });
+        }
+        if parts.len() == first_part_index {
+            parts.push(line);
+        }
+    }
+    parts
 }

@@ -1,13 +1,24 @@
 //! Reports over an archive. Each row type has a `COLUMNS` constant for [`crate::spreadsheet::SpreadsheetWriter`].
 
+mod distribution;
 mod entries;
+mod exceptions;
+mod fields;
 mod monthly;
+mod operations;
 mod period;
+mod recall;
+mod register;
+mod scan;
 mod stock_card;
 
 pub use self::{
-    entries::{EntryPosition, EntryRow, for_each_entry_row},
-    monthly::{MonthlyReport, MonthlyRow, build_monthly_report},
-    period::Month,
+    distribution::{DistributionRow, build_distribution_report},
+    entries::{EntryRow, for_each_entry_chunk},
+    exceptions::{ExceptionKind, ExceptionRow, ExceptionTotal, build_exception_report, sum_exceptions},
+    fields::{EntryPosition, Goods, Parties},
+    monthly::{MonthlyRow, build_monthly_report},
+    period::{Month, MonthReport},
+    recall::{RecallRow, build_recall_report},
     stock_card::{StockCard, StockCardRow, build_stock_card},
 };

@@ -4,19 +4,10 @@ use std::io::{Read, Seek};
 
 use serde::Serialize;
 use slotledger_crypto::NodeIndex;
-use slotledger_ledger::{Date, Item, ItemIndex, MovementKind};
+use slotledger_ledger::{Catalog, Date, Item, ItemIndex, MovementKind};
 
-use super::period::{Month, Period};
+use super::period::{Month, MonthReport, Period};
 use crate::archive::{Archive, ArchiveError, Totals};
-
-/// The movements of one month.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-pub struct MonthlyReport {
-    /// Whether the archive continues into a later month.
-    pub is_complete: bool,
-    /// For each item, one row per depot and then, unless a depot was selected, their sum.
-    pub rows: Vec<MonthlyRow>,
-}
 
 /// One item at one depot, in base units and net of reversals:
 /// `opening + received + transfer_in - transfer_out - issued - written_off + count_adjustment = closing`.
@@ -41,59 +32,47 @@ pub struct MonthlyRow {
     pub reversal_count: i128,
     pub last_counted_on: Option<Date>,
     pub closing_height: u64,
+    pub issued_late: i128,
+    pub depot_name: Option<String>,
+    pub item_name: String,
 }
 
 impl MonthlyRow {
     /// The CSV header.
-    pub const COLUMNS: &[&str] = &[
-        "month",
-        "depot",
-        "item",
-        "unit",
-        "opening",
-        "received",
-        "transfer_in",
-        "transfer_out",
-        "issued",
-        "written_off",
-        "count_adjustment",
-        "closing",
-        "transit_loss",
-        "in_transit",
-        "reversal_count",
-        "last_counted_on",
-        "closing_height",
-    ];
+    pub const COLUMNS: &str = "month,depot,item,unit,opening,received,transfer_in,transfer_out,issued,written_off,\
+                               count_adjustment,closing,transit_loss,in_transit,reversal_count,last_counted_on,\
+                               closing_height,issued_late,depot_name,item_name";
 }
 
-/// Returns the report of `month` for `depot`, or for all depots.
+/// Returns the report of `month` for `depot`, or for all depots and then their sum.
 pub fn build_monthly_report(
     archive: &Archive<impl Read + Seek>,
     month: Month,
     depot: Option<NodeIndex>,
-) -> Result<MonthlyReport, ArchiveError> {
+) -> Result<MonthReport<MonthlyRow>, ArchiveError> {
     let period = Period::select(archive, Some(month))?;
     period.check_depot(depot)?;
     let totals = Totals::sum(period.segments.iter().map(|segment| &segment.summary.totals));
     let mut selections = Vec::from_iter((0..period.count_depots()).map(Some).chain([None]));
     selections.retain(|selection| depot.is_none() || *selection == depot);
-    let builder = RowBuilder { month, period: &period, totals };
+    let builder = RowBuilder { month, period: &period, totals, catalog: archive.get_catalog() };
     let items = (0..=ItemIndex::MAX).zip(&archive.get_catalog().items);
     let rows = items.flat_map(|(index, item)| selections.iter().map(move |&depot| (index, item, depot)));
     let rows = rows.map(|(index, item, depot)| builder.build_row(index, item, depot)).collect();
-    Ok(MonthlyReport { is_complete: period.is_complete, rows })
+    Ok(MonthReport { is_complete: period.is_complete, rows })
 }
 
 struct RowBuilder<'a> {
     month: Month,
     period: &'a Period<'a>,
     totals: Totals,
+    catalog: &'a Catalog,
 }
 
 impl RowBuilder<'_> {
     fn build_row(&self, index: ItemIndex, item: &Item, depot: Option<NodeIndex>) -> MonthlyRow {
         use MovementKind::*;
-        let Self { month, period, totals } = self;
+        let Self { month, period, totals, catalog } = self;
         let depots = depot.map_or(0..period.count_depots(), |depot| depot..depot + 1);
         let sum_depots = |get_value: &dyn Fn(NodeIndex) -> Option<i128>| sum(depots.clone().filter_map(get_value));
         let sum_movements =
@@ -105,7 +84,7 @@ impl RowBuilder<'_> {
             sum([dispatched, sum_movements(totals, TransferIn).saturating_neg(), sum_movements(totals, TransitLoss)])
         };
         let opening = sum_depots(&|depot| Some(period.get_opening_stock(depot, index)));
-        let changes = [Receive, TransferIn, TransferOut, Issue, WriteOff, CountAdjustment].map(get_increase);
+        let changes = [Receive, TransferIn, TransferOut, Issue, LateIssue, WriteOff, CountAdjustment].map(get_increase);
         let last_count = depot.and_then(|depot| {
             let key = (depot, index, CountAdjustment);
             period.segments.iter().rfind(|segment| segment.summary.totals.movements.contains_key(&key))
@@ -119,7 +98,7 @@ impl RowBuilder<'_> {
             received: get_increase(Receive),
             transfer_in: get_increase(TransferIn),
             transfer_out: get_decrease(TransferOut),
-            issued: get_decrease(Issue),
+            issued: sum([Issue, LateIssue].map(get_decrease)),
             written_off: get_decrease(WriteOff),
             count_adjustment: get_increase(CountAdjustment),
             closing: sum(changes).saturating_add(opening),
@@ -128,6 +107,9 @@ impl RowBuilder<'_> {
             reversal_count: sum_depots(&|depot| totals.reversal_counts.get(&(depot, index)).map(|&count| count.into())),
             last_counted_on: last_count.map(|segment| segment.summary.date),
             closing_height: period.get_closing_height(),
+            issued_late: get_decrease(LateIssue),
+            depot_name: depot.map(|depot| catalog.get_depot_name(depot)),
+            item_name: item.get_name().to_owned(),
         }
     }
 }

@@ -3,6 +3,7 @@
 use std::{
     fmt,
     io::{Read, Seek},
+    ops::Range,
     str::FromStr,
 };
 
@@ -18,6 +19,21 @@ use crate::archive::{Archive, ArchiveError, Segment, Totals};
 pub struct Month {
     year: i32,
     month: u32,
+}
+
+/// The rows of one month.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct MonthReport<Row> {
+    /// Whether the archive continues into a later month.
+    pub is_complete: bool,
+    /// The rows.
+    pub rows: Vec<Row>,
+}
+
+impl Month {
+    pub(super) fn get_first_date(self) -> Date {
+        format!("{self}-01").parse().expect("a Month is made from a Date")
+    }
 }
 
 impl From<Date> for Month {
@@ -85,6 +101,10 @@ impl<'a> Period<'a> {
             earlier_totals: Totals::sum(earlier_segments.iter().map(|segment| &segment.summary.totals)),
             is_complete: end_index < segments.len(),
         })
+    }
+
+    pub fn get_segment_indexes(&self) -> Range<usize> {
+        self.earlier_segments.len()..self.earlier_segments.len() + self.segments.len()
     }
 
     /// Returns the last height of the period, which identifies its closing balances.

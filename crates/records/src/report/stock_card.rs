@@ -1,14 +1,19 @@
 //! Every movement of one item at one depot, with the running balance.
 
-use std::io::{Read, Seek};
+use std::{
+    collections::HashMap,
+    io::{Read, Seek},
+};
 
 use serde::Serialize;
+use serde_json::{Value, json};
 use slotledger_crypto::NodeIndex;
-use slotledger_ledger::{Card, EntryRequest, LotCode, MovementKind, ReasonCode};
+use slotledger_ledger::{Date, LotCode, Movement, MovementKind, ReasonCode};
 
 use super::{
-    entries::{EntryPosition, for_each_entry},
+    fields::{EntryPosition, Parties},
     period::{Month, Period, find_item},
+    scan::Scanner,
 };
 use crate::archive::{Archive, ArchiveError};
 
@@ -17,6 +22,10 @@ use crate::archive::{Archive, ArchiveError};
 pub struct StockCard {
     /// The item's base unit.
     pub unit: String,
+    /// The first date of the period.
+    pub opening_date: Date,
+    /// The last height before the period.
+    pub opening_height: u64,
     /// The stock before the first row.
     pub opening: i128,
     /// The stock after the last row.
@@ -31,34 +40,31 @@ pub struct StockCard {
 pub struct StockCardRow {
     #[serde(flatten)]
     pub position: EntryPosition,
+    /// `None` if officers moved the stock by an entry of another depot.
+    pub sequence: Option<u64>,
     pub movement: MovementKind,
     pub reversed_sequence: Option<u64>,
-    pub household: Option<Card>,
-    pub recipient: Option<String>,
-    pub counterparty: Option<NodeIndex>,
+    #[serde(flatten)]
+    pub parties: Parties,
     pub lot: Option<LotCode>,
     pub reason_code: Option<ReasonCode>,
     pub change: i64,
     pub balance: i128,
+    pub submitted_by: Option<String>,
 }
 
 impl StockCardRow {
     /// The CSV header.
-    pub const COLUMNS: &[&str] = &[
-        "date",
-        "height",
-        "index",
-        "sequence",
-        "movement",
-        "reversed_sequence",
-        "household",
-        "recipient",
-        "counterparty",
-        "lot",
-        "reason_code",
-        "change",
-        "balance",
-    ];
+    pub const COLUMNS: &str = "date,height,index,sequence,movement,reversed_sequence,household,recipient,counterparty,lot,\
+                               reason_code,change,balance,counterparty_name,submitted_by";
+}
+
+impl StockCard {
+    /// Returns the row that precedes the movements in a table, which has no other place for the opening balance.
+    pub fn build_opening_row(&self) -> Value {
+        let balance = serde_json::to_value(self.opening).unwrap_or_else(|_| self.opening.to_string().into());
+        json!({"date": self.opening_date, "height": self.opening_height, "movement": "opening", "change": 0, "balance": balance})
+    }
 }
 
 /// Returns the stock card of `item_code` at `depot` for `month`, or for the whole archive.
@@ -68,31 +74,55 @@ pub fn build_stock_card(
     depot: NodeIndex,
     item_code: &str,
 ) -> Result<StockCard, ArchiveError> {
-    let catalog = archive.get_catalog();
+    let (scanner, period) = (Scanner::new(archive)?, Period::select(archive, month)?);
+    period.check_depot(Some(depot))?;
+    let (ledger, catalog) = (&scanner.ledger, archive.get_catalog());
     let item = find_item(catalog, item_code)?;
-    let period = Period::select(archive, month)?;
-    let opening = period.get_opening_stock(depot, item);
-    let (mut balance, mut rows) = (opening, Vec::new());
-    for_each_entry::<ArchiveError>(archive, &period, Some(depot), |entry| {
-        let movements = entry.movements.iter();
-        for movement in movements.filter(|movement| movement.item == item && movement.kind != MovementKind::TransitLoss)
-        {
-            let request = EntryRequest::from_entry(entry.entry, catalog);
-            balance = balance.saturating_add(movement.quantity.into());
+    let is_on_card = |movement: &&Movement| {
+        (movement.depot, movement.item) == (depot, item) && movement.kind != MovementKind::TransitLoss
+    };
+    let segment_indexes = scanner.select_segments(period.get_segment_indexes(), |segment| {
+        let first_total = segment.summary.totals.movements.range((depot, item, MovementKind::Receive)..).next();
+        first_total.is_some_and(|(key, _)| (key.0, key.1) == (depot, item))
+    });
+    let mut rows = scanner.collect(segment_indexes, None, |entry, rows| {
+        for movement in entry.movements.iter().filter(is_on_card) {
+            let request = ledger.describe_entry(entry.entry);
+            let mut parties = Parties::new(catalog, depot, movement.counterparty);
+            parties.set_beneficiary(&request);
             rows.push(StockCardRow {
                 position: entry.position,
+                sequence: (entry.depot == depot).then(entry.get_sequence),
                 movement: movement.kind,
                 reversed_sequence: request.target_sequence,
-                household: request.household,
-                recipient: request.recipient,
-                counterparty: movement.counterparty,
+                parties,
                 lot: movement.lot.clone(),
                 reason_code: request.reason_code,
                 change: movement.quantity,
-                balance,
+                balance: 0,
+                submitted_by: ledger.get_submitter(entry.depot, entry.entry),
             });
         }
-        Ok(())
     })?;
-    Ok(StockCard { unit: catalog.items[usize::from(item)].unit.clone(), opening, closing: balance, rows })
+    let opening = period.get_opening_stock(depot, item);
+    let (mut balance, mut indexes_by_sequence) = (opening, HashMap::new());
+    for index in 0..rows.len() {
+        balance = balance.saturating_add(rows[index].change.into());
+        rows[index].balance = balance;
+        indexes_by_sequence.extend(rows[index].sequence.map(|sequence| (sequence, index)));
+        if let Some(&target_index) =
+            rows[index].reversed_sequence.and_then(|sequence| indexes_by_sequence.get(&sequence))
+        {
+            rows[index].parties = rows[target_index].parties.clone();
+        }
+    }
+    let start_date = archive.genesis().parameters().start_date;
+    Ok(StockCard {
+        unit: catalog.items[usize::from(item)].unit.clone(),
+        opening_date: month.map_or(start_date, |month| month.get_first_date().max(start_date)),
+        opening_height: period.earlier_segments.last().map_or(0, |segment| segment.get_last_height()),
+        opening,
+        closing: balance,
+        rows,
+    })
 }

@@ -74,6 +74,14 @@ impl<W: Write> Chain<W> {
         self.append_entries(vec![(depot, entry)], true)
     }
 
+    /// Appends a signed block with an entry of `submitter`, which must apply, and returns its sequence number.
+    pub fn apply_request(&mut self, depot: NodeIndex, submitter: &str, request: Value) -> u64 {
+        let entry = self.ledger().resolve_request(&serde_json::from_value(request).unwrap()).unwrap();
+        assert_eq!(self.ledger().predict_outcome(depot, &entry).rejection(), None);
+        self.append_entries(vec![(depot, self.ledger().attribute_entry(depot, &entry, submitter))], true);
+        self.ledger().get_next_sequence(depot) - 1
+    }
+
     /// Appends a signed block in which every depot reports `date`.
     pub fn append_date(&mut self, date: slotledger_ledger::Date) {
         let entry = Entry::Calendar { date }.encode().unwrap();
@@ -85,8 +93,17 @@ impl<W: Write> Chain<W> {
 
     /// Appends a signed block in which depot 0 submits `operation`.
     pub fn append_operation(&mut self, operation: Operation) {
+        self.append_proposal(operation, 0);
+    }
+
+    pub fn append_depot_removal(&mut self, depot: NodeIndex) {
+        let rotation = create_rotation(&self.ledger().committee().remove_depot(depot).unwrap());
+        self.append_operation(Operation::RemoveDepot { depot, rotation });
+    }
+
+    pub fn append_proposal(&mut self, operation: Operation, effective_height: u64) {
         let (view, chain_id) = (self.ledger().get_admin_view(), self.ledger().chain_id());
-        let proposal = Proposal { nonce: view.next_nonce, effective_height: 0, operation };
+        let proposal = Proposal { nonce: view.next_nonce, effective_height, operation };
         let officer_key = create_key(OFFICER_SEED);
         let signature = (officer_key.public_key(), Scheme::bls().sign(&officer_key, &proposal.get_message(&chain_id)));
         let requests =

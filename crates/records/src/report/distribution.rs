@@ -1,0 +1,166 @@
+//! The households, persons and quantities that depots served in one month.
+
+use std::{
+    collections::{BTreeMap, HashSet},
+    io::{Read, Seek},
+};
+
+use rayon::prelude::*;
+use serde::Serialize;
+use serde_json::Number;
+use slotledger_crypto::NodeIndex;
+use slotledger_ledger::{Beneficiary, Entry, ItemIndex, Movement, MovementKind};
+
+use super::{
+    fields::{Goods, convert_quantity},
+    operations::list_events,
+    period::{Month, MonthReport, Period},
+    register::{Household, RegisterHistory},
+    scan::{CommittedEntry, EntryKey, Scanner},
+};
+use crate::archive::{Archive, ArchiveError};
+
+/// One item at one depot, or in the whole valley.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[allow(missing_docs, reason = "docs/records.md defines the columns")]
+pub struct DistributionRow {
+    pub month: Month,
+    pub depot: Option<NodeIndex>,
+    pub depot_name: Option<String>,
+    #[serde(flatten)]
+    pub goods: Goods,
+    pub households: u64,
+    pub persons: u64,
+    pub late_quantity: Number,
+    pub recipient_quantity: Number,
+}
+
+impl DistributionRow {
+    /// The CSV header.
+    pub const COLUMNS: &str =
+        "month,depot,depot_name,item,item_name,households,persons,quantity,unit,late_quantity,recipient_quantity";
+}
+
+/// One line of an applied issue.
+struct Handover {
+    key: EntryKey,
+    item: ItemIndex,
+    quantity: u64,
+    household: Option<Household>,
+    is_late: bool,
+}
+
+enum Record {
+    Handover(Handover),
+    Reversal(EntryKey),
+}
+
+#[derive(Default)]
+struct Sums {
+    last_household_id: Option<u64>,
+    household_count: u64,
+    person_count: u64,
+    quantity: i128,
+    late_quantity: i128,
+    recipient_quantity: i128,
+}
+
+/// Returns the goods that `depot`, or each depot, handed over in `month` by entries that were never reversed.
+pub fn build_distribution_report(
+    archive: &Archive<impl Read + Seek>,
+    month: Month,
+    depot: Option<NodeIndex>,
+) -> Result<MonthReport<DistributionRow>, ArchiveError> {
+    let period = Period::select(archive, Some(month))?;
+    period.check_depot(depot)?;
+    let mut handovers = list_handovers(&Scanner::new(archive)?, &period, month)?;
+    // The sort is stable, so each sum takes a household's size from its first handover.
+    handovers.par_sort_by_key(|handover| handover.household.map(|household| household.id));
+    // The valley's row, with the depot `NodeIndex::MAX`, follows those of its item.
+    let mut sums = BTreeMap::<(ItemIndex, NodeIndex), Sums>::new();
+    for handover in &handovers {
+        for row_depot in [handover.key.0, NodeIndex::MAX] {
+            sums.entry((handover.item, row_depot)).or_default().add_handover(handover);
+        }
+    }
+    sums.retain(|&(_, row_depot), _| depot.is_none_or(|depot| depot == row_depot));
+    let catalog = archive.get_catalog();
+    let rows = sums.into_iter().map(|((item, depot), sums)| {
+        let depot = Some(depot).filter(|&depot| depot != NodeIndex::MAX);
+        DistributionRow {
+            month,
+            depot,
+            depot_name: depot.map(|depot| catalog.get_depot_name(depot)),
+            goods: Goods::new(catalog, item, sums.quantity),
+            households: sums.household_count,
+            persons: sums.person_count,
+            late_quantity: convert_quantity(catalog, item, sums.late_quantity),
+            recipient_quantity: convert_quantity(catalog, item, sums.recipient_quantity),
+        }
+    });
+    Ok(MonthReport { is_complete: period.is_complete, rows: rows.collect() })
+}
+
+fn list_handovers(
+    scanner: &Scanner<impl Read + Seek>,
+    period: &Period,
+    month: Month,
+) -> Result<Vec<Handover>, ArchiveError> {
+    let (ledger, segments) = (&scanner.ledger, scanner.archive.segments());
+    let register = RegisterHistory::new(scanner.archive.genesis(), segments, &list_events(scanner, segments.len())?);
+    let closing_height = period.get_closing_height();
+    let read_records = |entry: &CommittedEntry, records: &mut Vec<Record>| {
+        if entry.movements.is_empty() {
+            return;
+        }
+        let (beneficiary, lines, is_late) = match entry.entry.decode() {
+            Entry::Issue { beneficiary, lines } if entry.position.height <= closing_height => {
+                (beneficiary, lines, false)
+            }
+            Entry::LateIssue { beneficiary, lines, issued_on } if Month::from(issued_on) == month => {
+                (beneficiary, lines, true)
+            }
+            Entry::Reverse { sequence, .. } => return records.push(Record::Reversal((entry.depot, sequence))),
+            _ => return,
+        };
+        let household = match beneficiary {
+            Beneficiary::Household(number) => Some(register.get_household(ledger.get_card(number), entry.position)),
+            Beneficiary::Recipient(_) => None,
+        };
+        let key = (entry.depot, (entry.get_sequence)());
+        let handovers =
+            lines.iter().map(|line| Handover { key, item: line.item, quantity: line.quantity, household, is_late });
+        records.extend(handovers.map(Record::Handover));
+    };
+    let may_concern_earlier_month = |_: &[bool], movements: &[Movement]| {
+        movements.iter().any(|movement| movement.is_reversal || movement.kind == MovementKind::LateIssue)
+    };
+    let segment_indexes = period.get_segment_indexes();
+    let later_records =
+        scanner.collect(segment_indexes.end..segments.len(), Some(&may_concern_earlier_month), read_records)?;
+    let (mut handovers, mut reversed_keys) = (Vec::new(), HashSet::new());
+    for record in scanner.collect(segment_indexes, None, read_records)?.into_iter().chain(later_records) {
+        match record {
+            Record::Handover(handover) => handovers.push(handover),
+            Record::Reversal(key) => reversed_keys.extend([key]),
+        }
+    }
+    handovers.retain(|handover| !reversed_keys.contains(&handover.key));
+    Ok(handovers)
+}
+
+impl Sums {
+    /// The handovers of one household must be consecutive.
+    fn add_handover(&mut self, handover: &Handover) {
+        let quantity = i128::from(handover.quantity);
+        self.quantity += quantity;
+        if handover.is_late {
+            self.late_quantity += quantity;
+        }
+        let Some(household) = handover.household else { return self.recipient_quantity += quantity };
+        if self.last_household_id.replace(household.id) != Some(household.id) {
+            self.household_count += 1;
+            self.person_count += u64::from(household.size);
+        }
+    }
+}

@@ -1,0 +1,242 @@
+//! The entries of one month that an auditor should look at.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    io::{Read, Seek},
+};
+
+use serde::Serialize;
+use slotledger_crypto::NodeIndex;
+use slotledger_ledger::{
+    Beneficiary, Card, Catalog, Date, Entry, EntryKind, EntryRequest, ItemIndex, Ledger, LotCode, Movement,
+    MovementKind, Operation, Proposal, ReasonCode,
+};
+
+use super::{
+    fields::{EntryPosition, Goods, Parties},
+    operations::{Action, Event, list_events},
+    period::{Month, MonthReport, Period},
+    register::RegisterHistory,
+    scan::{CommittedEntry, Scanner},
+};
+use crate::archive::{Archive, ArchiveError};
+
+/// Why an entry is listed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "docs/records.md defines the kinds")]
+pub enum ExceptionKind {
+    WriteOff,
+    TransitLoss,
+    CountDifference,
+    Reversal,
+    LateIssue,
+    AwayFromHome,
+    Return,
+    CardReplacement,
+    Flag,
+    ExpiryCorrection,
+    Operation,
+}
+
+/// One exception, or one item and lot of it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[allow(missing_docs, reason = "docs/records.md defines the columns")]
+pub struct ExceptionRow {
+    pub exception: ExceptionKind,
+    #[serde(flatten)]
+    pub position: EntryPosition,
+    pub sequence: u64,
+    #[serde(flatten)]
+    pub parties: Parties,
+    #[serde(flatten)]
+    pub goods: Option<Goods>,
+    pub lot: Option<LotCode>,
+    pub reason: Option<ReasonCode>,
+    pub issued_on: Option<Date>,
+    pub detail: Option<String>,
+    pub submitted_by: Option<String>,
+    pub target_sequence: Option<u64>,
+    pub reversed_by: Option<u64>,
+    /// The item and the quantity in base units.
+    #[serde(skip)]
+    amount: Option<(ItemIndex, i128)>,
+}
+
+/// The exceptions of one kind, reason and item.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[allow(missing_docs, reason = "docs/records.md defines the columns")]
+pub struct ExceptionTotal {
+    pub exception: ExceptionKind,
+    pub reason: Option<String>,
+    #[serde(flatten)]
+    pub goods: Option<Goods>,
+    pub row_count: u64,
+}
+
+impl ExceptionRow {
+    /// The CSV header.
+    pub const COLUMNS: &str = "date,exception,depot,depot_name,household,recipient,item,item_name,lot,quantity,unit,reason,\
+                               issued_on,counterparty,counterparty_name,detail,submitted_by,sequence,target_sequence,\
+                               reversed_by,height,index";
+}
+
+impl ExceptionTotal {
+    /// The CSV header.
+    pub const COLUMNS: &str = "exception,reason,item,item_name,quantity,unit,row_count";
+}
+
+/// Returns the exceptions that `depot`, or any depot, booked in `month`, in ledger order.
+pub fn build_exception_report(
+    archive: &Archive<impl Read + Seek>,
+    month: Month,
+    depot: Option<NodeIndex>,
+    describe_proposal: fn(&Proposal) -> String,
+) -> Result<MonthReport<ExceptionRow>, ArchiveError> {
+    let (scanner, period) = (Scanner::new(archive)?, Period::select(archive, Some(month))?);
+    period.check_depot(depot)?;
+    let events = list_events(&scanner, period.get_segment_indexes().end)?;
+    let register = RegisterHistory::new(archive.genesis(), archive.segments(), &events);
+    let classifier = Classifier { ledger: &scanner.ledger, events, register, describe_proposal };
+    let mut rows = scanner.collect(period.get_segment_indexes(), None, |entry, rows| {
+        if entry.is_applied && depot.is_none_or(|depot| depot == entry.depot) {
+            classifier.add_rows(entry, rows);
+        }
+    })?;
+    let get_target_key = |row: &ExceptionRow| Some((row.parties.depot, row.target_sequence?));
+    let targets = scanner.find_requests(rows.iter().filter_map(get_target_key))?;
+    let reversals = rows.iter().filter(|row| row.exception == ExceptionKind::Reversal);
+    let reversals: HashMap<_, _> = reversals.filter_map(|row| Some((get_target_key(row)?, row.sequence))).collect();
+    for row in &mut rows {
+        row.reversed_by = reversals.get(&(row.parties.depot, row.sequence)).copied();
+        if let Some(target) = get_target_key(row).and_then(|key| targets.get(&key)) {
+            row.parties.set_beneficiary(target);
+            row.detail = Some(format!("the target is of kind {}", target.kind));
+        }
+    }
+    Ok(MonthReport { is_complete: period.is_complete, rows })
+}
+
+/// Sums those of `rows` that were not reversed.
+pub fn sum_exceptions(rows: &[ExceptionRow], catalog: &Catalog) -> Vec<ExceptionTotal> {
+    let mut sums = BTreeMap::<_, (i128, u64)>::new();
+    for row in rows.iter().filter(|row| row.reversed_by.is_none()) {
+        let (item, quantity) = row.amount.unzip();
+        let sum = sums.entry((row.exception, row.reason.map(|reason| reason.to_string()), item)).or_default();
+        *sum = (sum.0 + quantity.unwrap_or(0), sum.1 + 1);
+    }
+    let totals = sums.into_iter().map(|((exception, reason, item), (quantity, row_count))| ExceptionTotal {
+        exception,
+        reason,
+        goods: item.map(|item| Goods::new(catalog, item, quantity)),
+        row_count,
+    });
+    totals.collect()
+}
+
+struct Classifier<'a> {
+    ledger: &'a Ledger,
+    events: Vec<Event>,
+    register: RegisterHistory,
+    describe_proposal: fn(&Proposal) -> String,
+}
+
+impl Classifier<'_> {
+    fn add_rows(&self, entry: &CommittedEntry, rows: &mut Vec<ExceptionRow>) {
+        use ExceptionKind::*;
+        let has_loss = entry.movements.iter().any(|movement| movement.kind == MovementKind::TransitLoss);
+        let (mut detail, mut operation_card) = (None, None);
+        let exception = match entry.entry.decode() {
+            Entry::Issue { beneficiary, .. } => {
+                let Some(text) = self.describe_other_home(entry, beneficiary) else { return };
+                detail = Some(text);
+                AwayFromHome
+            }
+            Entry::LateIssue { beneficiary, .. } => {
+                detail = self.describe_other_home(entry, beneficiary);
+                LateIssue
+            }
+            Entry::Admin(_) => {
+                let Some(proposal) = self.find_proposal(entry.position) else { return };
+                (detail, operation_card) = (Some((self.describe_proposal)(proposal)), get_card(&proposal.operation));
+                ExceptionKind::Operation
+            }
+            Entry::WriteOff { .. } => WriteOff,
+            Entry::Count { .. } if entry.movements.iter().any(|movement| movement.quantity != 0) => CountDifference,
+            Entry::Reverse { .. } => Reversal,
+            Entry::Return { .. } => Return,
+            Entry::ReplaceCard { .. } => CardReplacement,
+            Entry::Flag(_) => Flag,
+            Entry::CorrectExpiry { .. } => ExpiryCorrection,
+            _ if has_loss => TransitLoss,
+            _ => return,
+        };
+        let (catalog, mut request) = (self.ledger.catalog(), self.ledger.describe_entry(entry.entry));
+        request.household = request.household.or(operation_card);
+        let mut movements =
+            Vec::from_iter(entry.movements.iter().filter(|movement| is_shown(exception, movement)).map(Some));
+        movements.resize(movements.len().max(1), None);
+        for movement in movements {
+            let mut parties = Parties::new(catalog, entry.depot, movement.and_then(|movement| movement.counterparty));
+            parties.set_beneficiary(&request);
+            let is_signed = matches!(exception, CountDifference | Reversal);
+            let amount = movement.map(|movement| (movement.item, i128::from(movement.quantity)));
+            let amount = amount.map(|(item, change)| (item, if is_signed { change } else { change.abs() }));
+            rows.push(ExceptionRow {
+                exception,
+                position: entry.position,
+                sequence: (entry.get_sequence)(),
+                parties,
+                goods: amount.map(|(item, quantity)| Goods::new(catalog, item, quantity)),
+                lot: movement.map_or(&request.lot, |movement| &movement.lot).clone(),
+                reason: request.reason_code.or(request.loss_reason),
+                issued_on: request.issued_on,
+                detail: detail.clone().or_else(|| describe_request(&request)),
+                submitted_by: self.ledger.get_submitter(entry.depot, entry.entry),
+                target_sequence: request.target_sequence,
+                reversed_by: None,
+                amount,
+            });
+        }
+    }
+
+    /// Names the household's home depot at the time of `entry`, if it has one and that is another depot.
+    fn describe_other_home(&self, entry: &CommittedEntry, beneficiary: Beneficiary) -> Option<String> {
+        let Beneficiary::Household(number) = beneficiary else { return None };
+        let home_depot = self.register.get_household(self.ledger.get_card(number), entry.position).home_depot?;
+        (home_depot != entry.depot)
+            .then(|| format!("the home depot is {}", self.ledger.catalog().get_depot_name(home_depot)))
+    }
+
+    fn find_proposal(&self, position: EntryPosition) -> Option<&Proposal> {
+        let get_key = |position: EntryPosition| (position.height, position.index);
+        let index = self.events.binary_search_by_key(&get_key(position), |event| get_key(event.position)).ok()?;
+        if let Action::Proposal(proposal) = &self.events[index].action { Some(proposal) } else { None }
+    }
+}
+
+fn is_shown(exception: ExceptionKind, movement: &Movement) -> bool {
+    match exception {
+        ExceptionKind::TransitLoss => movement.kind == MovementKind::TransitLoss,
+        ExceptionKind::Return | ExceptionKind::Operation => movement.kind == MovementKind::TransferOut,
+        _ => true,
+    }
+}
+
+fn describe_request(request: &EntryRequest) -> Option<String> {
+    Some(match request.kind {
+        EntryKind::ReplaceCard => format!("the new card is {}", request.new_card?),
+        EntryKind::CorrectExpiry => format!("{} expires on {}", request.item.as_ref()?, request.expires_on?),
+        _ => format!("waybill {}", request.waybill?),
+    })
+}
+
+fn get_card(operation: &Operation) -> Option<Card> {
+    match operation {
+        Operation::RegisterHouseholds(households) if households.len() == 1 => Some(households[0].card),
+        Operation::RestoreAllowance { card, .. }
+        | Operation::RestoreCard { card }
+        | Operation::ClearHomeDepot { card } => Some(*card),
+        _ => None,
+    }
+}

@@ -1,0 +1,158 @@
+//! The household register as it was at any entry, so that a later change does not alter an earlier month's report.
+
+use std::collections::HashMap;
+
+use slotledger_crypto::NodeIndex;
+use slotledger_ledger::{Card, Date, Genesis, Operation, Proposal, Registration};
+
+use super::{
+    fields::EntryPosition,
+    operations::{Action, Event},
+};
+use crate::archive::Segment;
+
+/// A height and an index in that block.
+type Time = (u64, usize);
+
+#[derive(Clone, Copy)]
+pub(super) struct Household {
+    /// It stays the same when the card is replaced.
+    pub id: u64,
+    pub size: u8,
+    pub home_depot: Option<NodeIndex>,
+}
+
+struct Replacement {
+    new_card: Card,
+    depot: NodeIndex,
+    date: Date,
+}
+
+#[derive(Default)]
+pub(super) struct RegisterHistory {
+    /// By household id, its successive states.
+    households: Vec<Vec<(Time, Household)>>,
+    /// By card, the id of each household that held it, or `None` from its withdrawal.
+    holders: HashMap<Card, Vec<(Time, Option<usize>)>>,
+    /// The standing replacement of each replaced card.
+    replacements: HashMap<Card, Replacement>,
+}
+
+impl RegisterHistory {
+    pub fn new(genesis: &Genesis, segments: &[Segment], events: &[Event]) -> Self {
+        let mut history = Self::default();
+        genesis
+            .parameters()
+            .households
+            .iter()
+            .for_each(|registration| history.register_household((0, 0), registration));
+        let cancelled_nonces = Vec::from_iter(events.iter().filter_map(|event| match get_proposal(event)?.operation {
+            Operation::CancelScheduled { nonce, .. } => Some((nonce, get_effective_time(event, segments)?)),
+            _ => None,
+        }));
+        let mut timed_events = Vec::from_iter(events.iter().filter_map(|event| {
+            let (time, nonce) =
+                (get_effective_time(event, segments)?, get_proposal(event).map(|proposal| proposal.nonce));
+            let is_cancelled =
+                cancelled_nonces.iter().any(|&(other, cancel_time)| Some(other) == nonce && cancel_time < time);
+            (!is_cancelled).then_some((time, event))
+        }));
+        timed_events.sort_by_key(|(time, _)| *time);
+        timed_events.into_iter().for_each(|(time, event)| history.apply_event(time, event));
+        history
+    }
+
+    /// Returns the household that held `card` at `position`. An unregistered card is a household of one person.
+    pub fn get_household(&self, card: Card, position: EntryPosition) -> Household {
+        self.find_household(card, (position.height, position.index)).unwrap_or_else(|| Household {
+            id: u64::MAX - card.to_number().unwrap_or_default(),
+            size: 1,
+            home_depot: None,
+        })
+    }
+
+    fn find_household(&self, card: Card, time: Time) -> Option<Household> {
+        get_value_at(&self.households[get_value_at(self.holders.get(&card)?, time)??], time)
+    }
+
+    fn apply_event(&mut self, time: Time, event: &Event) {
+        match &event.action {
+            &Action::ReplaceCard { old_card, new_card } => {
+                let id = self.find_household(old_card, time).map(|household| household.id as usize);
+                self.holders.entry(new_card).or_default().push((time, id));
+                self.replacements
+                    .insert(old_card, Replacement { new_card, depot: event.depot, date: event.position.date });
+            }
+            Action::RestoreCard(card) => self.restore_card(time, *card),
+            Action::Proposal(proposal) => self.apply_operation(time, &proposal.operation),
+        }
+    }
+
+    fn apply_operation(&mut self, time: Time, operation: &Operation) {
+        match operation {
+            Operation::RegisterHouseholds(registrations) => {
+                registrations.iter().for_each(|registration| self.register_household(time, registration));
+            }
+            Operation::ClearHomeDepot { card } => {
+                if let Some(household) = self.find_household(*card, time) {
+                    self.households[household.id as usize].push((time, Household { home_depot: None, ..household }));
+                }
+            }
+            Operation::RestoreCard { card } => self.restore_card(time, *card),
+            Operation::UndoDepots { depots, since } => {
+                let is_undone = |card: &Card| {
+                    std::iter::successors(self.replacements.get(card), |replacement| {
+                        self.replacements.get(&replacement.new_card)
+                    })
+                    .take(self.replacements.len())
+                    .all(|replacement| depots.contains(&replacement.depot) && replacement.date >= *since)
+                };
+                let cards: Vec<_> = self.replacements.keys().copied().filter(is_undone).collect();
+                cards.into_iter().for_each(|card| self.restore_card(time, card));
+            }
+            _ => {}
+        }
+    }
+
+    fn register_household(&mut self, time: Time, &Registration { card, size, home_depot }: &Registration) {
+        let previous = self.find_household(card, time).unwrap_or_else(|| {
+            self.holders.entry(card).or_default().push((time, Some(self.households.len())));
+            self.households.push(Vec::with_capacity(1));
+            Household { id: self.households.len() as u64 - 1, size: 1, home_depot: None }
+        });
+        // Size 0 suspends a card. A late issue to it still went to its persons.
+        let size = if size == 0 { previous.size } else { size };
+        let household = Household { size, home_depot: home_depot.or(previous.home_depot), ..previous };
+        self.households[household.id as usize].push((time, household));
+    }
+
+    fn restore_card(&mut self, time: Time, mut card: Card) {
+        while let Some(replacement) = self.replacements.remove(&card) {
+            card = replacement.new_card;
+            self.holders.entry(card).or_default().push((time, None));
+        }
+    }
+}
+
+fn get_value_at<T: Copy>(values: &[(Time, T)], time: Time) -> Option<T> {
+    values.iter().rfind(|(start_time, _)| *start_time <= time).map(|(_, value)| *value)
+}
+
+fn get_proposal(event: &Event) -> Option<&Proposal> {
+    if let Action::Proposal(proposal) = &event.action { Some(proposal) } else { None }
+}
+
+/// Returns the time from which `event` holds, or `None` if the ledger has not reached its date.
+fn get_effective_time(event: &Event, segments: &[Segment]) -> Option<Time> {
+    let commit_time = (event.position.height, event.position.index);
+    let Some(proposal) = get_proposal(event) else { return Some(commit_time) };
+    let height = match proposal.get_effective_date() {
+        Some(date) => {
+            let is_due =
+                |segment: &&Segment| segment.get_last_height() >= commit_time.0 && segment.summary.date >= date;
+            segments.iter().find(is_due)?.first_height
+        }
+        None => proposal.effective_height,
+    };
+    Some(commit_time.max((height, 0)))
+}
