@@ -16,7 +16,7 @@ const SUSTAINED_P99_S: f64 = 45.0;
 /// The rate that the cooperative needs.
 const PEAK_RATE_PER_S: f64 = 40.0;
 /// The bounds of the rate search, which bisects their ratio.
-const SEARCHED_RATES_PER_S: (f64, f64) = (4.0, 1024.0);
+const SEARCHED_RATES_PER_S: (f64, f64) = (8.0, 2048.0);
 /// This many bisections resolve the rate to 2.2%.
 const BISECTION_COUNT: usize = 8;
 /// The cluster sizes tried for a system that does not sustain the peak rate at full size.

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 
 use anyhow::{Context, Result};
-use slotledger_medium::{Channel};
-use slotledger_radio::{MIN_LEAD_US,RadioParameters};
+use slotledger_medium::Channel;
+use slotledger_radio::{MIN_LEAD_US, RadioParameters};
 use slotledger_scenario::to_seconds;
 
 use crate::engine::{Engine, Message};
@@ -27,7 +27,8 @@ impl Measurement {
     fn count_airtime<M: Message>(&mut self, frame: &Frame<M>) {
         let mut overhead_us = RadioParameters::DEFAULT.get_airtime_us(frame.get_byte_count());
         for (category, byte_count) in frame.get_item_sizes() {
-            let item_us = RadioParameters::DEFAULT.get_airtime_us(byte_count) - RadioParameters::DEFAULT.get_airtime_us(0);
+            let item_us =
+                RadioParameters::DEFAULT.get_airtime_us(byte_count) - RadioParameters::DEFAULT.get_airtime_us(0);
             *self.airtime_us.entry(category).or_default() += item_us;
             overhead_us -= item_us;
         }

@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use slotledger_scenario::{FaultNodes, LoadPhase, NodeIndex, SECOND_US, Scenario, Skew, generate_workload};
+use slotledger_scenario::{FaultNodes, LoadPhase, NodeIndex, SECOND_US, Scenario, TrafficShape, generate_workload};
 
 use crate::engine::get_max_faulty;
 use crate::workload::{get_load_duration_us, get_silent_nodes};
@@ -11,7 +11,7 @@ use crate::workload::{get_load_duration_us, get_silent_nodes};
 const MIN_NODE_COUNT: usize = 4;
 const MAX_RATE_PER_S: f64 = 10_000.0;
 
-/// Returns `scenario` with `node_count` nodes and a new log-normal workload of `rate_per_s` over the same period.
+/// Returns `scenario` with `node_count` nodes and new counter traffic of `rate_per_s` over the same period.
 ///
 /// The depots' shares depend on `seed` and `node_count`, not on `rate_per_s`. A smaller cluster keeps at most f of the
 /// silent nodes.
@@ -33,6 +33,6 @@ pub fn scale_scenario(scenario: &Scenario, node_count: usize, rate_per_s: f64, s
         }
     }
     let phase = LoadPhase { from_s, until_s: from_s + load_duration_s, rate_per_s };
-    scaled.workload = generate_workload(&scaled, &[phase], Skew::Lognormal, &mut ChaCha8Rng::seed_from_u64(seed));
+    scaled.workload = generate_workload(&scaled, &[phase], TrafficShape::COUNTER, &mut ChaCha8Rng::seed_from_u64(seed));
     Ok(scaled)
 }

@@ -25,7 +25,7 @@ enum Command {
 #[derive(Args)]
 struct TableArguments {
     /// The scenario templates.
-    #[arg(default_values = ["../../scenarios/burst.toml", "../../scenarios/silent.toml"])]
+    #[arg(default_values = ["../../scenarios/counter.toml", "../../scenarios/counter_silent.toml"])]
     templates: Vec<PathBuf>,
     /// Measures only these systems: slotledger, or names from systems.toml.
     #[arg(long, value_delimiter = ',')]
@@ -42,7 +42,7 @@ struct TableArguments {
 struct RunArguments {
     /// A name from systems.toml.
     system: String,
-    /// A scenario template, such as scenarios/burst.toml.
+    /// A scenario template, such as scenarios/counter.toml.
     template: PathBuf,
     /// Draws the workload, the silent nodes and the frame losses.
     #[arg(long, default_value_t = 1)]

@@ -1,14 +1,19 @@
 //! A scenario, reduced to what the outside engines need: who submits how many bytes when, and who is silent.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use anyhow::{Result, bail, ensure};
 use slotledger_crypto::{NodeIndex, NodeSet};
+use slotledger_ledger::EncodedEntry;
 use slotledger_medium::ChannelConfig;
+use slotledger_row_codec::{RowModel, RowStatistics};
 use slotledger_scenario::{Fault, FaultKind, FaultNodes, Scenario, Strategy};
 
 /// The frame header has one byte for the sender.
 const MAX_NODE_COUNT: usize = 256;
+/// An entry costs an equal part of the encoding of its depot's entries in an interval of this length.
+const BATCH_INTERVAL_US: i64 = 8_000_000;
 
 /// One depot's entries, by sequence number.
 #[derive(Clone)]
@@ -74,19 +79,29 @@ pub fn get_load_duration_us(scenario: &Scenario) -> Result<i64> {
 }
 
 impl Workload {
-    /// Encodes the scenario's entries as slotledger does.
+    /// Encodes the scenario's entries with slotledger's row codec, under a model that is trained on all of them.
     pub fn new(scenario: &Scenario) -> Result<Self> {
         let node_count = scenario.node_count;
         ensure!(node_count <= MAX_NODE_COUNT, "node_count is {node_count}, expected at most {MAX_NODE_COUNT}");
         let silent_nodes = get_silent_nodes(scenario)?;
-        let mut queues = vec![DepotQueue { submit_times_us: Vec::new(), byte_offsets: vec![0] }; node_count];
         let catalog = scenario.create_catalog();
+        let mut batches = BTreeMap::<(i64, NodeIndex), Vec<EncodedEntry>>::new();
+        let mut queues = vec![DepotQueue { submit_times_us: Vec::new(), byte_offsets: vec![0] }; node_count];
         for row in &scenario.workload {
             ensure!(!silent_nodes.contains(row.depot), "the silent node {} has a workload row", row.depot);
-            let queue = &mut queues[usize::from(row.depot)];
-            let byte_count = row.to_request().resolve(&catalog)?.as_bytes().len();
-            queue.byte_offsets.push(queue.byte_offsets[queue.submit_times_us.len()] + byte_count);
-            queue.submit_times_us.push(row.time_us);
+            batches
+                .entry((row.time_us / BATCH_INTERVAL_US, row.depot))
+                .or_default()
+                .push(row.to_request().resolve(&catalog)?);
+            queues[usize::from(row.depot)].submit_times_us.push(row.time_us);
+        }
+        let mut statistics = RowStatistics::new();
+        batches.values().for_each(|entries| statistics.record_batch(entries));
+        let model = RowModel::from_statistics(&statistics);
+        for ((_, depot), entries) in batches {
+            let (offsets, byte_count) = (&mut queues[usize::from(depot)].byte_offsets, model.encode(&entries).len());
+            let start = offsets[offsets.len() - 1];
+            offsets.extend((1..=entries.len()).map(|count| start + byte_count * count / entries.len()));
         }
         Ok(Self {
             node_count,

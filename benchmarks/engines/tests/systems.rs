@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use slotledger_engines::{Goal, Measurement, Signatures, TunedSystem, scale_scenario};
-use slotledger_radio::{RadioParameters};
+use slotledger_radio::RadioParameters;
 use slotledger_scenario::{FaultKind, FaultNodes, SECOND_US, Scenario, Template, to_seconds};
 
 const NODE_COUNT: usize = 13;

@@ -5,7 +5,7 @@
 
 use anyhow::Result;
 use serde::Deserialize;
-use slotledger_radio::{MAX_PAYLOAD_BYTES,RadioParameters};
+use slotledger_radio::{MAX_PAYLOAD_BYTES, RadioParameters};
 
 use super::frame::{Batch, FRAGMENT_HEADER_BYTES, Frame, Item, MAX_FRAGMENT_BYTES};
 use super::retransmission::Unacknowledged;
@@ -146,7 +146,10 @@ impl NodeState {
             upload.remaining_byte_count -= byte_count;
             batch
         };
-        upload.batch = Some(Unacknowledged::new(batch, start_us + RadioParameters::DEFAULT.get_airtime_us(frame.get_byte_count())));
+        upload.batch = Some(Unacknowledged::new(
+            batch,
+            start_us + RadioParameters::DEFAULT.get_airtime_us(frame.get_byte_count()),
+        ));
     }
 
     fn push_vote<E: Engine>(

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use slotledger_crypto::{Digest, NodeIndex, NodeSet};
-use slotledger_radio::{MAX_PAYLOAD_BYTES};
+use slotledger_radio::MAX_PAYLOAD_BYTES;
 
 use crate::engine::{Message, Stage, get_bitmap_byte_count};
 

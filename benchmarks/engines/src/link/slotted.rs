@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use anyhow::{Result, ensure};
 use serde::Deserialize;
 use slotledger_crypto::NodeIndex;
-use slotledger_radio::{MAX_PAYLOAD_BYTES,RadioParameters};
+use slotledger_radio::{MAX_PAYLOAD_BYTES, RadioParameters};
 
 use super::frame::{Batch, Frame, Item, TAG_BYTES};
 use super::retransmission::Unacknowledged;
@@ -84,7 +84,10 @@ fn build_rotation(settings: &SlottedSettings, workload: &Workload) -> Vec<Slot> 
     let mut rotation_us = 0;
     let windows = loop {
         let windows = size_windows(settings, workload, rotation_us);
-        let duration_us = windows.iter().map(|(slot, count)| RadioParameters::DEFAULT.get_airtime_us(slot.capacity) * *count as i64).sum();
+        let duration_us = windows
+            .iter()
+            .map(|(slot, count)| RadioParameters::DEFAULT.get_airtime_us(slot.capacity) * *count as i64)
+            .sum();
         if duration_us <= rotation_us || duration_us > MAX_ROTATION_US {
             break windows;
         }
