@@ -74,23 +74,24 @@ BUGS = [
         r"self\.may_vote\(\)",
         "a_wiped_node_does_not_vote_until_its_new_boot_entry_commits",
     ),
-    skip_check(
+    Bug(
         "vote_after_wipe_and_stall",
-        "node/recovery.rs",
-        r"self\.ledger\.get_next_sequence\(self\.index\) == 0",
+        "core-api/src/recovery.rs",
+        r"committed\.get_next_sequence\(self\.depot\) > 0",
+        "false",
         "a_wiped_node_does_not_vote_until_its_new_boot_entry_commits",
     ),
     Bug(
         "vote_after_false_genesis",
-        "protocol/src/node/recovery.rs",
-        r"self\.recovery\.has_exception = false;",
+        "core-api/src/recovery.rs",
+        r"self\.has_exception = false;",
         "",
         "a_false_genesis_does_not_let_a_rolled_back_node_vote_at_its_last_height",
     ),
     skip_check(
         "own_batch_unchecked",
         "node/voting.rs",
-        r"self\.queue\.starts_with\([^()]*\)",
+        r"self\.is_queue_prefix\([^()]*\)",
         "a_depot_votes_only_for_a_prefix_of_its_own_queue",
     ),
     skip_check(
@@ -156,9 +157,9 @@ BUGS = [
     ),
     Bug(
         "skipped_entries_sent_again",
-        "protocol/src/node/download.rs",
-        r"remove_head\(unknown_count\)",
-        "remove_head(unknown_count.min(0))",
+        "core-api/src/pending_queue.rs",
+        r"skipped_count == 0",
+        "true",
         "only_pending_entries_that_cannot_be_in_the_skipped_blocks_are_sent",
     ),
     skip_check(

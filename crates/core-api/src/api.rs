@@ -6,11 +6,11 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use slotledger_crypto::{LinkKey, NodeIndex, Scheme, SecretKey};
 use slotledger_ledger::{
-    CertifiedBlock, CommitProof, Committee, CommitteeChange, EncodedEntry, Header, Ledger, Outcome,
+    CertifiedBlock, CommitProof, Committee, CommitteeChange, EncodedEntry, Execution, Header, Ledger, Outcome,
 };
 use slotledger_radio::RadioParameters;
 
-use crate::{CertifiedState, Checkpoint, Installation, Job};
+use crate::{CertifiedState, Checkpoint, Installation, Job, Resolution};
 
 /// The driver's name for a submitted entry. Tickets of pending entries must be distinct.
 pub type Ticket = u64;
@@ -46,6 +46,9 @@ pub struct Setup {
     pub voting_state: Option<Vec<u8>>,
     /// The entries of each [`Write::Pending`] on disk that no [`Write::Commit`] has resolved, in submission order.
     pub pending_entries: Vec<(Ticket, EncodedEntry)>,
+    /// The [`Commit::is_last_sender`] of the last commit on disk; `false` after a [`Write::Install`] with
+    /// [`Installation::has_own_entries`].
+    pub is_last_sender: bool,
     /// The bytes of the last [`Write::StartDownload`] on disk and of each [`Write::ExtendDownload`] after it.
     pub download: Vec<u8>,
     /// The committed blocks.
@@ -82,6 +85,10 @@ pub struct Options {
     /// Replaces [`CHECKPOINT_INTERVAL_BLOCKS`](crate::CHECKPOINT_INTERVAL_BLOCKS), so that a short simulation has
     /// checkpoints. A node accepts only those at multiples of its own interval. See `journal/snapshots.md`.
     pub checkpoint_interval_blocks: Option<NonZeroU64>,
+    /// An operator's statement that no node has a block above this height. From there on, for a few blocks, a node that
+    /// lost its disk votes in a stall. It is off because a false statement forks the ledger; set it when more than `f`
+    /// disks are lost. See `journal/replica.md`.
+    pub resume_height: Option<u64>,
 }
 
 /// A request from the core to its driver. The driver handles outputs in order.
@@ -148,9 +155,31 @@ pub struct Commit {
     pub date: slotledger_ledger::Date,
     /// This depot's entries in the block, without this boot's own boot entry.
     pub own_entries: Vec<OwnEntry>,
+    /// See [`Resolution::unknown_tickets`].
+    pub unknown_tickets: Vec<Ticket>,
+    /// The next [`Setup::is_last_sender`].
+    pub is_last_sender: bool,
 }
 
 impl Commit {
+    /// Describes `block`, whose `execution` followed `parent_header`.
+    pub fn new(block: CertifiedBlock, parent_header: Header, execution: &Execution, resolution: Resolution) -> Self {
+        let Resolution { own_entries, unknown_tickets, is_last_sender } = resolution;
+        Self {
+            block,
+            header: execution.header,
+            parent_header,
+            next_committee: execution.next_committee().clone(),
+            outcomes: execution.outcomes.clone(),
+            sequences: execution.sequences.clone(),
+            movements: execution.movements.clone(),
+            date: execution.date(),
+            own_entries,
+            unknown_tickets,
+            is_last_sender,
+        }
+    }
+
     /// Returns the proof of the block's header.
     pub fn get_proof(&self) -> CommitProof {
         CommitProof { parent: self.parent_header, header: self.header, certificate: self.block.certificate }
@@ -173,7 +202,12 @@ pub struct OwnEntry {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
     /// The node follows a new leader.
-    LeaderChanged(NodeIndex),
+    LeaderChanged(NodeIndex, LeaderChangeReason),
+    /// A quorum certified the block at `height`, but this node computes another state root from its entries.
+    Diverged {
+        /// The block's height.
+        height: u64,
+    },
     /// The node's boot entry committed, so it now answers reads and accepts entries.
     Recovered,
     /// The first `entry_count` pending entries are on air for the block at `height`.
@@ -194,6 +228,22 @@ pub enum Event {
         /// The number of windows in which one node may send one signature.
         window_count: usize,
     },
+}
+
+/// Why the previous leader's term ended, as far as this node can tell.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LeaderChangeReason {
+    /// The node followed no leader before.
+    First,
+    /// The term reached its limit, or its leader gave it up.
+    TermEnded,
+    /// The leader was no longer heard.
+    Silent,
+    /// The leader was heard, but no quorum confirmed it in time.
+    NoProgress,
+    /// The leader left out a depot or broke another rule.
+    Misconduct,
 }
 
 /// The purpose of a leader's directive.

@@ -6,15 +6,19 @@
 mod api;
 mod checkpoint;
 mod job;
+mod pending_queue;
+mod recovery;
 mod status;
 
 use std::any::Any;
 
-use slotledger_ledger::{EncodedEntry, Ledger};
+use slotledger_ledger::{Date, EncodedEntry, Ledger};
 
 pub use api::*;
 pub use checkpoint::*;
 pub use job::{Job, JobQueue, JobResult};
+pub use pending_queue::{PendingEntry, PendingQueue, Resolution};
+pub use recovery::Recovery;
 pub use status::*;
 
 /// The deterministic core of one depot's node. All `_us` arguments are times on the node's own clock.
@@ -39,6 +43,9 @@ pub trait Core: Any + Send {
 
     /// Delivers the result of a [`Job`] that this core emitted.
     fn handle_computed(&mut self, now_us: i64, result: JobResult);
+
+    /// Sets the date that this node tells its peers, who show it as [`PeerStatus::date`].
+    fn set_witnessed_date(&mut self, _date: Option<Date>) {}
 
     /// Returns the next request to the driver.
     fn poll_output(&mut self) -> Option<Output>;

@@ -2,6 +2,7 @@
 
 use serde::Serialize;
 use slotledger_crypto::{NodeIndex, NodeSet};
+use slotledger_ledger::Date;
 
 use crate::StepKind;
 
@@ -25,6 +26,10 @@ pub enum State {
     Electing,
     /// A quorum is heard and a leader is known, but nothing commits.
     Stalled,
+    /// This software cannot execute the next block, or computes another state root than the quorum.
+    Diverged,
+    /// Too many nodes have lost their disks, and so their right to vote, for a quorum.
+    DisksLost,
 }
 
 /// A snapshot of the core for `/v1/status`, `/metrics` and the console.
@@ -58,8 +63,51 @@ pub struct Status {
     pub suspects: NodeSet,
     /// The checkpoint that the node is downloading.
     pub download: Option<DownloadStatus>,
+    /// The value of [`Recovery::is_disk_lost`](crate::Recovery::is_disk_lost).
+    pub is_disk_lost: bool,
+    /// What the node has observed of the other depots, in ascending order. One that was never heard may be absent.
+    pub peers: Vec<PeerStatus>,
     /// Counters since the boot.
     pub counters: Counters,
+}
+
+/// What a node has observed of another depot. Most of it is that depot's own claim.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct PeerStatus {
+    /// The depot.
+    pub depot: NodeIndex,
+    /// The time since its last frame.
+    pub heard_age_us: Option<i64>,
+    /// The height that it last reported.
+    pub height: Option<u64>,
+    /// The major, minor and patch version of its software.
+    pub software_version: Option<[u8; 3]>,
+    /// Its last argument of [`Core::set_witnessed_date`](crate::Core::set_witnessed_date).
+    pub date: Option<Date>,
+    /// Why it takes no part although it transmits.
+    pub problem: Option<PeerProblem>,
+}
+
+/// Why a depot that transmits takes no part in commits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PeerProblem {
+    /// It receives nothing.
+    Deaf,
+    /// It lacks committed blocks.
+    Lagging,
+    /// It is in [`State::Diverged`].
+    Diverged,
+    /// It has lost its disk and may not vote yet.
+    DiskLost,
+    /// It was removed or suspended.
+    NotMember,
+    /// It signs with a key that the committee does not have.
+    UnknownSigningKey,
+    /// It uses a replaced link key.
+    OldLinkKey,
+    /// It uses this other version of the radio format.
+    RadioFormat(u8),
 }
 
 /// The progress of a checkpoint's download.

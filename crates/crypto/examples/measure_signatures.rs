@@ -34,5 +34,12 @@ fn main() {
     print_median_time("verify 100 signers", || {
         assert!(Scheme::bls().verify_aggregate(&public_keys, MESSAGE, &aggregate));
     });
+    let messages: Vec<_> = (0..11).map(|index| [index; 32]).collect();
+    let own_signatures =
+        Vec::from_iter(secret_keys.iter().zip(&messages).map(|(key, message)| Scheme::bls().sign(key, message)));
+    let sum = Scheme::bls().add(&own_signatures).expect("the signatures are curve points");
+    let terms: Vec<_> = public_keys.iter().zip(messages.iter().map(|message| &message[..])).collect();
+    print_median_time("verify 11 messages", || assert!(Scheme::bls().verify_sum(&terms, &sum)));
+    print_median_time("derive a shared secret", || secret_keys[0].derive_shared_secret(&public_keys[1], "example"));
     print_median_time("parse a public key", || PublicKey::from_bytes(&public_keys[0].to_bytes()));
 }

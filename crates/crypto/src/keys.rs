@@ -6,6 +6,7 @@ use std::hash::{Hash, Hasher};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::curve::{self, CURVE_NAME, KeyPoint, POSSESSION_DOMAIN, Scalar};
+use crate::meter::{SHARED_SECRET_COST, charge_cost};
 
 /// The reason why bytes are not a key.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -58,6 +59,7 @@ impl SecretKey {
 
     /// Returns the Diffie-Hellman secret that this key shares with `peer`, hashed with `domain`.
     pub fn derive_shared_secret(&self, peer: &PublicKey, domain: &str) -> [u8; 32] {
+        charge_cost(SHARED_SECRET_COST);
         blake3::derive_key(domain, &curve::encode_key_point(&curve::multiply_key_point(&peer.point, &self.scalar)))
     }
 

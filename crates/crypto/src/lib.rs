@@ -6,12 +6,14 @@
 mod curve;
 mod keys;
 mod link;
+mod meter;
 mod node_set;
 mod scheme;
 
 pub use curve::{CURVE_NAME, SIGNATURE_DOMAIN};
 pub use keys::{KeyError, PublicKey, SecretKey, Signature};
 pub use link::{LinkKey, LinkKeyEnvelope, open_link_key, seal_link_key};
+pub use meter::measure_cost_us;
 pub use node_set::{MAX_NODE_COUNT, NodeSet};
 pub use scheme::{Aggregate, Scheme};
 

@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use serde::{Deserialize, Serialize};
 
 use crate::curve::{self, SIGNATURE_DOMAIN};
+use crate::meter::{self, charge_cost};
 use crate::{Digest, NodeSet, PublicKey, SecretKey, Signature};
 
 /// The cache is cleared when it reaches this many results, which bounds its memory to about 300 kB.
@@ -41,6 +42,7 @@ impl Scheme {
 
     /// Signs `message`.
     pub fn sign(&self, secret_key: &SecretKey, message: &[u8]) -> Signature {
+        charge_cost(meter::SIGN_COST);
         if self.is_stand_in {
             return stand_in::sign(&[(&secret_key.public_key(), message)]);
         }
@@ -50,10 +52,11 @@ impl Scheme {
     /// Returns the sum of `signatures`, or `None` if there is none or one is not a curve point.
     /// Verification checks that the sum is in the subgroup.
     pub fn add<'a>(&self, signatures: impl IntoIterator<Item = &'a Signature>) -> Option<Signature> {
+        let signatures = signatures.into_iter().inspect(|_| charge_cost(meter::ADD_COST));
         if self.is_stand_in {
-            return signatures.into_iter().copied().reduce(stand_in::add);
+            return signatures.copied().reduce(stand_in::add);
         }
-        curve::add_signatures(signatures.into_iter())
+        curve::add_signatures(signatures)
     }
 
     /// Returns whether `signature` is `public_key`'s signature on `message`.
@@ -74,6 +77,12 @@ impl Scheme {
         if terms.is_empty() {
             return false;
         }
+        let message_count = terms.chunk_by(|left, right| left.1 == right.1).count() as u64;
+        charge_cost(
+            meter::VERIFY_COST
+                + (message_count - 1) * meter::EXTRA_MESSAGE_COST
+                + (terms.len() as u64 - 1) * meter::EXTRA_KEY_COST,
+        );
         if self.is_stand_in {
             return stand_in::sign(terms) == *signature;
         }

@@ -92,6 +92,15 @@ fn summarize_state(state: State, status: &NodeStatus) -> String {
         State::NotAMember => "This node's key is not in the committee at its height. Check index and \
                               secret_key_file, or wait for the officers' operation that adds or resumes the depot."
             .into(),
+        State::Diverged => format!(
+            "This software cannot follow the other depots beyond height {}. Install the release that they run.",
+            status.height
+        ),
+        State::DisksLost => format!(
+            "Too many depots have lost their disks, and may not vote. Follow \"Many disks are lost\" in the \
+             operations manual; this node's height is {}.",
+            status.height
+        ),
         _ if count_depots(DepotCondition::Unknown) > 0 => {
             "This node hears no other depot. Unless all of them are off, check its antenna and link_key_file.".into()
         }

@@ -211,7 +211,7 @@ impl Driver {
 
 fn log_event(event: &Event) {
     match event {
-        Event::LeaderChanged(leader) => tracing::info!(leader, "leader changed"),
+        Event::LeaderChanged(leader, reason) => tracing::info!(leader, ?reason, "leader changed"),
         Event::Recovered => tracing::info!("caught up; reads and submissions are enabled"),
         event => tracing::debug!(?event, "protocol event"),
     }

@@ -1,12 +1,10 @@
 //! Adds the blocks from an archive that a stopped node's data directory lacks.
 
-use std::collections::VecDeque;
+use slotledger_core_api::{CHECKPOINT_INTERVAL_BLOCKS, CertifiedState, Commit, PendingQueue};
+use slotledger_crypto::Scheme;
+use slotledger_ledger::{CertifiedBlock, Ledger};
 
-use slotledger_core_api::{CHECKPOINT_INTERVAL_BLOCKS, CertifiedState, Commit, OwnEntry};
-use slotledger_crypto::{NodeIndex, Scheme};
-use slotledger_ledger::{Block, CertifiedBlock, Committee, Ledger};
-
-use crate::storage::{Reader, Storage, StorageError, Submission, write_snapshot};
+use crate::storage::{Reader, Storage, StorageError, write_snapshot};
 use crate::write_queue::{ChainStep, WriteBatch};
 use crate::{Config, ConfigError};
 
@@ -58,7 +56,11 @@ pub fn restore<E>(
     let genesis = config.load_genesis()?;
     let Storage { mut writer, mut ledger, checkpoints, .. } = Storage::open(&config.data_dir, &genesis, config.index)?;
     let reader = Reader::open(&config.data_dir)?;
-    let (mut pending_submissions, gaps) = (reader.get_pending_submissions()?.into(), reader.get_gaps()?);
+    let gaps = reader.get_gaps()?;
+    let pending_entries = reader.get_pending_submissions()?.into_iter().map(|pending| (pending.ticket, pending.entry));
+    let mut queue = PendingQueue::new(config.index, &ledger, pending_entries, true);
+    // The submissions that are still pending were accepted after the gaps.
+    let mut gap_queue = PendingQueue::new(config.index, &ledger, [], false);
     let previous_height = ledger.height();
     if !gaps.is_empty() {
         ledger = Ledger::new(&genesis);
@@ -74,17 +76,15 @@ pub fn restore<E>(
         batch_size += 1 + block.block.count_entries();
         let is_last = batch_size >= BATCH_SIZE || blocks.peek().is_none();
         let height = block.block.height;
-        let mut commit = apply_block(&mut ledger, block, &scheme, is_last)
+        let queue = if height > previous_height { &mut queue } else { &mut gap_queue };
+        let commit = apply_block(&mut ledger, queue, block, &scheme, is_last)
             .map_err(|cause| RestoreError::InvalidBlock { height, cause })?;
         if height.is_multiple_of(CHECKPOINT_INTERVAL_BLOCKS) {
             checkpoint = Some(CertifiedState { ledger: ledger.clone(), proof: commit.get_proof() });
         }
         if height > previous_height {
-            commit.own_entries = match_own_entries(&commit.block.block, config.index, &mut pending_submissions);
             batch.chain_steps.push(ChainStep::Commit(commit.into()));
         } else if gaps.iter().any(|gap| gap.contains(height)) {
-            // The submissions that are still pending were accepted after the gap.
-            commit.own_entries = match_own_entries(&commit.block.block, config.index, &mut VecDeque::new());
             batch.missing_commits.push(commit);
             filled_block_count += 1;
         }
@@ -101,39 +101,23 @@ pub fn restore<E>(
     Ok(RestoreSummary { previous_height, height: ledger.height().max(previous_height), filled_block_count })
 }
 
-fn apply_block(ledger: &mut Ledger, block: CertifiedBlock, scheme: &Scheme, is_last: bool) -> Result<Commit, String> {
+fn apply_block(
+    ledger: &mut Ledger,
+    queue: &mut PendingQueue,
+    block: CertifiedBlock,
+    scheme: &Scheme,
+    is_last: bool,
+) -> Result<Commit, String> {
     let execution = ledger.execute(&block.block).map_err(|error| error.to_string())?;
     if (execution.block_hash, execution.state_root) != (block.block_hash, block.state_root) {
         return Err("its entries do not yield its block_hash and state_root".into());
     }
-    let next_committee: Committee = execution.next_committee().clone();
     let is_checkpoint = block.block.height.is_multiple_of(CHECKPOINT_INTERVAL_BLOCKS);
-    if is_last || is_checkpoint || next_committee.hash() != ledger.committee().hash() {
+    if is_last || is_checkpoint || execution.next_committee().hash() != ledger.committee().hash() {
         block.verify_certificate(scheme, ledger.committee(), &ledger.chain_id()).map_err(|error| error.to_string())?;
     }
-    let commit = Commit {
-        block,
-        header: execution.header,
-        parent_header: *ledger.header(),
-        outcomes: execution.outcomes.clone(),
-        sequences: execution.sequences.clone(),
-        movements: execution.movements.clone(),
-        date: execution.date(),
-        own_entries: Vec::new(),
-        next_committee,
-    };
+    let resolution = queue.resolve_block(&block.block, None, 0);
+    let commit = Commit::new(block, *ledger.header(), &execution, resolution);
     ledger.apply(execution);
     Ok(commit)
-}
-
-/// Pairs each of `depot`'s entries with the oldest equal pending submission, as the core does.
-fn match_own_entries(block: &Block, depot: NodeIndex, pending_submissions: &mut VecDeque<Submission>) -> Vec<OwnEntry> {
-    let own_entries = block.iter_entries().enumerate().filter(|(_, (sender, _))| *sender == depot);
-    own_entries
-        .map(|(index, (_, entry))| {
-            let queue_index = pending_submissions.iter().position(|submission| submission.entry == *entry);
-            let submission = queue_index.and_then(|queue_index| pending_submissions.remove(queue_index));
-            OwnEntry { index, entry: entry.clone(), ticket: submission.map(|submission| submission.ticket) }
-        })
-        .collect()
 }

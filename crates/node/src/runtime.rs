@@ -113,6 +113,7 @@ impl Server {
             ledger: ledger.clone(),
             voting_state: reader.get_voting_state()?,
             pending_entries: pending_submissions.map(|submission| (submission.ticket, submission.entry)).collect(),
+            is_last_sender: true,
             download: reader.get_download()?,
             block_store: Box::new(CoreBlockStore {
                 reader: Reader::open(&config.data_dir)?,

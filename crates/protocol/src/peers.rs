@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use slotledger_crypto::{MAX_NODE_COUNT, NodeIndex, NodeSet};
 
+use crate::PeerStatus;
 use crate::wire::ShortHeight;
 
 /// How long a node that sent invalid data is distrusted.
@@ -75,6 +76,13 @@ impl Peers {
     /// Returns the nodes that were heard in their own windows since `since_us`.
     pub fn get_heard_nodes(&self, since_us: i64) -> NodeSet {
         (0..).zip(&self.last_heard_us).filter(|(_, heard_us)| **heard_us >= since_us).map(|(node, _)| node).collect()
+    }
+
+    pub fn list_statuses(&self, now_us: i64) -> Vec<PeerStatus> {
+        let heard = (0..).zip(&self.last_heard_us).filter(|(_, heard_us)| **heard_us > i64::MIN);
+        heard
+            .map(|(depot, heard_us)| PeerStatus { depot, heard_age_us: Some(now_us - heard_us), ..Default::default() })
+            .collect()
     }
 
     pub fn add_suspects(&mut self, nodes: &NodeSet, now_us: i64) {

@@ -8,9 +8,6 @@ use slotledger_core_api::{BlockStore, Checkpoint, RETAINED_CHECKPOINT_COUNT, Tic
 use slotledger_ledger::{CertifiedBlock, CommitProof, CommitteeChange, EncodedEntry, Ledger};
 use slotledger_scenario::Reply;
 
-/// The duration of a sync.
-pub const SYNC_US: i64 = 10_000;
-
 /// The synced blocks and checkpoints.
 #[derive(Clone, Default)]
 pub struct Chain {
@@ -79,6 +76,7 @@ pub struct Disk {
     pub voting_state: Option<Vec<u8>>,
     /// The accepted entries that are not committed, in submission order.
     pub pending_entries: VecDeque<(Ticket, EncodedEntry)>,
+    pub is_last_sender: bool,
     /// The final answer for each accepted entry.
     pub results: BTreeMap<Ticket, Reply>,
     /// This depot's committed entries that no ticket on this disk explains, each with its latest height.
@@ -116,13 +114,9 @@ impl WriteBuffer {
         self.writes.back().map(|(id, _)| *id)
     }
 
-    /// Starts a sync if one is needed and none runs, and returns when it ends.
-    pub fn start_sync(&mut self, now_us: i64) -> Option<i64> {
-        if self.writes.is_empty() || self.running_sync.is_some() {
-            return None;
-        }
-        self.running_sync = Some((now_us + SYNC_US, self.writes.len()));
-        Some(now_us + SYNC_US)
+    /// Starts a sync that ends at `end_us`, if one is needed and none runs. Returns the end of the running sync.
+    pub fn start_sync(&mut self, end_us: i64) -> Option<i64> {
+        (!self.writes.is_empty()).then(|| self.running_sync.get_or_insert((end_us, self.writes.len())).0)
     }
 
     /// Returns the writes of the sync that has ended by `now_us`, if any.
@@ -141,12 +135,12 @@ mod tests {
         let get_ids = |writes: Vec<(WriteId, Write)>| writes.into_iter().map(|(id, _)| id).collect::<Vec<_>>();
         let mut buffer = WriteBuffer::default();
         buffer.push(1, Write::VotingState(vec![1]));
-        assert_eq!(buffer.start_sync(0), Some(10_000));
+        assert_eq!(buffer.start_sync(10_000), Some(10_000));
         buffer.push(2, Write::VotingState(vec![2]));
-        assert_eq!(buffer.start_sync(4_000), None);
+        assert_eq!(buffer.start_sync(14_000), Some(10_000));
         assert!(buffer.finish_sync(9_999).is_empty());
         assert_eq!(get_ids(buffer.finish_sync(10_000)), [1]);
-        assert_eq!(buffer.start_sync(10_000), Some(20_000));
+        assert_eq!(buffer.start_sync(20_000), Some(20_000));
         assert_eq!(get_ids(buffer.finish_sync(20_000)), [2]);
     }
 }

@@ -16,8 +16,7 @@ pub enum Event {
     SnapshotDisks(usize),
     StartFault(usize),
     EndFault(usize),
-    Sync(NodeIndex),
-    Timer(NodeIndex),
+    Wake(NodeIndex),
     Submit(NodeIndex),
 }
 

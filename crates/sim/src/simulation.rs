@@ -112,6 +112,8 @@ impl<'a> Simulation<'a> {
             genesis_ledger,
             scheme,
             radio: scenario.radio,
+            verify_us: scenario.host.get_verify_us(),
+            sync_us: scenario.host.get_sync_us(),
             options: settings.options,
             entries,
             violation: None,
@@ -190,8 +192,7 @@ impl<'a> Simulation<'a> {
             Event::SnapshotDisks(index) => self.snapshot_disks(index),
             Event::StartFault(index) => self.set_fault_active(index, true),
             Event::EndFault(index) => self.set_fault_active(index, false),
-            Event::Sync(node) => self.hosts[usize::from(node)].handle_sync(&mut self.world),
-            Event::Timer(node) => self.hosts[usize::from(node)].handle_timer(&mut self.world),
+            Event::Wake(node) => self.hosts[usize::from(node)].run_process(&mut self.world),
             Event::Submit(node) => self.hosts[usize::from(node)].handle_submit(&mut self.world),
         }
     }

@@ -27,6 +27,10 @@ pub struct World {
     pub link_key: LinkKey,
     pub scheme: Scheme,
     pub radio: RadioParameters,
+    /// The duration of a signature check.
+    pub verify_us: i64,
+    /// The duration of a sync.
+    pub sync_us: i64,
     pub options: Options,
     /// The entry of each workload row. A row's index is also its ticket.
     pub entries: Vec<EncodedEntry>,

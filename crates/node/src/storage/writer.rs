@@ -131,6 +131,9 @@ fn insert_commit(
     insert_block(connection, commit)?;
     activity::index_commit(connection, commit)?;
     daily_issues::add_issues(connection, commit)?;
+    for &ticket in &commit.unknown_tickets {
+        resolve_submission(connection, ticket, SubmissionState::Unknown)?;
+    }
     let first_index = block.get_first_entry_index(depot);
     for &OwnEntry { index, ref entry, ticket } in &commit.own_entries {
         if let Some(ticket) = ticket {

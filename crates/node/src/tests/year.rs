@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use slotledger_core_api::{Commit, OwnEntry};
+use slotledger_core_api::{Commit, OwnEntry, Resolution};
 use slotledger_crypto::{Aggregate, NodeIndex, NodeSet, Signature};
 use slotledger_ledger::{
     Batch, Beneficiary, Block, Certificate, CertifiedBlock, EncodedEntry, Entry, Genesis, GenesisParameters, Ledger,
@@ -110,22 +110,16 @@ fn generate_year_of_history() {
             let aggregate =
                 Aggregate { signers: NodeSet::full(DEPOT_COUNT.into()), signature: Signature(rng.random()) };
             let certificate = Certificate { round: rng.random_range(0..1 << 30), child_hash: None, aggregate };
-            batch.chain_steps.push(ChainStep::Commit(Box::new(Commit {
-                block: CertifiedBlock {
-                    block,
-                    block_hash: execution.block_hash,
-                    state_root: execution.state_root,
-                    certificate,
-                },
-                header: execution.header,
-                parent_header: *ledger.header(),
-                outcomes: execution.outcomes.clone(),
-                sequences: execution.sequences.clone(),
-                movements: execution.movements.clone(),
-                date: execution.date(),
-                own_entries,
-                next_committee: execution.next_committee().clone(),
-            })));
+            let block = CertifiedBlock {
+                block,
+                block_hash: execution.block_hash,
+                state_root: execution.state_root,
+                certificate,
+            };
+            let resolution = Resolution { own_entries, unknown_tickets: Vec::new(), is_last_sender: true };
+            batch
+                .chain_steps
+                .push(ChainStep::Commit(Commit::new(block, *ledger.header(), &execution, resolution).into()));
             ledger.apply(execution);
             if snapshot_schedule.take_due_snapshot() {
                 snapshot_ledgers.insert(0, ledger.clone());

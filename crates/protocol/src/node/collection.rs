@@ -64,7 +64,7 @@ impl Node {
             collection.next_offset = offset;
         }
         let weight = if self.is_member() { self.ledger.committee().get_weight(self.index) } else { 1 };
-        self.queue.set_share(SizeClass::from_nibble(collect.share).bytes() * usize::from(weight));
+        self.queue_limit.share_bytes = SizeClass::from_nibble(collect.share).bytes() * usize::from(weight);
     }
 
     pub(super) fn store_chunk(&mut self, number: u16, chunk: &Chunk) {
@@ -78,8 +78,13 @@ impl Node {
         match self.recovery.boot_entry() {
             _ if !self.is_member() => Vec::new(),
             Some(boot_entry) => vec![boot_entry.clone()],
-            None => self.queue.iter_synced(self.synced_id).cloned().collect(),
+            None => self.queue.iter_sendable(self.queue.first_sequence()).cloned().collect(),
         }
+    }
+
+    /// Returns whether `entries` are this depot's next entries.
+    pub(super) fn is_queue_prefix(&self, entries: &[EncodedEntry]) -> bool {
+        self.queue.iter_sendable(self.queue.first_sequence()).take(entries.len()).eq(entries)
     }
 
     pub(super) fn needs_open_chunk_window(&self) -> bool {
@@ -119,7 +124,7 @@ impl Node {
         let mut entries = take_fitting(unsent, room_bytes.saturating_sub(signature_bytes)).to_vec();
         if must_sign {
             // The leader cannot cut a signed batch to the depot's share, and would refuse it whole.
-            entries.truncate(take_fitting(&entries, self.queue.share_bytes()).len().max(1));
+            entries.truncate(take_fitting(&entries, self.queue_limit.share_bytes).len().max(1));
         }
         let rest_bytes = count_entry_bytes(&unsent[entries.len()..]);
         let backlog_bytes = match must_sign {

@@ -1,12 +1,12 @@
 //! Commits a block and moves to the next height (rule V6).
 
 use slotledger_crypto::Aggregate;
-use slotledger_ledger::{Block, Certificate, CertifiedBlock, EncodedEntry, Execution};
+use slotledger_ledger::{Block, Certificate, CertifiedBlock, Execution};
 
 use super::Node;
 use crate::queue::count_block_bytes;
 use crate::wire::{ShortHeight, Token};
-use crate::{Commit, OwnEntry, Write};
+use crate::{Commit, Event, Write};
 
 pub struct LastCommit {
     /// The time of the last commit, or of the boot.
@@ -46,12 +46,13 @@ impl Node {
 
     /// Applies `block`, whose certificate the caller has verified, and asks for it to be stored.
     pub(super) fn commit_block(&mut self, block: Block, execution: Execution, certificate: Certificate) {
-        let (block_hash, state_root, outcomes) =
-            (execution.block_hash, execution.state_root, execution.outcomes.clone());
-        let (header, next_committee) = (execution.header, execution.next_committee().clone());
-        let is_committee_changed = next_committee != *self.ledger.committee();
-        let parent_header = *self.ledger.header();
-        let (sequences, movements, date) = (execution.sequences.clone(), execution.movements.clone(), execution.date());
+        let is_committee_changed = execution.next_committee() != self.ledger.committee();
+        let (queued_bytes, was_recovered) = (self.queue.total_bytes(), self.is_recovered());
+        let resolution = self.queue.resolve_block(&block, self.recovery.boot_entry(), self.last_write_id + 1);
+        self.queue_limit.record_commit(queued_bytes - self.queue.total_bytes());
+        let Execution { block_hash, state_root, .. } = execution;
+        let certified = CertifiedBlock { block: block.clone(), block_hash, state_root, certificate };
+        let commit = Box::new(Commit::new(certified, *self.ledger.header(), &execution, resolution));
         self.ledger.apply(execution);
         if is_committee_changed {
             self.follow_committee();
@@ -59,34 +60,25 @@ impl Node {
         self.link_keys.follow_ledger(&self.ledger, self.index, &self.secret_key);
         block.batches.iter().for_each(|batch| self.appeals.remove(batch.depot));
 
-        let own_batch = block.find_batch(self.index).map_or_else(Vec::new, |batch| batch.entries.clone());
-        let own_entries = self.resolve_own_entries(&block, &own_batch);
-        self.record_inclusion(!own_batch.is_empty());
+        self.record_inclusion(block.find_batch(self.index).is_some());
         self.pacemaker.record_commit(self.now_us, count_block_bytes(&block));
         self.load.record_block(&block, self.now_us - self.last_commit.time_us);
         self.review_block_for_complaints(&block);
         self.clock.handle_commit(self.now_us);
         self.peers.expire_suspects(self.now_us);
 
-        let block = CertifiedBlock { block, block_hash, state_root, certificate };
-        self.last_commit = LastCommit { time_us: self.now_us, block: Some(block.clone()), token: None };
-        let commit = Box::new(Commit {
-            block,
-            header,
-            parent_header,
-            next_committee,
-            outcomes,
-            sequences,
-            movements,
-            date,
-            own_entries,
-        });
+        self.last_commit = LastCommit { time_us: self.now_us, block: Some(commit.block.clone()), token: None };
         let proof = commit.get_proof();
         self.request_write(Write::Commit(commit));
         self.save_due_checkpoint(proof);
         self.drop_overtaken_download();
         self.height_state.advance_past(self.ledger.height());
-        self.advance_recovery(&own_batch);
+        if self.recovery.record_block(&block) {
+            self.save_voting_state();
+        }
+        if self.is_recovered() && !was_recovered {
+            self.emit_event(Event::Recovered);
+        }
         self.collection.expects_inclusion = !self.get_sendable_entries().is_empty();
         self.update_ballot();
     }
@@ -98,16 +90,5 @@ impl Node {
         self.appeals.clear();
         self.clock.grow_node_count(node_count);
         self.pacemaker.set_node_count(&self.ledger.chain_id(), node_count);
-    }
-
-    /// Matches `entries`, this depot's batch in `block`, with its queue.
-    fn resolve_own_entries(&mut self, block: &Block, entries: &[EncodedEntry]) -> Vec<OwnEntry> {
-        let first_index = block.get_first_entry_index(self.index);
-        let tickets = self.queue.resolve_batch(entries);
-        (first_index..)
-            .zip(entries.iter().zip(tickets))
-            .filter(|(_, (entry, _))| Some(*entry) != self.recovery.boot_entry())
-            .map(|(index, (entry, ticket))| OwnEntry { index, entry: entry.clone(), ticket })
-            .collect()
     }
 }

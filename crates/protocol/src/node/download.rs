@@ -167,12 +167,9 @@ impl Node {
     /// Replaces the node's ledger with a verified later one, and asks for that to be stored.
     fn install_state(&mut self, state: CertifiedState, chain: &CommitteeChain) -> Option<()> {
         let committee_changes = list_skipped_changes(&self.ledger, chain, &state)?;
-        let skipped_count = state.ledger.get_next_sequence(self.index) - self.ledger.get_next_sequence(self.index);
-        let has_own_entries = skipped_count > 0;
-        // Since its recovery point the depot has sent only the head of this queue. Before it, the disk may be an old
-        // copy, and any pending entry may have committed from another.
-        let unknown_count = if has_own_entries && !self.is_recovered() { usize::MAX } else { skipped_count as usize };
-        let unknown_tickets = self.queue.remove_head(unknown_count);
+        let has_own_entries =
+            state.ledger.get_next_sequence(self.index) > self.queue.first_sequence() && !self.is_recovered();
+        let unknown_tickets = self.queue.resolve_gap(&state.ledger, self.is_recovered());
         let first_height = self.get_next_height();
         tracing::info!(first_height, height = state.ledger.height(), has_own_entries, "installing a checkpoint");
         self.ledger = state.ledger.clone();

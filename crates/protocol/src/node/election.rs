@@ -4,6 +4,7 @@ use slotledger_crypto::{Aggregate, NodeIndex, NodeSet};
 
 use super::Node;
 use crate::Event;
+use crate::LeaderChangeReason;
 use crate::leader::Leader;
 use crate::pacemaker::get_election_threshold;
 use crate::ring::get_slot;
@@ -117,6 +118,7 @@ impl Node {
             return;
         }
         tracing::debug!(leader = term.claim.candidate, "following a new leader");
+        let reason = self.pacemaker.leader().map_or(LeaderChangeReason::First, |_| LeaderChangeReason::NoProgress);
         self.pacemaker.start_term(term, self.now_us);
         self.peers.clear_suspects();
         self.complaints.start_term();
@@ -130,6 +132,6 @@ impl Node {
                 self.own_windows.clear();
             }
         }
-        self.emit_event(Event::LeaderChanged(term.claim.candidate));
+        self.emit_event(Event::LeaderChanged(term.claim.candidate, reason));
     }
 }

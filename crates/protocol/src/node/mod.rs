@@ -31,13 +31,13 @@ use crate::pacemaker::Pacemaker;
 use crate::peers::Peers;
 use crate::plan::{Plan, Window};
 use crate::proposal::Candidate;
-use crate::queue::Queue;
+use crate::queue::QueueLimit;
 use crate::ring::{LEAD_US, Ring, SLOT_US, get_slot};
 use crate::tally::Verifier;
 use crate::wire::Proposal;
 use crate::{
-    BlockStore, Core, Counters, Event, JobResult, Options, Output, Setup, SetupError, Status, SubmitError, Ticket,
-    Write, WriteId,
+    BlockStore, Core, Counters, Event, JobResult, Options, Output, PendingQueue, Recovery, Setup, SetupError, Status,
+    SubmitError, Ticket, Write, WriteId,
 };
 use catch_up::{OverheardBlock, ServeTransfer};
 use collection::Collection;
@@ -47,7 +47,6 @@ use download::Download;
 use election::Election;
 pub use leading::EARLY_DECISION_US;
 use link::LinkKeys;
-use recovery::Recovery;
 use voting::HeightState;
 pub use voting::encode_idle_voting_state;
 
@@ -96,7 +95,8 @@ pub struct Node {
     recovery: Recovery,
     /// The result of [`Node::is_catching_up`] at the last tick.
     was_catching_up: bool,
-    queue: Queue,
+    queue: PendingQueue,
+    queue_limit: QueueLimit,
     collection: Collection,
     appeals: Appeals,
     complaints: Complaints,
@@ -124,6 +124,7 @@ impl Node {
             ledger,
             voting_state,
             pending_entries,
+            is_last_sender,
             download,
             block_store,
             seed,
@@ -137,14 +138,15 @@ impl Node {
         let (height_state, stored_boot_ids) = restored.unzip();
         let mut node = Self {
             height_state: height_state.unwrap_or_default(),
-            recovery: Recovery::new(rng.random(), stored_boot_ids),
+            recovery: Recovery::new(index, rng.random(), stored_boot_ids, options.resume_height),
             was_catching_up: false,
             link_keys: LinkKeys::new(link_key, &ledger, index, &secret_key),
             grid_generation: clock.generation(),
             grid_joined_us: now_us,
             ring: Ring::new(ledger.chain_id()),
             pacemaker: Pacemaker::new(&ledger.chain_id(), node_count, now_us),
-            queue: Queue::new(pending_entries),
+            queue: PendingQueue::new(index, &ledger, pending_entries, is_last_sender),
+            queue_limit: QueueLimit::new(),
             last_commit: LastCommit::new(now_us),
             load: Load::new(),
             index,
@@ -212,15 +214,16 @@ impl Node {
         if self.is_out_of_sync() {
             return Err(SubmitError::OutOfSync);
         }
-        self.queue.check_room(&entry)?;
+        self.queue_limit.check_room(&self.queue, &entry)?;
         let write_id = self.request_write(Write::Pending(ticket, entry.clone()));
-        self.queue.push(ticket, entry, write_id);
+        self.queue.push(ticket, entry, write_id, self.now_us);
         Ok(())
     }
 
     /// Reports that the write `id` and all earlier ones are on disk.
     pub fn handle_synced(&mut self, id: WriteId) {
         self.synced_id = self.synced_id.max(id);
+        self.queue.record_sync(id);
         self.release_synced_vote();
     }
 

@@ -39,6 +39,8 @@ impl Node {
             offenders: self.offenders,
             suspects: self.peers.suspects(),
             download: self.download.as_ref().and_then(|download| download.get_status()),
+            is_disk_lost: self.recovery.is_disk_lost(&self.ledger),
+            peers: self.peers.list_statuses(now_us),
             counters: self.counters,
         }
     }

@@ -232,7 +232,7 @@ impl Node {
         // A notarize vote vouches for the node's own unsigned batch (rule B2).
         let is_forged = !proposal.is_notarized()
             && candidate.get_required_voters().contains(self.index)
-            && own_batch.is_some_and(|batch| !self.queue.starts_with(&batch.entries));
+            && own_batch.is_some_and(|batch| !self.is_queue_prefix(&batch.entries));
         if !self.height_state.rounds.admit(proposal.round) || is_forged || !self.may_vote() || !self.is_member() {
             return Err(Abstention::Declined);
         }

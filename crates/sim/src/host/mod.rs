@@ -1,5 +1,6 @@
 //! One depot's computer: the driver that connects the core to the simulated radio, disk and client.
 
+mod processor;
 mod requests;
 mod storage;
 
@@ -7,7 +8,7 @@ use std::collections::VecDeque;
 
 use rand::Rng;
 use slotledger_adversary::{Adversary, Transmission};
-use slotledger_core_api::{Core, Event as ProtocolEvent, JobQueue, Output, Setup, Status, Ticket, WriteId};
+use slotledger_core_api::{Core, Event as ProtocolEvent, JobResult, Output, Setup, Status, Ticket, WriteId};
 use slotledger_crypto::{NodeIndex, SecretKey};
 use slotledger_ledger::Ledger;
 use slotledger_medium::TransmitError;
@@ -18,8 +19,9 @@ use crate::cores::create_core;
 use crate::disk::{Disk, WriteBuffer};
 use crate::queue::Event;
 use crate::world::World;
+use processor::Processor;
 
-/// A paused process's socket keeps this many frames and drops later ones.
+/// A process's socket keeps this many frames and drops later ones.
 const SOCKET_BUFFER_FRAMES: usize = 256;
 
 /// Whether the node answers clients.
@@ -31,10 +33,17 @@ enum Readiness {
     Ready,
 }
 
+/// The cause of a call into the core that an adversary intercepts.
+enum Input<'a> {
+    Frame(i64, &'a [u8]),
+    Result(JobResult),
+    Timer,
+}
+
 /// What a power cut destroys.
 struct Process {
     node: Box<dyn Core>,
-    jobs: JobQueue,
+    processor: Processor,
     write_buffer: WriteBuffer,
     /// The height of the last commit that the core wrote, synced or not.
     written_height: u64,
@@ -45,10 +54,10 @@ struct Process {
     queued_tickets: VecDeque<Ticket>,
     /// The submission that is answered once its write is synced.
     unanswered_ticket: Option<Ticket>,
-    /// The local time of the earliest queued timer event.
-    armed_timer_us: Option<i64>,
-    /// The timestamps and bytes of the frames that arrived during a pause.
-    buffered_frames: Vec<(i64, Vec<u8>)>,
+    /// The time of the earliest queued wake-up.
+    armed_wake_us: Option<i64>,
+    /// The timestamps and bytes of the frames that arrived while the process was paused or busy.
+    buffered_frames: VecDeque<(i64, Vec<u8>)>,
 }
 
 pub struct Host {
@@ -108,6 +117,7 @@ impl Host {
             ledger,
             voting_state: self.disk.voting_state.clone(),
             pending_entries: self.disk.pending_entries.iter().cloned().collect(),
+            is_last_sender: self.disk.is_last_sender,
             download: self.disk.download.clone(),
             block_store: Box::new(self.disk.chain.clone()),
             seed: world.rng.random(),
@@ -121,17 +131,17 @@ impl Host {
         };
         self.process = Some(Process {
             node,
-            jobs: JobQueue::default(),
+            processor: Processor::default(),
             write_buffer: WriteBuffer::default(),
             written_height,
             cluster_height_at_boot: world.safety.get_height(),
             readiness: Readiness::Recovering,
             queued_tickets: self.disk.pending_entries.iter().map(|(ticket, _)| *ticket).collect(),
             unanswered_ticket: None,
-            armed_timer_us: None,
-            buffered_frames: Vec::new(),
+            armed_wake_us: None,
+            buffered_frames: VecDeque::new(),
         });
-        self.handle_outputs(world);
+        self.finish_inputs(world);
         self.arm_submit(world);
     }
 
@@ -144,62 +154,87 @@ impl Host {
 
     pub fn set_paused(&mut self, world: &mut World, is_paused: bool) {
         self.is_paused = is_paused;
-        let Some(process) = self.process.as_mut().filter(|_| !is_paused) else { return };
-        for (frame_start_us, payload) in std::mem::take(&mut process.buffered_frames) {
-            self.handle_frame(world, frame_start_us, &payload);
-        }
-        self.handle_sync(world);
-        self.handle_timer(world);
+        self.run_process(world);
     }
 
     /// Makes the node hostile, or with `None` lets it follow the protocol again.
     pub fn set_adversary(&mut self, world: &mut World, adversary: Option<Box<dyn Adversary>>) {
         self.is_honest &= adversary.is_none();
         self.adversary = adversary;
-        self.handle_timer(world);
+        self.run_process(world);
     }
 
     pub fn handle_frame(&mut self, world: &mut World, frame_start_us: i64, payload: &[u8]) {
         let _span = self.enter_span(world);
         let Some(process) = &mut self.process else { return };
-        if self.is_paused {
-            if process.buffered_frames.len() < SOCKET_BUFFER_FRAMES {
-                process.buffered_frames.push((frame_start_us, payload.to_vec()));
-            }
-            return;
+        if !self.is_paused && process.processor.busy_until_us <= world.now_us && process.buffered_frames.is_empty() {
+            self.deliver_input(world, Input::Frame(frame_start_us, payload));
+            self.finish_inputs(world);
+        } else if process.buffered_frames.len() < SOCKET_BUFFER_FRAMES {
+            process.buffered_frames.push_back((frame_start_us, payload.to_vec()));
         }
-        let now_us = world.get_local_us(self.index);
-        match &mut self.adversary {
-            Some(adversary) => adversary.handle_frame(&mut *process.node, now_us, frame_start_us, payload),
-            None => process.node.handle_frame(now_us, frame_start_us, payload),
-        }
-        self.handle_outputs(world);
     }
 
-    pub fn handle_timer(&mut self, world: &mut World) {
+    /// Does all of the process's work that is due.
+    pub fn run_process(&mut self, world: &mut World) {
         let _span = self.enter_span(world);
-        let now_us = world.get_local_us(self.index);
-        let Some(process) = self.process.as_mut().filter(|_| !self.is_paused) else { return };
-        process.armed_timer_us.take_if(|armed_us| *armed_us <= now_us);
-        match &mut self.adversary {
-            Some(adversary) => adversary.handle_timer(&mut *process.node, now_us),
-            None if process.node.next_timer_us() <= now_us => process.node.handle_timer(now_us),
-            None => {}
+        let Some(process) = &mut self.process else { return };
+        process.armed_wake_us.take_if(|armed_us| *armed_us <= world.now_us);
+        // As on a real node, the timer's thread gets the core before the frames that have queued up.
+        if self.drain_outputs(world) {
+            self.deliver_input(world, Input::Timer);
         }
-        self.handle_outputs(world);
+        self.finish_inputs(world);
+    }
+
+    /// Handles outputs and waiting inputs until none is left or the core is busy, and queues the next wake-up.
+    fn finish_inputs(&mut self, world: &mut World) {
+        while self.drain_outputs(world)
+            && let Some(process) = &mut self.process
+        {
+            if let Some(result) = process.processor.poll_result(world.now_us) {
+                self.deliver_input(world, Input::Result(result));
+            } else if let Some((frame_start_us, payload)) = process.buffered_frames.pop_front() {
+                self.deliver_input(world, Input::Frame(frame_start_us, &payload));
+            } else if !self.finish_sync(world) {
+                break;
+            }
+        }
+        self.arm_wake_up(world);
+    }
+
+    fn deliver_input(&mut self, world: &World, input: Input) {
+        let Some(Process { node, processor, .. }) = &mut self.process else { return };
+        let (core, now_us) = (&mut **node, world.get_local_us(self.index));
+        // An attacker's computer is arbitrarily fast.
+        processor.verify_us = if self.adversary.is_some() { 0 } else { world.verify_us };
+        processor.run_inline(world.now_us, || match (input, &mut self.adversary) {
+            (Input::Frame(start_us, payload), Some(adversary)) => {
+                adversary.handle_frame(core, now_us, start_us, payload)
+            }
+            (Input::Frame(start_us, payload), None) => core.handle_frame(now_us, start_us, payload),
+            (Input::Result(result), Some(adversary)) => adversary.handle_computed(core, now_us, result),
+            (Input::Result(result), None) => core.handle_computed(now_us, result),
+            (Input::Timer, Some(adversary)) => adversary.handle_timer(core, now_us),
+            (Input::Timer, None) if core.next_timer_us() <= now_us => core.handle_timer(now_us),
+            (Input::Timer, None) => {}
+        });
     }
 
     fn enter_span(&self, world: &World) -> EnteredSpan {
         tracing::error_span!("node", index = self.index, time_s = to_seconds(world.now_us)).entered()
     }
 
-    /// Carries out everything that the core and the adversary ask for after an input.
-    fn handle_outputs(&mut self, world: &mut World) {
-        let now_us = world.get_local_us(self.index);
-        while let Some(process) = &mut self.process {
+    /// Carries out everything that the core and the adversary ask for after an input. Returns `false` instead if the
+    /// process is off, paused or busy.
+    fn drain_outputs(&mut self, world: &mut World) -> bool {
+        while let Some(process) = &mut self.process
+            && !self.is_paused
+            && process.processor.busy_until_us <= world.now_us
+        {
             match (process.node.poll_output(), &mut self.adversary) {
                 (Some(Output::Transmit { start_us, payload, .. }), Some(adversary)) => {
-                    adversary.handle_transmit(&*process.node, now_us, start_us, &payload);
+                    adversary.handle_transmit(&*process.node, world.get_local_us(self.index), start_us, &payload);
                 }
                 (Some(Output::Transmit { start_us, payload, .. }), None) => {
                     world.profile.record_frame(&payload);
@@ -211,39 +246,34 @@ impl Host {
                 }
                 (Some(Output::Write { id, write }), _) => self.queue_write(world, id, write),
                 (Some(Output::Event(event)), _) => self.handle_event(world, &event),
-                (Some(Output::Compute(job)), _) => process.jobs.push(job),
+                (Some(Output::Compute(job)), _) => process.processor.push_job(job),
                 (None, adversary) => {
-                    if let Some(job) = process.jobs.pop() {
-                        match adversary {
-                            Some(adversary) => adversary.handle_computed(&mut *process.node, now_us, (job.work)()),
-                            None => process.node.handle_computed(now_us, (job.work)()),
-                        }
-                        continue;
-                    }
                     let transmission = adversary.as_deref_mut().and_then(Adversary::poll_transmission);
-                    let Some(Transmission { start_us, variants }) = transmission else { break };
+                    let Some(Transmission { start_us, variants }) = transmission else { return true };
                     if let Err(error) = world.channel.transmit_variants(world.now_us, self.index, start_us, variants) {
                         tracing::warn!(%error, "hostile frame dropped");
                     }
                 }
             }
         }
-        self.arm_events(world);
+        false
     }
 
-    /// Queues the end of the next sync, and the next timer unless an earlier one is queued.
-    fn arm_events(&mut self, world: &mut World) {
-        let Some(process) = &mut self.process else { return };
-        if let Some(end_us) = process.write_buffer.start_sync(world.now_us) {
-            world.events.push(end_us, Event::Sync(self.index));
+    /// Starts a due sync, and queues a wake-up for the next thing that is due unless an earlier one is queued.
+    fn arm_wake_up(&mut self, world: &mut World) {
+        let Some(process) = self.process.as_mut().filter(|_| !self.is_paused) else { return };
+        let mut wake_us = process.processor.busy_until_us;
+        if wake_us <= world.now_us {
+            let hostile_timer_us = self.adversary.as_ref().map(|adversary| adversary.next_timer_us(&*process.node));
+            let timer_us =
+                world.channel.to_true_us(self.index, hostile_timer_us.unwrap_or_else(|| process.node.next_timer_us()));
+            let sync_end_us = process.write_buffer.start_sync(world.now_us + world.sync_us);
+            let ends_us = sync_end_us.into_iter().chain(process.processor.get_job_end_us());
+            wake_us = ends_us.fold(timer_us, i64::min).max(world.now_us);
         }
-        let hostile_timer_us = self.adversary.as_ref().map(|adversary| adversary.next_timer_us(&*process.node));
-        let timer_us = hostile_timer_us.unwrap_or_else(|| process.node.next_timer_us());
-        if process.armed_timer_us.is_none_or(|armed_us| timer_us < armed_us) {
-            process.armed_timer_us = Some(timer_us);
-            world
-                .events
-                .push(world.channel.to_true_us(self.index, timer_us).max(world.now_us), Event::Timer(self.index));
+        if process.armed_wake_us.is_none_or(|armed_us| wake_us < armed_us) {
+            process.armed_wake_us = Some(wake_us);
+            world.events.push(wake_us, Event::Wake(self.index));
         }
     }
 

@@ -47,7 +47,7 @@ impl Host {
                 self.reply_failed(world, ticket, Some(i64::from(retry_after_s) * SECOND_US));
             }
         }
-        self.handle_outputs(world);
+        self.finish_inputs(world);
     }
 
     fn find_entry(&self, ticket: Ticket) -> Option<Reply> {

@@ -58,14 +58,15 @@ impl Host {
         process.write_buffer.push(id, write);
     }
 
-    /// Makes the writes of a finished sync durable, and tells the client and the core.
-    pub fn handle_sync(&mut self, world: &mut World) {
-        let _span = self.enter_span(world);
-        let Some(process) = self.process.as_mut().filter(|_| !self.is_paused) else { return };
+    /// Makes the writes of a finished sync durable, and tells the client and the core. Returns whether there was one.
+    pub(super) fn finish_sync(&mut self, world: &mut World) -> bool {
+        let Some(process) = &mut self.process else { return false };
         let writes = process.write_buffer.finish_sync(world.now_us);
-        let Some(&(last_id, _)) = writes.last() else { return };
+        let Some(&(last_id, _)) = writes.last() else { return false };
         let is_recovery_synced = matches!(process.readiness, Readiness::AwaitingSync(id) if id <= last_id);
-        process.node.handle_synced(world.get_local_us(self.index), last_id);
+        process
+            .processor
+            .run_inline(world.now_us, || process.node.handle_synced(world.get_local_us(self.index), last_id));
         for (_, write) in writes {
             match write {
                 Write::VotingState(state) => self.disk.voting_state = Some(state),
@@ -83,7 +84,7 @@ impl Host {
         if is_recovery_synced {
             self.start_serving(world);
         }
-        self.handle_outputs(world);
+        true
     }
 
     pub fn store_checkpoint(&mut self, world: &mut World, state: &CertifiedState) {
@@ -114,7 +115,14 @@ impl Host {
         }
     }
 
-    fn store_commit(&mut self, world: &mut World, Commit { block, outcomes, own_entries, .. }: Commit) {
+    fn store_commit(
+        &mut self,
+        world: &mut World,
+        Commit { block, outcomes, own_entries, unknown_tickets, is_last_sender, .. }: Commit,
+    ) {
+        self.disk.is_last_sender = is_last_sender;
+        self.disk.pending_entries.retain(|(ticket, _)| !unknown_tickets.contains(ticket));
+        unknown_tickets.into_iter().for_each(|ticket| self.store_result(world, ticket, Reply::Unknown));
         let (height, block_hash, state_root) = (block.block.height, block.block_hash, block.state_root);
         world.commits.push(CommitRow { node: self.index, time_us: world.now_us, height, block_hash, state_root });
         self.disk.chain.lock().blocks.insert(height, world.safety.intern_block(block));

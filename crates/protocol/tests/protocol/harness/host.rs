@@ -40,6 +40,7 @@ pub struct Disk {
     download: Vec<u8>,
     voting_state: Option<Vec<u8>>,
     pending_entries: Vec<(Ticket, EncodedEntry)>,
+    is_last_sender: bool,
 }
 
 /// A frame that a node handed to its radio.
@@ -77,6 +78,7 @@ fn boot_node(fixture: &Fixture, index: NodeIndex, disk: &Disk, boot_count: u8, n
         ledger,
         voting_state: disk.voting_state.clone(),
         pending_entries: disk.pending_entries.clone(),
+        is_last_sender: disk.is_last_sender,
         download: disk.download.clone(),
         block_store: Box::new(disk.blocks.clone()),
         seed: blake3::hash(&[index as u8, boot_count]).into(),
@@ -108,6 +110,7 @@ impl Host {
             blocks: SharedBlocks(Arc::new(Mutex::new(self.get_blocks()))),
             voting_state: self.disk.voting_state.clone(),
             pending_entries: self.disk.pending_entries.clone(),
+            is_last_sender: self.disk.is_last_sender,
         }
     }
 
@@ -164,7 +167,10 @@ impl Host {
                 }
                 Write::Commit(commit) => {
                     let is_resolved = |ticket| commit.own_entries.iter().any(|own| own.ticket == Some(ticket));
-                    self.disk.pending_entries.retain(|(ticket, _)| !is_resolved(*ticket));
+                    self.disk
+                        .pending_entries
+                        .retain(|(ticket, _)| !is_resolved(*ticket) && !commit.unknown_tickets.contains(ticket));
+                    self.disk.is_last_sender = commit.is_last_sender;
                     self.disk.blocks.0.lock().unwrap().push(commit.block);
                 }
             }

@@ -1,0 +1,162 @@
+//! The depot's accepted entries, and which committed entry belongs to which of them (rules R4 and R5).
+//!
+//! An entry carries no id on air, and equal entries are common, so content alone identifies nothing. Position does: a
+//! process sends its queue in order after its boot entry, and each batch is bound to its sequence number. So up to the
+//! next boot entry, the depot's committed entries are the head of that queue. After the boot entry of a process that
+//! this disk does not know, an equal entry may be a pending one or another client's.
+
+use std::collections::VecDeque;
+
+use slotledger_crypto::NodeIndex;
+use slotledger_ledger::{Block, EncodedEntry, Entry, Ledger};
+
+use crate::{OwnEntry, Ticket, WriteId};
+
+/// An accepted entry that is not committed.
+#[derive(Clone, Debug)]
+pub struct PendingEntry {
+    /// The driver's name for it.
+    pub ticket: Ticket,
+    /// The entry.
+    pub entry: EncodedEntry,
+    /// The time on the node's clock at which it was accepted, or `None` if that was before this boot.
+    pub accepted_us: Option<i64>,
+    /// The write that must be synced before the entry goes on air.
+    write_id: WriteId,
+}
+
+/// What a committed block means for the pending entries.
+#[derive(Clone, Debug, Default)]
+pub struct Resolution {
+    /// This depot's entries in the block, without this boot's own boot entry.
+    pub own_entries: Vec<OwnEntry>,
+    /// The pending entries that one of `own_entries` may or may not be. They are dropped and answered `unknown`.
+    pub unknown_tickets: Vec<Ticket>,
+    /// The value for [`PendingQueue::new`] once the block is on disk.
+    pub is_last_sender: bool,
+}
+
+/// Accepted entries in submission order. The first has the depot's next sequence number.
+#[derive(Clone, Debug)]
+pub struct PendingQueue {
+    depot: NodeIndex,
+    entries: VecDeque<PendingEntry>,
+    total_bytes: usize,
+    first_sequence: u64,
+    synced_id: WriteId,
+    is_last_sender: bool,
+}
+
+impl PendingQueue {
+    /// Restores the queue of a disk whose state is `ledger`. `is_last_sender` says whether the depot's last boot entry
+    /// in `ledger` is from a process that used this disk.
+    pub fn new(
+        depot: NodeIndex,
+        ledger: &Ledger,
+        stored_entries: impl IntoIterator<Item = (Ticket, EncodedEntry)>,
+        is_last_sender: bool,
+    ) -> Self {
+        let first_sequence = ledger.get_next_sequence(depot);
+        let mut queue =
+            Self { depot, entries: VecDeque::new(), total_bytes: 0, first_sequence, synced_id: 0, is_last_sender };
+        for (ticket, entry) in stored_entries {
+            queue.push_pending(PendingEntry { ticket, entry, accepted_us: None, write_id: WriteId::MAX });
+        }
+        queue
+    }
+
+    /// Returns the number of entries.
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    /// Returns whether no entry is pending.
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    /// Returns the encoded size of all entries.
+    pub fn total_bytes(&self) -> usize {
+        self.total_bytes
+    }
+
+    /// Returns the sequence number of the first entry: the depot's next in the committed ledger.
+    pub fn first_sequence(&self) -> u64 {
+        self.first_sequence
+    }
+
+    /// Appends `entry`, which the write `write_id` puts on disk.
+    pub fn push(&mut self, ticket: Ticket, entry: EncodedEntry, write_id: WriteId, now_us: i64) {
+        self.push_pending(PendingEntry { ticket, entry, accepted_us: Some(now_us), write_id });
+    }
+
+    /// Records that the write `id` and all earlier ones are on disk.
+    pub fn record_sync(&mut self, id: WriteId) {
+        self.synced_id = self.synced_id.max(id);
+    }
+
+    /// Iterates over the entries from the one with `sequence`. It is empty if that sequence number is committed.
+    pub fn iter_from(&self, sequence: u64) -> impl Iterator<Item = &PendingEntry> {
+        self.entries.iter().skip(sequence.checked_sub(self.first_sequence).map_or(usize::MAX, |count| count as usize))
+    }
+
+    /// Like [`PendingQueue::iter_from`], but ends before the first entry that may not go on air yet (rule R4).
+    pub fn iter_sendable(&self, sequence: u64) -> impl Iterator<Item = &EncodedEntry> {
+        self.iter_from(sequence).take_while(|pending| pending.write_id <= self.synced_id).map(|pending| &pending.entry)
+    }
+
+    /// Removes the entries that the next committed `block` resolves. `boot_entry` is this boot's, unless it committed
+    /// earlier. `write_id` is that of the write which will store the block.
+    pub fn resolve_block(&mut self, block: &Block, boot_entry: Option<&EncodedEntry>, write_id: WriteId) -> Resolution {
+        let mut resolution = Resolution::default();
+        if let Some(batch) = block.find_batch(self.depot) {
+            self.first_sequence += batch.entries.len() as u64;
+            for (index, entry) in (block.get_first_entry_index(self.depot)..).zip(&batch.entries) {
+                if Some(entry) == boot_entry {
+                    // Sent before the disk knows this boot, the entries would look like another disk's after a crash.
+                    self.entries.iter_mut().for_each(|pending| pending.write_id = write_id);
+                    self.is_last_sender = true;
+                } else {
+                    let ticket = self.resolve_entry(entry, &mut resolution.unknown_tickets);
+                    resolution.own_entries.push(OwnEntry { index, entry: entry.clone(), ticket });
+                }
+            }
+        }
+        Resolution { is_last_sender: self.is_last_sender, ..resolution }
+    }
+
+    /// Skips to the installed state `ledger`. Removes the entries that the skipped blocks may hold, and returns their
+    /// tickets. Before the recovery point the disk may be an old copy, so those are all entries.
+    pub fn resolve_gap(&mut self, ledger: &Ledger, is_recovered: bool) -> Vec<Ticket> {
+        let skipped_count = ledger.get_next_sequence(self.depot) - self.first_sequence;
+        self.first_sequence += skipped_count;
+        if skipped_count == 0 {
+            return Vec::new();
+        }
+        let mut indexes = 0..if is_recovered && self.is_last_sender { skipped_count } else { u64::MAX };
+        self.remove_entries(|_| indexes.next().is_some())
+    }
+
+    fn push_pending(&mut self, pending: PendingEntry) {
+        self.total_bytes += pending.entry.as_bytes().len();
+        self.entries.push_back(pending);
+    }
+
+    fn resolve_entry(&mut self, entry: &EncodedEntry, unknown_tickets: &mut Vec<Ticket>) -> Option<Ticket> {
+        if self.is_last_sender && self.entries.front().is_some_and(|head| head.entry == *entry) {
+            self.total_bytes -= entry.as_bytes().len();
+            return self.entries.pop_front().map(|head| head.ticket);
+        }
+        self.is_last_sender &= !matches!(entry.decode(), Entry::Boot { .. });
+        let content = entry.without_submitter();
+        unknown_tickets.extend(self.remove_entries(|pending| pending.without_submitter() == content));
+        None
+    }
+
+    fn remove_entries(&mut self, mut is_removed: impl FnMut(&EncodedEntry) -> bool) -> Vec<Ticket> {
+        let (removed, kept): (VecDeque<_>, _) = self.entries.drain(..).partition(|pending| is_removed(&pending.entry));
+        self.entries = kept;
+        self.total_bytes -= removed.iter().map(|pending| pending.entry.as_bytes().len()).sum::<usize>();
+        removed.into_iter().map(|pending| pending.ticket).collect()
+    }
+}
