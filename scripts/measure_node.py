@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Measures restart time, read latency, memory and disk use of a node with a generated year of history.
 
-docs/storage.md has the command that generates the directory.
+To generate the directory:
+SLOTLEDGER_YEAR_DIRECTORY=$PWD/target/year cargo test --release -p slotledger-node -- --ignored generate_year
 """
 
 import argparse
@@ -65,18 +66,32 @@ def send_get(connection: http.client.HTTPConnection, token: str, path: str) -> b
     return body
 
 
+def choose_card() -> str:
+    index = random.randrange(HOUSEHOLD_COUNT)
+    return f"SV-{index % 1000:04}-{index:06}"
+
+
 def measure_reads(connection: http.client.HTTPConnection, token: str, height: int, ids: list[str]) -> None:
     path_generators: dict[str, Callable[[], str]] = {
         "status": lambda: "/v1/status",
         "balances of one depot": lambda: f"/v1/balances?depot={random.randrange(150)}",
         "balances of all depots": lambda: "/v1/balances",
-        "household": lambda: f"/v1/households/{random.randrange(HOUSEHOLD_COUNT)}",
+        "household": lambda: f"/v1/households/{choose_card()}",
         "block": lambda: f"/v1/blocks/{random.randint(1, height)}",
         "submission": lambda: f"/v1/entries/{ids.pop()}",
         "latest submissions": lambda: "/v1/entries",
         "pending submissions": lambda: "/v1/entries?status=pending",
         "transfers": lambda: "/v1/transfers?depot=0",
         "lots": lambda: "/v1/lots",
+        "waybills": lambda: "/v1/waybills?depot=0",
+        "overview": lambda: "/v1/overview",
+        "search by card": lambda: f"/v1/entries?card={choose_card()}",
+        "search by card and item": lambda: f"/v1/entries?card={choose_card()}&item=oil",
+        "search by item": lambda: f"/v1/entries?item=rice&before={random.randint(1, height)}",
+        "search by rare item": lambda: "/v1/entries?item=amoxicillin",
+        "search by number": lambda: f"/v1/entries?sequence={random.randint(1, height // 2)}",
+        "search by id prefix": lambda: f"/v1/entries?id_prefix={random.randrange(256):02x}",
+        "recent reversals": lambda: f"/v1/entries?reversed_after={height - 50_000}",
     }
     for name, generate_path in path_generators.items():
         durations_ms = []

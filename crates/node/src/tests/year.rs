@@ -8,7 +8,7 @@ use slotledger_core_api::{Commit, OwnEntry, Resolution};
 use slotledger_crypto::{Aggregate, NodeIndex, NodeSet, Signature};
 use slotledger_ledger::{
     Batch, Beneficiary, Block, Certificate, CertifiedBlock, EncodedEntry, Entry, Genesis, GenesisParameters, Ledger,
-    Line, Registration,
+    Line, REGISTER_INDEX_BASE, Registration,
 };
 
 use super::fixture::{create_config, create_parameters};
@@ -38,7 +38,7 @@ fn generate_entries(rng: &mut ChaCha8Rng) -> Vec<(NodeIndex, Entry)> {
             (depot + 1, Entry::Confirm { line, counterparty: depot, waybill: None, loss_reason: None }),
         ],
         _ => {
-            let beneficiary = Beneficiary::Household(rng.random_range(0..HOUSEHOLD_COUNT));
+            let beneficiary = Beneficiary::Household(REGISTER_INDEX_BASE + rng.random_range(0..HOUSEHOLD_COUNT));
             vec![(depot, Entry::Issue { beneficiary, lines: vec![line] })]
         }
     }
@@ -48,6 +48,15 @@ fn generate_block(ledger: &Ledger, block_index: usize, rng: &mut ChaCha8Rng) -> 
     let mut entries = Vec::new();
     if block_index == BLOCKS_PER_DAY - 1 {
         entries.extend((0..DEPOT_COUNT).map(|depot| (depot, Entry::Calendar { date: ledger.date().add_days(1) })));
+    }
+    if block_index == BUSY_BLOCKS_PER_DAY && ledger.date().to_epoch_days().is_multiple_of(30) {
+        let lot = format!("L{}", ledger.date().to_epoch_days()).parse().unwrap();
+        let item = ledger.catalog().find_item("amoxicillin").unwrap();
+        let (line, expires_on) = (Line { item, quantity: 100, lot: Some(lot) }, Some(ledger.date().add_days(300)));
+        entries.extend((0..DEPOT_COUNT).map(|depot| (depot, Entry::Receive { line: line.clone(), expires_on })));
+    }
+    if block_index < BUSY_BLOCKS_PER_DAY && block_index % 100 == 99 {
+        entries.push((0, Entry::Reverse { sequence: ledger.get_next_sequence(0) - 1, reason: None }));
     }
     while block_index < BUSY_BLOCKS_PER_DAY && entries.len() < ENTRIES_PER_BLOCK {
         entries.extend(generate_entries(rng));
@@ -80,7 +89,7 @@ fn generate_year_of_history() {
     let mut rng = ChaCha8Rng::seed_from_u64(1);
     let households = (0..HOUSEHOLD_COUNT)
         .map(|card| Registration {
-            card: card.into(),
+            card: format!("SV-{:04}-{card:06}", card % 1000).parse().unwrap(),
             size: rng.random_range(1..=9),
             home_depot: Some(card as u16 % DEPOT_COUNT),
         })
