@@ -3,7 +3,7 @@
 ## Problem
 
 A year has 22 million entries in 4 million blocks, more than half of them empty. It must fit in 2 GB, restart in 5 s and
-answer reads in 10 ms, and a vote's sync must never wait behind bulk work. `docs/storage.md` has the measured result.
+answer reads in 10 ms, and a vote's sync must never wait behind bulk work. `docs/operations.md` has the measured result.
 
 ## Decisions
 

@@ -5,6 +5,7 @@ use std::io::{self, Write};
 use anyhow::Context;
 use comfy_table::{Table, presets};
 use serde::Serialize;
+use slotledger_ledger::Catalog;
 
 /// Prints `text` and a newline to standard error. A failure is ignored, since there is nowhere to report it.
 pub fn print_diagnostic(text: impl std::fmt::Display) {
@@ -33,4 +34,10 @@ pub fn print_table<const N: usize>(rows: impl IntoIterator<Item = [String; N]>) 
         column.set_padding((0, 2));
     }
     print_line(table.trim_fmt())
+}
+
+/// Formats `quantity`, in base units of the item with `code`, in that item's display unit.
+pub fn format_quantity(catalog: &Catalog, code: &str, quantity: impl Into<i128>) -> String {
+    let (item, quantity) = (catalog.find_item(code).and_then(|index| catalog.get_item(index)), quantity.into());
+    item.map_or(quantity.to_string(), |item| item.format_quantity(quantity))
 }

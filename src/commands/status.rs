@@ -1,21 +1,20 @@
 //! `slotledger status`.
 
 use anyhow::ensure;
-use serde_json::Value;
-use slotledger_http_api::NodeStatus;
+use slotledger_http_api::{DepotHealth, NodeStatus};
 
 use crate::connection::ConnectionArguments;
 use crate::output::{print_diagnostic, print_json, print_line, print_table};
 
-/// Longer arrays, such as the nodes heard, are shown as a count.
-const MAX_LISTED_ELEMENTS: usize = 12;
-
 /// Show a node's height and, if nothing commits, the reason
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// Print the node's reply as JSON
+    /// Print the node's reply as JSON, with the radio's counters
     #[arg(long)]
     json: bool,
+    /// List every depot with its lag, its version and when it was last heard
+    #[arg(long)]
+    depots: bool,
     /// Exit with code 1 unless the state is `ready`
     #[arg(long)]
     check: bool,
@@ -33,26 +32,43 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             status.height
         ));
     }
-    if arguments.json { print_json(&status) } else { print_status(&status) }?;
+    if arguments.json { print_json(&status) } else { print_status(&status, arguments.depots) }?;
     ensure!(!arguments.check || status.is_ready(), "the state is {}: {}", status.state, status.explanation);
     Ok(())
 }
 
-fn print_status(status: &NodeStatus) -> anyhow::Result<()> {
-    print_line(format!("{} at height {}\n", status.state, status.height))?;
-    let fields: serde_json::Map<String, Value> = serde_json::from_value(serde_json::to_value(status)?)?;
-    print_table(fields.iter().flat_map(|(name, value)| format_field(name, value)))
+fn print_status(status: &NodeStatus, lists_all_depots: bool) -> anyhow::Result<()> {
+    print_line(format!("{} at height {}\n{}\n", status.state, status.height, status.explanation))?;
+    let gaps =
+        status.history_gaps.iter().map(|gap| ("history gap", format!("{} to {}", gap.first_height, gap.last_height)));
+    let rows = [
+        ("depot", format!("{} ({})", status.depot, status.depot_name)),
+        ("date", status.date.to_string()),
+        ("pending entries", status.core.pending_count.to_string()),
+        ("software version", status.software_version.clone()),
+        ("rule version", format!("{} (the software has {})", status.rule_version, status.max_rule_version)),
+        ("chain_id", status.chain_id.clone()),
+        ("state_root", status.state_root.clone()),
+    ];
+    print_table(rows.into_iter().chain(gaps).map(|(name, value)| [name.to_owned(), value]))?;
+    let depots = Vec::from_iter(status.depots.iter().filter(|health| lists_all_depots || health.problem.is_some()));
+    if depots.is_empty() {
+        return Ok(());
+    }
+    print_line("")?;
+    let header = ["depot", "name", "condition", "blocks behind", "last heard", "software", "rules"].map(String::from);
+    print_table([header].into_iter().chain(depots.into_iter().map(format_depot)))
 }
 
-fn format_field(name: &str, value: &Value) -> Vec<[String; 2]> {
-    let text = match value {
-        Value::Object(fields) => {
-            return fields.iter().flat_map(|(field, value)| format_field(&format!("{name}.{field}"), value)).collect();
-        }
-        Value::Array(elements) if elements.len() > MAX_LISTED_ELEMENTS => format!("{} elements", elements.len()),
-        Value::String(text) => text.clone(),
-        Value::Null => "none".to_owned(),
-        _ => value.to_string(),
-    };
-    vec![[name.to_owned(), text]]
+fn format_depot(health: &DepotHealth) -> [String; 7] {
+    let cells = [
+        Some(health.depot.to_string()),
+        Some(health.name.clone()),
+        Some(health.condition.to_string()),
+        health.lag_blocks.map(|lag| lag.to_string()),
+        health.last_heard_age_s.map(|age_s| format!("{age_s} s ago")),
+        health.software_version.clone(),
+        health.max_rule_version.map(|version| version.to_string()),
+    ];
+    cells.map(|cell| cell.unwrap_or("-".into()))
 }

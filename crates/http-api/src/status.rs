@@ -45,13 +45,13 @@ pub struct NodeStatus {
     #[serde(default)]
     pub depot_name: String,
     /// The release that this node runs.
-    #[serde(default)]
+    #[serde(default = "get_first_release")]
     pub software_version: String,
     /// The version of the rules that govern the next block.
-    #[serde(default)]
+    #[serde(default = "get_first_rule_version")]
     pub rule_version: u32,
     /// The latest rule version that this node's software has.
-    #[serde(default)]
+    #[serde(default = "get_first_rule_version")]
     pub max_rule_version: u32,
     /// The depots that have a `problem`.
     #[serde(default)]
@@ -65,6 +65,14 @@ pub struct NodeStatus {
     pub core: CoreStatus,
     /// The health of the radio.
     pub radio: RadioHealth,
+}
+
+fn get_first_release() -> String {
+    "0.1.0".into()
+}
+
+fn get_first_rule_version() -> u32 {
+    slotledger_ledger::FIRST_RULE_VERSION
 }
 
 impl NodeStatus {

@@ -10,7 +10,7 @@ use slotledger_ledger::Catalog;
 
 use self::entry_arguments::EntryArguments;
 use crate::connection::ConnectionArguments;
-use crate::output::{print_json, print_line, print_table};
+use crate::output::{format_quantity, print_json, print_line, print_table};
 
 /// Submit one entry and wait for its commit
 ///
@@ -72,17 +72,13 @@ fn print_reply(reply: &EntryReply, catalog: &Catalog) -> anyhow::Result<()> {
         ));
     };
     print_line(format!("{id}: {outcome} at height {height}, index {index}\nentry number {sequence}"))?;
-    let format_quantity = |code: &str, quantity: i128| {
-        let item = catalog.find_item(code).and_then(|index| catalog.get_item(index));
-        item.map_or(quantity.to_string(), |item| item.format_quantity(quantity))
-    };
     let movements = reply.movements.iter().flatten().map(|movement| {
-        let quantity = format_quantity(&movement.item, movement.quantity.into());
+        let quantity = format_quantity(catalog, &movement.item, movement.quantity);
         let lot = movement.lot.as_ref().map(|lot| format!("lot {lot}"));
         [movement.kind.to_string(), movement.item_name.clone(), quantity, lot.unwrap_or_default()]
     });
     let remainders = reply.verdict.remainders.iter().map(|remainder| {
-        let quantity = format_quantity(&remainder.item, remainder.available.into());
+        let quantity = format_quantity(catalog, &remainder.item, remainder.available);
         ["available".into(), remainder.item.clone(), quantity, String::new()]
     });
     let rows = Vec::from_iter(movements.chain(remainders));

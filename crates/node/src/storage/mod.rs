@@ -1,4 +1,4 @@
-//! The data directory: a SQLite database, a state snapshot and checkpoints. `docs/storage.md` specifies them.
+//! The data directory: a SQLite database, a state snapshot and checkpoints. `schema.sql` has the tables.
 
 mod activity;
 mod checkpoints;

@@ -1,4 +1,4 @@
-//! A data directory that a release wrote must keep opening. `docs/storage.md` says when to add one.
+//! A data directory that a release wrote must keep opening. `write_release_directory` adds that of a new release.
 
 use std::fs;
 use std::path::{Path, PathBuf};
