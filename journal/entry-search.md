@@ -23,10 +23,6 @@ count as one day's use.
 
 The migration sorts the keys once instead of inserting them in random order through a 1 MiB page cache.
 
-## Measurements
-
-MEASUREMENTS
-
 ## Slow readers
 
 512 clients that requested 1,000 submissions each and read nothing took the node to 334 MiB. A write timeout alone frees the

@@ -43,7 +43,7 @@ impl Deployment {
     fn create() -> Self {
         let directory = tempfile::Builder::new().permissions(Permissions::from_mode(0o755)).tempdir().unwrap();
         let create_directory = |path: &str| fs::create_dir_all(directory.path().join(path)).unwrap();
-        ["bin", "usb/depots", "usb/officers"].map(create_directory);
+        ["bin", "usb/depots", "usb/officers"].into_iter().for_each(create_directory);
         for machine in DEPOTS.iter().chain(&OFFICERS).chain([&NEW_MACHINE]) {
             for path in ["etc/systemd/system", "var/lib", "var/tmp", "target/release"] {
                 create_directory(&format!("{machine}/{path}"));

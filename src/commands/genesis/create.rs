@@ -9,6 +9,7 @@ use slotledger_ceremony::files::read_toml;
 use slotledger_ceremony::{compute_fingerprint, publish_genesis, read_public_key};
 use slotledger_ledger::{Catalog, Date, Depot, Genesis, GenesisParameters, Item, LateIssuePolicy, Officers, Recipient};
 
+use crate::commands::import::FormatArguments;
 use crate::output::{print_json, print_table};
 
 /// As the coordinator, write genesis.json and link-keys.json; neither is secret
@@ -17,6 +18,9 @@ pub struct Arguments {
     /// A TOML file of [[items]], [[recipients]], [[depots]] and a late_issues table
     #[arg(long = "catalog", value_name = "FILE")]
     catalog_path: PathBuf,
+    /// The first household register: a CSV or .xlsx file with the columns household, size and home_depot
+    #[arg(long = "register", value_name = "FILE")]
+    register_path: Option<PathBuf>,
     /// The depots' .pub files; the first is depot 0
     #[arg(long = "depots", value_name = "FILE", num_args = 1.., required = true)]
     depot_key_paths: Vec<PathBuf>,
@@ -38,6 +42,8 @@ pub struct Arguments {
     /// Print the result as JSON
     #[arg(long)]
     json: bool,
+    #[command(flatten)]
+    register_format: FormatArguments,
 }
 
 /// Unlike [`Catalog`], which is also read from HTTP replies, this refuses a misspelled table.
@@ -58,10 +64,16 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let depot_count = arguments.depot_key_paths.len();
     ensure!(depot_count >= 4, "--depots names {depot_count} files; tolerating one faulty node needs at least 4");
     let CatalogFile { items, recipients, depots, late_issues } = read_toml(&arguments.catalog_path)?;
+    let catalog = Catalog { items, recipients, depots, late_issues };
+    let households = arguments.register_path.map(|path| arguments.register_format.read_register(&path, &catalog));
+    let households = households.transpose()?.unwrap_or_default();
+    let household_count = households.len();
+    let depot_names = Vec::from_iter(catalog.depots.iter().map(|depot| format!(" ({})", depot.name)));
     let genesis = Genesis::from_parameters(GenesisParameters {
         name: arguments.name,
         start_date: arguments.start_date,
-        catalog: Catalog { items, recipients, depots, late_issues },
+        catalog,
+        households,
         officers: Officers {
             threshold: arguments.threshold,
             public_keys: read_public_keys(&arguments.officer_key_paths)?,
@@ -73,11 +85,20 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let (chain_id, quorum) = (hex::encode(genesis.chain_id()), genesis.committee().quorum());
     let depot_files: Vec<_> = arguments.depot_key_paths.iter().map(|path| path.display().to_string()).collect();
     if arguments.json {
-        return print_json(
-            &json!({"chain_id": chain_id, "quorum": quorum, "fingerprint": fingerprint, "depots": depot_files}),
-        );
+        return print_json(&json!({
+            "chain_id": chain_id, "quorum": quorum, "fingerprint": fingerprint, "depots": depot_files,
+            "household_count": household_count,
+        }));
     }
-    let depot_rows = depot_files.into_iter().enumerate().map(|(index, file)| [format!("depot {index}"), file]);
-    let rows = [("quorum", format!("{quorum} of {depot_count}")), ("chain id", chain_id), ("fingerprint", fingerprint)];
+    let depot_rows = depot_files
+        .into_iter()
+        .enumerate()
+        .map(|(index, file)| [format!("depot {index}"), file + depot_names.get(index).map_or("", String::as_str)]);
+    let rows = [
+        ("households", household_count.to_string()),
+        ("quorum", format!("{quorum} of {depot_count}")),
+        ("chain id", chain_id),
+        ("fingerprint", fingerprint),
+    ];
     print_table(depot_rows.chain(rows.map(|(name, value)| [name.to_owned(), value])))
 }

@@ -51,7 +51,6 @@ fn parse_encoding(label: &str) -> Result<&'static Encoding, &'static str> {
 
 impl FormatArguments {
     /// Reads the household register at `path`. `catalog` has the names of the depots.
-    #[allow(dead_code, reason = "`genesis create --register` calls it")]
     pub fn read_register(&self, path: &Path, catalog: &Catalog) -> anyhow::Result<Vec<Registration>> {
         let options = ImportOptions { catalog: Some(catalog.clone()), is_register: true, ..Default::default() };
         match self.open_file(path, options)?.read_content()? {
