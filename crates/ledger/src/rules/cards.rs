@@ -30,6 +30,7 @@ impl Executor<'_> {
             return Err(Rejection::CardInUse(new_card));
         }
         *replacement_count += 1;
+        household.first_card.get_or_insert(old_card);
         self.acquire_card_quota()?;
         self.transaction
             .put(old_card, &CardRecord::Replaced { new_card: new_id, depot: self.depot, date: self.globals.date });
@@ -132,12 +133,13 @@ impl Executor<'_> {
     fn withdraw_replacements(&mut self, old_card: CardNumber) {
         let cards = Vec::from_iter(self.iter_replacements(old_card).map(|(card, ..)| card));
         let Some(mut household) = cards.last().and_then(|&card| self.get_household(card)) else { return };
-        for card in cards {
+        for &card in &cards {
             self.transaction.put(card, &CardRecord::Withdrawn { old_card });
             if let HouseholdStatus::Registered { replacement_count, .. } = &mut household.status {
                 *replacement_count = replacement_count.saturating_sub(1);
             }
         }
+        household.first_card.take_if(|first_card| cards.contains(first_card));
         self.put_household(old_card, household);
     }
 }

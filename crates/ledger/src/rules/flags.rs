@@ -39,14 +39,16 @@ impl Executor<'_> {
                 Some(UndoRecord::Reversed { reversed_by }) => {
                     return Err(Rejection::AlreadyReversed { sequence, reversed_by });
                 }
-                Some(UndoRecord::Issue(handover) | UndoRecord::LateIssue(handover)) => (Some(sequence), handover.card),
+                Some(UndoRecord::Issue(handover) | UndoRecord::LateIssue(handover)) => {
+                    (Some(sequence), handover.card.map(|card| self.find_current_card(card)))
+                }
                 _ => (Some(sequence), None),
             },
         };
         let flags = self.get_open_flags();
-        if let Some((sequence, _)) =
-            flags.iter().find(|(_, flag)| (flag.target_sequence, flag.card) == (target_sequence, card))
-        {
+        if let Some((sequence, _)) = flags.iter().find(|(_, flag)| {
+            flag.target_sequence == target_sequence && (target_sequence.is_some() || flag.card == card)
+        }) {
             return Err(Rejection::AlreadyFlagged(*sequence));
         }
         if flags.len() >= MAX_OPEN_FLAGS {

@@ -16,6 +16,11 @@ fn sum_requested(lines: &[Line], line: &Line) -> u64 {
     lines.iter().filter(|other| other.item == line.item).map(|other| other.quantity).sum()
 }
 
+/// Returns the card by which a reversal finds the household that holds `card` now.
+fn get_first_card(card: CardNumber, record: Option<&Household>) -> CardNumber {
+    record.and_then(|household| household.first_card).unwrap_or(card)
+}
+
 impl Executor<'_> {
     pub(super) fn execute_issue(&mut self, beneficiary: Beneficiary, lines: &[Line]) -> Result<(), Rejection> {
         let card = self.resolve_beneficiary(beneficiary)?;
@@ -37,21 +42,22 @@ impl Executor<'_> {
         if self.increment_activity(|activity| &mut activity.monthly_late_issue_count) > policy.max_monthly_count {
             return Err(Rejection::LateIssueLimit(policy.max_monthly_count));
         }
-        let card = self.resolve_beneficiary(beneficiary)?.map(|card| self.find_current_card(card));
+        let mut first_card = None;
         let mut charges = vec![Charge::None; lines.len()];
-        if let Some(card) = card {
+        if let Some(card) = self.resolve_beneficiary(beneficiary)?.map(|card| self.find_current_card(card)) {
             let record = self.get_household(card);
             self.check_registered(card, record.as_ref())?;
             if policy.is_home_depot_only && record.as_ref().and_then(Household::get_home_depot) != Some(self.depot) {
                 return Err(Rejection::LateIssueAwayFromHome(self.get_card(card)));
             }
+            first_card = Some(get_first_card(card, record.as_ref()));
             charges = self.charge_household(card, record, lines, Some(date))?;
         }
         let mut issued_lines = Vec::with_capacity(lines.len());
         for (line, charge) in lines.iter().zip(charges) {
             issued_lines.push(IssuedLine { item: line.item, parcels: self.remove_issued_stock(line, date)?, charge });
         }
-        self.append_undo_record(&UndoRecord::LateIssue(Handover { card, date, lines: issued_lines }));
+        self.append_undo_record(&UndoRecord::LateIssue(Handover { card: first_card, date, lines: issued_lines }));
         Ok(())
     }
 
@@ -68,10 +74,12 @@ impl Executor<'_> {
     }
 
     fn hand_over(&mut self, card: Option<CardNumber>, lines: &[Line]) -> Result<(), Rejection> {
+        let mut first_card = None;
         let mut charges = vec![Charge::None; lines.len()];
         if let Some(card) = card {
             let record = self.get_active_household(card)?;
             self.check_registered(card, record.as_ref())?;
+            first_card = Some(get_first_card(card, record.as_ref()));
             charges = self.charge_household(card, record, lines, None)?;
         }
         let mut issued_lines = Vec::with_capacity(lines.len());
@@ -80,7 +88,11 @@ impl Executor<'_> {
             parcels.iter().try_for_each(|parcel| self.check_usable(line.item, parcel))?;
             issued_lines.push(IssuedLine { item: line.item, parcels, charge });
         }
-        self.append_undo_record(&UndoRecord::Issue(Handover { card, date: self.globals.date, lines: issued_lines }));
+        self.append_undo_record(&UndoRecord::Issue(Handover {
+            card: first_card,
+            date: self.globals.date,
+            lines: issued_lines,
+        }));
         Ok(())
     }
 

@@ -88,8 +88,8 @@ impl Executor<'_> {
             self.set_register_required(true);
         }
         let status = HouseholdStatus::Registered { size, home_depot, replacement_count: 0 };
-        let usages = record.map_or_else(Vec::new, |household| household.usages);
-        self.put_household(current_card, Household { status, usages });
+        let household = record.unwrap_or(Household::create_unregistered(self.depot));
+        self.put_household(current_card, Household { status, ..household });
     }
 
     pub(super) fn set_register_required(&mut self, is_required: bool) {

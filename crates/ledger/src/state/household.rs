@@ -37,6 +37,9 @@ pub(crate) struct Household {
     pub status: HouseholdStatus,
     /// In order of execution. The first rule version keeps at most one for each item.
     pub usages: Vec<Usage>,
+    /// The card before its replacements. Unlike a later card, it can never pass to another household.
+    #[serde(skip)]
+    pub first_card: Option<CardNumber>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -78,7 +81,7 @@ impl CardRecord {
 
 impl Household {
     pub fn create_unregistered(sponsor: NodeIndex) -> Self {
-        Self { status: HouseholdStatus::Unregistered { sponsor }, usages: Vec::new() }
+        Self { status: HouseholdStatus::Unregistered { sponsor }, usages: Vec::new(), first_card: None }
     }
 
     pub fn is_registered(&self) -> bool {
@@ -125,12 +128,12 @@ fn serialize_packed<S: Serializer>(household: &Household, serializer: S) -> Resu
         }
         previous = *usage;
     }
-    (household.status, writer.into_bytes()).serialize(serializer)
+    (household.status, household.first_card, writer.into_bytes()).serialize(serializer)
 }
 
 fn deserialize_packed<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Household, D::Error> {
-    let (status, bytes) = Deserialize::deserialize(deserializer)?;
-    Ok(Household { status, usages: read_usages(&mut FieldReader::new(bytes)).map_err(de::Error::custom)? })
+    let (status, first_card, bytes) = Deserialize::deserialize(deserializer)?;
+    Ok(Household { status, first_card, usages: read_usages(&mut FieldReader::new(bytes)).map_err(de::Error::custom)? })
 }
 
 fn read_usages(reader: &mut FieldReader) -> Result<Vec<Usage>, DecodeError> {
