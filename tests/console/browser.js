@@ -9,7 +9,10 @@ import { TIMEOUT_MS, waitUntil } from "./cluster.js";
 /** A name for loopback that Chromium does not treat as a secure context, like a node on a depot's network. */
 export const INSECURE_HOST = "depot.test";
 export const DESKTOP = { width: 1200, height: 760 };
-export const PHONE = { width: 360, height: 740 };
+export const PHONE = { width: 390, height: 664 };
+
+/** @type {WeakMap<Page, number>} */
+const lastKeyTimesMs = new WeakMap();
 
 /** @returns {Promise<Browser>} */
 export function launchBrowser() {
@@ -44,6 +47,12 @@ export async function openConsole(browser, url, options = {}) {
     const isForeign = request.url().startsWith("http") && new URL(request.url()).origin !== new URL(url).origin;
     if (isForeign) problems.push(`request to ${request.url()}`);
   });
+  if (process.env.CONSOLE_FROM_SOURCE) {
+    await context.route(/\/$|\.(js|css)$/, (route) => {
+      const name = new URL(route.request().url()).pathname.slice(1) || "index.html";
+      return route.fulfill({ path: `crates/node/console/${name}` });
+    });
+  }
   const page = await context.newPage();
   await page.goto(url);
   return { page, problems };
@@ -54,10 +63,11 @@ export async function openConsole(browser, url, options = {}) {
  * @param {import("node:test").TestContext} test
  * @param {Browser} browser
  * @param {{url: string, token: string}} credentials
+ * @param {import("playwright-core").BrowserContextOptions} [options]
  * @returns {Promise<Page>}
  */
-export async function signIn(test, browser, { url, token }) {
-  const { page, problems } = await openConsole(browser, `${url}/#token=${token}`);
+export async function signIn(test, browser, { url, token }, options) {
+  const { page, problems } = await openConsole(browser, `${url}/#token=${token}`, options);
   test.after(async () => {
     await page.context().close();
     assert.deepEqual(problems, []);
@@ -85,11 +95,11 @@ export async function openPage(page, name) {
 }
 
 /**
- * Fills the open dialog and submits it.
  * @param {Page} page
  * @param {Record<string, string | true>} fields Values by label; `true` ticks a checkbox.
+ * @returns {Promise<Locator>} The open dialog.
  */
-export async function submitDialog(page, fields) {
+export async function fillDialog(page, fields) {
   const dialog = page.getByRole("dialog");
   for (const [label, value] of Object.entries(fields)) {
     const control = dialog.getByLabel(label, { exact: true });
@@ -97,8 +107,18 @@ export async function submitDialog(page, fields) {
     else if (await control.evaluate((element) => element.tagName === "SELECT")) await control.selectOption(value);
     else await control.fill(value);
   }
+  return dialog;
+}
+
+/**
+ * Fills the open dialog, submits it and waits until it closes.
+ * @param {Page} page
+ * @param {Record<string, string | true>} [fields]
+ */
+export async function submitDialog(page, fields = {}) {
+  const dialog = await fillDialog(page, fields);
   await dialog.getByRole("button", { name: /^(Submit|Save)$/ }).click();
-  await dialog.waitFor({ state: "detached" });
+  await waitUntil(async () => assert.deepEqual(await dialog.allInnerTexts(), []));
 }
 
 /**
@@ -111,12 +131,33 @@ export async function setBasket(page, fields) {
 }
 
 /**
- * Types as a barcode scanner does: without delays, wherever the focus is, and with a final Enter.
+ * Types wherever the focus is. The events carry their own times, so that the machine's load cannot change their intervals.
+ * @param {Page} page
+ * @param {string} text A newline is Enter.
+ * @param {number} intervalMs
+ * @param {number} [pauseMs] The least time since the page's previous key.
+ */
+export async function typeText(page, text, intervalMs, pauseMs = 1000) {
+  const session = await page.context().newCDPSession(page);
+  let timeMs = Math.max(Date.now(), (lastKeyTimesMs.get(page) ?? 0) + pauseMs);
+  for (const character of text) {
+    timeMs += intervalMs;
+    const key =
+      character === "\n"
+        ? { key: "Enter", text: "\r", windowsVirtualKeyCode: 13 }
+        : { key: character, text: character };
+    await session.send("Input.dispatchKeyEvent", { type: "keyDown", timestamp: timeMs / 1000, ...key });
+  }
+  lastKeyTimesMs.set(page, timeMs);
+  await session.detach();
+}
+
+/**
  * @param {Page} page
  * @param {number | string} barcode
  */
 export async function scanCard(page, barcode) {
-  await page.keyboard.type(`${barcode}\n`);
+  await typeText(page, `${barcode}\n`, 10);
 }
 
 /**
@@ -161,4 +202,48 @@ export async function waitForText(locator, pattern) {
  */
 export function locateRow(page, panelTitle, text) {
   return page.getByRole("region", { name: panelTitle, exact: true }).getByRole("row").filter({ hasText: text });
+}
+
+/**
+ * Waits until all of `locator` is on the screen, without scrolling.
+ * @param {Locator} locator
+ */
+export async function assertOnScreen(locator) {
+  const viewport = locator.page().viewportSize() ?? assert.fail("the page has no viewport");
+  await waitUntil(async () => {
+    const box = (await locator.boundingBox()) ?? assert.fail(`${locator} is hidden`);
+    const isInside =
+      box.x >= 0 && box.y >= 0 && box.x + box.width <= viewport.width && box.y + box.height <= viewport.height + 1;
+    assert.ok(isInside, `${locator} is at ${JSON.stringify(box)}`);
+  });
+}
+
+/**
+ * Makes the requests that match `pattern` fail without reaching the node.
+ * @param {Page} page
+ * @param {string | RegExp} pattern
+ * @returns {Promise<() => void>} Lets them through again.
+ */
+export async function blockRequests(page, pattern) {
+  let isBlocked = true;
+  await page.route(pattern, (route) => (isBlocked ? route.abort() : route.fallback()));
+  return () => void (isBlocked = false);
+}
+
+/**
+ * Edits the node's JSON replies to the requests that match `pattern`.
+ * @param {Page} page
+ * @param {string | RegExp} pattern
+ * @param {(reply: any) => object} getChanges
+ */
+export async function patchReplies(page, pattern, getChanges) {
+  await page.route(pattern, async (route) => {
+    try {
+      const response = await route.fetch();
+      const reply = await response.json();
+      await route.fulfill({ response, json: { ...reply, ...getChanges(reply) } });
+    } catch (error) {
+      if (!/closed|disposed/.test(String(error))) throw error;
+    }
+  });
 }

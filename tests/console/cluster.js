@@ -13,7 +13,7 @@ import { promisify } from "node:util";
 /** @import { ChildProcess } from "node:child_process" */
 /** @import { EntryRequest, Role, Submission } from "../../crates/node/console/types.js" */
 
-export const TIMEOUT_MS = 120_000;
+export const TIMEOUT_MS = Number(process.env.CONSOLE_TIMEOUT_MS ?? 120_000);
 
 /**
  * Calls `check` until it resolves, and rethrows its last error after `TIMEOUT_MS`.
@@ -80,7 +80,7 @@ export class ClusterNode {
   }
 
   /**
-   * @param {number} card
+   * @param {number | string} card
    * @param {string} item
    * @returns {Promise<number>} The base units of `item` that `card` collected.
    */
@@ -148,7 +148,7 @@ async function runAdminCommands(node, officerKeyPaths, cwd, operation) {
  * @typedef {object} Cluster
  * @property {ClusterNode[]} nodes
  * @property {(index: number) => ClusterNode} getNode
- * @property {(...operation: string[]) => Promise<void>} commitOperation Calls must not overlap.
+ * @property {(...operation: string[]) => Promise<void>} commitOperation
  * @property {() => Promise<void>} stop
  */
 
@@ -176,11 +176,16 @@ export async function startCluster(nodeCount) {
   for (const description of manifest.nodes) nodes.push(new ClusterNode(description));
   /** @param {number} index */
   const getNode = (index) => nodes[index] ?? assert.fail(`the cluster has no node ${index}`);
+  let lastOperation = Promise.resolve();
   return {
     nodes,
     getNode,
-    async commitOperation(...operation) {
-      await runAdminCommands(getNode(0), manifest.officer_keys, await mkdtemp(join(directory, "admin-")), operation);
+    commitOperation(...operation) {
+      // Each proposal needs the nonce that follows the previous one.
+      lastOperation = lastOperation.then(async () =>
+        runAdminCommands(getNode(0), manifest.officer_keys, await mkdtemp(join(directory, "admin-")), operation),
+      );
+      return lastOperation;
     },
     async stop() {
       stopProcesses();

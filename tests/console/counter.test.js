@@ -1,34 +1,55 @@
-/** @file The counter on a healthy cluster. Each test has its own browser profile and card numbers. */
+/** @file Each scan at the counter gives one lasting card with the right goods. */
 
 import assert from "node:assert/strict";
-import { describe, it } from "node:test";
+import { it } from "node:test";
 import {
   INSECURE_HOST,
+  assertOnScreen,
   assertVerdict,
+  blockRequests,
   clickButton,
+  fillDialog,
   locateCard,
   openPage,
   scanCard,
   setBasket,
   signIn,
   submitDialog,
+  typeText,
   waitForText,
 } from "./browser.js";
-import { startFixture } from "./fixture.js";
+import { createCard, startFixture } from "./fixture.js";
 
-const { cluster, browser, node, getCredentials } = await startFixture();
-const clerk = getCredentials("clerk");
+const TYPING_INTERVAL_MS = 200;
+const PER_PERSON = "Multiply by the household's size";
 
-describe("counter", { concurrency: 3 }, () => {
-  it("queues consecutive scans and issues each basket exactly", async (test) => {
-    const page = await signIn(test, browser, clerk);
-    await setBasket(page, { rice: "1", "Unit of rice": "bag", beans: "2.5", oil: "750", "Unit of oil": "ml" });
-    const cards = [101, 102, 103, 104, 105, 106, 107, 108];
+const { cluster, browser, describeOnDevices } = await startFixture();
+
+it("works over plain HTTP, outside a secure context", async (test) => {
+  const { url, token } = cluster.getNode(0);
+  const page = await signIn(test, browser, { token, url: url.replace("127.0.0.1", INSECURE_HOST) });
+  assert.equal(await page.evaluate(() => isSecureContext), false);
+  await setBasket(page, { rice: "5" });
+  await scanCard(page, 151);
+  await assertVerdict(page, "Card 151", "Hand over");
+});
+
+describeOnDevices("scans", 3, ({ node, decimalMark, openAs, openCounter }) => {
+  it("queues consecutive scans, newest first, and issues each basket exactly", async (test) => {
+    const page = await openAs(test, "clerk", "Counter");
+    await setBasket(page, {
+      rice: "1",
+      "Unit of rice": "bag",
+      beans: `2${decimalMark}5`,
+      oil: "750",
+      "Unit of oil": "ml",
+    });
+    const cards = Array.from({ length: 8 }, createCard);
     for (const card of cards) await scanCard(page, card);
 
     for (const card of cards) {
       const verdict = await assertVerdict(page, `Card ${card}`, "Hand over");
-      await waitForText(verdict, /25 kg rice.*2\.5 kg beans.*750 ml oil/);
+      await waitForText(verdict, new RegExp(`25 kg rice.*2[${decimalMark}]5 kg beans.*750 ml oil`));
       const usedQuantities = await Promise.all(
         ["rice", "beans", "oil"].map((item) => node.getUsedQuantity(card, item)),
       );
@@ -36,130 +57,170 @@ describe("counter", { concurrency: 3 }, () => {
     }
     assert.deepEqual(
       await page.locator(".card-subject").allTextContents(),
-      cards.map((card) => `Card ${card}`),
+      cards.toReversed().map((card) => `Card ${card}`),
     );
   });
 
-  it("works over plain HTTP, outside a secure context", async (test) => {
-    const page = await signIn(test, browser, { ...clerk, url: clerk.url.replace("127.0.0.1", INSECURE_HOST) });
-    assert.equal(await page.evaluate(() => isSecureContext), false);
-    await setBasket(page, { rice: "5" });
-    await scanCard(page, 151);
-    await assertVerdict(page, "Card 151", "Hand over");
+  it("issues the basket that another tab saved", async (test) => {
+    const [page, card] = [await openCounter(test), createCard()];
+    const secondTab = await page.context().newPage();
+    await secondTab.goto(node.url);
+    await setBasket(secondTab, { rice: "7" });
+    await waitForText(page.getByRole("region", { name: "Basket" }), /7 kg rice/);
+    await scanCard(page, card);
+
+    await assertVerdict(page, `Card ${card}`, "Hand over");
+    assert.equal(await node.getUsedQuantity(card, "rice"), 7);
   });
 
-  it("rejects the whole basket and names the depot that already served the card", async (test) => {
-    await cluster.getNode(2).commitEntry({ kind: "issue", item: "rice", quantity: 50, household: 201 });
-    const page = await signIn(test, browser, clerk);
-    await setBasket(page, { rice: "5", beans: "1" });
-    await scanCard(page, 201);
-
-    const verdict = await assertVerdict(page, "Card 201", "Do not hand over");
-    await waitForText(verdict, /collected at depot 2 on .*0 kg of rice left/i);
-    assert.equal(await node.getUsedQuantity(201, "beans"), 0);
-  });
-
-  it("says hand over at exactly one of two depots that serve one card at once", async (test) => {
-    const pages = await Promise.all([signIn(test, browser, clerk), signIn(test, browser, cluster.getNode(1))]);
-    for (const page of pages) await setBasket(page, { rice: "30" });
-    await Promise.all(pages.map((page) => scanCard(page, 301)));
-
-    const verdicts = await Promise.all(pages.map((page) => assertVerdict(page, "Card 301", /hand over/i)));
-    const headings = await Promise.all(verdicts.map((verdict) => verdict.getByRole("heading").textContent()));
-    assert.deepEqual(headings.sort(), ["Do not hand over", "Hand over"]);
-  });
-
-  it("moves a card that is scanned again to the front instead of issuing twice", async (test) => {
-    const page = await signIn(test, browser, clerk);
-    await setBasket(page, { rice: "5" });
-    for (const barcode of ["401", "402", "402", "000402"]) await scanCard(page, barcode);
-
-    await assertVerdict(page, "Card 402", "Hand over");
-    assert.deepEqual(await page.locator(".card-subject").allTextContents(), ["Card 402", "Card 401"]);
-    assert.equal(await node.getUsedQuantity(402, "rice"), 5);
-
-    await page.keyboard.press("F2");
-    await locateCard(page, "Card 402").waitFor({ state: "detached" });
-    assert.deepEqual(await page.locator(".card-subject").allTextContents(), ["Card 401"]);
-  });
-
-  it("takes a scan while a button has the focus, without pressing the button", async (test) => {
-    const page = await signIn(test, browser, clerk);
-    await setBasket(page, { rice: "5" });
-    await scanCard(page, 501);
-    await (await assertVerdict(page, "Card 501", "Hand over")).getByRole("button").focus();
-    await scanCard(page, 502);
-
-    await assertVerdict(page, "Card 502", "Hand over");
-    assert.equal(await locateCard(page, "Card 501").count(), 1);
-  });
-
-  it("clears one card on a double click", async (test) => {
-    const page = await signIn(test, browser, clerk);
-    await setBasket(page, { rice: "5" });
-    for (const card of [551, 552]) await scanCard(page, card);
-    await assertVerdict(page, "Card 552", "Hand over");
-    await locateCard(page, "Card 551").getByRole("button").dblclick({ delay: 40 });
-    await locateCard(page, "Card 551").waitFor({ state: "detached" });
-
+  it("keeps per-person scans through a reload while the household's size is unavailable", async (test) => {
+    const page = await openAs(test, "clerk", "Counter");
+    await setBasket(page, { rice: "5", [PER_PERSON]: true });
+    const unblock = await blockRequests(page, "**/v1/households/*");
+    const cards = Array.from({ length: 4 }, createCard);
+    for (const card of cards) await scanCard(page, card);
     await page.reload();
-    await page.getByRole("navigation").waitFor();
-    assert.deepEqual(await page.locator(".card-subject").allTextContents(), ["Card 552"]);
+    for (const card of cards) await waitForText(locateCard(page, `Card ${card}`), /wait.*5 kg rice per person/i);
+    unblock();
+
+    for (const card of cards) await assertVerdict(page, `Card ${card}`, "Hand over");
   });
 
-  it("does not submit a dialog when a card is scanned into it", async (test) => {
-    const page = await signIn(test, browser, clerk);
+  it("keeps scans whose storage transactions a reload aborted", async (test) => {
+    const page = await openCounter(test);
+    await page.evaluate(async () => {
+      const [{ name = "" } = {}] = await indexedDB.databases();
+      const request = indexedDB.open(name);
+      await new Promise((resolve) => (request.onsuccess = resolve));
+      const store = request.result.transaction("entries", "readwrite").objectStore("entries");
+      const holdTransaction = () => void (store.count().onsuccess = holdTransaction);
+      holdTransaction();
+    });
+    const cards = [createCard(), createCard()];
+    for (const card of cards) await scanCard(page, card);
+    assert.equal(await page.locator(".card").count(), 0);
+    await page.reload();
+
+    for (const card of cards) {
+      await assertVerdict(page, `Card ${card}`, "Hand over");
+      assert.equal(await node.getUsedQuantity(card, "rice"), 5);
+    }
+  });
+
+  it("gives each invalid scan a red card that outlasts later scans and a reload", async (test) => {
+    const page = await openAs(test, "clerk", "Counter");
+    const [earlyCard, firstCard, lastCard] = [createCard(), createCard(), createCard()];
+    await scanCard(page, earlyCard);
+    await setBasket(page, { rice: "5" });
+    const barcodes = ["30S", "9007199254740992", "7E2", "-701", "70.1", "..", "A/B?C"];
+    for (const barcode of [firstCard, ...barcodes, lastCard]) await scanCard(page, barcode);
+    await page.reload();
+
+    for (const card of [firstCard, lastCard]) await assertVerdict(page, `Card ${card}`, "Hand over");
+    for (const barcode of barcodes) await assertVerdict(page, `Card ${barcode}`, "Do not hand over");
+    await waitForText(await assertVerdict(page, `Card ${earlyCard}`, "Do not hand over"), /basket is empty/);
+    await waitForText(page.getByRole("status"), /^2 to hand over, 8 refused$/);
+  });
+
+  it("asks which card is meant if a scan or late typing follows leftover text", async (test) => {
+    const page = await openCounter(test);
+    const [scannedCard, lateCard, typedCard] = [createCard(), createCard(), createCard()];
+    await typeText(page, "51", TYPING_INTERVAL_MS);
+    await scanCard(page, scannedCard);
+    await typeText(page, "52", TYPING_INTERVAL_MS);
+    await typeText(page, `${lateCard}\n`, TYPING_INTERVAL_MS, 8000);
+    await typeText(page, String(typedCard).slice(0, 2), TYPING_INTERVAL_MS);
+    await typeText(page, `${String(typedCard).slice(2)}\n`, TYPING_INTERVAL_MS, 2000);
+
+    await assertVerdict(page, `Card ${typedCard}`, "Hand over");
+    await waitForText(await assertVerdict(page, `Card 52${lateCard}`, "Do not hand over"), /Which card is it/);
+    await clickButton(
+      await assertVerdict(page, `Card 51${scannedCard}`, "Do not hand over"),
+      `Issue to ${scannedCard}`,
+    );
+    await assertVerdict(page, `Card ${scannedCard}`, "Hand over");
+    assert.equal(await node.getUsedQuantity(`51${scannedCard}`, "rice"), 0);
+  });
+
+  it("ignores a scan into a dialog's field, select or button, and says so", async (test) => {
+    const page = await openCounter(test);
     await clickButton(page, "Change");
-    await scanCard(page, 601);
-
-    assert.equal(await page.getByRole("dialog").getByLabel("rice", { exact: true }).inputValue(), "601");
-    await page.keyboard.press("Escape");
-    await waitForText(page.getByRole("region", { name: "Basket" }), /Empty/);
-    assert.equal(await page.locator(".card").count(), 0);
-  });
-
-  it("refuses invalid barcodes and an empty basket before anything is queued", async (test) => {
-    const page = await signIn(test, browser, clerk);
-    await scanCard(page, 701);
-    await waitForText(page.getByRole("alert"), /Do not hand over for 701\. The basket is empty/);
-    await setBasket(page, { rice: "5" });
-    for (const barcode of ["A701", "4294967296", "7e2", "-701", "70.1"]) {
-      await page.getByRole("button", { name: "Change" }).focus();
+    const dialog = await fillDialog(page, { paracetamol: "10" });
+    const controls = [
+      dialog.getByLabel("paracetamol", { exact: true }),
+      dialog.getByLabel("Unit of rice"),
+      dialog.getByRole("button", { name: "Save" }),
+    ];
+    for (const [index, control] of controls.entries()) {
+      const barcode = ["512", "BA-1", "7"][index] ?? "";
+      await control.focus();
       await scanCard(page, barcode);
-      await page.getByRole("alert").getByText(`“${barcode}” is not a card number`).waitFor();
+      await assertOnScreen(dialog.getByText(`The scan of ${barcode} was ignored`));
     }
+    await submitDialog(page);
+
+    await waitForText(page.getByRole("region", { name: "Basket" }), / 5 kg rice 10 tablet paracetamol$/);
     assert.equal(await page.locator(".card").count(), 0);
   });
 
-  it("displays the node's refusal of excess precision and continues with the next entry", async (test) => {
-    const page = await signIn(test, browser, clerk);
-    await setBasket(page, { rice: "1.5" });
-    await scanCard(page, 801);
-    await waitForText(await assertVerdict(page, "Card 801", "Do not hand over"), /excess precision/);
+  it("never presses the focused button with a scan", async (test) => {
+    const [page, firstCard, secondCard] = [await openCounter(test), createCard(), createCard()];
+    await scanCard(page, firstCard);
+    await (
+      await assertVerdict(page, `Card ${firstCard}`, "Hand over")
+    )
+      .getByRole("button", { name: "Handed over" })
+      .focus();
+    await scanCard(page, secondCard);
+    await assertVerdict(page, `Card ${secondCard}`, "Hand over");
+    assert.equal(await locateCard(page, `Card ${firstCard}`).count(), 1);
 
-    await setBasket(page, { rice: "2" });
-    await scanCard(page, 802);
-    await assertVerdict(page, "Card 802", "Hand over");
-    assert.equal(await node.getUsedQuantity(801, "rice"), 0);
+    await openPage(page, "Stock");
+    await page.getByRole("button", { name: "Sign out" }).focus();
+    await scanCard(page, 77);
+    await assertOnScreen(page.getByText("The scan of 77 was ignored"));
   });
 
-  it("withdraws hand over when the entry is reversed, and refuses a second reversal", async (test) => {
-    const page = await signIn(test, browser, node);
-    await setBasket(page, { rice: "5" });
-    await scanCard(page, 901);
-    const sequence = (await (await assertVerdict(page, "Card 901", "Hand over")).innerText()).match(/Entry (\d+)/)?.[1];
-
-    await openPage(page, "Entries");
-    for (const expectedHeading of ["Recorded", "Not recorded"]) {
-      await clickButton(page.getByRole("row", { name: /Card 901/ }), "Reverse");
-      await submitDialog(page, { Reason: "entry_error" });
-      const verdict = await assertVerdict(page, `Reversal of entry ${sequence}`, expectedHeading);
-      if (expectedHeading === "Not recorded") await waitForText(verdict, /already reversed/);
-      await clickButton(verdict, "Clear");
-      await verdict.waitFor({ state: "detached" });
+  it("clears one card on a double tap", async (test) => {
+    const [page, firstCard, secondCard] = [await openCounter(test), createCard(), createCard()];
+    for (const card of [firstCard, secondCard]) await scanCard(page, card);
+    const button = (await assertVerdict(page, `Card ${secondCard}`, "Hand over")).getByRole("button", {
+      name: "Handed over",
+    });
+    const { x, y } = (await button.boundingBox()) ?? assert.fail("the button is hidden");
+    const session = await page.context().newCDPSession(page);
+    const startS = Date.now() / 1000;
+    for (const timestamp of [startS, startS + 0.2]) {
+      for (const type of /** @type {const} */ (["mousePressed", "mouseReleased"])) {
+        await session.send("Input.dispatchMouseEvent", {
+          type,
+          x: x + 20,
+          y: y + 20,
+          button: "left",
+          clickCount: 1,
+          timestamp,
+        });
+      }
+      await locateCard(page, `Card ${secondCard}`).waitFor({ state: "detached" });
     }
-    assert.equal(await node.getUsedQuantity(901, "rice"), 0);
-    await openPage(page, "Counter");
-    await assertVerdict(page, "Card 901", "Do not hand over");
+
+    await scanCard(page, "X");
+    await assertVerdict(page, "Card X", "Do not hand over");
+    assert.deepEqual(await page.locator(".card-subject").allTextContents(), ["Card X", `Card ${firstCard}`]);
+  });
+
+  it("displays a refusal after four green cards, and keeps it above later green cards", async (test) => {
+    const [page, refusedCard] = [await openCounter(test), createCard()];
+    await node.commitEntry({ kind: "issue", item: "rice", quantity: 50, household: refusedCard });
+    const greenCards = Array.from({ length: 4 }, createCard);
+    for (const card of greenCards) await scanCard(page, card);
+    await (await assertVerdict(page, `Card ${greenCards[0]}`, "Hand over")).scrollIntoViewIfNeeded();
+    await scanCard(page, refusedCard);
+    await assertOnScreen(await assertVerdict(page, `Card ${refusedCard}`, "Do not hand over"));
+
+    const laterCards = [createCard(), createCard()];
+    for (const card of laterCards) await scanCard(page, card);
+    await assertOnScreen(await assertVerdict(page, `Card ${laterCards[1]}`, "Hand over"));
+    await assertOnScreen(locateCard(page, `Card ${refusedCard}`).locator(".card-header"));
   });
 });

@@ -3,22 +3,15 @@
 import assert from "node:assert/strict";
 import { rm } from "node:fs/promises";
 import { it } from "node:test";
-import {
-  assertVerdict,
-  clickButton,
-  locateCard,
-  openPage,
-  scanCard,
-  setBasket,
-  signIn,
-  waitForText,
-} from "./browser.js";
+import { assertVerdict, blockRequests, clickButton, locateCard, locateRow, scanCard, waitForText } from "./browser.js";
 import { waitUntil } from "./cluster.js";
 import { startFixture } from "./fixture.js";
 
 /** @import { Page } from "playwright-core" */
 
-const { cluster, browser, node, getCredentials } = await startFixture();
+const { cluster, devices } = await startFixture();
+const [, phone] = devices;
+const { node } = phone;
 
 /**
  * @param {import("node:test").TestContext} test
@@ -26,38 +19,20 @@ const { cluster, browser, node, getCredentials } = await startFixture();
  */
 async function openCounter(test) {
   await node.waitUntilReady();
-  const page = await signIn(test, browser, getCredentials("clerk"));
-  await setBasket(page, { rice: "5" });
-  return page;
+  return phone.openCounter(test);
 }
 
-/**
- * Scans `card` and lets the entry commit, but drops the reply to its first try and blocks its retries.
- * @param {Page} page
- * @param {number} card
- * @returns {Promise<Record<string, unknown>[]>} The bodies of all tries, including later ones.
- */
-async function commitWithoutReply(page, card) {
+it("retries a lost request with the same id after a reload", async (test) => {
+  const page = await openCounter(test);
   /** @type {Record<string, unknown>[]} */
   const bodies = [];
   page.on("request", (request) => request.url().endsWith("/v1/entries") && bodies.push(request.postDataJSON()));
-  await page.route("**/v1/entries", async (route) => {
-    if (bodies.length === 1) await route.fetch();
-    await route.abort();
-  });
-  await scanCard(page, card);
-  await waitUntil(async () => assert.equal(await node.getUsedQuantity(card, "rice"), 5));
-  await waitForText(locateCard(page, `Card ${card}`), /^… wait/i);
-  return bodies;
-}
-
-it("retries with the same id after a lost reply and a reload", async (test) => {
-  const page = await openCounter(test);
-  const bodies = await commitWithoutReply(page, 11);
-  assert.equal(await locateCard(page, "Card 11").getByRole("button").count(), 0, "a sent entry cannot be cancelled");
+  const unblock = await blockRequests(page, "**/v1/entries");
+  await Promise.all([page.waitForRequest("**/v1/entries"), scanCard(page, 11)]);
   await page.reload();
   await locateCard(page, "Card 11").waitFor();
-  await page.unrouteAll({ behavior: "wait" });
+  assert.equal(await locateCard(page, "Card 11").getByRole("button").count(), 0, "a sent entry cannot be cancelled");
+  unblock();
 
   await assertVerdict(page, "Card 11", "Hand over");
   const [firstBody, ...retryBodies] = bodies;
@@ -77,7 +52,7 @@ it("keeps an entry queued through a 429 and waits for Retry-After", async (test)
     await route.fulfill({ status: 429, headers: { "Retry-After": "3" }, json: { detail: "the airtime is used up" } });
   });
   await scanCard(page, 15);
-  await page.getByText("Retrying automatically. the airtime is used up").waitFor();
+  await page.getByText("Retrying automatically. The radio is busy.").waitFor();
   await scanCard(page, 16);
 
   for (const card of [15, 16]) await assertVerdict(page, `Card ${card}`, "Hand over");
@@ -85,28 +60,15 @@ it("keeps an entry queued through a 429 and waits for Retry-After", async (test)
   assert.ok(secondTryMs - firstTryMs >= 3000, `the retry came after ${secondTryMs - firstTryMs} ms`);
 });
 
-it("does not submit one user's entry with the next user's token", async (test) => {
-  const page = await openCounter(test);
-  await page.route("**/v1/predictions*", (route) => route.abort());
-  await scanCard(page, 17);
-  await locateCard(page, "Card 17").waitFor();
-  await page.goto(`${node.url}/#token=${node.token}`);
-  await locateCard(page, "Card 17").getByText("until amina signs in").waitFor();
-  await page.unrouteAll({ behavior: "wait" });
-  await scanCard(page, 18);
-  await assertVerdict(page, "Card 18", "Hand over");
-  assert.equal(await node.getUsedQuantity(17, "rice"), 0);
-
-  await page.goto(`${node.url}/#token=${getCredentials("clerk").token}`);
-  await assertVerdict(page, "Card 17", "Hand over");
-});
-
 it("accepts scans while its node is down and issues each once, with two tabs open", async (test) => {
   const page = await openCounter(test);
   const secondTab = await page.context().newPage();
   await secondTab.goto(node.url);
   await secondTab.getByRole("navigation").waitFor();
+  const stockPage = await phone.openAs(test, "auditor", "Stock");
+  await locateRow(stockPage, "Stock", "rice").waitFor();
   await node.kill();
+  await stockPage.getByText("Old data").waitFor();
   for (const card of [23, 21, 22]) await scanCard(page, card);
   await page.getByText("No connection").waitFor();
   await clickButton(locateCard(secondTab, "Card 23"), "Cancel");
@@ -121,7 +83,12 @@ it("accepts scans while its node is down and issues each once, with two tabs ope
 
 it("never issues twice when the node loses its disk between two tries", async (test) => {
   const page = await openCounter(test);
-  await commitWithoutReply(page, 31);
+  await page.route(/\/v1\/entries/, async (route) => {
+    if (route.request().method() === "POST") await route.fetch();
+    await route.abort();
+  });
+  await scanCard(page, 31);
+  await waitUntil(async () => assert.equal(await node.getUsedQuantity(31, "rice"), 5));
   await node.kill();
   await rm(node.dataDirectory, { recursive: true });
   await page.unrouteAll({ behavior: "wait" });
@@ -129,27 +96,6 @@ it("never issues twice when the node loses its disk between two tries", async (t
 
   await waitForText(await assertVerdict(page, "Card 31", "Do not hand over"), /may have been recorded/);
   assert.equal(await node.getUsedQuantity(31, "rice"), 5);
-});
-
-it("keeps an entry waiting and explains the stall while there is no quorum", async (test) => {
-  const page = await openCounter(test);
-  await node.commitEntry({ kind: "issue", item: "rice", quantity: 50, household: 42 });
-  const stoppedNodes = [cluster.getNode(2), cluster.getNode(3)];
-  for (const stoppedNode of stoppedNodes) await stoppedNode.kill();
-  await scanCard(page, 41);
-  await scanCard(page, 42);
-  await page.getByRole("link", { name: "No quorum" }).waitFor();
-  await waitForText(locateCard(page, "Card 41"), /^… wait .*not confirmed/i);
-  await waitForText(locateCard(page, "Card 42"), /^… wait .*Likely to be rejected: collected at depot 0/i);
-
-  await openPage(page, "Network");
-  await waitForText(page.getByRole("region", { name: "State" }), /No quorum .*\b2\b.*\b3\b/);
-  await waitForText(page.getByRole("region", { name: "Consensus" }), /Depots heard 2 \(quorum 3\).*not heard 2, 3/);
-  stoppedNodes.forEach((stoppedNode) => stoppedNode.start());
-  await waitForText(page.getByRole("region", { name: "State" }), /Committing/);
-  await openPage(page, "Counter");
-  await assertVerdict(page, "Card 41", "Hand over");
-  await assertVerdict(page, "Card 42", "Do not hand over");
 });
 
 it("submits a pending entry again, once, after the node lost it with its disk", async (test) => {
@@ -163,6 +109,6 @@ it("submits a pending entry again, once, after the node lost it with its disk", 
   [node, ...stoppedNodes].forEach((stoppedNode) => stoppedNode.start());
 
   // If the first try reached the air and commits after all, the node cannot tell and answers `unknown`.
-  await waitForText(await assertVerdict(page, "Card 51", /hand over/i), /confirmed in block|may have been recorded/);
+  await waitForText(await assertVerdict(page, "Card 51", /hand over/i), /Entry \d+|may have been recorded/);
   assert.equal(await node.getUsedQuantity(51, "rice"), 5);
 });

@@ -1,8 +1,15 @@
 /** @file The HTTP client. It remembers the highest height that it saw and never accepts a read below it. */
 
-/** @import { Catalog, EntryRequest, Session, Status, Submission } from "./types.js" */
+/** @import { Catalog, EntryRequest, Prediction, Session, Status, Submission } from "./types.js" */
 
 const REQUEST_TIMEOUT_MS = 12_000;
+export const INVALID_REQUEST_STATUSES = [400, 413, 415, 422];
+/** @type {Record<number, string>} These replace the node's messages, which are written for technicians. */
+const STATUS_MESSAGES = {
+  401: "The node no longer accepts your access token. Sign out and sign in again.",
+  429: "The radio is busy.",
+  503: "The depot's node is not up to date yet.",
+};
 
 /** A request failed. `status` is 0 if no complete reply arrived. */
 export class ApiError extends Error {
@@ -47,7 +54,11 @@ async function sendRequest(token, path, body) {
     throw new ApiError(0, "The depot's node does not answer. Check its power and this device's connection.");
   }
   if (!response.ok) {
-    throw new ApiError(response.status, reply.detail, 1000 * Number(response.headers.get("Retry-After")));
+    throw new ApiError(
+      response.status,
+      STATUS_MESSAGES[response.status] ?? reply.detail,
+      1000 * Number(response.headers.get("Retry-After")),
+    );
   }
   return { reply, height: Number(response.headers.get("Slotledger-Height")) };
 }
@@ -94,11 +105,13 @@ export class Api {
 
   /**
    * @param {string} path
-   * @param {Record<string, string | number>} [parameters]
+   * @param {Record<string, string | number | boolean | undefined>} [parameters] Those that are `undefined` are omitted.
    * @returns {Promise<any>}
    */
   read(path, parameters = {}) {
-    const pairs = Object.entries({ ...parameters, min_height: this.getKnownHeight() });
+    const pairs = Object.entries({ ...parameters, min_height: this.getKnownHeight() }).filter(
+      ([, value]) => value !== undefined,
+    );
     return this.#send(`${path}?${new URLSearchParams(pairs.map(([name, value]) => [name, String(value)]))}`);
   }
 
@@ -118,10 +131,10 @@ export class Api {
 
   /**
    * @param {EntryRequest} request
-   * @returns {Promise<string | null>} Why the ledger would reject `request` if it committed next.
+   * @returns {Promise<Prediction>} The outcome of `request` if it committed next.
    */
-  async predictRejection(request) {
-    return (await this.#send(`predictions?min_height=${this.getKnownHeight()}`, request)).reason;
+  predictOutcome(request) {
+    return this.#send(`predictions?min_height=${this.getKnownHeight()}`, request);
   }
 
   /**

@@ -1,71 +1,84 @@
-/** @file The goods that each scan issues. The basket is a setting of this device. */
+/** @file The goods that each scan issues. The basket is a setting of this device, which all its tabs share. */
 
-import { createElement } from "./dom.js";
-import { convertToQuantity, createAmountInput, openDialog } from "./forms.js";
+import { createAmountInput } from "./amount-input.js";
+import { createElement, createHint } from "./dom.js";
+import { MAX_LINE_COUNT } from "./entry.js";
+import { getItem } from "./format.js";
+import { openDialog } from "./forms.js";
+import { convertToBaseUnits } from "./quantity.js";
 
-/** @import { Basket, Context, EntryRequest } from "./types.js" */
-
-/** The ledger's limit on the lines of one entry. */
-const MAX_LINE_COUNT = 8;
+/** @import { AmountInput } from "./amount-input.js" */
+/** @import { Basket, Catalog, Context, Item, Line } from "./types.js" */
 
 /**
  * @param {Context} context
  * @returns {string}
  */
-function getStorageKey({ api }) {
+export function getBasketKey({ api }) {
   return `slotledger/v1/${api.chainId}/basket`;
 }
 
 /**
  * @param {Context} context
- * @returns {Basket}
+ * @returns {Basket} Callers must not cache it, because another tab may change it.
  */
 export function loadBasket(context) {
-  return JSON.parse(localStorage.getItem(getStorageKey(context)) ?? "null") ?? { lines: [], isPerPerson: false };
+  return JSON.parse(localStorage.getItem(getBasketKey(context)) ?? "null") ?? { lines: [], isPerPerson: false };
 }
 
 /**
- * @param {Basket} basket
- * @param {number} household
- * @param {number} factor Multiplies every quantity.
- * @returns {EntryRequest}
+ * @param {Catalog} catalog
+ * @param {Pick<Basket, "lines">} basket
+ * @returns {Line[]} In base units.
  */
-export function createIssueRequest(basket, household, factor) {
-  const lines = basket.lines.map(({ item, amount }) => ({ item, quantity: convertToQuantity(amount, factor) }));
-  return lines.length === 1 ? { kind: "issue", household, ...lines[0] } : { kind: "basket", household, lines };
+export function getBasketLines(catalog, { lines }) {
+  return lines.map(({ item, amount }) => ({ item, quantity: convertToBaseUnits(getItem(catalog, item), amount) }));
+}
+
+/**
+ * Creates an optional amount input for each of `items`.
+ * @param {Catalog} catalog
+ * @param {Item[]} items
+ * @returns {{element: HTMLElement, inputs: Map<string, AmountInput>, getLines: () => Basket["lines"]}}
+ */
+export function createBasketInput(catalog, items) {
+  const inputs = new Map(
+    items.map((item) => [item.code, createAmountInput(catalog, item, item.name ?? item.code, { isRequired: false })]),
+  );
+  return {
+    element: createElement("div", { className: "basket-rows" }, ...[...inputs.values()].map(({ element }) => element)),
+    inputs,
+    getLines() {
+      const filledInputs = [...inputs].filter(([, input]) => input.getQuantity() > 0);
+      if (filledInputs.length === 0 || filledInputs.length > MAX_LINE_COUNT) {
+        throw new Error(`Enter a quantity for 1 to ${MAX_LINE_COUNT} items; ${filledInputs.length} have one.`);
+      }
+      return filledInputs.map(([item, input]) => ({ item, amount: input.getAmount() }));
+    },
+  };
 }
 
 /**
  * @param {Context} context
- * @param {Basket} basket
- * @param {(basket: Basket) => void} handleSave
+ * @param {() => void} handleSuccess
  */
-export function openBasketDialog(context, basket, handleSave) {
-  const rows = context.catalog.items.map((item) => {
-    const amount = basket.lines.find((line) => line.item === item.code)?.amount;
-    const row = createAmountInput(context.catalog, item, item.code, amount);
-    row.input.required = false;
-    return { item: item.code, ...row };
-  });
+export function openBasketDialog(context, handleSuccess) {
+  const basket = loadBasket(context);
+  const { element, inputs, getLines } = createBasketInput(context.catalog, context.catalog.items);
+  basket.lines.forEach(({ item, amount }) => inputs.get(item)?.setAmount(amount));
   const perPersonInput = createElement("input", { type: "checkbox", checked: basket.isPerPerson });
   openDialog({
     title: "Basket",
     children: [
-      createElement("p", { className: "hint" }, "Leave the other items empty. A card gets all of the basket or none."),
-      createElement("div", { className: "basket-rows" }, ...rows.map((row) => row.element)),
+      createHint("Leave the other items empty. A card gets all of the basket or none."),
+      element,
       createElement("label", { className: "checkbox" }, perPersonInput, "Multiply by the household's size"),
     ],
     submitLabel: "Save",
     submit() {
-      const lines = rows
-        .map(({ item, getAmount }) => ({ item, amount: getAmount() }))
-        .filter(({ amount }) => Number(amount.number) > 0);
-      if (lines.length === 0 || lines.length > MAX_LINE_COUNT) {
-        throw new Error(`A basket has 1 to ${MAX_LINE_COUNT} items; this one has ${lines.length}.`);
-      }
-      const newBasket = { lines, isPerPerson: perPersonInput.checked };
-      localStorage.setItem(getStorageKey(context), JSON.stringify(newBasket));
-      handleSave(newBasket);
+      const newBasket = { lines: getLines(), isPerPerson: perPersonInput.checked };
+      localStorage.setItem(getBasketKey(context), JSON.stringify(newBasket));
     },
+    handleSuccess,
   });
 }

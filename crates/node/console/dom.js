@@ -17,7 +17,7 @@ export function createElement(tag, properties = {}, ...children) {
 
 /**
  * @param {string} label
- * @param {() => unknown} handleClick
+ * @param {(event: MouseEvent) => unknown} handleClick
  * @param {string} [className]
  * @returns {HTMLButtonElement}
  */
@@ -57,6 +57,31 @@ export function createPanel(title, ...children) {
     createElement("h2", {}, title),
     ...children,
   );
+}
+
+/**
+ * @param {string} text
+ * @returns {HTMLElement}
+ */
+export function createHint(text) {
+  return createElement("p", { className: "hint" }, text);
+}
+
+/**
+ * @param {Child[]} children
+ * @returns {HTMLElement} A secondary line of a table cell.
+ */
+export function createNote(...children) {
+  return createElement("small", {}, ...children);
+}
+
+/**
+ * @param {"go" | "wait" | "stop" | "neutral"} className
+ * @param {string} text
+ * @returns {HTMLElement}
+ */
+export function createBadge(className, text) {
+  return createElement("mark", { className }, text);
 }
 
 /** @returns {HTMLParagraphElement} A live region for error messages, hidden while it is empty. */
@@ -104,16 +129,39 @@ export function updateChildren(parent, newChildren) {
  * @template Row
  * @param {Column<Row>[]} columns
  * @param {string} emptyText
+ * @param {number} [initialRowCount] Further rows are displayed on request.
  * @returns {{element: HTMLElement, update: (rows: Row[]) => void, clear: () => void}}
  */
-export function createTable(columns, emptyText) {
+export function createTable(columns, emptyText, initialRowCount = Infinity) {
   const headers = columns.map(({ title, className = "" }) => createElement(title ? "th" : "td", { className }, title));
   const body = createElement("tbody");
-  const table = createElement("table", {}, createElement("thead", {}, createElement("tr", {}, ...headers)), body);
+  const table = createElement(
+    "table",
+    { className: "data" },
+    createElement("thead", {}, createElement("tr", {}, ...headers)),
+    body,
+  );
   const placeholder = createElement("p", { className: "placeholder" });
+  let maxRowCount = initialRowCount;
+  /** @type {Row[]} */
+  let allRows = [];
+  const expandButton = createButton("", () => {
+    maxRowCount = Infinity;
+    update(allRows);
+  });
+
+  /** @param {Row[]} rows */
+  function update(rows) {
+    allRows = rows;
+    updateChildren(body, rows.slice(0, maxRowCount).map(renderRow));
+    updateText(placeholder, rows.length === 0 ? emptyText : "");
+    updateText(expandButton, `Show all ${rows.length}`);
+    table.hidden = rows.length === 0;
+    expandButton.hidden = rows.length <= maxRowCount;
+  }
 
   function clear() {
-    table.hidden = true;
+    table.hidden = expandButton.hidden = true;
     placeholder.textContent = "Loading…";
   }
 
@@ -128,13 +176,5 @@ export function createTable(columns, emptyText) {
   }
 
   clear();
-  return {
-    element: createElement("div", {}, table, placeholder),
-    clear,
-    update(rows) {
-      updateChildren(body, rows.map(renderRow));
-      updateText(placeholder, rows.length === 0 ? emptyText : "");
-      table.hidden = rows.length === 0;
-    },
-  };
+  return { element: createElement("div", {}, table, placeholder, expandButton), clear, update };
 }

@@ -1,6 +1,6 @@
-/** @file Text for quantities, entries and durations. */
+/** @file Text for numbers, names and times. */
 
-/** @import { Catalog, EntryRequest, Line, Quantity } from "./types.js" */
+/** @import { Catalog, Item, Quantity } from "./types.js" */
 
 /**
  * For a base unit, the unit that is 1000 times as large.
@@ -10,71 +10,95 @@ export const LARGER_UNITS = new Map([
   ["g", "kg"],
   ["ml", "L"],
 ]);
+export const DAY_MS = 86_400_000;
+
+const DECIMAL_MARK = (0.5).toLocaleString().includes(",") ? "," : ".";
+const DATE_FORMAT = new Intl.DateTimeFormat("en-GB", { dateStyle: "medium", timeZone: "UTC" });
+const TIME_FORMAT = new Intl.DateTimeFormat("en-GB", {
+  day: "numeric",
+  month: "short",
+  hour: "2-digit",
+  minute: "2-digit",
+});
 
 /**
  * @param {string} unit
- * @returns {string} `unit`, but `L` for litres, because `l` reads as a digit. The node ignores a unit's case.
+ * @returns {string} `unit`, but `L` for litres, because `l` reads as a digit.
  */
 export function formatUnit(unit) {
   return unit === "l" ? "L" : unit;
 }
 
 /**
- * Groups digits with narrow spaces, because a comma or a point reads as a decimal mark in some locales.
- * @param {number | bigint} integer
+ * Groups digits with narrow spaces and uses the device's decimal mark, so that no locale misreads the number.
+ * @param {number | string} number Without an exponent.
  * @returns {string}
  */
-export function formatInteger(integer) {
-  return integer.toLocaleString("en-US").replaceAll(",", "\u202f");
+export function formatDecimal(number) {
+  const [integer = "", fraction] = String(number).split(".");
+  return integer.replace(/\B(?=(\d{3})+$)/g, "\u202f") + (fraction ? DECIMAL_MARK + fraction : "");
+}
+
+/**
+ * @param {number} count
+ * @param {string} noun In the singular; its plural must end in `s`.
+ * @returns {string}
+ */
+export function formatCount(count, noun) {
+  return `${formatDecimal(count)} ${noun}${count === 1 ? "" : "s"}`;
 }
 
 /**
  * @param {Catalog} catalog
  * @param {string} itemCode
- * @param {Quantity} quantity
- * @returns {string} The exact quantity with its unit.
+ * @returns {Item | undefined} `undefined` for an item that officers added since the catalog's last refresh.
  */
-export function formatQuantity(catalog, itemCode, quantity) {
-  if (typeof quantity === "string") return quantity;
-  const unit = catalog.items.find((item) => item.code === itemCode)?.unit ?? "";
-  const largerUnit = LARGER_UNITS.get(unit);
-  if (!largerUnit || quantity < 1000) return `${formatInteger(quantity)} ${formatUnit(unit)}`;
-  const fraction = `.${String(quantity % 1000).padStart(3, "0")}`.replace(/\.?0*$/, "");
-  return `${formatInteger(BigInt(quantity) / 1000n)}${fraction} ${largerUnit}`;
+export function findItem(catalog, itemCode) {
+  return catalog.items.find(({ code }) => code === itemCode);
 }
 
 /**
  * @param {Catalog} catalog
- * @param {EntryRequest} request
- * @returns {string[]} One text for each line of goods.
+ * @param {string} itemCode
+ * @returns {Item}
  */
-export function describeGoods(catalog, request) {
-  const lines = request.lines ?? (request.item === undefined ? [] : [/** @type {Line} */ (request)]);
-  return lines.map(
-    ({ item, quantity, lot }) => `${formatQuantity(catalog, item, quantity)} ${item}${lot ? ` (lot ${lot})` : ""}`,
-  );
+export function getItem(catalog, itemCode) {
+  const item = findItem(catalog, itemCode);
+  if (!item) throw new Error(`The catalog has no item ${itemCode}.`);
+  return item;
 }
 
 /**
- * @param {EntryRequest} request
- * @returns {string} What the entry does and to whom, without its goods.
+ * @param {Catalog} catalog
+ * @param {string} itemCode
+ * @returns {string}
  */
-export function describeSubject(request) {
-  switch (request.kind) {
-    case "issue":
-    case "basket":
-      return request.recipient ?? `Card ${request.household}`;
-    case "transfer":
-      return `Transfer to depot ${request.counterparty}`;
-    case "confirm":
-      return `Arrival from depot ${request.counterparty}`;
-    case "reverse":
-      return `Reversal of entry ${request.target_sequence}`;
-    case "replace_card":
-      return `Card ${request.household} replaced by ${request.new_card}`;
-    default:
-      return formatIdentifier(request.kind);
-  }
+export function getItemName(catalog, itemCode) {
+  return findItem(catalog, itemCode)?.name ?? itemCode;
+}
+
+/**
+ * @param {Catalog} catalog
+ * @param {number} depot
+ * @returns {string}
+ */
+export function getDepotName(catalog, depot) {
+  return catalog.depots?.[depot]?.name || `Depot ${depot}`;
+}
+
+/**
+ * @param {Catalog} catalog
+ * @param {string} itemCode
+ * @param {Quantity} quantity Not negative.
+ * @returns {string} The exact quantity with its unit.
+ */
+export function formatQuantity(catalog, itemCode, quantity) {
+  if (typeof quantity === "string") return quantity;
+  const unit = findItem(catalog, itemCode)?.unit ?? "";
+  const largerUnit = LARGER_UNITS.get(unit.toLowerCase());
+  if (!largerUnit || (quantity > 0 && quantity < 1000)) return `${formatDecimal(quantity)} ${formatUnit(unit)}`;
+  const fraction = `.${String(quantity % 1000).padStart(3, "0")}`.replace(/\.?0*$/, "");
+  return `${formatDecimal(`${BigInt(quantity) / 1000n}${fraction}`)} ${largerUnit}`;
 }
 
 /**
@@ -86,13 +110,41 @@ export function formatIdentifier(identifier) {
 }
 
 /**
+ * @param {string} message
+ * @returns {string} `message` with a capital letter and a full stop.
+ */
+export function formatSentence(message) {
+  return localizeQuantities(message)
+    .replace(/^[a-z]/, (letter) => letter.toUpperCase())
+    .replace(/(?<=[^.?])$/, ".");
+}
+
+/**
+ * @param {string} message From the node, which writes decimal points and no digit groups.
+ * @returns {string} `message` with its metric quantities in the form of `formatDecimal`.
+ */
+function localizeQuantities(message) {
+  return message.replace(/(?<=^| )\d+(\.\d+)?(?= (kg|g|t|ml|l)\b)/gi, (number) => formatDecimal(number));
+}
+
+/**
  * @param {number} durationMs
  * @returns {string}
  */
 export function formatDuration(durationMs) {
   const seconds = Math.max(0, Math.floor(durationMs / 1000));
   if (seconds < 120) return `${seconds} s`;
-  return seconds < 7200 ? `${Math.floor(seconds / 60)} min` : `${Math.floor(seconds / 3600)} h`;
+  if (seconds < 7200) return `${Math.floor(seconds / 60)} min`;
+  return durationMs < 2 * DAY_MS ? `${Math.floor(seconds / 3600)} h` : `${Math.floor(durationMs / DAY_MS)} days`;
+}
+
+/**
+ * @param {string} isoDate
+ * @returns {string} For example `8 Jan 2027`.
+ */
+export function formatDate(isoDate) {
+  const unixMs = Date.parse(isoDate);
+  return Number.isNaN(unixMs) ? isoDate : DATE_FORMAT.format(unixMs);
 }
 
 /**
@@ -100,10 +152,5 @@ export function formatDuration(durationMs) {
  * @returns {string}
  */
 export function formatTime(unixMs) {
-  return new Date(unixMs).toLocaleString("en-GB", {
-    day: "numeric",
-    month: "short",
-    hour: "2-digit",
-    minute: "2-digit",
-  });
+  return TIME_FORMAT.format(unixMs);
 }

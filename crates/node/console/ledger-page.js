@@ -1,42 +1,77 @@
-/** @file The frame of a page that displays ledger data and keeps it current. */
+/** @file The frame of a page that displays ledger data, keeps it current, and marks it when it is not. */
 
 import { createAlert, createElement, updateText } from "./dom.js";
-import { formatInteger } from "./format.js";
+import { isIssue } from "./entry.js";
+import { formatDate, formatSentence, formatTime } from "./format.js";
 import { startPolling } from "./polling.js";
-import { createQueueView } from "./queue-view.js";
-import { isIssue } from "./queue.js";
+import { createQueueView, sortForDisplay } from "./queue-view.js";
 
+/** @import { Api } from "./api.js" */
 /** @import { Child } from "./dom.js" */
 /** @import { Context } from "./types.js" */
-
-const REFRESH_INTERVAL_MS = 2000;
 
 /**
  * @param {Context} context
  * @param {Child[]} children
- * @param {() => Promise<number | null>} load Updates `children` and returns the height that they reflect, if any.
+ * @param {(read: Api["read"]) => Promise<unknown>} load Updates `children` with the replies of `read`.
+ * @param {number} [intervalMs]
  * @returns {{element: HTMLElement, refresh: () => void}}
  */
-export function createLedgerPage(context, children, load) {
-  const { queue, statusFeed, signal } = context;
+export function createLedgerPage(context, children, load, intervalMs = 2000) {
+  const { api, queue, statusFeed, signal } = context;
   const alert = createAlert();
-  const heightText = createElement("p", { className: "hint height" });
-  const refresh = startPolling({
-    async task() {
-      const height = await load();
-      updateText(heightText, height === null ? "" : `As of block ${formatInteger(height)}`);
-    },
-    intervalMs: REFRESH_INTERVAL_MS,
-    // The shell already displays the feed's error.
-    reportError: (message) => updateText(alert, message === statusFeed.error ? "" : message),
-    signal,
-  });
-  queue.addEventListener("change", refresh, { signal });
-
-  const selectEntries = () => queue.entries.filter(({ request }) => !isIssue(request));
+  const staleNotice = createElement("p", { className: "alert warning", role: "status" });
+  const updateTime = createElement("p", { className: "hint update-time" });
+  const selectEntries = () =>
+    sortForDisplay(
+      context,
+      queue.entries.filter(({ request }) => !isIssue(request)),
+    );
   const queueElement = context.hasRole("clerk") && createQueueView(context, selectEntries).element;
-  return {
-    element: createElement("div", { className: "ledger-page" }, queueElement, alert, ...children, heightText),
-    refresh,
-  };
+  const element = createElement(
+    "div",
+    { className: "ledger-page" },
+    staleNotice,
+    queueElement,
+    alert,
+    ...children,
+    updateTime,
+  );
+  /** @type {{isStale: boolean, unixMs: number} | null} */
+  let lastLoad = null;
+
+  async function loadPage() {
+    /** @type {{height: number, stale: boolean}[]} */
+    const replies = [];
+    await load(async (path, parameters) => {
+      const reply = await api.read(path, { ...parameters, allow_stale: true });
+      replies.push(reply);
+      return reply;
+    });
+    if (replies.length === 0) return;
+    context.displayedHeight = Math.min(...replies.map(({ height }) => height));
+    lastLoad = { isStale: replies.some(({ stale }) => stale), unixMs: Date.now() };
+    updateText(
+      updateTime,
+      `As of ${lastLoad.isStale ? formatDate(statusFeed.lastStatus.date) : formatTime(lastLoad.unixMs)}`,
+    );
+  }
+
+  /** @param {string} message */
+  function reportError(message) {
+    // The shell already displays the feed's error.
+    updateText(alert, message === statusFeed.error ? "" : formatSentence(message));
+    let notice = "";
+    if (lastLoad?.isStale || (lastLoad && statusFeed.status?.state === "catching_up")) {
+      notice = `Old data: this is what the node stored up to ${formatDate(statusFeed.lastStatus.date)}. Later entries may be missing.`;
+    } else if (lastLoad && message) {
+      notice = `Old data: this page was last updated on ${formatTime(lastLoad.unixMs)}.`;
+    }
+    updateText(staleNotice, notice);
+    element.classList.toggle("stale", notice !== "");
+  }
+
+  const refresh = startPolling({ task: loadPage, intervalMs, reportError, signal });
+  queue.addEventListener("change", refresh, { signal });
+  return { element, refresh };
 }

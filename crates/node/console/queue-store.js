@@ -1,9 +1,10 @@
 /**
  * @file The queue's storage. It is IndexedDB because a transaction is atomic across tabs and, with strict durability,
- * on disk when it completes; `localStorage` guarantees neither.
+ * on disk when it completes; `localStorage` guarantees neither. A reload aborts open transactions, so a new entry
+ * is first written to a synchronous log in `localStorage`.
  */
 
-/** @import { QueueEntry } from "./types.js" */
+/** @import { NewQueueEntry, QueueEntry } from "./types.js" */
 
 const SCHEMA_VERSION = 1;
 const STORE_NAME = "entries";
@@ -22,6 +23,8 @@ function awaitRequest(request) {
 
 export class QueueStore {
   #database;
+  #logPrefix;
+  #logCount = 0;
 
   /**
    * @param {string} name
@@ -37,6 +40,26 @@ export class QueueStore {
   /** @param {IDBDatabase} database */
   constructor(database) {
     this.#database = database;
+    this.#logPrefix = `${database.name}/log/`;
+  }
+
+  /**
+   * @param {NewQueueEntry} entry
+   * @returns {() => void} Removes `entry` from the log.
+   */
+  logEntry(entry) {
+    const key = this.#logPrefix + entry.id;
+    localStorage.setItem(key, JSON.stringify({ index: this.#logCount++, entry }));
+    return () => localStorage.removeItem(key);
+  }
+
+  /** @returns {NewQueueEntry[]} The entries whose transactions may not have completed, in order. */
+  getLoggedEntries() {
+    return Object.entries(localStorage)
+      .filter(([key]) => key.startsWith(this.#logPrefix))
+      .map(([, text]) => JSON.parse(text))
+      .sort((left, right) => left.index - right.index)
+      .map(({ entry }) => entry);
   }
 
   /** @returns {Promise<QueueEntry[]>} The entries in insertion order. */

@@ -1,118 +1,143 @@
 /** @file The cards that show each queue entry's verdict. */
 
 import { createAlert, createButton, createElement, updateChildren, updateText } from "./dom.js";
-import { describeGoods, describeSubject, formatTime } from "./format.js";
-import { isFinal, isIssue, isRemovable } from "./queue.js";
+import { describeDetails, describeGoods, describeSubject } from "./entry-text.js";
+import { createIssueRequest, getLines, isIssue } from "./entry.js";
+import { formatQuantity, formatTime, getItemName } from "./format.js";
+import { isFinal, isRemovable } from "./queue.js";
+import { getVerdict } from "./verdict.js";
 
-/** @import { Context, QueueEntry } from "./types.js" */
+/** @import { Catalog, Context, QueueEntry, Remainder } from "./types.js" */
 
-/**
- * @typedef {object} Verdict
- * @property {"wait" | "go" | "stop"} signal
- * @property {string} heading
- * @property {string} detail
- */
+/** @typedef {[label: string, run: () => unknown]} Action */
 
-const SIGNAL_SYMBOLS = { wait: "…", go: "✓", stop: "✕" };
+const SIGNAL_SYMBOLS = { wait: "…", go: "✓", check: "?", stop: "✕" };
 const DOUBLE_TAP_MS = 500;
 
-let lastClearMs = -Infinity;
+let lastActionMs = -Infinity;
 
 /**
- * Removes the entry with `id`. The second tap of a double tap is ignored, because it would hit the next card.
- * @param {Context} context
- * @param {string} id
+ * Ignores the second tap of a double tap, which would hit the next card.
+ * @param {() => unknown} run
+ * @param {Event} event
  */
-export function clearEntry({ queue }, id) {
-  if (performance.now() - lastClearMs < DOUBLE_TAP_MS) return;
-  lastClearMs = performance.now();
-  void queue.removeEntry(id);
+export function runCardAction(run, { timeStamp }) {
+  if (timeStamp - lastActionMs < DOUBLE_TAP_MS) return;
+  lastActionMs = timeStamp;
+  run();
 }
 
 /**
- * Only an applied entry has the signal `go`.
- * @param {Context} context
- * @param {QueueEntry} entry
- * @returns {Verdict}
- */
-function getVerdict({ api, queue }, { state, request, author, reason, warning, submission }) {
-  /** @type {(signal: Verdict["signal"], heading: string, detail: string) => Verdict} */
-  const createVerdict = (signal, heading, detail) => ({ signal, heading, detail });
-  const stopHeading = isIssue(request) ? "Do not hand over" : state === "unknown" ? "Outcome unknown" : "Not recorded";
-  switch (state) {
-    case "queued": {
-      const condition = author === api.session.name ? "the node accepts it" : `${author} signs in`;
-      return createVerdict("wait", "Wait", `Saved on this device until ${condition}.`);
-    }
-    case "pending":
-      return createVerdict(
-        "wait",
-        "Wait",
-        warning ? `Likely to be rejected: ${warning}` : "The other depots have not confirmed it yet.",
-      );
-    case "applied": {
-      const sequence = submission?.sequence;
-      if (queue.entries.some((other) => other.request.target_sequence === sequence && !isFinal(other))) {
-        return createVerdict("wait", "Wait", "Its reversal is not confirmed yet.");
-      }
-      const heading = request.kind === "transfer" ? `Send with waybill ${api.session.depot}-${sequence}` : "Recorded";
-      const detail = `Entry ${sequence}, confirmed in block ${submission?.height}.`;
-      return createVerdict("go", isIssue(request) ? "Hand over" : heading, detail);
-    }
-    case "reversed":
-      return createVerdict("stop", isIssue(request) ? stopHeading : "Reversed", reason ?? "");
-    case "rejected":
-    case "refused":
-      return createVerdict("stop", stopHeading, reason ?? "");
-    case "unknown": {
-      const cause = reason ?? "the node lost its disk";
-      return createVerdict("stop", stopHeading, `It may have been recorded: ${cause}. Ask a supervisor to check.`);
-    }
-  }
-}
-
-/**
- * @param {Context} context
- * @param {QueueEntry} entry
+ * @param {Catalog} catalog
+ * @param {Remainder} remainder
  * @returns {HTMLElement}
  */
-function renderCard(context, entry) {
+function renderRemainder(catalog, { item, allowance, stock }) {
+  const isStockLimited = allowance === null || stock < allowance;
+  const quantity = formatQuantity(catalog, item, isStockLimited ? stock : allowance);
+  return createElement("li", {}, `${getItemName(catalog, item)}: ${quantity} ${isStockLimited ? "in stock" : "left"}`);
+}
+
+/**
+ * @param {Context} context
+ * @param {QueueEntry} entry
+ * @returns {Action[]} The actions that every page offers, except the one that removes the card.
+ */
+function listCommonActions({ api, queue }, { id, state, author, request, remainders, basketText }) {
+  if (state === "queued" && author !== api.session.name) {
+    return [["Send in my name", () => queue.updateEntry(id, () => ({ author: api.session.name }))]];
+  }
+  const lines = (remainders ?? [])
+    .filter(({ available }) => available > 0)
+    .map(({ item, available }) => ({
+      ...getLines(request).find((line) => line.item === item),
+      item,
+      quantity: available,
+    }));
+  const issueRemainder = () => queue.addEntry(createIssueRequest(request, lines), { replacedId: id, basketText });
+  return lines.length > 0 ? [["Issue what remains", issueRemainder]] : [];
+}
+
+/**
+ * @param {Context} context
+ * @param {QueueEntry} entry
+ * @param {Action[]} pageActions
+ * @returns {HTMLElement}
+ */
+function renderCard(context, entry, pageActions) {
+  const { catalog, queue } = context;
   const { signal, heading, detail } = getVerdict(context, entry);
-  const goods = describeGoods(context.catalog, entry.submission?.entry ?? entry.request);
+  const submission = entry.submission ?? { entry: entry.request };
+  const goods = describeGoods(catalog, submission).map((text) => (entry.isPerPerson ? `${text} per person` : text));
+  const details = isIssue(entry.request) ? [] : describeDetails(catalog, submission);
   const doneLabel = signal === "go" && isIssue(entry.request) ? "Handed over" : "Clear";
+  const actions = [...pageActions, ...listCommonActions(context, entry)];
+  if (isRemovable(entry)) actions.push([isFinal(entry) ? doneLabel : "Cancel", () => queue.removeEntry(entry.id)]);
   return createElement(
     "li",
     { id: entry.id, className: `card ${signal}` },
-    createElement("span", { className: "card-symbol", ariaHidden: "true" }, SIGNAL_SYMBOLS[signal]),
-    createElement("h3", { className: "card-heading" }, heading),
-    createElement("p", { className: "card-subject" }, describeSubject(entry.request)),
+    createElement(
+      "div",
+      { className: "card-header" },
+      createElement("span", { className: "card-symbol", ariaHidden: "true" }, SIGNAL_SYMBOLS[signal]),
+      createElement("h3", { className: "card-heading" }, heading),
+      createElement("p", { className: "card-subject" }, describeSubject(catalog, entry.request)),
+    ),
     createElement("ul", { className: "card-goods" }, ...goods.map((text) => createElement("li", {}, text))),
-    createElement("p", { className: "card-detail" }, detail),
-    createElement("time", { className: "card-time" }, formatTime(entry.createdUnixMs)),
-    isRemovable(entry) && createButton(isFinal(entry) ? doneLabel : "Cancel", () => clearEntry(context, entry.id)),
+    createElement(
+      "ul",
+      { className: "card-remainders" },
+      ...(entry.remainders ?? []).map((remainder) => renderRemainder(catalog, remainder)),
+    ),
+    createElement("p", { className: "card-detail" }, [...details, detail].join(". ")),
+    createElement(
+      "div",
+      { className: "card-footer" },
+      createElement("time", {}, formatTime(entry.createdUnixMs)),
+      ...actions.map(([label, run]) => createButton(label, (event) => runCardAction(run, event))),
+    ),
   );
+}
+
+/**
+ * The latest entry is first, because a phone displays only two cards. Recent refusals follow, so that later scans do not
+ * push them off the screen, and then the other entries, newest first.
+ * @param {Context} context
+ * @param {QueueEntry[]} entries In insertion order.
+ * @param {string | null} [firstId] Overrides the first entry.
+ * @returns {QueueEntry[]}
+ */
+export function sortForDisplay(context, entries, firstId) {
+  const firstEntry = entries.find(({ id }) => id === firstId) ?? entries.at(-1);
+  const refusals = entries.filter(
+    (entry) => getVerdict(context, entry).signal === "stop" && context.queue.classifyVisit(entry) === "current",
+  );
+  return firstEntry ? [...new Set([firstEntry, ...refusals.toReversed(), ...entries.toReversed()])] : [];
 }
 
 /**
  * @param {Context} context
  * @param {() => QueueEntry[]} selectEntries Returns the entries to display, in display order.
+ * @param {(entry: QueueEntry) => Action[]} [listActions]
  * @returns {{element: HTMLElement, update: () => void}}
  */
-export function createQueueView(context, selectEntries) {
+export function createQueueView(context, selectEntries, listActions = () => []) {
+  const { queue, delivery, revalidation, statusFeed, signal } = context;
   const alert = createAlert();
   const list = createElement("ol", { className: "cards", ariaLabel: "Queue", ariaLive: "polite" });
 
   function update() {
     const entries = selectEntries();
-    const { deliveryError } = context.queue;
-    updateText(alert, deliveryError && !entries.every(isFinal) ? `Retrying automatically. ${deliveryError}` : "");
+    // The shell explains every state but `ready`.
+    const isDelayed = delivery.error && !entries.every(isFinal) && statusFeed.status?.state === "ready";
+    updateText(alert, isDelayed ? `Retrying automatically. ${delivery.error}` : "");
     updateChildren(
       list,
-      entries.map((entry) => renderCard(context, entry)),
+      entries.map((entry) => renderCard(context, entry, listActions(entry))),
     );
   }
 
-  context.queue.addEventListener("change", update, { signal: context.signal });
+  for (const source of [queue, delivery, revalidation]) source.addEventListener("change", update, { signal });
   update();
   return { element: createElement("div", { className: "queue" }, alert, list), update };
 }

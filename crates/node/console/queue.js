@@ -1,18 +1,17 @@
-/**
- * @file This device's entries, from the scan until the user clears their result. Each is saved with its id before the
- * first try and retried with that id until the node gives a final answer. All tabs share one queue.
- */
+/** @file This device's entries, from the scan until the user clears their result. All tabs share one queue. */
 
-import { hasStatus } from "./api.js";
-import { describeError, startPolling } from "./polling.js";
+import { isIssue } from "./entry.js";
+import { DAY_MS } from "./format.js";
 import { QueueStore } from "./queue-store.js";
 
 /** @import { Api } from "./api.js" */
-/** @import { EntryRequest, QueueEntry, Submission } from "./types.js" */
+/** @import { StatusFeed } from "./status-feed.js" */
+/** @import { EntryRequest, NewQueueEntry, QueueEntry } from "./types.js" */
 
-const POLL_INTERVAL_MS = 1000;
-const COMMIT_WAIT_S = 5;
-const MALFORMED_STATUSES = [400, 413, 415, 422];
+/** Within this time of its scan, an issue is taken to belong to the household's current visit. */
+const VISIT_DURATION_MS = 30 * 60_000;
+/** After this time it is taken to belong to an earlier visit. In between, the clerk is asked. */
+const SHIFT_DURATION_MS = 8 * 3_600_000;
 
 /** @returns {string} 128 random bits. `crypto.randomUUID` is unavailable over plain HTTP. */
 function generateId() {
@@ -21,7 +20,7 @@ function generateId() {
 }
 
 /**
- * @param {QueueEntry} entry
+ * @param {NewQueueEntry} entry
  * @returns {boolean}
  */
 export function isFinal(entry) {
@@ -36,178 +35,155 @@ export function isRemovable(entry) {
   return isFinal(entry) || entry.firstTriedHeight === null;
 }
 
-/**
- * @param {EntryRequest} request
- * @returns {boolean}
- */
-export function isIssue(request) {
-  return request.kind === "issue" || request.kind === "basket";
-}
-
-/**
- * @param {Submission} submission
- * @returns {QueueEntry["state"]}
- */
-export function getSubmissionState({ status, outcome }) {
-  if (status !== "committed") return status;
-  return outcome === "applied" ? "applied" : "rejected";
-}
-
-/** Dispatches `change` when `entries` or `deliveryError` may have changed. */
+/** Dispatches `change` when `entries` may have changed. */
 export class Queue extends EventTarget {
-  /** @type {QueueEntry[]} */
+  /** @type {QueueEntry[]} In insertion order. */
   entries = [];
-  #api;
+  #userName;
+  #statusFeed;
   #store;
   #otherTabs;
-  #errors = { send: "", watch: "" };
-  /** @type {(() => void)[]} */
-  #wakeFunctions = [];
 
   /**
    * @param {Api} api
+   * @param {StatusFeed} statusFeed
    * @returns {Promise<Queue>}
    */
-  static async open(api) {
+  static async open(api, statusFeed) {
     const name = `slotledger/${api.chainId}/${api.session.depot}/queue`;
-    const queue = new Queue(api, await QueueStore.open(name), new BroadcastChannel(name));
+    const store = await QueueStore.open(name);
+    const queue = new Queue(api.session.name, statusFeed, store, new BroadcastChannel(name));
+    for (const entry of store.getLoggedEntries()) await queue.#insertEntry(entry);
     await queue.#reloadEntries();
     return queue;
   }
 
   /**
-   * @param {Api} api
+   * @param {string} userName
+   * @param {StatusFeed} statusFeed
    * @param {QueueStore} store
    * @param {BroadcastChannel} otherTabs
    */
-  constructor(api, store, otherTabs) {
+  constructor(userName, statusFeed, store, otherTabs) {
     super();
-    this.#api = api;
+    this.#userName = userName;
+    this.#statusFeed = statusFeed;
     this.#store = store;
     this.#otherTabs = otherTabs;
     otherTabs.onmessage = () => this.#reloadEntries();
   }
 
-  /** @returns {string} Why entries are delayed, or the empty string. */
-  get deliveryError() {
-    return this.#errors.send || this.#errors.watch;
-  }
-
-  /** Starts sending queued entries and watching pending ones. */
-  startDelivery() {
-    const tasks = { send: () => this.#sendEntries(), watch: () => this.#watchEntries() };
-    this.#wakeFunctions = /** @type {const} */ (["send", "watch"]).map((name) =>
-      startPolling({
-        task: tasks[name],
-        intervalMs: POLL_INTERVAL_MS,
-        reportError: (message) => {
-          if (this.#errors[name] === message) return;
-          this.#errors[name] = message;
-          this.dispatchEvent(new Event("change"));
-        },
-      }),
-    );
+  /**
+   * Uses the ledger's date as well as the device's clock, because that may have been reset.
+   * @param {QueueEntry} entry
+   * @returns {"current" | "uncertain" | "earlier"} The visit to which `entry` belongs.
+   */
+  classifyVisit({ createdUnixMs, ledgerDate }) {
+    const ageMs = Math.abs(Date.now() - createdUnixMs);
+    const dayCount = ledgerDate
+      ? Math.abs(Date.parse(this.#statusFeed.lastStatus.date) - Date.parse(ledgerDate)) / DAY_MS
+      : 0;
+    if (ageMs > SHIFT_DURATION_MS || dayCount > 1) return "earlier";
+    return ageMs > VISIT_DURATION_MS || dayCount > 0 ? "uncertain" : "current";
   }
 
   /**
-   * Saves a new entry, unless `isDuplicate` matches an existing one.
    * @param {EntryRequest} request
-   * @param {(entry: QueueEntry) => boolean} [isDuplicate]
-   * @returns {Promise<{id: string, isNew: boolean}>}
+   * @param {Partial<NewQueueEntry>} [fields] Override the defaults.
+   * @returns {Promise<{id: string, isNew: boolean}>} If `isNew` is false, the scan selected the card's existing entry.
    */
-  addEntry(request, isDuplicate = () => false) {
-    return this.#write((entries, store) => {
-      const duplicate = entries.find(isDuplicate);
-      if (duplicate) return { id: duplicate.id, isNew: false };
-      /** @type {Omit<QueueEntry, "key">} */
-      const entry = {
-        id: generateId(),
-        author: this.#api.session.name,
-        createdUnixMs: Date.now(),
-        request,
-        state: "queued",
-        firstTriedHeight: null,
-      };
-      store.add(entry);
-      return { id: entry.id, isNew: true };
+  addEntry(request, fields = {}) {
+    return this.#insertEntry({
+      id: generateId(),
+      author: this.#userName,
+      createdUnixMs: Date.now(),
+      request,
+      state: "queued",
+      firstTriedHeight: null,
+      ...fields,
     });
   }
 
   /**
-   * Removes the entry with `id` unless it may still commit.
+   * Removes the entry with `id` unless it may still commit, and the entries that cannot be sent without it.
    * @param {string} id
    */
   async removeEntry(id) {
     await this.#write((entries, store) => {
       const entry = entries.find((candidate) => candidate.id === id);
-      if (entry && isRemovable(entry)) store.delete(entry.key);
+      if (!entry || !isRemovable(entry)) return;
+      const dependents = entry.state === "applied" ? [] : entries.filter((other) => other.prerequisiteId === id);
+      [entry, ...dependents.filter(isRemovable)].forEach(({ key }) => store.delete(key));
     });
   }
 
-  async #sendEntries() {
-    // The node records the token's name with an entry, so only the author's token may submit it.
-    const entries = this.entries.filter(({ state, author }) => state === "queued" && author === this.#api.session.name);
-    for (const entry of entries) {
-      try {
-        await this.#sendEntry(entry);
-      } catch (error) {
-        if (!hasStatus(error, ...MALFORMED_STATUSES, 403, 409)) throw error;
-        // After a change of the token's role or of a pack's size, an earlier try may still have been accepted.
-        const isRefused = hasStatus(error, ...MALFORMED_STATUSES) || entry.firstTriedHeight === null;
-        const state = isRefused ? "refused" : "unknown";
-        await this.#updateEntry(entry.id, () => ({ state, reason: describeError(error) }));
-      }
-    }
-  }
-
-  /** @param {QueueEntry} entry */
-  async #sendEntry({ id, request, firstTriedHeight }) {
-    // The prediction fails while the node is down or catching up, so the entry stays untried and can be cancelled.
-    const prediction = firstTriedHeight === null && { warning: await this.#api.predictRejection(request) };
-    const knownHeight = this.#api.getKnownHeight();
-    const oldEntry = await this.#updateEntry(id, (entry) =>
-      entry.firstTriedHeight === null ? { ...prediction, firstTriedHeight: knownHeight } : {},
-    );
-    if (oldEntry) await this.#recordSubmission(id, await this.#api.submitEntry(id, request, oldEntry.firstTriedHeight));
-  }
-
-  /** A depot's entries commit in order, so one long poll for the oldest serves all and spares the connection pool. */
-  async #watchEntries() {
-    for (const { id } of this.entries.filter((entry) => entry.state === "pending")) {
-      const submission = await this.#api.findSubmission(id, COMMIT_WAIT_S);
-      if (submission?.status === "pending") return;
-      if (submission) await this.#recordSubmission(id, submission);
-      else await this.#updateEntry(id, () => ({ state: "queued" }));
-    }
-  }
-
   /**
    * @param {string} id
-   * @param {Submission} submission
+   * @param {(entry: QueueEntry) => Partial<QueueEntry> | null} getChanges
+   * @returns {Promise<QueueEntry | null>} The entry before the update; `null` if it was removed or the changes are `null`.
    */
-  async #recordSubmission(id, submission) {
-    const state = getSubmissionState(submission);
-    if (state === "applied" && submission.entry.kind === "reverse") {
-      await this.#write((entries, store) => {
-        const target = entries.find((entry) => entry.submission?.sequence === submission.entry.target_sequence);
-        if (target) store.put({ ...target, state: "reversed", reason: `Reversed by entry ${submission.sequence}.` });
-      });
-    }
-    await this.#updateEntry(id, () => ({ state, submission, reason: submission.reason ?? undefined }));
-  }
-
-  /**
-   * @param {string} id
-   * @param {(entry: QueueEntry) => Partial<QueueEntry>} getChanges
-   * @returns {Promise<QueueEntry | null>} The entry before the update; `null` if it is final or was removed.
-   */
-  #updateEntry(id, getChanges) {
+  updateEntry(id, getChanges) {
     return this.#write((entries, store) => {
       const entry = entries.find((candidate) => candidate.id === id);
-      if (!entry || isFinal(entry)) return null;
-      store.put({ ...entry, ...getChanges(entry) });
+      const changes = entry && getChanges(entry);
+      if (!changes) return null;
+      store.put({ ...entry, ...changes });
       return entry;
     });
+  }
+
+  /**
+   * @param {NewQueueEntry} newEntry
+   * @returns {Promise<{id: string, isNew: boolean}>}
+   */
+  async #insertEntry(newEntry) {
+    const removeFromLog = this.#store.logEntry(newEntry);
+    try {
+      return await this.#write((entries, store) => {
+        const { id, replacedId } = newEntry;
+        const replacedEntry = entries.find((entry) => entry.id === replacedId);
+        // A replayed log entry, or a second tap on a button that replaces an entry.
+        if (entries.some((entry) => entry.id === id) || (replacedId && !replacedEntry)) return { id, isNew: false };
+        if (replacedEntry) store.delete(replacedEntry.key);
+        if (newEntry.isScan && !isFinal(newEntry)) {
+          return this.#insertScan(
+            newEntry,
+            entries.filter((entry) => entry !== replacedEntry),
+            store,
+          );
+        }
+        store.add(newEntry);
+        return { id, isNew: true };
+      });
+    } finally {
+      removeFromLog();
+    }
+  }
+
+  /**
+   * A card is scanned at the gate and again at the scoop, so a second scan in one visit must not issue again.
+   * @param {NewQueueEntry} scan
+   * @param {QueueEntry[]} entries
+   * @param {IDBObjectStore} store
+   * @returns {{id: string, isNew: boolean}}
+   */
+  #insertScan(scan, entries, store) {
+    const previous = entries.findLast(
+      ({ request, scanSuffix }) => isIssue(request) && request.household === scan.request.household && !scanSuffix,
+    );
+    const isRefusal = previous?.state === "rejected" || previous?.state === "refused";
+    if (previous && !isRefusal && !(isRemovable(previous) && this.classifyVisit(previous) === "earlier")) {
+      store.put({
+        ...previous,
+        author: scan.author,
+        rescanCount: (previous.rescanCount ?? 0) + Number(isFinal(previous)),
+        isRescanned: true,
+      });
+      return { id: previous.id, isNew: false };
+    }
+    if (previous) store.delete(previous.key);
+    store.add({ ...scan, isAfterRefusal: isRefusal });
+    return { id: scan.id, isNew: true };
   }
 
   /**
@@ -225,6 +201,5 @@ export class Queue extends EventTarget {
   async #reloadEntries() {
     this.entries = await this.#store.getEntries();
     this.dispatchEvent(new Event("change"));
-    this.#wakeFunctions.forEach((wake) => wake());
   }
 }

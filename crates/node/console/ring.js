@@ -1,13 +1,19 @@
 /** @file The slot ring: one segment for each depot, in index order, and a hand on the current slot's owner. */
 
 import { createElement, updateText } from "./dom.js";
-import { formatInteger } from "./format.js";
+import { formatDecimal } from "./format.js";
 
 /** @import { Status } from "./types.js" */
 
 const RING_RADIUS = 78;
 const MAX_LABEL_COUNT = 16;
-const SEGMENT_LABELS = { signed: "Signed", heard: "Heard", unheard: "Not heard", offender: "Offender" };
+const SEGMENT_LABELS = {
+  signed: "Signed",
+  heard: "Heard",
+  unheard: "Not heard",
+  inactive: "Not active",
+  offender: "Offender",
+};
 
 /**
  * @param {keyof SVGElementTagNameMap} tag
@@ -50,6 +56,7 @@ function createSegment(depot, nodeCount) {
  * @returns {keyof SEGMENT_LABELS}
  */
 function classifyDepot(status, depot) {
+  if (status.depots[depot]?.membership !== "member") return "inactive";
   if (status.offenders.includes(depot)) return "offender";
   if (status.voters.includes(depot)) return "signed";
   return status.heard_nodes.includes(depot) ? "heard" : "unheard";
@@ -88,8 +95,8 @@ export function createRing() {
       [...segments.children].forEach((segment, depot) => segment.setAttribute("class", classifyDepot(status, depot)));
       hand.setAttribute("visibility", owner === null ? "hidden" : "visible");
       hand.setAttribute("transform", `rotate(${(360 * (owner ?? 0)) / nodeCount})`);
-      updateText(heightText, formatInteger(status.height));
-      updateText(slotText, slot === null ? "No slot grid" : `Slot ${formatInteger(slot)}`);
+      updateText(heightText, formatDecimal(status.height));
+      updateText(slotText, slot === null ? "No slot grid" : `Slot ${formatDecimal(slot)}`);
       updateText(ownerText, owner === null ? "" : `Owner: depot ${owner}`);
     },
   };

@@ -1,36 +1,126 @@
-/** @file Card input by keyboard, or by a barcode scanner that acts as one. */
+/**
+ * @file Card input by keyboard, or by a barcode scanner that acts as one. A scan is recognized by its timing: a burst of
+ * characters that ends with Enter.
+ */
 
 import { createElement, createField } from "./dom.js";
-import { createCardInput } from "./forms.js";
+
+/** A longer interval between two keys ends a burst. */
+const MAX_BURST_INTERVAL_MS = 500;
+/** The median interval between a scanner's keys is at most this. A fast typist's is about 100 ms. */
+const MAX_SCAN_INTERVAL_MS = 60;
+/** Text that was unchanged for longer may belong to another household. */
+const ABANDONED_TEXT_MS = 5000;
+
+/** The latest burst of characters, and the value that its target had before it. */
+let burst = { target: /** @type {EventTarget | null} */ (null), oldValue: "", text: "", timesMs: [-Infinity] };
 
 /**
- * Creates a form that receives every character typed outside a dialog, wherever the focus is. The scanner's final Enter
- * therefore never activates the button that the clerk pressed last.
+ * @param {KeyboardEvent} event
+ * @returns {boolean}
+ */
+function isCharacter(event) {
+  return /^\S$/u.test(event.key) && !event.ctrlKey && !event.altKey && !event.metaKey;
+}
+
+/**
+ * @param {EventTarget | null} target
+ * @returns {target is HTMLInputElement | HTMLSelectElement}
+ */
+function hasValue(target) {
+  return target instanceof HTMLInputElement || target instanceof HTMLSelectElement;
+}
+
+/**
+ * @param {number} enterTimeMs
+ * @returns {boolean} Whether Enter at `enterTimeMs` completes a scan.
+ */
+function isEndOfScan(enterTimeMs) {
+  const intervalsMs = burst.timesMs.map((timeMs, index) => (burst.timesMs[index + 1] ?? enterTimeMs) - timeMs);
+  const fastCount = intervalsMs.filter((intervalMs) => intervalMs <= MAX_SCAN_INTERVAL_MS).length;
+  return Number(intervalsMs.at(-1)) <= MAX_BURST_INTERVAL_MS && 2 * fastCount >= intervalsMs.length;
+}
+
+/**
+ * Routes every scan. The page's card field receives all characters typed outside other fields and dialogs. A scan into a
+ * field of class `scannable` replaces its value. Any other scan is undone, so that it neither becomes a quantity nor
+ * activates a button.
+ * @param {(text: string) => void} reportIgnoredScan
+ */
+export function startScanRouting(reportIgnoredScan) {
+  /** @param {KeyboardEvent} event */
+  function handleKey(event) {
+    const cardField = document.querySelector("dialog[open]") ? null : findCardField();
+    if (isCharacter(event)) {
+      cardField?.focus();
+      const target = document.activeElement;
+      if (target !== burst.target || event.timeStamp - Number(burst.timesMs.at(-1)) > MAX_BURST_INTERVAL_MS) {
+        burst = { target, oldValue: hasValue(target) ? target.value : "", text: "", timesMs: [] };
+      }
+      burst.text += event.key;
+      burst.timesMs.push(event.timeStamp);
+    } else if (event.key === "Enter" && event.target !== cardField && event.target === burst.target) {
+      if (!isEndOfScan(event.timeStamp)) return;
+      const { target, oldValue, text } = burst;
+      burst.target = null;
+      event.preventDefault();
+      const isScannable = hasValue(target) && target.classList.contains("scannable");
+      if (hasValue(target)) {
+        target.value = isScannable ? text : oldValue;
+        for (const type of ["input", "change"]) target.dispatchEvent(new Event(type, { bubbles: true }));
+      }
+      if (!isScannable) reportIgnoredScan(text);
+    }
+  }
+
+  document.addEventListener("keydown", handleKey, { capture: true });
+}
+
+/** @returns {HTMLInputElement | null} The field of the page's scan form. */
+export function findCardField() {
+  return document.querySelector(".scan-form input");
+}
+
+/** @returns {HTMLInputElement} It has no `maxLength`, which would truncate a wrong barcode to a valid one. */
+export function createScannableInput() {
+  return createElement("input", {
+    className: "scannable",
+    autocomplete: "off",
+    autocapitalize: "characters",
+    spellcheck: false,
+    required: true,
+  });
+}
+
+/**
  * @param {string} submitLabel
- * @param {(text: string) => void} handleScan
- * @param {AbortSignal} signal
+ * @param {(text: string, suffix: string | null) => void} handleScan Receives the field's text and, if that may be two
+ *   inputs joined together, the second of them.
  * @returns {HTMLFormElement}
  */
-export function createScanForm(submitLabel, handleScan, signal) {
-  const input = createCardInput();
-  Object.assign(input, { placeholder: "Scan or type", required: false });
+export function createScanForm(submitLabel, handleScan) {
+  const input = Object.assign(createScannableInput(), { placeholder: "Scan or type", required: false });
   const button = createElement("button", { className: "primary" }, submitLabel);
   const form = createElement("form", { className: "scan-form" }, createField("Card number", input), button);
+  let lastEditMs = 0;
+  let leftoverText = "";
 
+  input.onbeforeinput = ({ timeStamp, inputType }) => {
+    if (!inputType.startsWith("insert") || input.selectionStart !== input.value.length) leftoverText = "";
+    else if (timeStamp - lastEditMs > ABANDONED_TEXT_MS) leftoverText = input.value;
+    lastEditMs = timeStamp;
+  };
+  input.onkeydown = ({ key, timeStamp }) => {
+    if (key === "Enter" && burst.target === input && isEndOfScan(timeStamp)) {
+      leftoverText = input.value === burst.text ? "" : burst.oldValue;
+    }
+  };
   form.onsubmit = (event) => {
     event.preventDefault();
-    const text = input.value.trim();
-    input.value = "";
-    if (text) handleScan(text);
+    const [text, suffix] = [input.value.trim(), input.value.slice(leftoverText.length).trim()];
+    input.value = leftoverText = "";
+    burst.target = null;
+    if (text) handleScan(text, suffix && suffix !== text ? suffix : null);
   };
-  document.addEventListener(
-    "keydown",
-    (event) => {
-      // Letters count too: dropping the prefix of a foreign barcode would turn it into a valid card number.
-      const isCharacter = /^\S$/u.test(event.key) && !event.ctrlKey && !event.altKey && !event.metaKey;
-      if (isCharacter && !document.querySelector("dialog[open]")) input.focus();
-    },
-    { signal },
-  );
   return form;
 }

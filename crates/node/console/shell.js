@@ -1,23 +1,29 @@
 /** @file The header, the navigation and the routing of a signed-in console. */
 
-import { createAlert, createButton, createElement, updateText } from "./dom.js";
-import { formatInteger } from "./format.js";
+import { Delivery } from "./delivery.js";
+import { createAlert, createButton, createElement, createNote, updateText } from "./dom.js";
+import { getDepotName } from "./format.js";
 import { createCounterPage } from "./pages/counter.js";
 import { createEntriesPage } from "./pages/entries.js";
 import { createHouseholdsPage } from "./pages/households.js";
-import { STATE_TEXTS, createNetworkPage } from "./pages/network.js";
+import { createNetworkPage } from "./pages/network.js";
 import { createStockPage } from "./pages/stock.js";
+import { createTallyPage } from "./pages/tally.js";
 import { createTransfersPage } from "./pages/transfers.js";
+import { createValleyPage } from "./pages/valley.js";
 import { startPolling } from "./polling.js";
 import { Queue } from "./queue.js";
+import { Revalidation } from "./revalidation.js";
+import { findCardField, startScanRouting } from "./scanner.js";
 import { StatusFeed } from "./status-feed.js";
+import { describeDateConflict, describeState } from "./status-text.js";
 
 /** @import { Api } from "./api.js" */
 /** @import { Context, Role } from "./types.js" */
 
 /** @typedef {{title: string, role: Role, create: (context: Context) => HTMLElement}} Page */
 
-const CATALOG_INTERVAL_MS = 30_000;
+const CATALOG_INTERVAL_MS = 10_000;
 /** @type {Role[]} Each role includes those before it. */
 const ROLES = ["auditor", "clerk", "supervisor"];
 /** @type {Page[]} */
@@ -27,33 +33,32 @@ const PAGES = [
   { title: "Transfers", role: "auditor", create: createTransfersPage },
   { title: "Households", role: "auditor", create: createHouseholdsPage },
   { title: "Entries", role: "auditor", create: createEntriesPage },
+  { title: "Tally", role: "clerk", create: createTallyPage },
+  { title: "Valley", role: "auditor", create: createValleyPage },
   { title: "Network", role: "auditor", create: createNetworkPage },
 ];
 
 /**
- * @param {Api} api
- * @param {StatusFeed} statusFeed
+ * @param {Pick<Context, "api" | "catalog" | "statusFeed">} context
  * @param {() => void} signOut
  * @returns {HTMLElement}
  */
-function createHeader({ session }, statusFeed, signOut) {
-  const indicator = createElement("a", { className: "indicator", href: "#network" }, "Connecting");
-  statusFeed.addEventListener("change", () => {
+function createHeader({ api: { session }, catalog, statusFeed }, signOut) {
+  const title = createElement("h1");
+  const indicator = createElement("a", { href: "#network" });
+
+  function updateHeader() {
     const { status } = statusFeed;
-    const isReady = status?.state === "ready";
-    const problem = status ? STATE_TEXTS[status.state].title : "No connection";
-    updateText(indicator, isReady ? `Block ${formatInteger(status.height)}` : problem);
-    indicator.className = `indicator ${isReady ? "healthy" : "unhealthy"}`;
-  });
+    updateText(title, getDepotName(catalog, session.depot));
+    updateText(indicator, status ? describeState(catalog, status).title : "No connection");
+    indicator.className = `indicator ${status?.state === "ready" ? "healthy" : "unhealthy"}`;
+  }
+
+  statusFeed.addEventListener("change", updateHeader);
+  updateHeader();
   const userName = createElement("bdi", { className: "user-name" }, session.name);
-  return createElement(
-    "header",
-    {},
-    createElement("h1", {}, `Depot ${session.depot}`),
-    indicator,
-    createElement("p", { className: "user" }, userName, createElement("small", {}, session.role)),
-    createButton("Sign out", signOut),
-  );
+  const user = createElement("p", { className: "user" }, userName, createNote(session.role));
+  return createElement("header", {}, title, indicator, user, createButton("Sign out", signOut));
 }
 
 /**
@@ -61,26 +66,37 @@ function createHeader({ session }, statusFeed, signOut) {
  * @param {() => void} signOut
  */
 export async function startShell(api, signOut) {
-  // The catalog only labels items, so a node that is still catching up may answer from its disk.
-  const [queue, catalog] = await Promise.all([Queue.open(api), api.getStoredCatalog()]);
-  const refreshCatalog = async () => Object.assign(catalog, await api.read("catalog"));
+  // A node that is still catching up answers with the catalog on its disk.
+  const [firstStatus, catalog] = await Promise.all([api.getStatus(), api.getStoredCatalog()]);
+  const statusFeed = new StatusFeed(api, firstStatus);
+  const queue = await Queue.open(api, statusFeed);
+  const refreshCatalog = async () => Object.assign(catalog, { late_issues: null }, await api.read("catalog"));
   startPolling({ task: refreshCatalog, intervalMs: CATALOG_INTERVAL_MS, reportError() {} });
 
   /** @param {Role} role */
   const hasRole = (role) => ROLES.indexOf(api.session.role) >= ROLES.indexOf(role);
-  const statusFeed = new StatusFeed(api);
+  const [delivery, revalidation] = [new Delivery(api, queue), new Revalidation(api, queue)];
+  const services = { api, catalog, queue, delivery, revalidation, statusFeed, hasRole };
   const routes = PAGES.filter((page) => hasRole(page.role)).map((page) => ({
     page,
     link: createElement("a", { href: `#${page.title.toLowerCase()}` }, page.title),
   }));
-  const stallAlert = createAlert();
+  const [stateAlert, dateAlert, scanAlert] = [createAlert(), createAlert(), createAlert()];
   const content = createElement("div");
   let pageLifetime = new AbortController();
 
-  function updateStallAlert() {
+  function updateAlerts() {
     const { status, error } = statusFeed;
-    const cause = status?.state === "ready" ? "" : (status?.explanation ?? error);
-    updateText(stallAlert, location.hash === "#network" ? "" : cause);
+    const isExplained = status?.state === "ready" || location.hash === "#network";
+    updateText(stateAlert, isExplained ? "" : status ? describeState(catalog, status).advice : error);
+    updateText(dateAlert, status ? describeDateConflict(status, Date.now()) : "");
+  }
+
+  /** @param {string} text */
+  function reportIgnoredScan(text) {
+    const alert = document.querySelector("dialog[open] [role=alert]") ?? scanAlert;
+    alert.textContent = `The scan of ${text} was ignored, because no card is expected here.`;
+    alert.scrollIntoView({ block: "nearest" });
   }
 
   function displayPage() {
@@ -89,22 +105,22 @@ export async function startShell(api, signOut) {
     pageLifetime.abort();
     pageLifetime = new AbortController();
     routes.forEach(({ link }) => (link.ariaCurrent = link === route.link ? "page" : null));
-    document.title = `${route.page.title} · Depot ${api.session.depot}`;
+    document.title = `${route.page.title} · ${getDepotName(catalog, api.session.depot)}`;
     document.querySelector("dialog")?.close();
-    content.replaceChildren(
-      route.page.create({ api, catalog, queue, statusFeed, hasRole, signal: pageLifetime.signal }),
-    );
-    content.querySelector(/** @type {"input"} */ (".card-input"))?.focus();
-    updateStallAlert();
+    content.replaceChildren(route.page.create({ ...services, signal: pageLifetime.signal }));
+    findCardField()?.focus();
+    scanAlert.textContent = "";
+    updateAlerts();
   }
 
   document.body.replaceChildren(
-    createHeader(api, statusFeed, signOut),
+    createHeader(services, signOut),
     createElement("nav", {}, ...routes.map(({ link }) => link)),
-    createElement("main", {}, stallAlert, content),
+    createElement("main", {}, stateAlert, dateAlert, scanAlert, content),
   );
-  statusFeed.addEventListener("change", updateStallAlert);
+  statusFeed.addEventListener("change", updateAlerts);
   addEventListener("hashchange", displayPage);
+  startScanRouting(reportIgnoredScan);
   displayPage();
-  if (hasRole("clerk")) queue.startDelivery();
+  if (hasRole("clerk")) delivery.startTasks();
 }

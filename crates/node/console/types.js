@@ -3,7 +3,8 @@
 /** @typedef {"auditor" | "clerk" | "supervisor"} Role */
 /** @typedef {{name: string, role: Role, depot: number}} Session */
 /** @typedef {number | string} Quantity Base units, or text such as `12.5 kg`. */
-/** @typedef {{item: string, quantity: Quantity, lot?: string}} Line */
+/** @typedef {{item: string, quantity: Quantity, lot?: string | null}} Line */
+/** @typedef {number | string} Card A number, or a card as printed. */
 
 /**
  * @typedef {"expired" | "damaged" | "stolen" | "missing" | "found" | "cold_chain" | "scooping_loss" | "entry_error"
@@ -13,23 +14,29 @@
 /**
  * @typedef {object} Item
  * @property {string} code
+ * @property {string | null} [name]
  * @property {string} category
  * @property {string} unit
- * @property {number | null} period_days
  * @property {boolean} is_lot_tracked
  * @property {Record<string, number>} packs
  */
 
-/** @typedef {{items: Item[], recipients: {code: string, kind: string, is_suspended: boolean}[]}} Catalog */
+/**
+ * @typedef {object} Catalog
+ * @property {Item[]} items
+ * @property {{code: string, kind: string, is_suspended: boolean}[]} recipients
+ * @property {{name?: string | null}[]} [depots]
+ * @property {{max_age_days: number, max_monthly_count: number, is_home_depot_only: boolean} | null} [late_issues]
+ */
 
 /**
  * @typedef {object} EntryRequest
  * @property {string} kind
  * @property {string} [item]
  * @property {Quantity} [quantity]
- * @property {string} [lot]
+ * @property {string | null} [lot]
  * @property {Line[]} [lines]
- * @property {number} [household]
+ * @property {Card} [household]
  * @property {string} [recipient]
  * @property {number} [counterparty]
  * @property {string} [expires_on]
@@ -38,8 +45,14 @@
  * @property {string} [reason_code]
  * @property {Quantity} [book_quantity]
  * @property {number} [target_sequence]
- * @property {number} [new_card]
+ * @property {Card} [new_card]
+ * @property {string} [issued_on]
+ * @property {string} [reference]
  */
+
+/** @typedef {{kind: string, item: string, quantity: number, lot: string | null, is_reversal: boolean}} Movement */
+/** @typedef {{item: string, allowance: number | null, stock: number, available: number}} Remainder */
+/** @typedef {{reason: string | null, remainders?: Remainder[]}} Prediction */
 
 /**
  * @typedef {object} Submission
@@ -53,6 +66,10 @@
  * @property {string} submitted_by
  * @property {number} submitted_unix_ms
  * @property {EntryRequest} entry
+ * @property {string | null} [date]
+ * @property {Movement[] | null} [movements]
+ * @property {Remainder[]} [remainders]
+ * @property {{sequence: number} | null} [reversed_by]
  */
 
 /** @typedef {{depot: number, item: string, stock: number}} Balance */
@@ -69,15 +86,60 @@
  */
 
 /**
- * @typedef {object} Transfer
+ * @typedef {object} WaybillLine
+ * @property {string} item
+ * @property {number} sent_quantity
+ * @property {number} confirmed_quantity
+ * @property {number} lost_quantity
+ * @property {ReasonCode | null} loss_reason
+ * @property {number} returned_quantity
+ * @property {number} remaining_quantity
+ * @property {Lot[]} lots Those in transit.
+ */
+
+/**
+ * @typedef {object} Waybill
  * @property {number} sender
  * @property {number} receiver
  * @property {number} waybill
- * @property {string} item
- * @property {number} sent_quantity
- * @property {number} remaining_quantity
+ * @property {string | null} reference
  * @property {string} sent_on
- * @property {Lot[]} lots
+ * @property {boolean} is_open
+ * @property {number | null} [return_of]
+ * @property {WaybillLine[]} lines
+ */
+
+/**
+ * @typedef {object} Flag
+ * @property {number} sequence
+ * @property {string} date
+ * @property {number | null} target_sequence
+ * @property {Card | null} household
+ * @property {string | null} submitted_by
+ */
+
+/**
+ * @typedef {object} DepotStatus
+ * @property {number} depot
+ * @property {"member" | "suspended" | "removed"} membership
+ * @property {string} condition
+ * @property {string | null} problem
+ * @property {number | null} lag_blocks
+ * @property {number | null} last_heard_age_s
+ * @property {string | null} software_version
+ */
+
+/** @typedef {{item: string, stock: number, usable_stock: number, days_of_cover: number | null}} Cover */
+
+/**
+ * @typedef {object} Overview
+ * @property {(Cover & {in_transit: number})[]} totals
+ * @property {{depot: number, membership: string, items: Cover[]}[]} depots
+ * @property {Lot[]} expiring_lots
+ * @property {number} expiring_lot_count
+ * @property {(Omit<Waybill, "lines" | "is_open"> & {item: string, remaining_quantity: number, age_days: number})[]} old_waybills
+ * @property {number} old_waybill_count
+ * @property {DepotStatus[]} depots_down
  */
 
 /**
@@ -96,15 +158,21 @@
  * @property {"registered" | "unregistered" | "unknown" | "suspended" | "replaced"} status
  * @property {number} size 0 if the card may not collect.
  * @property {number | null} home_depot
- * @property {number | null} replaced_by
+ * @property {Card | null} replaced_by
  * @property {Allowance[]} allowances
  */
 
 /**
  * @typedef {object} Status
  * @property {number} height
- * @property {"ready" | "no_radio" | "not_a_member" | "synchronizing" | "catching_up" | "recovering" | "no_quorum"
- *   | "electing" | "stalled"} state
+ * @property {string} state
+ * @property {boolean} stale
+ * @property {string} date
+ * @property {string} software_version
+ * @property {number} rule_version
+ * @property {number} member_count
+ * @property {number[]} depots_to_call
+ * @property {DepotStatus[]} depots
  * @property {string} explanation
  * @property {number} node_count
  * @property {number} quorum
@@ -128,10 +196,9 @@
 /** @typedef {{lines: {item: string, amount: Amount}[], isPerPerson: boolean}} Basket */
 
 /**
- * @typedef {object} QueueEntry
- * @property {number} key The IndexedDB key, which increases with each insertion.
+ * @typedef {object} NewQueueEntry
  * @property {string} id
- * @property {string} author The name of the token that created the entry.
+ * @property {string} author The name of the token that may submit the entry.
  * @property {number} createdUnixMs
  * @property {EntryRequest} request
  * @property {"queued" | "pending" | "applied" | "reversed" | "rejected" | "refused" | "unknown"} state The node has
@@ -140,7 +207,20 @@
  * @property {Submission} [submission] The node's latest reply.
  * @property {string} [reason]
  * @property {string | null} [warning] The rejection that the node predicted before the first try.
+ * @property {Remainder[]} [remainders] What a refused issue could get instead.
+ * @property {string | null} [ledgerDate] The ledger's date at the commit.
+ * @property {boolean} [isScan] Whether an existing entry for the card takes precedence.
+ * @property {boolean} [isPerPerson] Whether `request` must still be multiplied by the household's size.
+ * @property {string} [basketText] The basket at the time of the scan, as JSON.
+ * @property {string} [scanSuffix] The second part of a card that may be two inputs joined together.
+ * @property {boolean} [isRescanned]
+ * @property {number} [rescanCount] The number of scans since the result.
+ * @property {boolean} [isAfterRefusal] Whether the entry replaced a refusal of the same card.
+ * @property {string} [replacedId] The entry that is removed when this one is inserted.
+ * @property {string} [prerequisiteId] The entry that must be applied before this one is sent.
  */
+
+/** @typedef {NewQueueEntry & {key: number}} QueueEntry `key` is the IndexedDB key, which increases with each insertion. */
 
 /**
  * @typedef {object} Context What a page receives.
@@ -148,6 +228,9 @@
  * @property {Catalog} catalog Updated in place.
  * @property {import("./queue.js").Queue} queue
  * @property {import("./status-feed.js").StatusFeed} statusFeed
+ * @property {import("./delivery.js").Delivery} delivery
+ * @property {import("./revalidation.js").Revalidation} revalidation
+ * @property {number} [displayedHeight] The height of the ledger data on the page.
  * @property {(role: Role) => boolean} hasRole
  * @property {AbortSignal} signal Aborts when the user leaves the page.
  */

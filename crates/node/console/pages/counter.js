@@ -1,101 +1,183 @@
 /** @file The counter: scan cards, and hand over when the ledger says so. */
 
-import { createIssueRequest, loadBasket, openBasketDialog } from "../basket.js";
-import { createAlert, createButton, createElement, createPanel, updateText } from "../dom.js";
-import { convertToQuantity, parseCardNumber } from "../forms.js";
+import { getBasketKey, getBasketLines, loadBasket, openBasketDialog } from "../basket.js";
+import { openFlagDialog } from "../dialogs/corrections.js";
+import { createAlert, createButton, createElement, createHint, createPanel, updateText } from "../dom.js";
+import { createIssueRequest, isIssue, normalizeCard } from "../entry.js";
+import { formatDecimal, getItemName } from "../format.js";
 import { describeError } from "../polling.js";
-import { clearEntry, createQueueView } from "../queue-view.js";
-import { isFinal, isIssue } from "../queue.js";
+import { createQueueView, runCardAction, sortForDisplay } from "../queue-view.js";
+import { isFinal } from "../queue.js";
 import { createScanForm } from "../scanner.js";
+import { getVerdict } from "../verdict.js";
 
-/** @import { Context, Household } from "../types.js" */
+/** @import { Action } from "../queue-view.js" */
+/** @import { Card, Context, NewQueueEntry, QueueEntry } from "../types.js" */
+
+const SIGNAL_LABELS = { go: "to hand over", stop: "refused", check: "to check", wait: "waiting" };
+
+/**
+ * Queues the current basket for `card`. Whatever is wrong with the scan or the basket, the result is a card in the queue.
+ * @param {Context} context
+ * @param {Card} card
+ * @param {Partial<NewQueueEntry>} fields
+ * @returns {Promise<{id: string, isNew: boolean}>}
+ */
+function queueBasket(context, card, fields) {
+  const basket = loadBasket(context);
+  const basketFields = { isPerPerson: basket.isPerPerson, basketText: JSON.stringify(basket), ...fields };
+  let lines;
+  try {
+    lines = getBasketLines(context.catalog, basket);
+    if (lines.length === 0) throw new Error("The basket is empty.");
+  } catch (error) {
+    const reason = `${describeError(error)} Change the basket and scan again.`;
+    return context.queue.addEntry(createIssueRequest({ household: card }, []), { state: "refused", reason, ...fields });
+  }
+  return context.queue.addEntry(createIssueRequest({ household: card }, lines), basketFields);
+}
+
+/**
+ * @param {Context} context
+ * @returns {HTMLElement}
+ */
+function createBasketPanel(context) {
+  const list = createElement("ul", { className: "basket-lines" });
+  const hint = createHint("");
+
+  function updateBasket() {
+    const { lines, isPerPerson } = loadBasket(context);
+    const texts = lines.map(
+      ({ item, amount }) => `${formatDecimal(amount.number)} ${amount.unit} ${getItemName(context.catalog, item)}`,
+    );
+    list.replaceChildren(...texts.map((text) => createElement("li", {}, text)));
+    const scope = isPerPerson ? "For each person" : "For each household";
+    hint.textContent = texts.length > 0 ? scope : "Empty. Choose what each scan issues.";
+  }
+
+  addEventListener("storage", ({ key }) => key === getBasketKey(context) && updateBasket(), { signal: context.signal });
+  updateBasket();
+  const panel = createPanel(
+    "Basket",
+    hint,
+    createButton("Change", () => openBasketDialog(context, updateBasket)),
+    list,
+  );
+  panel.classList.add("basket");
+  return panel;
+}
 
 /**
  * @param {Context} context
  * @returns {HTMLElement}
  */
 export function createCounterPage(context) {
-  const { api, queue, signal } = context;
-  let basket = loadBasket(context);
-  /** @type {string | null} The entry whose card was scanned again. It is displayed first. */
-  let selectedId = null;
-  let previousScan = Promise.resolve();
+  const { queue, revalidation, signal } = context;
+  /** @type {{id: string, lastKey: number} | null} The entry whose card was scanned again, and the newest key then. */
+  let selection = null;
 
   const alert = createAlert();
-  const notice = createElement("p", { className: "hint", role: "status" });
-  const basketList = createElement("ul", { className: "basket-lines" });
-  const basketHint = createElement("p", { className: "hint" });
-  const summary = createElement("p", { className: "hint" });
-  const queueView = createQueueView(context, selectEntries);
+  const summary = createElement("p", { className: "hint", role: "status" });
+  const queueView = createQueueView(context, selectEntries, listActions);
 
   function selectEntries() {
-    const entries = queue.entries.filter((entry) => isIssue(entry.request));
-    return entries.sort((left, right) => Number(right.id === selectedId) - Number(left.id === selectedId));
+    // A flag's own card is of interest only until it is recorded.
+    const entries = queue.entries.filter(
+      ({ request, state }) => isIssue(request) || (request.kind === "flag" && state !== "applied"),
+    );
+    return sortForDisplay(context, entries, selection && getLastKey() <= selection.lastKey ? selection.id : null);
   }
 
-  function updateBasket() {
-    const texts = basket.lines.map(({ item, amount }) => `${convertToQuantity(amount)} ${item}`);
-    basketList.replaceChildren(...texts.map((text) => createElement("li", {}, text)));
-    const scope = basket.isPerPerson ? "For each person" : "For each household";
-    basketHint.textContent = texts.length > 0 ? scope : "Empty. Choose what each scan issues.";
+  function getLastKey() {
+    return queue.entries.at(-1)?.key ?? 0;
+  }
+
+  /**
+   * @param {QueueEntry} entry
+   * @returns {Action[]}
+   */
+  function listActions(entry) {
+    const { id: replacedId, request, submission, scanSuffix } = entry;
+    const card = request.household;
+    if (card === undefined || !isIssue(request)) return [];
+    if (scanSuffix) {
+      return [normalizeCard(scanSuffix), card].map((choice) => [
+        `Issue to ${choice}`,
+        () => issueBasket(choice, { replacedId, isScan: true }),
+      ]);
+    }
+    const verdict = getVerdict(context, entry);
+    const isNewBasket = entry.basketText !== JSON.stringify(loadBasket(context));
+    /** @type {Action[]} */
+    const actions = [];
+    if (entry.isRescanned && verdict.signal !== "wait" && (verdict.signal !== "go" || isNewBasket)) {
+      actions.push([isNewBasket ? "Issue the new basket" : "Issue again", () => issueAgain(card, replacedId)]);
+    }
+    if (submission && ["go", "check"].includes(verdict.signal)) {
+      actions.push(["Wrong card", () => openFlagDialog(context, submission)]);
+    }
+    return actions;
+  }
+
+  /**
+   * @param {Card} card
+   * @param {string} previousId The card's entry. It stays in the queue, because its goods may not be handed over yet.
+   */
+  async function issueAgain(card, previousId) {
+    if (await queue.updateEntry(previousId, ({ isRescanned }) => (isRescanned ? { isRescanned: false } : null))) {
+      await issueBasket(card, {});
+    }
   }
 
   function updateSummary() {
-    const entries = selectEntries();
-    const decidedCount = entries.filter(isFinal).length;
-    const counts = `${decidedCount} decided, ${entries.length - decidedCount} waiting`;
-    updateText(summary, entries.length > 0 ? counts : "Empty. Scan the next card at any time; results appear here.");
-  }
-
-  /** @param {string} text */
-  async function issueBasket(text) {
-    const card = parseCardNumber(text);
-    if (basket.lines.length === 0) throw new Error("The basket is empty.");
-    /** @type {Household | null} */
-    const household = basket.isPerPerson ? await api.read(`households/${card}`) : null;
-    // A card that may not collect has size 0. It is submitted with factor 1, so that the ledger gives the reason.
-    const { id, isNew } = await queue.addEntry(
-      createIssueRequest(basket, card, household?.size || 1),
-      ({ request }) => isIssue(request) && request.household === card,
-    );
-    selectedId = isNew ? null : id;
-    queueView.update();
-    notice.textContent = isNew ? `Card ${card} joined the queue.` : `Card ${card} is already in the queue, now first.`;
-  }
-
-  /** @param {string} text */
-  function handleScan(text) {
-    alert.textContent = "";
-    previousScan = previousScan
-      .then(() => issueBasket(text))
-      .catch((error) => {
-        notice.textContent = "";
-        alert.append(`Do not hand over for ${text}. ${describeError(error)} `);
-      });
-  }
-
-  function editBasket() {
-    openBasketDialog(context, basket, (newBasket) => {
-      basket = newBasket;
-      updateBasket();
+    const signals = selectEntries().map((entry) => getVerdict(context, entry).signal);
+    const counts = Object.entries(SIGNAL_LABELS).flatMap(([name, label]) => {
+      const count = signals.filter((other) => other === name).length;
+      return count > 0 ? `${count} ${label}` : [];
     });
+    updateText(summary, counts.join(", ") || "Empty. Scan the next card at any time.");
+  }
+
+  /**
+   * @param {Card} card
+   * @param {Partial<NewQueueEntry>} fields
+   */
+  async function issueBasket(card, fields) {
+    try {
+      const { id, isNew } = await queueBasket(context, card, fields);
+      selection = isNew ? null : { id, lastKey: getLastKey() };
+      queueView.update();
+      scrollTo(0, 0);
+      document.getElementById(id)?.scrollIntoView({ block: "nearest" });
+    } catch (error) {
+      alert.append(`Do not hand over for card ${card}. ${describeError(error)} `);
+    }
+  }
+
+  /**
+   * @param {string} text
+   * @param {string | null} scanSuffix
+   */
+  function handleScan(text, scanSuffix) {
+    if (!scanSuffix) return issueBasket(normalizeCard(text), { isScan: true });
+    const reason = `Which card is it? “${text.slice(0, -scanSuffix.length)}” was already in the field before “${scanSuffix}”.`;
+    return issueBasket(normalizeCard(text), { state: "refused", reason, scanSuffix });
   }
 
   /** @param {KeyboardEvent} event */
   function handleKey(event) {
     if (event.key !== "F2" || event.repeat || document.querySelector("dialog[open]")) return;
-    const [firstEntry] = selectEntries();
-    if (firstEntry && isFinal(firstEntry)) clearEntry(context, firstEntry.id);
+    const [entry] = selectEntries();
+    if (entry && isFinal(entry) && getVerdict(context, entry).signal !== "wait") {
+      runCardAction(() => queue.removeEntry(entry.id), event);
+    }
   }
 
   document.addEventListener("keydown", handleKey, { signal });
-  queue.addEventListener("change", updateSummary, { signal });
-  updateBasket();
+  for (const source of [queue, revalidation]) source.addEventListener("change", updateSummary, { signal });
   updateSummary();
 
-  const scanForm = createScanForm("Issue", handleScan, signal);
-  const basketPanel = createPanel("Basket", createButton("Change", editBasket), basketHint, basketList);
-  basketPanel.classList.add("basket");
+  const scanPanel = createElement("section", { className: "panel" }, createScanForm("Issue", handleScan), alert);
   const keyHint = createElement(
     "p",
     { className: "hint key-hint" },
@@ -105,7 +187,7 @@ export function createCounterPage(context) {
   return createElement(
     "div",
     { className: "counter" },
-    createElement("div", {}, createElement("section", { className: "panel" }, scanForm, alert, notice), basketPanel),
+    createElement("div", {}, scanPanel, createBasketPanel(context)),
     createElement(
       "section",
       {},

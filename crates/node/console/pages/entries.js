@@ -1,26 +1,147 @@
-/** @file The entries that this depot's node accepted, from every device. */
+/** @file The entries that this depot's node accepted, from every device, and the open flags. */
 
-import { createButton, createElement, createPanel, createTable } from "../dom.js";
-import { openReverseDialog } from "../entry-dialogs.js";
-import { describeGoods, describeSubject, formatIdentifier, formatTime } from "../format.js";
+import { openDismissDialog, openFlagDialog, openReverseDialog } from "../dialogs/corrections.js";
+import {
+  createBadge,
+  createButton,
+  createElement,
+  createField,
+  createNote,
+  createPanel,
+  createSelect,
+  createTable,
+} from "../dom.js";
+import { describeDetails, describeGoods, describeResult, describeSubject } from "../entry-text.js";
+import { getSubmissionState, isIssue } from "../entry.js";
+import { formatDate, formatTime, getItemName } from "../format.js";
 import { createLedgerPage } from "../ledger-page.js";
-import { getSubmissionState } from "../queue.js";
+import { createScannableInput } from "../scanner.js";
 
 /** @import { Column } from "../dom.js" */
-/** @import { Context, Submission } from "../types.js" */
+/** @import { Catalog, Context, Flag, Submission } from "../types.js" */
 
 const PAGE_SIZE = 50;
-const REVERSIBLE_KINDS = ["receive", "issue", "basket", "transfer", "write_off"];
+const IRREVERSIBLE_KINDS = ["reverse", "admin"];
+const STATE_BADGES = /** @type {const} */ ({
+  pending: ["wait", "Waiting"],
+  applied: ["go", "Recorded"],
+  reversed: ["stop", "Reversed"],
+  rejected: ["stop", "Refused"],
+  unknown: ["stop", "Unknown"],
+});
 
 /**
- * @param {Submission} submission
- * @returns {HTMLElement[]}
+ * @param {Catalog} catalog
+ * @param {() => void} handleChange
  */
-function renderResult(submission) {
-  const state = getSubmissionState(submission);
-  const className = state === "applied" ? "go" : state === "pending" ? "wait" : "stop";
-  const detail = submission.reason ?? (submission.height ? `Block ${submission.height}` : "");
-  return [createElement("mark", { className }, formatIdentifier(state)), createElement("small", {}, detail)];
+function createSearchForm(catalog, handleChange) {
+  const card = Object.assign(createScannableInput(), { type: "search", required: false });
+  const item = createSelect([
+    ["", "Any"],
+    ...catalog.items.map(({ code }) => /** @type {[string, string]} */ ([code, getItemName(catalog, code)])),
+  ]);
+  const sequence = createElement("input", { type: "search", inputMode: "numeric", autocomplete: "off" });
+  const fields = [createField("Card", card), createField("Item", item), createField("Entry number", sequence)];
+  return {
+    element: createElement("search", { className: "filters", oninput: handleChange }, ...fields),
+    /** @returns {Record<string, string | undefined>} */
+    getParameters() {
+      if (!/^\d{0,15}$/.test(sequence.value.trim())) throw new Error("An entry number has digits only.");
+      return Object.fromEntries(
+        Object.entries({ card, item, sequence }).map(([name, { value }]) => [name, value.trim() || undefined]),
+      );
+    },
+    /** @param {Flag} flag */
+    searchTarget({ target_sequence: targetSequence, household }) {
+      [card.value, item.value, sequence.value] = [
+        String(targetSequence === null ? household : ""),
+        "",
+        String(targetSequence ?? ""),
+      ];
+      handleChange();
+    },
+  };
+}
+
+/**
+ * @param {Context} context
+ * @param {(flag: Flag) => void} searchTarget
+ * @returns {Column<Flag>[]}
+ */
+function createFlagColumns(context, searchTarget) {
+  return [
+    {
+      title: "Flagged",
+      render: ({ household, target_sequence: targetSequence }) =>
+        [household !== null && `Card ${household}`, targetSequence !== null && `Entry ${targetSequence}`]
+          .filter(Boolean)
+          .join(", "),
+      className: "key",
+    },
+    { title: "By", render: (flag) => createElement("bdi", {}, flag.submitted_by ?? "") },
+    { title: "Date", render: (flag) => formatDate(flag.date) },
+    {
+      title: "",
+      render: (flag) => [
+        createButton("Show", () => searchTarget(flag)),
+        context.hasRole("supervisor") &&
+          Object.assign(
+            createButton("Dismiss", () => openDismissDialog(context, flag)),
+            { id: `flag-${flag.sequence}` },
+          ),
+      ],
+      className: "actions",
+    },
+  ];
+}
+
+/**
+ * @param {Context} context
+ * @returns {Column<Submission>[]}
+ */
+function createEntryColumns(context) {
+  const { catalog, hasRole } = context;
+
+  /** @param {Submission} row */
+  function renderResult(row) {
+    const [className, label] = STATE_BADGES[getSubmissionState(row)];
+    return [createBadge(className, label), createNote(describeResult(row))];
+  }
+
+  /** @param {Submission} row */
+  function renderAction(row) {
+    if (getSubmissionState(row) !== "applied" || IRREVERSIBLE_KINDS.includes(row.entry.kind)) return null;
+    if (hasRole("supervisor")) return createButton("Reverse", () => openReverseDialog(context, row));
+    return hasRole("clerk") && isIssue(row.entry) && createButton("Flag", () => openFlagDialog(context, row));
+  }
+
+  return [
+    {
+      title: "Entry",
+      render: ({ entry, sequence }) => [
+        describeSubject(catalog, entry),
+        typeof sequence === "number" && createNote(`Entry ${sequence}`),
+      ],
+      className: "key",
+    },
+    {
+      title: "Goods",
+      render: (row) => [
+        ...describeGoods(catalog, row).map((text) => createElement("div", {}, text)),
+        ...describeDetails(catalog, row).map((text) => createNote(text)),
+      ],
+      className: "wide",
+    },
+    {
+      title: "Submitted",
+      render: (row) => [
+        createElement("bdi", { title: row.id }, row.submitted_by),
+        createNote(formatTime(row.submitted_unix_ms)),
+      ],
+    },
+    { title: "Result", render: renderResult },
+    { title: "", render: renderAction, className: "actions" },
+  ];
 }
 
 /**
@@ -28,59 +149,42 @@ function renderResult(submission) {
  * @returns {HTMLElement}
  */
 export function createEntriesPage(context) {
-  const { api, catalog, hasRole } = context;
   /** @type {number[]} The `before` parameter of each page after the first, up to the displayed one. */
-  const cursors = [];
+  let cursors = [];
   let lastTicket = 0;
 
-  /** @param {Submission} row */
-  function renderReverseButton(row) {
-    const isReversible = row.outcome === "applied" && REVERSIBLE_KINDS.includes(row.entry.kind);
-    return hasRole("supervisor") && isReversible && createButton("Reverse", () => openReverseDialog(context, row));
-  }
-
-  /** @type {Column<Submission>[]} */
-  const columns = [
-    { title: "Entry", render: ({ entry }) => describeSubject(entry), className: "key" },
-    { title: "Number", render: ({ sequence }) => String(sequence ?? "") },
-    { title: "Goods", render: ({ entry }) => describeGoods(catalog, entry).join(", ") },
-    {
-      title: "Submitted",
-      render: (row) => [
-        createElement("bdi", { title: row.id }, row.submitted_by),
-        createElement("small", {}, formatTime(row.submitted_unix_ms)),
-      ],
-    },
-    { title: "Result", render: renderResult },
-    { title: "", render: renderReverseButton, className: "actions" },
-  ];
-  const table = createTable(columns, "No entries.");
-
-  /** @param {() => unknown} moveCursor */
-  function changePage(moveCursor) {
-    moveCursor();
+  /** @param {number[]} newCursors */
+  function changePage(newCursors) {
+    cursors = newCursors;
     newerButton.disabled = olderButton.disabled = true;
+    table.clear();
     page.refresh();
   }
 
-  const newerButton = createButton("Newer", () => changePage(() => cursors.pop()));
-  const olderButton = createButton("Older", () => changePage(() => cursors.push(lastTicket)));
+  const search = createSearchForm(context.catalog, () => changePage([]));
+  const table = createTable(createEntryColumns(context), "No entries.");
+  const flagTable = createTable(createFlagColumns(context, search.searchTarget), "");
+  const flagPanel = Object.assign(createPanel("Flagged for a supervisor", flagTable.element), { hidden: true });
+  const newerButton = createButton("Newer", () => changePage(cursors.slice(0, -1)));
+  const olderButton = createButton("Older", () => changePage([...cursors, lastTicket]));
   newerButton.disabled = olderButton.disabled = true;
   const buttons = createElement("div", { className: "buttons" }, newerButton, olderButton);
 
-  const page = createLedgerPage(context, [createPanel("Entries", table.element, buttons)], async () => {
-    const before = cursors.at(-1);
-    /** @type {{height: number, entries: Submission[]}} */
-    const { height, entries } = await api.read("entries", {
-      limit: PAGE_SIZE,
-      ...(before !== undefined && { before }),
-    });
-    if (before !== cursors.at(-1)) return null;
+  const panels = [flagPanel, createPanel("Entries", search.element, table.element, buttons)];
+  const page = createLedgerPage(context, panels, async (read) => {
+    const requestedCursors = cursors;
+    /** @type {[{entries: Submission[]}, {flags: Flag[]}]} */
+    const [{ entries }, { flags }] = await Promise.all([
+      read("entries", { ...search.getParameters(), limit: PAGE_SIZE, before: cursors.at(-1) }),
+      read("flags", { depot: context.api.session.depot }),
+    ]);
+    if (requestedCursors !== cursors) return;
     table.update(entries);
+    flagTable.update(flags);
+    flagPanel.hidden = flags.length === 0;
     lastTicket = entries.at(-1)?.ticket ?? 0;
-    newerButton.disabled = before === undefined;
+    newerButton.disabled = cursors.length === 0;
     olderButton.disabled = entries.length < PAGE_SIZE;
-    return height;
   });
   return page.element;
 }

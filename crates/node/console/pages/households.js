@@ -1,23 +1,25 @@
 /** @file A household's allowances in the current period. */
 
-import { createButton, createElement, createTable, updateText } from "../dom.js";
-import { openReplaceCardDialog } from "../entry-dialogs.js";
-import { formatQuantity } from "../format.js";
-import { parseCardNumber } from "../forms.js";
+import { createQuantityColumn } from "../columns.js";
+import { openFlagCardDialog, openReplaceCardDialog } from "../dialogs/corrections.js";
+import { createButton, createElement, createNote, createTable, updateText } from "../dom.js";
+import { normalizeCard } from "../entry.js";
+import { formatDate, getDepotName, getItemName } from "../format.js";
 import { createLedgerPage } from "../ledger-page.js";
 import { createScanForm } from "../scanner.js";
 
 /** @import { Column } from "../dom.js" */
-/** @import { Allowance, Context, Household } from "../types.js" */
+/** @import { Allowance, Card, Catalog, Context, Household } from "../types.js" */
 
 /**
+ * @param {Catalog} catalog
  * @param {Household} household
  * @returns {string}
  */
-function describeHousehold({ status, size, home_depot: homeDepot, replaced_by: newCard }) {
+function describeHousehold(catalog, { status, size, home_depot: homeDepot, replaced_by: newCard }) {
   switch (status) {
     case "registered":
-      return `Household of ${size}${homeDepot === null ? "" : `, home depot ${homeDepot}`}`;
+      return `Household of ${size}${homeDepot === null ? "" : `, registered at ${getDepotName(catalog, homeDepot)}`}`;
     case "unregistered":
       return "Not in the register; counts as a household of 1";
     case "unknown":
@@ -34,62 +36,57 @@ function describeHousehold({ status, size, home_depot: homeDepot, replaced_by: n
  * @returns {HTMLElement}
  */
 export function createHouseholdsPage(context) {
-  const { api, catalog, hasRole, signal } = context;
-  let cardText = "";
+  const { catalog, hasRole } = context;
+  /** @type {Card} */
+  let card = "";
 
-  /** @type {(title: string, field: "limit" | "used" | "remaining") => Column<Allowance>} */
-  const createQuantityColumn = (title, field) => ({
-    title,
-    render: (row) => formatQuantity(catalog, row.item, row[field]),
-    className: "number",
-  });
-  const table = createTable(
-    [
-      { title: "Item", render: ({ item }) => item, className: "key" },
-      createQuantityColumn("Allowance", "limit"),
-      createQuantityColumn("Collected", "used"),
-      createQuantityColumn("Left", "remaining"),
-      { title: "Renews", render: (row) => row.renews_on },
-      {
-        title: "Last collection",
-        render: ({ last_collection: last }) => last && [last.date, createElement("small", {}, `Depot ${last.depot}`)],
-      },
-    ],
-    "No allowances.",
-  );
+  /** @type {Column<Allowance>[]} */
+  const columns = [
+    { title: "Item", render: ({ item }) => getItemName(catalog, item), className: "key" },
+    createQuantityColumn(catalog, "Allowance", "limit"),
+    createQuantityColumn(catalog, "Collected", "used"),
+    createQuantityColumn(catalog, "Left", "remaining"),
+    { title: "Renews", render: (row) => formatDate(row.renews_on) },
+    {
+      title: "Last collection",
+      render: ({ last_collection: last }) =>
+        last && [formatDate(last.date), createNote(getDepotName(catalog, last.depot))],
+    },
+  ];
+  const table = createTable(columns, "No allowances.");
   const title = createElement("h2");
   const statusText = createElement("p");
-  const replaceCard = () => openReplaceCardDialog(context, parseCardNumber(cardText));
-  const replaceButton = createButton("Replace card", replaceCard);
-  const toolbar = createElement("div", { className: "toolbar" }, title, statusText, replaceButton);
+  const replaceButton = createButton("Replace card", () => openReplaceCardDialog(context, card));
+  const flagButton = hasRole("clerk") && createButton("Flag for a supervisor", () => openFlagCardDialog(context, card));
   const result = createElement(
     "section",
-    { className: "panel", ariaLabel: "Household", hidden: true },
-    toolbar,
+    { className: "panel three-columns", ariaLabel: "Household", hidden: true },
+    createElement("div", { className: "toolbar" }, title, statusText),
     table.element,
+    createElement("div", { className: "buttons" }, flagButton, replaceButton),
   );
 
-  /** @param {string} text */
-  function handleScan(text) {
-    cardText = text;
+  const scanForm = createScanForm("Look up", (text, suffix) => {
+    card = normalizeCard(suffix ?? text);
     result.hidden = true;
     page.refresh();
-  }
-
-  const scanPanel = createElement("section", { className: "panel" }, createScanForm("Look up", handleScan, signal));
-  const page = createLedgerPage(context, [scanPanel, result], async () => {
-    const requestedText = cardText;
-    if (!requestedText) return null;
-    /** @type {Household} */
-    const household = await api.read(`households/${parseCardNumber(requestedText)}`);
-    if (requestedText !== cardText) return null;
-    updateText(title, `Card ${parseCardNumber(cardText)}`);
-    updateText(statusText, describeHousehold(household));
-    statusText.className = household.size > 0 ? "hint" : "alert";
-    replaceButton.hidden = household.status !== "registered" || !hasRole("supervisor");
-    table.update(household.allowances);
-    result.hidden = false;
-    return household.height;
   });
+  const page = createLedgerPage(
+    context,
+    [createElement("section", { className: "panel" }, scanForm), result],
+    async (read) => {
+      const requestedCard = card;
+      if (card === "") return;
+      /** @type {Household} */
+      const household = await read(`households/${encodeURIComponent(card)}`);
+      if (requestedCard !== card) return;
+      updateText(title, `Card ${card}`);
+      updateText(statusText, describeHousehold(catalog, household));
+      statusText.className = household.size > 0 ? "hint" : "alert";
+      replaceButton.hidden = household.status !== "registered" || !hasRole("supervisor");
+      table.update(household.allowances);
+      result.hidden = false;
+    },
+  );
   return page.element;
 }

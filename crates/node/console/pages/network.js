@@ -1,41 +1,16 @@
-/** @file The network page: whether blocks commit and, if not, why. */
+/** @file The network page: whether entries are confirmed and, if not, which depots to call. */
 
-import { createElement, createPanel, updateChildren, updateText } from "../dom.js";
-import { formatDuration, formatIdentifier, formatInteger } from "../format.js";
+import { createDepotColumns } from "../columns.js";
+import { createElement, createHint, createNote, createPanel, createTable, updateChildren, updateText } from "../dom.js";
+import { formatDecimal, formatDuration, formatIdentifier, getDepotName } from "../format.js";
 import { createRing } from "../ring.js";
+import { describeState } from "../status-text.js";
 
-/** @import { Context, Status } from "../types.js" */
+/** @import { Column } from "../dom.js" */
+/** @import { Catalog, Context, DepotStatus, Status } from "../types.js" */
 
-/** @type {Record<Status["state"], {title: string, advice: string}>} */
-export const STATE_TEXTS = {
-  ready: { title: "Committing", advice: "" },
-  no_radio: { title: "No radio", advice: "Check the radio's power and cable." },
-  not_a_member: { title: "Not a member", advice: "" },
-  synchronizing: { title: "Finding the slot grid", advice: "" },
-  catching_up: { title: "Catching up", advice: "Leave the node on. It resumes by itself." },
-  recovering: { title: "Rejoining", advice: "Leave the node on. It resumes by itself." },
-  no_quorum: { title: "No quorum", advice: "Check this antenna, then call the depots that are not heard." },
-  electing: { title: "Electing a leader", advice: "No action is needed unless this lasts for minutes." },
-  stalled: { title: "Stalled", advice: "Check for interference on the channel." },
-};
-
-/** @type {Record<string, string>} */
-const STEP_TEXTS = {
-  elect: "Electing a leader",
-  collect: "Collecting entries",
-  notarize: "First vote (notarize)",
-  finalize: "Second vote (finalize)",
-  serve: "Serving lagging nodes",
-  idle: "Idle",
-};
-
-/**
- * @param {number[]} depots
- * @returns {string}
- */
-function formatDepots(depots) {
-  return depots.join(", ") || "None";
-}
+const RING_INTERVAL_MS = 200;
+const INITIAL_ROW_COUNT = 12;
 
 /**
  * @param {string} label
@@ -65,66 +40,111 @@ function updateFacts(list, facts) {
 }
 
 /**
- * @param {Context} context
- * @returns {HTMLElement}
+ * @param {Catalog} catalog
+ * @returns {{element: HTMLDetailsElement, update: (status: Status) => void}}
  */
-export function createNetworkPage({ statusFeed, signal }) {
-  const title = createElement("h2");
-  const explanation = createElement("p");
-  const advice = createElement("p", { className: "hint" });
-  const summary = createElement("section", { ariaLabel: "State" }, title, explanation, advice);
+function createTechnicalDetails(catalog) {
+  const explanation = createHint("");
   const ring = createRing();
   const signatureMeter = createQuorumMeter("Signatures in this vote");
   const heardMeter = createQuorumMeter("Depots heard");
   const facts = createElement("dl", { className: "facts" });
   const counters = createElement("dl", { className: "facts" });
-  const details = createElement(
+  const panels = createElement(
     "div",
     { className: "network-details" },
     createPanel("Slot ring", ring.element),
     createPanel("Consensus", signatureMeter.element, heardMeter.element, facts),
     createPanel("Radio since boot", counters),
   );
+  /** @param {number[]} depots */
+  const formatDepots = (depots) => depots.map((depot) => getDepotName(catalog, depot)).join(", ") || "None";
 
-  function update() {
-    const { status, error } = statusFeed;
-    details.hidden = !status;
-    summary.className = `panel state ${status?.state === "ready" ? "healthy" : "unhealthy"}`;
-    updateText(title, status ? STATE_TEXTS[status.state].title : "No status");
-    updateText(explanation, status?.explanation ?? error);
-    updateText(advice, status ? STATE_TEXTS[status.state].advice : "");
-    if (!status) return;
-
+  /** @param {Status} status */
+  function update(status) {
+    updateText(explanation, status.explanation);
     ring.update(status);
     signatureMeter.update(status.voters.length, status);
     heardMeter.update(status.heard_nodes.length, status);
-    const unheardDepots = [...Array(status.node_count).keys()].filter((depot) => !status.heard_nodes.includes(depot));
     updateFacts(facts, [
-      ["Step", STEP_TEXTS[status.step ?? ""] ?? "None"],
-      ["Leader", status.leader === null ? "None" : `Depot ${status.leader}`],
+      ["Step", formatIdentifier(status.step ?? "none")],
+      ["Leader", formatDepots(status.leader === null ? [] : [status.leader])],
       ["Last commit", `${formatDuration(status.commit_age_us / 1000)} ago`],
-      ["Pending at this depot", formatInteger(status.pending_count)],
-      ["Depots not heard", formatDepots(unheardDepots)],
+      ["Pending at this depot", formatDecimal(status.pending_count)],
       ["Proven offenders", formatDepots(status.offenders)],
       ["Suspects", formatDepots(status.suspects)],
+      ["Software version", status.software_version],
+      ["Rule version", String(status.rule_version)],
     ]);
+    /** @type {[string, string][]} */
+    const counterFacts = Object.entries(status.counters).map(([name, value]) =>
+      name === "transmitted_us"
+        ? ["Airtime", formatDuration(value / 1000)]
+        : [formatIdentifier(name), formatDecimal(value)],
+    );
     updateFacts(counters, [
       ["Clock", status.is_clock_synchronized ? "Synchronized" : "Not synchronized"],
       ["Jamming", status.is_jamming_suspected ? "Suspected" : "Not suspected"],
-      ["Late frames", formatInteger(status.radio.late_frame_count)],
-      ...Object.entries(status.counters).map(
-        ([name, value]) =>
-          /** @type {[string, string]} */ (
-            name === "transmitted_us"
-              ? ["Airtime", formatDuration(value / 1000)]
-              : [formatIdentifier(name), formatInteger(value)]
-          ),
-      ),
+      ["Late frames", formatDecimal(status.radio.late_frame_count)],
+      ...counterFacts,
     ]);
   }
 
+  return {
+    element: createElement("details", {}, createElement("summary", {}, "For technicians"), explanation, panels),
+    update,
+  };
+}
+
+/**
+ * @param {DepotStatus} row
+ * @returns {number} Depots with a problem come first, and inactive ones last.
+ */
+function getSortKey({ condition }) {
+  return ["ok", "inactive"].indexOf(condition);
+}
+
+/**
+ * @param {Context} context
+ * @returns {HTMLElement}
+ */
+export function createNetworkPage({ catalog, statusFeed, signal }) {
+  const title = createElement("h2");
+  const advice = createElement("p");
+  const counts = createHint("");
+  const summary = createElement("section", { ariaLabel: "State" }, title, advice, counts);
+  /** @type {Column<DepotStatus>[]} */
+  const columns = [
+    ...createDepotColumns(catalog),
+    { title: "Version", render: (row) => row.software_version ?? "Unknown" },
+    { title: "Problem", render: ({ problem }) => problem && createNote(problem), className: "wide" },
+  ];
+  const depotTable = createTable(columns, "", INITIAL_ROW_COUNT);
+  const depotPanel = createPanel("Depots", depotTable.element);
+  depotPanel.classList.add("three-columns");
+  const details = createTechnicalDetails(catalog);
+
+  function update() {
+    const { status, error } = statusFeed;
+    const texts = status ? describeState(catalog, status) : { title: "No connection", advice: error };
+    depotPanel.hidden = details.element.hidden = counts.hidden = !status;
+    summary.className = `panel state ${status?.state === "ready" ? "healthy" : "unhealthy"}`;
+    updateText(title, texts.title);
+    updateText(advice, texts.advice);
+    if (!status) return;
+
+    updateText(
+      counts,
+      `${status.heard_nodes.length} of ${status.member_count} active depots are heard; ${status.quorum} are needed.`,
+    );
+    depotTable.update(status.depots.toSorted((left, right) => getSortKey(left) - getSortKey(right)));
+    if (details.element.open) details.update(status);
+  }
+
+  const timer = setInterval(() => details.element.open && !document.hidden && statusFeed.refresh(), RING_INTERVAL_MS);
+  signal.addEventListener("abort", () => clearInterval(timer));
   statusFeed.addEventListener("change", update, { signal });
-  statusFeed.pollEverySlot(signal);
+  details.element.ontoggle = update;
   update();
-  return createElement("div", {}, summary, details);
+  return createElement("div", {}, summary, depotPanel, details.element);
 }

@@ -1,87 +1,85 @@
 /** @file The stock of one depot, by item and by lot. */
 
-import { createButton, createElement, createField, createPanel, createTable } from "../dom.js";
+import { createQuantityColumn, renderLotWarning } from "../columns.js";
 import {
   openCountDialog,
+  openExpiryDialog,
   openReceiveDialog,
-  openRecipientIssueDialog,
-  openTransferDialog,
+  openSupplyDialog,
   openWriteOffDialog,
-} from "../entry-dialogs.js";
-import { formatIdentifier, formatQuantity } from "../format.js";
+} from "../dialogs/stock.js";
+import { openTransferDialog } from "../dialogs/transfers.js";
+import { createButton, createField, createPanel, createSelect, createTable } from "../dom.js";
+import { findItem, formatDate, formatIdentifier, getDepotName, getItemName } from "../format.js";
 import { createLedgerPage } from "../ledger-page.js";
 
 /** @import { Column } from "../dom.js" */
 /** @import { Balance, Context, Lot } from "../types.js" */
 
 /**
- * @param {Lot} lot
- * @returns {HTMLElement | null} A label if `lot` may not be issued.
- */
-export function renderLotWarning(lot) {
-  if (!lot.is_recalled && !lot.is_expired) return null;
-  return createElement("mark", { className: "stop" }, lot.is_recalled ? "Recalled" : "Expired");
-}
-
-/**
  * @param {Context} context
  * @returns {HTMLElement}
  */
 export function createStockPage(context) {
-  const { api, catalog, hasRole } = context;
-  let depot = api.session.depot;
-
-  /** @param {Balance | Lot} goods */
-  const findItem = (goods) => catalog.items.find(({ code }) => code === goods.item);
+  const { api, catalog, statusFeed, hasRole } = context;
+  /** @type {Lot[]} */
+  let lots = [];
 
   /** @param {Balance | Lot} goods */
   function renderActions(goods) {
-    const item = findItem(goods);
+    const item = findItem(catalog, goods.item);
     if (!item || goods.depot !== api.session.depot || !hasRole("clerk")) return [];
     const isLot = "lot" in goods;
     const isCorrectable = hasRole("supervisor") && item.is_lot_tracked === isLot;
     return [
       !isLot && createButton("Receive", () => openReceiveDialog(context, goods)),
-      createButton("Transfer", () => openTransferDialog(context, goods)),
-      catalog.recipients.length > 0 && createButton("Supply", () => openRecipientIssueDialog(context, goods)),
-      isCorrectable && createButton("Count", () => openCountDialog(context, goods)),
+      createButton("Transfer", () => openTransferDialog(context, lots, goods)),
+      catalog.recipients.length > 0 && createButton("Supply", () => openSupplyDialog(context, goods)),
+      // A count records its difference from the displayed stock.
+      isCorrectable && createButton("Count", () => openCountDialog(context, goods), "needs-current-data"),
       isCorrectable && createButton("Write off", () => openWriteOffDialog(context, goods)),
+      isCorrectable && isLot && createButton("Correct expiry", () => openExpiryDialog(context, goods)),
     ];
   }
 
   /** @type {Column<Balance>[]} */
   const balanceColumns = [
-    { title: "Item", render: ({ item }) => item, className: "key" },
-    { title: "Category", render: (row) => formatIdentifier(findItem(row)?.category ?? "") },
-    { title: "Stock", render: ({ item, stock }) => formatQuantity(catalog, item, stock), className: "number" },
+    { title: "Item", render: ({ item }) => getItemName(catalog, item), className: "key" },
+    { title: "Category", render: ({ item }) => formatIdentifier(findItem(catalog, item)?.category ?? "") },
+    createQuantityColumn(catalog, "Stock", "stock"),
     { title: "", render: renderActions, className: "actions" },
   ];
   /** @type {Column<Lot>[]} */
   const lotColumns = [
-    { title: "Lot", render: (row) => [`${row.item} ${row.lot}`, renderLotWarning(row)], className: "key" },
-    { title: "Expires", render: (row) => row.expires_on },
-    { title: "Stock", render: ({ item, quantity }) => formatQuantity(catalog, item, quantity), className: "number" },
+    {
+      title: "Lot",
+      render: (row) => [`${getItemName(catalog, row.item)} ${row.lot}`, renderLotWarning(row)],
+      className: "key",
+    },
+    { title: "Expires", render: (row) => formatDate(row.expires_on) },
+    createQuantityColumn(catalog, "Stock", "quantity"),
     { title: "", render: renderActions, className: "actions" },
   ];
-  const balanceTable = createTable(balanceColumns, "No such depot.");
+  const balanceTable = createTable(balanceColumns, "The catalog has no items.");
   const lotTable = createTable(lotColumns, "This depot holds no lots.");
 
-  const depotInput = createElement("input", { type: "number", min: "0", required: true, value: String(depot) });
-  const depotField = createField("Depot", depotInput);
+  const depotSelect = createSelect(
+    statusFeed.lastStatus.depots.map(({ depot }) => [String(depot), getDepotName(catalog, depot)]),
+    String(api.session.depot),
+  );
+  const depotField = createField("Depot", depotSelect);
   depotField.classList.add("inline");
   const panels = [createPanel("Stock", depotField, balanceTable.element), createPanel("Lots", lotTable.element)];
 
-  const page = createLedgerPage(context, panels, async () => {
-    const requestedDepot = depot;
-    const [balances, lots] = await Promise.all([api.read("balances", { depot }), api.read("lots", { depot })]);
-    if (requestedDepot !== depot) return null;
-    balanceTable.update(balances.balances);
-    lotTable.update(lots.lots);
-    return Math.min(balances.height, lots.height);
+  const page = createLedgerPage(context, panels, async (read) => {
+    const depot = depotSelect.value;
+    const [{ balances }, lotReply] = await Promise.all([read("balances", { depot }), read("lots", { depot })]);
+    if (depot !== depotSelect.value) return;
+    lots = lotReply.lots;
+    balanceTable.update(balances);
+    lotTable.update(lots);
   });
-  depotInput.oninput = () => {
-    if (!depotInput.validity.valid) return;
-    depot = depotInput.valueAsNumber;
+  depotSelect.onchange = () => {
     balanceTable.clear();
     lotTable.clear();
     page.refresh();

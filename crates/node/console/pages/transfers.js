@@ -1,13 +1,14 @@
-/** @file Stock in transit to and from this depot. */
+/** @file The waybills to and from this depot. */
 
-import { createButton, createElement, createPanel, createTable } from "../dom.js";
-import { openConfirmDialog } from "../entry-dialogs.js";
-import { formatQuantity } from "../format.js";
+import { createWaybillColumns, renderWaybillLine } from "../columns.js";
+import { openConfirmDialog, openTakeBackDialog, openTransferDialog } from "../dialogs/transfers.js";
+import { createButton, createPanel, createTable } from "../dom.js";
 import { createLedgerPage } from "../ledger-page.js";
-import { renderLotWarning } from "./stock.js";
 
 /** @import { Column } from "../dom.js" */
-/** @import { Context, Transfer } from "../types.js" */
+/** @import { Context, Lot, Role, Waybill } from "../types.js" */
+
+const INITIAL_ROW_COUNT = 10;
 
 /**
  * @param {Context} context
@@ -16,45 +17,47 @@ import { renderLotWarning } from "./stock.js";
 export function createTransfersPage(context) {
   const { api, catalog, hasRole } = context;
   const { depot } = api.session;
+  /** @type {Lot[]} */
+  let lots = [];
 
-  /** @type {Column<Transfer>[]} */
+  /** @type {Column<Waybill>[]} */
   const columns = [
-    { title: "Waybill", render: ({ sender, waybill }) => `${sender}-${waybill}`, className: "key" },
-    { title: "Route", render: ({ sender, receiver }) => `Depot ${sender} → ${receiver}` },
-    { title: "Date", render: (row) => row.sent_on },
-    {
-      title: "Item",
-      render: ({ item, lots }) => [
-        item,
-        ...lots.map((lot) => createElement("small", {}, `Lot ${lot.lot}`, renderLotWarning(lot))),
-      ],
-    },
-    { title: "Sent", render: (row) => formatQuantity(catalog, row.item, row.sent_quantity), className: "number" },
-    {
-      title: "In transit",
-      render: (row) => formatQuantity(catalog, row.item, row.remaining_quantity),
-      className: "number",
-    },
+    ...createWaybillColumns(catalog),
+    { title: "Goods", render: ({ lines }) => lines.map((line) => renderWaybillLine(catalog, line)), className: "wide" },
   ];
+  /** @type {(role: Role, label: string, openDialog: typeof openConfirmDialog) => Column<Waybill>} */
+  const createActionColumn = (role, label, openDialog) => ({
+    title: "",
+    render: (row) => hasRole(role) && createButton(label, () => openDialog(context, row)),
+    className: "actions",
+  });
   const incomingTable = createTable(
-    [
-      ...columns,
-      {
-        title: "",
-        render: (row) => hasRole("clerk") && createButton("Confirm arrival", () => openConfirmDialog(context, row)),
-        className: "actions",
-      },
-    ],
+    [...columns, createActionColumn("clerk", "Confirm arrival", openConfirmDialog)],
     "Nothing is in transit to this depot.",
   );
-  const outgoingTable = createTable(columns, "Nothing is in transit from this depot.");
+  const outgoingTable = createTable(
+    [...columns, createActionColumn("supervisor", "Take back", openTakeBackDialog)],
+    "Nothing is in transit from this depot.",
+  );
+  const closedTable = createTable(columns, "No waybill was closed recently.", INITIAL_ROW_COUNT);
+  const sendButton = createButton("Send goods", () => openTransferDialog(context, lots), "inline");
+  sendButton.disabled = true;
 
-  const panels = [createPanel("Incoming", incomingTable.element), createPanel("Outgoing", outgoingTable.element)];
-  return createLedgerPage(context, panels, async () => {
-    /** @type {{height: number, transfers: Transfer[]}} */
-    const { height, transfers } = await api.read("transfers", { depot });
-    incomingTable.update(transfers.filter(({ receiver }) => receiver === depot));
-    outgoingTable.update(transfers.filter(({ sender }) => sender === depot));
-    return height;
+  const panels = [
+    createPanel("Incoming", incomingTable.element),
+    createPanel("Outgoing", hasRole("clerk") && sendButton, outgoingTable.element),
+    createPanel("Closed", closedTable.element),
+  ];
+  return createLedgerPage(context, panels, async (read) => {
+    /** @type {[{waybills: Waybill[]}, {lots: Lot[]}]} */
+    const [{ waybills }, lotReply] = await Promise.all([read("waybills", { depot }), read("lots", { depot })]);
+    lots = lotReply.lots;
+    sendButton.disabled = false;
+    incomingTable.update(waybills.filter((row) => row.is_open && row.receiver === depot));
+    outgoingTable.update(waybills.filter((row) => row.is_open && row.sender === depot));
+    const closedWaybills = waybills.filter((row) => !row.is_open);
+    closedTable.update(
+      closedWaybills.sort((left, right) => right.sent_on.localeCompare(left.sent_on) || right.waybill - left.waybill),
+    );
   }).element;
 }

@@ -1,0 +1,79 @@
+/** @file The input for a quantity: a number, an explicit unit, and the amount that they mean. */
+
+import { createButton, createElement, createField, createSelect } from "./dom.js";
+import { describeLine } from "./entry-text.js";
+import { formatDecimal, formatQuantity } from "./format.js";
+import { describeError } from "./polling.js";
+import { convertToBaseUnits, formatInputNumber, getUnitSizes, parseNumber } from "./quantity.js";
+
+/** @import { Amount, Catalog, Item } from "./types.js" */
+
+/**
+ * @typedef {object} AmountInput
+ * @property {HTMLElement} element
+ * @property {HTMLInputElement} input It is invalid unless its text is empty or means exactly one quantity.
+ * @property {() => Amount} getAmount
+ * @property {(amount: Amount) => void} setAmount
+ * @property {() => number} getQuantity Base units; 0 if the text is empty.
+ */
+
+/**
+ * @param {Catalog} catalog
+ * @param {Item} item
+ * @param {string} label
+ * @param {{isRequired?: boolean, isZeroAllowed?: boolean}} [options]
+ * @returns {AmountInput}
+ */
+export function createAmountInput(catalog, item, label, { isRequired = true, isZeroAllowed = !isRequired } = {}) {
+  const input = createElement("input", { inputMode: "decimal", autocomplete: "off", required: isRequired });
+  const unitSelect = createSelect(
+    [...getUnitSizes(item)].map(([unit, size]) => [
+      unit,
+      Object.hasOwn(item.packs, unit) ? `${unit} (${formatQuantity(catalog, item.code, size)})` : unit,
+    ]),
+  );
+  unitSelect.ariaLabel = `Unit of ${item.name ?? item.code}`;
+  const preview = createElement("output");
+
+  const getAmount = () => ({ number: parseNumber(input.value)[0] ?? "0", unit: unitSelect.value });
+  const getQuantity = () => convertToBaseUnits(item, getAmount());
+
+  /** @param {Amount} amount */
+  function setAmount({ number, unit }) {
+    input.value = formatInputNumber(number);
+    unitSelect.value = unit;
+    input.dispatchEvent(new Event("input", { bubbles: true }));
+  }
+
+  /**
+   * @param {string[]} numbers The values that the text can mean.
+   * @returns {string}
+   */
+  function describeAmount(numbers) {
+    if (input.value === "") return "";
+    if (numbers.length === 0) throw new Error(`“${input.value}” is not a number such as ${formatDecimal(12.5)}.`);
+    if (numbers.length > 1) throw new Error(`What does “${input.value}” mean?`);
+    if (getQuantity() === 0 && !isZeroAllowed) throw new Error("The quantity must be above 0.");
+    return `= ${describeLine(catalog, { item: item.code, quantity: getQuantity() })}`;
+  }
+
+  function updatePreview() {
+    const numbers = parseNumber(input.value);
+    try {
+      preview.textContent = describeAmount(numbers);
+      input.setCustomValidity("");
+    } catch (error) {
+      const unit = unitSelect.value;
+      const choices = (numbers.length > 1 ? numbers : []).map((number) =>
+        createButton(`${formatDecimal(number)} ${unit}`, () => setAmount({ number, unit })),
+      );
+      preview.replaceChildren(describeError(error), ...choices);
+      input.setCustomValidity(describeError(error));
+    }
+    preview.classList.toggle("invalid", input.validity.customError);
+  }
+
+  const children = [createField(label, input), unitSelect, preview];
+  const element = createElement("div", { className: "amount", oninput: updatePreview }, ...children);
+  return { element, input, getAmount, setAmount, getQuantity };
+}

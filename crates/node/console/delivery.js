@@ -1,0 +1,150 @@
+/** @file Sends the queue's entries, and retries each with its id until the node gives a final answer. */
+
+import { INVALID_REQUEST_STATUSES, hasStatus } from "./api.js";
+import { describeResult } from "./entry-text.js";
+import { createIssueRequest, getLines, getSubmissionState, isIssue, multiplyLines } from "./entry.js";
+import { describeError, startPolling } from "./polling.js";
+import { isFinal } from "./queue.js";
+
+/** @import { Api } from "./api.js" */
+/** @import { Queue } from "./queue.js" */
+/** @import { QueueEntry, Submission } from "./types.js" */
+
+const POLL_INTERVAL_MS = 1000;
+const COMMIT_WAIT_S = 5;
+
+/**
+ * @param {Submission} submission
+ * @returns {Partial<QueueEntry>}
+ */
+export function convertToChanges(submission) {
+  const { date: ledgerDate, remainders } = submission;
+  return {
+    state: getSubmissionState(submission),
+    submission,
+    reason: describeResult(submission),
+    ledgerDate,
+    remainders,
+  };
+}
+
+/** Dispatches `change` when `error` changes. */
+export class Delivery extends EventTarget {
+  #api;
+  #queue;
+  #errors = { send: "", watch: "" };
+
+  /**
+   * @param {Api} api
+   * @param {Queue} queue
+   */
+  constructor(api, queue) {
+    super();
+    this.#api = api;
+    this.#queue = queue;
+  }
+
+  /** @returns {string} Why entries are delayed, or the empty string. */
+  get error() {
+    return this.#errors.send || this.#errors.watch;
+  }
+
+  /** Starts sending queued entries and watching pending ones. */
+  startTasks() {
+    const tasks = { send: () => this.#sendEntries(), watch: () => this.#watchEntries() };
+    for (const name of /** @type {const} */ (["send", "watch"])) {
+      const wake = startPolling({
+        task: tasks[name],
+        intervalMs: POLL_INTERVAL_MS,
+        reportError: (message) => {
+          if (this.#errors[name] === message) return;
+          this.#errors[name] = message;
+          this.dispatchEvent(new Event("change"));
+        },
+      });
+      this.#queue.addEventListener("change", wake);
+    }
+  }
+
+  async #sendEntries() {
+    for (const entry of this.#queue.entries.filter(({ state }) => state === "queued")) {
+      try {
+        await this.#sendEntry(entry);
+      } catch (error) {
+        if (!hasStatus(error, ...INVALID_REQUEST_STATUSES, 403, 404, 409)) throw error;
+        // The refusal of a retry does not show that the earlier try was refused.
+        const state = entry.firstTriedHeight === null ? "refused" : "unknown";
+        await this.#updateOpenEntry(entry.id, { state, reason: describeError(error) });
+      }
+    }
+  }
+
+  /** @param {QueueEntry} entry */
+  async #sendEntry(entry) {
+    const { id, author, firstTriedHeight } = entry;
+    const submission = firstTriedHeight !== null && (await this.#api.findSubmission(id, 0));
+    if (submission) return this.#updateOpenEntry(id, convertToChanges(submission));
+    // The node records the token's name with an entry, so another user must first adopt it.
+    if (author !== this.#api.session.name) return;
+    const prerequisite = this.#queue.entries.find((other) => other.id === entry.prerequisiteId);
+    if (prerequisite && firstTriedHeight === null && prerequisite.state !== "applied") {
+      if (isFinal(prerequisite))
+        await this.#updateOpenEntry(id, { state: "refused", reason: "The entry before it failed." });
+      return;
+    }
+
+    const changes = firstTriedHeight === null ? await this.#prepareFirstTry(entry) : {};
+    const oldEntry = await this.#queue.updateEntry(id, (stored) => {
+      if (isFinal(stored)) return null;
+      return stored.firstTriedHeight === null ? changes : {};
+    });
+    if (!oldEntry) return;
+    const { request, state } = oldEntry.firstTriedHeight === null ? { ...oldEntry, ...changes } : oldEntry;
+    if (state !== "queued") return;
+    await this.#updateOpenEntry(
+      id,
+      convertToChanges(await this.#api.submitEntry(id, request, oldEntry.firstTriedHeight)),
+    );
+  }
+
+  /**
+   * Fails while the node is down or catching up, so the entry stays untried and can be cancelled.
+   * @param {QueueEntry} entry
+   * @returns {Promise<Partial<QueueEntry>>}
+   */
+  async #prepareFirstTry(entry) {
+    let { request } = entry;
+    if (isIssue(request) && this.#queue.classifyVisit(entry) === "earlier") {
+      return {
+        state: "refused",
+        reason: "Nothing was issued: the node could not be reached for hours after the scan.",
+      };
+    }
+    if (entry.isPerPerson) {
+      const { size } = await this.#api.read(`households/${encodeURIComponent(request.household ?? "")}`);
+      // A card that may not collect has size 0. It is submitted with factor 1, so that the ledger gives the reason.
+      request = createIssueRequest(request, multiplyLines(getLines(request), size || 1));
+    }
+    const { reason, remainders } = await this.#api.predictOutcome(request);
+    // A refusal that still holds is not worth a second entry's airtime.
+    if (reason && entry.isAfterRefusal) return { request, isPerPerson: false, state: "refused", reason, remainders };
+    return { request, isPerPerson: false, warning: reason, firstTriedHeight: this.#api.getKnownHeight() };
+  }
+
+  /** A depot's entries commit in order, so one long poll for the oldest serves all and spares the connection pool. */
+  async #watchEntries() {
+    for (const { id } of this.#queue.entries.filter((entry) => entry.state === "pending")) {
+      const submission = await this.#api.findSubmission(id, COMMIT_WAIT_S);
+      if (submission?.status === "pending") return;
+      await this.#updateOpenEntry(id, submission ? convertToChanges(submission) : { state: "queued" });
+    }
+  }
+
+  /**
+   * @param {string} id
+   * @param {Partial<QueueEntry>} changes Ignored if the entry is final.
+   */
+  async #updateOpenEntry(id, changes) {
+    await this.#queue.updateEntry(id, (entry) => (isFinal(entry) ? null : changes));
+  }
+}

@@ -1,0 +1,117 @@
+/** @file The dialogs that change one item's stock at this depot. */
+
+import { createAmountInput } from "../amount-input.js";
+import { createElement, createField, createHint } from "../dom.js";
+import { formatDate, formatQuantity, getItem, getItemName } from "../format.js";
+import { LOSS_REASONS, createChoiceSelect, createReasonSelect } from "../forms.js";
+import { createScannableInput } from "../scanner.js";
+import { openEntryDialog } from "./entry-dialog.js";
+
+/** @import { Child } from "../dom.js" */
+/** @import { Balance, Context, EntryRequest, Lot } from "../types.js" */
+
+/**
+ * Opens a dialog for a quantity of `goods`.
+ * @param {Context} context
+ * @param {Balance | Lot} goods
+ * @param {object} options
+ * @param {string} options.kind
+ * @param {string} options.verb Starts the title.
+ * @param {Child[]} options.children
+ * @param {() => Partial<EntryRequest>} options.getFields
+ */
+function openQuantityDialog(context, goods, { kind, verb, children, getFields }) {
+  const { catalog } = context;
+  const isCount = kind === "count";
+  const lot = "lot" in goods ? goods.lot : undefined;
+  const label = isCount ? "Counted quantity" : "Quantity";
+  const amount = createAmountInput(catalog, getItem(catalog, goods.item), label, { isZeroAllowed: isCount });
+  const title = `${verb} ${getItemName(catalog, goods.item)}${lot ? `, lot ${lot}` : ""}`;
+  openEntryDialog(context, title, [amount.element, ...children], () => ({
+    kind,
+    item: goods.item,
+    quantity: amount.getQuantity(),
+    lot,
+    ...getFields(),
+  }));
+}
+
+/**
+ * @param {Context} context
+ * @param {Balance} balance
+ */
+export function openReceiveDialog(context, balance) {
+  const isLotTracked = getItem(context.catalog, balance.item).is_lot_tracked;
+  const lot = createScannableInput();
+  const expiry = createElement("input", { required: true, type: "date" });
+  openQuantityDialog(context, balance, {
+    kind: "receive",
+    verb: "Receive",
+    children: isLotTracked ? [createField("Lot", lot), createField("Expiry date", expiry)] : [],
+    getFields: () => (isLotTracked ? { lot: lot.value.trim(), expires_on: expiry.value } : {}),
+  });
+}
+
+/**
+ * @param {Context} context
+ * @param {Balance | Lot} goods
+ */
+export function openSupplyDialog(context, goods) {
+  const recipients = context.catalog.recipients.filter((recipient) => !recipient.is_suspended);
+  const recipient = createChoiceSelect(recipients.map(({ code, kind }) => [code, `${code} (${kind})`]));
+  openQuantityDialog(context, goods, {
+    kind: "issue",
+    verb: "Supply",
+    children: [createField("Recipient", recipient)],
+    getFields: () => ({ recipient: recipient.value }),
+  });
+}
+
+/**
+ * @param {Context} context
+ * @param {Balance | Lot} goods
+ */
+export function openCountDialog(context, goods) {
+  const reason = createReasonSelect(["opening", "found", "scooping_loss", "entry_error", ...LOSS_REASONS]);
+  reason.required = false;
+  const bookQuantity = "lot" in goods ? goods.quantity : goods.stock;
+  const bookText = formatQuantity(context.catalog, goods.item, bookQuantity);
+  openQuantityDialog(context, goods, {
+    kind: "count",
+    verb: "Count",
+    children: [
+      createField("Reason for a difference", reason),
+      createHint(`The difference from ${bookText} is applied, so entries made from now on are kept.`),
+    ],
+    getFields: () => ({ book_quantity: bookQuantity, reason_code: reason.value || undefined }),
+  });
+}
+
+/**
+ * @param {Context} context
+ * @param {Balance | Lot} goods
+ */
+export function openWriteOffDialog(context, goods) {
+  const reason = createReasonSelect(["recalled", "scooping_loss", ...LOSS_REASONS]);
+  openQuantityDialog(context, goods, {
+    kind: "write_off",
+    verb: "Write off",
+    children: [createField("Reason", reason)],
+    getFields: () => ({ reason_code: reason.value }),
+  });
+}
+
+/**
+ * @param {Context} context
+ * @param {Lot} lot
+ */
+export function openExpiryDialog(context, { item, lot, expires_on: oldDate }) {
+  const expiry = createElement("input", { required: true, type: "date" });
+  const children = [createHint(`The recorded date is ${formatDate(oldDate)}.`), createField("Expiry date", expiry)];
+  openEntryDialog(context, `Correct the expiry of lot ${lot}`, children, () => ({
+    kind: "correct_expiry",
+    item,
+    lot,
+    expires_on: expiry.value,
+  }));
+}

@@ -1,0 +1,179 @@
+/** @file The dialogs that send a truck's load and record its arrival. */
+
+import { createAmountInput } from "../amount-input.js";
+import { createButton, createElement, createField, createHint, createSelect, updateText } from "../dom.js";
+import { describeLine } from "../entry-text.js";
+import { formatDate, formatIdentifier, formatQuantity, getDepotName, getItem, getItemName } from "../format.js";
+import { LOSS_REASONS, createChoiceSelect } from "../forms.js";
+import { convertToAmount } from "../quantity.js";
+import { createScannableInput } from "../scanner.js";
+import { openEntryDialog } from "./entry-dialog.js";
+
+/** @import { Catalog, Context, EntryRequest, Line, Lot, Waybill } from "../types.js" */
+
+/**
+ * @param {Catalog} catalog
+ * @param {Lot[]} lots This depot's lots.
+ * @param {{item: string, lot?: string}} goods
+ * @returns {{element: HTMLElement, input: HTMLInputElement, getLine: () => Line}}
+ */
+function createLoadLine(catalog, lots, { item, lot }) {
+  const amount = createAmountInput(catalog, getItem(catalog, item), getItemName(catalog, item), { isRequired: false });
+  /** @type {[string, string][]} */
+  const lotOptions = lots
+    .filter((row) => row.item === item)
+    .map((row) => [
+      row.lot,
+      `${row.lot}: ${formatQuantity(catalog, item, row.quantity)}, ${formatDate(row.expires_on)}`,
+    ]);
+  const lotSelect = createSelect([["", "The first to expire"], ...lotOptions], lot);
+  lotSelect.required = false;
+  const lotField = lotOptions.length > 0 && createField(`Lot of ${getItemName(catalog, item)}`, lotSelect);
+  return {
+    element: createElement("div", { className: "line" }, amount.element, lotField),
+    input: amount.input,
+    getLine: () => ({ item, quantity: amount.getQuantity(), lot: lotSelect.value || undefined }),
+  };
+}
+
+/**
+ * @param {Context} context
+ * @param {Lot[]} lots This depot's lots.
+ * @param {{item: string, lot?: string}} [firstGoods]
+ */
+export function openTransferDialog(context, lots, firstGoods) {
+  const { api, catalog, statusFeed } = context;
+  const depots = statusFeed.lastStatus.depots.filter(
+    (row) => row.membership === "member" && row.depot !== api.session.depot,
+  );
+  const depotSelect = createChoiceSelect(depots.map(({ depot }) => [String(depot), getDepotName(catalog, depot)]));
+  const reference = Object.assign(createScannableInput(), {
+    required: false,
+    placeholder: "Optional: truck or paper number",
+  });
+  const loadLines = firstGoods ? [createLoadLine(catalog, lots, firstGoods)] : [];
+  const itemSelect = createChoiceSelect(catalog.items.map(({ code }) => [code, getItemName(catalog, code)]));
+  itemSelect.required = false;
+
+  function addLine() {
+    if (!itemSelect.value) return itemSelect.focus();
+    const line = createLoadLine(catalog, lots, { item: itemSelect.value });
+    loadLines.push(line);
+    addition.before(line.element);
+    itemSelect.value = "";
+    line.input.focus();
+  }
+
+  const addition = createElement(
+    "div",
+    { className: "amount" },
+    createField("Item to add", itemSelect),
+    createButton("Add", addLine),
+  );
+  const children = [
+    createField("To depot", depotSelect),
+    createField("Reference", reference),
+    ...loadLines.map(({ element }) => element),
+    addition,
+  ];
+  openEntryDialog(context, "Send goods", children, () => {
+    const lines = loadLines.map(({ getLine }) => getLine()).filter(({ quantity }) => quantity !== 0);
+    if (lines.length === 0) throw new Error("Add an item and enter its quantity.");
+    const goods = lines.length === 1 ? lines[0] : { lines };
+    return {
+      kind: "transfer",
+      counterparty: Number(depotSelect.value),
+      reference: reference.value.trim() || undefined,
+      ...goods,
+    };
+  });
+}
+
+/**
+ * @param {Waybill} waybill
+ * @returns {{item: string, quantity: number, lot?: string}[]} What is in transit, by item and lot.
+ */
+function listRemainingLines({ lines }) {
+  return lines
+    .filter((line) => line.remaining_quantity > 0)
+    .flatMap(({ item, lots, remaining_quantity: remaining }) =>
+      lots.length > 0 ? lots.map(({ lot, quantity }) => ({ item, quantity, lot })) : { item, quantity: remaining },
+    );
+}
+
+/**
+ * @param {Context} context
+ * @param {Waybill} waybill
+ */
+export function openConfirmDialog(context, waybill) {
+  const { catalog } = context;
+  const senderName = getDepotName(catalog, waybill.sender);
+  const rows = listRemainingLines(waybill).map((line) => {
+    const item = getItem(catalog, line.item);
+    return {
+      line,
+      item,
+      ...createAmountInput(catalog, item, `Arrived of ${describeLine(catalog, line)}`, { isZeroAllowed: true }),
+    };
+  });
+  /** @type {[string, string][]} */
+  const lossOptions = LOSS_REASONS.map((code) => [code, `Is lost: ${formatIdentifier(code).toLowerCase()}`]);
+  const remainderSelect = createSelect([
+    ["transit", "Stays in transit"],
+    ["return", `Goes back to ${senderName}`],
+    ...lossOptions,
+  ]);
+  const remainderText = createHint("");
+
+  function listMissingLines() {
+    const lines = rows.map(({ line, getQuantity }) => ({ ...line, quantity: line.quantity - getQuantity() }));
+    return lines.filter(({ quantity }) => quantity > 0);
+  }
+
+  function updateRemainder() {
+    const texts =
+      rows.every(({ input }) => input.validity.valid) && listMissingLines().map((line) => describeLine(catalog, line));
+    updateText(remainderText, texts ? `Remainder: ${texts.join(", ") || "none"}.` : "");
+  }
+
+  /** @returns {EntryRequest[]} */
+  function createRequests() {
+    const excessRow = rows.find(({ line, getQuantity }) => getQuantity() > line.quantity);
+    if (excessRow) throw new Error(`Only ${describeLine(catalog, excessRow.line)} is in transit.`);
+    const address = { counterparty: waybill.sender, waybill: waybill.waybill };
+    const lines = rows
+      .map(({ line, getQuantity }) => ({ ...line, quantity: getQuantity() }))
+      .filter(({ quantity }) => quantity > 0);
+    const choice = listMissingLines().length > 0 ? remainderSelect.value : "transit";
+    const lossReason = LOSS_REASONS.find((code) => code === choice);
+    return [
+      ...(lines.length > 0 || lossReason ? [{ kind: "confirm", ...address, lines, loss_reason: lossReason }] : []),
+      ...(choice === "return" ? [{ kind: "return", ...address }] : []),
+    ];
+  }
+
+  const fillAll = () => rows.forEach(({ line, item, setAmount }) => setAmount(convertToAmount(item, line.quantity)));
+  const children = [
+    createHint(
+      `From ${senderName}${waybill.reference ? `, reference ${waybill.reference}` : ""}. Enter 0 for a line that did not arrive.`,
+    ),
+    createElement("div", { className: "lines", oninput: updateRemainder }, ...rows.map(({ element }) => element)),
+    createButton("Everything arrived", fillAll),
+    createField("Any remainder", remainderSelect),
+    remainderText,
+  ];
+  openEntryDialog(context, `Confirm waybill ${waybill.sender}-${waybill.waybill}`, children, createRequests);
+}
+
+/**
+ * @param {Context} context
+ * @param {Waybill} waybill Sent by this depot.
+ */
+export function openTakeBackDialog(context, waybill) {
+  const goods = listRemainingLines(waybill).map((line) => describeLine(context.catalog, line));
+  const hint = createHint(`Only if the goods are back at this depot: ${goods.join(", ")}.`);
+  openEntryDialog(context, `Take back waybill ${waybill.sender}-${waybill.waybill}`, [hint], () => ({
+    kind: "return",
+    waybill: waybill.waybill,
+  }));
+}

@@ -1,0 +1,97 @@
+/** @file Text for an entry: its subject, its goods and its effects. */
+
+import { getLines } from "./entry.js";
+import { formatDate, formatIdentifier, formatQuantity, formatSentence, getDepotName, getItemName } from "./format.js";
+
+/** @import { Catalog, EntryRequest, Line, Submission } from "./types.js" */
+
+/** The kinds of movement that are a side effect of an entry, not its goods. */
+const DIFFERENCE_KINDS = ["count_adjustment", "transit_loss"];
+
+/**
+ * @param {Catalog} catalog
+ * @param {Line} line
+ * @returns {string}
+ */
+export function describeLine(catalog, { item, quantity, lot }) {
+  return `${formatQuantity(catalog, item, quantity)} ${getItemName(catalog, item)}${lot ? ` (lot ${lot})` : ""}`;
+}
+
+/**
+ * @param {Catalog} catalog
+ * @param {Pick<Submission, "entry" | "movements">} submission
+ * @returns {string[]} One text for each line of goods, or for each lot once the ledger has picked the lots.
+ */
+export function describeGoods(catalog, { entry, movements }) {
+  const movedLines = (movements ?? [])
+    .filter(({ kind }) => !DIFFERENCE_KINDS.includes(kind))
+    .map((movement) => describeLine(catalog, { ...movement, quantity: Math.abs(movement.quantity) }));
+  if (entry.kind === "return") return [...new Set(movedLines)];
+  if (entry.kind === "correct_expiry") return [`${getItemName(catalog, entry.item ?? "")} (lot ${entry.lot})`];
+  return movedLines.length > 0 ? movedLines : getLines(entry).map((line) => describeLine(catalog, line));
+}
+
+/**
+ * @param {Catalog} catalog
+ * @param {Pick<Submission, "entry" | "movements" | "outcome">} submission
+ * @returns {string[]} The entry's losses, differences, reason, dates and reference.
+ */
+export function describeDetails(catalog, { entry, movements, outcome }) {
+  const differences = (movements ?? [])
+    .filter(({ kind }) => DIFFERENCE_KINDS.includes(kind))
+    .map((movement) => {
+      const isSurplus = movement.quantity > 0 !== movement.is_reversal;
+      const label = movement.kind === "transit_loss" ? "Lost in transit" : isSurplus ? "Surplus" : "Shortage";
+      const goods = describeLine(catalog, { ...movement, quantity: Math.abs(movement.quantity) });
+      return `${label}${movement.is_reversal ? ", now undone" : ""}: ${goods}`;
+    });
+  const reason = entry.reason_code ?? entry.loss_reason;
+  return [
+    ...differences,
+    entry.kind === "count" && outcome === "applied" && movements?.length === 0 && "No difference",
+    reason && `Reason: ${formatIdentifier(reason).toLowerCase()}`,
+    entry.issued_on && `Handed out on ${formatDate(entry.issued_on)}`,
+    entry.expires_on && `Expires on ${formatDate(entry.expires_on)}`,
+    entry.reference && `Reference ${entry.reference}`,
+    entry.waybill !== undefined && entry.counterparty !== undefined && `Waybill ${entry.counterparty}-${entry.waybill}`,
+  ].filter((text) => typeof text === "string");
+}
+
+/**
+ * @param {Catalog} catalog
+ * @param {EntryRequest} request
+ * @returns {string} What the entry does and to whom, without its goods.
+ */
+export function describeSubject(catalog, request) {
+  const { kind, household, recipient, counterparty, target_sequence: targetSequence } = request;
+  const depotName = counterparty === undefined ? "" : getDepotName(catalog, counterparty);
+  switch (kind) {
+    case "issue":
+    case "basket":
+      return recipient ?? `Card ${household}`;
+    case "late_issue":
+      return `Late issue to ${recipient ?? `card ${household}`}`;
+    case "transfer":
+      return `Transfer to ${depotName}`;
+    case "confirm":
+      return `Arrival from ${depotName}`;
+    case "return":
+      return depotName ? `Return to ${depotName}` : `Transfer ${request.waybill} taken back`;
+    case "reverse":
+      return `Reversal of entry ${targetSequence}`;
+    case "flag":
+      return targetSequence === undefined ? `Flag on card ${household}` : `Flag on entry ${targetSequence}`;
+    case "replace_card":
+      return `Card ${household} replaced by ${request.new_card}`;
+    default:
+      return formatIdentifier(kind);
+  }
+}
+
+/**
+ * @param {Submission} submission
+ * @returns {string} Why the entry has no effect, or the empty string.
+ */
+export function describeResult({ reason, reversed_by: reversal }) {
+  return reversal ? `Reversed by entry ${reversal.sequence}.` : formatSentence(reason ?? "");
+}

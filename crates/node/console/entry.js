@@ -1,0 +1,67 @@
+/** @file Properties of entries and cards. */
+
+/** @import { Card, EntryRequest, Line, Submission } from "./types.js" */
+
+/** The ledger's limit on the lines of one issue. */
+export const MAX_LINE_COUNT = 8;
+
+/**
+ * @param {string} text A card as it was scanned or typed. The node decides whether it is valid.
+ * @returns {Card} The same value for every spelling of one card.
+ */
+export function normalizeCard(text) {
+  const card = text.trim().toUpperCase();
+  return /^\d+$/.test(card) && Number.isSafeInteger(Number(card)) ? Number(card) : card;
+}
+
+/**
+ * @param {EntryRequest} request
+ * @returns {boolean} Whether goods are handed over on the entry's verdict.
+ */
+export function isIssue(request) {
+  return request.kind === "issue" || request.kind === "basket";
+}
+
+/**
+ * @param {EntryRequest} request
+ * @returns {boolean} Whether the entry creates a waybill.
+ */
+export function hasWaybill({ kind, counterparty }) {
+  return (kind === "transfer" || kind === "return") && counterparty !== undefined;
+}
+
+/**
+ * @param {EntryRequest} request
+ * @returns {Line[]}
+ */
+export function getLines({ lines, item, quantity = 0, lot }) {
+  return lines ?? (item === undefined ? [] : [{ item, quantity, lot }]);
+}
+
+/**
+ * @param {Pick<EntryRequest, "household" | "recipient">} beneficiary
+ * @param {Line[]} lines
+ * @returns {EntryRequest}
+ */
+export function createIssueRequest({ household, recipient }, lines) {
+  return { household, recipient, ...(lines.length === 1 ? { kind: "issue", ...lines[0] } : { kind: "basket", lines }) };
+}
+
+/**
+ * @param {Line[]} lines In base units.
+ * @param {number} factor
+ * @returns {Line[]}
+ */
+export function multiplyLines(lines, factor) {
+  return lines.map((line) => ({ ...line, quantity: Number(line.quantity) * factor }));
+}
+
+/**
+ * @param {Submission} submission
+ * @returns {"pending" | "unknown" | "applied" | "reversed" | "rejected"}
+ */
+export function getSubmissionState({ status, outcome, reversed_by: reversal }) {
+  if (status !== "committed") return status;
+  if (outcome !== "applied") return "rejected";
+  return reversal ? "reversed" : "applied";
+}
