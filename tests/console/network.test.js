@@ -1,6 +1,5 @@
 /** @file What the console says during an outage. The tests run in sequence, because they stop nodes. */
 
-import assert from "node:assert/strict";
 import { it } from "node:test";
 import {
   assertVerdict,

@@ -1,0 +1,70 @@
+/** @file The valley page, and dates. It has its own cluster, because it changes the ledger's date. */
+
+import assert from "node:assert/strict";
+import { it } from "node:test";
+import { DAY_MS } from "../../crates/node/console/format.js";
+import { clickButton, locateRow, waitForText } from "./browser.js";
+import { startFixture } from "./fixture.js";
+import { DEPOT_COUNT, mockLargeValley } from "./overview.js";
+
+/**
+ * @param {number} dayCount
+ * @returns {string}
+ */
+function getFutureDate(dayCount) {
+  return new Date(Date.now() + dayCount * DAY_MS).toISOString().slice(0, 10);
+}
+
+const { cluster, describeOnDevices } = await startFixture();
+await Promise.all([
+  cluster.getNode(2).commitEntry({ kind: "issue", item: "diesel", quantity: 20_000, recipient: "clinic-1" }),
+  cluster
+    .getNode(2)
+    .commitEntry({ kind: "transfer", item: "rice", quantity: 2500, counterparty: 3, reference: "TRK-07" }),
+  ...Object.entries({ SOON: 30, LATER: 400 }).map(([lot, dayCount]) =>
+    cluster
+      .getNode(3)
+      .commitEntry({ kind: "receive", item: "amoxicillin", quantity: 500, lot, expires_on: getFutureDate(dayCount) }),
+  ),
+]);
+await cluster.commitOperation("set-date", getFutureDate(10));
+
+describeOnDevices("valley page", 3, ({ openAs }) => {
+  it("lists the depot that ran out, the expiring lot and the old waybill", async (test) => {
+    const page = await openAs(test, "auditor", "Valley");
+    await waitForText(
+      page.getByRole("region", { name: "Summary" }),
+      /^1 Depots running out 0 Depots down 1 Lots .* 1 Waybills/,
+    );
+    await clickButton(page, "diesel");
+    await waitForText(
+      locateRow(page, "By depot", " L")
+        .filter({ hasText: /Depot \d/ })
+        .first(),
+      /^Depot 2 0 L Out of stock$/,
+    );
+    await waitForText(locateRow(page, "Expiring lots", "amoxicillin"), /^amoxicillin SOON Depot 3 .* 500 dose$/);
+    await waitForText(locateRow(page, "Old waybills", "TRK-07"), /Depot 2 → Depot 3 .* 2 500 kg rice 10 days$/);
+  });
+
+  it("summarizes 150 depots and lists the most urgent first", async (test) => {
+    const page = await openAs(test, "auditor", "Valley");
+    await mockLargeValley(page);
+    const name = "Under 7 days: 7 depots; 7 to 29 days: 23 depots; 30 days or more: 120 depots";
+    await locateRow(page, "Valley stock", "rice").getByRole("img", { name }).waitFor();
+    const panel = page.getByRole("region", { name: "By depot" });
+    await waitForText(panel, /Quarry 19 0 kg Out of stock Old Bridge 19 400 kg 1 day /);
+    assert.equal(await panel.locator("tbody tr").count(), 8);
+    await clickButton(panel, `Show all ${DEPOT_COUNT}`);
+    assert.equal(await panel.locator("tbody tr").count(), DEPOT_COUNT);
+    assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), page.viewportSize()?.width);
+  });
+
+  it("raises an alarm while the ledger's date is not the device's", async (test) => {
+    const page = await openAs(test, "clerk", "Counter");
+    const alarm = page.getByText(/ledger's date is .* this device's is/);
+    await alarm.waitFor();
+    await page.clock.setFixedTime(Date.now() + 10 * DAY_MS);
+    await alarm.waitFor({ state: "hidden" });
+  });
+});
