@@ -48,10 +48,9 @@ export async function openConsole(browser, url, options = {}) {
     if (isForeign) problems.push(`request to ${request.url()}`);
   });
   if (process.env.CONSOLE_FROM_SOURCE) {
-    await context.route(/\/$|\.(js|css)$/, (route) => {
-      const name = new URL(route.request().url()).pathname.slice(1) || "index.html";
-      return route.fulfill({ path: `crates/node/console/${name}` });
-    });
+    await context.route(/\.(js|css)$/, (route) =>
+      route.fulfill({ path: `crates/node/console${new URL(route.request().url()).pathname}` }),
+    );
   }
   const page = await context.newPage();
   await page.goto(url);

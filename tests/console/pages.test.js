@@ -43,7 +43,7 @@ it("signs in with a valid token only, and forgets it on sign-out", async () => {
 });
 
 it("is served under a policy that blocks inline scripts", async () => {
-  const { page, problems } = await openConsole(browser, `${desktop.node.url}/index.html`);
+  const { page, problems } = await openConsole(browser, desktop.node.url);
   await page.evaluate(() => {
     document.head.append(Object.assign(document.createElement("script"), { text: "document.title = 'injected'" }));
   });

@@ -14,6 +14,8 @@ const ABANDONED_TEXT_MS = 5000;
 
 /** The latest burst of characters, and the value that its target had before it. */
 let burst = { target: /** @type {EventTarget | null} */ (null), oldValue: "", text: "", timesMs: [-Infinity] };
+/** The time of an input event is that of its dispatch, which a busy device delays; the time of a key is not. */
+let lastKeyMs = 0;
 
 /**
  * @param {KeyboardEvent} event
@@ -50,6 +52,7 @@ function isEndOfScan(enterTimeMs) {
 export function startScanRouting(reportIgnoredScan) {
   /** @param {KeyboardEvent} event */
   function handleKey(event) {
+    lastKeyMs = event.timeStamp;
     const cardField = document.querySelector("dialog[open]") ? null : findCardField();
     if (isCharacter(event)) {
       cardField?.focus();
@@ -105,10 +108,12 @@ export function createScanForm(submitLabel, handleScan) {
   let lastEditMs = 0;
   let leftoverText = "";
 
-  input.onbeforeinput = ({ timeStamp, inputType }) => {
+  input.onbeforeinput = ({ inputType, data }) => {
+    // Scanners that are built into a phone insert the whole barcode at once.
+    const isWholeText = inputType !== "insertCompositionText" && Number(data?.length) > 1;
     if (!inputType.startsWith("insert") || input.selectionStart !== input.value.length) leftoverText = "";
-    else if (timeStamp - lastEditMs > ABANDONED_TEXT_MS) leftoverText = input.value;
-    lastEditMs = timeStamp;
+    else if (isWholeText || lastKeyMs - lastEditMs > ABANDONED_TEXT_MS) leftoverText = input.value;
+    lastEditMs = lastKeyMs;
   };
   input.onkeydown = ({ key, timeStamp }) => {
     if (key === "Enter" && burst.target === input && isEndOfScan(timeStamp)) {
