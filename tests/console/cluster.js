@@ -4,14 +4,14 @@ import assert from "node:assert/strict";
 import { execFile, spawn } from "node:child_process";
 import { randomUUID } from "node:crypto";
 import { once } from "node:events";
-import { appendFile, mkdtemp, readFile, rm } from "node:fs/promises";
+import { appendFile, mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 
 /** @import { ChildProcess } from "node:child_process" */
-/** @import { EntryRequest, Role, Submission } from "../../crates/node/console/types.js" */
+/** @import { Catalog, EntryRequest, Role, Submission } from "../../crates/node/console/types.js" */
 
 export const TIMEOUT_MS = Number(process.env.CONSOLE_TIMEOUT_MS ?? 120_000);
 
@@ -148,7 +148,8 @@ async function runAdminCommands(node, officerKeyPaths, cwd, operation) {
  * @typedef {object} Cluster
  * @property {ClusterNode[]} nodes
  * @property {(index: number) => ClusterNode} getNode
- * @property {(...operation: string[]) => Promise<void>} commitOperation
+ * @property {(...operation: string[]) => Promise<void>} commitOperation Resolves once node 1 has it too.
+ * @property {(code: string, name: string) => Promise<void>} nameItem
  * @property {() => Promise<void>} stop
  */
 
@@ -177,15 +178,28 @@ export async function startCluster(nodeCount) {
   /** @param {number} index */
   const getNode = (index) => nodes[index] ?? assert.fail(`the cluster has no node ${index}`);
   let lastOperation = Promise.resolve();
+
+  /** @type {Cluster["commitOperation"]} */
+  function commitOperation(...operation) {
+    // Each proposal needs the nonce that follows the previous one.
+    lastOperation = lastOperation.then(async () => {
+      await runAdminCommands(getNode(0), manifest.officer_keys, await mkdtemp(join(directory, "admin-")), operation);
+      const { height } = await getNode(0).sendRequest("status");
+      await waitUntil(() => getNode(1).sendRequest(`catalog?min_height=${height}`));
+    });
+    return lastOperation;
+  }
+
   return {
     nodes,
     getNode,
-    commitOperation(...operation) {
-      // Each proposal needs the nonce that follows the previous one.
-      lastOperation = lastOperation.then(async () =>
-        runAdminCommands(getNode(0), manifest.officer_keys, await mkdtemp(join(directory, "admin-")), operation),
-      );
-      return lastOperation;
+    commitOperation,
+    async nameItem(code, name) {
+      /** @type {Catalog} */
+      const { items } = await getNode(0).sendRequest("catalog");
+      const path = join(directory, `${code}.json`);
+      await writeFile(path, JSON.stringify({ ...items.find((item) => item.code === code), name }));
+      await commitOperation("set-item", path);
     },
     async stop() {
       stopProcesses();

@@ -152,7 +152,7 @@ describeOnDevices("scans", 3, ({ node, decimalMark, openAs, openCounter }) => {
       dialog.getByRole("button", { name: "Save" }),
     ];
     for (const [index, control] of controls.entries()) {
-      const barcode = ["512", "BA-1", "7"][index] ?? "";
+      const barcode = ["512", "BA-1", "SV 7"][index] ?? "";
       await control.focus();
       await scanCard(page, barcode);
       await assertOnScreen(dialog.getByText(`The scan of ${barcode} was ignored`));

@@ -1,5 +1,6 @@
-/** @file The console with a household register. It has its own cluster, because a register excludes other cards. */
+/** @file Printed cards and names. It has its own cluster, because a register excludes other cards. */
 
+import assert from "node:assert/strict";
 import { it } from "node:test";
 import {
   assertVerdict,
@@ -8,39 +9,68 @@ import {
   openPage,
   scanCard,
   setBasket,
-  signIn,
   submitDialog,
   waitForText,
 } from "./browser.js";
-import { startFixture } from "./fixture.js";
+import { createCard, startFixture } from "./fixture.js";
 
-const { cluster, browser, node, getCredentials } = await startFixture();
+const DEPOT_NAMES = ["Lakeside", "Sainte-Thérèse"];
 
-it("multiplies a per-person basket by the registered size, and stops suspended and unknown cards", async (test) => {
-  await cluster.commitOperation("set-household", "151", "3");
-  await cluster.commitOperation("set-household", "152", "0");
-  const page = await signIn(test, browser, getCredentials("clerk"));
-  await setBasket(page, { rice: "20", beans: "0.1", "Multiply by the household's size": true });
-  for (const card of [151, 152, 153]) await scanCard(page, card);
+const { cluster, describeOnDevices } = await startFixture();
+for (const [depot, name] of DEPOT_NAMES.entries()) await cluster.commitOperation("set-depot-name", String(depot), name);
+await cluster.nameItem("beans", "Red beans");
 
-  await waitForText(await assertVerdict(page, "Card 151", "Hand over"), /60 kg rice.*300 g beans/);
-  await waitForText(await assertVerdict(page, "Card 152", "Do not hand over"), /suspended/);
-  await waitForText(await assertVerdict(page, "Card 153", "Do not hand over"), /not in the household register/);
-});
+describeOnDevices("register", 2, ({ depot, node, openAs }) => {
+  const depotName = DEPOT_NAMES[depot];
 
-it("looks up a household and replaces its card without a fresh ration", async (test) => {
-  await cluster.commitOperation("set-household", "51", "2", "--home-depot", "0");
-  await node.commitEntry({ kind: "issue", item: "rice", quantity: 20, household: 51 });
-  const page = await signIn(test, browser, node);
-  await openPage(page, "Households");
-  await scanCard(page, 51);
-  await waitForText(locateRow(page, "Household", "rice"), /100 kg 20 kg 80 kg .* Depot 0/);
-  await page.getByText("Household of 2, home depot 0").waitFor();
+  /** @param {number} size */
+  async function registerCard(size) {
+    const card = `SV-0412-0${createCard()}`;
+    await cluster.commitOperation("set-household", card, String(size), "--home-depot", String(depot));
+    return card;
+  }
 
-  await clickButton(page, "Replace card");
-  await submitDialog(page, { "New card number": "52" });
-  await page.getByText("May not collect: replaced by card 52").waitFor();
-  await scanCard(page, 52);
-  await page.getByRole("heading", { name: "Card 52", exact: true }).waitFor();
-  await waitForText(locateRow(page, "Household", "rice"), /100 kg 20 kg 80 kg/);
+  it("issues to a printed card in any letter case by its size, and stops suspended and unknown cards", async (test) => {
+    const [card, suspendedCard] = [await registerCard(3), await registerCard(0)];
+    const page = await openAs(test, "clerk", "Counter");
+    assert.equal(await page.getByRole("heading", { level: 1 }).textContent(), depotName);
+    await setBasket(page, { rice: "20", "Red beans": "0.1", "Multiply by the household's size": true });
+    for (const barcode of [card.toLowerCase(), suspendedCard, "SV-0000-00000", 153, card])
+      await scanCard(page, barcode);
+
+    await waitForText(await assertVerdict(page, `Card ${card}`, "Hand over"), /60 kg rice.*300 g Red beans/);
+    await waitForText(await assertVerdict(page, `Card ${suspendedCard}`, "Do not hand over"), /SV-.* is suspended/);
+    for (const unknownCard of ["SV-0000-00000", 153]) {
+      await waitForText(
+        await assertVerdict(page, `Card ${unknownCard}`, "Do not hand over"),
+        /not in the household register/,
+      );
+    }
+    assert.equal(await node.getUsedQuantity(card, "rice"), 60);
+
+    await openPage(page, "Entries");
+    await page.getByLabel("Card", { exact: true }).focus();
+    await scanCard(page, card.toLowerCase());
+    await waitForText(
+      page.getByRole("region", { name: "Entries" }).locator("tbody tr"),
+      new RegExp(`^Card ${card} .*Red beans`),
+    );
+  });
+
+  it("looks up a household and replaces its card without a fresh ration", async (test) => {
+    const [card, newCard] = [await registerCard(2), `SV ${createCard()}/B`];
+    await node.commitEntry({ kind: "issue", item: "rice", quantity: 20, household: card });
+    const page = await openAs(test, "supervisor", "Households");
+    await scanCard(page, card);
+    await waitForText(locateRow(page, "Household", "rice"), new RegExp(`100 kg 20 kg 80 kg .* ${depotName}`));
+    await page.getByText(`Household of 2, registered at ${depotName}`).waitFor();
+
+    await clickButton(page, "Replace card");
+    await scanCard(page, newCard);
+    await submitDialog(page);
+    await page.getByText(`May not collect: replaced by card ${newCard}`).waitFor();
+    await scanCard(page, newCard);
+    await page.getByRole("heading", { name: `Card ${newCard}`, exact: true }).waitFor();
+    await waitForText(locateRow(page, "Household", "rice"), /100 kg 20 kg 80 kg/);
+  });
 });

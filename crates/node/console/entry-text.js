@@ -24,22 +24,23 @@ export function describeLine(catalog, { item, quantity, lot }) {
  */
 export function describeGoods(catalog, { entry, movements }) {
   const movedLines = (movements ?? [])
-    .filter(({ kind }) => !DIFFERENCE_KINDS.includes(kind))
+    // A return at the receiver has each quantity twice: arriving and leaving.
+    .filter(({ kind }) => (entry.kind === "return" ? kind === "transfer_out" : !DIFFERENCE_KINDS.includes(kind)))
     .map((movement) => describeLine(catalog, { ...movement, quantity: Math.abs(movement.quantity) }));
-  if (entry.kind === "return") return [...new Set(movedLines)];
   if (entry.kind === "correct_expiry") return [`${getItemName(catalog, entry.item ?? "")} (lot ${entry.lot})`];
   return movedLines.length > 0 ? movedLines : getLines(entry).map((line) => describeLine(catalog, line));
 }
 
 /**
  * @param {Catalog} catalog
- * @param {Pick<Submission, "entry" | "movements" | "outcome">} submission
+ * @param {Pick<Submission, "entry" | "movements">} submission
  * @returns {string[]} The entry's losses, differences, reason, dates and reference.
  */
-export function describeDetails(catalog, { entry, movements, outcome }) {
+export function describeDetails(catalog, { entry, movements }) {
   const differences = (movements ?? [])
     .filter(({ kind }) => DIFFERENCE_KINDS.includes(kind))
     .map((movement) => {
+      if (movement.quantity === 0) return "No difference";
       const isSurplus = movement.quantity > 0 !== movement.is_reversal;
       const label = movement.kind === "transit_loss" ? "Lost in transit" : isSurplus ? "Surplus" : "Shortage";
       const goods = describeLine(catalog, { ...movement, quantity: Math.abs(movement.quantity) });
@@ -48,7 +49,6 @@ export function describeDetails(catalog, { entry, movements, outcome }) {
   const reason = entry.reason_code ?? entry.loss_reason;
   return [
     ...differences,
-    entry.kind === "count" && outcome === "applied" && movements?.length === 0 && "No difference",
     reason && `Reason: ${formatIdentifier(reason).toLowerCase()}`,
     entry.issued_on && `Handed out on ${formatDate(entry.issued_on)}`,
     entry.expires_on && `Expires on ${formatDate(entry.expires_on)}`,

@@ -10,7 +10,7 @@ export const MAX_LINE_COUNT = 8;
  * @returns {Card} The same value for every spelling of one card.
  */
 export function normalizeCard(text) {
-  const card = text.trim().toUpperCase();
+  const card = text.trim().replace(/\s+/g, " ").toUpperCase();
   return /^\d+$/.test(card) && Number.isSafeInteger(Number(card)) ? Number(card) : card;
 }
 

@@ -124,7 +124,10 @@ export function formatSentence(message) {
  * @returns {string} `message` with its metric quantities in the form of `formatDecimal`.
  */
 function localizeQuantities(message) {
-  return message.replace(/(?<=^| )\d+(\.\d+)?(?= (kg|g|t|ml|l)\b)/gi, (number) => formatDecimal(number));
+  return message.replace(
+    /(?<=^| )(\d+(?:\.\d+)?) (kg|g|t|ml|l)\b/gi,
+    (_, number, unit) => `${formatDecimal(number)} ${formatUnit(unit)}`,
+  );
 }
 
 /**

@@ -52,9 +52,12 @@ function isEndOfScan(enterTimeMs) {
 export function startScanRouting(reportIgnoredScan) {
   /** @param {KeyboardEvent} event */
   function handleKey(event) {
+    const isSpaceInScan = event.key === " " && event.timeStamp - Number(burst.timesMs.at(-1)) <= MAX_SCAN_INTERVAL_MS;
+    if (isSpaceInScan && document.activeElement?.matches("button, select, summary, [type=checkbox]"))
+      event.preventDefault();
     lastKeyMs = event.timeStamp;
     const cardField = document.querySelector("dialog[open]") ? null : findCardField();
-    if (isCharacter(event)) {
+    if (isCharacter(event) || isSpaceInScan) {
       cardField?.focus();
       const target = document.activeElement;
       if (target !== burst.target || event.timeStamp - Number(burst.timesMs.at(-1)) > MAX_BURST_INTERVAL_MS) {

@@ -90,7 +90,11 @@ export function getVerdict(context, entry) {
       return createRefusal("Reversed", reason);
     case "rejected":
     case "refused":
-      return createRefusal("Not recorded", reason);
+      // The card lists the remainders separately.
+      return createRefusal(
+        "Not recorded",
+        entry.remainders?.length ? reason.replace(/; this basket can have .*/, "") : reason,
+      );
     case "unknown":
       return createRefusal(
         "Outcome unknown",
