@@ -57,6 +57,7 @@ describeOnDevices("stock", 3, ({ node, decimalMark, openAs }) => {
     await assertOnScreen(dialog.getByRole("alert"));
     await submitDialog(page, { Quantity: "30" });
     await openPage(page, "Entries");
+    await page.getByLabel("Item", { exact: true }).selectOption("beans");
     await waitForText(locateRow(page, "Entries", "30 kg beans"), /Write off.*Reason: stolen.*Recorded/);
   });
 
@@ -85,6 +86,7 @@ describeOnDevices("stock", 3, ({ node, decimalMark, openAs }) => {
     await waitForText(lotRow, /31 Jan 2091 480 dose/);
 
     await openPage(page, "Entries");
+    await page.getByLabel("Item", { exact: true }).selectOption("amoxicillin");
     await waitForText(
       locateRow(page, "Entries", "495 dose"),
       /Count.*Shortage: 5 dose amoxicillin \(lot A392\/174\) Reason: missing/,

@@ -161,7 +161,7 @@ export function createValleyPage(context) {
     { title: "Age", render: (row) => formatCount(row.age_days, "day"), className: "number" },
   ];
   const stock = createStockPanels(catalog);
-  const downTable = createTable(createDepotColumns(catalog), "Every active depot is working.", INITIAL_ROW_COUNT);
+  const downTable = createTable(createDepotColumns(catalog), "No depot is known to be down.", INITIAL_ROW_COUNT);
   const lotTable = createTable(lotColumns, `No lot expires within ${EXPIRY_DAYS} days.`, INITIAL_ROW_COUNT);
   const waybillTable = createTable(
     waybillColumns,
