@@ -20,9 +20,9 @@ const { cluster, devices, describeOnDevices } = await startFixture(5);
 const remoteNodes = [cluster.getNode(2), cluster.getNode(3)];
 
 describeOnDevices("network page", 2, ({ openAs }) => {
-  it("lists each depot's lag, version and last contact, and has the slot ring for technicians", async (test) => {
+  it("lists each depot, and has the slot ring for technicians", async (test) => {
     const page = await openAs(test, "auditor", "Network");
-    await waitForText(locateRow(page, "Depots", "Depot 3"), /Working \d+ s ago \d+ updates? \d+\.\d+/);
+    await waitForText(locateRow(page, "Depots", "Depot 3"), /Working/);
     await page.getByText("For technicians").click();
     await page.getByRole("img", { name: "Slot ring" }).locator(".heard, .signed").nth(4).waitFor({ state: "attached" });
     await waitForText(page.getByRole("region", { name: "Consensus" }), /Depots heard 5 \(quorum 4\).*Leader Depot \d/);
@@ -35,12 +35,15 @@ describeOnDevices("network page", 2, ({ openAs }) => {
       depots: depots.map((row) => ({
         ...row,
         condition: conditions[row.depot],
+        last_heard_age_s: 600,
+        lag_blocks: 41,
+        software_version: "0.2.0",
         problem: row.depot > 0 ? `Cause ${row.depot}.` : null,
       })),
     }));
     await waitForText(
       page.getByRole("region", { name: "Depots" }),
-      /Depot 1 ?Behind.*Cause 1\. Depot 2 ?Cannot hear.*Cause 2\. Depot 3 ?Still transmitting.*Cause 3\. Depot 4 ?Other radio format.*Cause 4\. Depot 0 ?Working/,
+      /Depot 1 ?Behind 10 min ago 41 updates 0\.2\.0 Cause 1\. Depot 2 ?Cannot hear.*Cause 2\. Depot 3 ?Still transmitting.*Cause 3\. Depot 4 ?Other radio format.*Cause 4\. Depot 0 ?Working/,
     );
   });
 });

@@ -106,8 +106,7 @@ export function createDepotColumns(catalog) {
     { title: "Depot", render: (row) => [getDepotName(catalog, row.depot), renderCondition(row)], className: "key" },
     {
       title: "Last heard",
-      render: ({ last_heard_age_s: ageS }) =>
-        ageS === null ? "Not since this node started" : `${formatDuration(1000 * ageS)} ago`,
+      render: ({ last_heard_age_s: ageS }) => (ageS === null ? "Unknown" : `${formatDuration(1000 * ageS)} ago`),
     },
     { title: "Behind by", render: ({ lag_blocks: lag }) => (lag === null ? "Unknown" : formatCount(lag, "update")) },
   ];
