@@ -6,6 +6,6 @@ use slotledger_core_api::{Core, CoreKind, Setup, SetupError};
 pub(crate) fn create_core(setup: Setup, now_us: i64) -> Result<Box<dyn Core>, SetupError> {
     match setup.options.core {
         CoreKind::Polled => Ok(Box::new(slotledger_protocol::Node::new(setup, now_us)?)),
-        CoreKind::Leased => unimplemented!("the leased core"),
+        CoreKind::Leased => Ok(Box::new(slotledger_consensus::Node::new(setup, now_us)?)),
     }
 }

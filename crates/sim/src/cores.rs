@@ -6,7 +6,7 @@ use slotledger_core_api::{Core, CoreKind, Setup, SetupError};
 pub(crate) fn create_core(setup: Setup, now_us: i64) -> Result<Box<dyn Core>, SetupError> {
     match setup.options.core {
         CoreKind::Polled => Ok(Box::new(slotledger_protocol::Node::new(setup, now_us)?)),
-        CoreKind::Leased => unimplemented!("the leased core"),
+        CoreKind::Leased => Ok(Box::new(slotledger_consensus::Node::new(setup, now_us)?)),
     }
 }
 
@@ -14,6 +14,6 @@ pub(crate) fn create_core(setup: Setup, now_us: i64) -> Result<Box<dyn Core>, Se
 pub(crate) fn encode_idle_voting_state(core: CoreKind) -> Vec<u8> {
     match core {
         CoreKind::Polled => slotledger_protocol::encode_idle_voting_state(),
-        CoreKind::Leased => unimplemented!("the leased core"),
+        CoreKind::Leased => slotledger_consensus::encode_idle_voting_state(),
     }
 }

@@ -1,0 +1,247 @@
+//! The committed ledger, the executed blocks above it, and the row models that they determine.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+
+use slotledger_core_api::{BlockStore, Options};
+use slotledger_crypto::Digest;
+use slotledger_ledger::{Block, BlockError, Certificate, CertifiedBlock, Execution, Ledger};
+use slotledger_row_codec::{RowModel, RowStatistics};
+
+use crate::wire::{Attestation, HashPrefix};
+
+/// The row model changes at multiples of this height (rule E3).
+const MODEL_INTERVAL_BLOCKS: u64 = 8;
+/// The most heights by which a block that is being collected can be above a synchronized node's committed one.
+const PIPELINE_DEPTH: u64 = 3;
+const MAX_TRAINING_BLOCKS: u64 = 32;
+const MAX_TRAINING_ENTRIES: usize = 1500;
+/// Limits a spammer's influence on the model.
+const MAX_TRAINING_ENTRIES_PER_BATCH: usize = 16;
+const MAX_CANDIDATE_COUNT: usize = 8;
+/// The latest commits stay in memory, since the disk may not have them yet.
+const RECENT_BLOCK_COUNT: usize = 64;
+
+/// An executed block.
+#[derive(Debug)]
+pub struct Candidate {
+    /// The state before the block.
+    pub parent: Ledger,
+    /// The block.
+    pub block: Block,
+    /// The block's effect.
+    pub execution: Execution,
+    /// The state after the block.
+    pub ledger: Ledger,
+}
+
+impl Candidate {
+    /// Executes `block` on `parent`.
+    pub fn execute(parent: &Ledger, block: Block) -> Result<Arc<Self>, BlockError> {
+        let execution = parent.execute(&block)?;
+        let mut ledger = parent.clone();
+        ledger.apply(execution.clone());
+        Ok(Arc::new(Self { parent: parent.clone(), block, execution, ledger }))
+    }
+
+    /// Returns the block's hash.
+    pub fn hash(&self) -> Digest {
+        self.execution.block_hash
+    }
+
+    /// Returns whether the block's certificate has a commitment, which rule version 1 does not allow.
+    pub fn has_commitment(&self) -> bool {
+        self.parent.rule_version() >= 2
+    }
+
+    /// Returns whether a finalize vote on the block may name a child (rule V5).
+    pub fn allows_child(&self) -> bool {
+        self.has_commitment() && self.parent.header().next_committee_hash == self.ledger.header().next_committee_hash
+    }
+}
+
+/// A block with a quorum's votes on it.
+#[derive(Clone, Debug)]
+pub struct AttestedBlock {
+    /// The block.
+    pub candidate: Arc<Candidate>,
+    /// The votes.
+    pub attestation: Attestation,
+}
+
+/// The part of a [`Chain`] that background jobs read. A clone shares all large data.
+#[derive(Clone)]
+pub struct ChainView {
+    ledger: Ledger,
+    /// The last committed block and those above it, the newest first.
+    candidates: VecDeque<Arc<Candidate>>,
+    tip: Option<AttestedBlock>,
+    /// The model of each of the next heights, with the heights that it was trained on.
+    models: Vec<(Range<u64>, Arc<RowModel>)>,
+}
+
+impl ChainView {
+    /// Returns the committed state.
+    pub fn ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+
+    /// Returns the block at the next height with the notarization of the highest known round.
+    pub fn tip(&self) -> Option<&AttestedBlock> {
+        self.tip.as_ref()
+    }
+
+    /// Returns the state after the tip, or else the committed one.
+    pub fn get_tip_ledger(&self) -> &Ledger {
+        self.tip.as_ref().map_or(&self.ledger, |tip| &tip.candidate.ledger)
+    }
+
+    /// Returns the executed block whose hash starts with `prefix`.
+    pub fn find_candidate(&self, prefix: &[u8]) -> Option<&Arc<Candidate>> {
+        let mut candidates = self.tip.iter().map(|tip| &tip.candidate).chain(&self.candidates);
+        candidates.find(|candidate| candidate.hash().starts_with(prefix))
+    }
+
+    /// Returns the state after the block whose hash starts with `prefix`.
+    pub fn find_ledger(&self, prefix: &HashPrefix) -> Option<&Ledger> {
+        let committed = self.ledger.block_hash().starts_with(prefix).then_some(&self.ledger);
+        committed.or_else(|| self.find_candidate(prefix).map(|candidate| &candidate.ledger))
+    }
+
+    /// Returns whether a child of a block at the next height has been proposed, so that voters may have named one.
+    pub fn has_proposed_child(&self) -> bool {
+        self.candidates.iter().any(|candidate| candidate.block.height > self.ledger.height() + 1)
+    }
+
+    /// Returns the row model of the block at `height`, if that is one of the next heights.
+    pub fn get_model(&self, height: u64) -> Option<&Arc<RowModel>> {
+        let index = usize::try_from(height.checked_sub(self.ledger.height() + 1)?).ok()?;
+        self.models.get(index).map(|(_, model)| model)
+    }
+}
+
+/// A node's blocks.
+pub struct Chain {
+    view: ChainView,
+    recent_blocks: VecDeque<CertifiedBlock>,
+    store: Box<dyn BlockStore>,
+    options: Options,
+}
+
+impl Chain {
+    /// Returns the chain that ends with `ledger`'s last block.
+    pub fn new(ledger: Ledger, store: Box<dyn BlockStore>, options: Options) -> Self {
+        let view = ChainView { ledger, candidates: VecDeque::new(), tip: None, models: Vec::new() };
+        let mut chain = Self { view, recent_blocks: VecDeque::new(), store, options };
+        chain.update_models();
+        chain
+    }
+
+    /// Returns the state and the uncommitted blocks.
+    pub fn view(&self) -> &ChainView {
+        &self.view
+    }
+
+    /// Returns the committed state.
+    pub fn ledger(&self) -> &Ledger {
+        &self.view.ledger
+    }
+
+    /// Returns the committed height.
+    pub fn height(&self) -> u64 {
+        self.view.ledger.height()
+    }
+
+    /// Returns the blocks and checkpoints on disk.
+    pub fn store(&self) -> &dyn BlockStore {
+        &*self.store
+    }
+
+    /// Returns the committed block at `height`.
+    pub fn get_block(&self, height: u64) -> Option<CertifiedBlock> {
+        let age = usize::try_from(self.height().checked_sub(height)?).ok()?;
+        self.recent_blocks.get(age).cloned().or_else(|| self.store.get_block(height))
+    }
+
+    /// Keeps `candidate` for later votes and proposals that name it.
+    pub fn add_candidate(&mut self, candidate: &Arc<Candidate>) {
+        if candidate.block.height > self.height() {
+            self.view.candidates.retain(|known| known.hash() != candidate.hash());
+            self.view.candidates.truncate(MAX_CANDIDATE_COUNT - 1);
+            self.view.candidates.push_front(candidate.clone());
+        }
+    }
+
+    /// Returns whether `candidate` is a child of the last committed block.
+    pub fn is_next(&self, candidate: &Candidate) -> bool {
+        candidate.parent.block_hash() == self.view.ledger.block_hash()
+    }
+
+    /// Makes `block` the tip if its verified attestation is a notarization of a later round than the tip's.
+    pub fn offer_tip(&mut self, block: &AttestedBlock) {
+        let is_later = |tip: &AttestedBlock| block.attestation.get_round() > tip.attestation.get_round();
+        if self.is_next(&block.candidate)
+            && block.attestation.get_missing_depots().is_empty()
+            && self.view.tip.as_ref().is_none_or(is_later)
+        {
+            self.view.tip = Some(block.clone());
+        }
+    }
+
+    /// Commits `candidate`, which must be the next block, with its verified `certificate`.
+    pub fn commit(&mut self, candidate: &Arc<Candidate>, certificate: Certificate) -> CertifiedBlock {
+        assert!(self.is_next(candidate), "block {} does not extend the committed chain", candidate.block.height);
+        self.add_candidate(candidate);
+        (self.view.ledger, self.view.tip) = (candidate.ledger.clone(), None);
+        self.view.candidates.retain(|known| {
+            known.block.height > candidate.block.height + 1
+                || [known.hash(), known.parent.block_hash()].contains(&candidate.hash())
+        });
+        let Execution { block_hash, state_root, .. } = candidate.execution;
+        let block = CertifiedBlock { block: candidate.block.clone(), block_hash, state_root, certificate };
+        self.recent_blocks.truncate(RECENT_BLOCK_COUNT - 1);
+        self.recent_blocks.push_front(block.clone());
+        self.update_models();
+        block
+    }
+
+    /// Skips to the verified state `ledger`.
+    pub fn install(&mut self, ledger: Ledger) {
+        self.view = ChainView { ledger, candidates: VecDeque::new(), tip: None, models: Vec::new() };
+        self.recent_blocks.clear();
+        self.update_models();
+    }
+
+    fn update_models(&mut self) {
+        let mut models: Vec<(Range<u64>, Arc<RowModel>)> = Vec::new();
+        for height in (self.height() + 1..).take(PIPELINE_DEPTH as usize) {
+            let heights = self.get_training_heights(height);
+            let known = models.iter().chain(&self.view.models).find(|(known_heights, _)| *known_heights == heights);
+            let model = known.map_or_else(|| Arc::new(self.train_model(heights.clone())), |(_, model)| model.clone());
+            models.push((heights, model));
+        }
+        self.view.models = models;
+    }
+
+    /// The heights stay above the last checkpoint, since a node that has downloaded it lacks the earlier blocks.
+    fn get_training_heights(&self, height: u64) -> Range<u64> {
+        let end = height.saturating_sub(PIPELINE_DEPTH) / MODEL_INTERVAL_BLOCKS * MODEL_INTERVAL_BLOCKS + 1;
+        let start = end.saturating_sub(MAX_TRAINING_BLOCKS);
+        let checkpoint_height = (start..height).rfind(|&height| self.options.is_checkpoint_height(height));
+        checkpoint_height.map_or(start, |height| height + 1).min(end)..end
+    }
+
+    fn train_model(&self, heights: Range<u64>) -> RowModel {
+        let (mut statistics, mut entry_count) = (RowStatistics::new(), 0);
+        for batch in heights.rev().filter_map(|height| self.get_block(height)).flat_map(|block| block.block.batches) {
+            let entries = &batch.entries[..batch.entries.len().min(MAX_TRAINING_ENTRIES_PER_BATCH)];
+            statistics.record_batch(entries);
+            entry_count += entries.len();
+            if entry_count >= MAX_TRAINING_ENTRIES {
+                break;
+            }
+        }
+        RowModel::from_statistics(&statistics)
+    }
+}

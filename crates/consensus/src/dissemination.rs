@@ -1,0 +1,116 @@
+//! The objects that a node is receiving or can pass on (rules D1 to D3).
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use rand::Rng;
+use slotledger_crypto::{NodeIndex, NodeSet};
+
+use crate::erasure::{Decoder, Encoder, ObjectId};
+use crate::wire::Symbol;
+
+const MAX_DECODER_COUNT: usize = 24;
+const MAX_OBJECTS_PER_KIND: usize = 3;
+/// A decoder outlasts this many later symbols of other objects for each symbol that it holds.
+const RETENTION_PER_SYMBOL: u64 = 16;
+
+/// The effect of one symbol.
+#[derive(Default)]
+pub struct Delivery {
+    /// The object that the symbol completed.
+    pub object: Option<Arc<Encoder>>,
+    /// The senders of symbols that proved wrong.
+    pub polluters: NodeSet,
+}
+
+#[derive(Default)]
+pub struct Dissemination {
+    /// Each decoder with the value of `symbol_count` at its last symbol.
+    decoders: Vec<(Decoder, u64)>,
+    objects: VecDeque<Arc<Encoder>>,
+    symbol_count: u64,
+}
+
+impl Dissemination {
+    pub fn handle_symbol(
+        &mut self,
+        sender: Option<NodeIndex>,
+        symbol: Symbol,
+        suspects: &NodeSet,
+        rng: &mut impl Rng,
+    ) -> Delivery {
+        self.symbol_count += 1;
+        if let Some(object) = self.objects.iter().find(|object| object.is_named_by(&symbol)) {
+            let polluter = sender.filter(|_| !object.verify_symbol(&symbol));
+            return Delivery { object: None, polluters: polluter.into_iter().collect() };
+        }
+        let index = self.decoders.iter().position(|(decoder, _)| decoder.accepts_symbol(&symbol));
+        let index = index.unwrap_or_else(|| self.add_decoder());
+        self.decoders[index].1 = self.symbol_count;
+        let Some((object, polluters)) = self.decoders[index].0.add_symbol(sender, symbol, suspects, rng) else {
+            return Delivery::default();
+        };
+        self.decoders.swap_remove(index);
+        Delivery { object: Some(self.insert_object(object)), polluters }
+    }
+
+    /// Returns the new decoder's index. Single symbols of invented objects displace each other, not a real transfer.
+    fn add_decoder(&mut self) -> usize {
+        let get_expiry = |&index: &usize| {
+            let (decoder, last_symbol) = &self.decoders[index];
+            last_symbol + RETENTION_PER_SYMBOL * decoder.get_symbol_count() as u64
+        };
+        if self.decoders.len() >= MAX_DECODER_COUNT
+            && let Some(index) = (0..self.decoders.len()).min_by_key(get_expiry)
+        {
+            self.decoders.swap_remove(index);
+        }
+        self.decoders.push(Default::default());
+        self.decoders.len() - 1
+    }
+
+    /// Keeps `object`, so that this node can send its symbols.
+    pub fn insert_object(&mut self, object: Encoder) -> Arc<Encoder> {
+        let object = Arc::new(object);
+        self.objects.push_front(object.clone());
+        let mut same_kind = (0..self.objects.len()).filter(|&index| self.objects[index].kind() == object.kind());
+        if let Some(index) = same_kind.nth(MAX_OBJECTS_PER_KIND) {
+            self.objects.remove(index);
+        }
+        object
+    }
+
+    pub fn find_object(&self, id: &ObjectId) -> Option<&Arc<Encoder>> {
+        self.objects.iter().find(|object| object.id() == *id)
+    }
+
+    /// Returns how many more symbols the object with `id` needs, if any has arrived.
+    pub fn count_missing_symbols(&self, id: &ObjectId) -> Option<usize> {
+        self.decoders.iter().filter_map(|(decoder, _)| decoder.count_missing_symbols(id)).min()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+    use crate::wire::ObjectKind;
+
+    #[test]
+    fn invented_objects_do_not_displace_a_transfer() {
+        let mut rng = ChaCha8Rng::seed_from_u64(1);
+        let encoder = Encoder::new(ObjectKind::Proposal, &[7; 394], 40).unwrap();
+        let mut dissemination = Dissemination::default();
+        for index in 0..10 {
+            for _ in 0..20 {
+                let symbol = Symbol { object_tag: rng.random(), source_count: 9, ..encoder.encode_symbol(0) };
+                dissemination.handle_symbol(None, symbol, &NodeSet::new(), &mut rng);
+            }
+            let delivery = dissemination.handle_symbol(None, encoder.encode_symbol(index), &NodeSet::new(), &mut rng);
+            assert_eq!(delivery.object.is_some(), index == 9);
+        }
+        assert!(dissemination.decoders.len() <= MAX_DECODER_COUNT);
+    }
+}

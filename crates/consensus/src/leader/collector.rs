@@ -1,0 +1,264 @@
+//! Turns requests into grants, and chunks into the batches of the next block (rules E1, B3 and F1).
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use slotledger_crypto::{MAX_NODE_COUNT, NodeIndex, NodeSet};
+use slotledger_ledger::{Batch, Ledger, MAX_ENTRY_BYTES};
+use slotledger_row_codec::RowModel;
+
+use super::Context;
+use super::budget::{compute_budget, compute_fair_share};
+use crate::batch::{BatchSignature, ChunkSpec, Envelope, OfferedBatch, PairKey};
+use crate::timing::Slot;
+use crate::wire::{Grants, Progress, SizeClass, get_hash_prefix};
+
+/// A depot whose grants yielded nothing in this many rounds in a row gets only small ones, and not in every round.
+const MAX_FAILURE_COUNT: usize = 2;
+const PROBE_BYTES: usize = 40;
+/// The size of a grant in which any single entry fits.
+const LARGE_GRANT_BYTES: usize = MAX_ENTRY_BYTES + 48;
+/// The most combinations of differing copies of its chunks that are tried for one batch.
+const MAX_COMBINATION_COUNT: usize = 16;
+/// If two blocks within this time lack a required vote, every depot signs for the rest of the term.
+const AMENDMENT_INTERVAL_SLOTS: Slot = 300;
+
+/// A grant of the current round with the chunks that have arrived.
+struct Reception {
+    size: SizeClass,
+    is_signed: bool,
+    /// By offset, the distinct copies of each chunk, and whether the first came from the depot itself.
+    chunks: BTreeMap<usize, (Vec<Vec<u8>>, bool)>,
+    is_complete: bool,
+}
+
+pub struct Collector {
+    /// The block that the granted batches follow, and their row model.
+    parent: Option<(Ledger, Arc<RowModel>)>,
+    receptions: BTreeMap<NodeIndex, Reception>,
+    batches: BTreeMap<NodeIndex, OfferedBatch>,
+    /// The bytes per unit of weight in this round, if the requests exceed the budget.
+    share_bytes: Option<usize>,
+    round_count: usize,
+    failure_counts: Vec<usize>,
+    /// The depots whose first entry did not fit in their grant.
+    blocked_depots: NodeSet,
+    signing_depots: NodeSet,
+    amendment_slot: Option<Slot>,
+}
+
+impl Collector {
+    pub fn new() -> Self {
+        Self {
+            parent: None,
+            receptions: BTreeMap::new(),
+            batches: BTreeMap::new(),
+            share_bytes: None,
+            round_count: 0,
+            failure_counts: vec![0; MAX_NODE_COUNT],
+            blocked_depots: NodeSet::new(),
+            signing_depots: NodeSet::new(),
+            amendment_slot: None,
+        }
+    }
+
+    /// Records that `depots` did not vote on a block with their unsigned batches.
+    pub fn record_amendment(&mut self, depots: NodeSet, slot: Slot) {
+        self.signing_depots = self.signing_depots.union(&depots);
+        if self
+            .amendment_slot
+            .replace(slot)
+            .is_some_and(|previous_slot| slot < previous_slot + AMENDMENT_INTERVAL_SLOTS)
+        {
+            self.signing_depots = NodeSet::full(MAX_NODE_COUNT);
+        }
+    }
+
+    fn needs_signature(&self, context: &Context, depot: NodeIndex) -> bool {
+        let (peer, is_loss_common) = (&context.peers[depot], context.peers.has_no_private_loss());
+        self.signing_depots.union(&context.peers.suspects()).contains(depot)
+            || peer.miss_count > u32::from(is_loss_common)
+            || peer.vote_rate < if is_loss_common { 0.45 } else { 0.75 }
+            || peer.link_quality < 0.2
+            || !matches!(peer.report.progress, Progress::Ready(_))
+    }
+
+    fn get_request_bytes(&self, context: &Context, depot: NodeIndex) -> usize {
+        let request_bytes = context.peers.get_current_report(depot).map_or(0, |report| report.request.to_bytes());
+        match self.failure_counts[usize::from(depot)] {
+            count if count < MAX_FAILURE_COUNT => request_bytes,
+            count if (usize::from(depot) + self.round_count).is_multiple_of((count / 2).min(4)) => {
+                request_bytes.min(PROBE_BYTES)
+            }
+            _ => 0,
+        }
+    }
+
+    fn list_new_requests(&self, context: &Context, parent: &Ledger) -> Vec<(NodeIndex, usize)> {
+        let depots = context.get_followers().intersection(&parent.committee().members());
+        let depots = depots.iter().filter(|depot| !self.receptions.contains_key(depot));
+        depots.map(|depot| (depot, self.get_request_bytes(context, depot))).filter(|(_, bytes)| *bytes > 0).collect()
+    }
+
+    fn list_retries(&self) -> impl Iterator<Item = (NodeIndex, &Reception)> {
+        let receptions = self.receptions.iter().map(|(&depot, reception)| (depot, reception));
+        receptions.filter(|(depot, reception)| {
+            !reception.is_complete && self.failure_counts[usize::from(*depot)] < MAX_FAILURE_COUNT
+        })
+    }
+
+    /// Returns the requested bytes that another pass is likely to collect.
+    pub fn count_missing_bytes(&self, context: &Context, parent: &Ledger) -> usize {
+        let retries = self.list_retries().map(|(depot, reception)| (depot, reception.size.to_bytes()));
+        let requests = retries.chain(self.list_new_requests(context, parent));
+        let is_credible = |&(depot, _): &(NodeIndex, usize)| {
+            self.failure_counts[usize::from(depot)] < MAX_FAILURE_COUNT
+                && !context.peers[depot].report.progress.is_lagging()
+        };
+        requests.filter(is_credible).map(|(_, bytes)| bytes).sum()
+    }
+
+    /// Returns the bytes of this round's grants that have arrived.
+    pub fn count_collected_bytes(&self) -> usize {
+        self.receptions
+            .values()
+            .filter(|reception| reception.is_complete)
+            .map(|reception| reception.size.to_bytes())
+            .sum()
+    }
+
+    /// Returns the grants of the next pass for a child of `parent`. `limit_budget` adapts the budget to the channel.
+    pub fn select_grants(
+        &mut self,
+        context: &Context,
+        parent: &Ledger,
+        limit_budget: impl Fn(usize) -> usize,
+    ) -> Grants {
+        if self.parent.as_ref().is_none_or(|(known, _)| known.block_hash() != parent.block_hash()) {
+            self.receptions.clear();
+            self.parent =
+                context.chain.view().get_model(parent.height() + 1).map(|model| (parent.clone(), model.clone()));
+        }
+        let mut depots: NodeSet = self.list_retries().map(|(depot, _)| depot).collect();
+        let requests = self.list_new_requests(context, parent);
+        let get_weight = |depot| usize::from(parent.committee().get_weight(depot));
+        if self.receptions.is_empty() {
+            let get_demand =
+                |depot| (context.peers[depot].demand_bytes as usize + self.get_request_bytes(context, depot)) / 2;
+            let budget_bytes = limit_budget(compute_budget(context.get_followers().iter().map(get_demand).collect()));
+            let weighted: Vec<_> = requests.iter().map(|&(depot, bytes)| (bytes, get_weight(depot))).collect();
+            self.share_bytes = compute_fair_share(&weighted, budget_bytes);
+        }
+        for (depot, request_bytes) in requests {
+            let mut limit_bytes = self.share_bytes.map_or(usize::MAX, |share_bytes| share_bytes * get_weight(depot));
+            // A large entry goes out at the depot's fair rate, as one large grant in several rounds.
+            if self.blocked_depots.contains(depot) && limit_bytes < LARGE_GRANT_BYTES {
+                if !(usize::from(depot) + self.round_count).is_multiple_of(LARGE_GRANT_BYTES / limit_bytes) {
+                    continue;
+                }
+                limit_bytes = LARGE_GRANT_BYTES;
+            }
+            let (size, is_signed) =
+                (SizeClass::round_up(request_bytes.min(limit_bytes)), self.needs_signature(context, depot));
+            self.receptions.insert(depot, Reception { size, is_signed, chunks: BTreeMap::new(), is_complete: false });
+            depots.insert(depot);
+        }
+        Grants {
+            parent: get_hash_prefix(&parent.block_hash()),
+            depots,
+            sizes: depots.iter().map(|depot| self.receptions[&depot].size).collect(),
+            signers: depots.iter().filter(|depot| self.receptions[depot].is_signed).collect(),
+            copy_count: 1,
+        }
+    }
+
+    /// Returns whether relays should send `chunk`.
+    pub fn is_missing(&self, chunk: &ChunkSpec) -> bool {
+        self.receptions.get(&chunk.depot).is_some_and(|reception| {
+            // If all copies are there and the batch is still incomplete, a forwarded one is forged.
+            let has_gap = |end: usize| !reception.chunks.contains_key(&end);
+            let is_held = reception.chunks.get(&chunk.range.start).is_some_and(|(_, is_direct)| {
+                let total_bytes = crate::batch::count_sealed_bytes(reception.size.to_bytes(), reception.is_signed);
+                *is_direct || (0..total_bytes).step_by(crate::batch::MAX_CHUNK_BYTES).any(has_gap)
+            });
+            !reception.is_complete && !is_held
+        })
+    }
+
+    /// Adds a copy of `chunk`. Returns the depot's batch if it is now complete. Its signature is not verified yet.
+    pub fn add_chunk(
+        &mut self,
+        chunk: &ChunkSpec,
+        data: &[u8],
+        is_direct: bool,
+        key: &PairKey,
+    ) -> Option<OfferedBatch> {
+        let (depot, (parent, model)) = (chunk.depot, self.parent.as_ref()?);
+        let reception = self.receptions.get_mut(&depot).filter(|reception| !reception.is_complete)?;
+        match reception.chunks.entry(chunk.range.start).or_default() {
+            _ if data.len() > chunk.range.len() => return None,
+            copies if is_direct => *copies = (vec![data.to_vec()], true),
+            (copies, false) if !copies.iter().any(|copy| copy == data) => copies.insert(0, data.to_vec()),
+            _ => return None,
+        }
+        let mut combinations = vec![Vec::new()];
+        for (copies, _) in reception.chunks.values() {
+            let extended =
+                copies.iter().flat_map(|copy| combinations.iter().map(|start: &Vec<u8>| [&start[..], copy].concat()));
+            combinations = extended.take(MAX_COMBINATION_COUNT).collect();
+        }
+        let first_sequence = parent.get_next_sequence(depot);
+        let envelope =
+            combinations.iter().find_map(|bytes| Envelope::open(bytes, reception.is_signed, key, first_sequence))?;
+        let entries = match envelope.follows_parent {
+            true => model.decode(&envelope.rows).ok()?,
+            false => RowModel::new().decode(&envelope.rows).ok()?,
+        };
+        reception.is_complete = true;
+        self.blocked_depots.remove(depot);
+        if entries.is_empty() {
+            self.blocked_depots.insert(depot);
+            return None;
+        }
+        let parent_hash = envelope.follows_parent.then(|| parent.block_hash());
+        let signature = envelope.signature.map(|signature| BatchSignature { signature, parent_hash });
+        Some(OfferedBatch { batch: Batch { depot, entries }, first_sequence, signature })
+    }
+
+    /// Keeps `offer` for the next block. The caller has verified its signature, if it has one.
+    pub fn add_batch(&mut self, offer: OfferedBatch) {
+        self.batches.insert(offer.batch.depot, offer);
+    }
+
+    /// Returns the batches for a child of `parent`: those collected, the leader's own and the appeals.
+    pub fn select_batches(&self, context: &Context, parent: &Ledger) -> Vec<OfferedBatch> {
+        let appeals = context.auditor.list_omitted(parent).map(|appeal| &appeal.offer);
+        let is_usable = |offer: &&OfferedBatch| {
+            offer.continues(parent) && (offer.signature.is_some() || !self.signing_depots.contains(offer.batch.depot))
+        };
+        let own_bytes = self.share_bytes.unwrap_or(SizeClass::MAX.to_bytes()).max(LARGE_GRANT_BYTES);
+        let own_offer = context
+            .chain
+            .view()
+            .get_model(parent.height() + 1)
+            .and_then(|model| context.mempool.create_offer(parent, model, own_bytes).map(|(offer, _)| offer));
+        let offers = appeals.chain(self.batches.values().filter(is_usable)).chain(&own_offer);
+        let by_depot: BTreeMap<_, _> = offers.map(|offer| (offer.batch.depot, offer)).collect();
+        by_depot.into_values().cloned().collect()
+    }
+
+    /// Ends the round. Returns the share that depots should limit their queues to, if the block is really full.
+    pub fn finish_round(&mut self) -> Option<SizeClass> {
+        let granted_bytes: usize = self.receptions.values().map(|reception| reception.size.to_bytes()).sum();
+        let is_full = 4 * self.count_collected_bytes() >= 3 * granted_bytes;
+        for (depot, reception) in std::mem::take(&mut self.receptions) {
+            let is_answered =
+                self.batches.contains_key(&depot) || reception.is_complete && self.blocked_depots.contains(depot);
+            let failure_count = &mut self.failure_counts[usize::from(depot)];
+            *failure_count = if is_answered { 0 } else { *failure_count + 1 };
+        }
+        self.batches.clear();
+        self.round_count += 1;
+        self.share_bytes.take().filter(|_| is_full).map(SizeClass::round_up)
+    }
+}

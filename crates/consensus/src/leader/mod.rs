@@ -1,0 +1,454 @@
+//! The leader's choice of its next plan. No other node relies on it, so it can change without a new wire format.
+//!
+//! A round has one plan with a proposal and its poll, and then usually one plan that publishes the certificate, retries
+//! missing votes, serves laggards and collects the next block's batches.
+
+mod budget;
+mod collector;
+mod context;
+mod planner;
+mod policy;
+mod poll;
+mod proposer;
+mod redundancy;
+mod relays;
+mod serving;
+
+use rand::SeedableRng;
+use rand::seq::IteratorRandom;
+use rand_chacha::ChaCha8Rng;
+use slotledger_core_api::StepKind;
+use slotledger_crypto::{Aggregate, Digest, NodeSet, Signature};
+use slotledger_ledger::Ledger;
+
+use crate::erasure::Encoder;
+use crate::leadership::VacancyCause;
+use crate::schedule::{Duty, Schedule};
+use crate::timing::{SLOT_US, Slot};
+use crate::wire::{
+    Claim, Motion, ObjectKind, Objection, Plan, Progress, Proposal, STATUS_BYTES, ShortTime, SizeClass, VOTE_BYTES,
+    Votes, encode,
+};
+pub(crate) use collector::Collector;
+pub use context::Context;
+use planner::Planner;
+pub use policy::{HonestPolicy, LeaderPolicy};
+use poll::Poll;
+use proposer::{Intent, Proposer, estimate_term_end, select_lease};
+pub use redundancy::select_transfer;
+use relays::{Reach, get_reliable_nodes};
+use serving::{Server, ServiceLimits};
+
+/// A leader releases the channel once it has transmitted for this long, which limits its duty cycle (rule L2).
+const MAX_AIRTIME_US: i64 = 22_000_000;
+/// The most passes of a poll that only wait for depots with unsigned batches.
+const MAX_REQUIRED_PASS_COUNT: usize = 4;
+/// The object bytes that one slot collects and spreads, or serves twice over.
+const BYTES_PER_SLOT: usize = 120;
+/// The least segment bytes per round for nodes that lag far.
+const MIN_SERVICE_BYTES: usize = 2400;
+const OPEN_WINDOW_COUNT: u8 = 16;
+const MAX_ECHO_COUNT: usize = 24;
+/// The time between two requests for statuses while no entry waits.
+const IDLE_INTERVAL_US: i64 = 700_000;
+
+fn is_handover(context: &Context) -> bool {
+    context.leadership.get_vacancy_cause() == Some(VacancyCause::Release)
+}
+
+/// A plan with the proposal that it introduces.
+pub(crate) struct Step {
+    pub plan: Plan,
+    pub proposal: Option<Encoder>,
+    pub kind: StepKind,
+}
+
+/// The state of a node while it leads or stands as a candidate.
+pub(crate) struct Leader {
+    claim: Claim,
+    poll: Option<Poll>,
+    /// Whether `poll` still asks for votes.
+    is_polling: bool,
+    /// The tip, or else the last committed block, when `poll` started.
+    poll_base: (Digest, u64),
+    /// The number of votes in the certificate of `poll` that a plan has published.
+    published_count: usize,
+    pub collector: Collector,
+    proposer: Proposer,
+    server: Server,
+    reach: Reach,
+    fair_share: Option<SizeClass>,
+    /// The plans without a proposal since the last one with a proposal or a wait.
+    pass_count: usize,
+    proposal_slot: Slot,
+    round_slots: Slot,
+    airtime_us: i64,
+    is_lease_refused: bool,
+    /// The last slot in which an open window brought an appeal or a vote that was needed.
+    pub open_slot: Option<Slot>,
+    rng: ChaCha8Rng,
+}
+
+impl Leader {
+    /// `relay_ratio` is the predecessor's estimate, and `era` the least that this node's own votes allow.
+    pub fn new(claim: Claim, relay_ratio: f32, era: u16, seed: [u8; 32]) -> Self {
+        Self {
+            claim,
+            poll: None,
+            is_polling: false,
+            poll_base: Default::default(),
+            published_count: 0,
+            collector: Collector::new(),
+            proposer: Proposer::new(era),
+            server: Server::new(),
+            reach: Reach::new(relay_ratio),
+            fair_share: None,
+            pass_count: 0,
+            proposal_slot: claim.start,
+            round_slots: 0,
+            airtime_us: 0,
+            is_lease_refused: false,
+            open_slot: None,
+            rng: ChaCha8Rng::from_seed(seed),
+        }
+    }
+
+    /// Returns the nodes whose votes on the current proposal are counted.
+    pub fn get_signers(&self) -> NodeSet {
+        self.poll.as_ref().map(Poll::get_signers).unwrap_or_default()
+    }
+
+    /// Records the end of `schedule` and the verified `sum` of its votes. Returns the poll's certificate, if it grew.
+    pub fn finish_plan(&mut self, context: &Context, schedule: &Schedule, sum: Option<Aggregate>) -> Option<Aggregate> {
+        let own_windows =
+            schedule.windows.iter().filter(|window| window.sender == context.index && window.duty != Duty::Open);
+        self.airtime_us += own_windows.map(|window| context.timing.get_window_us(window.body_bytes)).sum::<i64>();
+        let (poll, sum) = self.poll.as_mut().filter(|_| self.is_polling).zip(sum)?;
+        poll.add_votes(sum, context.scheme);
+        self.server.record_votes(sum.signers);
+        let open_voters =
+            sum.signers.intersection(&schedule.get_invitees()).intersection(&context.get_unheard_followers());
+        if poll.count_missing_votes() == 0
+            && poll.get_signers().difference(&open_voters).len() < context.ledger().committee().quorum()
+        {
+            self.open_slot = Some(context.start.slot());
+        }
+        if schedule.plan.has_proposal() {
+            self.reach.record_pass(context, schedule.get_senders(|duty| duty == Duty::Vote), sum.signers);
+        }
+        poll.get_certificate()
+    }
+
+    /// Returns the next plan.
+    pub fn create_step(&mut self, context: &Context, policy: &mut dyn LeaderPolicy) -> Step {
+        self.review_poll(context);
+        let mut step = self.select_step(context, policy);
+        let certificate = self.find_unpublished_certificate();
+        self.published_count = certificate.map_or(self.published_count, |votes| votes.signers.len());
+        step.plan = Plan {
+            leader: context.index,
+            node_count: context.timing.node_count() as u16,
+            start: ShortTime::round_up(context.start),
+            height: context.chain.height(),
+            claim: (!context.leadership.is_certified()).then_some(self.claim),
+            proposal: self
+                .poll
+                .as_ref()
+                .map(|poll| poll.id)
+                .filter(|_| step.kind != StepKind::Idle || certificate.is_some()),
+            certificate: certificate.map(Votes),
+            fair_share: self.fair_share,
+            relay_percent: (100.0 * self.reach.relay_ratio) as u8,
+            ..step.plan
+        };
+        policy.edit_plan(context, &mut step.plan);
+        // The transfer's own counts may each need one more byte.
+        let plan_bytes = encode(&step.plan).len() + Signature::BYTES + 2;
+        step.plan.transfer = select_transfer(plan_bytes, self.reach.relay_ratio, context.timing);
+        step
+    }
+
+    fn find_unpublished_certificate(&self) -> Option<Aggregate> {
+        self.poll.as_ref()?.get_certificate().filter(|votes| votes.signers.len() > self.published_count)
+    }
+
+    /// Ends the poll if it is complete or cannot become so.
+    fn review_poll(&mut self, context: &Context) {
+        let Some(poll) = self.poll.as_ref().filter(|_| self.is_polling) else { return };
+        if let Some(votes) = poll.get_certificate() {
+            let missing_depots = poll.get_missing_depots();
+            let max_pass_count =
+                MAX_REQUIRED_PASS_COUNT - usize::from(missing_depots.len() > 2 && !self.reach.is_lossy());
+            self.is_polling = !missing_depots.is_empty() && poll.pass_count < max_pass_count;
+            if !missing_depots.is_empty() && !self.is_polling {
+                self.collector.record_amendment(missing_depots, context.start.slot());
+                self.proposer.set_amendment(context.ballot.and_then(|ballot| ballot.attest_new_block(votes)));
+            }
+            return;
+        }
+        if get_poll_base(context) != self.poll_base {
+            (self.poll, self.is_polling) = (None, false);
+            return;
+        }
+        let objectors = context.filter_by_progress(
+            |progress| matches!(progress, Progress::Refusing(objection) if objection != Objection::Ineligible),
+        );
+        let objectors = objectors.difference(&poll.get_signers());
+        // Liars object too, so an objection counts at once only if an honest node shares it.
+        let credible_objectors = match poll.pass_count {
+            _ if objectors.len() > context.ledger().committee().max_faulty() => objectors,
+            0..2 => NodeSet::new(),
+            2..7 => context.peers.filter_nodes(objectors, |peer| peer.miss_count == 0),
+            _ => objectors,
+        };
+        let objector = credible_objectors.iter().choose(&mut self.rng);
+        if let Some(Progress::Refusing(objection)) = objector.map(|node| context.peers[node].report.progress) {
+            self.is_lease_refused |= objection == Objection::Lease;
+            self.proposer.record_objection(context, objection);
+            (self.poll, self.is_polling) = (None, false);
+        }
+    }
+
+    fn should_release(&self, context: &Context) -> bool {
+        let term_end = estimate_term_end(context, context.ledger().committee().members()).max(context.tenure.end);
+        let needed_slots = self.round_slots + context.timing.get_silence_slots();
+        self.is_lease_refused
+            || !context.ledger().committee().members().contains(context.index)
+            || context.leadership.is_certified()
+                && (self.airtime_us > MAX_AIRTIME_US || term_end < context.start.slot() + needed_slots)
+    }
+
+    fn select_step(&mut self, context: &Context, policy: &mut dyn LeaderPolicy) -> Step {
+        let mut planner = Planner::new(context, self.reach);
+        if !self.is_polling && self.should_release(context) && policy.allows_release(context) {
+            let plan = Plan { is_last: true, ..planner.build_plan(&mut self.rng) };
+            return Step { plan, proposal: None, kind: StepKind::Elect };
+        }
+        let intent = self.proposer.get_intent(context);
+        // A candidate that follows a failure first needs a lease.
+        let is_settled = context.leadership.is_certified() || is_handover(context);
+        if self.is_polling || is_settled && self.pass_count == 0 {
+            self.add_service(context, &mut planner);
+        }
+        if let Some(parent) = self.find_collection_parent(context, intent).filter(|_| is_settled) {
+            self.add_collection(context, parent, &mut planner);
+        }
+        if self.is_polling {
+            self.add_retry(context, &mut planner);
+        }
+        let (parent, has_tip) = (context.chain.view().get_tip_ledger(), context.chain.view().tip().is_some());
+        let mut batches = Vec::new();
+        if planner.is_empty() && intent == Intent::Extend {
+            batches = self.collector.select_batches(context, parent);
+            policy.edit_batches(context, parent, &mut batches);
+        }
+        let needs_lease =
+            !context.leadership.is_certified() || context.get_remaining_slots() < context.timing.get_trial_slots();
+        let has_motion = has_tip || intent == Intent::Amend || !batches.is_empty() || needs_lease;
+        // Only a proposal that finalizes the tip carries the last certificate itself.
+        let must_publish = self.find_unpublished_certificate().is_some() && (!has_tip || intent == Intent::Amend);
+        let kind = match planner.is_empty() {
+            true if has_motion && !must_publish => return self.propose(context, batches, policy),
+            true if !has_motion => StepKind::Idle,
+            _ => StepKind::Collect,
+        };
+        self.pass_count += 1;
+        if kind == StepKind::Idle {
+            self.add_idle_wait(context, &mut planner);
+        }
+        Step { plan: planner.build_plan(&mut self.rng), proposal: None, kind }
+    }
+
+    /// Returns the time that a round can spend on entries or laggards without risking the lease.
+    fn get_spare_slots(&self, context: &Context) -> usize {
+        let reserve_slots = context.timing.get_trial_slots() / if self.reach.is_degraded() { 1 } else { 2 };
+        context.get_remaining_slots().saturating_sub(reserve_slots).max(6) as usize
+    }
+
+    /// Adds symbols of the proposal and segments for the nodes that report a lack.
+    fn add_service(&mut self, context: &Context, planner: &mut Planner) {
+        let poll = self.poll.as_ref().filter(|_| self.is_polling);
+        let lacks_quorum = poll.is_some_and(|poll| poll.count_missing_votes() > 0);
+        let nodes = match poll {
+            Some(poll) if self.pass_count > 0 && !lacks_quorum => poll.get_missing_depots(),
+            Some(poll) if self.pass_count > 0 && poll.pass_count < 4 => {
+                context.get_followers().iter().filter(|&node| serving::is_near(context, node)).collect()
+            }
+            _ => context.get_followers(),
+        };
+        let proposal_bytes =
+            self.poll.as_ref().map_or(0, |poll| poll.source_count * usize::from(poll.transfer.symbol_bytes));
+        let is_idle = !self.is_polling && context.chain.view().tip().is_none();
+        let budget_bytes = if is_idle { 2 * MIN_SERVICE_BYTES } else { MIN_SERVICE_BYTES.max(3 * proposal_bytes) };
+        let limits = ServiceLimits {
+            nodes,
+            budget_bytes: budget_bytes.min(self.get_spare_slots(context) * BYTES_PER_SLOT),
+            relay_ratio: self.reach.relay_ratio,
+        };
+        let (sections, receivers) =
+            self.server.select_segments(context, &limits, get_reliable_nodes(context), &mut self.rng);
+        planner.add_segments(sections, receivers);
+        let Some(last_poll) = &self.poll else { return };
+        if lacks_quorum && (!context.leadership.is_certified() || last_poll.pass_count > 3) {
+            planner.add_segments(self.server.select_fetch(context, &mut self.rng), NodeSet::new());
+        }
+        let get_deficit = |node| match context.peers.get_current_report(node)?.progress {
+            // A report of a node that rarely votes may be false.
+            Progress::Incomplete(count) if context.peers[node].miss_count > 2 && !lacks_quorum => {
+                Some(usize::from(count).min(3))
+            }
+            Progress::Incomplete(count) => Some(usize::from(count)),
+            _ => None,
+        };
+        let reported_count =
+            nodes.difference(&last_poll.get_signers()).iter().filter_map(get_deficit).max().unwrap_or(0);
+        // A node that has missed a plan has sent no report.
+        let assumed_count = poll.map_or(0, |poll| (poll.source_count * poll.pass_count.min(4)).div_ceil(8));
+        let missing_count = reported_count.max(assumed_count).min(last_poll.source_count);
+        if missing_count > 0 {
+            planner.add_repair(&last_poll.transfer, missing_count, self.is_polling && self.pass_count > 0);
+        }
+    }
+
+    /// Returns the state that the next block will follow, if batches for it can be collected now.
+    fn find_collection_parent<'a>(&self, context: &Context<'a>, intent: Intent) -> Option<&'a Ledger> {
+        if !self.is_polling {
+            return (intent == Intent::Extend).then(|| context.chain.view().get_tip_ledger());
+        }
+        let ballot = context.ballot.filter(|ballot| ballot.get_new_block().is_none_or(|block| block.allows_child()))?;
+        (2 * self.get_signers().len() > context.ledger().committee().quorum()).then(|| ballot.get_latest_ledger())
+    }
+
+    fn add_collection(&mut self, context: &Context, parent: &Ledger, planner: &mut Planner) {
+        // A further pass delays every entry, and saves a round for the missing ones.
+        let (missing_bytes, collected_bytes) =
+            (self.collector.count_missing_bytes(context, parent), self.collector.count_collected_bytes());
+        let is_worthwhile = match self.pass_count {
+            0 => true,
+            _ if self.is_polling => self.pass_count < 4 || collected_bytes == 0,
+            1 => 25 * missing_bytes > collected_bytes,
+            2 | 3 => 8 * missing_bytes > collected_bytes,
+            _ => false,
+        };
+        if !is_worthwhile {
+            return;
+        }
+        let (max_bytes, relay_ratio) = (self.get_spare_slots(context) * BYTES_PER_SLOT, self.reach.relay_ratio);
+        let limit_budget =
+            |budget_bytes: usize| (budget_bytes.min(max_bytes) as f32 / (1.0 + relay_ratio / 4.0)) as usize;
+        planner.add_batches(self.collector.select_grants(context, parent, limit_budget), self.pass_count > 0);
+        if self.pass_count == 0 {
+            let has_appeal = |node| context.peers.get_current_report(node).is_some_and(|report| report.has_appeal);
+            let holders: NodeSet = context.get_followers().iter().filter(|&node| has_appeal(node)).collect();
+            let reliable_holders = holders.intersection(&get_reliable_nodes(context));
+            let echo_count = (3 + context.auditor.list_omitted(parent).count()).min(MAX_ECHO_COUNT);
+            planner
+                .add_echoes(reliable_holders.iter().choose_multiple(&mut self.rng, echo_count).into_iter().collect());
+        }
+    }
+
+    fn are_open_windows_used(&self, context: &Context) -> bool {
+        self.open_slot.is_some_and(|slot| context.start.slot() < slot + context.timing.get_short_term_slots())
+    }
+
+    fn add_retry(&mut self, context: &Context, planner: &mut Planner) {
+        let (unheard_nodes, are_open_windows_used) =
+            (context.get_unheard_followers(), self.are_open_windows_used(context));
+        let Some(poll) = &mut self.poll else { return };
+        let voters = poll.select_voters(context, self.reach.yield_rate, NodeSet::new(), &mut self.rng);
+        let likely_voters = poll.filter_likely(context, voters);
+        let is_scarce = (likely_voters.len() as f32 * self.reach.yield_rate) < 1.2 * poll.count_missing_votes() as f32;
+        let scarce_voters = if is_scarce { likely_voters } else { poll.get_missing_depots().intersection(&voters) };
+        planner.add_retried_votes(voters, scarce_voters);
+        if poll.count_missing_votes() > 0 && (poll.pass_count > 3 || are_open_windows_used) {
+            let invitees = if poll.pass_count > 3 { context.get_followers() } else { unheard_nodes };
+            planner.add_open_windows(invitees.difference(&poll.get_signers()), OPEN_WINDOW_COUNT);
+        }
+        let is_unreported = |&node: &_| self.reach.is_degraded() && context.peers.get_current_report(node).is_none();
+        let min_slot = context.start.slot().saturating_sub(context.timing.get_max_lease_slots());
+        let recent_nodes = context.peers.filter_nodes(context.get_followers(), |peer| peer.active_slot >= min_slot);
+        let reporters: NodeSet = recent_nodes.difference(&voters).iter().filter(is_unreported).collect();
+        let request_count =
+            (self.reach.relay_ratio > 0.3 || poll.pass_count > 2).then_some((reporters.len() + voters.len()) / 3);
+        planner.add_reports(reporters, voters.len().max(1), request_count);
+    }
+
+    /// Asks for statuses a few times. Nodes that need nothing stay silent, so this takes little airtime (rule E4).
+    fn add_idle_wait(&mut self, context: &Context, planner: &mut Planner) {
+        (self.pass_count, self.fair_share) = (0, self.collector.finish_round());
+        (self.proposal_slot, self.round_slots) = (context.start.slot(), 0);
+        let pass_us =
+            context.timing.node_count() as i64 * SLOT_US / context.timing.count_lent_windows(STATUS_BYTES) as i64;
+        planner.add_wait((2 * pass_us).min(IDLE_INTERVAL_US));
+        planner.add_reports(context.get_followers(), 0, Some(6));
+    }
+
+    fn propose(
+        &mut self,
+        context: &Context,
+        batches: Vec<crate::batch::OfferedBatch>,
+        policy: &mut dyn LeaderPolicy,
+    ) -> Step {
+        let (slot, timing) = (context.start.slot(), context.timing);
+        let last_round_slots = (slot - std::mem::replace(&mut self.proposal_slot, slot)).min(timing.get_trial_slots());
+        self.round_slots = last_round_slots.max((self.round_slots + last_round_slots) / 2);
+        let depot_count = batches.len();
+        let extends_chain = self.proposer.get_intent(context) == Intent::Extend;
+        let (motion, required) = self.proposer.create_motion(context, batches);
+        if extends_chain {
+            self.fair_share = self.collector.finish_round();
+        }
+        let lease = select_lease(context, &motion, timing.get_max_lease_slots());
+        let kind = match motion {
+            Motion::Renew => StepKind::Elect,
+            Motion::Notarize(..) | Motion::Amend(..) => StepKind::Notarize,
+            Motion::Finalize(..) => StepKind::Finalize,
+        };
+        let mut proposal = Proposal { height: context.chain.height() + 1, lease, motion };
+        policy.edit_proposal(context, &mut proposal);
+        let object = encode(&proposal);
+        let transfer = select_transfer(object.len(), self.reach.relay_ratio, timing);
+        let encoder = Encoder::new(ObjectKind::Proposal, &object, transfer.symbol_bytes.into());
+        let mut planner = Planner::new(context, self.reach);
+        (self.poll_base, self.published_count, self.pass_count) = (get_poll_base(context), 0, 0);
+        let quorum = context.ledger().committee().quorum();
+        let mut poll = encoder
+            .as_ref()
+            .map(|encoder| Poll::new(encoder.id(), transfer, encoder.get_source_count(), required, quorum));
+        if let Some(poll) = &mut poll {
+            planner.add_proposal(transfer);
+            self.add_first_pass(context, poll, depot_count, &mut planner);
+        }
+        (self.is_polling, self.poll) = (poll.is_some(), poll);
+        Step { plan: planner.build_plan(&mut self.rng), proposal: encoder, kind }
+    }
+
+    fn add_first_pass(&mut self, context: &Context, poll: &mut Poll, depot_count: usize, planner: &mut Planner) {
+        let timing = context.timing;
+        let uses_owner_windows =
+            !context.are_owners_busy && context.auditor.list_omitted(context.ledger()).count() < 12;
+        let symbol_count = usize::from(poll.transfer.leader_count + poll.transfer.relay_count);
+        let proposal_us =
+            symbol_count as i64 * SLOT_US / timing.count_lent_windows(poll.transfer.symbol_bytes.into()) as i64;
+        let first_slot = (context.start + proposal_us + context.host_speed.vote_us + 2 * SLOT_US).slot();
+        let slot_count = poll.count_missing_votes() / timing.count_lent_windows(VOTE_BYTES) + 1;
+        let owners = (first_slot..).take(slot_count).filter_map(context.find_free_owner).collect();
+        let voters = poll.select_voters(context, self.reach.yield_rate.max(0.85), owners, &mut self.rng);
+        planner.add_votes(voters, uses_owner_windows);
+        let probes_open_window = u8::from(context.chain.height().is_multiple_of(2));
+        let window_count = if self.are_open_windows_used(context) { OPEN_WINDOW_COUNT } else { probes_open_window };
+        planner.add_open_windows(context.get_unheard_followers(), window_count);
+        let online = context.get_online_followers();
+        let is_asked =
+            |&node: &u16| online.contains(node) || (u64::from(node) + context.chain.height()).is_multiple_of(2);
+        let reporters = context.get_followers().difference(&voters).iter().filter(is_asked).collect();
+        let request_count =
+            if context.leadership.is_certified() { depot_count.max(20) } else { timing.node_count() / 2 };
+        planner.add_reports(reporters, voters.len().max(1), Some(request_count));
+    }
+}
+
+fn get_poll_base(context: &Context) -> (Digest, u64) {
+    let view = context.chain.view();
+    (view.get_tip_ledger().block_hash(), view.tip().map_or(u64::MAX, |tip| tip.attestation.get_round()))
+}

@@ -1,0 +1,192 @@
+//! Sizes the sections of one plan. No other node checks the counts, so they can change without a new wire format.
+
+use rand::Rng;
+use slotledger_crypto::NodeSet;
+
+use super::Context;
+use super::redundancy::{DESIGN_LOSS, count_symbols};
+use super::relays::{Reach, select_relays};
+use crate::batch::{MAX_CHUNK_BYTES, list_chunks};
+use crate::timing::{LEAD_US, MAX_BODY_BYTES};
+use crate::wire::{FORWARD_ITEM_BYTES, Grants, KIND_BYTES, Plan, SYMBOL_HEADER_BYTES, Section, Transfer, VOTE_BYTES};
+
+/// Each relay hears a frame and is heard by the leader with probability one half, so this many lose one in sixty.
+const RELAY_COUNT: usize = 6;
+
+/// A plan under construction.
+pub struct Planner<'a> {
+    context: &'a Context<'a>,
+    reach: Reach,
+    sections: Vec<Section>,
+    /// The nodes that the plan must reach above all.
+    targets: NodeSet,
+    /// The time that receivers of the sections so far still need before they can answer.
+    pending_delay_us: i64,
+}
+
+impl<'a> Planner<'a> {
+    pub fn new(context: &'a Context, reach: Reach) -> Self {
+        let pending_delay_us = LEAD_US + 2 * context.host_speed.verify_us;
+        Self { context, reach, sections: Vec::new(), targets: NodeSet::new(), pending_delay_us }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.sections.is_empty()
+    }
+
+    fn count_relays(&self, base_count: usize) -> u8 {
+        let count = match self.context.peers.has_no_private_loss() {
+            true if self.reach.relay_ratio == 0.0 => base_count / 3,
+            true => base_count,
+            false => (base_count as f32 * (1.0 + 0.5 * self.reach.relay_ratio)) as usize,
+        };
+        count.min(self.context.get_followers().len()) as u8
+    }
+
+    fn add_pause(&mut self) {
+        let delay_ms = std::mem::take(&mut self.pending_delay_us) / 1000;
+        self.sections.extend((delay_ms > 0).then_some(Section::Pause(delay_ms as u16)));
+    }
+
+    pub fn add_proposal(&mut self, transfer: Transfer) {
+        self.sections.push(Section::Proposal(transfer));
+        self.pending_delay_us = LEAD_US / 2 + self.context.host_speed.vote_us;
+    }
+
+    /// Adds enough symbols of the proposal for a node that lacks `missing_count`.
+    pub fn add_repair(&mut self, proposal: &Transfer, missing_count: usize, is_vote_due: bool) {
+        let count = count_symbols(missing_count, 0.1) as f32;
+        let relay_share = self.reach.relay_ratio.min(1.0);
+        let transfer = Transfer {
+            leader_count: (count * (1.0 - 0.6 * relay_share)).ceil() as u16,
+            relay_count: (count * 1.1 * self.reach.relay_ratio) as u16,
+            ..*proposal
+        };
+        let window_us = self.context.timing.get_window_us(SYMBOL_HEADER_BYTES + usize::from(transfer.symbol_bytes));
+        let vote_us = if is_vote_due { LEAD_US / 2 + self.context.host_speed.vote_us } else { 0 };
+        self.pending_delay_us = (self.pending_delay_us - count as i64 * window_us).max(vote_us);
+        self.sections.push(Section::Repair(transfer));
+    }
+
+    pub fn add_segments(&mut self, sections: impl IntoIterator<Item = Section>, receivers: NodeSet) {
+        for section in sections {
+            if !matches!(&section, Section::Serve { senders, .. } if *senders == [self.context.index]) {
+                self.add_pause();
+            }
+            self.sections.push(section);
+            self.pending_delay_us = 0;
+        }
+        self.targets = self.targets.union(&receivers);
+    }
+
+    /// Adds the batches of `grants`, and rounds in which relays forward the chunks that the leader has missed.
+    pub fn add_batches(&mut self, mut grants: Grants, is_retry: bool) {
+        let chunks = list_chunks(&grants).unwrap_or_default();
+        let sizes = chunks.iter().map(|chunk| chunk.range.len() + FORWARD_ITEM_BYTES);
+        let (total_bytes, Some(largest_bytes)) = (sizes.clone().sum::<usize>(), sizes.max()) else { return };
+        if self.reach.is_lossy() || is_retry {
+            let airtime_bytes = total_bytes + 15 * chunks.len();
+            grants.copy_count = (if self.reach.is_lossy() { 2400 } else { 150 } / airtime_bytes).clamp(1, 3) as u8;
+        }
+        if is_retry {
+            self.targets = self.targets.union(&grants.depots);
+        }
+        let loss = if self.context.peers.has_no_private_loss() { 0.1 } else { DESIGN_LOSS };
+        let mut missing_bytes = (total_bytes as f32 * loss) as usize / usize::from(grants.copy_count);
+        self.add_pause();
+        self.sections.push(Section::Batches(grants));
+        let max_bytes = MAX_CHUNK_BYTES + FORWARD_ITEM_BYTES;
+        loop {
+            let is_last = missing_bytes <= 2 * max_bytes;
+            let window_count = match is_last {
+                true => self.count_relays(if chunks.len() < 4 { RELAY_COUNT - 2 } else { RELAY_COUNT }),
+                false => (missing_bytes * 4 / 3 / max_bytes).min(u8::MAX.into()) as u8,
+            };
+            // With few chunks, each relay sends all that it heard.
+            let lists_missing = total_bytes > max_bytes / 2;
+            let body_bytes =
+                if lists_missing { (missing_bytes * 4 / 5).clamp(largest_bytes, max_bytes) } else { total_bytes };
+            self.pending_delay_us = LEAD_US;
+            if lists_missing {
+                self.pending_delay_us = LEAD_US / 2;
+                self.add_pause();
+                self.sections.push(Section::Nack(3));
+                self.pending_delay_us = LEAD_US * 3 / 4;
+            }
+            self.add_pause();
+            self.sections.push(Section::Forward { window_count, body_bytes: (KIND_BYTES + body_bytes) as u8 });
+            if is_last {
+                return;
+            }
+            missing_bytes = (missing_bytes as f32 * DESIGN_LOSS) as usize;
+        }
+    }
+
+    pub fn add_echoes(&mut self, senders: NodeSet) {
+        if !senders.is_empty() {
+            self.add_pause();
+            self.sections.push(Section::Echo(senders));
+        }
+    }
+
+    pub fn add_votes(&mut self, voters: NodeSet, uses_owner_windows: bool) {
+        if !voters.is_empty() {
+            self.add_pause();
+            self.sections.push(Section::Votes { voters, uses_owner_windows });
+        }
+    }
+
+    /// Adds the votes of a later pass. `scarce_voters` vote several times if frames often reach nobody.
+    pub fn add_retried_votes(&mut self, voters: NodeSet, scarce_voters: NodeSet) {
+        self.add_votes(voters, false);
+        self.targets = self.targets.union(&scarce_voters);
+        let votes_per_slot = self.context.timing.count_lent_windows(VOTE_BYTES);
+        let copy_count =
+            if self.reach.is_lossy() { (5 * votes_per_slot / (scarce_voters.len() + 6)).min(3) } else { 0 };
+        (0..copy_count).for_each(|_| self.add_votes(scarce_voters, false));
+    }
+
+    pub fn add_open_windows(&mut self, invitees: NodeSet, window_count: u8) {
+        if !invitees.is_empty() && window_count > 0 {
+            self.add_pause();
+            self.sections.push(Section::Open { invitees, window_count });
+        }
+    }
+
+    /// Adds statuses of `reporters`, aggregates for `vote_count` votes, and summaries with `request_count` requests.
+    pub fn add_reports(&mut self, reporters: NodeSet, vote_count: usize, request_count: Option<usize>) {
+        let aggregate_count = match vote_count {
+            0 => 0,
+            1..8 => self.count_relays(RELAY_COUNT / 2).max(1),
+            _ => self.count_relays(RELAY_COUNT - 1).max(1),
+        };
+        let node_count = self.context.timing.node_count();
+        let summary_bytes = request_count.map_or(0, |count| {
+            let report_count = if self.reach.is_degraded() { 6 } else { 2 };
+            KIND_BYTES + 3 + count.min(node_count.div_ceil(8)) + count.min(node_count) + 4 * report_count
+        });
+        self.add_pause();
+        self.sections.push(Section::Reports {
+            reporters,
+            aggregate_count,
+            spacing_ms: ((LEAD_US + 2 * self.context.host_speed.verify_us) / 1000 + 1) as u8,
+            summary_count: request_count.map_or(0, |_| self.count_relays(RELAY_COUNT)),
+            summary_bytes: summary_bytes.min(MAX_BODY_BYTES) as u8,
+        });
+    }
+
+    /// Adds a wait of `duration_us` that does not look like the leader's failure.
+    pub fn add_wait(&mut self, duration_us: i64) {
+        self.sections.extend([Section::Pause((duration_us / 1000) as u16), Section::Heartbeat(3)]);
+    }
+
+    /// Returns the plan with its sections and relays.
+    pub fn build_plan(self, rng: &mut impl Rng) -> Plan {
+        let relay_count = if self.reach.relay_ratio > 0.3 { 20 } else { 2 * RELAY_COUNT - 1 };
+        Plan {
+            relays: select_relays(self.context, relay_count, self.targets, rng),
+            sections: self.sections,
+            ..Plan::default()
+        }
+    }
+}

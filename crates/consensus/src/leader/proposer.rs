@@ -1,0 +1,150 @@
+//! Chooses the leader's next motion and lease (rules V8, B3 and L2).
+
+use slotledger_crypto::{Aggregate, NodeSet};
+use slotledger_ledger::Ledger;
+use slotledger_row_codec::RowModel;
+use slotledger_voting::Round;
+
+use super::{Context, is_handover};
+use crate::ballot::MAX_BLOCK_BYTES;
+use crate::batch::OfferedBatch;
+use crate::chain::AttestedBlock;
+use crate::timing::Slot;
+use crate::voter::compose_round;
+use crate::wire::{Body, Lease, Motion, Objection, Rows, Votes, get_hash_prefix};
+
+/// The kind of the next motion.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Intent {
+    /// Notarize an attested block again.
+    Amend,
+    /// Finalize the tip without a child.
+    Finalize,
+    /// Finalize the tip, if there is one, and notarize a new block, if there are batches.
+    Extend,
+}
+
+pub struct Proposer {
+    /// A block that must be notarized again, because it lacks a required vote or voters have left its round.
+    amendment: Option<AttestedBlock>,
+    /// The height at which voters have named another child.
+    childless_height: Option<u64>,
+    era: u16,
+    last_round: Round,
+}
+
+impl Proposer {
+    pub fn new(era: u16) -> Self {
+        Self { amendment: None, childless_height: None, era, last_round: 0 }
+    }
+
+    pub fn set_amendment(&mut self, block: Option<AttestedBlock>) {
+        self.amendment = block;
+    }
+
+    /// Makes the next motion avoid `objection`.
+    pub fn record_objection(&mut self, context: &Context, objection: Objection) {
+        self.childless_height = Some(context.chain.height());
+        if let Objection::StaleRound(era) = objection {
+            // A report may be false, so the era rises by one at a time.
+            self.era = era.clamp(self.era, self.era + 1);
+            self.amendment = context.chain.view().tip().cloned();
+        }
+    }
+
+    fn find_amendment(&self, context: &Context) -> Option<&AttestedBlock> {
+        let tip_round = context.chain.view().tip().map(|tip| tip.attestation.get_round());
+        let is_current = |block: &&AttestedBlock| {
+            context.chain.is_next(&block.candidate) && tip_round <= Some(block.attestation.get_round())
+        };
+        self.amendment.as_ref().filter(is_current)
+    }
+
+    pub fn get_intent(&self, context: &Context) -> Intent {
+        let view = context.chain.view();
+        // After a failure of its predecessor, a candidate cannot know which child the voters have named.
+        let may_name_child = !view.has_proposed_child()
+            && self.childless_height != Some(context.chain.height())
+            && (context.leadership.is_certified() || is_handover(context));
+        match view.tip() {
+            _ if self.find_amendment(context).is_some() => Intent::Amend,
+            Some(tip) if !(may_name_child && tip.candidate.allows_child()) => Intent::Finalize,
+            _ => Intent::Extend,
+        }
+    }
+
+    /// Returns the next motion with the depots whose votes it needs. `batches` follow the tip.
+    pub fn create_motion(&mut self, context: &Context, batches: Vec<OfferedBatch>) -> (Motion, NodeSet) {
+        let view = context.chain.view();
+        let get_model =
+            |parent: &Ledger| view.get_model(parent.height() + 1).expect("the next two heights have models");
+        self.last_round = compose_round(self.era, context.start.slot()).max(self.last_round + 1);
+        if let Some(AttestedBlock { candidate, attestation }) = self.find_amendment(context).cloned() {
+            self.amendment = None;
+            let rows = Rows::new(&candidate.block.batches, get_model(&candidate.parent));
+            return (Motion::Amend(self.last_round, rows, attestation), NodeSet::new());
+        }
+        let body = build_body(context, batches, get_model(view.get_tip_ledger()));
+        let required = body.as_ref().map_or_else(NodeSet::new, |body| {
+            body.rows.depots.difference(&body.signatures.map(|votes| votes.0.signers).unwrap_or_default())
+        });
+        let motion = match (view.tip(), body) {
+            (Some(tip), body) => Motion::Finalize(get_hash_prefix(&tip.candidate.hash()), tip.attestation, body),
+            (None, Some(body)) => Motion::Notarize(self.last_round, body),
+            (None, None) => Motion::Renew,
+        };
+        (motion, required)
+    }
+}
+
+/// Returns the body with as many of `batches` as a block may hold, the smallest first.
+fn build_body(context: &Context, mut batches: Vec<OfferedBatch>, model: &RowModel) -> Option<Body> {
+    let count_bytes =
+        |offer: &OfferedBatch| offer.batch.entries.iter().map(|entry| entry.as_bytes().len()).sum::<usize>();
+    batches.sort_by_key(count_bytes);
+    let mut total_bytes = 0;
+    batches.retain(|offer| {
+        total_bytes += count_bytes(offer);
+        total_bytes <= MAX_BLOCK_BYTES
+    });
+    batches.sort_by_key(|offer| offer.batch.depot);
+    let signed = || batches.iter().filter_map(|offer| Some((offer.batch.depot, offer.signature.as_ref()?)));
+    let signature = context.scheme.add(signed().map(|(_, signature)| &signature.signature));
+    let body = Body {
+        rows: Rows::new(batches.iter().map(|offer| &offer.batch), model),
+        signatures: signature
+            .map(|signature| Votes(Aggregate { signers: signed().map(|(depot, _)| depot).collect(), signature })),
+        bound_signers: signed()
+            .filter(|(_, signature)| signature.parent_hash.is_some())
+            .map(|(depot, _)| depot)
+            .collect(),
+    };
+    (!batches.is_empty()).then_some(body)
+}
+
+/// Returns until when the voters are likely to let the term last, if the next block holds the batches of `depots`.
+pub fn estimate_term_end(context: &Context, depots: NodeSet) -> Slot {
+    let Context { timing, tenure, auditor, .. } = context;
+    let omitted = auditor.list_omitted(context.chain.view().get_tip_ledger());
+    let omitted = omitted.filter(|appeal| !depots.contains(appeal.offer.batch.depot));
+    // The voters judge later than the leader, and may have heard a complaint that it has missed.
+    let term_end = auditor.get_term_end_with(timing, tenure, omitted, context.start.slot() + timing.get_appeal_slots());
+    let is_warned = context
+        .get_followers()
+        .iter()
+        .any(|node| context.peers[node].report.has_complaint && context.peers[node].report_time.slot() > tenure.start);
+    if is_warned { term_end.min(tenure.start + timing.get_short_term_slots()) } else { term_end }
+}
+
+/// Returns the lease to ask for with `motion`: `lease_slots` long, if the voters grant that.
+pub fn select_lease(context: &Context, motion: &Motion, lease_slots: Slot) -> Lease {
+    let depots = match motion {
+        Motion::Notarize(_, Body { rows, .. }) | Motion::Finalize(_, _, Some(Body { rows, .. })) => rows.depots,
+        Motion::Amend(_, rows, attestation) => rows.depots.difference(&attestation.get_missing_depots()),
+        _ => NodeSet::new(),
+    };
+    let is_notarize_vote = matches!(motion, Motion::Notarize(..) | Motion::Amend(..));
+    let slot = context.start.slot();
+    let max_end = context.leadership.get_max_lease_end(slot, estimate_term_end(context, depots), is_notarize_vote);
+    Lease { end: (slot + lease_slots).clamp(context.tenure.end, max_end), ..context.tenure }
+}

@@ -1,0 +1,65 @@
+//! Chooses the size and the number of an object's symbols (rule D2).
+
+use crate::erasure::OBJECT_HEADER_BYTES;
+use crate::timing::Timing;
+use crate::wire::{SYMBOL_HEADER_BYTES, Transfer};
+
+/// The loss for which transfers are sized. They do not follow the leader's own loss, which says little about others'.
+pub const DESIGN_LOSS: f32 = 0.3;
+/// The share of the receivers that may miss a plan or a proposal at the design loss.
+const MAX_FAILURE_RATE: f64 = 0.004;
+/// Fewer, longer symbols would be more efficient, but a periodic jammer hits every long frame.
+const SYMBOLS_PER_SLOT: std::ops::RangeInclusive<usize> = 5..=13;
+
+/// Returns how many symbols must be sent so that all but `failure_rate` of the receivers get `needed_count`.
+pub fn count_symbols(needed_count: usize, failure_rate: f64) -> usize {
+    let loss = f64::from(DESIGN_LOSS);
+    // The number of lost symbols has a negative binomial distribution.
+    let mut probability = (0..needed_count).fold(1.0, |product, _| product * (1.0 - loss));
+    let (mut success_rate, mut lost_count) = (probability, 0);
+    while success_rate < 1.0 - failure_rate && probability > 0.0 {
+        probability *= loss * (needed_count + lost_count) as f64 / (lost_count + 1) as f64;
+        success_rate += probability;
+        lost_count += 1;
+    }
+    needed_count + lost_count
+}
+
+/// Returns the shortest transfer of an object of `object_bytes`, in which relays add `relay_ratio` of the symbols.
+pub fn select_transfer(object_bytes: usize, relay_ratio: f32, timing: &Timing) -> Transfer {
+    let total_bytes = OBJECT_HEADER_BYTES + object_bytes;
+    let shapes = SYMBOLS_PER_SLOT.filter_map(|count| {
+        let max_symbol_bytes = timing.get_fitting_body_bytes(count).saturating_sub(SYMBOL_HEADER_BYTES);
+        let source_count = (max_symbol_bytes > 0).then(|| total_bytes.div_ceil(max_symbol_bytes))?;
+        Some((total_bytes.div_ceil(source_count), count_symbols(source_count, MAX_FAILURE_RATE)))
+    });
+    let get_cost = |&(symbol_bytes, count): &(usize, usize)| {
+        1000 * count / timing.count_lent_windows(SYMBOL_HEADER_BYTES + symbol_bytes)
+    };
+    let (symbol_bytes, count) = shapes.min_by_key(get_cost).expect("every supported radio fits five symbols in a slot");
+    Transfer {
+        symbol_bytes: symbol_bytes as u8,
+        leader_count: (count as f32 * (1.0 - 0.2 * relay_ratio.min(1.0))).ceil() as u16,
+        relay_count: (count as f32 * relay_ratio).round() as u16,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn symbol_count_is_the_least_that_meets_the_failure_rate() {
+        let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        let mut count_failures = |needed_count, sent_count| {
+            (0..20_000).filter(|_| (0..sent_count).filter(|_| rng.random_bool(0.7)).count() < needed_count).count()
+        };
+        for needed_count in [1, 6, 40] {
+            let sent_count = count_symbols(needed_count, 0.05);
+            assert!(count_failures(needed_count, sent_count) < 1100);
+            assert!(count_failures(needed_count, sent_count - 1) > 900);
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! Chooses the nodes that repeat symbols, sum votes and forward chunks (rule D2).
+
+use rand::Rng;
+use rand::seq::SliceRandom;
+use slotledger_crypto::{NodeIndex, NodeSet};
+
+use super::Context;
+use crate::peers::WEAK_LINK_QUALITY;
+use crate::wire::Progress;
+
+/// The relays' share of the symbols rises if more than this share of the reliable voters miss a poll.
+const TARGET_MISS_RATE: f32 = 0.04;
+const MAX_RELAY_RATIO: f32 = 1.6;
+
+/// The leader's estimate of how well its plans get through.
+#[derive(Clone, Copy, Debug)]
+pub struct Reach {
+    /// The relays' symbols per symbol that the design loss needs.
+    pub relay_ratio: f32,
+    /// The moving average of the share of the reliable voters whose votes arrive in a poll's first pass.
+    pub yield_rate: f32,
+}
+
+impl Reach {
+    pub fn new(relay_ratio: f32) -> Self {
+        Self { relay_ratio: relay_ratio.min(MAX_RELAY_RATIO), yield_rate: 0.97 }
+    }
+
+    /// Returns whether links fade or differ, or frames often reach nobody.
+    pub fn is_degraded(&self) -> bool {
+        self.relay_ratio > 0.3 || self.is_lossy()
+    }
+
+    /// Returns whether a frame often fails to reach the leader even through relays.
+    pub fn is_lossy(&self) -> bool {
+        self.yield_rate < 0.87
+    }
+
+    /// Adapts to a first pass in which `signers` of the `polled` nodes were counted.
+    pub fn record_pass(&mut self, context: &Context, polled: NodeSet, signers: NodeSet) {
+        let reliable =
+            context.peers.filter_nodes(polled, |peer| peer.miss_count == 0 && !peer.report.progress.is_lagging());
+        let excused = context.filter_by_progress(|progress| {
+            matches!(progress, Progress::Refusing(_) | Progress::Ahead(_) | Progress::Busy)
+        });
+        let reliable = reliable.difference(&excused).difference(&context.peers.suspects());
+        // A plan that almost nobody received says nothing about single links.
+        if reliable.is_empty() || 5 * signers.len() < reliable.len() {
+            return;
+        }
+        let miss_rate = reliable.difference(&signers).len() as f32 / reliable.len() as f32;
+        self.yield_rate += (1.0 - miss_rate - self.yield_rate) / 3.0;
+        let min_slot = context.start.slot().saturating_sub(context.timing.get_appeal_slots());
+        let weak_nodes = context.peers.filter_nodes(context.get_followers(), |peer| {
+            peer.active_slot >= min_slot && peer.link_quality < WEAK_LINK_QUALITY
+        });
+        let min_ratio = (weak_nodes.len() as f32 * 0.4).min(1.0);
+        let max_ratio = if context.peers.has_no_private_loss() { min_ratio } else { MAX_RELAY_RATIO };
+        let change = (3.0 * (miss_rate - TARGET_MISS_RATE)).min(0.4);
+        self.relay_ratio = (self.relay_ratio + change).clamp(min_ratio, max_ratio);
+    }
+}
+
+/// Returns the followers that vote reliably, have the chain and have sent no invalid data.
+pub fn get_reliable_nodes(context: &Context) -> NodeSet {
+    let max_miss_count = u32::from(context.peers.has_no_private_loss());
+    let min_slot = context.start.slot().saturating_sub(context.timing.get_max_lease_slots());
+    let nodes = context.get_followers().difference(&context.peers.suspects());
+    context.peers.filter_nodes(nodes, |peer| {
+        peer.miss_count <= max_miss_count
+            && peer.vote_rate > 0.4
+            && peer.active_slot >= min_slot
+            && !peer.report.progress.is_lagging()
+    })
+}
+
+/// Draws up to `count` relays. Every second one is a node that one of `targets`, or a weak node, receives well.
+pub fn select_relays(context: &Context, count: usize, targets: NodeSet, rng: &mut impl Rng) -> Vec<NodeIndex> {
+    let (peers, reliable) = (context.peers, get_reliable_nodes(context));
+    let mut relays: Vec<_> = context.get_followers().iter().collect();
+    relays.shuffle(rng);
+    relays.sort_by_key(|&node| {
+        let is_recent =
+            peers[node].heard_slot >= Some(context.start.slot().saturating_sub(context.timing.get_appeal_slots()));
+        (!reliable.contains(node), !is_recent, peers[node].link_quality < 0.5)
+    });
+    relays.truncate(count.min(reliable.len().max(3)));
+    let weak_nodes = context.filter_by_progress(|progress| matches!(progress, Progress::Ready(Some(_))));
+    let mut nodes: Vec<_> = targets.union(&weak_nodes).iter().filter(|&node| peers[node].link_quality < 0.55).collect();
+    nodes.shuffle(rng);
+    nodes.sort_by_key(|&node| (!targets.contains(node), peers[node].vote_rate > 0.8));
+    let named_relays = nodes.into_iter().filter_map(|node| peers[node].relay).filter(|&relay| reliable.contains(relay));
+    for (index, relay) in (0..relays.len()).step_by(2).zip(named_relays) {
+        relays[index] = relay;
+    }
+    relays
+}

@@ -1,0 +1,195 @@
+//! Chooses the segments that a plan serves to laggards, and those that the leader fetches for itself (rule S1).
+
+use rand::Rng;
+use rand::seq::IteratorRandom;
+use slotledger_crypto::{MAX_NODE_COUNT, NodeIndex, NodeSet};
+
+use super::Context;
+use super::redundancy::count_symbols;
+use crate::erasure::OBJECT_HEADER_BYTES;
+use crate::peers::WEAK_LINK_QUALITY;
+use crate::schedule::get_segment_symbol_bytes;
+use crate::segment::{build_segment, count_entry_bytes};
+use crate::wire::{AHEAD_UNIT_BYTES, Position, Progress, Section, encode};
+
+/// A node that lacks at most this many blocks can vote again in the plan that serves it.
+const NEAR_LAG_BLOCKS: u64 = 3;
+/// A larger segment needs less redundancy, but its loss costs more.
+const SEGMENT_BYTES: usize = 2000;
+/// The size of a served block without its entries.
+const BLOCK_OVERHEAD_BYTES: usize = 130;
+const MAX_FAILURE_RATE: f64 = 0.06;
+/// A node whose reports did not advance after this many services is served only in every few rounds.
+const MAX_STRIKE_COUNT: u32 = 4;
+
+/// Returns whether `node` lacks only a few blocks.
+pub fn is_near(context: &Context, node: NodeIndex) -> bool {
+    context.peers[node].position >= Some(Position::Chain(context.chain.height().saturating_sub(NEAR_LAG_BLOCKS)))
+}
+
+#[derive(Clone, Copy, Default)]
+struct Account {
+    /// The position from which the node was last served.
+    position: Option<Position>,
+    /// Rises with each service after which the node did not advance, or fell behind again without a vote.
+    strike_count: u32,
+    fetch_count: u32,
+}
+
+pub struct Server {
+    accounts: Vec<Account>,
+    round_count: u32,
+}
+
+/// The limits of one plan's service.
+pub struct ServiceLimits {
+    /// The nodes that may be served.
+    pub nodes: NodeSet,
+    /// The segment bytes after which no further segment starts.
+    pub budget_bytes: usize,
+    /// The leader's estimate of how much relays must add.
+    pub relay_ratio: f32,
+}
+
+impl Server {
+    pub fn new() -> Self {
+        Self { accounts: vec![Account::default(); MAX_NODE_COUNT], round_count: 0 }
+    }
+
+    /// Records that `voters` have the chain.
+    pub fn record_votes(&mut self, voters: NodeSet) {
+        for voter in voters.iter() {
+            let account = &mut self.accounts[usize::from(voter)];
+            (account.position, account.strike_count) = (None, account.strike_count / 2);
+        }
+    }
+
+    /// Returns the sections that serve laggards, and the laggards. Those with the least to receive go first.
+    pub fn select_segments(
+        &mut self,
+        context: &Context,
+        limits: &ServiceLimits,
+        helpers: NodeSet,
+        rng: &mut impl Rng,
+    ) -> (Vec<Section>, NodeSet) {
+        self.round_count += 1;
+        let mut laggards = Vec::new();
+        for node in context.filter_by_progress(Progress::is_lagging).intersection(&limits.nodes).iter() {
+            let Some(position) = context.peers[node].position else { continue };
+            let account = &mut self.accounts[usize::from(node)];
+            match account.position.take_if(|served| *served != position) {
+                Some(served) if served < position => account.strike_count = account.strike_count.saturating_sub(2),
+                Some(_) => account.strike_count += MAX_STRIKE_COUNT,
+                None => {}
+            }
+            if account.strike_count < MAX_STRIKE_COUNT || self.round_count.is_multiple_of(3) {
+                laggards.push((account.strike_count / 2, std::cmp::Reverse(position), node));
+            }
+        }
+        laggards.sort_unstable();
+        let (mut sections, mut served_nodes, mut used_bytes) = (Vec::new(), NodeSet::new(), 0);
+        while let Some(&(tier, std::cmp::Reverse(first_position), _)) =
+            laggards.first().filter(|_| used_bytes < limits.budget_bytes)
+        {
+            // One run serves all nodes that lack only a few blocks.
+            let near_positions = laggards.iter().filter(|laggard| laggard.0 <= tier + 1 && is_near(context, laggard.2));
+            let start =
+                near_positions.map(|laggard| laggard.1.0).chain([first_position]).min().unwrap_or(first_position);
+            let budget_bytes =
+                if 2 * tier < MAX_STRIKE_COUNT { limits.budget_bytes } else { limits.budget_bytes.min(SEGMENT_BYTES) };
+            let mut position = start;
+            while used_bytes < budget_bytes
+                && let Some((block_count, size_bytes, end)) =
+                    measure_segment(context, position, budget_bytes - used_bytes, position == start)
+            {
+                let receivers = laggards
+                    .iter()
+                    .filter(|laggard| (start..end).contains(&laggard.1.0))
+                    .map(|laggard| laggard.2)
+                    .collect();
+                let (senders, surplus) = self.select_senders(context, receivers, helpers, limits.relay_ratio, rng);
+                let source_count =
+                    (OBJECT_HEADER_BYTES + size_bytes).div_ceil(get_segment_symbol_bytes(context.timing));
+                let symbol_count = (count_symbols(source_count, MAX_FAILURE_RATE) as f32 * surplus) as u16;
+                sections.push(Section::Serve { position, block_count, senders, symbol_count });
+                (position, used_bytes, served_nodes) = (end, used_bytes + size_bytes, served_nodes.union(&receivers));
+            }
+            laggards.remove(0);
+            laggards.retain(|laggard| !served_nodes.contains(laggard.2));
+        }
+        for node in served_nodes.iter() {
+            let account = &mut self.accounts[usize::from(node)];
+            (account.position, account.strike_count) = (context.peers[node].position, account.strike_count + 1);
+        }
+        (sections, served_nodes)
+    }
+
+    /// Returns the senders for `receivers`, and the factor by which they send more than the design loss needs.
+    fn select_senders(
+        &self,
+        context: &Context,
+        receivers: NodeSet,
+        helpers: NodeSet,
+        relay_ratio: f32,
+        rng: &mut impl Rng,
+    ) -> (Vec<NodeIndex>, f32) {
+        let strike_count =
+            receivers.iter().map(|node| self.accounts[usize::from(node)].strike_count).min().unwrap_or(0);
+        let weak_nodes = context.peers.filter_nodes(receivers, |peer| peer.link_quality < 1.5 * WEAK_LINK_QUALITY);
+        let surplus = 1.0 + 0.25 * (strike_count % MAX_STRIKE_COUNT) as f32;
+        // Helpers may be hostile, so after two failures the leader sends alone.
+        if relay_ratio < 0.3 && strike_count % 2 == 0 || strike_count % MAX_STRIKE_COUNT == 2 && weak_nodes != receivers
+        {
+            return (vec![context.index], surplus);
+        }
+        let named_relays: NodeSet = receivers.iter().filter_map(|node| context.peers[node].relay).collect();
+        let mut senders = named_relays.intersection(&helpers).iter().choose_multiple(rng, 3);
+        if senders.is_empty() || weak_nodes != receivers {
+            senders.extend(helpers.iter().choose_multiple(rng, 3 - senders.len()));
+            senders.push(context.index);
+        }
+        (senders, surplus + 0.25)
+    }
+
+    /// Returns the section in which one of the nodes that claim to be ahead sends what the leader lacks.
+    pub fn select_fetch(&mut self, context: &Context, rng: &mut impl Rng) -> Option<Section> {
+        let get_rank = |node: NodeIndex| {
+            let (peer, fetch_count) = (&context.peers[node], self.accounts[usize::from(node)].fetch_count);
+            fetch_count + u32::from(peer.miss_count > 1) + u32::from(peer.link_quality < 0.5)
+        };
+        let nodes = context.filter_by_progress(|progress| matches!(progress, Progress::Ahead(_)));
+        let best_rank = nodes.iter().map(get_rank).min()?;
+        let sender = nodes.iter().filter(|&node| get_rank(node) == best_rank).choose(rng)?;
+        let Progress::Ahead(size) = context.peers[sender].report.progress else { return None };
+        self.accounts[usize::from(sender)].fetch_count += 1;
+        let source_count = (usize::from(size) * AHEAD_UNIT_BYTES).div_ceil(get_segment_symbol_bytes(context.timing));
+        Some(Section::Serve {
+            position: Position::Chain(context.chain.height()),
+            block_count: 1,
+            senders: vec![sender],
+            // A liar must not leave the channel silent for long. The symbols of several plans add up.
+            symbol_count: count_symbols(source_count, MAX_FAILURE_RATE).min(45) as u16,
+        })
+    }
+}
+
+/// Returns the block count, the size and the end of the segment at `position`. Only a node that has all committed
+/// blocks gets the tip, since the others receive it as a proposal.
+fn measure_segment(
+    context: &Context,
+    position: Position,
+    free_bytes: usize,
+    is_first: bool,
+) -> Option<(u8, usize, Position)> {
+    let Position::Chain(base_height) = position else { return None };
+    let (mut block_count, mut estimated_bytes) = (0, 0);
+    while estimated_bytes < free_bytes.min(SEGMENT_BYTES)
+        && let Some(block) = context.chain.get_block(base_height.saturating_add(u64::from(block_count) + 1))
+    {
+        estimated_bytes += BLOCK_OVERHEAD_BYTES + count_entry_bytes(&block.block) / 2;
+        block_count += 1;
+    }
+    let block_count = Some(block_count.max(u8::from(is_first))).filter(|&block_count| block_count > 0)?;
+    let size_bytes = encode(&build_segment(context.chain, base_height, block_count)?).len();
+    Some((block_count, size_bytes, Position::Chain(base_height + u64::from(block_count))))
+}

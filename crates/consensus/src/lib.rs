@@ -1,0 +1,31 @@
+//! The node core: a deterministic state machine with no I/O, clock or threads.
+//!
+//! [`Node`] connects components with private state, and implements [`Core`](slotledger_core_api::Core) for the node
+//! process and the simulator. Rule numbers in comments refer to `docs/protocol.md`.
+
+pub mod auditor;
+pub mod ballot;
+pub mod batch;
+mod catch_up;
+pub mod chain;
+mod dissemination;
+pub mod erasure;
+mod forwarding;
+pub mod leader;
+pub mod leadership;
+pub mod mempool;
+mod node;
+pub mod peers;
+mod proposals;
+pub mod schedule;
+pub mod segment;
+pub mod statement;
+mod tally;
+pub mod timing;
+mod voter;
+mod voting_state;
+pub mod wire;
+
+pub use node::Node;
+pub use voter::compose_round;
+pub use voting_state::encode_idle_voting_state;

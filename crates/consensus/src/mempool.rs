@@ -1,0 +1,122 @@
+//! The depot's own entries: which it accepts, and which it offers for a block (rules F2 and R1 to R4).
+
+use slotledger_core_api::{PendingQueue, Recovery, Resolution, SubmitError, Ticket, WriteId};
+use slotledger_crypto::NodeIndex;
+use slotledger_ledger::{Batch, Block, EncodedEntry, Ledger};
+use slotledger_link::LocalTime;
+use slotledger_row_codec::RowModel;
+
+use crate::batch::OfferedBatch;
+use crate::wire::SizeClass;
+
+/// A depot may always have this many entries waiting for a block: 48 s at the guaranteed rate.
+const GUARANTEED_ENTRY_COUNT: usize = 24;
+/// The limit of a depot that has committed nothing lately. It grows with each block that carries the depot's entries,
+/// so that the depots cannot together accept far more than the channel drains.
+const INITIAL_ENTRY_COUNT: usize = 150;
+/// A queue of this many row bytes per entry of the fair share drains in about two blocks.
+const SHARE_BYTES_PER_ENTRY: usize = 2;
+const MAX_OFFERED_COUNT: usize = 1024;
+const RETRY_AFTER_S: u32 = 1;
+
+/// The entries of this node's depot that are not committed yet.
+pub struct Mempool {
+    depot: NodeIndex,
+    queue: PendingQueue,
+    recovery: Recovery,
+    boot_time: LocalTime,
+    fair_share: Option<SizeClass>,
+    recent_batch_count: usize,
+}
+
+impl Mempool {
+    pub(crate) fn new(depot: NodeIndex, queue: PendingQueue, recovery: Recovery, boot_time: LocalTime) -> Self {
+        Self { depot, queue, recovery, boot_time, fair_share: None, recent_batch_count: 0 }
+    }
+
+    pub(crate) fn count_pending(&self) -> usize {
+        self.queue.len()
+    }
+
+    pub(crate) fn recovery(&self) -> &Recovery {
+        &self.recovery
+    }
+
+    pub(crate) fn is_recovered(&self) -> bool {
+        self.recovery.is_recovered()
+    }
+
+    /// See [`Recovery::update_exception`].
+    pub(crate) fn update_exception(&mut self, is_due: bool, is_lagging: bool) -> bool {
+        self.recovery.update_exception(is_due, is_lagging)
+    }
+
+    pub(crate) fn set_fair_share(&mut self, fair_share: Option<SizeClass>) {
+        self.fair_share = fair_share;
+    }
+
+    pub(crate) fn record_sync(&mut self, synced_id: WriteId) {
+        self.queue.record_sync(synced_id);
+    }
+
+    /// Returns the number of this depot's entries in the blocks from `committed` to `parent`.
+    fn count_in_flight(&self, committed: &Ledger, parent: &Ledger) -> usize {
+        parent.get_next_sequence(self.depot).saturating_sub(committed.get_next_sequence(self.depot)) as usize
+    }
+
+    /// Refuses a new entry if it would not get into one of the next few blocks after `tip`.
+    pub(crate) fn check_room(&self, committed: &Ledger, tip: &Ledger) -> Result<(), SubmitError> {
+        let weight = usize::from(committed.committee().get_weight(self.depot));
+        let shared_count =
+            self.fair_share.map_or(usize::MAX, |share| share.to_bytes() * weight / SHARE_BYTES_PER_ENTRY);
+        let max_count = shared_count.min(INITIAL_ENTRY_COUNT + 2 * self.recent_batch_count).max(GUARANTEED_ENTRY_COUNT);
+        let has_room = self.queue.len() < max_count + self.count_in_flight(committed, tip);
+        has_room.then_some(()).ok_or(SubmitError::QueueFull { retry_after_s: RETRY_AFTER_S })
+    }
+
+    pub(crate) fn push_entry(&mut self, ticket: Ticket, entry: EncodedEntry, write_id: WriteId, time: LocalTime) {
+        self.queue.push(ticket, entry, write_id, time.0);
+    }
+
+    /// Returns when the oldest entry that `parent` lacks was accepted.
+    pub(crate) fn get_oldest_time(&self, committed: &Ledger, parent: &Ledger) -> Option<LocalTime> {
+        if !self.is_recovered() {
+            return (self.count_in_flight(committed, parent) == 0).then_some(self.boot_time);
+        }
+        let pending = self.queue.iter_from(parent.get_next_sequence(self.depot)).next()?;
+        Some(pending.accepted_us.map_or(self.boot_time, LocalTime))
+    }
+
+    /// Iterates over the entries that a child of `parent` may hold: the boot entry, or once that has committed, the queue.
+    fn iter_sendable(&self, parent: &Ledger) -> impl Iterator<Item = &EncodedEntry> {
+        let sequence = parent.get_next_sequence(self.depot);
+        let boot_entry = self.recovery.boot_entry().filter(|_| sequence == self.queue.first_sequence());
+        boot_entry.into_iter().chain(self.queue.iter_sendable(sequence).take_while(|_| self.is_recovered()))
+    }
+
+    /// Returns whether `entries` are this depot's next ones after `parent` (rule B2).
+    pub(crate) fn is_own_batch(&self, parent: &Ledger, entries: &[EncodedEntry]) -> bool {
+        self.iter_sendable(parent).take(entries.len()).eq(entries)
+    }
+
+    /// Returns the unsigned batch for a child of `parent` that fits in `max_bytes` under `model`, with its rows.
+    pub fn create_offer(&self, parent: &Ledger, model: &RowModel, max_bytes: usize) -> Option<(OfferedBatch, Vec<u8>)> {
+        if self.is_recovered() && self.queue.is_empty() || !parent.committee().members().contains(self.depot) {
+            return None;
+        }
+        let mut entries: Vec<_> = self.iter_sendable(parent).take(MAX_OFFERED_COUNT).cloned().collect();
+        let (entry_count, rows) = model.encode_prefix(&entries, max_bytes);
+        entries.truncate(entry_count);
+        let first_sequence = parent.get_next_sequence(self.depot);
+        let offer = OfferedBatch { batch: Batch { depot: self.depot, entries }, first_sequence, signature: None };
+        (entry_count > 0).then_some((offer, rows))
+    }
+
+    /// Follows the committed `block`, which the write `write_id` will store. Returns this depot's entries in it, and
+    /// whether the voting state must be stored.
+    pub(crate) fn resolve_block(&mut self, block: &Block, write_id: WriteId) -> (Resolution, bool) {
+        let resolution = self.queue.resolve_block(block, self.recovery.boot_entry(), write_id);
+        self.recent_batch_count = resolution.own_entries.len().max(self.recent_batch_count / 2);
+        (resolution, self.recovery.record_block(block))
+    }
+}

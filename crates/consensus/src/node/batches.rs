@@ -1,0 +1,201 @@
+//! Prepares this depot's batches and appeals, and receives those of others (rules E1, B1 and C1).
+
+use slotledger_crypto::NodeIndex;
+use slotledger_ledger::Batch;
+use slotledger_row_codec::RowModel;
+
+use super::Node;
+use super::outbox::Computed;
+use crate::auditor::HeardAppeal;
+use crate::batch::{BatchSignature, Envelope, OfferedBatch};
+use crate::schedule::Duty;
+use crate::statement::get_batch_message;
+use crate::timing::{SLOT_US, Slot};
+use crate::wire::{APPEAL_HEADER_BYTES, Appeal, HashPrefix, Progress, SizeClass};
+
+const PAIR_KEY_DOMAIN: &str = "slotledger 2 batch code";
+
+/// Identifies a grant and how this depot answers it. A repeated grant gets the same bytes, so that chunks add up.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct BatchKey {
+    leader: NodeIndex,
+    parent: HashPrefix,
+    size: SizeClass,
+    is_signed: bool,
+    follows_parent: bool,
+    is_empty: bool,
+}
+
+impl Node {
+    pub(super) fn prepare_pair_key(&mut self, peer: NodeIndex) {
+        self.request_pair_key(peer, 10 * SLOT_US);
+    }
+
+    /// Derives the key that this node shares with `peer` within `timeout_us`, unless it is known or on its way.
+    pub(super) fn request_pair_key(&mut self, peer: NodeIndex, timeout_us: i64) {
+        let is_needed = self.prepared.pair_keys.get(&peer).is_none_or(|key| key.is_none() && timeout_us == 0);
+        if let Some(&public_key) =
+            self.chain.ledger().committee().public_keys().get(usize::from(peer)).filter(|_| is_needed)
+        {
+            self.prepared.pair_keys.insert(peer, None);
+            let signer = self.signer.clone();
+            self.outbox.request_job(self.now + timeout_us, move || {
+                Computed::PairKey(peer, signer.secret_key.derive_shared_secret(&public_key, PAIR_KEY_DOMAIN))
+            });
+        }
+    }
+
+    /// Starts to seal the batch that the current plan grants to this depot.
+    pub(super) fn prepare_batch(&mut self) {
+        let (index, committed) = (self.signer.index, self.chain.ledger());
+        let Some(plan) = self.schedule().map(|schedule| &schedule.plan).filter(|_| self.is_member()) else { return };
+        let Some(grants) = plan.find_grants().filter(|grants| grants.depots.contains(index)) else { return };
+        let Some((_, &size)) = grants.depots.iter().zip(&grants.sizes).find(|(depot, _)| *depot == index) else {
+            return;
+        };
+        let view = self.chain.view();
+        let parent =
+            view.find_ledger(&grants.parent).and_then(|parent| Some((parent, view.get_model(parent.height() + 1)?)));
+        let (is_signed, follows_parent) = (grants.signers.contains(index), parent.is_some());
+        let (base, offer) = match parent {
+            Some((parent, model)) => (parent, self.mempool.create_offer(parent, model, size.to_bytes())),
+            None if is_signed => (committed, self.mempool.create_offer(committed, &RowModel::new(), size.to_bytes())),
+            None => return,
+        };
+        let key = BatchKey {
+            leader: plan.leader,
+            parent: grants.parent,
+            size,
+            is_signed,
+            follows_parent,
+            is_empty: offer.is_none(),
+        };
+        if self.prepared.batch.as_ref().is_some_and(|(prepared_key, _)| *prepared_key == key) {
+            return;
+        }
+        let (chain_id, first_sequence) = (base.chain_id(), base.get_next_sequence(index));
+        let parent_hash = follows_parent.then(|| base.block_hash());
+        let (entries, rows) = offer.map(|(offer, rows)| (offer.batch.entries, rows)).unwrap_or_default();
+        let leader_key = committed.committee().public_keys()[usize::from(key.leader)];
+        let (signer, pair_key) = (self.signer.clone(), self.prepared.pair_keys.get(&key.leader).copied().flatten());
+        self.prepared.batch = Some((key, None));
+        self.outbox.request_job(self.now, move || {
+            let batch = Batch { depot: index, entries };
+            let signature =
+                is_signed.then(|| signer.sign(&get_batch_message(&chain_id, &batch, first_sequence, parent_hash)));
+            let pair_key =
+                pair_key.unwrap_or_else(|| signer.secret_key.derive_shared_secret(&leader_key, PAIR_KEY_DOMAIN));
+            Computed::OwnBatch(key, Envelope { signature, follows_parent, rows }.seal(&pair_key, first_sequence))
+        });
+    }
+
+    /// Returns this depot's chunk with `chunk_index` in the current plan.
+    pub(super) fn get_own_chunk(&self, chunk_index: u16) -> Option<Vec<u8>> {
+        let schedule = self.schedule()?;
+        let (key, bytes) = self.prepared.batch.as_ref()?;
+        let (bytes, range) = (bytes.as_ref()?, &schedule.chunks[usize::from(chunk_index)].range);
+        let is_current = (key.leader, key.parent) == (schedule.plan.leader, schedule.plan.find_grants()?.parent);
+        bytes
+            .get(range.start..range.end.min(bytes.len()))
+            .filter(|data| is_current && !data.is_empty())
+            .map(<[u8]>::to_vec)
+    }
+
+    /// Handles a chunk from its depot or from a relay.
+    pub(super) fn handle_chunk(&mut self, chunk_index: u16, data: &[u8], is_direct: bool) {
+        let Some(plan) = &mut self.grid.plan else { return };
+        match &mut plan.forwarder {
+            Some(forwarder) if is_direct => forwarder.add_chunk(chunk_index, data),
+            Some(forwarder) => forwarder.record_forward(chunk_index, data),
+            None => {}
+        }
+        let Some((term, chunk)) = self.grid.own_term.as_mut().zip(plan.schedule.chunks.get(usize::from(chunk_index)))
+        else {
+            return;
+        };
+        let Some(Some(key)) = self.prepared.pair_keys.get(&chunk.depot) else { return };
+        match term.leader.collector.add_chunk(chunk, data, is_direct, key) {
+            Some(offer) if offer.signature.is_some() => {
+                term.unverified_count += 1;
+                let (ledger, signer) = (self.chain.ledger().clone(), self.signer.clone());
+                self.outbox.request_job(self.now + SLOT_US, move || {
+                    Computed::Offer(offer.verify_signature(&ledger, &signer.scheme).then_some(offer))
+                });
+            }
+            Some(offer) => term.leader.collector.add_batch(offer),
+            None => {}
+        }
+    }
+
+    pub(super) fn add_verified_offer(&mut self, offer: Option<OfferedBatch>) {
+        if let Some(term) = &mut self.grid.own_term {
+            term.unverified_count = term.unverified_count.saturating_sub(1);
+            offer.into_iter().for_each(|offer| term.leader.collector.add_batch(offer));
+        }
+    }
+
+    /// Returns whether this depot's next entry is overdue, and follows only committed ones.
+    fn should_appeal(&self) -> bool {
+        let (committed, latest) = (self.chain.ledger(), self.get_latest_ledger());
+        let oldest_time = self.mempool.get_oldest_time(committed, latest);
+        oldest_time.is_some_and(|time| self.count_slots_since(time) >= self.timing.get_appeal_slots())
+            && latest.get_next_sequence(self.signer.index) == committed.get_next_sequence(self.signer.index)
+            && self.is_member()
+            && (self.mempool.is_recovered() || !self.is_lagging())
+            && !matches!(self.describe_lag(), Progress::FarBehind(_) | Progress::Downloading(_))
+    }
+
+    /// Signs an appeal, if one is due and this node has an owner window or an open window soon after `slot`.
+    pub(super) fn prepare_appeal(&mut self, slot: Slot) {
+        let has_open_window =
+            |plan: &super::ActivePlan| plan.own_windows.iter().any(|window| window.duty == Duty::Open);
+        let is_needed = self.link.get_owner(slot + 1) == self.signer.index
+            || self.grid.plan.as_ref().is_some_and(has_open_window) && self.get_own_appeal().is_none();
+        if !is_needed || !self.should_appeal() {
+            return;
+        }
+        let (ledger, max_bytes) = (self.chain.ledger(), self.timing.get_owner_body_bytes() - APPEAL_HEADER_BYTES);
+        let Some((offer, rows)) = self.mempool.create_offer(ledger, &RowModel::new(), max_bytes) else {
+            return;
+        };
+        let (signer, chain_id) = (self.signer.clone(), ledger.chain_id());
+        self.outbox.request_job(self.now + SLOT_US / 2, move || {
+            let signature = signer.sign(&get_batch_message(&chain_id, &offer.batch, offer.first_sequence, None));
+            let appeal = Appeal { sequence: offer.first_sequence as u8, signature, rows };
+            let offer = OfferedBatch { signature: Some(BatchSignature { signature, parent_hash: None }), ..offer };
+            Computed::OwnAppeal(HeardAppeal { offer, appeal, slot })
+        });
+    }
+
+    pub(super) fn get_own_appeal(&self) -> Option<&HeardAppeal> {
+        self.prepared
+            .appeal
+            .as_ref()
+            .filter(|appeal| appeal.offer.continues(self.chain.ledger()) && self.should_appeal())
+    }
+
+    pub(super) fn handle_appeal(&mut self, depot: NodeIndex, appeal: Appeal) {
+        // The depot may have seen one more commit than this node.
+        let sequences =
+            [self.chain.ledger(), self.chain.view().get_tip_ledger()].map(|ledger| ledger.get_next_sequence(depot));
+        let Some(first_sequence) = sequences.into_iter().find(|&sequence| sequence as u8 == appeal.sequence) else {
+            return;
+        };
+        let Some(entries) = RowModel::new().decode(&appeal.rows).ok().filter(|entries| !entries.is_empty()) else {
+            return;
+        };
+        if self.grid.auditor.has_appeal(depot) {
+            return;
+        }
+        let signature = Some(BatchSignature { signature: appeal.signature, parent_hash: None });
+        let offer = OfferedBatch { batch: Batch { depot, entries }, first_sequence, signature };
+        let (ledger, signer, slot) = (self.chain.ledger().clone(), self.signer.clone(), self.get_slot());
+        self.outbox.request_job(self.now + 5 * SLOT_US, move || {
+            Computed::Appeal(offer.verify_signature(&ledger, &signer.scheme).then_some(HeardAppeal {
+                offer,
+                appeal,
+                slot,
+            }))
+        });
+    }
+}

@@ -1,0 +1,115 @@
+//! Applies verified proofs to the chain: certificates, attestations and segments (rules V7 and S1).
+
+use std::sync::Arc;
+
+use slotledger_core_api::{CertifiedState, Commit, Event, Write};
+use slotledger_ledger::Certificate;
+
+use super::Node;
+use super::outbox::Computed;
+use crate::chain::{AttestedBlock, Candidate};
+use crate::segment::{VerifiedSegment, verify_segment};
+use crate::timing::SLOT_US;
+use crate::voter::Voter;
+use crate::wire::{Lease, Origin, Segment};
+
+impl Node {
+    /// Commits `candidate` with its verified `certificate`, if it is the next block.
+    pub(super) fn commit_block(&mut self, candidate: &Arc<Candidate>, certificate: Certificate) {
+        if !self.chain.is_next(candidate) {
+            return;
+        }
+        let was_recovered = self.mempool.is_recovered();
+        let (resolution, is_disk_confirmed) =
+            self.mempool.resolve_block(&candidate.block, self.outbox.get_next_write_id());
+        let block = self.chain.commit(candidate, certificate);
+        let commit = Box::new(Commit::new(block, *candidate.parent.header(), &candidate.execution, resolution));
+        let is_committee_changed = commit.header.next_committee_hash != commit.parent_header.next_committee_hash;
+        let proof = commit.get_proof();
+        self.outbox.request_write(Write::Commit(commit));
+        if self.options.is_checkpoint_height(candidate.block.height) {
+            self.outbox
+                .request_write(Write::Checkpoint(Box::new(CertifiedState { ledger: candidate.ledger.clone(), proof })));
+        }
+        self.follow_ledger(is_committee_changed);
+        if is_disk_confirmed {
+            self.save_voting_state();
+        }
+        if self.mempool.is_recovered() && !was_recovered {
+            self.outbox.emit_event(Event::Recovered);
+        }
+    }
+
+    /// Moves the other components to the chain's new height.
+    fn follow_ledger(&mut self, is_committee_changed: bool) {
+        self.voter = Voter::new(Default::default(), self.now);
+        self.health.record_commit(self.now);
+        self.link.follow_ledger(self.chain.ledger(), self.now);
+        self.grid.auditor.remove_committed(self.chain.ledger(), is_committee_changed);
+        if is_committee_changed {
+            self.prepared.pair_keys.clear();
+        }
+        self.request_segment_check();
+    }
+
+    /// Applies the verified attestation of `block`.
+    pub(super) fn apply_attestation(&mut self, block: &AttestedBlock) {
+        let parent = self.chain.view().find_candidate(&block.candidate.parent.block_hash());
+        // The attestation was verified against the committee after the parent.
+        let parent = parent.filter(|parent| parent.allows_child()).cloned();
+        if let Some((parent, certificate)) = parent.zip(block.get_parent_certificate()) {
+            self.commit_block(&parent, certificate);
+        }
+        self.chain.add_candidate(&block.candidate);
+        self.chain.offer_tip(block);
+        match block.attestation.origin {
+            Origin::Chained(_) => self.adopt_lease(block.attestation.lease, false),
+            Origin::Notarize(_) => self.adopt_lease(block.attestation.lease, true),
+            Origin::Released { .. } => {}
+        }
+    }
+
+    pub(super) fn adopt_lease(&mut self, lease: Lease, is_provisional: bool) {
+        let time = self.get_grid_time();
+        let margin_slots = 2 * self.timing.get_silence_slots();
+        let is_late = self.grid.leadership.tenure().is_some_and(|tenure| time.slot() + margin_slots > tenure.end);
+        if self.grid.leadership.adopt_lease(lease, is_provisional, time) && lease.end > time.slot() {
+            self.health.record_quorum(self.now);
+            if is_late {
+                // Nodes that lack the certificate are about to open a vacancy.
+                self.grid.repetition_end = time.slot() + margin_slots;
+            }
+            self.review_obedience();
+        }
+    }
+
+    /// Returns whether a segment could be of use. Other nodes save the work of decoding it.
+    pub(super) fn needs_segments(&self) -> bool {
+        self.grid.own_term.is_some()
+            || self.ballot().is_none()
+            || self.is_lagging()
+            || self.count_slots_since(self.health.quorum_time) > self.timing.get_appeal_slots() / 2
+    }
+
+    pub(super) fn handle_segment(&mut self, segment: Segment) {
+        self.catch_up.add_segment(segment);
+        self.request_segment_check();
+    }
+
+    fn request_segment_check(&mut self) {
+        if let Some(segment) = self.catch_up.start_verification(self.chain.height()) {
+            let (ledger, signer) = (self.chain.ledger().clone(), self.signer.clone());
+            self.outbox.request_job(self.now + SLOT_US, move || {
+                Computed::Segment(Box::new(verify_segment(&segment, ledger, &signer.scheme)))
+            });
+        }
+    }
+
+    pub(super) fn apply_segment(&mut self, segment: VerifiedSegment) {
+        segment.commits.iter().for_each(|(candidate, certificate)| self.commit_block(candidate, *certificate));
+        segment.tip.iter().for_each(|tip| self.apply_attestation(tip));
+        self.catch_up.finish_verification();
+        self.request_segment_check();
+        self.request_evaluation();
+    }
+}

@@ -1,0 +1,223 @@
+//! Stands for a vacancy, and runs the leader while this node holds the channel (rules L4 and L5).
+
+use rand::Rng;
+use slotledger_core_api::Event;
+use slotledger_crypto::Signature;
+use slotledger_link::GridTime;
+
+use super::Node;
+use super::outbox::Computed;
+use crate::erasure::Encoder;
+use crate::leader::{Context, HonestPolicy, Leader, Step};
+use crate::leadership::VacancyCause;
+use crate::schedule::{Duty, Schedule};
+use crate::statement::{get_plan_message, get_ticket_message};
+use crate::timing::{LEAD_US, SLOT_US, Slot};
+use crate::wire::{Claim, Lease, ObjectKind, ShortTime, SignedPlan, encode};
+
+/// The time that the last frame of a plan needs to reach the core.
+const RECEPTION_DELAY_US: i64 = 2_000;
+/// The longest that a leader waits for its background jobs before it plans.
+const MAX_JOB_WAIT_US: i64 = 6 * SLOT_US;
+/// If this many nodes in a row leave their windows unused, nobody has received the plan.
+const SILENT_WINDOW_COUNT: usize = 24;
+/// After this many plans without an answer, the leader is cut off and only disturbs its successor.
+const MAX_UNANSWERED_COUNT: usize = 3;
+/// A node leads only while it hears this share of the owners. A small side of a partition does not.
+const MIN_OWNER_PERCENT: usize = 22;
+/// The least relay ratio after a failed leader, whose estimate may have been the cause.
+const CAUTIOUS_RELAY_RATIO: f32 = 0.7;
+
+/// The state of this node's own trial or term.
+pub struct OwnTerm {
+    pub leader: Leader,
+    /// The signed batches whose check is running.
+    pub unverified_count: usize,
+    /// When the leader next acts.
+    timer: GridTime,
+    unanswered_count: usize,
+}
+
+impl Node {
+    pub(super) fn prepare_ticket(&mut self) {
+        let draw = self.grid.leadership.get_next_draw(self.get_grid_time() + LEAD_US);
+        if let Some(draw) = draw.filter(|&draw| self.prepared.ticket.is_none_or(|(prepared, _)| prepared != draw)) {
+            self.prepared.ticket = Some((draw, None));
+            let (signer, message) = (self.signer.clone(), get_ticket_message(&self.chain.ledger().chain_id(), draw));
+            self.outbox.request_job(self.now + SLOT_US, move || Computed::Ticket(draw, signer.sign(&message)));
+        }
+    }
+
+    /// Returns when this node next acts as leader or stands as a candidate.
+    pub(super) fn get_leader_time(&self) -> Option<GridTime> {
+        if let Some(term) = &self.grid.own_term {
+            return Some(term.timer);
+        }
+        let (draw, ticket) = self.prepared.ticket.as_ref()?;
+        let time = self.grid.leadership.get_claim_time(
+            self.signer.index,
+            *draw,
+            ticket.as_ref()?,
+            self.link.to_grid(self.now)?,
+        )?;
+        Some(time - LEAD_US)
+    }
+
+    fn hears_owners(&self) -> bool {
+        let committee = self.chain.ledger().committee();
+        let peer_count = committee.members().len() - 1;
+        let heard_count = self.grid.peers.count_recent_owners(self.get_slot()) as usize;
+        100 * heard_count * self.timing.node_count() >= MIN_OWNER_PERCENT * u64::BITS as usize * peer_count
+    }
+
+    fn may_stand(&self) -> bool {
+        let committee = self.chain.ledger().committee();
+        self.link.is_synchronized()
+            && self.is_member()
+            && !self.is_lagging()
+            && self.mempool.recovery().may_vote(self.chain.ledger())
+            && self.hears_owners()
+            && 2 * self.get_heard_nodes(self.now).len() > committee.members().len()
+    }
+
+    fn stand_for_vacancy(&mut self, start: GridTime) -> Option<Box<OwnTerm>> {
+        let (draw, ticket) = self.prepared.ticket?;
+        let claim = Claim { draw, start: start.slot(), ticket: ticket? };
+        if !self.may_stand() {
+            self.grid.leadership.skip_draw(draw);
+            return None;
+        }
+        self.grid.leadership.start_trial(self.signer.index, &claim, start);
+        let mut relay_ratio = self.schedule().map_or(0.0, |schedule| f32::from(schedule.plan.relay_percent) / 100.0);
+        if self.grid.leadership.get_vacancy_cause() != Some(VacancyCause::Release) {
+            relay_ratio = relay_ratio.max(CAUTIOUS_RELAY_RATIO);
+        }
+        let era = self.voter.get_min_era(self.chain.view().tip(), start.slot());
+        let leader = Leader::new(claim, relay_ratio, era, self.rng.random());
+        Some(Box::new(OwnTerm { leader, unverified_count: 0, timer: start, unanswered_count: 0 }))
+    }
+
+    pub(super) fn add_leader_vote(&mut self, signature: Signature) {
+        let index = self.signer.index;
+        if self.grid.own_term.as_ref().is_some_and(|term| !term.leader.get_signers().contains(index)) {
+            self.handle_vote(index, signature);
+        }
+    }
+
+    /// Issues the next plan, if that is due.
+    pub(super) fn run_leader(&mut self) {
+        let time = self.get_grid_time();
+        if self.get_leader_time().is_none_or(|leader_time| time < leader_time) {
+            return;
+        }
+        let start = ShortTime::round_up(time + LEAD_US + self.host_speed.verify_us / 2).expand_near(time);
+        let term = match self.grid.own_term.take() {
+            Some(term) => self.review_own_plan(term, start),
+            None => self.stand_for_vacancy(start),
+        };
+        let Some((mut term, tenure)) = term.zip(self.get_own_tenure(start)) else { return };
+        let mut policy = std::mem::replace(&mut self.policy, Box::new(HonestPolicy));
+        let step = self.with_context(start, tenure, |context| term.leader.create_step(context, &mut *policy));
+        self.policy = policy;
+        self.issue_step(term, step, start);
+    }
+
+    fn get_own_tenure(&self, time: GridTime) -> Option<Lease> {
+        self.grid.leadership.get_tenure_at(time).filter(|tenure| tenure.leader == self.signer.index)
+    }
+
+    /// Counts the votes of this node's own plan. Returns `term` if the next plan is due now.
+    fn review_own_plan(&mut self, mut term: Box<OwnTerm>, start: GridTime) -> Option<Box<OwnTerm>> {
+        let (time, tenure, plan) = (self.get_grid_time(), self.get_own_tenure(start)?, self.grid.plan.as_ref()?);
+        let mut answering_nodes = plan.heard_nodes;
+        answering_nodes.remove(self.signer.index);
+        let is_evaluating = plan.schedule.plan.proposal.is_some_and(|id| self.proposals.is_evaluating(&id));
+        let is_busy = plan.is_summing || term.unverified_count > 0 || is_evaluating || self.catch_up.is_verifying();
+        let end = plan.schedule.end + RECEPTION_DELAY_US;
+        if if time < end { !answering_nodes.is_empty() } else { is_busy && time < end + MAX_JOB_WAIT_US } {
+            term.timer = end.max(time + RECEPTION_DELAY_US);
+            self.grid.own_term = Some(term);
+            return None;
+        }
+        let voters = plan.schedule.get_senders(|duty| duty == Duty::Vote);
+        let is_unanswered =
+            8 * answering_nodes.len() <= voters.len() && voters.len() >= self.chain.ledger().committee().quorum() / 2;
+        term.unanswered_count = if answering_nodes.is_empty() || is_unanswered {
+            term.unanswered_count + usize::from(is_unanswered)
+        } else {
+            0
+        };
+        if is_unanswered && !self.grid.leadership.is_certified() && voters.len() >= SILENT_WINDOW_COUNT {
+            self.grid.leadership.resign(time);
+            self.grid.plan = None;
+            return None;
+        }
+        let is_deaf =
+            self.grid.peers.count_recent_owners(time.slot() + u64::BITS - 2 * self.timing.get_silence_slots()) == 0;
+        if is_deaf && answering_nodes.is_empty()
+            || term.unanswered_count >= MAX_UNANSWERED_COUNT && voters.len() >= SILENT_WINDOW_COUNT
+        {
+            self.grid.plan = None;
+            return None;
+        }
+        let certificate = self
+            .with_context(start, tenure, |context| term.leader.finish_plan(context, &plan.schedule, plan.tally.sum()));
+        if let Some((ballot, votes)) = self.ballot().cloned().zip(certificate) {
+            self.apply_certificate(&ballot, votes);
+        }
+        Some(term)
+    }
+
+    fn with_context<T>(&self, start: GridTime, tenure: Lease, action: impl FnOnce(&Context) -> T) -> T {
+        action(&Context {
+            index: self.signer.index,
+            start,
+            tenure,
+            timing: &self.timing,
+            host_speed: self.host_speed,
+            scheme: &self.signer.scheme,
+            chain: &self.chain,
+            ballot: self.ballot().map(|ballot| &**ballot),
+            peers: &self.grid.peers,
+            auditor: &self.grid.auditor,
+            leadership: &self.grid.leadership,
+            mempool: &self.mempool,
+            find_free_owner: &|slot: Slot| crate::schedule::is_vote_slot(slot).then(|| self.link.get_owner(slot)),
+            are_owners_busy: self.catch_up.get_served_height(start.slot(), self.chain.height()).is_some(),
+        })
+    }
+
+    fn issue_step(&mut self, mut term: Box<OwnTerm>, Step { plan, proposal, kind }: Step, start: GridTime) {
+        let signature = self.signer.sign(&get_plan_message(&self.chain.ledger().chain_id(), &plan, start));
+        let signed = SignedPlan { plan, signature };
+        let object = Encoder::new(ObjectKind::Plan, &encode(&signed), signed.plan.transfer.symbol_bytes.into());
+        let schedule = Schedule::new(signed.plan, start, &self.timing, &mut |slot| self.link.get_owner(slot));
+        let Some((object, schedule)) = object.zip(schedule) else {
+            tracing::warn!(?kind, "the plan exceeds the limits of the wire format, so this node stops leading");
+            return;
+        };
+        tracing::debug!(start_us = start.0, duration_us = schedule.end - start, ?kind, plan = ?schedule.plan, "issued a plan");
+        let vote_windows = schedule.windows.iter().filter(|window| window.duty == Duty::Vote);
+        let (height, duration_us, window_count) =
+            (self.chain.height() + 1, schedule.end - start, vote_windows.clone().count());
+        self.outbox.emit_event(Event::StepStarted { height, step: kind, duration_us, window_count });
+        term.timer = vote_windows
+            .map(|window| window.start)
+            .nth(SILENT_WINDOW_COUNT)
+            .unwrap_or(schedule.end + RECEPTION_DELAY_US);
+        let granted_depots = schedule.plan.find_grants().map(|grants| grants.depots).unwrap_or_default();
+        granted_depots.iter().for_each(|depot| self.request_pair_key(depot, 0));
+        self.chain.ledger().committee().members().iter().for_each(|depot| self.prepare_pair_key(depot));
+        self.grid.own_term = Some(term).filter(|_| !schedule.plan.is_last);
+        let object = self.dissemination.insert_object(object);
+        self.adopt_plan(schedule, object, true);
+        match proposal.map(|proposal| self.dissemination.insert_object(proposal)) {
+            Some(proposal) => self.handle_proposal(&proposal),
+            None => self
+                .get_vote()
+                .map(|open| open.signature)
+                .into_iter()
+                .for_each(|signature| self.add_leader_vote(signature)),
+        }
+    }
+}

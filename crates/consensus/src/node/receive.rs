@@ -1,0 +1,181 @@
+//! Passes each received frame to the component that it concerns. Its window identifies its sender (rule G3).
+
+use slotledger_crypto::{MAX_NODE_COUNT, NodeIndex, NodeSet};
+use slotledger_link::{GridTime, LocalTime, Reception};
+
+use super::Node;
+use crate::schedule::{Duty, Window};
+use crate::timing::Slot;
+use crate::wire::{Frame, ObjectKind, Position, Report, Symbol, decode};
+
+impl Node {
+    pub(super) fn receive_frame(&mut self, frame_start: LocalTime, payload: &[u8]) {
+        let reception = self.link.open(self.now, frame_start, payload);
+        self.follow_link();
+        let is_valid = match reception {
+            Reception::Invalid => false,
+            Reception::Consumed { owner } => {
+                let slot = self.get_slot();
+                owner.into_iter().for_each(|owner| self.grid.peers.record_owner(owner, slot));
+                true
+            }
+            Reception::Owner { slot, sender, body } => {
+                self.grid.peers.record_owner(sender, slot);
+                Frame::from_bytes(&body).map(|frame| self.handle_owner_frame(slot, sender, frame)).is_ok()
+            }
+            Reception::Lent { start, body } => {
+                self.grid.leadership.record_frame(start, self.timing.radio().get_airtime_us(payload.len()));
+                Frame::from_bytes(&body).map(|frame| self.handle_lent_frame(start, frame)).is_ok()
+            }
+        };
+        if is_valid {
+            self.counters.received_frames += 1;
+        } else if self.link.is_synchronized() {
+            self.counters.invalid_frames += 1;
+            self.health.record_invalid_frame(self.now);
+        }
+    }
+
+    fn find_window(&self, time: GridTime) -> Option<Window> {
+        self.schedule()?.find_window(time, self.timing.get_tolerance_us()).copied()
+    }
+
+    fn handle_owner_frame(&mut self, slot: Slot, owner: NodeIndex, frame: Frame) {
+        let time = GridTime::of_slot(slot);
+        let report = match frame {
+            Frame::Bulletin(report, bulletin) => {
+                self.record_report(owner, report, time);
+                self.grid.peers.record_bulletin(owner, &bulletin);
+                self.update_confirmed_height();
+                report
+            }
+            Frame::Appeal(report, appeal) => {
+                self.record_report(owner, report, time);
+                self.handle_appeal(owner, appeal);
+                report
+            }
+            Frame::Aggregate(tag, votes) => return self.request_certificate_check(&[tag], votes),
+            frame => {
+                if let Some(window) = self.find_window(time).filter(|window| window.sender == owner) {
+                    self.handle_scheduled_frame(&window, frame);
+                }
+                return;
+            }
+        };
+        if let Some(tenure) = self.grid.leadership.tenure().filter(|_| report.has_complaint) {
+            self.grid.auditor.record_complaint(&tenure, slot);
+        }
+        // A node that has missed only the latest certificate usually gets it from the next plan.
+        let is_commit_old = self.count_slots_since(self.health.commit_time) > self.timing.get_appeal_slots();
+        if let Some(Position::Chain(height)) = self.grid.peers[owner].position
+            && (report.progress.is_lagging() || is_commit_old || height + 1 < self.chain.height())
+            && (report.progress.is_lagging() || self.grid.peers[owner].bulletin_slot == slot)
+        {
+            self.catch_up.record_laggard(slot, height, self.chain.height());
+        }
+    }
+
+    fn handle_lent_frame(&mut self, time: GridTime, frame: Frame) {
+        match (self.find_window(time), frame) {
+            (Some(window), frame) => self.handle_scheduled_frame(&window, frame),
+            (None, Frame::Symbol(symbol)) => self.handle_symbol(None, symbol),
+            (None, _) => self.counters.unscheduled_frames += 1,
+        }
+    }
+
+    /// Handles a frame in a window of the current plan. A node passes its own votes and chunks here as well.
+    pub(super) fn handle_scheduled_frame(&mut self, window: &Window, frame: Frame) {
+        let Window { sender, start: time, duty, .. } = *window;
+        let Some(plan) = &mut self.grid.plan else { return };
+        if duty != Duty::Open {
+            plan.heard_nodes.insert(sender);
+            self.grid.peers.record_frame(sender, time.slot());
+        }
+        match (duty, frame) {
+            (Duty::Plan(_) | Duty::Proposal(_) | Duty::Serve(..), Frame::Symbol(symbol)) => {
+                self.handle_symbol(Some(sender), symbol)
+            }
+            (_, Frame::Symbol(symbol)) => self.handle_symbol(None, symbol),
+            (Duty::Vote | Duty::Status { .. }, frame @ Frame::Status(_)) | (Duty::Vote, frame @ Frame::Vote(..)) => {
+                self.handle_reply(sender, frame, time)
+            }
+            (Duty::Open, Frame::Attributed(node, frame)) if plan.schedule.get_invitees().contains(node) => {
+                if let (Some(term), Frame::Appeal(..)) = (&mut self.grid.own_term, &*frame) {
+                    term.leader.open_slot = Some(time.slot());
+                }
+                self.handle_reply(node, *frame, time);
+            }
+            (Duty::Echo, Frame::Attributed(depot, frame)) if usize::from(depot) < MAX_NODE_COUNT => {
+                if let Frame::Appeal(_, appeal) = *frame {
+                    plan.echoed_depots.insert(depot);
+                    self.handle_appeal(depot, appeal);
+                }
+            }
+            (Duty::Aggregate, Frame::Aggregate(_, aggregate)) if !plan.is_obeyed => {
+                self.request_support_check(aggregate)
+            }
+            (Duty::Aggregate, Frame::Aggregate(_, aggregate)) => {
+                let counted = self.grid.own_term.as_ref().map(|term| term.leader.get_signers()).unwrap_or_default();
+                if aggregate.signers.intersection(&counted).is_empty() {
+                    plan.tally.add_aggregate(sender, aggregate);
+                    self.request_sum();
+                }
+            }
+            (Duty::Summary, Frame::Summary(summary)) => {
+                if !self.grid.peers.record_summary(&summary, plan.schedule.plan.height, plan.schedule.start, time) {
+                    self.record_offences([sender].into_iter().collect());
+                }
+            }
+            (Duty::Chunk(index), Frame::Chunk(data)) => self.handle_chunk(index, &data, true),
+            (Duty::Forward, Frame::Forward(chunks)) => {
+                chunks.iter().for_each(|(index, data)| self.handle_chunk(*index, data, false))
+            }
+            (Duty::Nack, Frame::Nack(bitmap)) => {
+                if let Some(forwarder) = &mut plan.forwarder {
+                    forwarder.record_nack(bitmap);
+                }
+            }
+            _ => self.counters.unscheduled_frames += 1,
+        }
+    }
+
+    fn handle_reply(&mut self, node: NodeIndex, frame: Frame, time: GridTime) {
+        if let Frame::Status(report) | Frame::Vote(report, _) | Frame::Appeal(report, _) = frame {
+            self.record_report(node, report, time);
+        }
+        match frame {
+            Frame::Vote(_, signature) => self.handle_vote(node, signature),
+            Frame::Appeal(_, appeal) => self.handle_appeal(node, appeal),
+            _ => {}
+        }
+    }
+
+    fn record_report(&mut self, node: NodeIndex, report: Report, time: GridTime) {
+        let height = self.chain.height().max(self.health.confirmed_height);
+        self.grid.peers.record_report(node, report, height, time, true);
+    }
+
+    pub(super) fn record_offences(&mut self, nodes: NodeSet) {
+        let slot = self.get_slot();
+        self.grid.peers.record_offences(nodes, slot, slot.saturating_sub(self.timing.get_max_term_slots()));
+    }
+
+    fn handle_symbol(&mut self, sender: Option<NodeIndex>, symbol: Symbol) {
+        if symbol.kind == ObjectKind::Segment && !self.needs_segments() {
+            return;
+        }
+        // The leader's symbols define its object, so only relays can be wrong.
+        let relay = sender.filter(|&sender| self.schedule().is_some_and(|schedule| schedule.plan.leader != sender));
+        let sender = if symbol.index < crate::erasure::FIRST_REPAIR_INDEX { relay } else { sender };
+        let delivery = self.dissemination.handle_symbol(sender, symbol, &self.grid.peers.suspects(), &mut self.rng);
+        if !delivery.polluters.is_empty() {
+            self.record_offences(delivery.polluters);
+        }
+        let Some(object) = delivery.object else { return };
+        match object.kind() {
+            ObjectKind::Plan => self.request_plan_check(object),
+            ObjectKind::Proposal => self.handle_proposal(&object),
+            ObjectKind::Segment => decode(object.object()).into_iter().for_each(|segment| self.handle_segment(segment)),
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! What this node tells the leader about itself.
+
+use slotledger_ledger::Ledger;
+use slotledger_row_codec::RowModel;
+
+use super::Node;
+use crate::erasure::OBJECT_HEADER_BYTES;
+use crate::peers::{MAX_NEAR_LAG_BLOCKS, WEAK_LINK_QUALITY};
+use crate::segment::build_segment;
+use crate::wire::{
+    AHEAD_UNIT_BYTES, DETAIL_COUNT, Objection, Position, Progress, Report, SizeClass, encode, truncate_detail,
+};
+
+impl Node {
+    /// Returns the state after the newest block that this node expects to commit.
+    pub(super) fn get_latest_ledger(&self) -> &Ledger {
+        let tip_ledger = self.chain.view().get_tip_ledger();
+        let is_current = self.grid.leadership.get_tenure_at(self.get_grid_time()).is_some() && !self.has_missed_plans();
+        let polled = self.ballot().map(|ballot| ballot.get_latest_ledger());
+        polled.filter(|ledger| is_current && ledger.height() >= tip_ledger.height()).unwrap_or(tip_ledger)
+    }
+
+    /// Returns whether the lent time has been in use for a while without a plan that this node knows.
+    pub(super) fn has_missed_plans(&self) -> bool {
+        let plan_end = self.schedule().map(|schedule| schedule.end).unwrap_or_default();
+        self.grid.leadership.last_frame_time().slot() > plan_end.slot() + self.timing.get_appeal_slots() / 2
+    }
+
+    pub(super) fn get_position(&self) -> Position {
+        Position::Chain(self.chain.height())
+    }
+
+    pub(super) fn describe_lag(&self) -> Progress {
+        let height = self.chain.height();
+        match self.health.get_network_height(self.now) > height + MAX_NEAR_LAG_BLOCKS {
+            true => Progress::FarBehind(truncate_detail(height)),
+            false => Progress::Behind(truncate_detail(height)),
+        }
+    }
+
+    /// Returns the report to a leader that has committed only `leader_height`.
+    pub(super) fn describe_lead(&self, leader_height: u64) -> Progress {
+        let segment = build_segment(&self.chain, leader_height, 1);
+        segment.map_or(Progress::Refusing(Objection::Ineligible), |segment| {
+            Progress::Ahead((OBJECT_HEADER_BYTES + encode(&segment).len()).div_ceil(AHEAD_UNIT_BYTES) as u16)
+        })
+    }
+
+    fn get_progress(&self) -> Progress {
+        let Some(plan) = self.schedule().map(|schedule| &schedule.plan).filter(|_| !self.has_missed_plans()) else {
+            return if self.is_lagging() || self.has_missed_plans() {
+                self.describe_lag()
+            } else {
+                Progress::Ready(None)
+            };
+        };
+        let height = self.chain.height();
+        // A plan that publishes a certificate, or a proposal that carries one, is one height ahead of its receivers.
+        let is_behind = plan.height > height + u64::from(plan.proposal.is_some());
+        let Some(id) = plan.proposal.filter(|_| !is_behind) else {
+            return if is_behind { self.describe_lag() } else { Progress::Ready(None) };
+        };
+        match self.proposals.find_ballot(&id) {
+            Some(open) if open.certificate.is_some() && self.mempool.is_recovered() => Progress::Ready(None),
+            Some(open) => match open.decision {
+                Ok(write_id) if self.outbox.is_synced(write_id) => Progress::Ready(None),
+                Ok(_) => Progress::Busy,
+                Err(progress) => progress,
+            },
+            None if plan.height < height => self.describe_lead(plan.height),
+            None if self.proposals.is_evaluating(&id) => Progress::Busy,
+            None if self.proposals.is_invalid(&id) => Progress::Refusing(Objection::Ineligible),
+            None if self.proposals.is_waiting(&id) => self.describe_lag(),
+            None => Progress::Incomplete(
+                self.dissemination.count_missing_symbols(&id).map_or(DETAIL_COUNT - 1, |count| count as u16),
+            ),
+        }
+    }
+
+    pub(super) fn build_report(&mut self) -> Report {
+        let mut progress = self.get_progress();
+        let leader = self.schedule().map(|schedule| schedule.plan.leader).filter(|&leader| leader != self.signer.index);
+        if progress == Progress::Ready(None) {
+            if !self.mempool.recovery().may_vote(self.chain.ledger()) {
+                progress = Progress::Refusing(Objection::Ineligible);
+            } else if leader.is_some_and(|leader| self.grid.peers[leader].link_quality < WEAK_LINK_QUALITY) {
+                progress = Progress::Ready(self.sample_neighbor());
+            }
+        }
+        let (latest, slot) = (self.get_latest_ledger(), self.get_slot());
+        let max_bytes = SizeClass::MAX.to_bytes();
+        let offer = match (progress, self.chain.view().get_model(latest.height() + 1)) {
+            (Progress::FarBehind(_) | Progress::Downloading(_), _) => None,
+            (Progress::Behind(_), _) | (_, None) => self.mempool.create_offer(latest, &RowModel::new(), max_bytes),
+            (_, Some(model)) => self.mempool.create_offer(latest, model, max_bytes),
+        };
+        let warning_slots = self.timing.get_service_slots() / 4;
+        Report {
+            request: SizeClass::round_up(offer.filter(|_| self.is_member()).map_or(0, |(_, rows)| rows.len())),
+            progress,
+            has_appeal: !progress.is_lagging()
+                && self.grid.auditor.list_omitted(latest).any(|appeal| slot >= appeal.slot + warning_slots),
+            has_complaint: self.grid.leadership.tenure().is_some_and(|tenure| self.grid.auditor.has_complaint(&tenure)),
+        }
+    }
+
+    pub(super) fn sample_neighbor(&mut self) -> Option<slotledger_crypto::NodeIndex> {
+        let mut nodes = self.chain.ledger().committee().members();
+        nodes.remove(self.signer.index);
+        self.grid.peers.sample_neighbor(nodes, &mut self.rng)
+    }
+}

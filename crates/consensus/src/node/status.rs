@@ -1,0 +1,214 @@
+//! Says whether entries commit at this node and, if not, why.
+
+use slotledger_core_api::{State, Status, StepKind, SubmitError};
+use slotledger_crypto::{NodeIndex, NodeSet, PublicKey};
+use slotledger_ledger::Date;
+use slotledger_link::LocalTime;
+
+use super::Node;
+use crate::timing::SLOT_US;
+use crate::wire::Position;
+
+/// A plan's height counts as the network's for this long, since one signature does not prove it.
+const PLAN_HEIGHT_TIMEOUT_US: i64 = 6_000_000;
+/// This many invalid frames within [`JAMMING_PERIOD_US`] suggest a jammer.
+const JAMMING_FRAME_COUNT: i64 = 10;
+const JAMMING_PERIOD_US: i64 = 10_000_000;
+
+/// The evidence of progress that a node has seen.
+pub struct Health {
+    public_key: PublicKey,
+    /// The last leader that the node obeyed.
+    pub leader: Option<NodeIndex>,
+    /// The time of the last commit, or of the boot.
+    pub commit_time: LocalTime,
+    /// The time of the last current certificate, or at which the node joined its grid.
+    pub quorum_time: LocalTime,
+    /// The greatest height that an honest node has reported.
+    pub confirmed_height: u64,
+    /// The date that the node has witnessed.
+    pub date: Option<Date>,
+    /// Whether the node cannot reproduce the next committed block.
+    pub has_diverged: bool,
+    plan_height: (u64, LocalTime),
+    /// A leaky bucket of invalid frames, as the time at which it is empty.
+    invalid_frames_end: LocalTime,
+}
+
+impl Health {
+    pub fn new(public_key: PublicKey, now: LocalTime) -> Self {
+        Self {
+            public_key,
+            leader: None,
+            commit_time: now,
+            quorum_time: now,
+            confirmed_height: 0,
+            date: None,
+            has_diverged: false,
+            plan_height: (0, now),
+            invalid_frames_end: now,
+        }
+    }
+
+    pub fn record_new_grid(&mut self, now: LocalTime) {
+        self.quorum_time = now;
+    }
+
+    pub fn record_quorum(&mut self, now: LocalTime) {
+        self.quorum_time = now;
+    }
+
+    pub fn record_commit(&mut self, now: LocalTime) {
+        (self.commit_time, self.has_diverged) = (now, false);
+    }
+
+    pub fn record_plan(&mut self, height: u64, now: LocalTime) {
+        self.plan_height = (height, now);
+    }
+
+    pub fn record_invalid_frame(&mut self, now: LocalTime) {
+        let end = self.invalid_frames_end.max(now) + JAMMING_PERIOD_US / JAMMING_FRAME_COUNT;
+        self.invalid_frames_end = end.min(now + 2 * JAMMING_PERIOD_US);
+    }
+
+    /// Returns the height that the other nodes seem to have.
+    pub fn get_network_height(&self, now: LocalTime) -> u64 {
+        let (plan_height, plan_time) = self.plan_height;
+        self.confirmed_height.max(if now - plan_time < PLAN_HEIGHT_TIMEOUT_US { plan_height } else { 0 })
+    }
+}
+
+impl Node {
+    /// Returns whether this node lacks committed blocks. A plan that publishes a certificate is one height ahead.
+    pub(super) fn is_lagging(&self) -> bool {
+        let is_publishing =
+            self.schedule().is_some_and(|schedule| schedule.plan.certificate.is_some()) && self.ballot().is_some();
+        self.health.get_network_height(self.now) > self.chain.height() + u64::from(is_publishing)
+    }
+
+    pub(super) fn update_confirmed_height(&mut self) {
+        let committee = self.chain.ledger().committee();
+        let min_position = Position::Chain(self.chain.height().max(self.health.confirmed_height));
+        let positions = committee.members().iter().filter_map(|node| self.grid.peers[node].position);
+        let mut positions: Vec<_> = positions.filter(|&position| position > min_position).collect();
+        positions.sort_unstable();
+        if let Some(&Position::Chain(height)) = positions.iter().nth_back(committee.max_faulty()) {
+            self.health.confirmed_height = height;
+        }
+    }
+
+    /// Lets a node that has not recovered vote at genesis and in a stall (rules R2 and R3).
+    pub(super) fn update_recovery(&mut self) {
+        if !self.mempool.is_recovered() {
+            let progress_time = self.health.quorum_time.max(self.health.commit_time);
+            let is_stalled = self.count_slots_since(progress_time) > self.timing.get_service_slots();
+            let is_genesis =
+                self.chain.height() == 0 && self.schedule().is_none_or(|schedule| schedule.plan.height == 0);
+            let is_obeying = self.grid.plan.as_ref().is_some_and(|plan| plan.is_obeyed);
+            if self.mempool.update_exception(
+                is_stalled || is_genesis && (is_obeying || self.is_height_shared()),
+                self.is_lagging(),
+            ) {
+                self.save_voting_state();
+            }
+        }
+    }
+
+    /// Returns whether an honest node has recently reported this node's height, which refutes a plan of a greater one.
+    pub(super) fn is_height_shared(&self) -> bool {
+        let committee = self.chain.ledger().committee();
+        let min_slot = self.get_slot().saturating_sub(self.timing.get_offline_slots());
+        let position = Some(Position::Chain(self.chain.height()));
+        let peers = self
+            .grid
+            .peers
+            .filter_nodes(committee.members(), |peer| peer.position == position && peer.bulletin_slot >= min_slot);
+        peers.len() > committee.max_faulty()
+    }
+
+    /// Returns whether the committee at this node's height has this node with its key.
+    pub(super) fn is_member(&self) -> bool {
+        let committee = self.chain.ledger().committee();
+        committee.members().contains(self.signer.index)
+            && committee.public_keys()[usize::from(self.signer.index)] == self.health.public_key
+    }
+
+    /// Returns the members that were heard during the last two rotations, this node included.
+    pub(super) fn get_heard_nodes(&self, now: LocalTime) -> NodeSet {
+        let slot = self.link.to_grid(now).unwrap_or_default().slot();
+        let min_slot = slot.saturating_sub(self.timing.get_offline_slots() - self.timing.node_count() as u32);
+        let members = self.chain.ledger().committee().members();
+        members
+            .iter()
+            .filter(|&node| node == self.signer.index || self.grid.peers[node].heard_slot >= Some(min_slot))
+            .collect()
+    }
+
+    /// Refuses entries that could not go on air for an unknown time. A node that has missed a few blocks refuses none.
+    pub(super) fn check_admission(&self) -> Result<(), SubmitError> {
+        match self.get_state(self.now) {
+            _ if !self.mempool.is_recovered() => Err(SubmitError::NotRecovered),
+            State::Synchronizing | State::CatchingUp | State::NotAMember => Err(SubmitError::OutOfSync),
+            _ => Ok(()),
+        }
+    }
+
+    fn get_state(&self, now: LocalTime) -> State {
+        let quorum_age_slots = (now - self.health.quorum_time) / SLOT_US;
+        let is_stalled =
+            quorum_age_slots > (self.timing.get_max_lease_slots() + self.timing.get_trial_slots() / 2).into();
+        let is_long_behind = quorum_age_slots > (3 * self.timing.get_max_lease_slots()).into();
+        let has_leader = self.link.to_grid(now).and_then(|time| self.grid.leadership.get_tenure_at(time)).is_some();
+        if !self.link.is_synchronized() {
+            State::Synchronizing
+        } else if self.is_lagging() && (is_long_behind || !self.mempool.is_recovered()) {
+            State::CatchingUp
+        } else if !self.is_member() {
+            State::NotAMember
+        } else if is_stalled && self.get_heard_nodes(now).len() < self.chain.ledger().committee().quorum() {
+            State::NoQuorum
+        } else if is_stalled && !has_leader {
+            State::Electing
+        } else if is_stalled {
+            State::Stalled
+        } else if !self.mempool.is_recovered() {
+            State::Recovering
+        } else {
+            State::Ready
+        }
+    }
+
+    pub(super) fn build_status(&self, now: LocalTime) -> Status {
+        let time = self.link.to_grid(now);
+        let plan = self.grid.plan.as_ref().filter(|plan| time < Some(plan.schedule.end + SLOT_US));
+        let step = plan.map(|plan| match self.ballot().map(|ballot| &ballot.subject) {
+            _ if plan.schedule.plan.proposal.is_none() => StepKind::Idle,
+            _ if !plan.schedule.plan.has_proposal() => StepKind::Collect,
+            Some(crate::ballot::Subject::Renew) => StepKind::Elect,
+            Some(crate::ballot::Subject::Notarize { .. }) => StepKind::Notarize,
+            _ => StepKind::Finalize,
+        });
+        Status {
+            state: self.get_state(now),
+            is_recovered: self.mempool.is_recovered(),
+            is_clock_synchronized: self.link.is_synchronized(),
+            slot: time.map(|time| (time.slot(), self.link.get_owner(time.slot()))),
+            leader: time
+                .and_then(|time| self.grid.leadership.get_tenure_at(time))
+                .map(|tenure| tenure.leader)
+                .or(self.health.leader),
+            step,
+            voters: plan.map(|plan| plan.tally.voters().union(&plan.poll.unwrap_or_default().1)).unwrap_or_default(),
+            heard_nodes: self.get_heard_nodes(now),
+            commit_age_us: now - self.health.commit_time,
+            pending_count: self.mempool.count_pending(),
+            is_jamming_suspected: self.health.invalid_frames_end - now > JAMMING_PERIOD_US,
+            offenders: NodeSet::new(),
+            suspects: self.grid.peers.suspects(),
+            download: None,
+            is_disk_lost: self.get_profile().is_disk_lost,
+            peers: self.list_peer_statuses(now),
+            counters: self.counters,
+        }
+    }
+}

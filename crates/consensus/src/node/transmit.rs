@@ -1,0 +1,159 @@
+//! Fills this node's lent windows. It only picks what is ready: no signature is made or checked here.
+
+use rand::Rng;
+use rand::seq::IteratorRandom;
+use slotledger_core_api::Output;
+use slotledger_link::GridTime;
+use slotledger_radio::MIN_LEAD_US;
+
+use super::Node;
+use crate::erasure::{Encoder, get_repair_index};
+use crate::schedule::{Duty, Window};
+use crate::segment::build_segment;
+use crate::timing::LEAD_US;
+use crate::wire::{Frame, ObjectKind, Position, Progress, Report, SYMBOL_HEADER_BYTES, SizeClass, Summary, encode};
+
+/// The time that the driver needs to pass a frame to the radio.
+const HANDOVER_US: i64 = 1_000;
+
+impl Node {
+    /// Returns whether the radio still accepts a frame for `start`.
+    pub(super) fn is_in_time(&self, start: GridTime) -> bool {
+        start - self.get_grid_time() >= MIN_LEAD_US + HANDOVER_US
+    }
+
+    pub(super) fn transmit_payload(&mut self, start: GridTime, payload: Vec<u8>) {
+        let Some(local_start) = self.link.to_local(start).filter(|_| self.is_in_time(start)) else {
+            self.counters.missed_windows += 1;
+            return;
+        };
+        self.counters.transmitted_frames += 1;
+        self.counters.transmitted_us += self.timing.radio().get_airtime_us(payload.len()) as u64;
+        self.outbox.push_output(Output::Transmit { start_us: local_start.0, payload });
+    }
+
+    pub(super) fn transmit_due_windows(&mut self) {
+        let time = self.get_grid_time();
+        while let Some(window) = self
+            .grid
+            .plan
+            .as_mut()
+            .and_then(|plan| plan.own_windows.pop_front_if(|window| window.start - LEAD_US <= time))
+        {
+            let Some(frame) = self.build_frame(&window).filter(|_| self.link.is_synchronized()) else { continue };
+            let body = frame.to_bytes();
+            if body.len() > window.body_bytes {
+                continue;
+            }
+            self.transmit_payload(window.start, self.link.seal_lent(window.start, &body));
+            self.grid.leadership.record_frame(time, 0);
+            if matches!(frame, Frame::Vote(..) | Frame::Status(_) | Frame::Chunk(_) | Frame::Forward(_)) {
+                self.handle_scheduled_frame(&window, frame);
+            }
+        }
+    }
+
+    /// Returns whether this node may use `window`. Without a leader of its own, it answers any plan's questions.
+    fn may_use_window(&self, window: &Window) -> bool {
+        let leader = self.grid.leadership.get_tenure_at(window.start).map(|tenure| tenure.leader);
+        self.grid.plan.as_ref().is_some_and(|plan| match leader {
+            Some(leader) => leader == plan.schedule.plan.leader,
+            None => {
+                !plan.is_obeyed
+                    && self.is_lagging()
+                    && matches!(window.duty, Duty::Vote | Duty::Status { .. } | Duty::Chunk(_))
+            }
+        })
+    }
+
+    pub(super) fn build_frame(&mut self, window: &Window) -> Option<Frame> {
+        let plan = self.grid.plan.as_ref().filter(|_| self.may_use_window(window))?;
+        let get_index = |index: Option<u16>| index.unwrap_or_else(|| get_repair_index(window.start));
+        match window.duty {
+            Duty::Plan(index) => Some(Frame::Symbol(plan.object.encode_symbol(get_index(index)))),
+            Duty::Proposal(index) => {
+                let object = self.dissemination.find_object(&plan.schedule.plan.proposal?)?;
+                Some(Frame::Symbol(object.encode_symbol(get_index(index))))
+            }
+            Duty::Serve(position, block_count) => {
+                // All senders must build the same bytes, so none sends as its tip what the leader has committed.
+                let is_ready = !matches!(position, Position::Chain(height)
+                    if self.chain.height() < plan.schedule.plan.height.min(height.saturating_add(block_count.into())));
+                is_ready.then(|| self.build_segment_symbol(position, block_count, window.start, window.body_bytes))?
+            }
+            Duty::Vote => Some(self.build_reply()),
+            Duty::Status { is_optional } => {
+                let report = self.build_report();
+                let has_need = report.request > SizeClass::default()
+                    || report.has_appeal
+                    || !matches!(report.progress, Progress::Ready(_));
+                (has_need || !is_optional).then_some(Frame::Status(report))
+            }
+            Duty::Aggregate => Some(Frame::Aggregate(plan.schedule.plan.proposal?[0], plan.tally.sum()?)),
+            Duty::Summary => {
+                let nodes = plan.heard_nodes.union(&plan.schedule.get_invitees());
+                let summary =
+                    self.grid.peers.build_summary(nodes, plan.schedule.start, window.body_bytes, &mut self.rng);
+                (summary != Summary::default()).then_some(Frame::Summary(summary))
+            }
+            Duty::Chunk(chunk_index) => self.get_own_chunk(chunk_index).map(Frame::Chunk),
+            Duty::Nack => {
+                let collector = &self.grid.own_term.as_ref()?.leader.collector;
+                let encode_byte = |chunks: &[_]| {
+                    (0..).zip(chunks).map(|(bit, chunk)| u8::from(collector.is_missing(chunk)) << bit).sum()
+                };
+                Some(Frame::Nack(plan.schedule.chunks.chunks(8).map(encode_byte).collect()))
+            }
+            Duty::Forward => {
+                let chunks = plan.forwarder.as_ref()?.select_chunks(window.body_bytes, &mut self.rng);
+                (!chunks.is_empty()).then_some(Frame::Forward(chunks))
+            }
+            Duty::Echo => {
+                let latest = self.get_latest_ledger().clone();
+                let appeals = self.grid.auditor.list_omitted(&latest).choose_multiple(&mut self.rng, 8);
+                let heard = appeals
+                    .into_iter()
+                    .min_by_key(|heard| (plan.echoed_depots.contains(heard.offer.batch.depot), heard.slot))?;
+                Some(Frame::Attributed(
+                    heard.offer.batch.depot,
+                    Box::new(Frame::Appeal(Report::default(), heard.appeal.clone())),
+                ))
+            }
+            Duty::Open => {
+                // In a single open window, several invited nodes would always collide.
+                let is_single = plan.schedule.windows.iter().filter(|window| window.duty == Duty::Open).count() == 1;
+                let is_appeal_turn = plan.own_windows.iter().filter(|window| window.duty == Duty::Open).count() == 1;
+                let frame = match self.get_own_appeal().filter(|_| is_appeal_turn).map(|heard| heard.appeal.clone()) {
+                    Some(appeal) => Frame::Appeal(self.build_report(), appeal),
+                    None => self.build_reply(),
+                };
+                (!is_single || self.rng.random_bool(0.5)).then(|| Frame::Attributed(self.signer.index, Box::new(frame)))
+            }
+        }
+    }
+
+    fn build_reply(&mut self) -> Frame {
+        let report = self.build_report();
+        self.get_vote().map_or(Frame::Status(report), |open| Frame::Vote(report, open.signature))
+    }
+
+    pub(super) fn build_segment_symbol(
+        &mut self,
+        position: Position,
+        block_count: u8,
+        start: GridTime,
+        body_bytes: usize,
+    ) -> Option<Frame> {
+        let symbol_bytes = body_bytes - SYMBOL_HEADER_BYTES;
+        self.prepared
+            .segment
+            .take_if(|(key, encoder)| (*key, encoder.symbol_bytes()) != ((position, block_count), symbol_bytes));
+        if self.prepared.segment.is_none() {
+            let Position::Chain(base_height) = position else { return None };
+            let object = encode(&build_segment(&self.chain, base_height, block_count)?);
+            self.prepared.segment =
+                Some(((position, block_count), Encoder::new(ObjectKind::Segment, &object, symbol_bytes)?));
+        }
+        Some(Frame::Symbol(self.prepared.segment.as_ref()?.1.encode_symbol(get_repair_index(start))))
+    }
+}

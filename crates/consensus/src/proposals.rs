@@ -1,0 +1,119 @@
+//! The proposals that a node has received, from their decoding to their certificate.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use slotledger_core_api::WriteId;
+use slotledger_crypto::{Aggregate, Signature};
+use slotledger_link::LocalTime;
+
+use crate::ballot::{Ballot, has_base};
+use crate::chain::ChainView;
+use crate::erasure::ObjectId;
+use crate::wire::{Progress, Proposal};
+
+/// A laggard keeps this many bytes of the proposals that it overhears, so that only its gap must be served (rule S1).
+const MAX_WAITING_BYTES: usize = 256 * 1024;
+/// The least that one waiting proposal counts, for its fixed fields.
+const MIN_PROPOSAL_BYTES: usize = 1024;
+const MAX_BALLOT_COUNT: usize = 3;
+
+/// A ballot with this node's part in it.
+pub struct OpenBallot {
+    pub ballot: Arc<Ballot>,
+    /// When the evaluation started.
+    pub start: LocalTime,
+    /// This node's signature. It must stay private unless `decision` allows it.
+    pub signature: Signature,
+    /// The write that must be synced before the vote is sent, or the reason not to vote.
+    pub decision: Result<WriteId, Progress>,
+    /// The verified certificate with the most signers.
+    pub certificate: Option<Aggregate>,
+}
+
+struct WaitingProposal {
+    id: ObjectId,
+    proposal: Proposal,
+    size_bytes: usize,
+}
+
+#[derive(Default)]
+pub struct Proposals {
+    waiting: VecDeque<WaitingProposal>,
+    evaluating: Option<ObjectId>,
+    last_invalid: Option<ObjectId>,
+    /// The newest first.
+    ballots: VecDeque<OpenBallot>,
+}
+
+impl Proposals {
+    pub fn add_proposal(&mut self, id: ObjectId, proposal: Proposal, size_bytes: usize) {
+        if self.find_ballot(&id).is_some() || self.is_waiting(&id) || self.is_evaluating(&id) {
+            return;
+        }
+        self.waiting.push_back(WaitingProposal { id, proposal, size_bytes: size_bytes.max(MIN_PROPOSAL_BYTES) });
+        while self.waiting.iter().map(|waiting| waiting.size_bytes).sum::<usize>() > MAX_WAITING_BYTES {
+            self.waiting.pop_front();
+        }
+    }
+
+    /// Returns the next proposal to evaluate among those that satisfy `is_relevant`. One is evaluated at a time.
+    pub fn start_evaluation(
+        &mut self,
+        view: &ChainView,
+        is_relevant: impl Fn(&ObjectId) -> bool,
+    ) -> Option<(ObjectId, Proposal)> {
+        if self.evaluating.is_some() {
+            return None;
+        }
+        self.waiting.retain(|waiting| waiting.proposal.height >= view.ledger().height());
+        let index =
+            self.waiting.iter().position(|waiting| is_relevant(&waiting.id) && has_base(view, &waiting.proposal))?;
+        let WaitingProposal { id, proposal, .. } = self.waiting.remove(index)?;
+        self.evaluating = Some(id);
+        Some((id, proposal))
+    }
+
+    /// Ends the evaluation in progress. `None` means that the proposal is invalid.
+    pub fn finish_evaluation(&mut self, ballot: Option<OpenBallot>) {
+        let id = self.evaluating.take();
+        match ballot {
+            Some(ballot) => {
+                self.ballots.truncate(MAX_BALLOT_COUNT - 1);
+                self.ballots.push_front(ballot);
+            }
+            None => self.last_invalid = id,
+        }
+    }
+
+    pub fn is_waiting(&self, id: &ObjectId) -> bool {
+        self.waiting.iter().rev().any(|waiting| waiting.id == *id)
+    }
+
+    /// Returns whether the proposal with `id` builds on a block that `view` lacks.
+    pub fn is_blocked(&self, id: &ObjectId, view: &ChainView) -> bool {
+        self.waiting.iter().rev().any(|waiting| waiting.id == *id && !has_base(view, &waiting.proposal))
+    }
+
+    pub fn is_evaluating(&self, id: &ObjectId) -> bool {
+        self.evaluating == Some(*id)
+    }
+
+    pub fn is_invalid(&self, id: &ObjectId) -> bool {
+        self.last_invalid == Some(*id)
+    }
+
+    /// Returns the newest ballot whose identifier starts with `prefix`.
+    pub fn find_ballot(&self, prefix: &[u8]) -> Option<&OpenBallot> {
+        self.ballots.iter().find(|open| open.ballot.id.starts_with(prefix))
+    }
+
+    pub fn find_ballot_mut(&mut self, id: &ObjectId) -> Option<&mut OpenBallot> {
+        self.ballots.iter_mut().find(|open| open.ballot.id == *id)
+    }
+
+    /// Returns the newest certificate with its proposal's identifier.
+    pub fn get_latest_certificate(&self) -> Option<(ObjectId, Aggregate)> {
+        self.ballots.iter().find_map(|open| Some((open.ballot.id, open.certificate?)))
+    }
+}

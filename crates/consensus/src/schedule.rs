@@ -1,0 +1,315 @@
+//! Turns a plan into windows. Every receiver of the plan computes the same ones (rule G3).
+
+use std::ops::Range;
+
+use slotledger_crypto::{NodeIndex, NodeSet};
+use slotledger_link::GridTime;
+
+use crate::batch::{ChunkSpec, list_chunks};
+use crate::timing::{MAX_BODY_BYTES, SLOT_US, Slot, Timing};
+use crate::wire::{
+    ATTRIBUTION_BYTES, KIND_BYTES, Plan, Position, STATUS_BYTES, SYMBOL_HEADER_BYTES, Section, Transfer, VOTE_BYTES,
+};
+
+/// The most windows of one plan, which bounds the work that a hostile plan can cause.
+const MAX_WINDOW_COUNT: usize = 4000;
+/// The symbols of a segment per slot. Longer frames would be more efficient, but a periodic jammer hits them all.
+const SEGMENT_SYMBOLS_PER_SLOT: usize = 5;
+
+/// What a window is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Duty {
+    /// A symbol of the plan. The leader's have consecutive indexes.
+    Plan(Option<u16>),
+    /// A symbol of the plan's proposal. The leader's first ones have consecutive indexes.
+    Proposal(Option<u16>),
+    /// A symbol of the segment with this start and block count.
+    Serve(Position, u8),
+    /// A vote, or else a status.
+    Vote,
+    /// A status. If it is optional, a node that needs nothing stays silent.
+    Status {
+        /// Whether the node may stay silent.
+        is_optional: bool,
+    },
+    /// The sum of the plan's votes.
+    Aggregate,
+    /// The plan's reports.
+    Summary,
+    /// The chunk with this index in [`Schedule::chunks`].
+    Chunk(u16),
+    /// The list of missing chunks.
+    Nack,
+    /// Missing chunks.
+    Forward,
+    /// An omitted appeal.
+    Echo,
+    /// Any invited node's vote, status or appeal.
+    Open,
+}
+
+/// One transmit opportunity.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Window {
+    /// The start of the frame.
+    pub start: GridTime,
+    /// The sender. An open window names the leader.
+    pub sender: NodeIndex,
+    /// The purpose.
+    pub duty: Duty,
+    /// The largest frame body.
+    pub body_bytes: usize,
+}
+
+impl Window {
+    /// Returns whether this is the sender's owner window.
+    pub fn is_owner_window(&self) -> bool {
+        self.start.0 % SLOT_US == 0
+    }
+}
+
+/// A plan with its windows.
+#[derive(Clone, Debug)]
+pub struct Schedule {
+    /// The plan.
+    pub plan: Plan,
+    /// The start of the plan.
+    pub start: GridTime,
+    /// The end of the last window.
+    pub end: GridTime,
+    /// The windows, by ascending start.
+    pub windows: Vec<Window>,
+    /// The chunks of the plan's grants.
+    pub chunks: Vec<ChunkSpec>,
+}
+
+/// Returns the size of a segment's symbols in lent windows.
+pub fn get_segment_symbol_bytes(timing: &Timing) -> usize {
+    timing.get_fitting_body_bytes(SEGMENT_SYMBOLS_PER_SLOT) - SYMBOL_HEADER_BYTES
+}
+
+/// Returns whether the owner of `slot` can vote in its window. The link layer always takes the others for beacons.
+pub fn is_vote_slot(slot: Slot) -> bool {
+    !slot.is_multiple_of(20)
+}
+
+impl Schedule {
+    /// Lays out `plan` from `start` on. Returns `None` if the plan is inconsistent or longer than a lease.
+    pub fn new(
+        plan: Plan,
+        start: GridTime,
+        timing: &Timing,
+        get_owner: &mut dyn FnMut(Slot) -> NodeIndex,
+    ) -> Option<Self> {
+        let chunks = plan.find_grants().map_or(Some(Vec::new()), list_chunks)?;
+        let mut layout =
+            Layout { plan: &plan, timing, gaps: Vec::new(), windows: Vec::new(), end_us: start.0, relay_turn: 0 };
+        layout.add_transfer(&plan.transfer, Duty::Plan)?;
+        for section in &plan.sections {
+            layout.add_section(section, &chunks, get_owner)?;
+        }
+        let Layout { mut windows, end_us, .. } = layout;
+        windows.sort_by_key(|window| window.start);
+        let is_short = end_us - start.0 <= i64::from(timing.get_max_lease_slots()) * SLOT_US;
+        is_short.then_some(Self { plan, start, end: GridTime(end_us), windows, chunks })
+    }
+
+    /// Returns the window that starts within `tolerance_us` of `time`.
+    pub fn find_window(&self, time: GridTime, tolerance_us: i64) -> Option<&Window> {
+        let index = self.windows.partition_point(|window| window.start < time - tolerance_us);
+        let candidates = self.windows[index..].iter().take_while(|window| window.start <= time + tolerance_us);
+        candidates.min_by_key(|window| (window.start - time).abs())
+    }
+
+    /// Returns the nodes that have a window whose duty satisfies `predicate`.
+    pub fn get_senders(&self, predicate: impl Fn(Duty) -> bool) -> NodeSet {
+        self.windows.iter().filter(|window| predicate(window.duty)).map(|window| window.sender).collect()
+    }
+
+    /// Returns the nodes that may use the open windows.
+    pub fn get_invitees(&self) -> NodeSet {
+        let invitees = self.plan.sections.iter().find_map(|section| match section {
+            Section::Open { invitees, .. } => Some(*invitees),
+            _ => None,
+        });
+        invitees.unwrap_or_default()
+    }
+}
+
+/// First-fit allocation of the lent time.
+struct Layout<'a> {
+    plan: &'a Plan,
+    timing: &'a Timing,
+    /// The unused ends of slots since the last pause.
+    gaps: Vec<Range<i64>>,
+    windows: Vec<Window>,
+    end_us: i64,
+    relay_turn: usize,
+}
+
+impl Layout<'_> {
+    fn add_section(
+        &mut self,
+        section: &Section,
+        chunks: &[ChunkSpec],
+        get_owner: &mut dyn FnMut(Slot) -> NodeIndex,
+    ) -> Option<()> {
+        let leader = self.plan.leader;
+        let appeal_bytes = ATTRIBUTION_BYTES + self.timing.get_owner_body_bytes();
+        match *section {
+            Section::Pause(duration_ms) => {
+                self.wait_until(self.end_us + i64::from(duration_ms) * 1000);
+                Some(())
+            }
+            Section::Proposal(ref transfer) => self.add_transfer(transfer, Duty::Proposal),
+            Section::Repair(ref transfer) => self.add_transfer(transfer, |_| Duty::Proposal(None)),
+            Section::Serve { position, block_count, ref senders, symbol_count } => {
+                let body_bytes = SYMBOL_HEADER_BYTES + get_segment_symbol_bytes(self.timing);
+                let mut senders = senders.iter().cycle().take(symbol_count.into());
+                senders.try_for_each(|&sender| self.add_window(sender, Duty::Serve(position, block_count), body_bytes))
+            }
+            Section::Votes { mut voters, uses_owner_windows } => {
+                let slot_count = voters.len() / (self.timing.count_lent_windows(VOTE_BYTES) + 1);
+                let first_slot = (self.end_us / SLOT_US + 1) as Slot;
+                for slot in (first_slot..).take(if uses_owner_windows { slot_count } else { 0 }) {
+                    let (start, sender) = (GridTime::of_slot(slot), get_owner(slot));
+                    if voters.contains(sender) && is_vote_slot(slot) {
+                        voters.remove(sender);
+                        self.windows.push(Window { start, sender, duty: Duty::Vote, body_bytes: VOTE_BYTES });
+                    }
+                }
+                voters.iter().try_for_each(|voter| self.add_window(voter, Duty::Vote, VOTE_BYTES))
+            }
+            Section::Reports { reporters, aggregate_count, spacing_ms, summary_count, summary_bytes } => {
+                let duty = Duty::Status { is_optional: aggregate_count == 0 };
+                let spacing_us = i64::from(spacing_ms) * 1000;
+                let mut reporters = reporters.iter();
+                for _ in 0..aggregate_count {
+                    let start_us = self.end_us + spacing_us;
+                    while self.end_us < start_us
+                        && let Some(reporter) = reporters.next()
+                    {
+                        self.add_window(reporter, duty, STATUS_BYTES)?;
+                    }
+                    self.wait_until(start_us);
+                    self.add_relay_windows(1, Duty::Aggregate, self.timing.get_aggregate_bytes())?;
+                }
+                reporters.try_for_each(|reporter| self.add_window(reporter, duty, STATUS_BYTES))?;
+                self.wait_until(self.end_us);
+                self.add_relay_windows(summary_count.into(), Duty::Summary, summary_bytes.into())
+            }
+            Section::Batches(ref grants) => (0..grants.copy_count).try_for_each(|_| {
+                (0..).zip(chunks).try_for_each(|(index, chunk)| {
+                    self.add_window(chunk.depot, Duty::Chunk(index), KIND_BYTES + chunk.range.len())
+                })
+            }),
+            Section::Nack(count) => {
+                (0..count).try_for_each(|_| self.add_window(leader, Duty::Nack, KIND_BYTES + chunks.len().div_ceil(8)))
+            }
+            Section::Forward { window_count, body_bytes } => {
+                self.add_relay_windows(window_count.into(), Duty::Forward, body_bytes.into())
+            }
+            Section::Echo(senders) => {
+                senders.iter().try_for_each(|sender| self.add_window(sender, Duty::Echo, appeal_bytes))
+            }
+            Section::Open { window_count, .. } => {
+                (0..window_count).try_for_each(|_| self.add_window(leader, Duty::Open, appeal_bytes))
+            }
+            Section::Heartbeat(count) => {
+                (0..count).try_for_each(|_| self.add_window(leader, Duty::Status { is_optional: false }, STATUS_BYTES))
+            }
+        }
+    }
+
+    fn add_transfer(&mut self, transfer: &Transfer, get_duty: fn(Option<u16>) -> Duty) -> Option<()> {
+        let body_bytes = SYMBOL_HEADER_BYTES + usize::from(transfer.symbol_bytes);
+        for index in 0..transfer.leader_count {
+            self.add_window(self.plan.leader, get_duty(Some(index)), body_bytes)?;
+        }
+        self.add_relay_windows(transfer.relay_count.into(), get_duty(None), body_bytes)
+    }
+
+    fn add_relay_windows(&mut self, count: usize, duty: Duty, body_bytes: usize) -> Option<()> {
+        (0..count).try_for_each(|_| {
+            let relay = self.plan.relays[self.relay_turn.checked_rem(self.plan.relays.len())?];
+            self.relay_turn += 1;
+            self.add_window(relay, duty, body_bytes)
+        })
+    }
+
+    fn add_window(&mut self, sender: NodeIndex, duty: Duty, body_bytes: usize) -> Option<()> {
+        let (duration_us, owner_us) = (self.timing.get_window_us(body_bytes), self.timing.get_owner_window_us());
+        if self.windows.len() >= MAX_WINDOW_COUNT
+            || usize::from(sender) >= self.timing.node_count()
+            || body_bytes > MAX_BODY_BYTES
+            || duration_us > SLOT_US - owner_us
+        {
+            return None;
+        }
+        let start_us = if let Some(gap) = self.gaps.iter_mut().find(|gap| gap.end - gap.start >= duration_us) {
+            gap.start += duration_us;
+            gap.start - duration_us
+        } else {
+            let slot_start_us = self.end_us.div_euclid(SLOT_US) * SLOT_US;
+            let mut start_us = self.end_us.max(slot_start_us + owner_us);
+            if start_us + duration_us > slot_start_us + SLOT_US {
+                self.gaps.push(start_us..slot_start_us + SLOT_US);
+                start_us = slot_start_us + SLOT_US + owner_us;
+            }
+            self.end_us = start_us + duration_us;
+            start_us
+        };
+        self.windows.push(Window { start: GridTime(start_us), sender, duty, body_bytes });
+        Some(())
+    }
+
+    /// Makes later windows start after `time_us` and after all earlier windows.
+    fn wait_until(&mut self, time_us: i64) {
+        self.gaps.clear();
+        self.end_us = self.end_us.max(time_us);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use slotledger_radio::RadioParameters;
+
+    use super::*;
+
+    fn create_schedule(sections: Vec<Section>, relays: Vec<NodeIndex>) -> Option<Schedule> {
+        let transfer = Transfer { symbol_bytes: 40, leader_count: 9, relay_count: 3 };
+        let plan = Plan { transfer, sections, relays, ..Plan::default() };
+        let timing = Timing::new(RadioParameters::DEFAULT, 150);
+        Schedule::new(plan, GridTime(1_234_500), &timing, &mut |slot| (slot % 150) as NodeIndex)
+    }
+
+    #[test]
+    fn windows_overlap_neither_each_other_nor_foreign_owner_windows() {
+        let timing = Timing::new(RadioParameters::DEFAULT, 150);
+        let reporters = NodeSet::full(150).difference(&NodeSet::full(103));
+        let sections = vec![
+            Section::Votes { voters: NodeSet::full(103), uses_owner_windows: true },
+            Section::Reports { reporters, aggregate_count: 5, spacing_ms: 25, summary_count: 6, summary_bytes: 60 },
+        ];
+        let schedule = create_schedule(sections, vec![4, 5, 6]).unwrap();
+        for pair in schedule.windows.windows(2) {
+            assert!(pair[0].start + timing.get_window_us(pair[0].body_bytes) <= pair[1].start);
+        }
+        for window in &schedule.windows {
+            let offset_us = window.start.0 % SLOT_US;
+            let is_own_slot = offset_us == 0 && window.start.0 / SLOT_US == i64::from(window.sender);
+            assert!(is_own_slot || offset_us >= timing.get_owner_window_us());
+            assert!(offset_us + timing.get_window_us(window.body_bytes) <= SLOT_US);
+        }
+        assert_eq!(schedule.get_senders(|duty| duty == Duty::Vote), NodeSet::full(103));
+        assert!(schedule.windows.iter().any(Window::is_owner_window));
+    }
+
+    #[test]
+    fn inconsistent_plans_are_refused() {
+        assert!(create_schedule(vec![], vec![]).is_none());
+        assert!(create_schedule(vec![], vec![150]).is_none());
+        assert!(create_schedule(vec![Section::Pause(u16::MAX)], vec![1]).is_none());
+        assert!(create_schedule(vec![Section::Forward { window_count: 1, body_bytes: 255 }], vec![1]).is_none());
+    }
+}

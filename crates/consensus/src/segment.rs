@@ -1,0 +1,110 @@
+//! Builds and verifies segments of the chain (rule S1).
+
+use std::sync::Arc;
+
+use slotledger_crypto::Scheme;
+use slotledger_ledger::{Block, BlockError, Certificate, Ledger};
+use slotledger_row_codec::{RowModel, RowStatistics};
+
+use crate::chain::{AttestedBlock, Candidate, Chain};
+use crate::wire::{Rows, Segment, ServedBlock, Votes};
+
+/// Returns the stored size of the entries of `block`.
+pub fn count_entry_bytes(block: &Block) -> usize {
+    block.iter_entries().map(|(_, entry)| entry.as_bytes().len()).sum()
+}
+
+/// The row model within one segment, so that a segment decodes at any height.
+struct SegmentModel {
+    statistics: RowStatistics,
+    model: RowModel,
+    block_count: usize,
+}
+
+impl SegmentModel {
+    fn new() -> Self {
+        Self { statistics: RowStatistics::new(), model: RowModel::new(), block_count: 0 }
+    }
+
+    /// Returns the model for the block after `previous_block`.
+    fn advance(&mut self, previous_block: Option<&Block>) -> &RowModel {
+        if let Some(block) = previous_block {
+            block.batches.iter().for_each(|batch| self.statistics.record_batch(&batch.entries));
+            self.block_count += 1;
+            if self.block_count.is_power_of_two() {
+                self.model = RowModel::from_statistics(&self.statistics);
+            }
+        }
+        &self.model
+    }
+}
+
+/// Returns the `block_count` blocks after `base_height`, of which the last may be the tip, if `chain` has them all.
+pub fn build_segment(chain: &Chain, base_height: u64, block_count: u8) -> Option<Segment> {
+    let last_height = base_height.checked_add(block_count.into()).filter(|&height| height <= chain.height() + 1)?;
+    let (mut model, mut previous_block, mut blocks) = (SegmentModel::new(), None, Vec::new());
+    for height in base_height + 1..=last_height.min(chain.height()) {
+        let certified = chain.get_block(height)?;
+        let Certificate { round, aggregate, child_hash } = certified.certificate;
+        let rows = Rows::new(&certified.block.batches, model.advance(previous_block.as_ref()));
+        blocks.push(Box::new(ServedBlock { rows, round, child_hash, votes: Votes(aggregate) }));
+        previous_block = Some(certified.block);
+    }
+    let tip = if last_height > chain.height() { Some(chain.view().tip()?) } else { None };
+    let tip = tip.map(|tip| {
+        Box::new((Rows::new(&tip.candidate.block.batches, model.advance(previous_block.as_ref())), tip.attestation))
+    });
+    Some(Segment::Chain { base_height, blocks, tip })
+}
+
+/// The valid blocks at the start of a segment that are new to a node.
+#[derive(Default)]
+pub struct VerifiedSegment {
+    /// The committed blocks.
+    pub commits: Vec<(Arc<Candidate>, Certificate)>,
+    /// The attested block after them.
+    pub tip: Option<AttestedBlock>,
+    /// The height of a block that this node cannot execute, or whose certificate does not match the result.
+    pub failure: Option<(u64, Option<BlockError>)>,
+}
+
+/// Executes the blocks of `segment` that follow `ledger`, and verifies their proofs.
+pub fn verify_segment(segment: &Segment, mut ledger: Ledger, scheme: &Scheme) -> VerifiedSegment {
+    let mut verified = VerifiedSegment::default();
+    let Segment::Chain { base_height, blocks, tip } = segment else { return verified };
+    let (mut model, mut previous_block, mut height) = (SegmentModel::new(), None, *base_height);
+    for ServedBlock { rows, round, child_hash, votes } in blocks.iter().map(Box::as_ref) {
+        height += 1;
+        let Some(block) = rows.decode_block(height, model.advance(previous_block.as_ref())) else { return verified };
+        if height > ledger.height() {
+            let certificate = Certificate { round: *round, aggregate: votes.0, child_hash: *child_hash };
+            let result = Candidate::execute(&ledger, block.clone()).map_err(Some).and_then(|candidate| {
+                let (block_hash, state_root) = (candidate.hash(), candidate.ledger.state_root());
+                let result = certificate.verify(
+                    scheme,
+                    ledger.committee(),
+                    &ledger.chain_id(),
+                    height,
+                    &block_hash,
+                    &state_root,
+                );
+                result.map(|()| candidate).map_err(|_| None)
+            });
+            match result {
+                Ok(candidate) => {
+                    ledger = candidate.ledger.clone();
+                    verified.commits.push((candidate, certificate));
+                }
+                Err(error) => return VerifiedSegment { failure: Some((height, error)), ..verified },
+            }
+        }
+        previous_block = Some(block);
+    }
+    verified.tip = tip.as_deref().and_then(|(rows, attestation)| {
+        let block = rows.decode_block(height + 1, model.advance(previous_block.as_ref()))?;
+        AttestedBlock { candidate: Candidate::execute(&ledger, block).ok()?, attestation: *attestation }
+            .verify(scheme)
+            .ok()
+    });
+    verified
+}

@@ -1,0 +1,66 @@
+//! The bytes that nodes sign. Each statement has its own domain and covers the chain identifier.
+//!
+//! The finalize statement is part of the ledger's certificate format: see [`slotledger_ledger::get_finalize_message`].
+
+use serde::Serialize;
+use slotledger_crypto::{Digest, NodeSet};
+use slotledger_ledger::Batch;
+use slotledger_link::GridTime;
+use slotledger_voting::Round;
+
+use crate::wire::{Draw, Lease, Plan, encode};
+
+fn build_message(domain: &str, chain_id: &Digest, content: impl Serialize) -> Vec<u8> {
+    [b"slotledger/", domain.as_bytes(), b"\0", chain_id, &encode(&content)].concat()
+}
+
+/// Returns the hash by which a vote says: "The block with `block_hash` is valid. Its batches are authentic, except
+/// those of `required`, and mine is too. I grant `lease`." A finalize vote signs it as the certificate's `child_hash`.
+pub fn compute_commitment(block_hash: Option<Digest>, required: &NodeSet, lease: &Lease) -> Digest {
+    blake3::derive_key("slotledger 2 commitment", &encode(&(block_hash, required, lease)))
+}
+
+/// "I notarize the block of `commitment` in `round`."
+pub fn get_notarize_message(chain_id: &Digest, height: u64, round: Round, commitment: &Digest) -> Vec<u8> {
+    build_message("2/notarize", chain_id, (height, round, commitment))
+}
+
+/// The notarize statement of release 0.1, which a lock from that release rests on.
+pub fn get_released_notarize_message(
+    chain_id: &Digest,
+    height: u64,
+    round: Round,
+    block_hash: &Digest,
+    needs_owners: bool,
+) -> Vec<u8> {
+    build_message("1/notarize", chain_id, (height, round, block_hash, needs_owners))
+}
+
+/// "I know of no block after the one with `block_hash`, and I grant `lease`."
+pub fn get_renew_message(chain_id: &Digest, block_hash: &Digest, lease: &Lease) -> Vec<u8> {
+    build_message("2/renew", chain_id, (block_hash, lease))
+}
+
+/// "These are my entries, from `first_sequence` on." With `parent_hash`, only for a child of that block.
+pub fn get_batch_message(
+    chain_id: &Digest,
+    batch: &Batch,
+    first_sequence: u64,
+    parent_hash: Option<Digest>,
+) -> Vec<u8> {
+    let entries: Vec<_> = batch.entries.iter().map(|entry| entry.as_bytes()).collect();
+    match parent_hash {
+        None => build_message("1/batch", chain_id, (batch.depot, first_sequence, entries)),
+        Some(parent_hash) => build_message("2/batch", chain_id, (batch.depot, first_sequence, entries, parent_hash)),
+    }
+}
+
+/// "The plan that starts at `start` is this."
+pub fn get_plan_message(chain_id: &Digest, plan: &Plan, start: GridTime) -> Vec<u8> {
+    build_message("2/plan", chain_id, (start.0, plan))
+}
+
+/// The message whose signature is a node's ticket in `draw`.
+pub fn get_ticket_message(chain_id: &Digest, draw: Draw) -> Vec<u8> {
+    build_message("2/ticket", chain_id, draw)
+}

@@ -1,0 +1,185 @@
+//! Every window length and timeout, derived from the radio's parameters and the ring's size.
+
+use slotledger_crypto::Signature;
+use slotledger_link::{LENT_OVERHEAD_BYTES, OWNER_OVERHEAD_BYTES, get_guard_us, get_tolerance_us};
+use slotledger_radio::{MAX_PAYLOAD_BYTES, MIN_LEAD_US, RadioParameters};
+
+pub use slotledger_link::SLOT_US;
+
+use crate::wire::VOTE_BYTES;
+
+/// A slot number, or a duration in slots.
+pub type Slot = u32;
+
+/// How long before its start a frame is chosen. What exceeds the radio's lead time absorbs scheduling delay.
+pub const LEAD_US: i64 = MIN_LEAD_US + 9_000;
+/// The largest frame body in a lent window.
+pub const MAX_BODY_BYTES: usize = MAX_PAYLOAD_BYTES - LENT_OVERHEAD_BYTES;
+/// The smallest body of an owner window. It holds a signature and about six rows.
+const MIN_OWNER_BODY_BYTES: usize = Signature::BYTES + 28;
+/// Timeouts are multiples of a poll's duration, or of this if the poll is shorter.
+const MIN_POLL_SLOTS: Slot = 12;
+
+/// The durations for one radio and ring.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Timing {
+    radio: RadioParameters,
+    node_count: usize,
+    guard_us: i64,
+    poll_slots: Slot,
+}
+
+impl Timing {
+    /// Returns the durations for a ring of `node_count` slots.
+    pub fn new(radio: RadioParameters, node_count: usize) -> Self {
+        let timing = Self { radio, node_count, guard_us: get_guard_us(&radio), poll_slots: 0 };
+        let poll_slots = (2 * node_count / 3).div_ceil(timing.count_lent_windows(VOTE_BYTES) + 1) as Slot;
+        Self { poll_slots: poll_slots.max(MIN_POLL_SLOTS), ..timing }
+    }
+
+    /// Returns the durations for the same radio and a ring of `node_count` slots.
+    pub fn resize_ring(&self, node_count: usize) -> Self {
+        Self::new(self.radio, node_count)
+    }
+
+    /// Returns the radio's parameters.
+    pub fn radio(&self) -> &RadioParameters {
+        &self.radio
+    }
+
+    /// Returns the number of slots per rotation.
+    pub fn node_count(&self) -> usize {
+        self.node_count
+    }
+
+    /// Returns the most by which a received frame's start may differ from the start of its window.
+    pub fn get_tolerance_us(&self) -> i64 {
+        get_tolerance_us(&self.radio)
+    }
+
+    /// Returns the length of a lent window for a frame body of `body_bytes`.
+    pub fn get_window_us(&self, body_bytes: usize) -> i64 {
+        self.radio.get_airtime_us(body_bytes + LENT_OVERHEAD_BYTES) + self.guard_us
+    }
+
+    /// Returns the size of a frame body with one aggregate signature and its signers.
+    pub fn get_aggregate_bytes(&self) -> usize {
+        3 + Signature::BYTES + self.node_count.div_ceil(8)
+    }
+
+    /// Returns the largest frame body in an owner window.
+    pub fn get_owner_body_bytes(&self) -> usize {
+        self.get_aggregate_bytes().max(MIN_OWNER_BODY_BYTES)
+    }
+
+    /// Returns the time at the start of each slot that its owner keeps. The rest is lent to the leader.
+    pub fn get_owner_window_us(&self) -> i64 {
+        self.radio.get_airtime_us(self.get_owner_body_bytes() + OWNER_OVERHEAD_BYTES) + self.guard_us
+    }
+
+    /// Returns how many frames with a body of `body_bytes` fit in the lent part of a slot.
+    pub fn count_lent_windows(&self, body_bytes: usize) -> usize {
+        ((SLOT_US - self.get_owner_window_us()) / self.get_window_us(body_bytes)) as usize
+    }
+
+    /// Returns the largest body of which `window_count` frames fit in the lent part of a slot.
+    pub fn get_fitting_body_bytes(&self, window_count: usize) -> usize {
+        let window_us = (SLOT_US - self.get_owner_window_us()) / window_count as i64;
+        let body_us = (window_us - self.get_window_us(0)).max(0);
+        ((body_us * i64::from(self.radio.bit_rate) / 8_000_000) as usize).min(MAX_BODY_BYTES)
+    }
+
+    /// Returns how long a candidate holds the channel without a certificate (rule L4).
+    pub fn get_trial_slots(&self) -> Slot {
+        6 * self.poll_slots
+    }
+
+    /// Returns the longest lease (rule L1), which is also the length of a term that omits an appeal (rule C2).
+    pub fn get_max_lease_slots(&self) -> Slot {
+        13 * self.poll_slots
+    }
+
+    /// Returns the silence in lent time after which the leader counts as failed (rule L3).
+    pub fn get_silence_slots(&self) -> Slot {
+        MIN_POLL_SLOTS
+    }
+
+    /// Returns how long an entry waits for a block before its depot appeals (rule C1).
+    pub fn get_appeal_slots(&self) -> Slot {
+        5 * self.poll_slots
+    }
+
+    /// Returns the age at which a block must include an appeal (rule C2).
+    pub fn get_service_slots(&self) -> Slot {
+        8 * self.poll_slots
+    }
+
+    /// Returns how long a node goes without service in one term before it complains (rule C3).
+    pub fn get_complaint_slots(&self) -> Slot {
+        10 * self.poll_slots
+    }
+
+    /// Returns the length of a term that drew a complaint (rule C3).
+    pub fn get_short_term_slots(&self) -> Slot {
+        24 * self.poll_slots
+    }
+
+    /// Returns the longest term (rule L2).
+    pub fn get_max_term_slots(&self) -> Slot {
+        250 * self.poll_slots
+    }
+
+    /// Returns the time after which a node that was not heard counts as offline. It spans at least three owner windows.
+    pub fn get_offline_slots(&self) -> Slot {
+        3 * self.node_count as Slot + 50
+    }
+}
+
+/// This host's measured speed, from which a leader sizes the pauses of its plans.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct HostSpeed {
+    /// The moving average of the duration of one signature check.
+    pub verify_us: i64,
+    /// The moving average of the time from a decoded proposal to a vote that may be sent.
+    pub vote_us: i64,
+}
+
+impl HostSpeed {
+    /// A longer sample stems from a pause of the process, not from its speed.
+    const MAX_VERIFY_US: i64 = 20_000;
+    const MAX_VOTE_US: i64 = 800_000;
+
+    /// Records the duration of a job with one signature check.
+    pub fn record_verification(&mut self, duration_us: i64) {
+        self.verify_us += (duration_us.min(Self::MAX_VERIFY_US) - self.verify_us) / 8;
+    }
+
+    /// Records the time that one vote took.
+    pub fn record_vote(&mut self, duration_us: i64) {
+        self.vote_us += (duration_us.min(Self::MAX_VOTE_US) - self.vote_us) / 3;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fitting_body_is_the_largest_that_fits() {
+        let slow_radio = RadioParameters { bit_rate: 48_000, overhead_bytes: 14, turnaround_us: 800, jitter_us: 300 };
+        for timing in [Timing::new(RadioParameters::DEFAULT, 150), Timing::new(slow_radio, 300)] {
+            for window_count in 3..12 {
+                let body_bytes = timing.get_fitting_body_bytes(window_count);
+                assert!(timing.count_lent_windows(body_bytes) >= window_count);
+                assert!(timing.count_lent_windows(body_bytes + 2) < window_count);
+            }
+        }
+    }
+
+    #[test]
+    fn timeouts_grow_with_the_ring() {
+        let timing = Timing::new(RadioParameters::DEFAULT, 150);
+        assert!(timing.resize_ring(300).get_trial_slots() > timing.get_trial_slots());
+        assert_eq!(timing.resize_ring(4).get_trial_slots(), timing.get_trial_slots());
+    }
+}

@@ -1,0 +1,71 @@
+//! The stored form of a node's votes and lock (rule V6).
+
+use serde::{Deserialize, Serialize};
+use slotledger_core_api::SetupError;
+use slotledger_crypto::Digest;
+use slotledger_ledger::Block;
+use slotledger_voting::ChainedVoter;
+
+use crate::timing::Slot;
+use crate::wire::{Attestation, encode};
+
+mod version_1;
+
+const FORMAT_VERSION: u8 = 2;
+
+/// What must be on disk before a vote is sent.
+#[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VotingState {
+    /// The height of the votes.
+    pub height: u64,
+    pub record: ChainedVoter<Digest>,
+    /// The ids of the boots from this disk while it is new (rule R3).
+    pub boot_ids: Vec<u64>,
+    /// The slot of the write. A grid that the node founds later starts after it.
+    pub slot: Slot,
+    /// The notarization of `block`, from the lock's round or a later one.
+    pub attestation: Option<Attestation>,
+    /// The notarized block. It follows the other fields in its own encoding.
+    #[serde(skip)]
+    pub block: Option<Block>,
+}
+
+impl VotingState {
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let mut bytes = encode(&(FORMAT_VERSION, self));
+        self.block.iter().for_each(|block| block.write_to(&mut bytes));
+        bytes
+    }
+
+    /// Decodes the state of a node whose ledger ends at `ledger_height`. Votes at committed heights are dropped.
+    pub fn from_bytes(bytes: &[u8], ledger_height: u64) -> Result<Self, SetupError> {
+        let state = match bytes {
+            [1, content @ ..] => version_1::decode_state(content),
+            [FORMAT_VERSION, content @ ..] => decode_state(content),
+            [version, ..] => return Err(SetupError::UnknownVersion(*version)),
+            [] => Err("the state is empty".into()),
+        };
+        let state = state.map_err(SetupError::CorruptVotingState)?;
+        match state.height.cmp(&(ledger_height + 1)) {
+            std::cmp::Ordering::Less => Ok(Self { boot_ids: state.boot_ids, slot: state.slot, ..Self::default() }),
+            std::cmp::Ordering::Equal => Ok(state),
+            std::cmp::Ordering::Greater => {
+                Err(SetupError::MissingBlocks { voting_height: state.height, ledger_height })
+            }
+        }
+    }
+}
+
+type DecodeResult<T> = Result<T, Box<dyn std::error::Error + Send + Sync>>;
+
+fn decode_state(bytes: &[u8]) -> DecodeResult<VotingState> {
+    let (state, rest): (VotingState, _) = postcard::take_from_bytes(bytes)?;
+    let block = state.attestation.map(|_| Block::split_first(rest)).transpose()?.map(|(block, _)| block);
+    Ok(VotingState { block, ..state })
+}
+
+/// Returns the stored voting state of a disk that is not new (rule R3) and has no votes. It is for a simulation that
+/// starts with a history.
+pub fn encode_idle_voting_state() -> Vec<u8> {
+    VotingState::default().to_bytes()
+}

@@ -1,0 +1,198 @@
+//! The bodies of single transmissions. The four high bits of the first byte are the kind.
+
+use serde::{Deserialize, Serialize};
+use slotledger_crypto::{Aggregate, NodeIndex, NodeSet, Signature};
+
+use slotledger_ledger::Date;
+
+use super::fields::{node_set, signature};
+use super::{Position, Report, SizeClass, Votes, WireError, decode, encode};
+
+/// The size of a [`Frame::Status`].
+pub const STATUS_BYTES: usize = 3;
+/// The size of a [`Frame::Vote`].
+pub const VOTE_BYTES: usize = STATUS_BYTES + Signature::BYTES;
+/// The size of a [`Frame::Appeal`] without its rows.
+pub const APPEAL_HEADER_BYTES: usize = VOTE_BYTES + 1;
+/// The size of a [`Frame::Symbol`] without its data.
+pub const SYMBOL_HEADER_BYTES: usize = 5;
+/// The bytes that a [`Frame::Attributed`] adds to its frame.
+pub const ATTRIBUTION_BYTES: usize = 2;
+/// The size of the kind, in a frame that has no other header.
+pub const KIND_BYTES: usize = 1;
+/// The most bytes that a [`Frame::Forward`] adds to each chunk.
+pub const FORWARD_ITEM_BYTES: usize = 3;
+/// The number of distinct symbols of one object.
+pub const SYMBOL_INDEX_COUNT: u16 = 4096;
+
+/// What an erasure-coded object holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ObjectKind {
+    /// A [`SignedPlan`](super::SignedPlan).
+    Plan,
+    /// A [`Proposal`](super::Proposal).
+    Proposal,
+    /// A [`Segment`](super::Segment).
+    Segment,
+}
+
+/// One symbol of an object. It names its object, so a receiver needs no plan to use it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Symbol {
+    /// The object's kind.
+    pub kind: ObjectKind,
+    /// The start of the object's identifier.
+    pub object_tag: [u8; 2],
+    /// The number of symbols that decode the object.
+    pub source_count: u8,
+    /// Selects the source symbol or, from `source_count` on, the combination.
+    pub index: u16,
+    /// The symbol.
+    pub data: Vec<u8>,
+}
+
+/// A depot's next entries with its signature, sent without a grant (rule C1).
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Appeal {
+    /// The low bits of the first entry's sequence number.
+    pub sequence: u8,
+    /// The depot's signature on the batch.
+    pub signature: Signature,
+    /// The entries, under the untrained row model.
+    pub rows: Vec<u8>,
+}
+
+/// What an owner says about itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bulletin {
+    /// What it needs next.
+    pub position: Position,
+    /// A node that it receives well, if it lags.
+    pub relay: Option<NodeIndex>,
+    /// Facts for operators, in some bulletins.
+    pub profile: Option<Profile>,
+}
+
+/// A node's software and calendar.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Profile {
+    /// The major, minor and patch version.
+    pub software_version: [u8; 3],
+    /// The date that the node has witnessed.
+    pub date: Option<Date>,
+    /// Whether the node cannot reproduce the next committed block.
+    pub has_diverged: bool,
+    /// Whether the node has lost its disk and may not vote yet.
+    pub is_disk_lost: bool,
+    /// Whether the node has heard no owner lately.
+    pub is_deaf: bool,
+}
+
+/// A relay's unsigned copy of the reports that it heard.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    /// The ready depots with a request.
+    #[serde(with = "node_set")]
+    pub depots: NodeSet,
+    /// Their requests, in ascending order of depot.
+    pub requests: Vec<SizeClass>,
+    /// The reports of nodes that are not ready or name a relay.
+    pub reports: Vec<(NodeIndex, Report)>,
+}
+
+/// The body of one transmission.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Frame {
+    /// A report.
+    Status(Report),
+    /// A report and a signature on the plan's proposal.
+    Vote(Report, Signature),
+    /// A report and an appeal.
+    Appeal(Report, Appeal),
+    /// The usual frame of an owner window.
+    Bulletin(Report, Bulletin),
+    /// A sum of votes, with the first byte of their proposal's identifier.
+    Aggregate(u8, Aggregate),
+    /// Reports that a relay heard.
+    Summary(Summary),
+    /// A part of the sender's batch.
+    Chunk(Vec<u8>),
+    /// One bit for each chunk of the plan, set if the leader lacks it.
+    Nack(Vec<u8>),
+    /// Chunks that a relay heard, each with its index in the plan.
+    Forward(Vec<(u16, Vec<u8>)>),
+    /// A symbol of an object.
+    Symbol(Symbol),
+    /// A vote, a status or an appeal of the named node, in a window that does not imply that node.
+    Attributed(NodeIndex, Box<Frame>),
+}
+
+#[derive(Serialize, Deserialize)]
+struct RawSignature(#[serde(with = "signature")] Signature);
+
+impl Frame {
+    /// Returns the frame's bytes.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let (kind, mut bytes) = match self {
+            Self::Status(report) => (0, encode(report)),
+            Self::Vote(report, signature) => (1, encode(&(report, RawSignature(*signature)))),
+            Self::Appeal(report, Appeal { sequence, signature, rows }) => {
+                (2, [&encode(&(report, sequence, RawSignature(*signature)))[..], rows].concat())
+            }
+            Self::Bulletin(report, bulletin) => (3, encode(&(report, bulletin))),
+            Self::Aggregate(tag, aggregate) => (4, encode(&(0_u8, tag, Votes(*aggregate)))),
+            Self::Summary(summary) => (5, encode(&(0_u8, summary))),
+            Self::Chunk(data) => (6, [&[0], &data[..]].concat()),
+            Self::Nack(bitmap) => (7, [&[0], &bitmap[..]].concat()),
+            Self::Forward(chunks) => (8, std::iter::once(0).chain(chunks.iter().flat_map(encode)).collect()),
+            Self::Attributed(node, frame) => (9, [&node.to_be_bytes()[..], &frame.to_bytes()].concat()),
+            Self::Symbol(Symbol { kind, object_tag, source_count, index, data }) => {
+                (10 + *kind as u8, [&index.to_be_bytes()[..], object_tag, &[*source_count], data].concat())
+            }
+        };
+        bytes[0] = bytes[0] & 0xf | kind << 4;
+        bytes
+    }
+
+    /// Reverses [`Frame::to_bytes`].
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, WireError> {
+        let (&first_byte, mut rest) = bytes.split_first().ok_or(WireError::Header)?;
+        let get_number = |low_byte: u8| u16::from_be_bytes([first_byte & 0xf, low_byte]);
+        Ok(match (first_byte >> 4, rest) {
+            (0, _) => Self::Status(decode(bytes)?),
+            (1, [second_byte, third_byte, signature @ ..]) => Self::Vote(
+                [first_byte, *second_byte, *third_byte].into(),
+                Signature(signature.try_into().map_err(|_| WireError::Header)?),
+            ),
+            (2, _) => {
+                let ((report, sequence, RawSignature(signature)), rows) = postcard::take_from_bytes(bytes)?;
+                Self::Appeal(report, Appeal { sequence, signature, rows: rows.to_vec() })
+            }
+            (3, _) => decode(bytes).map(|(report, bulletin)| Self::Bulletin(report, bulletin))?,
+            (4, _) => decode(rest).map(|(tag, Votes(aggregate))| Self::Aggregate(tag, aggregate))?,
+            (5, _) => Self::Summary(decode(rest)?),
+            (6, _) => Self::Chunk(rest.to_vec()),
+            (7, _) => Self::Nack(rest.to_vec()),
+            (8, _) => {
+                let mut chunks = Vec::new();
+                while !rest.is_empty() {
+                    let chunk;
+                    (chunk, rest) = postcard::take_from_bytes(rest)?;
+                    chunks.push(chunk);
+                }
+                Self::Forward(chunks)
+            }
+            (9, [low_byte, inner @ ..]) if inner.first().is_some_and(|byte| byte >> 4 <= 2) => {
+                Self::Attributed(get_number(*low_byte), Box::new(Self::from_bytes(inner)?))
+            }
+            (kind @ 10..=12, &[low_byte, first_tag, second_tag, source_count, ref data @ ..]) => Self::Symbol(Symbol {
+                kind: [ObjectKind::Plan, ObjectKind::Proposal, ObjectKind::Segment][usize::from(kind - 10)],
+                object_tag: [first_tag, second_tag],
+                source_count,
+                index: get_number(low_byte),
+                data: data.to_vec(),
+            }),
+            _ => return Err(WireError::Header),
+        })
+    }
+}

@@ -1,0 +1,216 @@
+//! The leader's signed schedule for the lent time.
+
+use serde::{Deserialize, Serialize};
+use slotledger_crypto::{NodeIndex, NodeSet, Signature};
+use slotledger_link::GridTime;
+
+use super::fields::{node_set, signature};
+use super::{HashPrefix, Position, SizeClass, Votes};
+use crate::erasure::ObjectId;
+use crate::timing::Slot;
+
+/// A time on the grid, as the low 24 bits of its number of ticks. They wrap after about an hour.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShortTime([u8; 3]);
+
+impl ShortTime {
+    const TICK_US: i64 = 250;
+
+    /// Returns the first tick from `time` on.
+    pub fn round_up(time: GridTime) -> Self {
+        let [.., high, middle, low] = (time.0 + Self::TICK_US - 1).div_euclid(Self::TICK_US).to_be_bytes();
+        Self([high, middle, low])
+    }
+
+    /// Returns the time with these bits that is closest to `reference`.
+    pub fn expand_near(self, reference: GridTime) -> GridTime {
+        let reference_ticks = reference.0.div_euclid(Self::TICK_US);
+        let ticks = i32::from_be_bytes([0, self.0[0], self.0[1], self.0[2]]);
+        let signed_difference = ticks.wrapping_sub(reference_ticks as i32) << 8 >> 8;
+        GridTime((reference_ticks + i64::from(signed_difference)) * Self::TICK_US)
+    }
+}
+
+/// Numbers the lotteries for the channel (rules L4 and L6).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Draw {
+    /// The lottery for this term.
+    Term(u32),
+    /// The lottery for this period of the grid, on which nodes agree without a common lease.
+    Period(u32),
+}
+
+/// A candidate's proof that it may hold the channel on trial.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claim {
+    /// The lottery.
+    pub draw: Draw,
+    /// The slot of the candidate's first plan.
+    pub start: Slot,
+    /// The candidate's signature on `draw`. A key has only one, so the candidate cannot choose it.
+    #[serde(with = "signature")]
+    pub ticket: Signature,
+}
+
+/// The symbols of one object in one plan.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Transfer {
+    /// The size of each symbol.
+    pub symbol_bytes: u8,
+    /// The number that the leader sends.
+    pub leader_count: u16,
+    /// The number that relays send afterwards.
+    pub relay_count: u16,
+}
+
+/// Windows for the depots' batches.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grants {
+    /// The block that the batches follow.
+    pub parent: HashPrefix,
+    /// The depots with a grant.
+    #[serde(with = "node_set")]
+    pub depots: NodeSet,
+    /// The row bytes of each, in ascending order of depot.
+    pub sizes: Vec<SizeClass>,
+    /// The depots that must sign.
+    #[serde(with = "node_set")]
+    pub signers: NodeSet,
+    /// How often each chunk is sent.
+    pub copy_count: u8,
+}
+
+/// A run of windows. Windows that belong to relays go to the plan's relays in turn.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Section {
+    /// The later windows start this many milliseconds after all earlier ones.
+    Pause(u16),
+    /// The first symbols of the plan's proposal.
+    Proposal(Transfer),
+    /// Further symbols of the plan's proposal.
+    Repair(Transfer),
+    /// Symbols of a segment of the chain or of a checkpoint.
+    Serve {
+        /// The start of the segment.
+        position: Position,
+        /// The number of blocks in it.
+        block_count: u8,
+        /// The nodes that send in turn.
+        senders: Vec<NodeIndex>,
+        /// The number of symbols.
+        symbol_count: u16,
+    },
+    /// One vote on the plan's proposal from each of `voters`.
+    Votes {
+        /// The voters.
+        #[serde(with = "node_set")]
+        voters: NodeSet,
+        /// Whether a voter that owns a slot of the section votes in its owner window.
+        uses_owner_windows: bool,
+    },
+    /// Statuses, aggregates spaced evenly among them, and then summaries.
+    Reports {
+        /// The nodes with a status window.
+        #[serde(with = "node_set")]
+        reporters: NodeSet,
+        /// The number of aggregates. Without any, a node that needs nothing leaves its status window unused.
+        aggregate_count: u8,
+        /// The least time before each aggregate, in which its sender verifies what it heard.
+        spacing_ms: u8,
+        /// The number of summaries.
+        summary_count: u8,
+        /// The size of each summary.
+        summary_bytes: u8,
+    },
+    /// The depots' batches.
+    Batches(Grants),
+    /// This many copies of the leader's list of missing chunks.
+    Nack(u8),
+    /// Relays send missing chunks.
+    Forward {
+        /// The number of windows.
+        window_count: u8,
+        /// The size of each.
+        body_bytes: u8,
+    },
+    /// Each of these nodes repeats an appeal that the leader has omitted.
+    Echo(#[serde(with = "node_set")] NodeSet),
+    /// Windows of which each invited node picks some in secret, so that no insider can aim at them (rule J1).
+    Open {
+        /// The invited nodes.
+        #[serde(with = "node_set")]
+        invitees: NodeSet,
+        /// The number of windows.
+        window_count: u8,
+    },
+    /// This many short frames of the leader, which show that it runs.
+    Heartbeat(u8),
+}
+
+/// The schedule for the next part of the lent time. It starts with the symbols of the plan itself.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Plan {
+    /// The signer.
+    pub leader: NodeIndex,
+    /// The number of slots per rotation.
+    pub node_count: u16,
+    /// The start of the first window.
+    pub start: ShortTime,
+    /// The leader's committed height.
+    pub height: u64,
+    /// Present until the leader has a lease.
+    pub claim: Option<Claim>,
+    /// The proposal that the plan spreads, polls or certifies.
+    pub proposal: Option<ObjectId>,
+    /// A quorum's votes on `proposal`.
+    pub certificate: Option<Votes>,
+    /// If the block budget is used up, the row bytes per block that a depot of weight 1 can count on.
+    pub fair_share: Option<SizeClass>,
+    /// The relays' symbols per 100 of the leader's. A successor starts from this estimate.
+    pub relay_percent: u8,
+    /// Whether the leader gives up the channel at the end of this plan.
+    pub is_last: bool,
+    /// The relays.
+    pub relays: Vec<NodeIndex>,
+    /// The symbols of the plan itself.
+    pub transfer: Transfer,
+    /// The other windows.
+    pub sections: Vec<Section>,
+}
+
+/// A plan with its leader's signature.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignedPlan {
+    /// The plan.
+    pub plan: Plan,
+    /// The signature on [`get_plan_message`](crate::statement::get_plan_message).
+    #[serde(with = "signature")]
+    pub signature: Signature,
+}
+
+impl Plan {
+    /// Returns the plan's grants.
+    pub fn find_grants(&self) -> Option<&Grants> {
+        self.sections
+            .iter()
+            .find_map(|section| if let Section::Batches(grants) = section { Some(grants) } else { None })
+    }
+
+    /// Returns whether the plan opens a poll.
+    pub fn has_proposal(&self) -> bool {
+        self.sections.iter().any(|section| matches!(section, Section::Proposal(_)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn short_time_expands_across_a_wrap() {
+        let time = GridTime((5 << 24) * ShortTime::TICK_US);
+        for offset_us in [-9_000_000, 0, 9_000_000] {
+            assert_eq!(ShortTime::round_up(time - 100).expand_near(time + offset_us), time);
+        }
+    }
+}
