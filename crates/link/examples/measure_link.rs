@@ -5,8 +5,11 @@
 #[path = "../tests/link/network/mod.rs"]
 mod network;
 
+use std::hint::black_box;
+use std::time::Instant;
+
 use network::{Attack, Conditions, Network, SECOND_US};
-use slotledger_link::Demand;
+use slotledger_link::{Demand, GridTime, Reception};
 use slotledger_medium::Topology;
 
 const TIMEOUT_S: i64 = 300;
@@ -78,7 +81,25 @@ fn measure_seed(conditions: Conditions, seed: u64) -> [f64; 6] {
     ]
 }
 
+/// Returns the least mean time to open a vote, over several batches.
+fn measure_open_ns() -> u128 {
+    const BATCH_COUNT: u128 = 10_000;
+    let mut network = Network::start(Conditions { node_count: 4, ..Conditions::DEFAULT }, 0);
+    let now = network.get_local_time(0);
+    let link = &mut network.get_node_mut(0).link;
+    let start = GridTime::of_slot(link.to_grid(now).unwrap().slot()) + 20_000;
+    let (payload, local_start) = (link.seal_lent(start, &[7; 51]), link.to_local(start).unwrap());
+    let measure_batch = |_| {
+        let start_time = Instant::now();
+        (0..BATCH_COUNT)
+            .for_each(|_| assert!(matches!(link.open(now, local_start, black_box(&payload)), Reception::Lent { .. })));
+        start_time.elapsed().as_nanos() / BATCH_COUNT
+    };
+    (0..20).map(measure_batch).min().unwrap()
+}
+
 fn main() {
+    println!("Opening a vote takes {} ns.\n", measure_open_ns());
     let arguments: Vec<u64> =
         std::env::args().skip(1).map(|text| text.parse().expect("arguments are integers")).collect();
     let (seed_count, first_seed) = (arguments.first().copied().unwrap_or(8), arguments.get(1).copied().unwrap_or(0));

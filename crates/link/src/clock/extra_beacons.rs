@@ -4,7 +4,7 @@ use crate::time::SECOND_US;
 
 /// A burst has beacons in this share of the slots, from all nodes of the grid together.
 const BURST_SHARE: f64 = 0.5;
-const BURST_US: i64 = 2 * SECOND_US;
+const BURST_US: i64 = 4 * SECOND_US;
 /// After jamming, every node has a small grid for a moment. One reply must not be followed by another for long.
 const REPLY_INTERVAL_US: i64 = 15 * SECOND_US;
 const SURVIVOR_SHARE: f64 = 0.2;
@@ -42,7 +42,7 @@ impl ExtraBeacons {
         });
         let share = if self.reply_start_us.is_some_and(|start_us| now_us - start_us < BURST_US) {
             BURST_SHARE
-        } else if self.survivor_start_us.is_some_and(|start_us| now_us - start_us > 2 * BURST_US) {
+        } else if self.survivor_start_us.is_some_and(|start_us| now_us - start_us > BURST_US) {
             SURVIVOR_SHARE
         } else {
             0.0

@@ -42,8 +42,8 @@ const MIN_PAUSE_US: i64 = 2 * SECOND_US;
 const MAX_HOLDOVER_US: i64 = 30 * SECOND_US;
 /// The node adds an own sample only for a slot that started this long ago, and whose owner's frame was therefore lost.
 const OWN_SAMPLE_DELAY_US: i64 = SLOT_US / 2;
-/// A founder skips this many slots after its time floor, and up to as many more at random, because the previous grid
-/// ran on after the floor was stored.
+/// A founder skips this many slots after its time floor, because the previous grid ran on after the floor was stored. It
+/// rounds to a multiple, so that the first of several founders has the latest grid.
 const FOUNDING_GAP_SLOTS: u32 = 36_000;
 /// Liars could otherwise lead everyone to the end of the slot numbers. From here 3.4 years remain.
 const MAX_UNPROVEN_SLOT: u32 = 3 << 30;
@@ -65,6 +65,12 @@ struct OwnGrid {
     next_own_sample_us: i64,
     /// Since when rule T8 has found a grid to merge into.
     split_start_us: Option<i64>,
+}
+
+impl OwnGrid {
+    fn has_recent_commit(&self, now_us: i64) -> bool {
+        self.last_commit_us.is_some_and(|commit_us| now_us - commit_us < COMMIT_LIFETIME_US)
+    }
 }
 
 /// One node's estimate of grid time. Each sample moves it by a few microseconds, in either direction. It jumps by more
@@ -242,7 +248,9 @@ impl GridClock {
 
     /// Returns whether to send a beacon in the next slot, whoever owns it (T5). Call it once per slot.
     pub fn draw_extra_beacon(&mut self, now_us: i64) -> bool {
-        let Some(own) = self.own_grid.filter(|own| own.is_synchronized) else { return false };
+        let Some(own) = self.own_grid.filter(|own| own.is_synchronized && !own.has_recent_commit(now_us)) else {
+            return false;
+        };
         let is_drawn = own.support <= get_small_support(&self.table.membership)
             && self.rng.random_bool(own.extra_beacons.get_probability(now_us, own.support));
         if is_drawn {
@@ -281,7 +289,7 @@ impl GridClock {
         let standing = self.own_grid.map_or(Standing::default(), |own| Standing {
             is_synchronized: own.is_synchronized,
             had_majority: own.had_majority,
-            has_recent_commit: own.last_commit_us.is_some_and(|commit_us| now_us - commit_us < COMMIT_LIFETIME_US),
+            has_recent_commit: own.has_recent_commit(now_us),
             is_first_commit_overdue: !self.has_committed && FIRST_COMMIT_OVERDUE_US.contains(&(now_us - own.joined_us)),
         });
         if let Some(target) = find_better_grid(&self.table, now_us, &census, standing, &others) {
@@ -291,7 +299,9 @@ impl GridClock {
         own.support = census.recent.len();
         let is_majority = membership.is_majority(census.present.len() + 1);
         own.had_majority |= is_majority && census.signers.len() > membership.max_faulty;
-        own.extra_beacons.record_support(now_us, (1..=get_small_support(&membership)).contains(&own.support));
+        let is_survivor =
+            now_us - own.joined_us > MAX_LISTEN_US && (1..=get_small_support(&membership)).contains(&own.support);
+        own.extra_beacons.record_support(now_us, is_survivor);
         own.beacon_need = if is_split_suspected(&membership, &census, &others) {
             BeaconNeed::Immediate
         } else if !is_majority || own.support <= membership.max_faulty / 2 {
@@ -350,14 +360,17 @@ impl GridClock {
         let max_rank = self.table.membership.members.len() as f64;
         self.listen_rank = self.rng.random_range(MIN_LISTEN_RANK..max_rank);
         let fraction = (self.listen_rank / MIN_LISTEN_RANK).ln() / (max_rank / MIN_LISTEN_RANK).ln();
-        self.listen_until_us = now_us + MIN_LISTEN_US + (fraction * LISTEN_RANGE_US) as i64;
+        // A line through few samples has a wrong rate, so a node with such a line listens longer.
+        let factor = if self.get_tracker().is_some_and(|tracker| tracker.get_span_us() > 0) { 2 } else { 1 };
+        self.listen_until_us = now_us + factor * (MIN_LISTEN_US + (fraction * LISTEN_RANGE_US) as i64);
     }
 
     /// Declares the own line, or else the own clock, to be the grid (T5).
     fn found_grid(&mut self, now_us: i64) {
         if self.own_grid.is_none() {
-            let slot = self.floor_slot + self.rng.random_range(FOUNDING_GAP_SLOTS..2 * FOUNDING_GAP_SLOTS);
-            let sample = Sample { sender: self.own_index, slot, local_us: now_us - SLOT_US / 2 };
+            let slot = self.floor_slot.next_multiple_of(FOUNDING_GAP_SLOTS) + FOUNDING_GAP_SLOTS;
+            // Two founders whose timers tick together would otherwise share a gate, with different rates.
+            let sample = Sample { sender: self.own_index, slot, local_us: now_us - self.rng.random_range(0..SLOT_US) };
             let id = self.table.create_grid(Tracker::new(sample, self.jitter_us));
             self.join_grid(now_us, id, 0);
         }

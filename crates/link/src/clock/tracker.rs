@@ -139,7 +139,7 @@ impl Tracker {
             && self.get_span_us() >= MIN_ACCURATE_SPAN_US
     }
 
-    fn get_span_us(&self) -> i64 {
+    pub fn get_span_us(&self) -> i64 {
         self.samples.front().zip(self.samples.back()).map_or(0, |(first, last)| last.local_us - first.local_us)
     }
 

@@ -10,6 +10,8 @@ use crate::time::{LocalTime, SECOND_US};
 
 /// One member alone never moves a node to another setting.
 const MIN_ATTESTER_COUNT: usize = 2;
+/// A member that attests no later epoch *objects* for this many times `Membership::recent_us` after it was heard.
+const OBJECTION_PERIODS: i64 = 4;
 const USAGE_WINDOW_US: i64 = 5 * SECOND_US;
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -81,7 +83,7 @@ impl PeerTable {
         current: Setting,
     ) -> Election {
         let mut supports = BTreeMap::from([own.setting, current].map(|setting| (setting, Support::default())));
-        let (mut objector_count, mut earlier_settings) = (0, Vec::new());
+        let (mut objector_count, mut active_objector_count, mut earlier_settings) = (0, 0, Vec::new());
         for peer in membership.members.iter().map(|member| self.get_peer(member)) {
             let used = peer.usage.filter(|(_, time)| now - *time < membership.recent_us);
             if let Some((setting, time)) = used {
@@ -93,20 +95,22 @@ impl PeerTable {
             if epoch > own.epoch {
                 supports.entry(setting).or_default().attester_count += 1;
             } else {
-                objector_count += usize::from(used.is_some());
+                objector_count += usize::from(
+                    peer.usage.is_some_and(|(_, time)| now - time < OBJECTION_PERIODS * membership.recent_us),
+                );
+                active_objector_count += usize::from(used.is_some_and(|(_, time)| now - time < USAGE_WINDOW_US));
                 if peer.usage.is_some_and(|usage| usage.0 == setting) && !earlier_settings.contains(&setting) {
                     earlier_settings.push(setting);
                 }
             }
         }
+        // Objections are stale if hardly any objector is still heard.
+        let is_refuted = objector_count > membership.max_faulty && (active_objector_count > membership.max_faulty / 16);
         let is_proven = |setting: &Setting| supports[setting].attester_count > membership.max_faulty;
         let is_eligible = |setting: &Setting| match *setting {
             _ if is_proven(setting) => true,
             _ if *setting == own.setting => !is_proven(&current),
-            _ => {
-                objector_count <= membership.max_faulty
-                    && (*setting == current || supports[setting].attester_count >= MIN_ATTESTER_COUNT)
-            }
+            _ => !is_refuted && (*setting == current || supports[setting].attester_count >= MIN_ATTESTER_COUNT),
         };
         let get_rank =
             |setting: &Setting| (supports[setting].user_count + usize::from(*setting == current), *setting == current);

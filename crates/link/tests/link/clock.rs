@@ -110,17 +110,17 @@ fn halves_that_started_apart_merge() {
 }
 
 #[test]
-fn grid_time_survives_power_cuts_in_waves() {
+fn grid_time_never_jumps_back_in_waves_of_power_cuts() {
     for seed in list_seeds(2) {
         let mut network = Network::start(VALLEY, seed);
         let get_offset_us = |network: &Network| network.get_grid_time(0, network.now_us).unwrap().0 - network.now_us;
-        let offset_us = get_offset_us(&network);
         for wave in [0..100, 50..150, 3..150, 0..140] {
+            let offset_us = get_offset_us(&network);
             wave.clone().for_each(|index| _ = network.stop_node(index));
             network.run_for(20 * SECOND_US);
             wave.for_each(|index| network.start_node(index, 0, 0));
             network.wait_until_converged(40);
-            assert!((get_offset_us(&network) - offset_us).abs() < SECOND_US, "{}", network.describe_grids());
+            assert!(get_offset_us(&network) > offset_us - SECOND_US, "{}", network.describe_grids());
         }
     }
 }

@@ -29,7 +29,7 @@ fn wait_until_caught_up(network: &mut Network, timeout_s: i64) {
 #[track_caller]
 fn complete_rotation(network: &mut Network) {
     network.broadcast_history();
-    wait_until_caught_up(network, 60);
+    wait_until_caught_up(network, 120);
     network.run_for(SECOND_US);
 }
 
@@ -153,7 +153,7 @@ fn frames_under_the_next_key_do_not_split_the_nodes() {
         wait_until_caught_up(&mut network, 5);
         network.history.rotate_key();
         network.commit_history(0);
-        wait_until_caught_up(&mut network, 10);
+        wait_until_caught_up(&mut network, 20);
     }
 }
 

@@ -239,11 +239,11 @@ impl Network {
                 }
             }
             (0..self.nodes.len() as NodeIndex).for_each(|index| self.poll_node(index));
-            if self.now_us % (2 * SECOND_US) == 0 && std::env::var_os("LINK_TRACE").is_some() {
+            if self.now_us % SECOND_US == 0 && std::env::var_os("LINK_TRACE").is_some() {
                 eprintln!("{} s: {}", self.now_us / SECOND_US, self.describe_grids());
             }
             if self.now_us % COMMIT_INTERVAL_US == 0 {
-                self.commit_boot_entries();
+                self.commit_by_quorum();
             }
             if self.now_us % SLOT_US == STEP_US {
                 self.transmit_coalition_frame();
@@ -251,7 +251,8 @@ impl Network {
         }
     }
 
-    fn commit_boot_entries(&mut self) {
+    /// A quorum on one grid commits once after each boot, and commits again a block that all of it missed.
+    fn commit_by_quorum(&mut self) {
         let get_time = |index| {
             Some((
                 self.get_grid_time(index, self.now_us).filter(|_| self.get_node(index).link.is_synchronized())?,
@@ -263,10 +264,16 @@ impl Network {
         let quorum = self.history.committee().quorum();
         let quorums =
             times.windows(quorum).filter(|voters| voters[quorum - 1].0 - voters[0].0 < 1_000 && self.can_commit);
-        for index in quorums.flatten().map(|(_, index)| *index).collect::<NodeSet>().iter() {
+        let voters: NodeSet = quorums.flatten().map(|(_, index)| *index).collect();
+        let heights = Vec::from_iter(voters.iter().map(|index| self.get_node(index).height));
+        for index in voters.iter() {
             let now = self.get_local_time(index);
             let node = self.nodes[usize::from(index)].as_mut().unwrap();
-            if !std::mem::replace(&mut node.has_committed, true) {
+            if node.height < self.history.height()
+                && heights.iter().filter(|height| **height == node.height).count() >= quorum
+            {
+                node.commit_block(now, &self.history);
+            } else if !std::mem::replace(&mut node.has_committed, true) {
                 node.link.follow_ledger(&self.history.ledgers[node.height], now);
             }
         }
