@@ -2,7 +2,7 @@
 
 use slotledger_crypto::{LinkKey, NodeIndex, Scheme, SecretKey};
 use slotledger_ledger::{
-    Batch, Block, Catalog, Committee, Genesis, GenesisParameters, Ledger, LinkKeyRotation, Officers, Operation,
+    Batch, Block, Category, Committee, Genesis, GenesisParameters, Item, Ledger, LinkKeyRotation, Officers, Operation,
     Proposal, ProvenKey,
 };
 
@@ -26,9 +26,10 @@ impl History {
     pub fn new(node_count: usize) -> Self {
         let public_keys = (0..node_count as NodeIndex).map(|index| create_secret_key(index).public_key());
         let parameters = GenesisParameters {
-            catalog: Catalog::create_sample(),
+            // The released rules fix the chain identifier, and with it the ring.
+            rule_version: 1,
             officers: Officers { threshold: 1, public_keys: vec![create_secret_key(OFFICER_SEED).public_key()] },
-            ..GenesisParameters::new(Vec::new(), public_keys)
+            ..GenesisParameters::new(vec![Item::new("rice", Category::Ration, "g", 0)], public_keys)
         };
         Self { ledgers: vec![Ledger::new(&Genesis::from_parameters(parameters).unwrap())] }
     }
