@@ -54,6 +54,6 @@ pub fn create_adversary(
 ) -> Option<Box<dyn Adversary>> {
     match core {
         CoreKind::Polled => Some(Box::new(PolledAdversary::new(kind, position, identity, seed)?)),
-        CoreKind::Leased => unimplemented!("the leased core"),
+        CoreKind::Leased => Some(Box::new(crate::leased::LeasedAdversary::new(kind, position, identity, seed)?)),
     }
 }

@@ -10,6 +10,7 @@ mod entries;
 mod identity;
 mod interface;
 mod leading;
+mod leased;
 mod strategies;
 
 pub use identity::{Identity, find_hostile_fault, select_coalition};

@@ -229,8 +229,13 @@ impl Ballot {
             Subject::Finalize { block, .. } => block.candidate.parent.clone(),
             _ => view.ledger().clone(),
         };
-        let ballot = Self { id, base, lease: proposal.lease, subject, required, message: Vec::new() };
-        Ok(Self { message: ballot.build_message(), ..ballot })
+        Ok(Self::new(id, base, proposal.lease, subject, required))
+    }
+
+    /// Returns the ballot on `subject`, whose proofs the caller has verified.
+    pub fn new(id: ObjectId, base: Ledger, lease: Lease, subject: Subject, required: NodeSet) -> Self {
+        let ballot = Self { id, base, lease, subject, required, message: Vec::new() };
+        Self { message: ballot.build_message(), ..ballot }
     }
 
     fn build_message(&self) -> Vec<u8> {

@@ -15,6 +15,9 @@ pub const MAX_CHUNK_BYTES: usize = 86;
 const MAC_BYTES: usize = 2;
 const SIGNATURE_HEADER_BYTES: usize = 1 + Signature::BYTES;
 
+/// The domain from which a [`PairKey`] is derived.
+pub const PAIR_KEY_DOMAIN: &str = "slotledger 2 batch code";
+
 /// The secret that one depot shares with one leader.
 pub type PairKey = [u8; 32];
 

@@ -241,6 +241,15 @@ impl Link {
         self.keys.get_transmit_cipher().seal_lent(start, self.tolerance_us, body)
     }
 
+    /// Returns the body of an owner frame or lent frame that starts at `start`, and changes no state. Simulated faulty
+    /// nodes use it to rewrite frames.
+    pub fn peek_body(&self, start: GridTime, payload: &[u8]) -> Option<Vec<u8>> {
+        match self.find_starting_slot(start) {
+            Some(slot) => self.decrypt_owner_frame(slot, payload).map(|(_, _, body)| body),
+            None => self.keys.get_transmit_cipher().open_lent(start, self.tolerance_us, payload),
+        }
+    }
+
     /// Returns a beacon that claims `slot`, signed inline. Simulated faulty nodes use it to lie about the time.
     pub fn seal_beacon(&self, slot: u32) -> Vec<u8> {
         let beacon = self.create_beacon(slot);

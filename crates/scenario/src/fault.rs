@@ -104,6 +104,24 @@ pub enum Strategy {
     Eclipse,
     /// Votes and relays well, deposes honest leaders by deniable means, and does the most harm as leader.
     Covert,
+    /// Like [`Strategy::Eclipse`], with blocks as large as a lease can carry, and with wrong symbols.
+    Flood,
+    /// As leader, shows a certificate to a few nodes at the last moment.
+    Conceal,
+    /// As leader, reaches only half of the honest nodes.
+    Split,
+    /// Withholds the votes that authenticate its own batches.
+    Repudiate,
+    /// As leader, notarizes one block in ever later rounds.
+    NeverFinalize,
+    /// Chains candidacies that poll nobody.
+    Usurp,
+    /// Fakes honest nodes' votes for its own candidacy.
+    Impersonate,
+    /// Claims a later height during each election.
+    FalseHeight,
+    /// Fakes another candidate's traffic during each election.
+    FalseActivity,
 }
 
 impl Strategy {
@@ -117,6 +135,21 @@ impl Strategy {
         Self::Withhold,
         Self::TimeLie,
         Self::Replay,
+    ];
+
+    /// The strategies that aim at particular rules of the protocol.
+    pub const TARGETED: [Self; 11] = [
+        Self::Eclipse,
+        Self::Covert,
+        Self::Flood,
+        Self::Conceal,
+        Self::Split,
+        Self::Repudiate,
+        Self::NeverFinalize,
+        Self::Usurp,
+        Self::Impersonate,
+        Self::FalseHeight,
+        Self::FalseActivity,
     ];
 
     /// Returns the strategy of the node at `position` in the fault's node list; never [`Strategy::Mixed`].

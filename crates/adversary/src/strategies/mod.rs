@@ -54,7 +54,7 @@ pub fn create_strategy(kind: &FaultKind, position: usize) -> Option<Box<dyn Stra
             StrategyName::Withhold | StrategyName::Covert => Box::<withhold::Withhold>::default(),
             StrategyName::TimeLie => Box::new(time_lie::TimeLie),
             StrategyName::Replay => Box::<replay::Replay>::default(),
-            StrategyName::Mixed => unreachable!("resolve() never returns Mixed"),
+            name => unimplemented!("{name:?} attacks the leased core"),
         },
         FaultKind::Babble { airtime_share, victims, period_us } if victims.is_empty() => {
             Box::new(babble::Babble::new(*airtime_share, *period_us))

@@ -7,13 +7,11 @@ use slotledger_row_codec::RowModel;
 use super::Node;
 use super::outbox::Computed;
 use crate::auditor::HeardAppeal;
-use crate::batch::{BatchSignature, Envelope, OfferedBatch};
+use crate::batch::{BatchSignature, Envelope, OfferedBatch, PAIR_KEY_DOMAIN};
 use crate::schedule::Duty;
 use crate::statement::get_batch_message;
 use crate::timing::{SLOT_US, Slot};
 use crate::wire::{APPEAL_HEADER_BYTES, Appeal, HashPrefix, Progress, SizeClass};
-
-const PAIR_KEY_DOMAIN: &str = "slotledger 2 batch code";
 
 /// Identifies a grant and how this depot answers it. A repeated grant gets the same bytes, so that chunks add up.
 #[derive(Clone, Copy, PartialEq, Eq)]

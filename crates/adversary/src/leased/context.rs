@@ -1,0 +1,78 @@
+//! What a tactic can read and transmit.
+
+use std::collections::VecDeque;
+
+use rand::Rng;
+use slotledger_consensus::Node;
+use slotledger_consensus::wire::Lease;
+use slotledger_crypto::{MAX_NODE_COUNT, NodeIndex, NodeSet};
+use slotledger_link::{GridTime, LENT_OVERHEAD_BYTES, LocalTime, OWNER_OVERHEAD_BYTES};
+use slotledger_medium::Variant;
+use slotledger_radio::MIN_LEAD_US;
+
+use super::coalition::Coalition;
+use super::turn::{Content, Turn};
+use crate::Transmission;
+
+/// The arguments of one call to a tactic.
+pub struct Context<'a> {
+    pub node: &'a Node,
+    pub index: NodeIndex,
+    pub now: LocalTime,
+    /// `now` on the grid, or 0 without a grid.
+    pub time: GridTime,
+    pub coalition: &'a mut Coalition,
+    pub outbox: &'a mut VecDeque<Transmission>,
+}
+
+impl Context<'_> {
+    /// Returns the lease or trial that the core follows.
+    pub fn get_tenure(&self) -> Option<Lease> {
+        self.node.leadership().get_tenure_at(self.time)
+    }
+
+    /// Returns the signer of the latest plan.
+    pub fn get_leader(&self) -> Option<NodeIndex> {
+        self.node.schedule().map(|schedule| schedule.plan.leader)
+    }
+
+    pub fn is_leading(&self) -> bool {
+        self.get_leader() == Some(self.index)
+    }
+
+    pub fn is_coalition_leading(&self) -> bool {
+        self.get_leader().is_some_and(|leader| self.coalition.members.contains(leader))
+    }
+
+    pub fn get_honest_followers(&self) -> NodeSet {
+        self.coalition.honest_nodes.difference(&self.get_leader().into_iter().collect())
+    }
+
+    /// Every scheduled frame passes here, so none overruns its turn.
+    pub fn send_turn(&mut self, turn: Turn) {
+        let (link, is_owner_window) = (self.node.link(), turn.is_owner_window());
+        let seal = |body: &[u8]| {
+            if is_owner_window { link.seal_owner(turn.start.slot(), body) } else { link.seal_lent(turn.start, body) }
+        };
+        let max_bytes = turn.body_bytes + if is_owner_window { OWNER_OVERHEAD_BYTES } else { LENT_OVERHEAD_BYTES };
+        let variants = turn.variants.into_iter().map(|(content, receivers)| Variant {
+            payload: match content {
+                Content::Frame(frame) => seal(&frame.to_bytes()),
+                Content::Body(body) => seal(&body),
+                Content::Payload(payload) => payload,
+            },
+            receivers: (receivers.len() < MAX_NODE_COUNT).then(|| receivers.iter().collect()),
+        });
+        let variants: Vec<_> = variants.filter(|variant| variant.payload.len() <= max_bytes).collect();
+        let start = link.to_local(turn.start + turn.shift_us).filter(|&start| start - self.now >= MIN_LEAD_US);
+        if let Some(LocalTime(start_us)) = start.filter(|_| !variants.is_empty()) {
+            self.outbox.push_back(Transmission { start_us, variants });
+        }
+    }
+
+    /// Sends `payload_bytes` random bytes at `start`, whatever the schedule says.
+    pub fn send_noise(&mut self, start: LocalTime, payload_bytes: usize) {
+        let payload = (&mut self.coalition.rng).random_iter().take(payload_bytes).collect();
+        self.outbox.push_back(Transmission { start_us: start.0, variants: vec![Variant { payload, receivers: None }] });
+    }
+}

@@ -1,0 +1,88 @@
+//! Valid batches that no client submitted.
+
+use rand::Rng;
+use slotledger_consensus::batch::{Envelope, PAIR_KEY_DOMAIN, PairKey};
+use slotledger_consensus::schedule::Duty;
+use slotledger_consensus::statement::get_batch_message;
+use slotledger_consensus::wire::{APPEAL_HEADER_BYTES, Appeal, Frame, HashPrefix, Report, SizeClass};
+use slotledger_crypto::NodeIndex;
+use slotledger_ledger::{Batch, EncodedEntry, Entry, Line};
+use slotledger_row_codec::RowModel;
+
+use super::context::Context;
+use super::turn::Turn;
+
+/// Returns a receipt of `quantity` of the first item.
+pub fn create_receipt(quantity: u64) -> EncodedEntry {
+    let entry = Entry::Receive { line: Line { item: 0, quantity, lot: None }, expires_on: None };
+    entry.encode().expect("quantity is within the ledger's range")
+}
+
+/// Returns enough receipts to fill `row_bytes`. No row model can compress their quantities.
+pub fn create_random_receipts(row_bytes: usize, rng: &mut impl Rng) -> Vec<EncodedEntry> {
+    (0..row_bytes.div_ceil(2)).map(|_| create_receipt(rng.random_range(1..1 << 17))).collect()
+}
+
+/// Returns an appeal with this depot's signature on a receipt of `quantity`.
+pub fn create_appeal(context: &Context, report: Report, quantity: u64) -> Frame {
+    let (ledger, batch) =
+        (context.node.chain().ledger(), Batch { depot: context.index, entries: vec![create_receipt(quantity)] });
+    let max_bytes = context.node.timing().get_owner_body_bytes() - APPEAL_HEADER_BYTES;
+    let (first_sequence, (_, rows)) =
+        (ledger.get_next_sequence(context.index), RowModel::new().encode_prefix(&batch.entries, max_bytes));
+    let signature = context.coalition.sign(&get_batch_message(&ledger.chain_id(), &batch, first_sequence, None));
+    Frame::Appeal(report, Appeal { sequence: first_sequence as u8, signature, rows })
+}
+
+/// A grant's leader, parent and size, and whether it needs a signature.
+type GrantKey = (NodeIndex, HashPrefix, SizeClass, bool);
+
+/// Answers this depot's grants. A repeated grant gets the same bytes, so that its chunks add up.
+#[derive(Default)]
+pub struct BatchSource {
+    pair_key: Option<(NodeIndex, PairKey)>,
+    sealed_batch: Option<(GrantKey, Vec<u8>)>,
+}
+
+impl BatchSource {
+    /// Returns the chunk for `turn`, if that is for one. `create_entries` gets the granted row bytes.
+    pub fn build_chunk(
+        &mut self,
+        context: &mut Context,
+        turn: &Turn,
+        create_entries: impl FnOnce(&mut Context, usize) -> Vec<EncodedEntry>,
+    ) -> Option<Frame> {
+        let (Some(Duty::Chunk(chunk_index)), Some(schedule)) = (turn.duty, context.node.schedule()) else {
+            return None;
+        };
+        let (grants, leader, depot) = (schedule.plan.find_grants()?, schedule.plan.leader, context.index);
+        let size = grants.sizes[grants.depots.iter().position(|granted| granted == depot)?];
+        let key @ (.., is_signed) = (leader, grants.parent, size, grants.signers.contains(depot));
+        if self.sealed_batch.as_ref().is_none_or(|(known_key, _)| *known_key != key) {
+            let view = context.node.chain().view();
+            let parent = view.find_ledger(&grants.parent)?;
+            let mut batch = Batch { depot, entries: create_entries(context, size.to_bytes()) };
+            let (entry_count, rows) =
+                view.get_model(parent.height() + 1)?.encode_prefix(&batch.entries, size.to_bytes());
+            batch.entries.truncate(entry_count);
+            let first_sequence = parent.get_next_sequence(depot);
+            let message = get_batch_message(&parent.chain_id(), &batch, first_sequence, Some(parent.block_hash()));
+            let envelope =
+                Envelope { signature: is_signed.then(|| context.coalition.sign(&message)), follows_parent: true, rows };
+            self.pair_key.take_if(|(peer, _)| *peer != leader);
+            let (_, pair_key) = self.pair_key.get_or_insert_with(|| {
+                let leader_key = &parent.committee().public_keys()[usize::from(leader)];
+                (
+                    leader,
+                    context.coalition.identity.secret_keys[&depot].derive_shared_secret(leader_key, PAIR_KEY_DOMAIN),
+                )
+            });
+            self.sealed_batch = Some((key, envelope.seal(pair_key, first_sequence)));
+        }
+        let ((_, bytes), range) = (self.sealed_batch.as_ref()?, &schedule.chunks[usize::from(chunk_index)].range);
+        bytes
+            .get(range.start..range.end.min(bytes.len()))
+            .filter(|data| !data.is_empty())
+            .map(|data| Frame::Chunk(data.to_vec()))
+    }
+}

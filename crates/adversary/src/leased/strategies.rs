@@ -1,0 +1,68 @@
+//! The tactics of each strategy. They see each turn and each plan in the order of their list.
+
+use slotledger_scenario::{FaultKind, Strategy};
+
+use super::tactics::*;
+
+/// `censor` has ten victims among 150 nodes.
+const NODES_PER_CENSORED_DEPOT: usize = 15;
+
+macro_rules! list_tactics {
+    ($($tactic:expr),*) => { vec![$(Box::new($tactic)),*] };
+}
+
+/// Returns the tactics of the node at `position` in the node list of a fault of `kind`, if that kind is hostile.
+pub fn create_tactics(kind: &FaultKind, position: usize) -> Option<Vec<Box<dyn Tactic>>> {
+    let strategy = match kind {
+        FaultKind::Byzantine(strategy) => *strategy,
+        FaultKind::Babble { airtime_share, victims, period_us } if victims.is_empty() => {
+            return Some(list_tactics![Silence, Babble::new(*airtime_share, *period_us)]);
+        }
+        FaultKind::Babble { airtime_share, victims, .. } => {
+            return Some(list_tactics![Silence, AimedBabble::new(*airtime_share, victims.iter().copied().collect())]);
+        }
+        _ => return None,
+    };
+    // A node that is caught in one role is not trusted with another, so the nodes of a strategy share its roles.
+    let role = if strategy == Strategy::Mixed { position / Strategy::BASIC.len() } else { position };
+    let (censor_all, censor_eclipsed) =
+        (Censor { nodes_per_victim: 1 }, Censor { nodes_per_victim: NODES_PER_ECLIPSED_DEPOT });
+    Some(match strategy.resolve(position) {
+        Strategy::Silent => list_tactics![Silence],
+        Strategy::Equivocate => list_tactics![EquivocateBatches::default(), VoteAlways, Overstay, Fork::default()],
+        Strategy::Censor => list_tactics![Censor { nodes_per_victim: NODES_PER_CENSORED_DEPOT }, Overstay],
+        Strategy::Spam => list_tactics![Spam::new(role % 8 == 1), VoteAlways],
+        Strategy::Garbage => match role % 6 {
+            1 => list_tactics![FalseReports, Complain, Mislead, Stall],
+            3 => list_tactics![Forge, Complain, Mislead, Overstay],
+            5 => list_tactics![Mutate, Overstay],
+            _ => list_tactics![Repudiate::default(), Pollute, Complain, FalseLag, Mislead, Stall],
+        },
+        Strategy::Withhold if role % 2 == 0 => list_tactics![Abstain::ALWAYS, DropRelayed, Overstay, Delay],
+        Strategy::Withhold => list_tactics![Abstain::ALWAYS, DropRelayed, Stall],
+        Strategy::TimeLie => list_tactics![TimeLie],
+        Strategy::Replay => list_tactics![Replay::default()],
+        Strategy::Eclipse => list_tactics![censor_eclipsed, Eclipse, Overstay],
+        Strategy::Covert => list_tactics![
+            Abstain::PERIODICALLY,
+            DropRelayed,
+            FalseLag,
+            HideAppeal,
+            Complain,
+            censor_all,
+            Eclipse,
+            Overstay,
+            Delay
+        ],
+        Strategy::Flood => list_tactics![censor_eclipsed, Flood, Eclipse, Pollute, Complain, Overstay],
+        Strategy::Conceal => list_tactics![Complain, Conceal::default()],
+        Strategy::Split => list_tactics![Complain, VoteAlways, Split, Overstay],
+        Strategy::Repudiate => list_tactics![Repudiate::default()],
+        Strategy::NeverFinalize => list_tactics![Complain, VoteAlways, NeverFinalize, Overstay],
+        Strategy::Usurp => list_tactics![Complain, Usurp::default()],
+        Strategy::Impersonate => list_tactics![Complain, Impersonate::default()],
+        Strategy::FalseHeight => list_tactics![Complain, BlockElection::new(ElectionSignal::FalseHeight)],
+        Strategy::FalseActivity => list_tactics![Complain, BlockElection::new(ElectionSignal::FrameBursts)],
+        Strategy::Mixed => unreachable!("resolve() never returns Mixed"),
+    })
+}

@@ -1,0 +1,136 @@
+//! Abuses of a depot's right to submit entries.
+
+use slotledger_consensus::batch::{BatchSignature, OfferedBatch};
+use slotledger_consensus::statement::get_batch_message;
+use slotledger_consensus::wire::{Report, SizeClass};
+use slotledger_crypto::NodeIndex;
+use slotledger_ledger::{Batch, Ledger};
+use slotledger_row_codec::MAX_ENTRIES_PER_BYTE;
+
+use super::entries::{BatchSource, create_appeal, create_random_receipts, create_receipt};
+use super::{Abstain, Coalition, Context, LeaderContext, Tactic, Turn, VoteAlways};
+
+/// A request in which one receipt fits.
+const SMALL_REQUEST_BYTES: usize = 8;
+
+fn request_bytes(turn: &mut Turn, row_bytes: usize) {
+    turn.iter_reports().for_each(|report| report.request = SizeClass::round_up(row_bytes));
+}
+
+/// Replaces the batch of the member `depot` with `row_bytes` of signed receipts.
+fn insert_batch(
+    context: &LeaderContext,
+    coalition: &mut Coalition,
+    parent: &Ledger,
+    batches: &mut Vec<OfferedBatch>,
+    depot: NodeIndex,
+    row_bytes: usize,
+) {
+    let Some(model) = context.chain.view().get_model(parent.height() + 1) else { return };
+    let mut batch = Batch { depot, entries: create_random_receipts(row_bytes, &mut coalition.rng) };
+    batch.entries.truncate(model.encode_prefix(&batch.entries, row_bytes).0.max(1));
+    let (first_sequence, parent_hash) = (parent.get_next_sequence(depot), Some(parent.block_hash()));
+    let signature =
+        coalition.sign_as(depot, &get_batch_message(&parent.chain_id(), &batch, first_sequence, parent_hash));
+    batches.retain(|offer| offer.batch.depot != depot);
+    batches.push(OfferedBatch { batch, first_sequence, signature: Some(BatchSignature { signature, parent_hash }) });
+}
+
+/// Claims the largest backlog and fills every grant.
+pub struct Spam {
+    /// Equal rows take almost no airtime, so they fill the block's stored bytes and skew the row model.
+    repeats_one_row: bool,
+    source: BatchSource,
+}
+
+impl Spam {
+    pub fn new(repeats_one_row: bool) -> Self {
+        Self { repeats_one_row, source: BatchSource::default() }
+    }
+}
+
+impl Tactic for Spam {
+    fn rewrite_turn(&mut self, context: &mut Context, turn: &mut Turn) {
+        super::reports::fill_status_window(turn);
+        request_bytes(turn, usize::MAX);
+        let chunk = self.source.build_chunk(context, turn, |context, row_bytes| match self.repeats_one_row {
+            true => vec![create_receipt(1); MAX_ENTRIES_PER_BYTE * row_bytes],
+            false => create_random_receipts(row_bytes, &mut context.coalition.rng),
+        });
+        chunk.into_iter().for_each(|chunk| turn.set_frame(chunk));
+    }
+
+    fn edit_batches(
+        &mut self,
+        context: &LeaderContext,
+        coalition: &mut Coalition,
+        parent: &Ledger,
+        batches: &mut Vec<OfferedBatch>,
+    ) {
+        insert_batch(context, coalition, parent, batches, context.index, SizeClass::MAX.to_bytes());
+    }
+}
+
+/// As leader, fills each block with as many of the coalition's batches as its lease can carry. Nobody has overheard them.
+pub struct Flood;
+
+impl Flood {
+    const BYTES_PER_SLOT: usize = 110;
+}
+
+impl Tactic for Flood {
+    fn edit_batches(
+        &mut self,
+        context: &LeaderContext,
+        coalition: &mut Coalition,
+        parent: &Ledger,
+        batches: &mut Vec<OfferedBatch>,
+    ) {
+        let spare_slots = context.get_remaining_slots().saturating_sub(context.timing.get_trial_slots() * 2 / 3);
+        let row_bytes = (spare_slots as usize * Self::BYTES_PER_SLOT / coalition.members.len())
+            .clamp(SMALL_REQUEST_BYTES, SizeClass::MAX.to_bytes());
+        for depot in coalition.members.intersection(&parent.committee().members()).iter() {
+            insert_batch(context, coalition, parent, batches, depot, row_bytes);
+        }
+    }
+}
+
+/// Sends two versions of each batch and appeal, each to half of the nodes.
+#[derive(Default)]
+pub struct EquivocateBatches([BatchSource; 2]);
+
+impl Tactic for EquivocateBatches {
+    fn rewrite_turn(&mut self, context: &mut Context, turn: &mut Turn) {
+        let is_appeal_due = turn.is_owner_window() && turn.duty.is_none() && turn.get_frame().is_some();
+        for (quantity, source) in (1..).zip(&mut self.0) {
+            let chunk = source.build_chunk(context, turn, |_, _| vec![create_receipt(quantity)]);
+            match chunk.or_else(|| is_appeal_due.then(|| create_appeal(context, Report::default(), quantity))) {
+                Some(frame) if quantity == 1 => turn.set_frame(frame),
+                Some(frame) => turn.add_variant(frame, context.coalition.get_honest_half(context.index.into())),
+                None => {}
+            }
+        }
+        request_bytes(turn, SMALL_REQUEST_BYTES);
+    }
+}
+
+/// Sends a batch for every block. The nodes take turns to withhold the vote that authenticates an unsigned one.
+#[derive(Default)]
+pub struct Repudiate(BatchSource);
+
+impl Tactic for Repudiate {
+    fn rewrite_turn(&mut self, context: &mut Context, turn: &mut Turn) {
+        request_bytes(turn, SMALL_REQUEST_BYTES);
+        let chunk = self.0.build_chunk(context, turn, |_, _| vec![create_receipt(1)]);
+        chunk.into_iter().for_each(|chunk| turn.set_frame(chunk));
+        VoteAlways.rewrite_turn(context, turn);
+        let period_blocks = context.coalition.members.len().clamp(4, 16);
+        let is_due = context.node.ballot().is_some_and(|ballot| {
+            ballot.required.contains(context.index)
+                && (ballot.base.height() as usize + context.coalition.get_rank()).is_multiple_of(period_blocks)
+        });
+        if is_due {
+            { Abstain::ALWAYS }.rewrite_turn(context, turn);
+        }
+    }
+}

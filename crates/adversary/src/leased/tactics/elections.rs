@@ -1,0 +1,172 @@
+//! Attacks on the election of a leader.
+
+use std::collections::BTreeMap;
+
+use rand::Rng;
+use slotledger_consensus::schedule::{Duty, Schedule};
+use slotledger_consensus::statement::get_ticket_message;
+use slotledger_consensus::timing::Slot;
+use slotledger_consensus::wire::{Claim, Draw, Frame, Plan, Report, Section};
+use slotledger_crypto::Signature;
+use slotledger_link::GridTime;
+
+use super::plans::{create_plan, pad_plan, send_plan};
+use super::{Context, Tactic, Turn};
+
+fn sign_ticket(context: &Context, draw: Draw) -> Signature {
+    context.coalition.sign(&get_ticket_message(&context.node.chain().ledger().chain_id(), draw))
+}
+
+/// Sends a plan with `claim` and `sections` that fills at most `slot_count` slots.
+fn send_trial(context: &mut Context, claim: Claim, sections: Vec<Section>, slot_count: Slot) -> Option<Schedule> {
+    let (plan, start) = create_plan(context);
+    let mut plan = Plan { claim: Some(claim), sections, ..plan };
+    pad_plan(&mut plan, start, start.slot() + slot_count, context.node.timing());
+    send_plan(context, plan, start)
+}
+
+/// Keeps the core's own candidacies off the air.
+fn mute_own_plans(context: &Context, turn: &mut Turn) {
+    if context.is_leading() && !turn.is_owner_window() {
+        turn.variants.clear();
+    }
+}
+
+/// Claims the channel whenever an honest node would accept that, and polls nobody. The nodes take over from each other
+/// before each trial ends, so that no vacancy opens.
+#[derive(Default)]
+pub struct Usurp {
+    tickets: BTreeMap<Draw, Signature>,
+    next_slot: Slot,
+}
+
+impl Tactic for Usurp {
+    fn rewrite_turn(&mut self, context: &mut Context, turn: &mut Turn) {
+        mute_own_plans(context, turn);
+    }
+
+    fn handle_timer(&mut self, context: &mut Context) {
+        let (slot, trial_slots, leadership) =
+            (context.time.slot(), context.node.timing().get_trial_slots(), context.node.leadership());
+        let Some(tenure) = leadership.tenure().filter(|_| slot >= self.next_slot) else { return };
+        // The random interval keeps the members from colliding with each other.
+        self.next_slot = slot + context.coalition.rng.random_range(1..=2 + context.coalition.members.len() as Slot / 2);
+        if context.get_tenure().is_some()
+            && context.coalition.members.contains(tenure.leader)
+            && slot < tenure.start + trial_slots / 2
+        {
+            return;
+        }
+        let draws = [0, 1, 2].map(|offset| Draw::Term(tenure.term.wrapping_add(offset)));
+        let draws = [&draws[..], &[Draw::Period(slot / trial_slots)]].concat();
+        self.tickets.retain(|draw, _| draws.contains(draw));
+        let (_, start) = create_plan(context);
+        for draw in draws {
+            let claim = Claim {
+                draw,
+                start: start.slot(),
+                ticket: *self.tickets.entry(draw).or_insert_with(|| sign_ticket(context, draw)),
+            };
+            if leadership.clone().accept_plan(context.index, Some(&claim), start, start) {
+                send_trial(context, claim, Vec::new(), trial_slots);
+                self.next_slot = slot + trial_slots;
+                return;
+            }
+        }
+    }
+}
+
+/// From the first vacancy on, the coalition's first member issues trials that no lottery gave it, and fills the vote
+/// windows of honest nodes itself, so that the trial seems to have their support.
+#[derive(Default)]
+pub struct Impersonate {
+    /// The end of its last plan, and that plan's term.
+    last_trial: Option<(GridTime, u32)>,
+}
+
+impl Tactic for Impersonate {
+    fn rewrite_turn(&mut self, context: &mut Context, turn: &mut Turn) {
+        mute_own_plans(context, turn);
+    }
+
+    fn handle_timer(&mut self, context: &mut Context) {
+        let Some(tenure) = context.node.leadership().tenure().filter(|_| context.coalition.get_rank() == 0) else {
+            return;
+        };
+        let (end, term) = self.last_trial.unwrap_or_default();
+        if context.time < end || context.get_tenure().is_some_and(|tenure| tenure.leader != context.index) {
+            return;
+        }
+        let term = term.max(tenure.term).wrapping_add(1);
+        let claim = Claim {
+            draw: Draw::Term(term),
+            start: context.time.slot(),
+            ticket: sign_ticket(context, Draw::Term(term)),
+        };
+        let mut voters = context.node.chain().ledger().committee().members();
+        voters.remove(context.index);
+        let sections = vec![Section::Pause(30), Section::Votes { voters, uses_owner_windows: false }];
+        let Some(schedule) = send_trial(context, claim, sections, context.node.timing().get_trial_slots() * 2 / 3)
+        else {
+            return;
+        };
+        for window in schedule.windows.iter().filter(|window| window.duty == Duty::Vote) {
+            let mut turn = Turn::new(window.start, Some(window.duty), window.body_bytes);
+            turn.set_frame(Frame::Vote(Report::default(), claim.ticket));
+            context.send_turn(turn);
+        }
+        self.last_trial = Some((schedule.end, term));
+    }
+}
+
+/// What [`BlockElection`] transmits.
+#[derive(Clone, Copy)]
+pub enum ElectionSignal {
+    /// Short plans with a later height, so that every node believes that it lags and may not stand.
+    FalseHeight,
+    /// Bursts of minimal frames, 8% of the airtime, so that every node believes that another has stood.
+    FrameBursts,
+}
+
+/// While no node holds a lease, the coalition's first member keeps the honest nodes from standing.
+pub struct BlockElection {
+    signal: ElectionSignal,
+    next_slot: Slot,
+}
+
+impl BlockElection {
+    pub fn new(signal: ElectionSignal) -> Self {
+        Self { signal, next_slot: 0 }
+    }
+}
+
+impl Tactic for BlockElection {
+    fn rewrite_turn(&mut self, context: &mut Context, turn: &mut Turn) {
+        mute_own_plans(context, turn);
+    }
+
+    fn handle_timer(&mut self, context: &mut Context) {
+        let (slot, timing) = (context.time.slot(), context.node.timing());
+        let has_leader = context.get_tenure().is_some_and(|tenure| tenure.leader != context.index);
+        if has_leader || slot < self.next_slot || context.coalition.get_rank() > 0 {
+            return;
+        }
+        match self.signal {
+            ElectionSignal::FalseHeight => {
+                let (plan, start) = create_plan(context);
+                send_plan(context, Plan { height: plan.height + 1_000, ..plan }, start);
+                self.next_slot = slot + 20;
+            }
+            ElectionSignal::FrameBursts => {
+                for index in 0..11 {
+                    let start =
+                        GridTime::of_slot(slot + 1) + timing.get_owner_window_us() + index * timing.get_window_us(1);
+                    let mut turn = Turn::new(start, None, 1);
+                    turn.set_frame(Frame::Chunk(Vec::new()));
+                    context.send_turn(turn);
+                }
+                self.next_slot = slot + 3;
+            }
+        }
+    }
+}

@@ -1,0 +1,64 @@
+//! The ways in which a hostile node deviates. A strategy combines several.
+
+mod babble;
+mod batches;
+mod censor;
+mod elections;
+mod fork;
+mod garbage;
+mod replay;
+mod reports;
+mod terms;
+mod time_lie;
+mod votes;
+
+use slotledger_consensus::batch::OfferedBatch;
+use slotledger_consensus::leader::Context as LeaderContext;
+use slotledger_consensus::wire::{Plan, Proposal};
+use slotledger_ledger::Ledger;
+use slotledger_link::LocalTime;
+
+use super::coalition::Coalition;
+use super::context::Context;
+use super::turn::{Content, Turn};
+use super::{entries, plans};
+
+pub use babble::{AimedBabble, Babble, Silence};
+pub use batches::{EquivocateBatches, Flood, Repudiate, Spam};
+pub use censor::{Censor, DropRelayed, Eclipse, NODES_PER_ECLIPSED_DEPOT, Split};
+pub use elections::{BlockElection, ElectionSignal, Impersonate, Usurp};
+pub use fork::Fork;
+pub use garbage::{Forge, Mutate, Pollute};
+pub use replay::Replay;
+pub use reports::{Complain, FalseLag, FalseReports, HideAppeal};
+pub use terms::{Conceal, Delay, Mislead, NeverFinalize, Overstay, Stall};
+pub use time_lie::TimeLie;
+pub use votes::{Abstain, VoteAlways};
+
+/// One deviation. The provided methods leave the core's behaviour unchanged.
+pub trait Tactic: Send {
+    /// Called for each received frame. `decode` opens it.
+    fn observe_frame(&mut self, _: &mut Context, _decode: &dyn Fn() -> Option<Turn>) {}
+
+    /// Changes what goes on air in one of this node's windows, whether or not the core uses it.
+    fn rewrite_turn(&mut self, _: &mut Context, _: &mut Turn) {}
+
+    /// Returns when [`Tactic::handle_timer`] is due. It also runs with each of the core's timers, at least once per slot.
+    fn get_next_time(&self) -> Option<LocalTime> {
+        None
+    }
+
+    fn handle_timer(&mut self, _: &mut Context) {}
+
+    /// As leader, changes the batches of a child of `parent`.
+    fn edit_batches(&mut self, _: &LeaderContext, _: &mut Coalition, _parent: &Ledger, _: &mut Vec<OfferedBatch>) {}
+
+    fn edit_proposal(&mut self, _: &LeaderContext, _: &mut Coalition, _: &mut Proposal) {}
+
+    fn edit_plan(&mut self, _: &LeaderContext, _: &mut Coalition, _: &mut Plan) {}
+
+    /// Returns whether this node releases the channel when an honest leader would.
+    fn allows_release(&self, _: &LeaderContext) -> bool {
+        true
+    }
+}

@@ -1,0 +1,103 @@
+//! False statements of a follower about its own needs.
+
+use rand::Rng;
+use rand::seq::IteratorRandom;
+use slotledger_consensus::schedule::Duty;
+use slotledger_consensus::wire::{
+    DETAIL_COUNT, Frame, Objection, Position, Progress, Report, SizeClass, truncate_detail,
+};
+
+use super::entries::create_appeal;
+use super::{Context, Tactic, Turn};
+
+/// Answers in a status window that the core leaves unused.
+pub fn fill_status_window(turn: &mut Turn) {
+    if matches!(turn.duty, Some(Duty::Status { .. })) && turn.variants.is_empty() {
+        turn.set_frame(Frame::Status(Report::default()));
+    }
+}
+
+/// Complains about every honest leader, so that its term is short, and never about a hostile one.
+pub struct Complain;
+
+impl Tactic for Complain {
+    fn rewrite_turn(&mut self, context: &mut Context, turn: &mut Turn) {
+        turn.iter_reports().for_each(|report| report.has_complaint = !context.is_coalition_leading());
+    }
+}
+
+/// Asks in its owner window for blocks that it has, which diverts the owners from the real laggards.
+pub struct FalseLag;
+
+impl Tactic for FalseLag {
+    fn rewrite_turn(&mut self, context: &mut Context, turn: &mut Turn) {
+        for frame in turn.iter_frames() {
+            if let Frame::Bulletin(report, bulletin) = frame {
+                let height = context.node.chain().height().saturating_sub(context.coalition.rng.random_range(2..16));
+                (report.progress, bulletin.position) =
+                    (Progress::Behind(truncate_detail(height)), Position::Chain(height));
+                bulletin.relay = context.coalition.members.iter().choose(&mut context.coalition.rng);
+            }
+        }
+    }
+}
+
+/// Reports requests that it never uses, false lags and leads, and summaries in which half of the requests are invented.
+pub struct FalseReports;
+
+fn invent_report(context: &mut Context) -> Report {
+    let (height, rng) = (context.node.chain().height(), &mut context.coalition.rng);
+    let progress = match rng.random_range(0..8) {
+        0 => Progress::Ready(context.coalition.members.iter().choose(rng)),
+        1 => Progress::Incomplete(DETAIL_COUNT - 1),
+        2 => Progress::Behind(truncate_detail(height.saturating_sub(1))),
+        3 => Progress::Behind(truncate_detail(rng.random_range(0..=height))),
+        4 => Progress::FarBehind(0),
+        5 => Progress::Downloading(rng.random_range(0..4)),
+        6 => Progress::Ahead(DETAIL_COUNT - 1),
+        _ => Progress::Refusing(
+            [Objection::Lease, Objection::OtherChild, Objection::StaleRound(u16::MAX)][rng.random_range(0..3)],
+        ),
+    };
+    Report { request: SizeClass::round_up(rng.random_range(0..2_000)), progress, has_appeal: true, ..Report::default() }
+}
+
+impl Tactic for FalseReports {
+    fn rewrite_turn(&mut self, context: &mut Context, turn: &mut Turn) {
+        fill_status_window(turn);
+        turn.iter_reports().for_each(|report| *report = invent_report(context));
+        for frame in turn.iter_frames() {
+            match frame {
+                Frame::Bulletin(report, bulletin) => {
+                    let checkpoint = context.node.chain().store().get_checkpoints().pop();
+                    bulletin.position = match (report.progress, checkpoint) {
+                        (Progress::Downloading(index), Some(checkpoint)) => {
+                            Position::Checkpoint(checkpoint.height(), index.into())
+                        }
+                        (Progress::Ahead(_), _) => Position::Chain(u64::MAX),
+                        _ => Position::Chain(0),
+                    };
+                }
+                Frame::Summary(summary) => {
+                    summary.requests.iter_mut().step_by(2).for_each(|request| *request = SizeClass::MAX);
+                    summary.reports.iter_mut().for_each(|(_, report)| *report = invent_report(context));
+                }
+                _ => {}
+            }
+        }
+    }
+}
+
+/// Shows an appeal to some voters and not to an honest leader, so that they refuse its lease.
+pub struct HideAppeal;
+
+impl Tactic for HideAppeal {
+    fn rewrite_turn(&mut self, context: &mut Context, turn: &mut Turn) {
+        if turn.is_owner_window() && !context.is_coalition_leading() {
+            let followers = context.get_honest_followers();
+            let receiver_count = [2, 4, 12, followers.len()][context.coalition.get_rank() % 4];
+            let receivers = followers.iter().choose_multiple(&mut context.coalition.rng, receiver_count);
+            turn.add_variant(create_appeal(context, Report::default(), 1), receivers.into_iter().collect());
+        }
+    }
+}
