@@ -31,6 +31,8 @@ Committee = list[tuple[bytes, int]]  # The public key and the weight of each dep
 
 SIGNATURE_DOMAIN = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
 HEADER_HASHES = ["parent_hash", "entries_hash", "outcomes_hash", "effects_hash", "state_root", "next_committee_hash"]
+LEAF_KEY = b"slotledger/2/entry tree leaf...."
+BRANCH_KEY = b"slotledger/2/entry tree branch.."
 HOUSEHOLD = 17
 TIMEOUT_S = 300
 
@@ -99,8 +101,26 @@ def derive_committee(genesis: Json, height: int) -> Committee:
     return committee
 
 
+def compute_entries_root(entries: list[Json], salt: bytes) -> bytes:
+    """Return the root of the salted Merkle tree of `entries` and their outcomes."""
+    entry_salts = blake3(b"slotledger/2/entry salts" + salt).digest(16 * len(entries))
+    level = []
+    for index, entry in enumerate(entries):
+        fields = index.to_bytes(8) + entry["depot"].to_bytes(2) + bytes([entry["outcome"] == "applied"])
+        leaf = entry_salts[16 * index : 16 * (index + 1)] + fields + bytes.fromhex(entry["encoded"])
+        level.append(blake3(leaf, key=LEAF_KEY).digest())
+    while len(level) > 1:
+        pairs = (sorted(level[index : index + 2]) for index in range(0, len(level), 2))
+        level = [blake3(b"".join(pair), key=BRANCH_KEY).digest() if len(pair) == 2 else pair[0] for pair in pairs]
+    return level[0]
+
+
 def verify_entries(block: Json) -> None:
     """Check the block's entries and outcomes against its header."""
+    if block.get("salt"):
+        root = compute_entries_root(block["entries"], bytes.fromhex(block["salt"]))
+        require(root.hex() == block["header"]["entries_hash"], "the entries or outcomes do not match the header")
+        return
     entries = [(entry["depot"], bytes.fromhex(entry["encoded"])) for entry in block["entries"]]
     entries_hash = compute_hash("entries", (depot.to_bytes(2) + bytes([len(data)]) + data for depot, data in entries))
     outcomes_hash = compute_hash("outcomes", (bytes([entry["outcome"] == "applied"]) for entry in block["entries"]))

@@ -3,10 +3,12 @@
 use std::path::PathBuf;
 
 use anyhow::Context;
-use serde::Deserialize;
 use slotledger_client::Client;
-use slotledger_ledger::{Batch, Block, Committee, EncodedEntry};
-use slotledger_records::receipt::{CertifiedHeader, CommitteeChange, Receipt, extract_receipt};
+use slotledger_http_api::{BlockReply, CommitteeChangeReply, CommitteeChanges};
+use slotledger_ledger::{Batch, Block, Genesis};
+use slotledger_records::receipt::{
+    CertifiedHeader, CommitteeChange, Disclosure, Receipt, ReceiptError, ReceiptSource, read_receipt_source,
+};
 use slotledger_records::report::Month;
 
 use super::export_archive;
@@ -39,6 +41,9 @@ enum Export {
         /// Read this archive instead of asking a node
         #[arg(long = "archive", value_name = "FILE")]
         archive_path: Option<PathBuf>,
+        /// Consent to a receipt that shows every entry of its block, which a block of rule version 1 requires
+        #[arg(long)]
+        disclose_block: bool,
         /// Has no effect: a receipt is always JSON
         #[arg(long)]
         json: bool,
@@ -61,16 +66,15 @@ enum Export {
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     match arguments.export {
         Export::Archive(arguments) => export_archive::run(&arguments),
-        Export::Receipt { id, height, index, archive_path, connection, .. } => {
-            let receipt = match (archive_path, height.zip(index)) {
-                (Some(path), Some((height, index))) => extract_receipt(&open_archive(&path)?, height, index)?,
-                (_, position) => {
-                    let client = connection.connect()?;
-                    let (height, index) = position.map_or_else(|| find_entry(&client, &id.unwrap_or_default()), Ok)?;
-                    fetch_receipt(&client, height, index)?
-                }
-            };
-            print_json(&receipt)
+        Export::Receipt { id, height, index, archive_path, disclose_block, connection, .. } => {
+            let disclosure = if disclose_block { Disclosure::WholeBlock } else { Disclosure::SingleEntry };
+            if let (Some(path), Some(height), Some(index)) = (archive_path, height, index) {
+                let archive = open_archive(&path)?;
+                return print_receipt(archive.genesis(), read_receipt_source(&archive, height)?, index, disclosure);
+            }
+            let client = connection.connect()?;
+            let (height, index) = height.zip(index).map_or_else(|| find_entry(&client, &id.unwrap_or_default()), Ok)?;
+            print_receipt(&client.read("/v1/genesis", &[])?, fetch_receipt_source(&client, height)?, index, disclosure)
         }
         Export::Entries { table, month, depot } => table.print_entries(month, depot),
     }
@@ -82,45 +86,31 @@ fn find_entry(client: &Client, id: &str) -> anyhow::Result<(u64, usize)> {
     Ok((height, index.try_into()?))
 }
 
-#[derive(Deserialize)]
-struct BlockReply {
-    #[serde(flatten)]
-    certified_header: CertifiedHeader,
-    entries: Vec<BlockEntry>,
-}
-
-#[derive(Deserialize)]
-struct BlockEntry {
-    depot: u16,
-    encoded: EncodedEntry,
-    outcome: String,
-}
-
-#[derive(Deserialize)]
-struct ChangesReply {
-    changes: Vec<ChangeReply>,
-}
-
-#[derive(Deserialize)]
-struct ChangeReply {
-    #[serde(flatten)]
-    certified_header: CertifiedHeader,
-    committee: Committee,
-}
-
-fn fetch_receipt(client: &Client, height: u64, index: usize) -> anyhow::Result<Receipt> {
-    let BlockReply { certified_header, entries } = client.get_block(height)?;
+fn fetch_receipt_source(client: &Client, height: u64) -> anyhow::Result<ReceiptSource> {
+    let BlockReply { header, certificate, entries, salt, .. } = client.get_block(height)?;
     let batches = entries.chunk_by(|left, right| left.depot == right.depot).map(|entries| Batch {
         depot: entries[0].depot,
         entries: entries.iter().map(|entry| entry.encoded.clone()).collect(),
     });
     let block = Block { height, batches: batches.collect() };
-    let applied_flags = entries.iter().map(|entry| entry.outcome == "applied").collect();
-    let ChangesReply { changes } = client.read("/v1/committee/changes", &[])?;
+    let applied_flags = entries.iter().map(|entry| entry.verdict.is_applied()).collect();
+    let CommitteeChanges { changes } = client.read("/v1/committee/changes", &[])?;
     let committee_changes = (changes.into_iter())
-        .filter(|change| change.certified_header.header.height < height)
-        .map(|ChangeReply { certified_header, committee }| CommitteeChange { certified_header, committee })
-        .collect();
-    let genesis = client.read("/v1/genesis", &[])?;
-    Ok(Receipt::new(&genesis, block, applied_flags, index, certified_header, committee_changes)?)
+        .filter(|change| change.height < height)
+        .map(|CommitteeChangeReply { header, certificate, committee, .. }| {
+            let committee = serde_json::from_value(committee)?;
+            Ok(CommitteeChange { certified_header: CertifiedHeader { header, certificate }, committee })
+        })
+        .collect::<anyhow::Result<_>>()?;
+    let certified_header = CertifiedHeader { header, certificate };
+    Ok(ReceiptSource { block, applied_flags, salt, certified_header, committee_changes })
+}
+
+fn print_receipt(genesis: &Genesis, source: ReceiptSource, index: usize, disclosure: Disclosure) -> anyhow::Result<()> {
+    match Receipt::new(genesis, source, index, disclosure) {
+        Err(error @ ReceiptError::DisclosesBlock { .. }) => {
+            anyhow::bail!("{error}; pass --disclose-block to accept that")
+        }
+        receipt => print_json(&receipt?),
+    }
 }

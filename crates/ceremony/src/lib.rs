@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
-use slotledger_crypto::{Digest, LinkKey, NodeIndex, PublicKey, SecretKey, open_link_key};
+use slotledger_crypto::{Digest, LinkKey, NodeIndex, SecretKey, open_link_key};
 use slotledger_ledger::{Committee, Genesis, LinkKeyRotation, ProvenKey};
 use slotledger_node::{Config, Limits, Role};
 
@@ -91,8 +91,9 @@ pub fn read_secret_key(path: &Path) -> anyhow::Result<SecretKey> {
 }
 
 /// Reads a public key file and checks its proof of possession.
-pub fn read_public_key(path: &Path) -> anyhow::Result<PublicKey> {
-    read_json::<ProvenKey>(path)?.verify().with_context(|| format!("{} is invalid", path.display()))
+pub fn read_public_key(path: &Path) -> anyhow::Result<ProvenKey> {
+    let key: ProvenKey = read_json(path)?;
+    key.verify().map(|_| key).with_context(|| format!("{} is invalid", path.display()))
 }
 
 /// Writes `genesis` and a new sealed link key into `output_directory`, and returns the link key.

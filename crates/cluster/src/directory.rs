@@ -6,7 +6,7 @@ use std::time::SystemTime;
 
 use anyhow::{Context, ensure};
 use slotledger_crypto::{MAX_NODE_COUNT, NodeIndex};
-use slotledger_ledger::{Catalog, Date, Genesis, GenesisParameters, Officers};
+use slotledger_ledger::{Catalog, Date, Genesis, GenesisParameters, ProvenKey};
 
 use crate::ports::get_loopback_address;
 use slotledger_ceremony::files::read_json;
@@ -34,15 +34,14 @@ impl ClusterDirectory {
         let path = (fs::create_dir_all(path).and_then(|()| path.canonicalize()))
             .with_context(|| format!("cannot create the directory {}", path.display()))?;
         let indexes = 0..node_count as NodeIndex;
-        let generate_public_key = |stem: PathBuf| anyhow::Ok(generate_key(&stem)?.public_key());
+        let generate_public_key = |stem: PathBuf| anyhow::Ok(ProvenKey::new(&generate_key(&stem)?));
         let node_key_stems = indexes.clone().map(|index| get_node_directory(&path, index).join(NODE_KEY_STEM));
         let node_keys: Vec<_> = node_key_stems.map(generate_public_key).collect::<Result<_, _>>()?;
-        let officer_keys = get_officer_key_stems(&path).map(generate_public_key).collect::<Result<_, _>>()?;
+        let officer_keys: Vec<_> = get_officer_key_stems(&path).map(generate_public_key).collect::<Result<_, _>>()?;
         let genesis = Genesis::from_parameters(GenesisParameters {
             start_date: Date::from_unix_seconds(SystemTime::UNIX_EPOCH.elapsed()?.as_secs().try_into()?),
             catalog,
-            officers: Officers { threshold: OFFICER_THRESHOLD, public_keys: officer_keys },
-            ..GenesisParameters::new(Vec::new(), node_keys)
+            ..GenesisParameters::from_proven_keys(&node_keys, &officer_keys, OFFICER_THRESHOLD)
         })?;
         let link_key = publish_genesis(&genesis, &path)?;
         for index in indexes {

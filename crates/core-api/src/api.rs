@@ -6,7 +6,8 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use slotledger_crypto::{LinkKey, NodeIndex, Scheme, SecretKey};
 use slotledger_ledger::{
-    CertifiedBlock, CommitProof, Committee, CommitteeChange, EncodedEntry, Execution, Header, Ledger, Outcome,
+    BlockSalt, CertifiedBlock, CommitProof, Committee, CommitteeChange, EncodedEntry, Execution, Header, Ledger,
+    Outcome,
 };
 use slotledger_radio::RadioParameters;
 
@@ -141,6 +142,8 @@ pub struct Commit {
     pub block: CertifiedBlock,
     /// The block's header, for receipts.
     pub header: Header,
+    /// The salt of the hashes in `header`.
+    pub salt: Option<BlockSalt>,
     /// The header of the previous height.
     pub parent_header: Header,
     /// The committee that signs the next height.
@@ -168,6 +171,7 @@ impl Commit {
         Self {
             block,
             header: execution.header,
+            salt: execution.salt,
             parent_header,
             next_committee: execution.next_committee().clone(),
             outcomes: execution.outcomes.clone(),

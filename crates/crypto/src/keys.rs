@@ -1,5 +1,6 @@
 //! Key pairs, signatures and proofs of possession.
 
+use std::collections::HashSet;
 use std::fmt;
 use std::hash::{Hash, Hasher};
 
@@ -104,6 +105,25 @@ impl PublicKey {
     /// Returns whether `proof` is this key's [`SecretKey::prove_possession`].
     pub fn verify_possession(&self, proof: &Signature) -> bool {
         curve::verify_pairings(&[(self.point, &self.bytes)], proof, POSSESSION_DOMAIN)
+    }
+
+    /// Returns whether the sum of `proofs` proves possession of all `public_keys`, with one pairing per key instead
+    /// of two. The sum is as strong as its terms, because each key signs a different message: itself.
+    pub fn verify_all_possessions(public_keys: &[Self], proofs: &[Signature]) -> bool {
+        let terms: Vec<_> = public_keys.iter().map(|key| (key.point, &key.bytes[..])).collect();
+        curve::add_signatures(proofs.iter()).is_some_and(|sum| curve::verify_pairings(&terms, &sum, POSSESSION_DOMAIN))
+    }
+
+    /// Returns the index of the first of `public_keys` that is the negation of an earlier one. Such a pair sums to
+    /// zero, so anyone can add it to the signers of any aggregate, and its holder can prove possession of both keys.
+    pub fn find_negation(public_keys: &[Self]) -> Option<usize> {
+        let mut negations = HashSet::new();
+        public_keys.iter().position(|key| {
+            let mut negation = key.bytes;
+            negation[curve::KEY_SIGN_BIT.0] ^= curve::KEY_SIGN_BIT.1;
+            negations.insert(negation);
+            negations.contains(&key.bytes)
+        })
     }
 }
 

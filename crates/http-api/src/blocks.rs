@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use slotledger_crypto::NodeIndex;
-use slotledger_ledger::{Certificate, CertifiedBlock, DecodeError, EncodedEntry, EntryRequest, Header};
+use slotledger_ledger::{BlockSalt, Certificate, CertifiedBlock, DecodeError, EncodedEntry, EntryRequest, Header};
 use utoipa::ToSchema;
 
 use crate::Verdict;
@@ -23,6 +23,9 @@ pub struct BlockReply {
     pub header: Header,
     /// The entries in order of execution.
     pub entries: Vec<BlockEntry>,
+    /// The salt of the hashes in `header`, in hexadecimal; null for an empty block and under rule version 1.
+    #[schema(value_type = Option<String>)]
+    pub salt: Option<BlockSalt>,
     /// `round`, an optional `child_hash`, and `aggregate` with `signers` and `signature`.
     #[schema(value_type = Object)]
     pub certificate: Certificate,

@@ -66,13 +66,13 @@ pub struct Header {
     /// The previous block's hash; the chain id at height 1.
     #[serde(with = "crate::compact")]
     pub parent_hash: Digest,
-    /// [`Block::hash_entries`].
+    /// See [`Block::hash_entries_and_outcomes`].
     #[serde(with = "crate::compact")]
     pub entries_hash: Digest,
-    /// [`hash_outcomes`].
+    /// [`hash_outcomes`], after [`crate::apply_salt`].
     #[serde(with = "crate::compact")]
     pub outcomes_hash: Digest,
-    /// [`hash_effects`].
+    /// [`hash_effects`], after [`crate::apply_salt`].
     #[serde(with = "crate::compact")]
     pub effects_hash: Digest,
     /// The root of the state after the block.
@@ -140,7 +140,7 @@ impl Block {
         self.batches.iter().flat_map(|batch| batch.entries.iter().map(|entry| (batch.depot, entry)))
     }
 
-    /// Hashes each entry with its depot and length, so that a verifier need not parse entries.
+    /// Hashes each entry with its depot and length. This is the `entries_hash` of a block without a salt.
     pub fn hash_entries(&self) -> Digest {
         let mut input = ENTRIES_DOMAIN.to_vec();
         for (depot, entry) in self.iter_entries() {

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use slotledger_crypto::{Digest, NodeIndex};
 
-use crate::{Committee, Date, Header, ItemIndex, LotCode, Outcome, state::State};
+use crate::{BlockSalt, Committee, Date, Header, ItemIndex, LotCode, Outcome, state::State};
 
 /// Everything that follows from one block. [`crate::Ledger::apply`] adopts it.
 #[derive(Clone, Debug)]
@@ -14,6 +14,8 @@ pub struct Execution {
     pub state_root: Digest,
     /// The block's header.
     pub header: Header,
+    /// The salt of the hashes in `header`. A node stores it with the block, and never transmits it.
+    pub salt: Option<BlockSalt>,
     /// The outcomes by entry index.
     pub outcomes: Vec<Outcome>,
     /// By entry index, the entry's sequence number at its depot: what `reverse` targets, and a transfer's waybill.

@@ -3,18 +3,19 @@
 use std::{collections::HashSet, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use slotledger_crypto::{Digest, PublicKey};
+use slotledger_crypto::{Digest, PublicKey, Signature};
 
 use crate::{
     AdminError, Card, Catalog, CatalogError, Committee, CommitteeError, Date, Depot, FIRST_RULE_VERSION, Item,
-    LateIssuePolicy, Officers, RULE_VERSION, Recipient, Registration, state::append_value,
+    LateIssuePolicy, Officers, ProvenKey, RULE_VERSION, Recipient, Registration, admin::check_no_negation,
+    state::append_value,
 };
 
 /// One depot at genesis.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct GenesisNode {
-    /// The node's key. The author of the genesis must check its proof of possession.
+    /// The node's key.
     #[serde(with = "crate::compact")]
     pub public_key: PublicKey,
     /// The depot's share of spare airtime.
@@ -38,6 +39,8 @@ pub struct GenesisParameters {
     pub officers: Officers,
     /// The initial register. While it is empty, every card number is a household of size 1.
     pub households: Vec<Registration>,
+    /// The proof of each node's key, then of each officer's. A file after version 1 is refused without them.
+    pub proofs_of_possession: Vec<Signature>,
 }
 
 /// A validated genesis. It serializes as `genesis.json` and is cheap to clone.
@@ -66,6 +69,8 @@ struct GenesisFile {
     late_issues: Option<LateIssuePolicy>,
     officers: Officers,
     nodes: Vec<GenesisNode>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    proofs_of_possession: Vec<Signature>,
     households: Vec<Registration>,
 }
 
@@ -87,6 +92,12 @@ pub enum GenesisError {
     /// A genesis of the first version has a later version's fields.
     #[error("genesis version 1 has no names, months, late issues or cards other than 32-bit numbers")]
     NewerVersionRequired,
+    /// The number of proofs of possession is not the number of keys.
+    #[error("proofs_of_possession has {0} proofs; expected {1}, one for each node and officer")]
+    WrongProofCount(usize, usize),
+    /// The named holder's key may have been derived from other keys in order to forge their signatures.
+    #[error("the proof of possession of {0} is invalid")]
+    InvalidProof(String),
     /// The catalog is invalid.
     #[error(transparent)]
     Catalog(#[from] CatalogError),
@@ -112,12 +123,44 @@ impl GenesisParameters {
             catalog: Catalog { items, ..Catalog::default() },
             officers: Officers::default(),
             households: Vec::new(),
+            proofs_of_possession: Vec::new(),
         }
     }
 
+    /// Returns parameters with equal weights, the proofs that a genesis file needs, and no catalog or register.
+    pub fn from_proven_keys(node_keys: &[ProvenKey], officer_keys: &[ProvenKey], threshold: usize) -> Self {
+        Self {
+            officers: Officers { threshold, public_keys: officer_keys.iter().map(|key| key.public_key).collect() },
+            proofs_of_possession: node_keys.iter().chain(officer_keys).map(|key| key.proof_of_possession).collect(),
+            ..Self::new(Vec::new(), node_keys.iter().map(|key| key.public_key))
+        }
+    }
+
+    fn verify_possession(&self) -> Result<(), GenesisError> {
+        let node_keys = self.nodes.iter().map(|node| node.public_key);
+        let keys: Vec<_> = node_keys.chain(self.officers.public_keys.iter().copied()).collect();
+        let proofs = &self.proofs_of_possession;
+        if self.rule_version == FIRST_RULE_VERSION && proofs.is_empty() {
+            return Ok(());
+        }
+        if proofs.len() != keys.len() {
+            return Err(GenesisError::WrongProofCount(proofs.len(), keys.len()));
+        }
+        if PublicKey::verify_all_possessions(&keys, proofs) {
+            return Ok(());
+        }
+        let index = keys.iter().zip(proofs).take_while(|(key, proof)| key.verify_possession(proof)).count();
+        Err(GenesisError::InvalidProof(match index.checked_sub(self.nodes.len()) {
+            Some(officer) => format!("officer {officer}"),
+            None => format!("depot {index}"),
+        }))
+    }
+
     /// Hashes an explicit list of fields, so that a new field cannot change the identifier of an existing ledger.
+    /// A key determines its proof of possession, so the list omits the proofs.
     fn compute_chain_id(&self) -> Digest {
-        let Self { rule_version, name, start_date, nodes, catalog, officers, households } = self;
+        let Self { rule_version, name, start_date, nodes, catalog, officers, households, proofs_of_possession: _ } =
+            self;
         let mut input = format!("slotledger/{rule_version}/genesis").into_bytes();
         append_value(&(name, start_date, nodes, catalog, officers, households), &mut input);
         blake3::hash(&input).into()
@@ -151,6 +194,8 @@ impl Genesis {
         }
         let (public_keys, weights) = parameters.nodes.iter().map(|node| (node.public_key, node.weight)).unzip();
         let committee = Committee::new(public_keys, weights)?;
+        check_no_negation(committee.public_keys(), "depot")?;
+        check_no_negation(&parameters.officers.public_keys, "officer")?;
         let mut seen_cards = HashSet::new();
         for registration in &parameters.households {
             registration.validate(&committee)?;
@@ -205,6 +250,7 @@ impl TryFrom<GenesisFile> for Genesis {
             officers,
             nodes,
             households,
+            proofs_of_possession,
         } = file;
         let catalog = Catalog { items, recipients, depots, late_issues };
         let genesis = Self::from_parameters(GenesisParameters {
@@ -215,6 +261,7 @@ impl TryFrom<GenesisFile> for Genesis {
             catalog,
             officers,
             households,
+            proofs_of_possession,
         })?;
         if genesis.chain_id != chain_id {
             return Err(GenesisError::DerivedFieldMismatch("chain_id"));
@@ -222,6 +269,7 @@ impl TryFrom<GenesisFile> for Genesis {
         if genesis.committee.quorum() != quorum {
             return Err(GenesisError::DerivedFieldMismatch("quorum"));
         }
+        genesis.parameters.verify_possession()?;
         Ok(genesis)
     }
 }
@@ -237,6 +285,7 @@ impl From<Genesis> for GenesisFile {
             catalog: Catalog { items, recipients, depots, late_issues },
             officers,
             households,
+            proofs_of_possession,
         } = Arc::unwrap_or_clone(genesis.parameters);
         Self {
             version: rule_version,
@@ -251,6 +300,7 @@ impl From<Genesis> for GenesisFile {
             officers,
             nodes,
             households,
+            proofs_of_possession,
         }
     }
 }

@@ -8,13 +8,16 @@ use std::{
 use slotledger_crypto::{Digest, LinkKeyEnvelope, NodeIndex, Scheme};
 
 use crate::{
-    Block, BlockError, Catalog, Committee, Date, EncodedEntry, Entry, Execution, Genesis, Header, Outcome,
-    RULE_VERSION, hash_effects, hash_outcomes,
+    Block, BlockError, BlockSalt, Catalog, Committee, Date, EncodedEntry, Entry, Execution, Genesis, Header, Outcome,
+    RULE_VERSION, apply_salt, hash_effects,
     rules::{self, Executor},
     state::{CalendarRecord, DepotRecord, State},
 };
 
 const SHARED_EXECUTION_COUNT: usize = 16;
+
+/// An execution with [`Block::hash_entries`] of its block.
+type SharedExecution = (Digest, Execution);
 
 /// The state after a chain of blocks. A clone takes constant time and shares all unchanged memory.
 #[derive(Clone, Debug)]
@@ -24,7 +27,7 @@ pub struct Ledger {
     pub(crate) state: State,
     block_hash: Digest,
     scheme: Scheme,
-    shared_executions: Option<Arc<Mutex<VecDeque<Execution>>>>,
+    shared_executions: Option<Arc<Mutex<VecDeque<SharedExecution>>>>,
 }
 
 impl Ledger {
@@ -126,13 +129,15 @@ impl Ledger {
             return Ok(self.compute_execution(block, entries_hash));
         };
         let mut executions = shared_executions.lock().unwrap_or_else(PoisonError::into_inner);
-        let is_match = |header: &Header| header.parent_hash == self.block_hash && header.entries_hash == entries_hash;
-        if let Some(execution) = executions.iter().find(|execution| is_match(&execution.header)) {
+        let is_match = |(hash, execution): &&SharedExecution| {
+            execution.header.parent_hash == self.block_hash && *hash == entries_hash
+        };
+        if let Some((_, execution)) = executions.iter().find(is_match) {
             return Ok(execution.clone());
         }
         let execution = self.compute_execution(block, entries_hash);
         executions.truncate(SHARED_EXECUTION_COUNT - 1);
-        executions.push_front(execution.clone());
+        executions.push_front((entries_hash, execution.clone()));
         Ok(execution)
     }
 
@@ -179,8 +184,13 @@ impl Ledger {
         Executor::new(&self.state, self.chain_id, self.height() + 1, &self.scheme)
     }
 
-    fn compute_execution(&self, block: &Block, entries_hash: Digest) -> Execution {
-        let rules::BlockResult { state, outcomes, sequences, movements } = self.create_executor().execute_block(block);
+    fn compute_execution(&self, block: &Block, unsalted_entries_hash: Digest) -> Execution {
+        let rules::BlockResult { mut state, outcomes, sequences, movements } =
+            self.create_executor().execute_block(block);
+        let salt = (self.rule_version() > crate::FIRST_RULE_VERSION && !block.batches.is_empty())
+            .then(|| BlockSalt::derive(&mut state, &self.header, &unsalted_entries_hash));
+        let applied_flags = Vec::from_iter(outcomes.iter().map(Outcome::is_applied));
+        let (entries_hash, outcomes_hash) = block.hash_entries_and_outcomes(&applied_flags, salt);
         let is_catalog_unchanged =
             Arc::ptr_eq(&state.catalog, &self.state.catalog) || state.catalog == self.state.catalog;
         let new_catalog = (!is_catalog_unchanged).then_some(&*state.catalog);
@@ -188,12 +198,12 @@ impl Ledger {
             height: block.height,
             parent_hash: self.block_hash,
             entries_hash,
-            outcomes_hash: hash_outcomes(outcomes.iter().map(Outcome::is_applied)),
-            effects_hash: hash_effects(state.globals.date, &movements, new_catalog),
+            outcomes_hash,
+            effects_hash: apply_salt(hash_effects(state.globals.date, &movements, new_catalog), salt),
             state_root: state.trie.root(),
             next_committee_hash: state.committee.hash(),
         };
         let block_hash = header.compute_block_hash(&self.chain_id);
-        Execution { block_hash, state_root: header.state_root, header, outcomes, sequences, movements, state }
+        Execution { block_hash, state_root: header.state_root, header, salt, outcomes, sequences, movements, state }
     }
 }

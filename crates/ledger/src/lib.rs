@@ -26,6 +26,7 @@ mod query;
 mod reason;
 mod request;
 mod rules;
+mod salt;
 mod snapshot;
 mod state;
 mod submitters;
@@ -62,6 +63,7 @@ pub use query::{
     TransferView, WaybillLineView, WaybillView,
 };
 pub use request::{EntryKind, EntryRequest, LineRequest, Quantity, QuantityError, RequestError};
+pub use salt::{BlockSalt, EntryProof, apply_salt};
 pub use snapshot::SnapshotError;
 pub use version::{FIRST_RULE_VERSION, RULE_VERSION, RuleAnnouncer};
 

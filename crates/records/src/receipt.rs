@@ -5,14 +5,17 @@ use std::io::{Read, Seek};
 use serde::{Deserialize, Serialize};
 use slotledger_crypto::{Digest, NodeIndex, Scheme};
 use slotledger_ledger::{
-    Block, Catalog, Certificate, CertificateError, Committee, EntryRequest, Genesis, Header, hash_outcomes,
+    Block, BlockSalt, Certificate, CertificateError, Committee, EntryProof, EntryRequest, Genesis, Header,
 };
 
 use crate::archive::{Archive, ArchiveError, ArchivedBlock, Segment};
 
-const FORMAT_VERSION: u32 = 1;
+/// The format that holds a whole block, which is all that a block of rule version 1 allows.
+const BLOCK_FORMAT_VERSION: u32 = 1;
+/// The format that holds one entry.
+const ENTRY_FORMAT_VERSION: u32 = 2;
 
-/// An entry with its block, and the certificates that link that block to the genesis.
+/// An entry, its link to a header, and the certificates that link that header to the genesis.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Receipt {
@@ -21,10 +24,38 @@ pub struct Receipt {
     chain_id: Digest,
     /// The claim. Verification derives it again from the other fields.
     claim: Claim,
-    block: Block,
-    applied_flags: Vec<bool>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    entry_proof: Option<EntryProof>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    block: Option<Block>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    applied_flags: Option<Vec<bool>>,
     certified_header: CertifiedHeader,
     committee_changes: Vec<CommitteeChange>,
+}
+
+/// A committed block, from which receipts are made.
+#[derive(Clone, Debug)]
+pub struct ReceiptSource {
+    /// The entries.
+    pub block: Block,
+    /// For each entry, whether it was applied.
+    pub applied_flags: Vec<bool>,
+    /// The salt of the header's hashes.
+    pub salt: Option<BlockSalt>,
+    /// The block's header and certificate.
+    pub certified_header: CertifiedHeader,
+    /// All changes below the block's height, in ascending order.
+    pub committee_changes: Vec<CommitteeChange>,
+}
+
+/// The most that a receipt may disclose.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Disclosure {
+    /// The entry that it proves.
+    SingleEntry,
+    /// Every entry of its block, if the block has no salt.
+    WholeBlock,
 }
 
 /// What a valid receipt proves.
@@ -66,12 +97,17 @@ pub struct CommitteeChange {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "each variant is documented by its message")]
 pub enum ReceiptError {
-    #[error("receipt version {0} is not supported; expected {FORMAT_VERSION}")]
+    #[error("receipt version {0} is not supported; expected {BLOCK_FORMAT_VERSION} or {ENTRY_FORMAT_VERSION}")]
     UnsupportedVersion(u32),
     #[error("the receipt belongs to chain {}, not to the genesis file's", hex::encode(.0))]
     WrongChain(Digest),
     #[error("the block at height {height} has no entry with index {index}")]
     MissingEntry { height: u64, index: usize },
+    #[error(
+        "block {height} has rule version 1, so its receipt would also disclose its {other_entry_count} other entries, \
+         with their cards and quantities"
+    )]
+    DisclosesBlock { height: u64, other_entry_count: usize },
     #[error("first bad height is {0}: {1}")]
     InvalidCertificate(u64, CertificateError),
     #[error("first bad height is {0}: {1}")]
@@ -79,26 +115,34 @@ pub enum ReceiptError {
 }
 
 impl Receipt {
-    /// Assembles and verifies the receipt of the entry at `index` of `block`. `committee_changes` lists all changes
-    /// below the block's height in ascending order.
+    /// Assembles and verifies the receipt of the entry at `index` of the block in `source`.
     pub fn new(
         genesis: &Genesis,
-        block: Block,
-        applied_flags: Vec<bool>,
+        source: ReceiptSource,
         index: usize,
-        certified_header: CertifiedHeader,
-        committee_changes: Vec<CommitteeChange>,
+        disclosure: Disclosure,
     ) -> Result<Self, ReceiptError> {
-        let claim = derive_claim(&block, &applied_flags, index, genesis.catalog())?;
-        let (version, chain_id) = (FORMAT_VERSION, genesis.chain_id());
-        let receipt = Self { version, chain_id, claim, block, applied_flags, certified_header, committee_changes };
+        let ReceiptSource { block, applied_flags, salt, certified_header, committee_changes } = source;
+        let claim = derive_claim(&block, &applied_flags, index, genesis)?;
+        let entry_proof = salt.and_then(|salt| salt.prove_entry(&block, &applied_flags, index));
+        let other_entry_count = block.count_entries() - 1;
+        let (version, block, applied_flags) = if entry_proof.is_some() {
+            (ENTRY_FORMAT_VERSION, None, None)
+        } else if disclosure == Disclosure::WholeBlock || other_entry_count == 0 {
+            (BLOCK_FORMAT_VERSION, Some(block), Some(applied_flags))
+        } else {
+            return Err(ReceiptError::DisclosesBlock { height: block.height, other_entry_count });
+        };
+        let chain_id = genesis.chain_id();
+        let receipt =
+            Self { version, chain_id, claim, entry_proof, block, applied_flags, certified_header, committee_changes };
         receipt.verify(genesis)?;
         Ok(receipt)
     }
 
     /// Follows the committee from the trusted `genesis` to the receipt's block, and returns what the receipt proves.
     pub fn verify(&self, genesis: &Genesis) -> Result<&Claim, ReceiptError> {
-        if self.version != FORMAT_VERSION {
+        if ![BLOCK_FORMAT_VERSION, ENTRY_FORMAT_VERSION].contains(&self.version) {
             return Err(ReceiptError::UnsupportedVersion(self.version));
         }
         if self.chain_id != genesis.chain_id() {
@@ -113,16 +157,28 @@ impl Receipt {
             (committee, previous_height) = (&change.committee, header.height);
         }
         let header = self.certified_header.verify(committee, &self.chain_id, previous_height)?;
-        let outcomes_hash = hash_outcomes(self.applied_flags.iter().copied());
-        if (self.block.height, self.block.hash_entries(), outcomes_hash)
-            != (header.height, header.entries_hash, header.outcomes_hash)
-        {
-            return Err(ReceiptError::Mismatch(header.height, "the entries or outcomes do not match the header"));
-        }
-        if derive_claim(&self.block, &self.applied_flags, self.claim.index, genesis.catalog())? != self.claim {
+        if self.prove_claim(header, genesis)? != self.claim {
             return Err(ReceiptError::Mismatch(header.height, "the claim does not match the block"));
         }
         Ok(&self.claim)
+    }
+
+    /// Returns the claim that the receipt's entry or block proves under the committed `header`.
+    fn prove_claim(&self, header: &Header, genesis: &Genesis) -> Result<Claim, ReceiptError> {
+        let &Header { height, entries_hash, outcomes_hash, .. } = header;
+        match (self.version, &self.entry_proof, &self.block, &self.applied_flags) {
+            (ENTRY_FORMAT_VERSION, Some(proof), None, None) if proof.compute_root() == entries_hash => {
+                let entry = genesis.describe_entry(&proof.entry, genesis.catalog());
+                Ok(Claim { height, index: proof.index, depot: proof.depot, is_applied: proof.is_applied, entry })
+            }
+            (BLOCK_FORMAT_VERSION, None, Some(block), Some(applied_flags))
+                if block.height == height
+                    && block.hash_entries_and_outcomes(applied_flags, None) == (entries_hash, outcomes_hash) =>
+            {
+                derive_claim(block, applied_flags, self.claim.index, genesis)
+            }
+            _ => Err(ReceiptError::Mismatch(height, "the entries or outcomes do not match the header")),
+        }
     }
 }
 
@@ -139,33 +195,27 @@ impl CertifiedHeader {
     }
 }
 
-fn derive_claim(block: &Block, applied_flags: &[bool], index: usize, catalog: &Catalog) -> Result<Claim, ReceiptError> {
+fn derive_claim(block: &Block, applied_flags: &[bool], index: usize, genesis: &Genesis) -> Result<Claim, ReceiptError> {
     let height = block.height;
     let entry = block.iter_entries().zip(applied_flags).nth(index);
     let ((depot, entry), &is_applied) = entry.ok_or(ReceiptError::MissingEntry { height, index })?;
-    Ok(Claim { height, index, depot, is_applied, entry: EntryRequest::from_entry(entry, catalog) })
+    Ok(Claim { height, index, depot, is_applied, entry: genesis.describe_entry(entry, genesis.catalog()) })
 }
 
-/// Returns the receipt of the entry at `height` and `index` in `archive`.
-pub fn extract_receipt(
-    archive: &Archive<impl Read + Seek>,
-    height: u64,
-    index: usize,
-) -> Result<Receipt, ArchiveError> {
+/// Reads the block at `height`, and the committee changes before it, from `archive`.
+pub fn read_receipt_source(archive: &Archive<impl Read + Seek>, height: u64) -> Result<ReceiptSource, ArchiveError> {
     let (mut committee, mut committee_changes) = (archive.genesis().committee(), Vec::new());
     for segment in archive.segments() {
         if (segment.first_height..=segment.get_last_height()).contains(&height) {
             let (certified_header, block) = read_certified_header(archive, segment, height, committee)?;
-            let ArchivedBlock { certified, applied_flags, .. } = block;
-            let genesis = archive.genesis();
-            return Ok(Receipt::new(
-                genesis,
-                certified.block,
+            let ArchivedBlock { certified, applied_flags, salt, .. } = block;
+            return Ok(ReceiptSource {
+                block: certified.block,
                 applied_flags,
-                index,
+                salt,
                 certified_header,
                 committee_changes,
-            )?);
+            });
         }
         if let Some(new_committee) = &segment.summary.new_committee {
             let (certified_header, _) = read_certified_header(archive, segment, segment.get_last_height(), committee)?;

@@ -11,7 +11,7 @@ use slotledger_records::archive::{
     Archive, ArchiveError, ArchiveWriter, CertificateCheck, MAGIC, MAX_SEGMENT_BLOCKS, Summary, VerifiedArchive,
     verify_archive,
 };
-use slotledger_records::receipt::{Receipt, ReceiptError, extract_receipt};
+use slotledger_records::receipt::{Disclosure, Receipt, ReceiptError, read_receipt_source};
 
 const KEY_CHANGE_HEIGHT: u64 = 4;
 const LAST_HEIGHT: u64 = 8;
@@ -191,11 +191,13 @@ fn list_scalar_pointers(value: &Value, pointer: &str) -> Vec<String> {
 fn a_receipt_proves_its_outcome_and_fails_if_any_value_changes() {
     let genesis = create_genesis(4, Vec::new());
     let archive = Archive::open(Cursor::new(create_archive(&genesis, true))).unwrap();
-    assert!(extract_receipt(&archive, 2, 0).unwrap().verify(&genesis).unwrap().is_applied);
-    assert!(matches!(extract_receipt(&archive, 3, 0), Err(ArchiveError::Receipt(ReceiptError::MissingEntry { .. }))));
-    assert!(matches!(extract_receipt(&archive, LAST_HEIGHT + 1, 0), Err(ArchiveError::NotFound(_))));
+    let create_receipt =
+        |height| Receipt::new(&genesis, read_receipt_source(&archive, height).unwrap(), 0, Disclosure::SingleEntry);
+    assert!(create_receipt(2).unwrap().verify(&genesis).unwrap().is_applied);
+    assert_eq!(create_receipt(3), Err(ReceiptError::MissingEntry { height: 3, index: 0 }));
+    assert!(matches!(read_receipt_source(&archive, LAST_HEIGHT + 1), Err(ArchiveError::NotFound(_))));
 
-    let receipt = json!(extract_receipt(&archive, KEY_CHANGE_HEIGHT + 1, 0).unwrap());
+    let receipt = json!(create_receipt(KEY_CHANGE_HEIGHT + 1).unwrap());
     let verify_json = |receipt: Value| {
         let receipt: Receipt = serde_json::from_value(receipt).ok()?;
         receipt.verify(&genesis).ok().cloned()

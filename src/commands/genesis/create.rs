@@ -7,7 +7,7 @@ use serde::Deserialize;
 use serde_json::json;
 use slotledger_ceremony::files::read_toml;
 use slotledger_ceremony::{compute_fingerprint, publish_genesis, read_public_key};
-use slotledger_ledger::{Catalog, Date, Depot, Genesis, GenesisParameters, Item, LateIssuePolicy, Officers, Recipient};
+use slotledger_ledger::{Catalog, Date, Depot, Genesis, GenesisParameters, Item, LateIssuePolicy, Recipient};
 
 use crate::commands::import::FormatArguments;
 use crate::output::{print_json, print_table};
@@ -74,11 +74,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         start_date: arguments.start_date,
         catalog,
         households,
-        officers: Officers {
-            threshold: arguments.threshold,
-            public_keys: read_public_keys(&arguments.officer_key_paths)?,
-        },
-        ..GenesisParameters::new(Vec::new(), read_public_keys(&arguments.depot_key_paths)?)
+        ..GenesisParameters::from_proven_keys(
+            &read_public_keys(&arguments.depot_key_paths)?,
+            &read_public_keys(&arguments.officer_key_paths)?,
+            arguments.threshold,
+        )
     })?;
     let link_key = publish_genesis(&genesis, &arguments.output_directory)?;
     let fingerprint = compute_fingerprint(&genesis.chain_id(), &link_key);

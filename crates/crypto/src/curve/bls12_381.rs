@@ -11,6 +11,8 @@ pub const SIGNATURE_DOMAIN: &str = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
 pub const POSSESSION_DOMAIN: &str = "BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 pub const SIGNATURE_BYTES: usize = 48;
 pub const PUBLIC_KEY_BYTES: usize = 96;
+/// The byte index and the mask of the only bit in which a compressed key differs from its negation.
+pub const KEY_SIGN_BIT: (usize, u8) = (0, 0x20);
 
 pub type Scalar = min_sig::SecretKey;
 pub type KeyPoint = min_sig::PublicKey;

@@ -18,6 +18,8 @@ pub const SIGNATURE_DOMAIN: &str = "BLS_SIG_";
 pub const POSSESSION_DOMAIN: &str = "BLS_POP_";
 pub const SIGNATURE_BYTES: usize = 32;
 pub const PUBLIC_KEY_BYTES: usize = 64;
+/// The byte index and the mask of the only bit in which a compressed key differs from its negation.
+pub const KEY_SIGN_BIT: (usize, u8) = (PUBLIC_KEY_BYTES - 1, 0x80);
 
 /// The bits of a compressed point's last byte that hold the sign and identity flags.
 const FLAG_MASK: u8 = 0xc0;

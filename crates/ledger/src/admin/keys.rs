@@ -40,13 +40,20 @@ impl ProvenKey {
     }
 }
 
+/// Refuses `public_keys` that contain a key and its negation. `role` names their holders.
+pub(crate) fn check_no_negation(public_keys: &[PublicKey], role: &str) -> Result<(), AdminError> {
+    PublicKey::find_negation(public_keys).map_or(Ok(()), |index| {
+        Err(AdminError::Invalid(format!("the public key of {role} {index} is the negation of another {role}'s")))
+    })
+}
+
 /// The people who may authorize operations.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Officers {
     /// The number of signatures that an operation needs; 0 only without officers.
     pub threshold: usize,
-    /// The keys by officer index. The author of a genesis must check their proofs of possession.
+    /// The keys by officer index.
     pub public_keys: Vec<PublicKey>,
 }
 

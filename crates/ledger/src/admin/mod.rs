@@ -9,6 +9,7 @@ mod proposal;
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::keys::check_no_negation;
 pub use self::{
     keys::{LinkKeyRotation, Officers, ProvenKey},
     operation::{DepotLimits, DepotWeight, Operation, Registration},

@@ -7,6 +7,7 @@ use slotledger_crypto::NodeIndex;
 use super::Executor;
 use crate::{
     AdminError, Catalog, CommitteeError, Depot, DepotWeight, Item, ItemIndex, Officers, Operation,
+    admin::check_no_negation,
     state::{LinkKeyRecord, RecalledLots, Stock, SuspendedDepot},
 };
 
@@ -57,6 +58,9 @@ impl Executor<'_> {
                 let public_keys = keys.iter().map(|key| key.verify()).collect::<Result<_, _>>()?;
                 let officers = Officers { threshold: *threshold, public_keys };
                 officers.validate()?;
+                if !self.has_released_rules() {
+                    check_no_negation(&officers.public_keys, "officer")?;
+                }
                 if officers.public_keys.is_empty() {
                     return Err(AdminError::Invalid("the last officer cannot be removed".to_owned()));
                 }
@@ -212,6 +216,9 @@ impl Executor<'_> {
 
     fn change_committee(&mut self, operation: &Operation) -> Result<(), AdminError> {
         let committee = operation.derive_committee(&self.committee)?;
+        if !self.has_released_rules() && committee.public_keys() != self.committee.public_keys() {
+            check_no_negation(committee.public_keys(), "depot")?;
+        }
         self.update_suspensions(operation)?;
         if let Some(rotation) = operation.rotation() {
             rotation.validate(&committee)?;

@@ -58,7 +58,12 @@ define_tables! {
     NextRegisterIndex: (),
     IndexedCard: u32,
     CardHash: (u32, u32),
+    SaltSeed: (),
 }
+
+/// The secret from which [`crate::BlockSalt`]s are derived. It is absent until the first salted block.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct SaltSeed(pub [u8; 32]);
 
 /// The rules of the next block. It is absent under the first version.
 #[derive(Debug, Serialize, Deserialize)]

@@ -56,6 +56,14 @@ impl Trie {
         get_hash(&self.0)
     }
 
+    /// Returns the bytes whose hash is [`Trie::root`].
+    pub fn get_root_preimage(&self) -> Vec<u8> {
+        self.0.as_deref().map_or_else(Vec::new, |node| match &node.body {
+            Body::Leaf(bytes) => bytes.to_vec(),
+            Body::Branch { children, .. } => children.iter().flat_map(get_hash).collect(),
+        })
+    }
+
     pub fn get(&self, key: Key) -> Option<&[u8]> {
         let mut node = self.0.as_deref()?;
         loop {

@@ -56,6 +56,7 @@ pub(super) async fn get_block(
         stale: reading.is_stale,
         header: query_storage(&shared, |reader| reader.get_header(&stored, &ledger.chain_id()))?,
         entries: entries.collect(),
+        salt: stored.salt,
         certificate: stored.block.certificate,
     };
     Ok((reading.get_height_header(), Json(reply)))

@@ -7,7 +7,7 @@ use rusqlite::{Connection, OpenFlags, OptionalExtension, Params};
 use serde_json::value::RawValue;
 use slotledger_core_api::Ticket;
 use slotledger_crypto::Digest;
-use slotledger_ledger::{CommitteeChange, Date, EncodedEntry, Header, hash_outcomes};
+use slotledger_ledger::{CommitteeChange, Date, EncodedEntry, Header};
 
 use super::activity::{self, Effects, Reversal, SubmissionFilter};
 use super::daily_issues::{IssueTotals, select_issue_totals};
@@ -92,13 +92,14 @@ impl Reader {
         let block = &stored.block.block;
         let height = block.height;
         let committee_query = "SELECT hash FROM committees WHERE height <= ?1 ORDER BY height DESC LIMIT 1";
+        let applied_flags =
+            Vec::from_iter((0..block.count_entries()).map(|index| stored.get_outcome(index).is_applied()));
+        let (entries_hash, outcomes_hash) = block.hash_entries_and_outcomes(&applied_flags, stored.salt);
         let header = Header {
             height,
             parent_hash: if height == 1 { *chain_id } else { self.get_block_hash(height - 1)?.unwrap_or_default() },
-            entries_hash: block.hash_entries(),
-            outcomes_hash: hash_outcomes(
-                (0..block.count_entries()).map(|index| stored.get_outcome(index).is_applied()),
-            ),
+            entries_hash,
+            outcomes_hash,
             effects_hash: stored.effects_hash,
             state_root: stored.block.state_root,
             next_committee_hash: self.query_value(committee_query, [height])?.unwrap_or_default(),

@@ -5,7 +5,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use slotledger_core_api::{Commit, Ticket};
 use slotledger_crypto::Digest;
-use slotledger_ledger::{CertifiedBlock, EncodedEntry, Outcome};
+use slotledger_ledger::{BlockSalt, CertifiedBlock, EncodedEntry, Outcome};
 
 use super::StorageFault;
 
@@ -76,6 +76,7 @@ pub(crate) struct StoredBlock {
     pub block: CertifiedBlock,
     /// The one field of the header that only an execution can compute.
     pub effects_hash: Digest,
+    pub salt: Option<BlockSalt>,
     /// The outcomes other than "applied", by ascending entry index.
     rejections: Vec<(usize, Outcome)>,
 }
@@ -91,6 +92,7 @@ impl StoredBlock {
             commit.outcomes.iter().enumerate().filter(|(_, outcome)| **outcome != Outcome::Applied).collect();
         let mut bytes =
             postcard::to_stdvec(&(commit.header.effects_hash, rejections)).expect("outcomes are serializable");
+        bytes.extend(BlockSalt::encode_prefix(commit.salt));
         bytes.extend(commit.block.to_bytes());
         append_checksum(&commit.block.block.height.to_le_bytes(), bytes)
     }
@@ -99,7 +101,8 @@ impl StoredBlock {
         strip_checksum(&height.to_le_bytes(), data)
             .and_then(|bytes| {
                 let ((effects_hash, rejections), block_bytes) = postcard::take_from_bytes(bytes).ok()?;
-                Some(Self { block: CertifiedBlock::from_bytes(block_bytes).ok()?, effects_hash, rejections })
+                let (salt, block_bytes) = BlockSalt::split_prefix(block_bytes);
+                Some(Self { block: CertifiedBlock::from_bytes(block_bytes).ok()?, effects_hash, salt, rejections })
             })
             .ok_or_else(|| StorageFault::Corrupt(format!("block {height} fails its checksum")))
     }

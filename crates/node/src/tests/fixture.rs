@@ -13,7 +13,7 @@ use serde_json::Value;
 use slotledger_crypto::{Aggregate, NodeIndex, NodeSet, Scheme, SecretKey};
 use slotledger_ledger::{
     Batch, Block, Catalog, Certificate, CertifiedBlock, EncodedEntry, EntryRequest, Genesis, GenesisParameters, Ledger,
-    Officers, Operation, Proposal, get_finalize_message,
+    Operation, Proposal, ProvenKey, get_finalize_message,
 };
 use tempfile::TempDir;
 use tokio::sync::oneshot;
@@ -34,11 +34,10 @@ pub fn create_key(index: u16) -> SecretKey {
 }
 
 pub fn create_parameters(node_count: NodeIndex) -> GenesisParameters {
-    let public_keys = (0..node_count).map(|index| create_key(index).public_key());
+    let node_keys = Vec::from_iter((0..node_count).map(|index| ProvenKey::new(&create_key(index))));
     GenesisParameters {
         catalog: Catalog::create_sample(),
-        officers: Officers { threshold: 1, public_keys: vec![create_key(OFFICER_KEY_INDEX).public_key()] },
-        ..GenesisParameters::new(Vec::new(), public_keys)
+        ..GenesisParameters::from_proven_keys(&node_keys, &[ProvenKey::new(&create_key(OFFICER_KEY_INDEX))], 1)
     }
 }
 

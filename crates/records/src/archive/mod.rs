@@ -49,9 +49,6 @@ pub enum ArchiveError {
     /// The caller asked for something that the archive does not contain.
     #[error("the archive has no {0}")]
     NotFound(String),
-    /// The archive does not yield a valid receipt.
-    #[error(transparent)]
-    Receipt(#[from] crate::receipt::ReceiptError),
 }
 
 impl ArchiveError {

@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use slotledger_crypto::{Digest, NodeIndex};
 use slotledger_ledger::{
-    Catalog, CertifiedBlock, Committee, Date, Header, ItemIndex, Movement, MovementKind, hash_effects, hash_outcomes,
+    BlockSalt, Catalog, CertifiedBlock, Committee, Date, Header, ItemIndex, Movement, MovementKind, apply_salt,
+    hash_effects,
 };
 
 /// The most blocks in a segment, and so the largest distance between two checkpoint certificates.
@@ -16,6 +17,8 @@ pub const MAX_SEGMENT_BLOCKS: u64 = 4096;
 pub struct ArchivedBlock {
     /// The entries and the certificate.
     pub certified: CertifiedBlock,
+    /// The salt of the header's hashes.
+    pub salt: Option<BlockSalt>,
     /// For each entry, whether it was applied.
     pub applied_flags: Vec<bool>,
     /// The stock movements, in entry order.
@@ -67,19 +70,24 @@ impl ArchivedBlock {
         is_last: bool,
         committee: &Committee,
     ) -> Header {
+        let (entries_hash, outcomes_hash) =
+            self.certified.block.hash_entries_and_outcomes(&self.applied_flags, self.salt);
+        let effects_hash =
+            hash_effects(summary.date, &self.movements, summary.new_catalog.as_ref().filter(|_| is_last));
         Header {
             height: self.height(),
             parent_hash,
-            entries_hash: self.certified.block.hash_entries(),
-            outcomes_hash: hash_outcomes(self.applied_flags.iter().copied()),
-            effects_hash: hash_effects(summary.date, &self.movements, summary.new_catalog.as_ref().filter(|_| is_last)),
+            entries_hash,
+            outcomes_hash,
+            effects_hash: apply_salt(effects_hash, self.salt),
             state_root: self.certified.state_root,
             next_committee_hash: summary.new_committee.as_ref().filter(|_| is_last).unwrap_or(committee).hash(),
         }
     }
 
     pub(super) fn write_to(&self, output: &mut Vec<u8>) {
-        let fields = (self.certified.to_bytes(), &self.applied_flags, &self.movements);
+        let certified_bytes = [BlockSalt::encode_prefix(self.salt), self.certified.to_bytes()].concat();
+        let fields = (certified_bytes, &self.applied_flags, &self.movements);
         postcard::to_io(&fields, output).expect("writing to a vector cannot fail");
     }
 
@@ -89,8 +97,9 @@ impl ArchivedBlock {
         let ((certified_bytes, applied_flags, movements), remainder): ((&[u8], _, _), _) =
             postcard::take_from_bytes(bytes).map_err(|error| describe_error(&error))?;
         *bytes = remainder;
+        let (salt, certified_bytes) = BlockSalt::split_prefix(certified_bytes);
         let certified = CertifiedBlock::from_bytes(certified_bytes).map_err(|error| describe_error(&error))?;
-        let block = Self { certified, applied_flags, movements };
+        let block = Self { certified, salt, applied_flags, movements };
         if block.height() != expected_height {
             return Err(format!("the block in its position has height {}", block.height()));
         }

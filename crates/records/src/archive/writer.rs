@@ -62,7 +62,12 @@ impl<W: Write> ArchiveWriter<W> {
             self.end_segment()?;
         }
         let applied_flags = execution.outcomes.iter().map(Outcome::is_applied).collect();
-        let block = ArchivedBlock { certified, applied_flags, movements: std::mem::take(&mut execution.movements) };
+        let block = ArchivedBlock {
+            certified,
+            salt: execution.salt,
+            applied_flags,
+            movements: std::mem::take(&mut execution.movements),
+        };
         block.write_to(&mut self.block_bytes);
         self.summary.add_block(&block);
         self.summary.date = execution.date();

@@ -9,7 +9,7 @@ use serde_json::Value;
 use slotledger_crypto::{Aggregate, LinkKey, NodeIndex, NodeSet, Scheme, SecretKey, Signature};
 use slotledger_ledger::{
     Batch, Block, Catalog, Certificate, CertifiedBlock, Committee, EncodedEntry, Entry, EntryRequest, Execution,
-    Genesis, GenesisParameters, Ledger, LinkKeyRotation, Officers, Operation, Proposal, ProvenKey, Registration,
+    Genesis, GenesisParameters, Ledger, LinkKeyRotation, Operation, Proposal, ProvenKey, Registration,
     get_finalize_message,
 };
 use slotledger_records::archive::ArchiveWriter;
@@ -22,12 +22,11 @@ pub fn create_key(seed: u16) -> SecretKey {
 
 /// Returns a genesis that starts on 2025-01-01, with the sample catalog and one officer.
 pub fn create_genesis(node_count: NodeIndex, households: Vec<Registration>) -> Genesis {
-    let public_keys = (0..node_count).map(|index| create_key(index).public_key());
+    let node_keys = Vec::from_iter((0..node_count).map(|index| ProvenKey::new(&create_key(index))));
     let parameters = GenesisParameters {
         catalog: Catalog::create_sample(),
-        officers: Officers { threshold: 1, public_keys: vec![create_key(OFFICER_SEED).public_key()] },
         households,
-        ..GenesisParameters::new(Vec::new(), public_keys)
+        ..GenesisParameters::from_proven_keys(&node_keys, &[ProvenKey::new(&create_key(OFFICER_SEED))], 1)
     };
     Genesis::from_parameters(parameters).unwrap()
 }
