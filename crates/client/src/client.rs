@@ -10,7 +10,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use slotledger_http_api::{AtHeight, Balances, EntryReply, EntryStatus, NodeStatus, ProblemDocument, Session};
-use ureq::http::{Response, Uri};
+use ureq::http::{Response, StatusCode, Uri};
 use ureq::{Agent, Body, RequestBuilder};
 
 use crate::ClientError;
@@ -33,7 +33,15 @@ pub struct Client {
     history: Arc<History>,
     /// The depot of the node, once it has answered.
     depot: Arc<OnceLock<u16>>,
-    assumes_earlier_tries: bool,
+    earlier_tries: EarlierTries,
+}
+
+/// What a client knows about tries of an id that its history lacks.
+#[derive(Clone, Copy, PartialEq)]
+enum EarlierTries {
+    Excluded,
+    Possible,
+    Assumed,
 }
 
 #[derive(Serialize)]
@@ -72,7 +80,7 @@ impl Client {
             authorization: format!("Bearer {token}"),
             history: Arc::new(History::open(Path::new(History::IN_MEMORY_PATH), String::new())?),
             depot: Arc::default(),
-            assumes_earlier_tries: false,
+            earlier_tries: EarlierTries::Excluded,
         })
     }
 
@@ -92,7 +100,14 @@ impl Client {
 
     /// With `true`, returns a client that submits each id as one that another client may have tried at any height.
     pub fn assume_earlier_tries(&self, assumes_earlier_tries: bool) -> Self {
-        Self { assumes_earlier_tries, ..self.clone() }
+        let earlier_tries = if assumes_earlier_tries { EarlierTries::Assumed } else { EarlierTries::Excluded };
+        Self { earlier_tries, ..self.clone() }
+    }
+
+    /// Returns a client for ids that another client may have tried. If a node that lost its disk cannot rule that out, it
+    /// fails with [`ClientError::PossibleRetry`] instead of vouching for a first try.
+    pub fn allow_for_earlier_tries(&self) -> Self {
+        Self { earlier_tries: EarlierTries::Possible, ..self.clone() }
     }
 
     /// Returns the highest height that this client has seen.
@@ -144,8 +159,26 @@ impl Client {
     /// Tries once to submit `entry`, a JSON object without `id`, and waits up to `wait_s` for its commit.
     pub fn submit_entry(&self, id: &str, entry: &impl Serialize, wait_s: u64) -> Result<EntryReply, ClientError> {
         self.check_depot(id, entry)?;
-        let first_tried_height = if self.assumes_earlier_tries { Some(0) } else { self.history.record_try(id)? };
-        self.post("/v1/entries", &Submission { id, first_tried_height, entry }, wait_s)
+        let post_entry =
+            |first_tried_height| self.post("/v1/entries", &Submission { id, first_tried_height, entry }, wait_s);
+        if self.earlier_tries == EarlierTries::Assumed {
+            return post_entry(Some(0));
+        }
+        let recorded_height = self.history.record_try(id)?;
+        // Another client's try may have preceded the recorded height.
+        let is_own_id = self.earlier_tries == EarlierTries::Excluded;
+        match post_entry(recorded_height.map(|height| if is_own_id { height } else { 0 })) {
+            Err(ClientError::PossibleRetry { height }) => {
+                // The node recorded nothing, so the next try is the first.
+                self.history.forget_try(id)?;
+                if !is_own_id {
+                    return Err(ClientError::PossibleRetry { height });
+                }
+                self.history.raise_height(height)?;
+                post_entry(self.history.record_try(id)?.or(Some(height)))
+            }
+            result => result,
+        }
     }
 
     /// Returns the entry named `id` after waiting up to `wait_s` for its commit, or `None` if the node has no such id.
@@ -227,7 +260,11 @@ impl Client {
         if status.is_success() {
             return Ok(response);
         }
-        let retry_after_s = response.headers().get("Retry-After").and_then(|value| value.to_str().ok()?.parse().ok());
+        let get_number = |name| response.headers().get(name).and_then(|value| value.to_str().ok()?.parse::<u64>().ok());
+        if let (StatusCode::PRECONDITION_REQUIRED, Some(height)) = (status, get_number("Slotledger-Height")) {
+            return Err(ClientError::PossibleRetry { height });
+        }
+        let retry_after_s = get_number("Retry-After");
         let detail = response.body_mut().read_json().map(|problem: ProblemDocument| problem.detail);
         Err(ClientError::Refused {
             status: status.as_u16(),

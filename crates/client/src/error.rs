@@ -57,6 +57,12 @@ pub enum ClientError {
         /// The depot of this client's node.
         depot: u16,
     },
+    /// The node recorded nothing, because the entry may be a retry of one whose id it lost.
+    #[error("the node lost its disk, and an equal entry up to height {height} may have had this id")]
+    PossibleRetry {
+        /// The node's height.
+        height: u64,
+    },
     /// The history file cannot be read or written.
     #[error("cannot use the client history file {}", path.display())]
     History {

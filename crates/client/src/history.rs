@@ -63,6 +63,12 @@ impl History {
         })
     }
 
+    /// Forgets a first try of `id` that the node did not record.
+    pub(crate) fn forget_try(&self, id: &str) -> Result<(), ClientError> {
+        let delete = "DELETE FROM first_tries_v1 WHERE chain_id = ?1 AND id = ?2";
+        self.run_query(|connection| connection.execute(delete, params![self.chain_id, id]).map(drop))
+    }
+
     /// Binds the entry with `id` and `content` to `depot` unless it is bound already. Returns the entry's depot.
     pub(crate) fn bind_entry(&self, id: &str, content: &str, depot: u16) -> Result<u16, ClientError> {
         self.run_query(|connection| {

@@ -25,6 +25,7 @@ fn start_server(replies: Vec<(u16, Value)>) -> (String, JoinHandle<Vec<ReceivedR
         let body = serde_json::from_reader(request.as_reader()).unwrap_or_default();
         let url = request.url().to_owned();
         let response = Response::from_string(reply.to_string()).with_status_code(status);
+        let response = response.with_header("Slotledger-Height: 40".parse::<Header>().unwrap());
         request.respond(response.with_header("Retry-After: 2".parse::<Header>().unwrap())).unwrap();
         ReceivedRequest { url, body }
     };
@@ -140,6 +141,25 @@ fn entry_is_not_repeated_at_another_depot() {
     // Ids are unique only within a depot, so another entry may have the same one.
     assert!(client.submit_entry("a", &json!({"kind": "receive", "quantity": 2}), 0).unwrap().is_applied());
     assert_eq!(second_server.join().unwrap()[1].body["quantity"], 2);
+}
+
+#[test]
+fn first_try_is_vouched_for_only_if_no_other_client_can_have_tried_the_id() {
+    let create_question = || create_problem_reply(428, "the disk was lost");
+    let (url, server) = start_server(vec![
+        create_session_reply(0),
+        create_question(),
+        create_question(),
+        create_problem_reply(503, "stopping"),
+        create_commit_reply(41),
+    ]);
+    let client = Client::new(&url, TOKEN).unwrap();
+    let error = client.allow_for_earlier_tries().submit_entry("a", &json!({}), 0).unwrap_err();
+    assert!(matches!(error, ClientError::PossibleRetry { height: 40 }), "{error}");
+    assert_eq!(client.submit_entry("a", &json!({}), 0).unwrap_err().get_http_status(), Some(503));
+    client.submit_entry("a", &json!({}), 0).unwrap();
+    let heights = server.join().unwrap().into_iter().skip(1).map(|request| request.body["first_tried_height"].as_u64());
+    assert_eq!(Vec::from_iter(heights), [None, None, Some(40), Some(40)]);
 }
 
 #[test]

@@ -7,7 +7,7 @@ use slotledger_ledger::Date;
 use crate::StepKind;
 
 /// Whether entries commit at this node and, if not, why.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum State {
     /// The node is recovered and blocks commit.
@@ -15,6 +15,7 @@ pub enum State {
     /// The node's key is not in the committee at its height.
     NotAMember,
     /// The node has not found the slot grid.
+    #[default]
     Synchronizing,
     /// Other nodes report a greater height.
     CatchingUp,
@@ -33,7 +34,7 @@ pub enum State {
 }
 
 /// A snapshot of the core for `/v1/status`, `/metrics` and the console.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Default, Serialize)]
 pub struct Status {
     /// The summary.
     pub state: State,

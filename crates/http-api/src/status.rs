@@ -53,7 +53,7 @@ pub struct NodeStatus {
     /// The latest rule version that this node's software has.
     #[serde(default = "get_first_rule_version")]
     pub max_rule_version: u32,
-    /// The depots that have a `problem`.
+    /// The other depots that have a `problem`.
     #[serde(default)]
     #[schema(value_type = Vec<u16>)]
     pub depots_to_call: Vec<NodeIndex>,
@@ -187,11 +187,13 @@ pub enum DepotCondition {
     Deaf,
     /// It lacks blocks.
     Lagging,
+    /// It has lost its disk and may not vote yet.
+    DiskLost,
     /// Its frames have another radio format.
     OtherRadioFormat,
     /// It transmits with a key that was replaced.
     OldKey,
-    /// Its software lacks the rule version in force.
+    /// Its software lacks the rule version in force, or computes another state.
     Outdated,
     /// It is no member, but still transmits.
     EvictedTransmitting,
@@ -228,6 +230,6 @@ pub struct DepotHealth {
     pub last_heard_age_s: Option<u64>,
     /// The release that the depot runs.
     pub software_version: Option<String>,
-    /// The latest rule version that the depot has announced in the ledger.
+    /// The latest rule version that the depot is known to have.
     pub max_rule_version: Option<u32>,
 }

@@ -151,8 +151,9 @@ impl Config {
     /// Reads `genesis_file`.
     pub fn load_genesis(&self) -> Result<Genesis, ConfigError> {
         let path = &self.genesis_file;
-        let json = fs::read(path).map_err(|cause| ConfigError::Read { path: path.clone(), cause })?;
-        serde_json::from_slice(&json).map_err(|error| ConfigError::invalid(path, error))
+        let file = fs::File::open(path).map_err(|cause| ConfigError::Read { path: path.clone(), cause })?;
+        // With 200,000 registered cards the file has 17 MB, so it is streamed.
+        serde_json::from_reader(io::BufReader::new(file)).map_err(|error| ConfigError::invalid(path, error))
     }
 
     /// Reads `secret_key_file`.

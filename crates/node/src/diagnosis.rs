@@ -2,40 +2,86 @@
 
 use std::collections::BTreeMap;
 
-use slotledger_core_api::{State, Status};
+use slotledger_core_api::{PeerProblem, State, Status};
 use slotledger_crypto::NodeIndex;
 use slotledger_http_api::{DepotCondition, DepotHealth, DownloadProgress, Membership, NodeStatus};
-use slotledger_ledger::{DepotView, Ledger};
+use slotledger_ledger::{DepotView, Ledger, RULE_VERSION};
 
 /// An explanation names this many depots for each cause.
 const MAX_NAMED_DEPOTS: usize = 12;
 
 /// Returns the health of every depot. `status` is `None` while the radio does not answer.
 pub(crate) fn diagnose_depots(ledger: &Ledger, own_depot: NodeIndex, status: Option<&Status>) -> Vec<DepotHealth> {
-    let is_receiving = status.is_some_and(|status| status.heard_nodes.iter().any(|depot| depot != own_depot));
+    let peers = BTreeMap::from_iter(status.iter().flat_map(|status| &status.peers).map(|peer| (peer.depot, *peer)));
+    let heard_nodes = status.map(|status| status.heard_nodes).unwrap_or_default();
+    let is_receiving = heard_nodes.iter().any(|depot| depot != own_depot)
+        || peers.values().any(|peer| peer.problem.map(classify_problem).is_some_and(is_foreign_sender));
     let diagnose_depot = |DepotView { depot, name, status: standing, .. }| {
-        let membership = Membership::from(standing);
-        let is_heard = depot == own_depot || status.is_some_and(|status| status.heard_nodes.contains(depot));
-        let condition = match membership {
-            Membership::Member if is_heard => DepotCondition::Ok,
-            Membership::Member if is_receiving => DepotCondition::NotHeard,
-            Membership::Member => DepotCondition::Unknown,
+        let (membership, peer) = (Membership::from(standing), peers.get(&depot).copied().unwrap_or_default());
+        let is_own = depot == own_depot;
+        let condition = match (membership, peer.problem.map(classify_problem)) {
+            (Membership::Member, _) if is_own => classify_own_state(status),
+            (Membership::Member, Some(condition)) if is_foreign_sender(condition) => condition,
+            (Membership::Member, condition) if heard_nodes.contains(depot) => condition.unwrap_or(DepotCondition::Ok),
+            (Membership::Member, _) if is_receiving => DepotCondition::NotHeard,
+            (Membership::Member, _) => DepotCondition::Unknown,
+            (_, Some(condition)) if is_foreign_sender(condition) => DepotCondition::EvictedTransmitting,
             _ => DepotCondition::Inactive,
         };
+        let height = if is_own { Some(ledger.height()) } else { peer.height };
+        let software_version = peer.software_version.map(|[major, minor, patch]| format!("{major}.{minor}.{patch}"));
         DepotHealth {
             depot,
             name,
             membership,
             condition,
             problem: describe_condition(condition).map(|(cause, action)| format!("{cause}. {action}.")),
-            height: None,
-            lag_blocks: None,
-            last_heard_age_s: None,
-            software_version: None,
-            max_rule_version: ledger.get_announced_rule_version(depot),
+            height,
+            lag_blocks: height.map(|height| ledger.height().saturating_sub(height)),
+            last_heard_age_s: if is_own {
+                Some(0)
+            } else {
+                peer.heard_age_us.map(|age_us| age_us.max(0) as u64 / 1_000_000)
+            },
+            software_version: if is_own { Some(env!("CARGO_PKG_VERSION").into()) } else { software_version },
+            // A depot announces only a version above that in force.
+            max_rule_version: if is_own {
+                Some(RULE_VERSION)
+            } else {
+                ledger
+                    .get_announced_rule_version(depot)
+                    .or((condition == DepotCondition::Ok).then(|| ledger.rule_version()))
+            },
         }
     };
     ledger.get_depots().into_iter().map(diagnose_depot).collect()
+}
+
+fn classify_problem(problem: PeerProblem) -> DepotCondition {
+    match problem {
+        PeerProblem::Deaf => DepotCondition::Deaf,
+        PeerProblem::Lagging => DepotCondition::Lagging,
+        PeerProblem::Diverged => DepotCondition::Outdated,
+        PeerProblem::DiskLost => DepotCondition::DiskLost,
+        PeerProblem::NotMember => DepotCondition::EvictedTransmitting,
+        PeerProblem::UnknownSigningKey | PeerProblem::OldLinkKey => DepotCondition::OldKey,
+        PeerProblem::RadioFormat(_) => DepotCondition::OtherRadioFormat,
+    }
+}
+
+fn classify_own_state(status: Option<&Status>) -> DepotCondition {
+    match status {
+        None => DepotCondition::Unknown,
+        Some(Status { state: State::CatchingUp, .. }) => DepotCondition::Lagging,
+        Some(Status { state: State::Diverged, .. }) => DepotCondition::Outdated,
+        Some(Status { state: State::NotAMember, .. }) => DepotCondition::OldKey,
+        Some(_) => DepotCondition::Ok,
+    }
+}
+
+/// Returns whether a depot with `condition` transmits frames that this node cannot use.
+fn is_foreign_sender(condition: DepotCondition) -> bool {
+    matches!(condition, DepotCondition::EvictedTransmitting | DepotCondition::OldKey | DepotCondition::OtherRadioFormat)
 }
 
 /// Returns the cause and the remedy, if somebody should call a depot with `condition`.
@@ -45,6 +91,7 @@ fn describe_condition(condition: DepotCondition) -> Option<(&'static str, &'stat
         DepotCondition::NotHeard => ("Not heard", "Have the power and the antenna checked"),
         DepotCondition::Deaf => ("Transmitting but not receiving", "Have the receiver and the antenna checked"),
         DepotCondition::Lagging => ("Behind the other depots", "If this lasts, restore a recent archive there"),
+        DepotCondition::DiskLost => ("Not voting after the loss of a disk", "Restore a recent archive there"),
         DepotCondition::OtherRadioFormat => ("Using another radio format", "Install the same release everywhere"),
         DepotCondition::OldKey => ("Transmitting with a replaced key", "If this lasts, have the node's keys checked"),
         DepotCondition::Outdated => ("Unable to follow the ledger's rules", "Install the current release there"),
@@ -62,17 +109,14 @@ pub(crate) fn explain_state(state: Option<State>, status: &NodeStatus) -> String
         sentences.push(format!("It has {} kB of the checkpoint at height {height}.", received_bytes / 1000));
     }
     let mut depots_by_problem = BTreeMap::<_, Vec<_>>::new();
-    for health in &status.depots {
+    for health in status.depots.iter().filter(|health| health.depot != status.depot) {
         depots_by_problem.entry(describe_condition(health.condition)).or_default().push(health.depot);
     }
     for (problem, depots) in depots_by_problem {
         sentences.extend(problem.map(|(cause, action)| format!("{cause}: {}. {action}.", list_names(status, &depots))));
     }
     // A known transmitter explains the frames that this node cannot use.
-    let has_foreign_sender = status.depots.iter().any(|health| {
-        use DepotCondition::{EvictedTransmitting, OldKey, OtherRadioFormat};
-        matches!(health.condition, EvictedTransmitting | OldKey | OtherRadioFormat)
-    });
+    let has_foreign_sender = status.depots.iter().any(|health| is_foreign_sender(health.condition));
     if status.core.is_jamming_suspected && !has_foreign_sender {
         sentences.push("Frames arrive out of schedule: the channel may be jammed.".into());
     }

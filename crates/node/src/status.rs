@@ -51,7 +51,11 @@ pub(crate) fn collect_status(shared: &Shared, min_height: u64) -> NodeStatus {
         software_version: env!("CARGO_PKG_VERSION").into(),
         rule_version: ledger.rule_version(),
         max_rule_version: slotledger_ledger::RULE_VERSION,
-        depots_to_call: depots.iter().filter(|health| health.problem.is_some()).map(|health| health.depot).collect(),
+        depots_to_call: depots
+            .iter()
+            .filter(|health| health.problem.is_some() && health.depot != shared.config.index)
+            .map(|health| health.depot)
+            .collect(),
         depots,
         core,
         radio,

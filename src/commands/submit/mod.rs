@@ -5,7 +5,7 @@ mod entry_arguments;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
-use slotledger_client::{EntryReply, EntryStatus};
+use slotledger_client::{ClientError, EntryReply, EntryStatus};
 use slotledger_ledger::Catalog;
 
 use self::entry_arguments::EntryArguments;
@@ -20,6 +20,9 @@ pub struct Arguments {
     /// The entry's name; submitting the same id again never applies the entry twice [default: random]
     #[arg(long)]
     id: Option<String>,
+    /// State that --id was never used with another state directory; a node that lost its disk may ask for this
+    #[arg(long, requires = "id")]
+    first_try: bool,
     /// Return once the entry is on the node's disk, before it commits
     #[arg(long)]
     no_wait: bool,
@@ -37,6 +40,7 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let client = arguments.connection.connect()?;
+    let client = if arguments.id.is_some() && !arguments.first_try { client.allow_for_earlier_tries() } else { client };
     let id = arguments.id.unwrap_or_else(|| hex::encode(rand::random::<[u8; 8]>()));
     let deadline = Instant::now() + Duration::from_secs(arguments.timeout_s.into());
     let catalog: Catalog = client.retry_until(deadline, |client| client.read("/v1/catalog", &[]))?;
@@ -49,6 +53,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let retry_hint = format!("entry is not confirmed; repeat the command with --id {id:?} to learn its outcome");
     let reply = match result {
         Err(error) if error.get_retry_delay().is_some() => Err(error).context(retry_hint.clone())?,
+        Err(error @ ClientError::PossibleRetry { .. }) => {
+            bail!("{error}; if id {id:?} is new, repeat the command with --first-try")
+        }
         result => result?,
     };
     if arguments.json { print_json(&reply) } else { print_reply(&reply, &catalog) }?;

@@ -3,6 +3,7 @@ mod api;
 mod checkpoints;
 mod cluster;
 mod config;
+mod diagnosis;
 mod fixture;
 mod release;
 mod restore;
