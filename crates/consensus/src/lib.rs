@@ -19,6 +19,7 @@ pub mod peers;
 mod proposals;
 pub mod schedule;
 pub mod segment;
+mod state_sync;
 pub mod statement;
 mod tally;
 pub mod timing;

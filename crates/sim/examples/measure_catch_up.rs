@@ -1,16 +1,16 @@
 //! Measures how long wiped nodes take to catch up with a long history, at 150 nodes and 30% loss.
 //!
 //! Usage: `measure_catch_up DAY_COUNT checkpoint|blocks [WIPED_COUNT] [ENTRIES_PER_S]`. Each day of the history has
-//! 11,000 blocks and 60,000 generated entries. The depots that are not wiped go on submitting, by default 0.7 entries/s.
+//! 11,000 blocks and 60,000 generated entries. The depots that are not wiped go on submitting, by default 0.7 entries/s,
+//! and 40 more for ten minutes.
 
 use std::num::NonZeroU64;
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use slotledger_ledger::{Batch, Block, Entry, Ledger};
-use slotledger_protocol::wire::{Batches, encode};
 use slotledger_scenario::{
-    Fault, FaultKind, FaultNodes, LoadPhase, NodeIndex, SECOND_US, Scenario, Skew, WorkloadRow, create_catalog,
+    Fault, FaultKind, FaultNodes, LoadPhase, NodeIndex, SECOND_US, Scenario, TrafficShape, WorkloadRow, create_catalog,
     generate_workload,
 };
 use slotledger_sim::{Settings, Simulation};
@@ -64,12 +64,14 @@ fn main() {
         workload: Vec::new(),
     };
     let load = LoadPhase { from_s: 30, until_s: MAX_DURATION_S, rate_per_s };
-    let mut workload = generate_workload(&empty_scenario, &[load], Skew::Lognormal, rng);
+    let peak_load = LoadPhase { from_s: 360, until_s: 960, rate_per_s: 40.0 };
+    let mut workload = generate_workload(&empty_scenario, &[load, peak_load], TrafficShape::COUNTER, rng);
     workload.retain(|row| !wiped_nodes.contains(&row.depot));
     let nodes = FaultNodes::Listed(wiped_nodes.clone());
     let wipe = Fault { at_us: SECOND_US, until_us: Some(BOOT_S * SECOND_US), kind: FaultKind::Wipe, nodes };
     let scenario = Scenario { faults: vec![wipe], workload, ..empty_scenario.clone() };
     let mut settings = Settings { seed: 1, uses_stand_in_signatures: true, ..Settings::default() };
+    settings.options.core = slotledger_core_api::CoreKind::Leased;
     settings.options.checkpoint_interval_blocks = (mode == "blocks").then_some(NonZeroU64::MAX);
 
     let (mut rows, mut block_bytes) = (Vec::new(), 0);
@@ -83,11 +85,11 @@ fn main() {
         }
         if ledger.height().is_multiple_of(BLOCKS_PER_DAY) {
             let load = LoadPhase { from_s: 0, until_s: DAY_S, rate_per_s: ENTRIES_PER_DAY / f64::from(DAY_S) };
-            rows = generate_workload(&empty_scenario, &[load], Skew::Lognormal, rng);
+            rows = generate_workload(&empty_scenario, &[load], TrafficShape::COUNTER, rng);
             rows.reverse();
         }
         let block = generate_block(ledger, &mut rows);
-        block_bytes += encode(&Batches::new(block.batches.clone())).len() + CERTIFICATE_BYTES;
+        block_bytes += block.iter_entries().map(|(_, entry)| entry.as_bytes().len()).sum::<usize>() + CERTIFICATE_BYTES;
         Some(block)
     };
     let mut simulation = Simulation::with_history(&scenario, &settings, generate_history).unwrap();
@@ -98,7 +100,7 @@ fn main() {
         if statuses.iter().all(|(status, _)| status.is_recovered) {
             return println!("{mode}: {} wiped nodes recovered after {} s", wiped_nodes.len(), time_s - BOOT_S);
         }
-        if (time_s - BOOT_S) % 1800 == 0 {
+        if (time_s - BOOT_S) % 300 == 0 {
             let (status, height) = &statuses[0];
             println!("after {} s: node 0 has height {height} and {:?}", time_s - BOOT_S, status.download);
         }

@@ -15,13 +15,23 @@ const INTERVAL_BLOCKS: u64 = 64;
 /// The height of [`generate_history_block`]'s last block, a few above a checkpoint of the default interval.
 const HISTORY_HEIGHT: u64 = 4100;
 
-/// Returns a scenario whose load is followed by enough empty blocks to outweigh the state.
+/// Returns a scenario whose load is followed by enough small blocks from depot 6 to outweigh the state.
 fn create_long_scenario(faults: Vec<Fault>, duration_s: i64) -> Scenario {
-    Scenario { duration_us: duration_s * SECOND_US, ..create_scenario(faults) }
+    let mut scenario = Scenario { duration_us: duration_s * SECOND_US, ..create_scenario(faults) };
+    let last_row = scenario.workload.last().unwrap().clone();
+    let create_row = |time_s| WorkloadRow { time_us: time_s * SECOND_US, depot: 6, ..last_row.clone() };
+    scenario.workload.extend((121..duration_s - 60).step_by(2).map(create_row));
+    scenario
+}
+
+fn create_leased_settings() -> Settings {
+    let mut settings = create_settings(1);
+    settings.options.core = slotledger_core_api::CoreKind::Leased;
+    settings
 }
 
 fn create_short_interval_settings() -> Settings {
-    let mut settings = create_settings(1);
+    let mut settings = create_leased_settings();
     settings.options.checkpoint_interval_blocks = NonZeroU64::new(INTERVAL_BLOCKS);
     settings
 }
@@ -148,7 +158,8 @@ fn leader_with_a_gap_serves_a_node_that_needs_blocks_in_it() {
 fn one_transfer_serves_several_laggards() {
     let measure_recovery_s = |nodes: &[NodeIndex]| {
         let scenario = create_history_scenario(vec![create_fault(FaultKind::Wipe, nodes, 20, 30)]);
-        let mut simulation = Simulation::with_history(&scenario, &create_settings(1), generate_history_block).unwrap();
+        let mut simulation =
+            Simulation::with_history(&scenario, &create_leased_settings(), generate_history_block).unwrap();
         run_until_condition(&mut simulation, 31, |simulation| nodes.iter().all(|&node| is_ready(simulation, node))) - 30
     };
     let (single_s, shared_s) = (measure_recovery_s(&[3]), measure_recovery_s(&[3, 4]));
@@ -159,7 +170,8 @@ fn one_transfer_serves_several_laggards() {
 fn download_continues_under_a_new_leader() {
     let proposer_crash = Fault { nodes: FaultNodes::Proposer, ..create_fault(FaultKind::Crash, &[], 45, 3000) };
     let scenario = create_history_scenario(vec![create_fault(FaultKind::Wipe, &[3], 20, 30), proposer_crash]);
-    let mut simulation = Simulation::with_history(&scenario, &create_settings(1), generate_history_block).unwrap();
+    let mut simulation =
+        Simulation::with_history(&scenario, &create_leased_settings(), generate_history_block).unwrap();
     simulation.run_until(45 * SECOND_US);
     let bytes_at_crash = get_received_bytes(&simulation, 3).unwrap();
     assert!(bytes_at_crash > 0);
@@ -180,7 +192,7 @@ fn encode_history_state(scenario: &Scenario, alter_block: impl Fn(&mut Block)) -
         alter_block(&mut block);
         Some(block)
     };
-    Simulation::with_history(scenario, &create_settings(1), generate_block).unwrap();
+    Simulation::with_history(scenario, &create_leased_settings(), generate_block).unwrap();
     stream
 }
 
@@ -197,7 +209,8 @@ fn corrupt_or_forged_stream_is_refused_and_the_genuine_one_completes_the_downloa
         }
     });
     for stream in [corrupt_stream, forged_stream] {
-        let mut simulation = Simulation::with_history(&scenario, &create_settings(1), generate_history_block).unwrap();
+        let mut simulation =
+            Simulation::with_history(&scenario, &create_leased_settings(), generate_history_block).unwrap();
         simulation.replace_state_streams(&stream);
         simulation.run_until(400 * SECOND_US);
         let (status, height) = simulation.get_status(3).unwrap();

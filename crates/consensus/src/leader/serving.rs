@@ -10,10 +10,13 @@ use crate::erasure::OBJECT_HEADER_BYTES;
 use crate::peers::WEAK_LINK_QUALITY;
 use crate::schedule::get_segment_symbol_bytes;
 use crate::segment::{build_segment, count_entry_bytes};
+use crate::state_sync::{build_served_segment, route_position};
 use crate::wire::{AHEAD_UNIT_BYTES, Position, Progress, Section, encode};
 
 /// A node that lacks at most this many blocks can vote again in the plan that serves it.
 const NEAR_LAG_BLOCKS: u64 = 3;
+/// Downloads that are at most this many segments apart wait for each other.
+const NEAR_LAG_SEGMENTS: u32 = 16;
 /// A larger segment needs less redundancy, but its loss costs more.
 const SEGMENT_BYTES: usize = 2000;
 /// The size of a served block without its entries.
@@ -25,6 +28,11 @@ const MAX_STRIKE_COUNT: u32 = 4;
 /// Returns whether `node` lacks only a few blocks.
 pub fn is_near(context: &Context, node: NodeIndex) -> bool {
     context.peers[node].position >= Some(Position::Chain(context.chain.height().saturating_sub(NEAR_LAG_BLOCKS)))
+}
+
+fn shares_download(position: Position, other: Position) -> bool {
+    matches!((position, other), (Position::Checkpoint(height, index), Position::Checkpoint(other_height, other_index))
+        if height == other_height && index.abs_diff(other_index) <= NEAR_LAG_SEGMENTS)
 }
 
 #[derive(Clone, Copy, Default)]
@@ -91,8 +99,10 @@ impl Server {
         while let Some(&(tier, std::cmp::Reverse(first_position), _)) =
             laggards.first().filter(|_| used_bytes < limits.budget_bytes)
         {
-            // One run serves all nodes that lack only a few blocks.
-            let near_positions = laggards.iter().filter(|laggard| laggard.0 <= tier + 1 && is_near(context, laggard.2));
+            // One run serves all nodes that lack only a few blocks, or the same few segments of a checkpoint.
+            let near_positions = laggards.iter().filter(|laggard| {
+                laggard.0 <= tier + 1 && (is_near(context, laggard.2) || shares_download(laggard.1.0, first_position))
+            });
             let start =
                 near_positions.map(|laggard| laggard.1.0).chain([first_position]).min().unwrap_or(first_position);
             let budget_bytes =
@@ -107,12 +117,19 @@ impl Server {
                     .filter(|laggard| (start..end).contains(&laggard.1.0))
                     .map(|laggard| laggard.2)
                     .collect();
-                let (senders, surplus) = self.select_senders(context, receivers, helpers, limits.relay_ratio, rng);
+                let (mut senders, surplus) = self.select_senders(context, receivers, helpers, limits.relay_ratio, rng);
+                position = route_position(context.chain, position);
+                // Each node's offer has its own certificates.
+                let is_offer = matches!(position, Position::Checkpoint(_, 0));
+                senders.truncate(if is_offer { 1 } else { senders.len() });
                 let source_count =
                     (OBJECT_HEADER_BYTES + size_bytes).div_ceil(get_segment_symbol_bytes(context.timing));
                 let symbol_count = (count_symbols(source_count, MAX_FAILURE_RATE) as f32 * surplus) as u16;
                 sections.push(Section::Serve { position, block_count, senders, symbol_count });
                 (position, used_bytes, served_nodes) = (end, used_bytes + size_bytes, served_nodes.union(&receivers));
+                if is_offer {
+                    break;
+                }
             }
             laggards.remove(0);
             laggards.retain(|laggard| !served_nodes.contains(laggard.2));
@@ -181,7 +198,17 @@ fn measure_segment(
     free_bytes: usize,
     is_first: bool,
 ) -> Option<(u8, usize, Position)> {
-    let Position::Chain(base_height) = position else { return None };
+    let base_height = match route_position(context.chain, position) {
+        Position::Chain(base_height) => base_height,
+        served => {
+            let size_bytes = encode(&build_served_segment(context.chain, served, 0)?).len();
+            let end = match position {
+                Position::Chain(height) => Position::Chain(height + 1),
+                Position::Checkpoint(height, index) => Position::Checkpoint(height, index + 1),
+            };
+            return Some((0, size_bytes, end));
+        }
+    };
     let (mut block_count, mut estimated_bytes) = (0, 0);
     while estimated_bytes < free_bytes.min(SEGMENT_BYTES)
         && let Some(block) = context.chain.get_block(base_height.saturating_add(u64::from(block_count) + 1))

@@ -41,7 +41,7 @@ impl Node {
     }
 
     /// Moves the other components to the chain's new height.
-    fn follow_ledger(&mut self, is_committee_changed: bool) {
+    pub(super) fn follow_ledger(&mut self, is_committee_changed: bool) {
         self.voter = Voter::new(Default::default(), self.now);
         self.health.record_commit(self.now);
         self.link.follow_ledger(self.chain.ledger(), self.now);
@@ -49,6 +49,7 @@ impl Node {
         if is_committee_changed {
             self.prepared.pair_keys.clear();
         }
+        self.update_download();
         self.request_segment_check();
     }
 
@@ -92,6 +93,9 @@ impl Node {
     }
 
     pub(super) fn handle_segment(&mut self, segment: Segment) {
+        if let Segment::Checkpoint(segment) = segment {
+            return self.handle_checkpoint_segment(segment);
+        }
         self.catch_up.add_segment(segment);
         self.request_segment_check();
     }

@@ -3,6 +3,7 @@
 mod batches;
 mod commit;
 mod diagnosis;
+mod download;
 mod following;
 mod leading;
 mod outbox;
@@ -25,6 +26,7 @@ use slotledger_core_api::{
 use slotledger_crypto::{NodeIndex, Scheme, SecretKey, Signature};
 use slotledger_ledger::{Date, EncodedEntry, Ledger};
 use slotledger_link::{GridTime, Link, LocalTime};
+use slotledger_state_sync::Downloader;
 
 use crate::auditor::{Auditor, HeardAppeal};
 use crate::ballot::Ballot;
@@ -39,6 +41,7 @@ use crate::mempool::Mempool;
 use crate::peers::Peers;
 use crate::proposals::Proposals;
 use crate::schedule::Schedule;
+use crate::state_sync::StateSync;
 use crate::timing::{HostSpeed, LEAD_US, SLOT_US, Slot, Timing};
 use crate::voter::Voter;
 use crate::voting_state::VotingState;
@@ -123,6 +126,7 @@ pub struct Node {
     mempool: Mempool,
     dissemination: Dissemination,
     catch_up: CatchUp,
+    state_sync: StateSync,
     prepared: Prepared,
     health: Health,
     counters: Counters,
@@ -143,6 +147,7 @@ impl Node {
         let timing = Timing::new(radio, link.ring_size());
         let health = Health::new(secret_key.public_key(), now);
         let queue = PendingQueue::new(index, &ledger, setup.pending_entries, setup.is_last_sender);
+        let state_sync = StateSync::new(Downloader::resume(&setup.download, &ledger, scheme.clone(), options, now_us));
         let mut chain = Chain::new(ledger, setup.block_store, options);
         if let Some((block, attestation)) = block.zip(attestation) {
             let candidate = Candidate::execute(chain.ledger(), block)
@@ -171,6 +176,7 @@ impl Node {
             ),
             dissemination: Dissemination::default(),
             catch_up: CatchUp::default(),
+            state_sync,
             prepared: Prepared::default(),
             health,
             counters: Counters::default(),
@@ -324,6 +330,7 @@ impl Core for Node {
             Computed::Ballot(result, request_time) => self.open_ballot(result, request_time),
             Computed::Certificate(Some((ballot, votes))) => self.apply_certificate(&ballot, votes),
             Computed::Sum(plan_start, summation) => self.apply_sum(plan_start, &summation),
+            Computed::Download(downloader, outcome) => self.apply_download(downloader, *outcome),
             Computed::Segment(segment) => self.apply_segment(*segment),
             Computed::Appeal(Some(appeal)) => self.grid.auditor.add_appeal(appeal),
             Computed::OwnAppeal(appeal) => self.prepared.appeal = Some(appeal),

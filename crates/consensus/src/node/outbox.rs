@@ -6,6 +6,7 @@ use std::sync::Arc;
 use slotledger_core_api::{Event, Job, Output, Write, WriteId};
 use slotledger_crypto::{Aggregate, NodeIndex, Signature};
 use slotledger_link::{GridTime, LocalTime};
+use slotledger_state_sync::{Downloader, SegmentOutcome};
 
 use super::batches::BatchKey;
 use crate::auditor::HeardAppeal;
@@ -28,6 +29,7 @@ pub enum Computed {
     /// The votes of the plan with this start.
     Sum(GridTime, Summation),
     Segment(Box<VerifiedSegment>),
+    Download(Box<Downloader>, Box<SegmentOutcome>),
     Appeal(Option<HeardAppeal>),
     OwnAppeal(HeardAppeal),
     Offer(Option<OfferedBatch>),

@@ -27,10 +27,14 @@ impl Node {
     }
 
     pub(super) fn get_position(&self) -> Position {
-        Position::Chain(self.chain.height())
+        let request = self.state_sync.get_request(self.now);
+        request.map_or(Position::Chain(self.chain.height()), |id| Position::Checkpoint(id.height, id.index))
     }
 
     pub(super) fn describe_lag(&self) -> Progress {
+        if let Position::Checkpoint(_, index) = self.get_position() {
+            return Progress::Downloading(truncate_detail(index.into()));
+        }
         let height = self.chain.height();
         match self.health.get_network_height(self.now) > height + MAX_NEAR_LAG_BLOCKS {
             true => Progress::FarBehind(truncate_detail(height)),

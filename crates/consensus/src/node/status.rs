@@ -205,7 +205,7 @@ impl Node {
             is_jamming_suspected: self.health.invalid_frames_end - now > JAMMING_PERIOD_US,
             offenders: NodeSet::new(),
             suspects: self.grid.peers.suspects(),
-            download: None,
+            download: self.state_sync.get_status(),
             is_disk_lost: self.get_profile().is_disk_lost,
             peers: self.list_peer_statuses(now),
             counters: self.counters,

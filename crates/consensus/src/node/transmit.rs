@@ -9,7 +9,7 @@ use slotledger_radio::MIN_LEAD_US;
 use super::Node;
 use crate::erasure::{Encoder, get_repair_index};
 use crate::schedule::{Duty, Window};
-use crate::segment::build_segment;
+use crate::state_sync::build_served_segment;
 use crate::timing::LEAD_US;
 use crate::wire::{Frame, ObjectKind, Position, Progress, Report, SYMBOL_HEADER_BYTES, SizeClass, Summary, encode};
 
@@ -149,8 +149,7 @@ impl Node {
             .segment
             .take_if(|(key, encoder)| (*key, encoder.symbol_bytes()) != ((position, block_count), symbol_bytes));
         if self.prepared.segment.is_none() {
-            let Position::Chain(base_height) = position else { return None };
-            let object = encode(&build_segment(&self.chain, base_height, block_count)?);
+            let object = encode(&build_served_segment(&self.chain, position, block_count)?);
             self.prepared.segment =
                 Some(((position, block_count), Encoder::new(ObjectKind::Segment, &object, symbol_bytes)?));
         }

@@ -151,7 +151,7 @@ pub struct Proposal {
 /// The start of a segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Position {
-    /// The segment with this index of the checkpoint at this height.
+    /// The segment with this index of the checkpoint at this height, or with index 0, the offer to a node at this height.
     Checkpoint(u64, u32),
     /// The block after this height.
     Chain(u64),
@@ -182,6 +182,19 @@ pub enum Segment {
         /// The notarized block after them.
         tip: Option<Box<(Rows, Attestation)>>,
     },
-    /// The segment with this index of the checkpoint at this height.
-    Checkpoint(u64, u32, Vec<u8>),
+    /// A part of a checkpoint.
+    Checkpoint(CheckpointSegment),
+}
+
+/// The segment at a [`Position::Checkpoint`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckpointSegment {
+    /// The position's height.
+    pub height: u64,
+    /// The position's index.
+    pub index: u32,
+    /// In an offer, an encoded [`Segment::Chain`] with the laggard's next blocks, which resolve its pending entries.
+    pub blocks: Vec<u8>,
+    /// The content.
+    pub bytes: Vec<u8>,
 }
