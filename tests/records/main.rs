@@ -1,9 +1,11 @@
 //! `import`, `export`, `report`, `verify`, `restore` and `admin`, on real processes.
 
 mod commands;
+mod deployment;
 mod export;
 #[path = "../fixture/mod.rs"]
 mod fixture;
+mod month;
 mod story;
 
 use std::fs;
