@@ -70,7 +70,7 @@ const SPELLINGS: &[(Column, &str, &str)] = &[
         "collectiondate datecollected datedistributed dateoccurred occurreddate dateevent datereceived receiveddate timestamp",
     ),
     (Column::Status, "status entrystatus transactionstatus cardstatus", ""),
-    (Column::Depot, "depot", "depotname warehouse store site distributionpoint distributionsite fdp"),
+    (Column::Depot, "depot", "depotname warehouse store site distributionpoint distributionsite fdp tallysheet"),
     (Column::Kind, "kind entrykind entrytype", "transactiontype movementtype"),
     (Column::Item, "item itemcode productcode", "sku commodity product itemname productname commodityname"),
     (

@@ -115,7 +115,9 @@ fn add_part(sum: &mut ImportedEntry, part: &ImportedEntry, header: &Header) -> R
     {
         return Err(format!("line {line} counts the same goods with another expires_on or reason_code"));
     }
-    sum.date = sum.date.max(part.date);
+    if sum.date != part.date {
+        return Err(format!("line {line} counts another bin on another date, and goods may have moved between them"));
+    }
     Ok(())
 }
 

@@ -46,7 +46,7 @@ pub(super) enum Role {
     /// The quantities of the item with this code.
     Item(String),
     /// Another cell names the same field more surely.
-    Superseded,
+    Superseded(Column),
     /// The user asked to ignore the column.
     Excluded,
     Unknown,
@@ -58,7 +58,7 @@ pub(super) struct Header<'a> {
     /// Whether the file is an inventory sheet of OpenBoxes.
     pub is_openboxes: bool,
     pub cells: Vec<HeaderCell>,
-    /// The indexes of the row of names, the HXL row and any rows between them.
+    /// The indexes of the row of names, a row of units, the HXL row and any rows between them.
     pub row_indexes: Range<usize>,
     pub options: &'a ImportOptions,
     cell_indexes: [Option<usize>; Column::COUNT],
@@ -82,7 +82,7 @@ impl<'a> Header<'a> {
         let following_rows = rows[row_index + 1..].iter().take(MAX_HEADER_ROW).take_while(|row| !has_number(row));
         let tag_index =
             following_rows.zip(row_index + 1..).find(|(row, _)| row.is_hashtag_row()).map(|(_, index)| index);
-        let row_indexes = row_index..tag_index.unwrap_or(row_index) + 1;
+        let mut row_indexes = row_index..tag_index.unwrap_or(row_index) + 1;
         let mut cells = read_cells(name_row, options);
         if let Some(tag_index) = tag_index {
             // A title is not the row of names, although the hashtags follow it.
@@ -93,6 +93,22 @@ impl<'a> Header<'a> {
             }
             merge_hashtags(&mut cells, read_cells(&rows[tag_index], options));
         }
+        let strip_brackets = |value: &'_ str| value.trim_matches(['(', ')', '[', ']']).to_owned();
+        let is_unit_row = |row: &&Row| {
+            row.values().all(|(cell_index, value)| {
+                let holds_quantities = |cell: &HeaderCell| {
+                    use Column::{BookQuantity, Counted, Quantity};
+                    cell.unit.is_none()
+                        && matches!(cell.role, Role::Unknown | Role::Field(Quantity | Counted | BookQuantity, _))
+                };
+                cells.get(cell_index).is_some_and(holds_quantities)
+                    && is_unit(&strip_brackets(value), options.catalog.as_ref())
+            })
+        };
+        if let Some(unit_row) = rows.get(row_index + 1).filter(is_unit_row) {
+            unit_row.values().for_each(|(cell_index, value)| cells[cell_index].unit = Some(strip_brackets(value)));
+            row_indexes.end = row_indexes.end.max(row_index + 2);
+        }
         let mut best_cells = [None::<(Rank, usize)>; Column::COUNT];
         for (cell_index, cell) in cells.iter().enumerate() {
             if let Role::Field(column, rank) = cell.role {
@@ -101,8 +117,10 @@ impl<'a> Header<'a> {
             }
         }
         for cell in &mut cells {
-            if matches!(cell.role, Role::Field(column, rank) if best_cells[column as usize] < Some((rank, 0))) {
-                cell.role = Role::Superseded;
+            if let Role::Field(column, rank) = cell.role
+                && best_cells[column as usize] < Some((rank, 0))
+            {
+                cell.role = Role::Superseded(column);
             }
         }
         let cell_indexes = best_cells.map(|cell| cell.map(|(_, cell_index)| cell_index));

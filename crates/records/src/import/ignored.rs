@@ -53,11 +53,14 @@ pub(super) fn report_ignored_parts(table: &Table, messages: &mut Messages) {
         }
         let name =
             if cell.name.is_empty() { format!("{} (unnamed)", cell_index + 1) } else { format!("{:?}", cell.name) };
-        if let Some((line, cause)) =
-            (cell.role == Role::Unknown).then(|| find_suspicious_value(table, cell_index)).flatten()
-        {
+        let suspicion = match cell.role {
+            Role::Unknown => find_suspicious_value(table, cell_index),
+            Role::Superseded(column) => find_contradiction(table, cell_index, column),
+            _ => None,
+        };
+        if let Some((line, cause)) = suspicion {
             let remedy = "rename it, pass --column NAME=FIELD, or pass --ignore-column NAME if it does not matter";
-            messages.add_error(line, format!("column {name} is not understood, but {cause}; {remedy}"));
+            messages.add_error(line, format!("column {name} is not read, but {cause}; {remedy}"));
         }
         names.push(name);
     }
@@ -76,6 +79,18 @@ fn is_read(cell: &HeaderCell, header: &Header) -> bool {
         (Role::Field(column, _), _) => !matches!(column, Size | HomeDepot),
         (role, _) => matches!(role, Role::Item(_)),
     }
+}
+
+/// Returns the first line at which a second cell for `column`, such as `Qty received` beside `Qty`, tells more or otherwise.
+fn find_contradiction(table: &Table, cell_index: usize, column: Column) -> Option<(u64, String)> {
+    table.rows.iter().find_map(|row| {
+        let value = row.get_value(cell_index)?;
+        let is_contradiction = match table.header.get_cell(row, column) {
+            Some(read_value) => column == Column::Quantity && read_value != value,
+            None => !matches!(column, Column::Date | Column::ReasonCode),
+        };
+        is_contradiction.then(|| (row.line, format!("its value {value:?} may be the row's {column}")))
+    })
 }
 
 /// Returns the first line at which the unknown column at `cell_index` seems to matter, with the reason.

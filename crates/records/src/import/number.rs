@@ -57,7 +57,7 @@ fn normalize_number(text: &str, decimal_mark: Option<DecimalMark>) -> Result<Str
     })
 }
 
-fn split_exponent(text: &str) -> Option<(&str, u8)> {
+fn split_exponent(text: &str) -> Option<(&str, i8)> {
     let (mantissa, exponent) = text.split_once(['e', 'E'])?;
     Some((mantissa, exponent.parse().ok()?))
         .filter(|_| mantissa.ends_with(|character: char| character.is_ascii_digit()))
@@ -65,9 +65,15 @@ fn split_exponent(text: &str) -> Option<(&str, u8)> {
 
 /// Statistics packages write round numbers exactly, as in `1e+05`. Spreadsheets round to a fixed number of digits, as
 /// in `1.23E+05`, which would turn one card number into another.
-fn expand_exponent(mantissa: &str, exponent: u8) -> Result<String, String> {
+fn expand_exponent(mantissa: &str, exponent: i8) -> Result<String, String> {
     let (integer_part, fraction) = mantissa.split_once(['.', ',']).unwrap_or((mantissa, ""));
-    let width = usize::from(exponent);
+    let width = usize::from(exponent.unsigned_abs());
+    if exponent < 0 {
+        let digits = format!("{integer_part:0>width$}");
+        let (integer_part, shifted_digits) =
+            digits.split_at_checked(digits.len() - width).ok_or("expected decimal digits")?;
+        return Ok(format!("{integer_part}.{shifted_digits}{fraction}"));
+    }
     if (2..width).contains(&fraction.len()) {
         return Err("exponent notation may have lost digits; format the column as a number".to_owned());
     }

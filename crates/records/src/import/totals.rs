@@ -116,7 +116,7 @@ fn find_label(row: &Row, header: &Header) -> Label {
         Role::Excluded => Label::None,
         Role::Field(..) | Role::Item(_) if !has_digit(value) || value.contains(' ') => Label::InField,
         // In a list of households, the first column holds names, such as "Sum Wai".
-        Role::Unknown | Role::Superseded
+        Role::Unknown | Role::Superseded(_)
             if value_index == 0 && (header.layout == Layout::Entries || is_only_label(value)) =>
         {
             Label::Leading

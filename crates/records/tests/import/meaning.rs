@@ -62,6 +62,7 @@ fn a_unit_applies_wherever_it_stands() {
         ("Quantity in kg", "500"),
         ("Quantity [in kg]", "500"),
         ("qty_kg", "500"),
+        ("Qty\n,,(t)", "5.0E-01"),
     ] {
         assert_entries(format!("kind,item,{columns}\nreceive,beans,{cells}\n"), &["receive beans 500000"]);
     }
@@ -130,6 +131,7 @@ fn an_unknown_column_that_seems_to_matter_is_refused() {
         ("Pack size", "100", "change the row's quantity"),
         ("Doses per box", "100", "change the row's quantity"),
         ("Qty damaged", "3", "change the row's quantity"),
+        ("Qty received", "7", "be the row's quantity"),
         ("Void?", "yes", "cancel the row"),
         ("Delivered", "No", "cancel the row"),
         ("Remarks", "CANCELLED", "cancel the row"),
@@ -186,6 +188,7 @@ fn counts_of_one_item_in_several_places_add_up() {
     assert_entries("item,lot,counted,book\nrice,A,10,11\nrice,B,20,22\n", &["count rice 30 book_quantity=33"]);
     assert_refused("item,counted\nrice,10\nrice,20\n", 3, "line 2 counts the same goods");
     assert_refused("item,bin,counted\nrice,A,10\nrice,B,\n", 3, "another row counts the same goods");
+    assert_refused("item,bin,counted,date\nrice,A,10,2027-01-02\nrice,B,10,2027-02-02\n", 3, "on another date");
     assert_refused("item,bin,counted,book\nrice,A,10,31\nrice,B,20,31\n", 3, "each bin's or the depot's");
     assert_refused("item,counted,date\nrice,10,2027-02-02\nrice,20,2027-02-01\n", 3, "sort the rows by date");
     assert_entries(

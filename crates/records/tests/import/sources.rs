@@ -80,7 +80,7 @@ fn a_tally_sheet_has_one_entry_for_each_quantity() {
 }
 
 #[test]
-fn a_workbook_is_read_by_its_values_and_not_by_their_format() {
+fn a_workbook_is_read_alike_in_every_locale() {
     let mut workbook = Workbook::new();
     let sheet = workbook.add_worksheet();
     sheet.write(0, 0, "Receipts").unwrap().write_row(2, 1, ["Kind", "Item", "Qty", "Unit", "Lot", "Expiry"]).unwrap();
@@ -152,4 +152,24 @@ fn the_rows_of_one_waybill_are_one_convoy() {
     );
     assert_refused("kind,waybill,item,qty\nconfirm,12,rice,4\n", 2, "it may be waybill 3-12 or 2-40");
     assert_refused("kind,waybill,item,qty,from\nconfirm,WB-99,rice,4,3\n", 2, "no open waybill");
+}
+
+#[test]
+fn a_number_format_can_hold_a_unit_a_code_or_a_month() {
+    let mut workbook = Workbook::new();
+    let sheet = workbook.add_worksheet().write_row(0, 0, ["kind", "item", "qty", "lot", "expiry", "card"]).unwrap();
+    sheet.write_row(1, 0, ["issue", "beans"]).unwrap().write_row(2, 0, ["receive", "amoxicillin"]).unwrap();
+    // 46569 is 2027-07-01.
+    for (row, column, value, format_code) in [
+        (1, 2, 12, "#,##0.0 \"kg\""),
+        (1, 5, 41_200_731, "\"SV-\"0000\\-00000"),
+        (2, 2, 1500, "#,##0_);[Red](#,##0)"),
+        (2, 3, 392, "00000"),
+        (2, 4, 46569, "mmm-yy"),
+    ] {
+        sheet.write_with_format(row, column, value, &Format::new().set_num_format(format_code)).unwrap();
+    }
+    let expected =
+        ["issue beans 12000 household=SV-0412-00731", "receive amoxicillin 1500 expires_on=2027-07-31 lot=00392"];
+    assert_entries(workbook.save_to_buffer().unwrap(), &expected);
 }
