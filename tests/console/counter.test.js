@@ -181,6 +181,16 @@ describeOnDevices("scans", 3, ({ node, decimalMark, openAs, openCounter }) => {
     await assertOnScreen(page.getByText("The scan of 77 was ignored"));
   });
 
+  it("reports the scans that arrive while a reloaded page connects", async (test) => {
+    const page = await openCounter(test);
+    const unblock = await blockRequests(page, "**/v1/session");
+    await page.reload();
+    for (const card of [71, 72]) await scanCard(page, card);
+    unblock();
+    await page.getByRole("navigation").waitFor();
+    await waitForText(page.getByRole("alert"), /scan of 71 was ignored.*scan of 72 was ignored/);
+  });
+
   it("clears one card on a double tap", async (test) => {
     const [page, firstCard, secondCard] = [await openCounter(test), createCard(), createCard()];
     for (const card of [firstCard, secondCard]) await scanCard(page, card);

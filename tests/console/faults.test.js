@@ -98,6 +98,50 @@ it("never issues twice when the node loses its disk between two tries", async (t
   assert.equal(await node.getUsedQuantity(31, "rice"), 5);
 });
 
+it("notices the reversal of an entry that the node lost with its disk, and issues an equal new entry", async (test) => {
+  const page = await openCounter(test);
+  await scanCard(page, 41);
+  const verdict = await assertVerdict(page, "Card 41", "Hand over");
+  const [{ sequence }] = (await node.sendRequest("entries?card=41")).entries;
+  await node.kill();
+  await rm(node.dataDirectory, { recursive: true });
+  await page.waitForEvent("requestfailed", (request) => request.url().includes("/v1/entries"));
+  node.start();
+  await node.commitEntry({ kind: "reverse", target_sequence: sequence });
+  await waitForText(verdict, /do not hand over.*reversed by entry/i);
+
+  await clickButton(verdict, "Clear");
+  await scanCard(page, 41);
+  await waitForText(verdict, /^✓ hand over/i);
+  assert.equal(await node.getUsedQuantity(41, "rice"), 5);
+});
+
+it("delivers the queue and issues the basket that release 0.1.0 saved", async (test) => {
+  const page = await openCounter(test);
+  await page.evaluate(async () => {
+    const [{ name = "" } = {}] = await indexedDB.databases();
+    const basket = { lines: [{ item: "beans", amount: { number: ".50", unit: "kg" } }], isPerPerson: false };
+    localStorage.setItem(`slotledger/v1/${name.split("/")[1]}/basket`, JSON.stringify(basket));
+    const opening = indexedDB.open(name);
+    await new Promise((resolve) => (opening.onsuccess = resolve));
+    const transaction = opening.result.transaction("entries", "readwrite");
+    const request = { kind: "issue", household: 45, item: "rice", quantity: "1 bag" };
+    transaction.objectStore("entries").add({
+      id: "console-45",
+      author: "amina",
+      createdUnixMs: Date.now(),
+      request,
+      state: "queued",
+      firstTriedHeight: null,
+    });
+    await new Promise((resolve) => (transaction.oncomplete = resolve));
+  });
+  await page.reload();
+  await waitForText(await assertVerdict(page, "Card 45", "Hand over"), /25 kg rice/);
+  await scanCard(page, 46);
+  await waitForText(await assertVerdict(page, "Card 46", "Hand over"), /500 g beans/);
+});
+
 it("submits a pending entry again, once, after the node lost it with its disk", async (test) => {
   const page = await openCounter(test);
   const stoppedNodes = [cluster.getNode(2), cluster.getNode(3)];

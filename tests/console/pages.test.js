@@ -136,7 +136,7 @@ describeOnDevices("pages", 3, ({ depot, node, openAs }) => {
     }
   });
 
-  it("books a sheet's rows over the limit, and warns of a row that is booked already", async (test) => {
+  it("books a sheet's rows over the limit, and warns of a row that is booked or scanned already", async (test) => {
     const [page, firstCard, secondCard] = [await openAs(test, "supervisor", "Tally"), createCard(), createCard()];
     const { date } = await node.sendRequest("status");
     await clickButton(page, "Book a sheet");
@@ -153,6 +153,8 @@ describeOnDevices("pages", 3, ({ depot, node, openAs }) => {
         [60, 1500],
       );
     }
+    await clickButton(page, "Clear all that are recorded");
+    await page.locator(".card").first().waitFor({ state: "detached" });
 
     const otherPage = await openAs(test, "supervisor", "Tally");
     await clickButton(otherPage, "Book a sheet");
@@ -163,6 +165,10 @@ describeOnDevices("pages", 3, ({ depot, node, openAs }) => {
     });
     await clickButton(otherDialog, "Submit");
     await waitForText(otherDialog.getByRole("alert"), /Already entered by dara: Late issue to card \d+, 60 kg rice/);
+    const scannedCard = createCard();
+    await node.commitEntry({ kind: "issue", item: "rice", quantity: 5, household: scannedCard });
+    await clickButton(await fillDialog(otherPage, { "Card number": String(scannedCard) }), "Submit");
+    await waitForText(otherDialog.getByRole("alert"), /Already entered by \w+: Card \d+, 5 kg rice/);
   });
 
   it("lets a clerk flag a card, and a supervisor dismiss the flag", async (test) => {

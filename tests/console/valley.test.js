@@ -55,7 +55,7 @@ describeOnDevices("valley page", 3, ({ openAs }) => {
     const panel = page.getByRole("region", { name: "By depot" });
     await waitForText(panel, /Quarry 19 0 kg Out of stock Old Bridge 19 400 kg 1 day /);
     assert.equal(await panel.locator("tbody tr").count(), 8);
-    await clickButton(panel, `Show all ${DEPOT_COUNT}`);
+    await clickButton(panel, `Show ${DEPOT_COUNT - 8} more`);
     assert.equal(await panel.locator("tbody tr").count(), DEPOT_COUNT);
     assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), page.viewportSize()?.width);
   });

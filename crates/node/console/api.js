@@ -1,4 +1,7 @@
-/** @file The HTTP client. It remembers the highest height that it saw and never accepts a read below it. */
+/**
+ * @file The HTTP client. It remembers the highest height that it saw and never accepts a read below it. Each request
+ * carries the device's time, from which a node without a clock learns the date.
+ */
 
 /** @import { Catalog, EntryRequest, Prediction, Session, Status, Submission } from "./types.js" */
 
@@ -16,12 +19,13 @@ export class ApiError extends Error {
   /**
    * @param {number} status
    * @param {string} message
-   * @param {number} [retryAfterMs]
+   * @param {Headers} [headers]
    */
-  constructor(status, message, retryAfterMs = 0) {
+  constructor(status, message, headers = new Headers()) {
     super(message);
     this.status = status;
-    this.retryAfterMs = retryAfterMs;
+    this.retryAfterMs = 1000 * Number(headers.get("Retry-After"));
+    this.height = Number(headers.get("Slotledger-Height"));
   }
 }
 
@@ -44,7 +48,11 @@ async function sendRequest(token, path, body) {
   let response, reply;
   try {
     response = await fetch(`v1/${path}`, {
-      headers: { Authorization: `Bearer ${token}`, ...(body && { "Content-Type": "application/json" }) },
+      headers: {
+        Authorization: `Bearer ${token}`,
+        "Slotledger-Client-Time": String(Date.now()),
+        ...(body && { "Content-Type": "application/json" }),
+      },
       ...(body && { method: "POST", body: JSON.stringify(body) }),
       cache: "no-store",
       signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
@@ -54,11 +62,7 @@ async function sendRequest(token, path, body) {
     throw new ApiError(0, "The depot's node does not answer. Check its power and this device's connection.");
   }
   if (!response.ok) {
-    throw new ApiError(
-      response.status,
-      STATUS_MESSAGES[response.status] ?? reply.detail,
-      1000 * Number(response.headers.get("Retry-After")),
-    );
+    throw new ApiError(response.status, STATUS_MESSAGES[response.status] ?? reply.detail, response.headers);
   }
   return { reply, height: Number(response.headers.get("Slotledger-Height")) };
 }

@@ -45,7 +45,7 @@ export function createWaybillColumns(catalog) {
     {
       title: "Waybill",
       render: ({ sender, receiver, waybill, reference, return_of: original }) => [
-        `${sender}-${waybill}`,
+        `Waybill ${sender}-${waybill}`,
         reference ? createNote(reference) : null,
         typeof original === "number" && createNote(`Return of ${receiver}-${original}`),
       ],

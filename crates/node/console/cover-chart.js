@@ -88,5 +88,5 @@ export function renderCoverDistribution(covers) {
 /** @returns {HTMLElement} */
 export function createCoverLegend() {
   const labels = Object.entries(BAND_LABELS).map(([className, label]) => createElement("li", { className }, label));
-  return createElement("ul", { className: "legend" }, ...labels);
+  return createElement("ul", { className: "legend cover-legend" }, ...labels);
 }

@@ -1,6 +1,6 @@
 /** @file Sends the queue's entries, and retries each with its id until the node gives a final answer. */
 
-import { INVALID_REQUEST_STATUSES, hasStatus } from "./api.js";
+import { ApiError, INVALID_REQUEST_STATUSES, hasStatus } from "./api.js";
 import { describeResult } from "./entry-text.js";
 import { createIssueRequest, getLines, getSubmissionState, isIssue, multiplyLines } from "./entry.js";
 import { describeError, startPolling } from "./polling.js";
@@ -8,7 +8,7 @@ import { isFinal } from "./queue.js";
 
 /** @import { Api } from "./api.js" */
 /** @import { Queue } from "./queue.js" */
-/** @import { QueueEntry, Submission } from "./types.js" */
+/** @import { EntryRequest, QueueEntry, Submission } from "./types.js" */
 
 const POLL_INTERVAL_MS = 1000;
 const COMMIT_WAIT_S = 5;
@@ -101,10 +101,23 @@ export class Delivery extends EventTarget {
     if (!oldEntry) return;
     const { request, state } = oldEntry.firstTriedHeight === null ? { ...oldEntry, ...changes } : oldEntry;
     if (state !== "queued") return;
-    await this.#updateOpenEntry(
-      id,
-      convertToChanges(await this.#api.submitEntry(id, request, oldEntry.firstTriedHeight)),
-    );
+    await this.#submitEntry(id, request, oldEntry.firstTriedHeight);
+  }
+
+  /**
+   * @param {string} id
+   * @param {EntryRequest} request
+   * @param {number | null} firstTriedHeight `null` on the first try.
+   */
+  async #submitEntry(id, request, firstTriedHeight) {
+    try {
+      await this.#updateOpenEntry(id, convertToChanges(await this.#api.submitEntry(id, request, firstTriedHeight)));
+    } catch (error) {
+      // After a lost disk, the node cannot tell a first try from a retry unless the client states a height.
+      if (!(error instanceof ApiError && error.status === 428 && firstTriedHeight === null)) throw error;
+      await this.#updateOpenEntry(id, { firstTriedHeight: error.height });
+      await this.#submitEntry(id, request, error.height);
+    }
   }
 
   /**
@@ -127,7 +140,8 @@ export class Delivery extends EventTarget {
     }
     const { reason, remainders } = await this.#api.predictOutcome(request);
     // A refusal that still holds is not worth a second entry's airtime.
-    if (reason && entry.isAfterRefusal) return { request, isPerPerson: false, state: "refused", reason, remainders };
+    if (reason && entry.isAfterRefusal)
+      return { request, isPerPerson: false, state: "refused", reason: describeResult({ reason }), remainders };
     return { request, isPerPerson: false, warning: reason, firstTriedHeight: this.#api.getKnownHeight() };
   }
 

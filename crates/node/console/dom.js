@@ -155,7 +155,7 @@ export function createTable(columns, emptyText, initialRowCount = Infinity) {
     allRows = rows;
     updateChildren(body, rows.slice(0, maxRowCount).map(renderRow));
     updateText(placeholder, rows.length === 0 ? emptyText : "");
-    updateText(expandButton, `Show all ${rows.length}`);
+    updateText(expandButton, `Show ${rows.length - maxRowCount} more`);
     table.hidden = rows.length === 0;
     expandButton.hidden = rows.length <= maxRowCount;
   }

@@ -5,6 +5,8 @@ import { formatDate, formatIdentifier, formatQuantity, formatSentence, getDepotN
 
 /** @import { Catalog, EntryRequest, Line, Submission } from "./types.js" */
 
+/** The console displays a refusal's remainders separately. */
+const REMAINDERS_CLAUSE = /; this basket can have .*/;
 /** The kinds of movement that are a side effect of an entry, not its goods. */
 const DIFFERENCE_KINDS = ["count_adjustment", "transit_loss"];
 
@@ -83,15 +85,19 @@ export function describeSubject(catalog, request) {
       return targetSequence === undefined ? `Flag on card ${household}` : `Flag on entry ${targetSequence}`;
     case "replace_card":
       return `Card ${household} replaced by ${request.new_card}`;
+    case "admin":
+      return "Officers' operation";
     default:
       return formatIdentifier(kind);
   }
 }
 
 /**
- * @param {Submission} submission
+ * @param {Pick<Submission, "reason" | "reversed_by">} submission
  * @returns {string} Why the entry has no effect, or the empty string.
  */
 export function describeResult({ reason, reversed_by: reversal }) {
-  return reversal ? `Reversed by entry ${reversal.sequence}.` : formatSentence(reason ?? "");
+  return reversal
+    ? `Reversed by entry ${reversal.sequence}.`
+    : formatSentence(reason?.replace(REMAINDERS_CLAUSE, "") ?? "");
 }

@@ -1,14 +1,37 @@
 /** @file The frame of a page that displays ledger data, keeps it current, and marks it when it is not. */
 
-import { createAlert, createElement, updateText } from "./dom.js";
+import { createAlert, createButton, createElement, updateText } from "./dom.js";
 import { isIssue } from "./entry.js";
 import { formatDate, formatSentence, formatTime } from "./format.js";
 import { startPolling } from "./polling.js";
 import { createQueueView, sortForDisplay } from "./queue-view.js";
+import { getVerdict } from "./verdict.js";
 
 /** @import { Api } from "./api.js" */
 /** @import { Child } from "./dom.js" */
 /** @import { Context } from "./types.js" */
+
+/**
+ * @param {Context} context
+ * @returns {HTMLElement} The cards of all entries but issues, which are at the counter.
+ */
+function createResultList(context) {
+  const selectEntries = () =>
+    sortForDisplay(
+      context,
+      context.queue.entries.filter(({ request }) => !isIssue(request)),
+    );
+  const { element } = createQueueView(context, selectEntries);
+
+  function clearRecordedEntries() {
+    for (const entry of selectEntries()) {
+      if (getVerdict(context, entry).signal === "go") void context.queue.removeEntry(entry.id);
+    }
+  }
+
+  element.prepend(createButton("Clear all that are recorded", clearRecordedEntries, "clear-all"));
+  return element;
+}
 
 /**
  * @param {Context} context
@@ -22,12 +45,7 @@ export function createLedgerPage(context, children, load, intervalMs = 2000) {
   const alert = createAlert();
   const staleNotice = createElement("p", { className: "alert warning", role: "status" });
   const updateTime = createElement("p", { className: "hint update-time" });
-  const selectEntries = () =>
-    sortForDisplay(
-      context,
-      queue.entries.filter(({ request }) => !isIssue(request)),
-    );
-  const queueElement = context.hasRole("clerk") && createQueueView(context, selectEntries).element;
+  const queueElement = context.hasRole("clerk") && createResultList(context);
   const element = createElement(
     "div",
     { className: "ledger-page" },

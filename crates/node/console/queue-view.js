@@ -1,13 +1,13 @@
 /** @file The cards that show each queue entry's verdict. */
 
 import { createAlert, createButton, createElement, updateChildren, updateText } from "./dom.js";
-import { describeDetails, describeGoods, describeSubject } from "./entry-text.js";
+import { describeDetails, describeGoods, describeLine, describeSubject } from "./entry-text.js";
 import { createIssueRequest, getLines, isIssue } from "./entry.js";
 import { formatQuantity, formatTime, getItemName } from "./format.js";
 import { isFinal, isRemovable } from "./queue.js";
 import { getVerdict } from "./verdict.js";
 
-/** @import { Catalog, Context, QueueEntry, Remainder } from "./types.js" */
+/** @import { Catalog, Context, Line, QueueEntry, Remainder } from "./types.js" */
 
 /** @typedef {[label: string, run: () => unknown]} Action */
 
@@ -39,21 +39,30 @@ function renderRemainder(catalog, { item, allowance, stock }) {
 }
 
 /**
- * @param {Context} context
  * @param {QueueEntry} entry
- * @returns {Action[]} The actions that every page offers, except the one that removes the card.
+ * @returns {Line[]} The part of a refused issue that is within the allowance and the stock.
  */
-function listCommonActions({ api, queue }, { id, state, author, request, remainders, basketText }) {
-  if (state === "queued" && author !== api.session.name) {
-    return [["Send in my name", () => queue.updateEntry(id, () => ({ author: api.session.name }))]];
-  }
-  const lines = (remainders ?? [])
+function listRemainingLines({ request, remainders }) {
+  return (remainders ?? [])
     .filter(({ available }) => available > 0)
     .map(({ item, available }) => ({
       ...getLines(request).find((line) => line.item === item),
       item,
       quantity: available,
     }));
+}
+
+/**
+ * @param {Context} context
+ * @param {QueueEntry} entry
+ * @returns {Action[]} The actions that every page offers, except the one that removes the card.
+ */
+function listCommonActions({ api, queue }, entry) {
+  const { id, state, author, request, basketText } = entry;
+  if (state === "queued" && author !== api.session.name) {
+    return [["Send in my name", () => queue.updateEntry(id, () => ({ author: api.session.name }))]];
+  }
+  const lines = listRemainingLines(entry);
   const issueRemainder = () => queue.addEntry(createIssueRequest(request, lines), { replacedId: id, basketText });
   return lines.length > 0 ? [["Issue what remains", issueRemainder]] : [];
 }
@@ -70,6 +79,9 @@ function renderCard(context, entry, pageActions) {
   const submission = entry.submission ?? { entry: entry.request };
   const goods = describeGoods(catalog, submission).map((text) => (entry.isPerPerson ? `${text} per person` : text));
   const details = isIssue(entry.request) ? [] : describeDetails(catalog, submission);
+  const offer = listRemainingLines(entry)
+    .map((line) => describeLine(catalog, line))
+    .join(", ");
   const doneLabel = signal === "go" && isIssue(entry.request) ? "Handed over" : "Clear";
   const actions = [...pageActions, ...listCommonActions(context, entry)];
   if (isRemovable(entry)) actions.push([isFinal(entry) ? doneLabel : "Cancel", () => queue.removeEntry(entry.id)]);
@@ -89,11 +101,16 @@ function renderCard(context, entry, pageActions) {
       { className: "card-remainders" },
       ...(entry.remainders ?? []).map((remainder) => renderRemainder(catalog, remainder)),
     ),
-    createElement("p", { className: "card-detail" }, [...details, detail].join(". ")),
+    createElement(
+      "p",
+      { className: "card-detail" },
+      [...details, detail].join(". "),
+      offer && ` Possible now: ${offer}.`,
+      createElement("time", {}, formatTime(entry.createdUnixMs)),
+    ),
     createElement(
       "div",
       { className: "card-footer" },
-      createElement("time", {}, formatTime(entry.createdUnixMs)),
       ...actions.map(([label, run]) => createButton(label, (event) => runCardAction(run, event))),
     ),
   );

@@ -1,7 +1,7 @@
 /** @file Keeps checking applied entries with the node, because another device may reverse or flag them. */
 
 import { convertToChanges } from "./delivery.js";
-import { hasWaybill } from "./entry.js";
+import { hasWaybill, isIssue } from "./entry.js";
 import { startPolling } from "./polling.js";
 import { isFinal } from "./queue.js";
 
@@ -19,6 +19,8 @@ export class Revalidation extends EventTarget {
   #api;
   #queue;
   #hasFailed = false;
+  /** @type {Set<string>} The ids that the node lost with its disk, and so cannot list as reversed. */
+  #lostIds = new Set();
   /** The result of the last successful check. `heights` has the height up to which each id is not reversed. */
   #check = {
     unixMs: 0,
@@ -58,7 +60,7 @@ export class Revalidation extends EventTarget {
    * @returns {"unchecked" | "expired" | "reversing" | "flagged" | "valid"}
    */
   getValidity({ id, submission }) {
-    const { unixMs, heights, pendingSubmissions, flags } = this.#check;
+    const { heights, pendingSubmissions, flags } = this.#check;
     const requests = [
       ...pendingSubmissions.map(({ entry }) => entry),
       ...this.#queue.entries
@@ -71,7 +73,7 @@ export class Revalidation extends EventTarget {
       .map(({ kind }) => kind);
     if (kinds.length > 0) return kinds.includes("flag") ? "flagged" : "reversing";
     if (!heights.has(id)) return this.#hasFailed ? "expired" : "unchecked";
-    return Math.abs(Date.now() - unixMs) > CHECK_VALIDITY_MS ? "expired" : "valid";
+    return this.#isExpired() ? "expired" : "valid";
   }
 
   /**
@@ -96,10 +98,33 @@ export class Revalidation extends EventTarget {
     );
   }
 
+  #isExpired() {
+    return Math.abs(Date.now() - this.#check.unixMs) > CHECK_VALIDITY_MS;
+  }
+
+  /** @param {QueueEntry[]} entries Only those that could be green are looked up. */
+  async #findLostIds(entries) {
+    for (const entry of entries) {
+      if (isIssue(entry.request) && this.#queue.classifyVisit(entry) !== "current") continue;
+      if (!(await this.#api.findSubmission(entry.id, 0))) this.#lostIds.add(entry.id);
+    }
+  }
+
+  /** @param {QueueEntry} entry */
+  async #checkLostEntry({ id, submission }) {
+    const prediction = await this.#api.predictOutcome({
+      kind: "reverse",
+      target_sequence: Number(submission?.sequence),
+    });
+    if (prediction.rejection_code !== "already_reversed") return;
+    await this.#queue.updateEntry(id, () => ({ state: "reversed", reason: prediction.reason ?? "" }));
+  }
+
   async #checkEntries() {
     const entries = this.#queue.entries.filter(({ state }) => state === "applied");
     if (entries.length === 0) return;
     const unixMs = Date.now();
+    if (this.#hasFailed || this.#isExpired()) await this.#findLostIds(entries);
     const checkedHeights = entries.map(
       ({ id, submission }) => this.#check.heights.get(id) ?? Number(submission?.height) - 1,
     );
@@ -125,6 +150,7 @@ export class Revalidation extends EventTarget {
         await this.#queue.updateEntry(submission.id, () => convertToChanges(submission));
       }
     }
+    for (const entry of entries.filter(({ id }) => this.#lostIds.has(id))) await this.#checkLostEntry(entry);
     const heights = new Map(entries.map(({ id }) => [id, pending.height]));
     this.#check = { unixMs, heights, pendingSubmissions: pending.entries, lots, flags, waybills };
   }

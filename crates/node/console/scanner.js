@@ -47,11 +47,19 @@ function isEndOfScan(enterTimeMs) {
  * Routes every scan. The page's card field receives all characters typed outside other fields and dialogs. A scan into a
  * field of class `scannable` replaces its value. Any other scan is undone, so that it neither becomes a quantity nor
  * activates a button.
- * @param {(text: string) => void} reportIgnoredScan
+ * @param {HTMLElement} pageAlert Reports the scans that were undone outside a dialog.
  */
-export function startScanRouting(reportIgnoredScan) {
+export function startScanRouting(pageAlert) {
+  /** @param {string} text */
+  function reportIgnoredScan(text) {
+    const alert = document.querySelector("dialog[open] [role=alert]") ?? pageAlert;
+    alert.append(` The scan of ${text} was ignored: no card was expected.`);
+    alert.scrollIntoView({ block: "nearest" });
+  }
+
   /** @param {KeyboardEvent} event */
   function handleKey(event) {
+    if (document.activeElement?.matches("[type=password]")) return;
     const isSpaceInScan = event.key === " " && event.timeStamp - Number(burst.timesMs.at(-1)) <= MAX_SCAN_INTERVAL_MS;
     if (isSpaceInScan && document.activeElement?.matches("button, select, summary, [type=checkbox]"))
       event.preventDefault();

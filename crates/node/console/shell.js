@@ -14,7 +14,7 @@ import { createValleyPage } from "./pages/valley.js";
 import { startPolling } from "./polling.js";
 import { Queue } from "./queue.js";
 import { Revalidation } from "./revalidation.js";
-import { findCardField, startScanRouting } from "./scanner.js";
+import { findCardField } from "./scanner.js";
 import { StatusFeed } from "./status-feed.js";
 import { describeDateConflict, describeState } from "./status-text.js";
 
@@ -64,8 +64,9 @@ function createHeader({ api: { session }, catalog, statusFeed }, signOut) {
 /**
  * @param {Api} api
  * @param {() => void} signOut
+ * @param {HTMLElement} scanAlert
  */
-export async function startShell(api, signOut) {
+export async function startShell(api, signOut, scanAlert) {
   // A node that is still catching up answers with the catalog on its disk.
   const [firstStatus, catalog] = await Promise.all([api.getStatus(), api.getStoredCatalog()]);
   const statusFeed = new StatusFeed(api, firstStatus);
@@ -81,7 +82,7 @@ export async function startShell(api, signOut) {
     page,
     link: createElement("a", { href: `#${page.title.toLowerCase()}` }, page.title),
   }));
-  const [stateAlert, dateAlert, scanAlert] = [createAlert(), createAlert(), createAlert()];
+  const [stateAlert, dateAlert] = [createAlert(), createAlert()];
   const content = createElement("div");
   let pageLifetime = new AbortController();
 
@@ -90,13 +91,6 @@ export async function startShell(api, signOut) {
     const isExplained = status?.state === "ready" || location.hash === "#network";
     updateText(stateAlert, isExplained ? "" : status ? describeState(catalog, status).advice : error);
     updateText(dateAlert, status ? describeDateConflict(status, Date.now()) : "");
-  }
-
-  /** @param {string} text */
-  function reportIgnoredScan(text) {
-    const alert = document.querySelector("dialog[open] [role=alert]") ?? scanAlert;
-    alert.textContent = `The scan of ${text} was ignored, because no card is expected here.`;
-    alert.scrollIntoView({ block: "nearest" });
   }
 
   function displayPage() {
@@ -109,7 +103,6 @@ export async function startShell(api, signOut) {
     document.querySelector("dialog")?.close();
     content.replaceChildren(route.page.create({ ...services, signal: pageLifetime.signal }));
     findCardField()?.focus();
-    scanAlert.textContent = "";
     updateAlerts();
   }
 
@@ -120,7 +113,8 @@ export async function startShell(api, signOut) {
   );
   statusFeed.addEventListener("change", updateAlerts);
   addEventListener("hashchange", displayPage);
-  startScanRouting(reportIgnoredScan);
+  addEventListener("hashchange", () => (scanAlert.textContent = ""));
+  scanAlert.onclick = () => (scanAlert.textContent = "");
   displayPage();
   if (hasRole("clerk")) delivery.startTasks();
 }

@@ -52,7 +52,7 @@
 
 /** @typedef {{kind: string, item: string, quantity: number, lot: string | null, is_reversal: boolean}} Movement */
 /** @typedef {{item: string, allowance: number | null, stock: number, available: number}} Remainder */
-/** @typedef {{reason: string | null, remainders?: Remainder[]}} Prediction */
+/** @typedef {{reason: string | null, rejection_code: string | null, remainders?: Remainder[]}} Prediction */
 
 /**
  * @typedef {object} Submission
@@ -168,6 +168,7 @@
  * @property {string} state
  * @property {boolean} stale
  * @property {string} date
+ * @property {string | null} [date_alarm]
  * @property {string} software_version
  * @property {number} rule_version
  * @property {number} member_count

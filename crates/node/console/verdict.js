@@ -90,11 +90,7 @@ export function getVerdict(context, entry) {
       return createRefusal("Reversed", reason);
     case "rejected":
     case "refused":
-      // The card lists the remainders separately.
-      return createRefusal(
-        "Not recorded",
-        entry.remainders?.length ? reason.replace(/; this basket can have .*/, "") : reason,
-      );
+      return createRefusal("Not recorded", reason);
     case "unknown":
       return createRefusal(
         "Outcome unknown",

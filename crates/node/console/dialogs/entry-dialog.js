@@ -22,7 +22,8 @@ const SUBJECT_FIELDS = ["kind", "household", "recipient", "counterparty", "waybi
 function isPossibleDuplicate(earlier, later) {
   // Goods of any entry but an issue move before it is recorded, so a count already includes them.
   const isInCount = later.kind === "count" && !isIssue(earlier) && getLines(earlier).length > 0;
-  if (!isInCount && SUBJECT_FIELDS.some((field) => earlier[field] !== later[field])) return false;
+  const isAlsoScanned = later.kind === "late_issue" && isIssue(earlier) && earlier.household === later.household;
+  if (!isInCount && !isAlsoScanned && SUBJECT_FIELDS.some((field) => earlier[field] !== later[field])) return false;
   const [earlierKeys = [], laterKeys = []] = [earlier, later].map((request) =>
     getLines(request).map(({ item, lot }) => `${item}/${lot?.toUpperCase()}`),
   );
@@ -41,7 +42,7 @@ async function findWarning({ api, catalog, queue }, request, openedHeight) {
     .map((entry) => ({ entry: entry.request, submitted_by: entry.author }));
   let rejection = null;
   try {
-    // A tally sheet may have been booked at any earlier time.
+    // A row of a tally sheet may have been booked or scanned at any time since its date.
     const card = request.kind === "late_issue" ? request.household : undefined;
     const [prediction, { entries }] = await Promise.all([
       api.predictOutcome(request),
@@ -50,7 +51,9 @@ async function findWarning({ api, catalog, queue }, request, openedHeight) {
     rejection = prediction.reason;
     for (const submission of /** @type {Submission[]} */ (entries)) {
       const state = getSubmissionState(submission);
-      const isUnseen = card !== undefined || Number(submission.height) > openedHeight;
+      const isUnseen = request.issued_on
+        ? (submission.date ?? "") >= request.issued_on
+        : Number(submission.height) > openedHeight;
       if (state === "pending" || (state === "applied" && isUnseen)) candidates.push(submission);
     }
   } catch (error) {

@@ -146,8 +146,10 @@ export function openConfirmDialog(context, waybill) {
       .filter(({ quantity }) => quantity > 0);
     const choice = listMissingLines().length > 0 ? remainderSelect.value : "transit";
     const lossReason = LOSS_REASONS.find((code) => code === choice);
+    // Rule version 1 has only the form for one item, whose loss_reason closes that item alone.
+    const goods = lines.length === 1 && (rows.length === 1 || !lossReason) ? lines[0] : { lines };
     return [
-      ...(lines.length > 0 || lossReason ? [{ kind: "confirm", ...address, lines, loss_reason: lossReason }] : []),
+      ...(lines.length > 0 || lossReason ? [{ kind: "confirm", ...address, ...goods, loss_reason: lossReason }] : []),
       ...(choice === "return" ? [{ kind: "return", ...address }] : []),
     ];
   }

@@ -67,7 +67,7 @@ function createSheet(context) {
     createElement("h2", {}, `Tally sheet: ${getDepotName(catalog, api.session.depot)}`),
     createBlanks("Date", "Sheet number", "Clerk"),
     createHint(
-      "Use a new sheet each day. Write the quantities that the household took. Do not write down a card that is waiting at the counter: it will be recorded by itself.",
+      "Use a new sheet each day. Write what each household took. Circle the row if its card was also scanned at the counter, so that it is not booked twice.",
     ),
     createElement(
       "table",

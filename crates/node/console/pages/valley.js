@@ -108,7 +108,7 @@ function createStockPanels(catalog) {
   const depotTable = createTable(depotColumns, "No depots.", INITIAL_ROW_COUNT);
   const itemField = createField("Item", itemSelect);
   itemField.classList.add("inline");
-  const totalPanel = createPanel("Valley stock", totalTable.element, createCoverLegend());
+  const totalPanel = createPanel("Valley stock", createCoverLegend(), totalTable.element);
   const depotPanel = createPanel("By depot", itemField, depotTable.element);
   totalPanel.classList.add("three-columns");
   depotPanel.classList.add("cover-list");
