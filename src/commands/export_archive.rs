@@ -10,7 +10,7 @@ use atomic_write_file::AtomicWriteFile;
 use atomic_write_file::unix::OpenOptionsExt as _;
 use slotledger_client::Client;
 use slotledger_http_api::decode_history;
-use slotledger_ledger::{CertifiedBlock, Genesis};
+use slotledger_ledger::{CertifiedBlock, Genesis, Ledger};
 use slotledger_records::archive::{Archive, ArchiveWriter, CertificateCheck};
 
 use super::report::open_archive;
@@ -90,6 +90,9 @@ pub fn run(arguments: &Arguments) -> anyhow::Result<()> {
     let verified_archive =
         verified_archive.with_context(|| format!("the new content of {} is invalid", path.display()))?;
     staged_file.commit().with_context(describe_failure)?;
+    remove_abandoned_files(&path, |ledger| {
+        ledger.chain_id() == genesis.chain_id() && ledger.height() <= verified_archive.height
+    })?;
     print_verified_archive(&verified_archive, arguments.json)
 }
 
@@ -111,31 +114,33 @@ fn resolve_links(path: &Path) -> io::Result<PathBuf> {
     }
 }
 
-/// Opens the successor of `path`, after removing the temporary files of interrupted exports. Those have names only on a
-/// file system without `O_TMPFILE`, such as a USB stick's, or if the export was killed just before its rename.
 fn create_staged_file(path: &Path) -> io::Result<AtomicWriteFile> {
-    let prefix = format!(".{}.", path.file_name().unwrap_or_default().display());
-    for entry in fs::read_dir(path.with_file_name(""))? {
-        let entry = entry?;
-        let file_name = entry.file_name();
-        let suffix = file_name.to_str().and_then(|name| name.strip_prefix(&prefix));
-        if suffix.is_some_and(|suffix| is_abandoned(&entry.path(), suffix).unwrap_or(false)) {
-            fs::remove_file(entry.path())?;
-        }
-    }
+    remove_abandoned_files(path, |_| false)?;
     let file = AtomicWriteFile::options().read(true).preserve_mode(false).mode(0o600).open(path)?;
     file.lock().map(|()| file)
 }
 
-fn is_abandoned(path: &Path, suffix: &str) -> io::Result<bool> {
-    if suffix.len() != TEMPORARY_SUFFIX_BYTES || !path.is_file() {
-        return Ok(false);
+/// Removes the temporary files of interrupted exports to `path`; a complete one only if it `is_redundant`. Such a file
+/// has a name on a file system without `O_TMPFILE`, such as a USB stick's, and just before its rename.
+fn remove_abandoned_files(path: &Path, is_redundant: impl Fn(&Ledger) -> bool) -> io::Result<()> {
+    let is_abandoned = |path: &Path| {
+        let (mut file, mut first_bytes) = (File::open(path)?, Vec::new());
+        (&file).take(MAGIC_PREFIX.len() as u64).read_to_end(&mut first_bytes)?;
+        file.rewind()?;
+        let read_state = || Archive::open(BufReader::new(&file))?.read_closing_state();
+        let is_unused_archive = MAGIC_PREFIX.starts_with(&first_bytes) && file.try_lock().is_ok();
+        io::Result::Ok(is_unused_archive && read_state().ok().is_none_or(|ledger| is_redundant(&ledger)))
+    };
+    let prefix = format!(".{}.", path.file_name().unwrap_or_default().display());
+    for entry in fs::read_dir(path.with_file_name(""))? {
+        let entry = entry?;
+        let suffix_bytes = entry.file_name().to_str().and_then(|name| Some(name.strip_prefix(&prefix)?.len()));
+        if suffix_bytes == Some(TEMPORARY_SUFFIX_BYTES)
+            && entry.file_type()?.is_file()
+            && is_abandoned(&entry.path()).unwrap_or(false)
+        {
+            fs::remove_file(entry.path())?;
+        }
     }
-    let (mut file, mut first_bytes) = (File::open(path)?, Vec::new());
-    (&file).take(MAGIC_PREFIX.len() as u64).read_to_end(&mut first_bytes)?;
-    file.rewind()?;
-    // A complete archive with a suffix such as "backup" or "270108" is the user's.
-    let is_random = suffix.chars().skip(1).any(char::is_uppercase);
-    let is_complete = || Archive::open(BufReader::new(&file)).is_ok_and(|archive| archive.read_closing_state().is_ok());
-    Ok(MAGIC_PREFIX.starts_with(&first_bytes) && file.try_lock().is_ok() && (is_random || !is_complete()))
+    Ok(())
 }

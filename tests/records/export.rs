@@ -17,8 +17,8 @@ fn an_export_follows_links_removes_its_temporary_files_and_needs_no_quorum() {
     let hidden_files = [
         ("a1b2c3", &archive[..0]),
         ("qwerty", &archive[..99]),
-        ("x7YzQ2", &archive),
-        ("backup", &archive),
+        ("5a0rnj", &archive),
+        ("copy", &archive),
         ("Readme", b"text"),
     ];
     for (suffix, content) in hidden_files {
@@ -40,7 +40,7 @@ fn an_export_follows_links_removes_its_temporary_files_and_needs_no_quorum() {
     let mut file_names: Vec<_> =
         fs::read_dir(cluster.get_path("usb")).unwrap().map(|entry| entry.unwrap().file_name()).collect();
     file_names.sort();
-    assert_eq!(file_names, [".ledger.archive.Readme", ".ledger.archive.backup", "ledger.archive"]);
+    assert_eq!(file_names, [".ledger.archive.Readme", ".ledger.archive.copy", "ledger.archive"]);
 }
 
 #[test]

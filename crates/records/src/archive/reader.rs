@@ -9,8 +9,9 @@ use slotledger_crypto::Digest;
 use slotledger_ledger::{Catalog, Genesis, Ledger};
 
 use super::{
-    ArchiveError, MAGIC, MAX_SEGMENT_BLOCKS, Summary,
-    frame::{Frame, FrameError, FrameKind, Prefix},
+    error::ArchiveError,
+    frame::{Frame, FrameError, FrameKind, MAGIC, Prefix},
+    segment::{MAX_SEGMENT_BLOCKS, Summary},
 };
 
 /// An archive whose summaries are in memory.

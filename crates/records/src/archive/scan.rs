@@ -5,7 +5,7 @@ use std::io::{Read, Seek};
 use slotledger_ledger::Movement;
 
 use super::{
-    ArchiveError,
+    error::ArchiveError,
     reader::{Archive, Segment},
     segment::ArchivedBlock,
 };

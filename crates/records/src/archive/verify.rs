@@ -9,7 +9,11 @@ use serde::Serialize;
 use slotledger_crypto::{Digest, Scheme};
 use slotledger_ledger::{Committee, Date, Genesis};
 
-use super::{Archive, ArchiveError, ArchivedBlock, Segment, Summary};
+use super::{
+    error::ArchiveError,
+    reader::{Archive, Segment},
+    segment::{ArchivedBlock, Summary},
+};
 
 /// The certificates whose signatures are verified.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

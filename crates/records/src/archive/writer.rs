@@ -5,8 +5,10 @@ use std::io::{Read, Seek, Write};
 use slotledger_ledger::{CertifiedBlock, Execution, Genesis, Ledger, Outcome};
 
 use super::{
-    Archive, ArchiveError, ArchivedBlock, MAGIC, MAX_SEGMENT_BLOCKS, Summary,
-    frame::{FrameKind, write_frame},
+    error::ArchiveError,
+    frame::{FrameKind, MAGIC, write_frame},
+    reader::Archive,
+    segment::{ArchivedBlock, MAX_SEGMENT_BLOCKS, Summary},
 };
 
 /// A segment ends once its blocks reach this size, which bounds a reader's memory.
