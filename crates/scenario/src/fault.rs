@@ -122,6 +122,8 @@ pub enum Strategy {
     FalseHeight,
     /// Fakes another candidate's traffic during each election.
     FalseActivity,
+    /// As leader, serves nobody and arranges to be its own successor.
+    SucceedSelf,
 }
 
 impl Strategy {
@@ -138,7 +140,7 @@ impl Strategy {
     ];
 
     /// The strategies that aim at particular rules of the protocol.
-    pub const TARGETED: [Self; 11] = [
+    pub const TARGETED: [Self; 12] = [
         Self::Eclipse,
         Self::Covert,
         Self::Flood,
@@ -150,6 +152,7 @@ impl Strategy {
         Self::Impersonate,
         Self::FalseHeight,
         Self::FalseActivity,
+        Self::SucceedSelf,
     ];
 
     /// Returns the strategy of the node at `position` in the fault's node list; never [`Strategy::Mixed`].

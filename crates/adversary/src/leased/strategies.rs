@@ -59,10 +59,13 @@ pub fn create_tactics(kind: &FaultKind, position: usize) -> Option<Vec<Box<dyn T
         Strategy::Split => list_tactics![Complain, VoteAlways, Split, Overstay],
         Strategy::Repudiate => list_tactics![Repudiate::default()],
         Strategy::NeverFinalize => list_tactics![Complain, VoteAlways, NeverFinalize, Overstay],
-        Strategy::Usurp => list_tactics![Complain, Usurp::default()],
+        Strategy::Usurp => {
+            list_tactics![Complain, BlockElection::new(ElectionSignal::FrameBursts(3)), Usurp::default()]
+        }
         Strategy::Impersonate => list_tactics![Complain, Impersonate::default()],
         Strategy::FalseHeight => list_tactics![Complain, BlockElection::new(ElectionSignal::FalseHeight)],
-        Strategy::FalseActivity => list_tactics![Complain, BlockElection::new(ElectionSignal::FrameBursts)],
+        Strategy::FalseActivity => list_tactics![Complain, BlockElection::new(ElectionSignal::FrameBursts(11))],
+        Strategy::SucceedSelf => list_tactics![Complain, Stall, SucceedSelf],
         Strategy::Mixed => unreachable!("resolve() never returns Mixed"),
     })
 }

@@ -124,8 +124,8 @@ impl Tactic for Impersonate {
 pub enum ElectionSignal {
     /// Short plans with a later height, so that every node believes that it lags and may not stand.
     FalseHeight,
-    /// Bursts of minimal frames, 8% of the airtime, so that every node believes that another has stood.
-    FrameBursts,
+    /// This many minimal frames in every third slot, so that every node believes that another has stood.
+    FrameBursts(i64),
 }
 
 /// While no node holds a lease, the coalition's first member keeps the honest nodes from standing.
@@ -157,8 +157,8 @@ impl Tactic for BlockElection {
                 send_plan(context, Plan { height: plan.height + 1_000, ..plan }, start);
                 self.next_slot = slot + 20;
             }
-            ElectionSignal::FrameBursts => {
-                for index in 0..11 {
+            ElectionSignal::FrameBursts(frame_count) => {
+                for index in 0..frame_count {
                     let start =
                         GridTime::of_slot(slot + 1) + timing.get_owner_window_us() + index * timing.get_window_us(1);
                     let mut turn = Turn::new(start, None, 1);

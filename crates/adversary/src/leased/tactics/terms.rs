@@ -1,10 +1,12 @@
 //! A leader's ways to hold the channel without serving the depots.
 
+use slotledger_consensus::batch::OfferedBatch;
 use slotledger_consensus::compose_round;
 use slotledger_consensus::erasure::ObjectId;
 use slotledger_consensus::timing::Slot;
 use slotledger_consensus::wire::{Lease, Motion, Plan, Proposal, Rows, Section, SizeClass, Votes};
 use slotledger_crypto::NodeSet;
+use slotledger_ledger::Ledger;
 
 use super::plans::{make_plan_idle, pad_plan};
 use super::{Coalition, Context, LeaderContext, Tactic, Turn};
@@ -65,6 +67,22 @@ impl Tactic for Stall {
 
     fn allows_release(&self, _: &LeaderContext) -> bool {
         false
+    }
+}
+
+/// Proposes no entry, and announces a release for after the end of its lease, to be recalled as the standby.
+pub struct SucceedSelf;
+
+impl Tactic for SucceedSelf {
+    fn edit_batches(&mut self, _: &LeaderContext, _: &mut Coalition, _: &Ledger, batches: &mut Vec<OfferedBatch>) {
+        batches.clear();
+    }
+
+    fn edit_plan(&mut self, context: &LeaderContext, _: &mut Coalition, plan: &mut Plan) {
+        if context.leadership.is_certified() {
+            plan.sections.push(Section::Pause(1_200));
+            plan.is_last = true;
+        }
     }
 }
 
