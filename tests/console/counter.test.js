@@ -61,6 +61,15 @@ describeOnDevices("scans", 3, ({ node, decimalMark, openAs, openCounter }) => {
     );
   });
 
+  it("displays the newest cards of a long queue, and the others on request", async (test) => {
+    const page = await openAs(test, "clerk", "Counter");
+    for (let card = 1; card <= 41; card++) await scanCard(page, card);
+    await waitForText(page.getByRole("status"), /^41 refused$/);
+    assert.equal(await locateCard(page, "Card 1").count(), 0);
+    await clickButton(page, "Show older cards");
+    await assertVerdict(page, "Card 1", "Do not hand over");
+  });
+
   it("issues the basket that another tab saved", async (test) => {
     const [page, card] = [await openCounter(test), createCard()];
     const secondTab = await page.context().newPage();

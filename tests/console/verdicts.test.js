@@ -113,7 +113,7 @@ describeOnDevices("verdicts", 3, ({ node, decimalMark, openAs, openCounter }) =>
     await page.clock.setFixedTime(Date.now() + 3 * DAY_MS);
     await scanCard(page, card);
     await waitForUsedRice(card, 10);
-    await waitForText(verdict, new RegExp(`^✓ hand over.*Entry (?!${sequence}\\b)`, "i"));
+    await waitForText(verdict, new RegExp(`^✓ hand over.*Entry \\d+\\. An earlier issue, entry ${sequence},`, "i"));
   });
 
   it("issues anew days later by the ledger's date, although the device's clock has not advanced", async (test) => {

@@ -13,6 +13,7 @@ import { getVerdict } from "./verdict.js";
 
 const SIGNAL_SYMBOLS = { wait: "…", go: "✓", check: "?", stop: "✕" };
 const DOUBLE_TAP_MS = 500;
+const INITIAL_CARD_COUNT = 40;
 
 let lastActionMs = -Infinity;
 
@@ -106,6 +107,8 @@ function renderCard(context, entry, pageActions) {
       { className: "card-detail" },
       [...details, detail].join(". "),
       offer && ` Possible now: ${offer}.`,
+      typeof entry.unclearedSequence === "number" &&
+        ` An earlier issue, entry ${entry.unclearedSequence}, was never marked as handed over.`,
       createElement("time", {}, formatTime(entry.createdUnixMs)),
     ),
     createElement(
@@ -127,7 +130,7 @@ function renderCard(context, entry, pageActions) {
 export function sortForDisplay(context, entries, firstId) {
   const firstEntry = entries.find(({ id }) => id === firstId) ?? entries.at(-1);
   const refusals = entries.filter(
-    (entry) => getVerdict(context, entry).signal === "stop" && context.queue.classifyVisit(entry) === "current",
+    (entry) => context.queue.classifyVisit(entry) === "current" && getVerdict(context, entry).signal === "stop",
   );
   return firstEntry ? [...new Set([firstEntry, ...refusals.toReversed(), ...entries.toReversed()])] : [];
 }
@@ -142,19 +145,25 @@ export function createQueueView(context, selectEntries, listActions = () => []) 
   const { queue, delivery, revalidation, statusFeed, signal } = context;
   const alert = createAlert();
   const list = createElement("ol", { className: "cards", ariaLabel: "Queue", ariaLive: "polite" });
+  let maxCardCount = INITIAL_CARD_COUNT;
+  const expandButton = createButton("Show older cards", () => {
+    maxCardCount *= 2;
+    update();
+  });
 
   function update() {
     const entries = selectEntries();
     // The shell explains every state but `ready`.
     const isDelayed = delivery.error && !entries.every(isFinal) && statusFeed.status?.state === "ready";
     updateText(alert, isDelayed ? `Retrying automatically. ${delivery.error}` : "");
+    expandButton.hidden = entries.length <= maxCardCount;
     updateChildren(
       list,
-      entries.map((entry) => renderCard(context, entry, listActions(entry))),
+      entries.slice(0, maxCardCount).map((entry) => renderCard(context, entry, listActions(entry))),
     );
   }
 
   for (const source of [queue, delivery, revalidation]) source.addEventListener("change", update, { signal });
   update();
-  return { element: createElement("div", { className: "queue" }, alert, list), update };
+  return { element: createElement("div", { className: "queue" }, alert, list, expandButton), update };
 }

@@ -12,6 +12,8 @@ import { QueueStore } from "./queue-store.js";
 const VISIT_DURATION_MS = 30 * 60_000;
 /** After this time it is taken to belong to an earlier visit. In between, the clerk is asked. */
 const SHIFT_DURATION_MS = 8 * 3_600_000;
+/** An applied entry that nobody cleared is removed after this time. It remains on the node. */
+const RETENTION_MS = 7 * DAY_MS;
 
 /** @returns {string} 128 random bits. `crypto.randomUUID` is unavailable over plain HTTP. */
 function generateId() {
@@ -54,7 +56,12 @@ export class Queue extends EventTarget {
     const store = await QueueStore.open(name);
     const queue = new Queue(api.session.name, statusFeed, store, new BroadcastChannel(name));
     for (const entry of store.getLoggedEntries()) await queue.#insertEntry(entry);
-    await queue.#reloadEntries();
+    await queue.#write((entries, objectStore) => {
+      const oldEntries = entries.filter(
+        (entry) => entry.state === "applied" && Date.now() - entry.createdUnixMs > RETENTION_MS,
+      );
+      oldEntries.forEach(({ key }) => objectStore.delete(key));
+    });
     return queue;
   }
 
@@ -181,8 +188,10 @@ export class Queue extends EventTarget {
       });
       return { id: previous.id, isNew: false };
     }
+    const unclearedSequence =
+      previous?.state === "applied" ? previous.submission?.sequence : previous?.unclearedSequence;
     if (previous) store.delete(previous.key);
-    store.add({ ...scan, isAfterRefusal: isRefusal });
+    store.add({ ...scan, isAfterRefusal: isRefusal, unclearedSequence });
     return { id: scan.id, isNew: true };
   }
 

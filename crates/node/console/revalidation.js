@@ -19,6 +19,8 @@ export class Revalidation extends EventTarget {
   #api;
   #queue;
   #hasFailed = false;
+  /** @type {Map<Submission["sequence"], string>} For a sequence, the kind of the open reversal or flag that targets it. */
+  #objections = new Map();
   /** @type {Set<string>} The ids that the node lost with its disk, and so cannot list as reversed. */
   #lostIds = new Set();
   /** The result of the last successful check. `heights` has the height up to which each id is not reversed. */
@@ -45,10 +47,14 @@ export class Revalidation extends EventTarget {
       intervalMs: POLL_INTERVAL_MS,
       reportError: (message) => {
         this.#hasFailed = message !== "";
+        this.#updateObjections();
         dispatchChange();
       },
     });
-    queue.addEventListener("change", wake);
+    queue.addEventListener("change", () => {
+      this.#updateObjections();
+      wake();
+    });
     document.addEventListener("visibilitychange", () => {
       dispatchChange();
       wake();
@@ -60,18 +66,9 @@ export class Revalidation extends EventTarget {
    * @returns {"unchecked" | "expired" | "reversing" | "flagged" | "valid"}
    */
   getValidity({ id, submission }) {
-    const { heights, pendingSubmissions, flags } = this.#check;
-    const requests = [
-      ...pendingSubmissions.map(({ entry }) => entry),
-      ...this.#queue.entries
-        .filter((entry) => !isFinal(entry) || (entry.state === "applied" && !heights.has(entry.id)))
-        .map(({ request }) => request),
-      ...flags.map((flag) => ({ kind: "flag", ...flag })),
-    ];
-    const kinds = requests
-      .filter((request) => request.target_sequence === submission?.sequence)
-      .map(({ kind }) => kind);
-    if (kinds.length > 0) return kinds.includes("flag") ? "flagged" : "reversing";
+    const { heights } = this.#check;
+    const objection = this.#objections.get(submission?.sequence);
+    if (objection) return objection === "flag" ? "flagged" : "reversing";
     if (!heights.has(id)) return this.#hasFailed ? "expired" : "unchecked";
     return this.#isExpired() ? "expired" : "valid";
   }
@@ -96,6 +93,18 @@ export class Revalidation extends EventTarget {
     return this.#check.waybills.find(
       (row) => row.sender === this.#api.session.depot && row.waybill === submission?.sequence,
     );
+  }
+
+  #updateObjections() {
+    const { heights, pendingSubmissions, flags } = this.#check;
+    const requests = [
+      ...pendingSubmissions.map(({ entry }) => entry),
+      ...this.#queue.entries
+        .filter((entry) => !isFinal(entry) || (entry.state === "applied" && !heights.has(entry.id)))
+        .map(({ request }) => request),
+      ...flags.map((flag) => ({ kind: "flag", ...flag })),
+    ];
+    this.#objections = new Map(requests.map((request) => [request.target_sequence, request.kind]));
   }
 
   #isExpired() {

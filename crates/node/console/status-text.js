@@ -54,10 +54,10 @@ export function describeState(catalog, { state, depots_to_call: depotsToCall }) 
 /**
  * @param {Status} status
  * @param {number} unixMs The device's time.
- * @returns {string} An alarm if the ledger's date is not the device's, or the empty string.
+ * @returns {string} An alarm if the ledger's date is not the device's or the node's, or the empty string.
  */
-export function describeDateConflict({ date, stale }, unixMs) {
+export function describeDateConflict({ date, stale, date_alarm: nodeAlarm }, unixMs) {
   const offsetMs = unixMs - Date.parse(date);
-  if (stale || (offsetMs > -DATE_TOLERANCE_MS && offsetMs < DAY_MS + DATE_TOLERANCE_MS)) return "";
+  if (stale || (offsetMs > -DATE_TOLERANCE_MS && offsetMs < DAY_MS + DATE_TOLERANCE_MS)) return nodeAlarm ?? "";
   return `The ledger's date is ${formatDate(date)}, but this device's is ${formatDate(new Date(unixMs).toISOString())}. Rations and expiry follow the ledger's date. If the device is right, tell an officer.`;
 }

@@ -217,6 +217,7 @@
  * @property {boolean} [isRescanned]
  * @property {number} [rescanCount] The number of scans since the result.
  * @property {boolean} [isAfterRefusal] Whether the entry replaced a refusal of the same card.
+ * @property {number | null} [unclearedSequence] The issue of an earlier visit whose card this entry replaced.
  * @property {string} [replacedId] The entry that is removed when this one is inserted.
  * @property {string} [prerequisiteId] The entry that must be applied before this one is sent.
  */
