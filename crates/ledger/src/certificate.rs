@@ -5,7 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use slotledger_crypto::{Aggregate, Digest, NodeIndex, NodeSet, Scheme, Signature};
 
-use crate::{Block, Committee, DecodeError, block::take_value, state::append_value};
+use crate::{Block, Committee, DecodeError, Entry, block::take_value, state::append_value};
 
 const FINALIZE_DOMAIN: &[u8] = b"slotledger/1/finalize";
 const CHAINED_FINALIZE_DOMAIN: &[u8] = b"slotledger/2/finalize";
@@ -180,7 +180,30 @@ impl<'de> de::Visitor<'de> for BinaryCertificateVisitor {
     }
 }
 
+fn take_format_version(bytes: &mut &[u8]) -> Result<(), DecodeError> {
+    match take_value(bytes, "version")? {
+        FORMAT_VERSION => Ok(()),
+        version => Err(DecodeError::UnsupportedVersion(version)),
+    }
+}
+
 impl CertifiedBlock {
+    /// Calls `visit` with the depot, the fields and the bytes of each entry in the output of [`Self::to_bytes`]. It is
+    /// several times faster than [`Self::from_bytes`], because it does not check that the entries are canonical.
+    pub fn visit_entries(mut bytes: &[u8], mut visit: impl FnMut(NodeIndex, Entry, &[u8])) -> Result<(), DecodeError> {
+        take_format_version(&mut bytes)?;
+        let (_, batch_count): (u64, usize) = take_value(&mut bytes, "block height and batch count")?;
+        for _ in 0..batch_count {
+            let (depot, entry_count): (_, usize) = take_value(&mut bytes, "batch depot and entry count")?;
+            for _ in 0..entry_count {
+                let (entry, remainder) = Entry::split_first_unchecked(bytes)?;
+                visit(depot, entry, &bytes[..bytes.len() - remainder.len()]);
+                bytes = remainder;
+            }
+        }
+        Ok(())
+    }
+
     /// Checks the certificate against `committee`, the signers of the block's height. Executing the block, or
     /// rebuilding its header, then shows whether the entries match `block_hash`.
     pub fn verify_certificate(
@@ -203,10 +226,7 @@ impl CertifiedBlock {
 
     /// Decodes the output of [`CertifiedBlock::to_bytes`]. It does not verify the certificate.
     pub fn from_bytes(mut bytes: &[u8]) -> Result<Self, DecodeError> {
-        let version = take_value(&mut bytes, "version")?;
-        if version != FORMAT_VERSION {
-            return Err(DecodeError::UnsupportedVersion(version));
-        }
+        take_format_version(&mut bytes)?;
         let (block, mut bytes) = Block::split_first(bytes)?;
         let (block_hash, state_root) = take_value(&mut bytes, "block_hash and state_root")?;
         match Certificate::split_first(bytes)? {

@@ -3,8 +3,9 @@
 use std::io::{self, Write};
 
 use rayon::prelude::*;
+use rustc_hash::FxHashMap;
 use serde::Serialize;
-use serde_json::Value;
+use serde_json::value::RawValue;
 
 /// The rows that one thread formats at a time.
 const ROWS_PER_TASK: usize = 512;
@@ -36,22 +37,33 @@ impl<W: Write> SpreadsheetWriter<W> {
 
 fn format_rows(rows: &[impl Serialize], columns: &[&str]) -> io::Result<Vec<u8>> {
     let mut writer = csv::Writer::from_writer(Vec::new());
+    let mut json = Vec::new();
     for row in rows {
-        let row = serde_json::to_value(row)?;
-        writer.write_record(columns.iter().map(|column| match &row[column] {
-            Value::Null => String::new(),
-            Value::String(text) => escape_formula(text),
-            value => value.to_string(),
-        }))?;
+        json.clear();
+        serde_json::to_writer(&mut json, row)?;
+        let fields: FxHashMap<&str, &RawValue> = serde_json::from_slice(&json)?;
+        for column in columns {
+            match fields.get(column).map(|value| value.get()) {
+                None | Some("null") => writer.write_field("")?,
+                Some(text) if text.starts_with('"') => {
+                    writer.write_field(escape_formula(serde_json::from_str(text)?))?
+                }
+                Some(number) => writer.write_field(number)?,
+            }
+        }
+        writer.write_record(None::<&str>)?;
     }
     writer.into_inner().map_err(|error| error.into_error())
 }
 
 /// Puts an apostrophe before text that a spreadsheet would evaluate. A spreadsheet in another locale splits cells at
 /// semicolons or tabs, so the text after those is escaped too.
-fn escape_formula(text: &str) -> String {
+fn escape_formula(text: String) -> String {
     let is_formula = |part: &str| part.trim_start_matches([' ', '"']).starts_with(['=', '+', '-', '@']);
     let parts = text.split_inclusive([';', '\t', '\r', '\n']);
+    if !parts.clone().any(is_formula) {
+        return text;
+    }
     parts.flat_map(|part| [if is_formula(part) { "'" } else { "" }, part]).collect()
 }
 

@@ -72,6 +72,11 @@ pub enum DecodeError {
 }
 
 impl Entry {
+    /// Decodes the entry at the start of `bytes`, without checking that the encoding is canonical.
+    pub(crate) fn split_first_unchecked(bytes: &[u8]) -> Result<(Self, &[u8]), DecodeError> {
+        codec::decode_entry(Submitter::split_first(bytes)?.1)
+    }
+
     /// Validates and encodes the entry.
     pub fn encode(&self) -> Result<EncodedEntry, EncodeError> {
         validate_entry(self)?;

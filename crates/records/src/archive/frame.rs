@@ -8,6 +8,8 @@ use serde::de::DeserializeOwned;
 pub const MAGIC: &[u8] = b"slotledger archive 1\n";
 const CHECKSUM_BYTES: u64 = 32;
 const MAX_PAYLOAD_BYTES: u64 = 1 << 30;
+/// The most memory that a length reserves before its bytes are read.
+const MAX_RESERVED_BYTES: u64 = 16 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::FromRepr)]
 #[repr(u8)]
@@ -70,8 +72,16 @@ impl Prefix {
     }
 
     pub fn read_body(self, input: &mut impl Read) -> Result<Frame, FrameError> {
-        let mut payload = Vec::new();
-        input.take(self.get_body_bytes()).read_to_end(&mut payload)?;
+        Ok(self.check_body(self.read_unchecked_body(input)?))
+    }
+
+    pub fn read_unchecked_body(self, input: &mut impl Read) -> io::Result<Vec<u8>> {
+        let mut body = Vec::with_capacity(self.get_body_bytes().min(MAX_RESERVED_BYTES) as usize);
+        input.take(self.get_body_bytes()).read_to_end(&mut body).map(|_| body)
+    }
+
+    /// Splits a body into its payload and its checksum, and compares them.
+    pub fn check_body(self, mut payload: Vec<u8>) -> Frame {
         let checksum = payload.split_off(payload.len().min(self.payload_bytes as usize));
         let integrity = if checksum.len() < CHECKSUM_BYTES as usize {
             Err(FrameError::Truncated)
@@ -80,7 +90,7 @@ impl Prefix {
         } else {
             Ok(())
         };
-        Ok(Frame { payload, integrity })
+        Frame { payload, integrity }
     }
 }
 

@@ -11,7 +11,7 @@ mod segment;
 mod verify;
 mod writer;
 
-pub(crate) use self::scan::{BlockFilter, EncodedSegment};
+pub(crate) use self::scan::{EncodedBlock, EncodedSegment};
 pub use self::{
     error::ArchiveError,
     frame::MAGIC,

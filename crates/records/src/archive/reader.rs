@@ -11,7 +11,7 @@ use slotledger_ledger::{Catalog, Genesis, Ledger};
 use super::{
     error::ArchiveError,
     frame::{Frame, FrameError, FrameKind, MAGIC, Prefix},
-    segment::{MAX_SEGMENT_BLOCKS, Summary},
+    segment::{ArchivedBlock, MAX_SEGMENT_BLOCKS, Summary},
 };
 
 /// An archive whose summaries are in memory.
@@ -80,6 +80,17 @@ impl<R: Read + Seek> Archive<R> {
         last_change.unwrap_or(self.genesis.catalog())
     }
 
+    /// Returns the blocks of `segment`.
+    pub fn read_blocks(&self, segment: &Segment) -> Result<Vec<ArchivedBlock>, ArchiveError> {
+        let payload = self.read_blocks_frame(segment)?.into_intact_payload();
+        let payload = payload.map_err(|error| ArchiveError::at_height(segment.first_height, error))?;
+        let mut bytes = &payload[..];
+        let take_block = |height| {
+            ArchivedBlock::take_from(&mut bytes, height).map_err(|cause| ArchiveError::at_height(height, cause))
+        };
+        (segment.first_height..=segment.get_last_height()).map(take_block).collect()
+    }
+
     /// Returns the ledger after the last block, and checks that the file ends there.
     pub fn read_closing_state(&self) -> Result<Ledger, ArchiveError> {
         let create_error = |cause: &dyn ToString| ArchiveError::InvalidClosingState {
@@ -99,8 +110,16 @@ impl<R: Read + Seek> Archive<R> {
     }
 
     pub(super) fn read_blocks_frame(&self, segment: &Segment) -> Result<Frame, ArchiveError> {
-        let frame = self.read_frame(segment.blocks_offset, FrameKind::Blocks);
+        let frame = self.read_blocks_body(segment).map(|(prefix, body)| prefix.check_body(body));
         frame.map_err(|error| ArchiveError::at_height(segment.first_height, error))
+    }
+
+    /// Returns the prefix and the unchecked body of the frame with the blocks of `segment`.
+    pub(super) fn read_blocks_body(&self, segment: &Segment) -> Result<(Prefix, Vec<u8>), FrameError> {
+        let input = &mut *self.input.borrow_mut();
+        input.seek(SeekFrom::Start(segment.blocks_offset))?;
+        let prefix = Prefix::read(input, &[FrameKind::Blocks])?;
+        Ok((prefix, prefix.read_unchecked_body(input)?))
     }
 
     /// Copies everything before the closing state.

@@ -16,6 +16,9 @@ pub(super) fn merge_counts(
     header: &Header,
     messages: &mut Messages,
 ) -> Vec<ImportedEntry> {
+    if entries.iter().all(|entry| entry.request.kind != EntryKind::Count) {
+        return entries;
+    }
     if header.is_openboxes {
         check_omitted_lots(&entries, header, messages);
     }

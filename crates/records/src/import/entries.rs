@@ -22,7 +22,7 @@ pub(super) fn parse_entries(table: &Table, messages: &mut Messages) -> Vec<Impor
     let header = &table.header;
     let parser = RowParser::new(table, messages);
     let mut id_assigner = IdAssigner::new(header, table.file_hash);
-    let mut entries = Vec::<ImportedEntry>::new();
+    let mut entries = Vec::<ImportedEntry>::with_capacity(table.rows.len());
     // KoboToolbox can store one upload twice, under two values of `_id`.
     let may_repeat_uploads = !header.contains(Column::KoboParentIndex) && !header.contains(Column::Id);
     let mut first_uploads = HashMap::new();
@@ -63,7 +63,7 @@ pub(super) fn parse_entries(table: &Table, messages: &mut Messages) -> Vec<Impor
 /// Makes the rows with one id the lines of one entry.
 fn merge_lines(rows: Vec<ImportedEntry>, messages: &mut Messages) -> Vec<ImportedEntry> {
     let mut entries = Vec::<ImportedEntry>::with_capacity(rows.len());
-    let mut indexes_by_id = HashMap::new();
+    let mut indexes_by_id = HashMap::with_capacity(rows.len());
     for mut entry in rows {
         if entry.request.kind == EntryKind::Basket {
             if entry.identity.file_hash.is_some() {

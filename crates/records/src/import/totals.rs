@@ -129,7 +129,7 @@ fn find_label(row: &Row, header: &Header) -> Label {
 /// Returns whether `value` is like `Total`, `Sub-total`, `Total diesel` or `January total`, and names nothing else.
 fn is_label(value: &str, header: &Header) -> bool {
     let mut words = value.split(|character: char| !character.is_alphanumeric());
-    words.any(|word| word.len() > 2 && LABEL_WORDS.split(' ').any(|label| word.eq_ignore_ascii_case(label)))
+    words.any(|word| word.len() > 2 && !has_digit(word) && is_among(word, LABEL_WORDS))
         && header.options.find_item(value).is_none()
         && header.options.find_depot(value).is_none()
         && header.options.catalog.as_ref().is_none_or(|catalog| catalog.find_recipient(value).is_none())

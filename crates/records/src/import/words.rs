@@ -10,6 +10,11 @@ const IMPORTABLE_KINDS: &[EntryKind] = {
 
 /// Returns the letters and digits of `text` in lower case.
 pub(super) fn normalize_key(text: &str) -> String {
+    if text.is_ascii() {
+        let mut key = text.to_ascii_lowercase();
+        key.retain(|character| character.is_ascii_alphanumeric());
+        return key;
+    }
     text.chars().filter(|character| character.is_alphanumeric()).flat_map(char::to_lowercase).collect()
 }
 
@@ -18,9 +23,9 @@ pub(super) fn split_words(text: &str) -> Vec<String> {
     text.to_snake_case().split_terminator('_').map(str::to_owned).collect()
 }
 
-/// Returns whether the space-separated `keywords` include `word`.
+/// Returns whether the space-separated `keywords` include `word`, in any letter case.
 pub(super) fn is_among(word: &str, keywords: &str) -> bool {
-    keywords.split(' ').any(|keyword| keyword == word)
+    keywords.as_bytes().split(|&byte| byte == b' ').any(|keyword| keyword.eq_ignore_ascii_case(word.as_bytes()))
 }
 
 /// Parses the name of a kind that a file may contain, such as `issue` or `Write-off`.

@@ -107,24 +107,25 @@ fn list_handovers(
     month: Month,
 ) -> Result<Vec<Handover>, ArchiveError> {
     let (ledger, segments) = (&scanner.ledger, scanner.archive.segments());
-    let register = RegisterHistory::new(scanner.archive.genesis(), segments, &list_events(scanner, segments.len())?);
+    let register =
+        RegisterHistory::new(scanner.archive.genesis(), ledger, segments, &list_events(scanner, segments.len())?);
     let closing_height = period.get_closing_height();
     let read_records = |entry: &CommittedEntry, records: &mut Vec<Record>| {
         if entry.movements.is_empty() {
             return;
         }
-        let (beneficiary, lines, is_late) = match entry.entry.decode() {
-            Entry::Issue { beneficiary, lines } if entry.position.height <= closing_height => {
+        let (beneficiary, lines, is_late) = match entry.entry {
+            Entry::Issue { beneficiary, ref lines } if entry.position.height <= closing_height => {
                 (beneficiary, lines, false)
             }
-            Entry::LateIssue { beneficiary, lines, issued_on } if Month::from(issued_on) == month => {
+            Entry::LateIssue { beneficiary, ref lines, issued_on } if Month::from(issued_on) == month => {
                 (beneficiary, lines, true)
             }
             Entry::Reverse { sequence, .. } => return records.push(Record::Reversal((entry.depot, sequence))),
             _ => return,
         };
         let household = match beneficiary {
-            Beneficiary::Household(number) => Some(register.get_household(ledger.get_card(number), entry.position)),
+            Beneficiary::Household(number) => Some(register.get_household(number, entry.position)),
             Beneficiary::Recipient(_) => None,
         };
         let key = (entry.depot, (entry.get_sequence)());

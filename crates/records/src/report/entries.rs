@@ -54,7 +54,8 @@ pub fn for_each_entry_chunk<E: From<ArchiveError>>(
         if depot.is_some_and(|depot| depot != entry.depot) {
             return;
         }
-        for request in split_lots(split_lines(ledger.describe_entry(entry.entry)), entry.movements) {
+        let (request, submitter) = entry.describe(ledger);
+        for request in split_lots(split_lines(request), entry.movements) {
             let item = request.item.as_ref().and_then(|code| catalog.get_item(catalog.find_item(code)?));
             rows.push(EntryRow {
                 position: entry.position,
@@ -63,7 +64,7 @@ pub fn for_each_entry_chunk<E: From<ArchiveError>>(
                 outcome: if entry.is_applied { "applied" } else { "rejected" },
                 unit: item.map(|item| item.unit.clone()),
                 request,
-                submitted_by: ledger.get_submitter(entry.depot, entry.entry),
+                submitted_by: submitter.clone(),
                 depot_name: catalog.get_depot_name(entry.depot),
                 item_name: item.map(|item| item.get_name().to_owned()),
             });

@@ -96,7 +96,7 @@ pub fn build_exception_report(
     let (scanner, period) = (Scanner::new(archive)?, Period::select(archive, Some(month))?);
     period.check_depot(depot)?;
     let events = list_events(&scanner, period.get_segment_indexes().end)?;
-    let register = RegisterHistory::new(archive.genesis(), archive.segments(), &events);
+    let register = RegisterHistory::new(archive.genesis(), &scanner.ledger, archive.segments(), &events);
     let classifier = Classifier { ledger: &scanner.ledger, events, register, describe_proposal };
     let mut rows = scanner.collect(period.get_segment_indexes(), None, |entry, rows| {
         if entry.is_applied && depot.is_none_or(|depot| depot == entry.depot) {
@@ -137,7 +137,7 @@ pub fn sum_exceptions(rows: &[ExceptionRow], catalog: &Catalog) -> Vec<Exception
 struct Classifier<'a> {
     ledger: &'a Ledger,
     events: Vec<Event>,
-    register: RegisterHistory,
+    register: RegisterHistory<'a>,
     describe_proposal: fn(&Proposal) -> String,
 }
 
@@ -146,7 +146,7 @@ impl Classifier<'_> {
         use ExceptionKind::*;
         let has_loss = entry.movements.iter().any(|movement| movement.kind == MovementKind::TransitLoss);
         let (mut detail, mut operation_card) = (None, None);
-        let exception = match entry.entry.decode() {
+        let exception = match entry.entry {
             Entry::Issue { beneficiary, .. } => {
                 let Some(text) = self.describe_other_home(entry, beneficiary) else { return };
                 detail = Some(text);
@@ -171,7 +171,7 @@ impl Classifier<'_> {
             _ if has_loss => TransitLoss,
             _ => return,
         };
-        let (catalog, mut request) = (self.ledger.catalog(), self.ledger.describe_entry(entry.entry));
+        let (catalog, (mut request, submitter)) = (self.ledger.catalog(), entry.describe(self.ledger));
         request.household = request.household.or(operation_card);
         let mut movements =
             Vec::from_iter(entry.movements.iter().filter(|movement| is_shown(exception, movement)).map(Some));
@@ -192,7 +192,7 @@ impl Classifier<'_> {
                 reason: request.reason_code.or(request.loss_reason),
                 issued_on: request.issued_on,
                 detail: detail.clone().or_else(|| describe_request(&request)),
-                submitted_by: self.ledger.get_submitter(entry.depot, entry.entry),
+                submitted_by: submitter.clone(),
                 target_sequence: request.target_sequence,
                 reversed_by: None,
                 amount,
@@ -203,7 +203,7 @@ impl Classifier<'_> {
     /// Names the household's home depot at the time of `entry`, if it has one and that is another depot.
     fn describe_other_home(&self, entry: &CommittedEntry, beneficiary: Beneficiary) -> Option<String> {
         let Beneficiary::Household(number) = beneficiary else { return None };
-        let home_depot = self.register.get_household(self.ledger.get_card(number), entry.position).home_depot?;
+        let home_depot = self.register.get_household(number, entry.position).home_depot?;
         (home_depot != entry.depot)
             .then(|| format!("the home depot is {}", self.ledger.catalog().get_depot_name(home_depot)))
     }

@@ -34,12 +34,13 @@ pub(super) fn list_events(
     segment_count: usize,
 ) -> Result<Vec<Event>, ArchiveError> {
     let entries = scanner.collect(0..segment_count, Some(&may_have_event), |committed, entries| {
-        let entry = committed.entry.decode();
+        let entry = &committed.entry;
         let is_event = match entry {
             Entry::Reverse { .. } => committed.movements.is_empty(),
             _ => matches!(entry, Entry::Admin(_) | Entry::ReplaceCard { .. }),
         };
-        entries.extend((committed.is_applied && is_event).then_some((committed.position, committed.depot, entry)));
+        entries
+            .extend((committed.is_applied && is_event).then(|| (committed.position, committed.depot, entry.clone())));
     })?;
     let targets = scanner.find_requests(entries.iter().filter_map(|(_, depot, entry)| match entry {
         Entry::Reverse { sequence, .. } => Some((*depot, *sequence)),

@@ -73,7 +73,7 @@ pub fn build_recall_report(
 
 fn build_movement_row(ledger: &Ledger, entry: &CommittedEntry, movement: &Movement, lot: &LotCode) -> RecallRow {
     use MovementKind::*;
-    let (catalog, request) = (ledger.catalog(), ledger.describe_entry(entry.entry));
+    let (catalog, (request, submitted_by)) = (ledger.catalog(), entry.describe(ledger));
     let mut parties = Parties::new(catalog, movement.depot, movement.counterparty);
     parties.set_beneficiary(&request);
     let sign = if matches!(movement.kind, Receive | TransferIn | CountAdjustment) { 1 } else { -1 };
@@ -87,7 +87,7 @@ fn build_movement_row(ledger: &Ledger, entry: &CommittedEntry, movement: &Moveme
         reference: request.reference,
         reason: request.reason_code.or(request.loss_reason.filter(|_| movement.kind == TransitLoss)),
         reversed_sequence: request.target_sequence,
-        submitted_by: ledger.get_submitter(entry.depot, entry.entry),
+        submitted_by,
         height: entry.position.height,
         index: Some(entry.position.index),
     }

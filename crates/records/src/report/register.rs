@@ -1,9 +1,9 @@
 //! The household register as it was at any entry, so that a later change does not alter an earlier month's report.
 
-use std::collections::HashMap;
-
+use rayon::prelude::*;
+use rustc_hash::FxHashMap;
 use slotledger_crypto::NodeIndex;
-use slotledger_ledger::{Card, Date, Genesis, Operation, Proposal, Registration};
+use slotledger_ledger::{Card, CardNumber, Date, Genesis, Ledger, Operation, Proposal, Registration};
 
 use super::{
     fields::EntryPosition,
@@ -28,19 +28,28 @@ struct Replacement {
     date: Date,
 }
 
-#[derive(Default)]
-pub(super) struct RegisterHistory {
+pub(super) struct RegisterHistory<'a> {
+    ledger: &'a Ledger,
+    /// By a card's number in entries, its last holder and the time of that state. It answers most queries in one lookup.
+    last_states: FxHashMap<CardNumber, (Time, Household)>,
     /// By household id, its successive states.
     households: Vec<Vec<(Time, Household)>>,
     /// By card, the id of each household that held it, or `None` from its withdrawal.
-    holders: HashMap<Card, Vec<(Time, Option<usize>)>>,
+    holders: FxHashMap<Card, Vec<(Time, Option<usize>)>>,
     /// The standing replacement of each replaced card.
-    replacements: HashMap<Card, Replacement>,
+    replacements: FxHashMap<Card, Replacement>,
 }
 
-impl RegisterHistory {
-    pub fn new(genesis: &Genesis, segments: &[Segment], events: &[Event]) -> Self {
-        let mut history = Self::default();
+impl<'a> RegisterHistory<'a> {
+    pub fn new(genesis: &Genesis, ledger: &'a Ledger, segments: &[Segment], events: &[Event]) -> Self {
+        let mut history = Self {
+            ledger,
+            last_states: FxHashMap::default(),
+            households: Vec::new(),
+            holders: FxHashMap::default(),
+            replacements: FxHashMap::default(),
+        };
+        history.holders.reserve(genesis.parameters().households.len());
         genesis
             .parameters()
             .households
@@ -59,16 +68,23 @@ impl RegisterHistory {
         }));
         timed_events.sort_by_key(|(time, _)| *time);
         timed_events.into_iter().for_each(|(time, event)| history.apply_event(time, event));
+        let last_states = history.holders.par_iter().filter_map(|(&card, holders)| {
+            let &(holder_time, id) = holders.last()?;
+            let &(state_time, household) = history.households[id?].last()?;
+            Some((ledger.find_card(card)?, (holder_time.max(state_time), household)))
+        });
+        history.last_states = last_states.collect();
         history
     }
 
-    /// Returns the household that held `card` at `position`. An unregistered card is a household of one person.
-    pub fn get_household(&self, card: Card, position: EntryPosition) -> Household {
-        self.find_household(card, (position.height, position.index)).unwrap_or_else(|| Household {
-            id: u64::MAX - card.to_number().unwrap_or_default(),
-            size: 1,
-            home_depot: None,
-        })
+    /// Returns the household that held the card `number` at `position`. An unregistered card is one of one person.
+    pub fn get_household(&self, number: CardNumber, position: EntryPosition) -> Household {
+        let time = (position.height, position.index);
+        if let Some(&(_, household)) = self.last_states.get(&number).filter(|(start_time, _)| *start_time <= time) {
+            return household;
+        }
+        let card = Card::Number(number).to_number().map_or_else(|| self.ledger.get_card(number), Card::Number);
+        self.find_household(card, time).unwrap_or(Household { id: u64::MAX - number, size: 1, home_depot: None })
     }
 
     fn find_household(&self, card: Card, time: Time) -> Option<Household> {

@@ -1,18 +1,19 @@
 //! Visits the entries of an archive on all cores. See `journal/report-access.md`.
 
 use std::{
-    cell::OnceCell,
+    cell::RefCell,
     collections::{BTreeSet, HashMap},
     io::{Read, Seek},
     ops::Range,
 };
 
 use rayon::prelude::*;
+use rustc_hash::{FxHashMap, FxHashSet};
 use slotledger_crypto::NodeIndex;
-use slotledger_ledger::{EncodedEntry, EntryRequest, Ledger, Movement};
+use slotledger_ledger::{EncodedEntry, Entry, EntryRequest, Ledger, Movement};
 
 use super::fields::EntryPosition;
-use crate::archive::{Archive, ArchiveError, ArchivedBlock, BlockFilter, EncodedSegment, Segment};
+use crate::archive::{Archive, ArchiveError, EncodedBlock, EncodedSegment, Segment};
 
 /// The number of segments that are in memory at once, for each thread.
 const SEGMENTS_PER_THREAD: usize = 4;
@@ -20,15 +21,19 @@ const MAX_CHUNK_SEGMENTS: usize = 32;
 
 /// A depot and the sequence number of one of its entries.
 pub(super) type EntryKey = (NodeIndex, u64);
+/// Selects a block by its applied flags and its movements.
+pub(super) type BlockFilter<'a> = &'a (dyn Fn(&[bool], &[Movement]) -> bool + Sync);
+type Sequences = FxHashMap<NodeIndex, u64>;
 
 /// A committed entry with its results.
 pub(super) struct CommittedEntry<'a> {
     pub position: EntryPosition,
     pub depot: NodeIndex,
-    pub entry: &'a EncodedEntry,
+    pub entry: Entry,
+    bytes: &'a [u8],
     pub is_applied: bool,
     pub movements: &'a [Movement],
-    /// Returns the entry's number at its depot. The first call in a segment decodes all of its blocks.
+    /// Returns the entry's number at its depot. It decodes the blocks that the filter skipped.
     pub get_sequence: &'a dyn Fn() -> u64,
 }
 
@@ -37,12 +42,12 @@ pub(super) struct Scanner<'a, R> {
     pub archive: &'a Archive<R>,
     pub ledger: Ledger,
     /// For each segment, and for the end of the archive, the next sequence number by depot.
-    next_sequences: Vec<HashMap<NodeIndex, u64>>,
+    next_sequences: Vec<Sequences>,
 }
 
 impl<'a, R: Read + Seek> Scanner<'a, R> {
     pub fn new(archive: &'a Archive<R>) -> Result<Self, ArchiveError> {
-        let mut next_sequences = vec![HashMap::<NodeIndex, u64>::new()];
+        let mut next_sequences = vec![Sequences::default()];
         for (segment_index, segment) in archive.segments().iter().enumerate() {
             let mut sequences = next_sequences[segment_index].clone();
             for (&depot, &entry_count) in &segment.summary.totals.entry_counts {
@@ -75,7 +80,8 @@ impl<'a, R: Read + Seek> Scanner<'a, R> {
                 Ok((self.archive.read_encoded_segment(&self.archive.segments()[index])?, &self.next_sequences[index]))
             };
             let segments = indexes.iter().map(read_segment).collect::<Result<Vec<_>, ArchiveError>>()?;
-            let results = segments.par_iter().map(|(encoded, sequences)| map_segment(encoded, sequences, filter, &map));
+            let results =
+                segments.into_par_iter().map(|(encoded, sequences)| map_segment(encoded, sequences, filter, &map));
             results.collect::<Vec<_>>().into_iter().try_for_each(|result| consume(result?))?;
         }
         Ok(())
@@ -101,12 +107,12 @@ impl<'a, R: Read + Seek> Scanner<'a, R> {
         &self,
         keys: impl IntoIterator<Item = EntryKey>,
     ) -> Result<HashMap<EntryKey, EntryRequest>, ArchiveError> {
-        let (keys, ledger) = (BTreeSet::from_iter(keys), &self.ledger);
+        let (keys, ledger) = (FxHashSet::from_iter(keys), &self.ledger);
         let mut segment_indexes: BTreeSet<_> = keys.iter().map(|&key| self.find_segment(key)).collect();
         segment_indexes.remove(&self.archive.segments().len());
         let requests = self.collect(segment_indexes, None, |entry, requests| {
             let key = (entry.depot, (entry.get_sequence)());
-            requests.extend(keys.contains(&key).then(|| (key, ledger.describe_entry(entry.entry))));
+            requests.extend(keys.contains(&key).then(|| (key, entry.describe(ledger).0)));
         });
         requests.map(HashMap::from_iter)
     }
@@ -117,53 +123,68 @@ impl<'a, R: Read + Seek> Scanner<'a, R> {
     }
 }
 
+impl CommittedEntry<'_> {
+    /// Returns the entry with its names, and its submitter.
+    pub fn describe(&self, ledger: &Ledger) -> (EntryRequest, Option<String>) {
+        // No block hash covers an entry that is not canonical, so only a forged archive has one.
+        let entry = EncodedEntry::from_bytes(self.bytes).unwrap_or_else(|_| EncodedEntry::boot(0));
+        (ledger.describe_entry(&entry), ledger.get_submitter(self.depot, &entry))
+    }
+}
+
+/// Numbers the entries of one segment. It decodes a skipped block only if a later number is needed.
+struct SequenceCounter<'a> {
+    next_sequences: Sequences,
+    skipped_blocks: Vec<EncodedBlock<'a>>,
+    result: Result<(), ArchiveError>,
+}
+
+impl SequenceCounter<'_> {
+    fn count_entry(&mut self, depot: NodeIndex) {
+        let next_sequence = self.next_sequences.entry(depot).or_default();
+        *next_sequence = next_sequence.saturating_add(1);
+    }
+
+    fn get_next_sequence(&mut self, depot: NodeIndex) -> u64 {
+        while let Some(block) = self.skipped_blocks.pop() {
+            if let Err(error) = block.visit_entries(|depot, _, _| self.count_entry(depot)) {
+                self.result = Err(error);
+            }
+        }
+        self.next_sequences.get(&depot).copied().unwrap_or(0)
+    }
+}
+
 fn map_segment<T>(
-    encoded: &EncodedSegment,
-    first_sequences: &HashMap<NodeIndex, u64>,
+    encoded: EncodedSegment,
+    first_sequences: &Sequences,
     filter: Option<BlockFilter>,
     map: impl Fn(&CommittedEntry, &mut Vec<T>),
 ) -> Result<Vec<T>, ArchiveError> {
-    let blocks = encoded.decode_blocks(filter)?;
-    let batch_sequences = OnceCell::new();
-    let get_batch_sequence = |height: u64, batch_index: usize| {
-        let sequences = batch_sequences.get_or_init(|| match filter {
-            Some(_) => encoded.decode_blocks(None).map(|blocks| number_batches(&blocks, first_sequences)),
-            None => Ok(number_batches(&blocks, first_sequences)),
-        });
-        sequences
-            .as_ref()
-            .map_or(0, |sequences| sequences[(height - encoded.segment.first_height) as usize][batch_index])
-    };
-    let mut results = Vec::new();
-    for block in &blocks {
-        let (height, mut later_movements) = (block.height(), &block.movements[..]);
-        let batches = block.certified.block.batches.iter().enumerate();
-        let entries = batches.flat_map(|(batch_index, batch)| {
-            (0..).zip(&batch.entries).map(move |entry| (batch_index, batch.depot, entry))
-        });
-        for (index, ((batch_index, depot, (offset, entry)), &is_applied)) in
-            entries.zip(&block.applied_flags).enumerate()
-        {
+    let (segment, payload, mut results) = (encoded.segment, encoded.into_payload()?, Vec::new());
+    let counter = RefCell::new(SequenceCounter {
+        next_sequences: first_sequences.clone(),
+        skipped_blocks: Vec::new(),
+        result: Ok(()),
+    });
+    for block in segment.iter_blocks(&payload) {
+        let (block, applied_flags, movements) = block?;
+        if filter.is_some_and(|filter| !filter(&applied_flags, &movements)) {
+            counter.borrow_mut().skipped_blocks.push(block);
+            continue;
+        }
+        let (mut index, mut later_movements) = (0, &movements[..]);
+        block.visit_entries(|depot, entry, bytes| {
             let movement_count = later_movements.iter().take_while(|movement| movement.entry_index == index).count();
             let movements;
             (movements, later_movements) = later_movements.split_at(movement_count);
-            let position = EntryPosition { date: encoded.segment.summary.date, height, index };
-            let get_sequence = &|| get_batch_sequence(height, batch_index).saturating_add(offset);
-            map(&CommittedEntry { position, depot, entry, is_applied, movements, get_sequence }, &mut results);
-        }
+            let position = EntryPosition { date: segment.summary.date, height: block.height, index };
+            let is_applied = applied_flags.get(index) == Some(&true);
+            let get_sequence = &|| counter.borrow_mut().get_next_sequence(depot);
+            map(&CommittedEntry { position, depot, entry, bytes, is_applied, movements, get_sequence }, &mut results);
+            counter.borrow_mut().count_entry(depot);
+            index += 1;
+        })?;
     }
-    batch_sequences.into_inner().transpose().map(|_| results)
-}
-
-/// Returns the first sequence number of each batch of each of `blocks`.
-fn number_batches(blocks: &[ArchivedBlock], first_sequences: &HashMap<NodeIndex, u64>) -> Vec<Vec<u64>> {
-    let mut next_sequences = first_sequences.clone();
-    let number_block = |block: &ArchivedBlock| {
-        let sequences = block.certified.block.batches.iter().map(|batch| {
-            let next_sequence = next_sequences.entry(batch.depot).or_default();
-            std::mem::replace(next_sequence, next_sequence.saturating_add(batch.entries.len() as u64))
-        });
-        sequences.collect()
-    };
-    blocks.iter().map(number_block).collect()
+    counter.into_inner().result.map(|()| results)
 }

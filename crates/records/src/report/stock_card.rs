@@ -87,7 +87,7 @@ pub fn build_stock_card(
     });
     let mut rows = scanner.collect(segment_indexes, None, |entry, rows| {
         for movement in entry.movements.iter().filter(is_on_card) {
-            let request = ledger.describe_entry(entry.entry);
+            let (request, submitted_by) = entry.describe(ledger);
             let mut parties = Parties::new(catalog, depot, movement.counterparty);
             parties.set_beneficiary(&request);
             rows.push(StockCardRow {
@@ -100,7 +100,7 @@ pub fn build_stock_card(
                 reason_code: request.reason_code,
                 change: movement.quantity,
                 balance: 0,
-                submitted_by: ledger.get_submitter(entry.depot, entry.entry),
+                submitted_by,
             });
         }
     })?;
