@@ -98,3 +98,62 @@ passes is spread over blocks that stretch to 10 s and more.
   could cut that to about 240, an estimated 10% of the latency.
 - Adding votes hop by hop for simplex or Malachite. That replaces the engine's vote collection, so it would no longer
   measure the engine.
+
+## Retuning for counter traffic and the row codec
+
+The tables above used single entries of 7 bytes. For `counter` and `counter_silent` with the row codec, one pass of coordinate
+descent started from those settings (Malachite, seed 11). Latency hardly needed it. The fixed schedule's throughput did:
+the busy depots now move, so windows sized to each depot's mean load must be larger for all (170 bytes; p99 70 to 40 s at
+150 entries/s). The throughput settings that were kept lie between the two best rows. Simplex shares them, and keeps its
+old latency overrides for silent nodes. The literal ring was neither retuned nor measured again.
+
+| Schedule | Silent | Entries/s | Changes | p50 / p99 s |
+|---|---|---|---|---|
+| demand | 0 | 1000 | none | 20.11 / 31.22 |
+| demand | 0 | 1000 | collection_statuses 28 | 19.97 / 31.77 |
+| demand | 0 | 1000 | collection_statuses 60 | 20.33 / 31.76 |
+| demand | 0 | 1000 | block_redundancy 0.2 | 19.79 / 30.96 |
+| demand | 0 | 40 | none | 4.96 / 7.10 |
+| demand | 0 | 40 | collection_statuses 16 | 5.03 / 7.71 |
+| demand | 0 | 40 | collection_statuses 32 | 5.05 / 7.22 |
+| demand | 0 | 40 | extra_block_frames 1 | 5.02 / 7.26 |
+| demand | 0 | 40 | block_redundancy 1.0 | 5.01 / 7.14 |
+| demand | 0 | 40 | certificate_copies 2 | 5.02 / 7.24 |
+| slotted | 0 | 150 | none | 17.94 / 70.01 |
+| slotted | 0 | 150 | window_bytes 170 | 23.09 / 39.68 |
+| slotted | 0 | 150 | window_bytes 220 | 32.84 / 50.31 |
+| slotted | 0 | 150 | window_bytes 170, depot_share 1.5 | 21.85 / 51.71 |
+| slotted | 0 | 150 | window_bytes 170, depot_share 4.0 | 27.56 / 38.96 |
+| slotted | 0 | 150 | window_bytes 170, depot_share 4.0, leader_share 1.2 | 26.67 / 37.71 |
+| slotted | 0 | 150 | window_bytes 170, depot_share 4.0, leader_share 2.2 | 27.85 / 39.55 |
+| slotted | 0 | 150 | window_bytes 170, depot_share 4.0, leader_share 1.2, block_redundancy 1.0 | 27.18 / 38.16 |
+| slotted | 0 | 40 | none | 13.49 / 20.67 |
+| slotted | 0 | 40 | window_bytes 90 | 205.46 / inf |
+| slotted | 0 | 40 | window_bytes 102 | 15.88 / inf |
+| slotted | 0 | 40 | window_bytes 130 | 14.56 / 20.93 |
+| slotted | 0 | 40 | depot_share 2.0 | 13.52 / 21.86 |
+| slotted | 0 | 40 | depot_share 5.0 | 13.77 / 19.79 |
+| slotted | 0 | 40 | depot_share 5.0, leader_interval 8 | 14.48 / 20.86 |
+| slotted | 0 | 40 | depot_share 5.0, leader_interval 16 | 13.45 / 19.69 |
+| slotted | 0 | 40 | depot_share 5.0, leader_interval 16, block_redundancy 0.7 | 13.47 / 19.35 |
+| slotted | 0 | 40 | depot_share 5.0, leader_interval 16, block_redundancy 1.4 | 13.43 / 19.27 |
+| slotted | 0 | 40 | depot_share 5.0, leader_interval 16, block_redundancy 1.4, extra_block_frames 3 | 13.35 / 19.41 |
+| slotted | 49 | 150 | none | 21.69 / 62.55 |
+| slotted | 49 | 150 | window_bytes 170 | 23.10 / 39.86 |
+| slotted | 49 | 150 | window_bytes 220 | 73.31 / 102.23 |
+| slotted | 49 | 150 | window_bytes 170, depot_share 1.5 | 22.31 / 41.35 |
+| slotted | 49 | 150 | window_bytes 170, depot_share 4.0 | 28.53 / 39.80 |
+| slotted | 49 | 150 | window_bytes 170, depot_share 4.0, leader_share 1.2 | 30.39 / 43.10 |
+| slotted | 49 | 150 | window_bytes 170, depot_share 4.0, leader_share 2.2 | 26.81 / 37.51 |
+| slotted | 49 | 150 | window_bytes 170, depot_share 4.0, leader_share 2.2, block_redundancy 1.0 | 27.13 / 37.50 |
+| slotted | 49 | 40 | none | 13.94 / 20.47 |
+| slotted | 49 | 40 | window_bytes 90 | 18.11 / 36.61 |
+| slotted | 49 | 40 | window_bytes 102 | 14.23 / 25.56 |
+| slotted | 49 | 40 | window_bytes 130 | 15.34 / 22.39 |
+| slotted | 49 | 40 | depot_share 2.0 | 13.80 / 20.54 |
+| slotted | 49 | 40 | depot_share 5.0 | 14.15 / 20.66 |
+| slotted | 49 | 40 | leader_interval 8 | 13.89 / 21.19 |
+| slotted | 49 | 40 | leader_interval 16 | 14.32 / 20.80 |
+| slotted | 49 | 40 | block_redundancy 0.7 | 13.66 / 20.38 |
+| slotted | 49 | 40 | block_redundancy 1.4 | 13.88 / 21.25 |
+| slotted | 49 | 40 | block_redundancy 0.7, extra_block_frames 3 | 14.19 / 23.01 |
