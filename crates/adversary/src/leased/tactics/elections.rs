@@ -49,8 +49,11 @@ impl Tactic for Usurp {
         let (slot, trial_slots, leadership) =
             (context.time.slot(), context.node.timing().get_trial_slots(), context.node.leadership());
         let Some(tenure) = leadership.tenure().filter(|_| slot >= self.next_slot) else { return };
-        // The random interval keeps the members from colliding with each other.
-        self.next_slot = slot + context.coalition.rng.random_range(1..=2 + context.coalition.members.len() as Slot / 2);
+        // In a vacancy the tickets keep the members from colliding with each other, and otherwise a random interval does.
+        let max_interval_slots = context
+            .get_tenure()
+            .map_or(1, |tenure| (2 + context.coalition.members.len() as Slot / 2).min(tenure.end - slot));
+        self.next_slot = slot + context.coalition.rng.random_range(1..=max_interval_slots);
         if context.get_tenure().is_some()
             && context.coalition.members.contains(tenure.leader)
             && slot < tenure.start + trial_slots / 2
