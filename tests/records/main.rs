@@ -6,6 +6,7 @@ mod export;
 #[path = "../fixture/mod.rs"]
 mod fixture;
 mod month;
+mod proposals;
 mod story;
 
 use std::fs;

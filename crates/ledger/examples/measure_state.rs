@@ -11,7 +11,8 @@ use std::time::{Duration, Instant};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use slotledger_ledger::{
-    Beneficiary, Block, Entry, Fragment, Genesis, GenesisParameters, Ledger, Line, MAX_FRAGMENT_BYTES, Registration,
+    Beneficiary, Block, Entry, Fragment, Genesis, GenesisParameters, Ledger, Line, MAX_FRAGMENT_BYTES,
+    REGISTER_INDEX_BASE, Registration,
 };
 use workload::{HOUSEHOLD_COUNT, Workload, create_block, create_items, create_key};
 
@@ -78,7 +79,15 @@ fn main() {
     let genesis = Genesis::from_parameters(parameters).unwrap();
     let baseline_mib = read_resident_mib();
     let mut ledger = Ledger::new(&genesis);
-    let mut workload = Workload::new(if mode == "hostile" { HONEST_COUNT } else { DEPOT_COUNT }, 1);
+    let mut workload =
+        Workload::new(if mode == "hostile" { HONEST_COUNT } else { DEPOT_COUNT }, 1).map(|(depot, mut entry)| {
+            if let (Entry::Issue { beneficiary: Beneficiary::Household(card), .. }, "printed") =
+                (&mut entry, mode.as_str())
+            {
+                *card += REGISTER_INDEX_BASE;
+            }
+            (depot, entry)
+        });
     let (mut rng, hostile_count) =
         (ChaCha8Rng::seed_from_u64(2), if mode == "hostile" { BLOCK_ENTRY_COUNT } else { 0 });
     let (mut total_time, mut entry_count, mut applied_count, mut peak_mib) = (Duration::ZERO, 0, 0, 0.0_f64);

@@ -1,0 +1,63 @@
+//! `admin propose` keeps what it is not told to change, and warns of likely mistakes.
+
+use serde_json::{Value, json};
+
+use crate::fixture::{TestCluster, expect_failure};
+
+impl TestCluster {
+    /// Proposes `change`, and returns its warnings.
+    fn collect_warnings(&self, name: &str, change: &str) -> String {
+        let output = self.run_command_line(0, &format!("admin propose {change} --output {name}.json"));
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stderr).unwrap()
+    }
+
+    /// Applies `change`, and returns the reply to `path` after it.
+    fn apply_and_read(&self, name: &str, change: &str, path: &str) -> Value {
+        self.apply_operation(name, change);
+        self.get_client(0).read(path, &[]).unwrap()
+    }
+}
+
+#[test]
+fn update_changes_only_what_it_names() {
+    let cluster = TestCluster::start(4);
+    cluster.apply_operation("name", "set-depot-name 2 Lakeside");
+    cluster.apply_operation("register", "set-household sv-1 4 --home-depot lakeside");
+    let household = cluster.apply_and_read("size", "set-household SV-1 6", "/v1/households/SV-1");
+    assert_eq!(json!([household["size"], household["home_depot"]]), json!([6, 2]));
+
+    cluster.write_file("rice.json", r#"{"code": "rice", "name": "Rice", "packs": {"sack": 50}}"#);
+    cluster.apply_operation("item", "set-item rice.json");
+    cluster.apply_operation("suspend", "set-recipient clinic-1 clinic --suspended");
+    cluster.apply_operation("kind", "set-recipient clinic-1 other");
+    let catalog = cluster.apply_and_read("period", "set-ration rice --period-months 1", "/v1/catalog");
+    let fields =
+        ["name", "household_limit", "period_days", "period_months", "packs"].map(|name| &catalog["items"][0][name]);
+    assert_eq!(json!(fields), json!(["Rice", 50, null, 1, {"bag": 25, "sack": 50}]));
+    assert_eq!(catalog["recipients"][0], json!({"code": "clinic-1", "kind": "other", "is_suspended": true}));
+
+    cluster.commit_entry(2, "card", &json!({"kind": "replace_card", "household": "SV-1", "new_card": "SV-2"}));
+    let household = cluster.apply_and_read("old", "set-household SV-1 0", "/v1/households/SV-2");
+    assert_eq!(household["status"], "suspended");
+    assert!(cluster.collect_warnings("again", "set-household SV-1 3").contains("the change applies to card SV-2"));
+}
+
+#[test]
+fn officers_are_warned_and_can_move_a_suspended_depots_stock() {
+    let cluster = TestCluster::start(6);
+    let receive =
+        json!({"kind": "receive", "item": "amoxicillin", "quantity": 9, "lot": "K7", "expires_on": "2099-01-01"});
+    cluster.commit_entry(0, "lot", &receive);
+    assert_eq!(cluster.collect_warnings("held", "recall-lot amoxicillin k7"), "");
+    assert!(cluster.collect_warnings("mistyped", "recall-lot amoxicillin K1").contains("no depot holds lot K1"));
+    assert!(cluster.collect_warnings("date", "set-date 2099-01-01").contains("is not this computer's UTC date"));
+    assert!(cluster.collect_warnings("removal", "remove-depot 5").contains("depot 5 has stock of 6 items"));
+    expect_failure(cluster.run_command_line(0, "admin propose move-stock 5 0"), "depot 5 is active");
+    expect_failure(cluster.run_command_line(0, "admin propose resume-depots 5"), "depot 5 is not suspended");
+
+    cluster.apply_operation("suspend", "suspend-depots 5");
+    let height = cluster.apply_operation("move", "move-stock 5 0");
+    assert_eq!([0, 5].map(|depot| cluster.get_stock(0, depot, "rice", height)), [200_000, 0]);
+    assert_eq!(cluster.apply_and_read("resume", "resume-depots 5", "/v1/committee")["nodes"][5]["is_member"], true);
+}
