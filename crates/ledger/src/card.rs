@@ -30,7 +30,7 @@ pub enum Card {
 
 /// The text of a card that is not a number, in upper case.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct PrintedCard(ArrayString<MAX_PRINTED_CARD_BYTES>);
+pub struct PrintedCard(pub(crate) ArrayString<MAX_PRINTED_CARD_BYTES>);
 
 /// The text is not a card.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

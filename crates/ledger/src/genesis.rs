@@ -1,13 +1,17 @@
 //! The genesis file: the initial state and the root of trust of one ledger.
 
-use std::{collections::HashSet, sync::Arc};
+use std::{
+    collections::HashSet,
+    hash::{BuildHasher, RandomState},
+    sync::Arc,
+};
 
 use serde::{Deserialize, Serialize};
 use slotledger_crypto::{Digest, PublicKey, Signature};
 
 use crate::{
     AdminError, Card, Catalog, CatalogError, Committee, CommitteeError, Date, Depot, FIRST_RULE_VERSION, Item,
-    LateIssuePolicy, Officers, ProvenKey, RULE_VERSION, Recipient, Registration, admin::check_no_negation,
+    LateIssuePolicy, Officers, ProvenKey, RULE_VERSION, Recipient, Register, admin::check_no_negation,
     state::append_value,
 };
 
@@ -38,7 +42,7 @@ pub struct GenesisParameters {
     /// The signers of administrative operations. Without officers, the settings never change.
     pub officers: Officers,
     /// The initial register. While it is empty, every card number is a household of size 1.
-    pub households: Vec<Registration>,
+    pub households: Register,
     /// The proof of each node's key, then of each officer's. A file after version 1 is refused without them.
     pub proofs_of_possession: Vec<Signature>,
 }
@@ -71,7 +75,7 @@ struct GenesisFile {
     nodes: Vec<GenesisNode>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     proofs_of_possession: Vec<Signature>,
-    households: Vec<Registration>,
+    households: Register,
 }
 
 /// A genesis is invalid.
@@ -122,7 +126,7 @@ impl GenesisParameters {
             nodes: public_keys.into_iter().map(|public_key| GenesisNode { public_key, weight: 1 }).collect(),
             catalog: Catalog { items, ..Catalog::default() },
             officers: Officers::default(),
-            households: Vec::new(),
+            households: Register::default(),
             proofs_of_possession: Vec::new(),
         }
     }
@@ -196,13 +200,7 @@ impl Genesis {
         let committee = Committee::new(public_keys, weights)?;
         check_no_negation(committee.public_keys(), "depot")?;
         check_no_negation(&parameters.officers.public_keys, "officer")?;
-        let mut seen_cards = HashSet::new();
-        for registration in &parameters.households {
-            registration.validate(&committee)?;
-            if !seen_cards.insert(&registration.card) {
-                return Err(GenesisError::DuplicateCard(registration.card));
-            }
-        }
+        validate_register(&parameters.households, &committee)?;
         let chain_id = parameters.compute_chain_id();
         Ok(Self { parameters: Arc::new(parameters), committee: Arc::new(committee), chain_id })
     }
@@ -231,6 +229,19 @@ impl Genesis {
     pub fn parameters(&self) -> &GenesisParameters {
         &self.parameters
     }
+}
+
+fn validate_register(register: &Register, committee: &Committee) -> Result<(), GenesisError> {
+    // A set of the cards themselves would set the node's peak memory.
+    let (mut seen_hashes, hasher) = (HashSet::with_capacity(register.len()), RandomState::new());
+    for (index, registration) in register.iter().enumerate() {
+        registration.validate(committee)?;
+        let card = registration.card;
+        if !seen_hashes.insert(hasher.hash_one(card)) && register.iter().take(index).any(|other| other.card == card) {
+            return Err(GenesisError::DuplicateCard(card));
+        }
+    }
+    Ok(())
 }
 
 impl TryFrom<GenesisFile> for Genesis {

@@ -24,6 +24,7 @@ mod ledger;
 mod outcome;
 mod query;
 mod reason;
+mod register;
 mod request;
 mod rules;
 mod salt;
@@ -62,6 +63,7 @@ pub use query::{
     AdminView, AllowanceView, Balance, CardStatus, DepotStatus, DepotView, FlagView, HouseholdView, LotView,
     TransferView, WaybillLineView, WaybillView,
 };
+pub use register::Register;
 pub use request::{EntryKind, EntryRequest, LineRequest, Quantity, QuantityError, RequestError};
 pub use salt::{BlockSalt, EntryProof, apply_salt};
 pub use snapshot::SnapshotError;

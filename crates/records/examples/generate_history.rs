@@ -49,7 +49,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             // A busy hour of 450 blocks with 100 entries each, and 1.5 entries per block on average otherwise.
             for _ in 0..if block_number / 450 == 9 { 100 } else { rng.random_range(0..=3) } {
                 let (ledger, household_index) = (chain.ledger(), rng.random_range(0..HOUSEHOLD_COUNT));
-                let home_depot = genesis.parameters().households[household_index as usize].home_depot;
+                let home_depot = genesis.parameters().households.get(household_index as usize).unwrap().home_depot;
                 let depot = home_depot.filter(|_| rng.random_bool(0.97)).unwrap_or(rng.random_range(0..DEPOT_COUNT));
                 let entry =
                     draw_entry(&mut rng, ledger, depot, REGISTER_INDEX_BASE + household_index, &lot).encode()?;

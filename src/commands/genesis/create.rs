@@ -73,7 +73,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         name: arguments.name,
         start_date: arguments.start_date,
         catalog,
-        households,
+        households: households.into(),
         ..GenesisParameters::from_proven_keys(
             &read_public_keys(&arguments.depot_key_paths)?,
             &read_public_keys(&arguments.officer_key_paths)?,

@@ -8,8 +8,10 @@ use crate::{
     state::{Charge, Household, IssuedLine, Usage, sum_quantities},
 };
 
-/// Collections are kept at least this long, so that a longer ration period or a corrected date can count them.
-const RETENTION_DAYS: u16 = 62;
+/// Collections are kept at least this long, so that a longer ration period can count them.
+const RETENTION_DAYS: u16 = 31;
+/// A period's collections are kept this long after its end, in case officers set the date back into it.
+const CORRECTION_DAYS: u16 = 14;
 /// Beyond this number, a household's oldest usages are merged within their period.
 const MAX_USAGE_COUNT: usize = 40;
 
@@ -61,18 +63,27 @@ impl Executor<'_> {
         self.catalog.get_item(item)?.get_period(self.globals.start_date, date)
     }
 
-    /// Returns the date from which collections of `item` are kept: at the latest, the start of the previous period.
+    /// Returns the date from which collections of `item` are kept.
     pub(super) fn get_retention_start(&self, item: &Item) -> Date {
         let date = self.settings.retention_date;
-        let get_start = |date| item.get_period(self.globals.start_date, date).map_or(date, |period| period.start);
-        get_start(get_start(date).subtract_days(1)).min(date.subtract_days(RETENTION_DAYS))
+        let period = item.get_period(self.globals.start_date, date.subtract_days(CORRECTION_DAYS));
+        period.map_or(date, |period| period.start).min(date.subtract_days(RETENTION_DAYS))
     }
 
-    pub(super) fn is_retained(&self, usage: &Usage) -> bool {
-        // The recorded date counts too, because a correction can be undone.
-        let date = self.settings.correct_date(usage).max(usage.collection.date);
-        date.add_days(RETENTION_DAYS) >= self.settings.retention_date
-            || self.catalog.get_item(usage.item).is_some_and(|item| date >= self.get_retention_start(item))
+    pub(super) fn delete_expired_usages(&self, usages: &mut Vec<Usage>) {
+        let is_recent = |usage: &Usage, date: Date| {
+            date.add_days(RETENTION_DAYS) >= self.settings.retention_date
+                || self.catalog.get_item(usage.item).is_some_and(|item| date >= self.get_retention_start(item))
+        };
+        let has_corrected_usage = usages.iter().any(|usage| self.settings.correct_date(usage) != usage.collection.date);
+        usages.retain(|usage| {
+            let date = self.settings.correct_date(usage);
+            // The recorded date counts too, because a correction can be undone. A period with a corrected collection
+            // may have an excess, which counts in the following period.
+            is_recent(usage, date.max(usage.collection.date))
+                || has_corrected_usage
+                    && self.get_period(usage.item, date).is_some_and(|period| is_recent(usage, period.end))
+        });
     }
 
     /// Records that the depot handed `quantity` of `item` to `household` on `date`.
@@ -130,7 +141,7 @@ impl Executor<'_> {
 
     /// Bounds the size of a household's record without changing any period's sum.
     pub(super) fn compact_usages(&self, usages: &mut Vec<Usage>) {
-        usages.retain(|usage| self.is_retained(usage));
+        self.delete_expired_usages(usages);
         let mut index = 0;
         while usages.len() > MAX_USAGE_COUNT && index < usages.len() {
             let earlier = usages[index];

@@ -108,14 +108,15 @@ pub(crate) fn create_genesis_state(genesis: &Genesis) -> State {
         link_key: None,
     };
     let scheme = Scheme::bls();
-    parameters.households.chunks(REGISTRATIONS_PER_COMMIT).fold(state, |state, registrations| {
+    let mut registrations = parameters.households.iter();
+    (0..parameters.households.len().div_ceil(REGISTRATIONS_PER_COMMIT)).fold(state, |state, _| {
         let mut executor = Executor::new(&state, genesis.chain_id(), 0, &scheme);
-        for registration in registrations {
+        for registration in registrations.by_ref().take(REGISTRATIONS_PER_COMMIT) {
             let id = match executor.has_released_rules() {
                 true => executor.ensure_card_id(registration.card),
                 false => executor.assign_register_index(registration.card),
             };
-            executor.register_household(id, registration);
+            executor.register_household(id, &registration);
         }
         executor.commit_state()
     })

@@ -70,7 +70,7 @@ impl Executor<'_> {
         for (card, record) in cards.by_ref().take(entry_count * COLLECTED_CARDS_PER_ENTRY) {
             if let Some(household) = record.into_household()
                 && let HouseholdStatus::Unregistered { sponsor } = household.status
-                && self.is_expired(&household)
+                && self.is_expired(household)
             {
                 self.transaction.delete::<CardRecord>(card);
                 self.release_card_quota(sponsor);
@@ -79,10 +79,12 @@ impl Executor<'_> {
         self.globals.collection_cursor = cards.next().map_or(0, |(card, _)| card);
     }
 
-    fn is_expired(&self, household: &Household) -> bool {
-        household.usages.iter().all(|usage| match self.has_released_rules() {
-            true => self.get_allowance(household, usage.item).is_none_or(|allowance| allowance.used == 0),
-            false => !self.is_retained(usage),
-        })
+    fn is_expired(&self, mut household: Household) -> bool {
+        if self.has_released_rules() {
+            let mut allowances = household.usages.iter().filter_map(|usage| self.get_allowance(&household, usage.item));
+            return allowances.all(|allowance| allowance.used == 0);
+        }
+        self.delete_expired_usages(&mut household.usages);
+        household.usages.is_empty()
     }
 }

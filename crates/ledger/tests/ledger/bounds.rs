@@ -23,7 +23,7 @@ fn invented_cards_exhaust_only_the_shared_quota_and_expire() {
     assert_eq!(issue_to_cards(&mut fixture, 0, 0..260_000), 250_000);
     assert_eq!(issue_to_cards(&mut fixture, 1, 300_000..350_000), 300_000 / 7);
     fixture.assert_applied(0, create_issue(5, 1));
-    fixture.advance_days(63);
+    fixture.advance_days(44);
     assert_eq!(issue_to_cards(&mut fixture, 0, 400_000..600_000), 200_000);
 }
 

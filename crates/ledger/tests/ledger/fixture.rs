@@ -76,7 +76,7 @@ impl Fixture {
 
     pub fn with_released_rules() -> Self {
         let genesis: Genesis = serde_json::from_str(include_str!("../../testdata/release-0.1.0/genesis.json")).unwrap();
-        Self::from_parameters(GenesisParameters { households: Vec::new(), ..genesis.parameters().clone() })
+        Self::from_parameters(GenesisParameters { households: Vec::new().into(), ..genesis.parameters().clone() })
     }
 
     pub fn from_parameters(parameters: GenesisParameters) -> Self {

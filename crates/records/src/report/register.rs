@@ -54,7 +54,7 @@ impl<'a> RegisterHistory<'a> {
             .parameters()
             .households
             .iter()
-            .for_each(|registration| history.register_household((0, 0), registration));
+            .for_each(|registration| history.register_household((0, 0), &registration));
         let cancelled_nonces = Vec::from_iter(events.iter().filter_map(|event| match get_proposal(event)?.operation {
             Operation::CancelScheduled { nonce, .. } => Some((nonce, get_effective_time(event, segments)?)),
             _ => None,

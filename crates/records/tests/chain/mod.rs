@@ -25,7 +25,7 @@ pub fn create_genesis(node_count: NodeIndex, households: Vec<Registration>) -> G
     let node_keys = Vec::from_iter((0..node_count).map(|index| ProvenKey::new(&create_key(index))));
     let parameters = GenesisParameters {
         catalog: Catalog::create_sample(),
-        households,
+        households: households.into(),
         ..GenesisParameters::from_proven_keys(&node_keys, &[ProvenKey::new(&create_key(OFFICER_SEED))], 1)
     };
     Genesis::from_parameters(parameters).unwrap()

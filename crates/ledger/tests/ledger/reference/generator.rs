@@ -88,7 +88,7 @@ impl Generator {
             }
             1 => json!({"set_ration": {"item": item, "household_limit": null, "period_days": null}}),
             2 | 3 => {
-                json!({"set_ration": {"item": item, "household_limit": rng.random_range(5..60), "period_days": rng.random_range(1..40)}})
+                json!({"set_ration": {"item": item, "household_limit": rng.random_range(5..60), "period_days": rng.random_range(1..=31)}})
             }
             4 => json!({"set_recipient": {"code": "clinic-1", "kind": "clinic", "is_suspended": rng.random::<bool>()}}),
             5 => json!({"set_register_required": rng.random::<bool>()}),

@@ -39,7 +39,7 @@ impl Comparison {
             size: 2,
             home_depot: (card == cards[0]).then_some(0),
         }));
-        let parameters = GenesisParameters { households: households.clone(), ..create_parameters() };
+        let parameters = GenesisParameters { households: households.clone().into(), ..create_parameters() };
         let (catalog, date) = (parameters.catalog.clone(), parameters.start_date);
         let mut model = Model {
             catalog,
