@@ -89,11 +89,13 @@ impl Executor<'_> {
     /// Records that the depot handed `quantity` of `item` to `household` on `date`.
     pub(super) fn add_usage(&self, household: &mut Household, item: ItemIndex, quantity: u64, date: Date) -> Charge {
         let (collection, epoch) = (Collection { depot: self.depot, date }, self.settings.date_corrections.len() as u32);
+        let delay_days = self.globals.date.count_days_since(date);
         let is_same_collection =
             |usage: &Usage| (usage.item, usage.collection, usage.epoch) == (item, collection, epoch);
         if let Some(usage) = household.usages.iter_mut().rfind(|usage| usage.item == item)
             && is_same_collection(usage)
             && usage.quantity > 0
+            && usage.delay_days == delay_days
             && let Some(ordinal) = usage.ordinal
         {
             usage.quantity = usage.quantity.saturating_add(quantity);
@@ -102,7 +104,7 @@ impl Executor<'_> {
         let ordinals =
             household.usages.iter().filter(|usage| is_same_collection(usage)).filter_map(|usage| usage.ordinal);
         let ordinal = ordinals.max().map_or(0, |ordinal| ordinal.saturating_add(1));
-        household.usages.push(Usage { item, quantity, collection, epoch, ordinal: Some(ordinal) });
+        household.usages.push(Usage { item, quantity, collection, delay_days, epoch, ordinal: Some(ordinal) });
         Charge::Usage { epoch, ordinal }
     }
 
@@ -112,8 +114,14 @@ impl Executor<'_> {
             return self.refund_released_line(household, line, date);
         };
         let (item, quantity) = (line.item, sum_quantities(&line.parcels));
-        let charged =
-            Usage { item, quantity, collection: Collection { depot: self.depot, date }, epoch, ordinal: Some(ordinal) };
+        let charged = Usage {
+            item,
+            quantity,
+            collection: Collection { depot: self.depot, date },
+            delay_days: 0,
+            epoch,
+            ordinal: Some(ordinal),
+        };
         let get_identity = |usage: &Usage| (usage.item, usage.collection, usage.epoch, usage.ordinal);
         let usages = &mut household.usages;
         let index = usages.iter().position(|usage| get_identity(usage) == get_identity(&charged)).or_else(|| {

@@ -59,12 +59,13 @@ impl Executor<'_> {
         Ok(())
     }
 
-    /// Clears the collections at `depots` from `since` on, and returns each household to the card that it had before
+    /// Clears the collections that `depots` booked from `since` on, and returns each household to the card that it had before
     /// them. A replacement stands if another depot has replaced the new card since, because that depot saw the household.
     pub(super) fn undo_depots(&mut self, depots: &[NodeIndex], since: Date) -> Result<(), AdminError> {
         let is_undone = |depot, date| depots.contains(&depot) && date >= since;
         let is_undone_usage = |settings: &Settings, usage: &Usage| {
-            usage.quantity > 0 && is_undone(usage.collection.depot, settings.correct_date(usage))
+            usage.quantity > 0
+                && is_undone(usage.collection.depot, settings.correct_date(usage).add_days(usage.delay_days))
         };
         let records = self.transaction.scan::<CardRecord>(0..=CardNumber::MAX);
         let cards = Vec::from_iter(records.filter_map(|(card, record)| {

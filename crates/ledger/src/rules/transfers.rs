@@ -251,6 +251,16 @@ impl Executor<'_> {
         lost: Vec<Cargo>,
         loss_reason: Option<ReasonCode>,
     ) -> Result<(), Rejection> {
+        if !self.has_released_rules()
+            && lost.is_empty()
+            && delivered.iter().all(|cargo| cargo.parcels.is_empty())
+            && let Some(cargo) = delivered.first()
+        {
+            return Err(Rejection::InsufficientTransit {
+                sender,
+                available: Amount::new(0, self.get_item(cargo.item)?),
+            });
+        }
         for Cargo { item, parcels, .. } in &delivered {
             self.add_stock(*item, parcels, create_cause(TransferIn, sender, false))?;
         }

@@ -61,6 +61,9 @@ pub(crate) struct Usage {
     pub item: ItemIndex,
     pub quantity: u64,
     pub collection: Collection,
+    /// The days between the collection and the late issue that booked it.
+    #[serde(skip)]
+    pub delay_days: u16,
     /// The number of date corrections before the collection.
     #[serde(skip)]
     pub epoch: u32,
@@ -108,9 +111,9 @@ fn serialize_packed<S: Serializer>(household: &Household, serializer: S) -> Resu
     let (mut writer, mut previous) = (FieldWriter::new(), Usage::default());
     writer.write_golomb(COUNT_ORDER, household.usages.len() as u64);
     for usage in &household.usages {
-        let Usage { item, quantity, collection: Collection { depot, date }, epoch, ordinal } = *usage;
+        let Usage { item, quantity, collection: Collection { depot, date }, delay_days, epoch, ordinal } = *usage;
         let is_common = (1..=MAX_QUANTITY).contains(&quantity)
-            && (epoch, ordinal) == (previous.epoch, Some(0))
+            && (delay_days, epoch, ordinal) == (0, previous.epoch, Some(0))
             && (previous.collection.date..previous.collection.date.add_days(256)).contains(&date);
         writer.write_golomb(ITEM_ORDER, item.into());
         writer.write_option(Some(depot).filter(|&depot| depot != previous.collection.depot), |writer, depot| {
@@ -123,6 +126,7 @@ fn serialize_packed<S: Serializer>(household: &Household, serializer: S) -> Resu
         } else {
             writer.write_date(date);
             writer.write_golomb(QUANTITY_ORDER, quantity);
+            writer.write_golomb(DAY_ORDER, delay_days.into());
             writer.write_golomb(0, epoch.into());
             writer.write_option(ordinal, |writer, ordinal| writer.write_golomb(0, ordinal.into()));
         }
@@ -146,10 +150,11 @@ fn read_usages(reader: &mut FieldReader) -> Result<Vec<Usage>, DecodeError> {
         }
         if reader.read_flag()? {
             usage.collection.date = usage.collection.date.add_days(reader.read_golomb(DAY_ORDER, "date")?);
-            (usage.quantity, usage.ordinal) = (reader.read_quantity()?, Some(0));
+            (usage.quantity, usage.delay_days, usage.ordinal) = (reader.read_quantity()?, 0, Some(0));
         } else {
             usage.collection.date = reader.read_date()?;
             usage.quantity = reader.read_golomb(QUANTITY_ORDER, "quantity")?;
+            usage.delay_days = reader.read_golomb(DAY_ORDER, "delay")?;
             usage.epoch = reader.read_golomb(0, "epoch")?;
             usage.ordinal = reader.read_option(|reader| reader.read_golomb(0, "ordinal"))?;
         }

@@ -136,6 +136,10 @@ fn harm_by_one_depot_is_bounded_and_undone_by_one_operation() {
     let create_entry = |old_card| (6, Entry::ReplaceCard { old_card, new_card: (old_card + HOUSEHOLD_COUNT).into() });
     let old_cards = [0, HOUSEHOLD_COUNT].into_iter().chain(1..HOUSEHOLD_COUNT);
     assert_eq!(count_applied(&fixture.commit_entries(old_cards.map(create_entry))), 200);
+    fixture.assert_applied(
+        6,
+        json!({"kind": "late_issue", "item": "rice", "quantity": 9, "household": 17, "issued_on": "2027-03-01"}),
+    );
     fixture.apply_operation(json!({"undo_depots": {"depots": [6], "since": "2027-03-02"}}));
     assert!(get_households(&fixture.ledger) == expected_households);
     assert_eq!(fixture.get_rice_allowance(17).used, 7);

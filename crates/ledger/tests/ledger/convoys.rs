@@ -64,6 +64,9 @@ fn mistyped_loss_is_reversed_and_confirmed_again() {
     fixture.assert_applied(1, create_reverse(confirm));
     assert_eq!((fixture.get_stock(1, "rice"), list_lines(&fixture)), (100_000, vec![[0, 0, 0, 100], [0, 0, 0, 20]]));
     let lot_loss = json!({"kind": "confirm", "item": "amoxicillin", "quantity": 7, "lot": "A", "counterparty": 0, "waybill": WAYBILL, "loss_reason": "damaged"});
+    let mut mistyped_loss = lot_loss.clone();
+    (mistyped_loss["lot"], mistyped_loss["quantity"]) = (json!("C"), json!(0));
+    fixture.assert_rejected(1, mistyped_loss, "insufficient_transit");
     fixture.assert_applied(1, lot_loss);
     assert_eq!(list_lines(&fixture), [[0, 0, 0, 100], [7, 3, 0, 10]]);
 }

@@ -4,7 +4,7 @@ use serde_json::{Value, json};
 use slotledger_crypto::{LinkKey, NodeIndex, Scheme, SecretKey};
 use slotledger_ledger::{
     AllowanceView, Batch, Block, Catalog, Committee, Date, DepotWeight, EncodedEntry, Entry, EntryRequest, Execution,
-    Genesis, GenesisParameters, Ledger, LinkKeyRotation, Officers, Operation, Outcome, Proposal, Rejection,
+    Genesis, GenesisParameters, Ledger, LinkKeyRotation, Operation, Outcome, Proposal, ProvenKey, Rejection,
     SignedProposal,
 };
 
@@ -25,14 +25,12 @@ pub fn create_parameters() -> GenesisParameters {
 }
 
 fn create_parameters_for(depot_count: u16) -> GenesisParameters {
+    let depot_keys = Vec::from_iter((0..depot_count).map(|index| ProvenKey::new(&create_key(index))));
+    let officer_keys = [0, 1, 2].map(|index| ProvenKey::new(&create_officer_key(index)));
     GenesisParameters {
         start_date: parse_date("2027-03-01"),
         catalog: Catalog::create_sample(),
-        officers: Officers {
-            threshold: 2,
-            public_keys: (0..3).map(|index| create_officer_key(index).public_key()).collect(),
-        },
-        ..GenesisParameters::new(Vec::new(), (0..depot_count).map(|index| create_key(index).public_key()))
+        ..GenesisParameters::from_proven_keys(&depot_keys, &officer_keys, 2)
     }
 }
 

@@ -26,6 +26,12 @@ pub fn collect_warnings(client: &Client, view: &AdminView, operation: &Operation
         }
         Operation::SetDate(date) => {
             let today = Date::from_unix_seconds(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as i64);
+            let due_proposals =
+                view.scheduled.iter().filter(|it| it.get_effective_date().is_some_and(|due| due <= *date));
+            warnings.extend(
+                due_proposals
+                    .map(|it| format!("this date also applies the scheduled operation with nonce {}", it.nonce)),
+            );
             if *date != today {
                 let ledger_date = client.get_status()?.date;
                 warnings

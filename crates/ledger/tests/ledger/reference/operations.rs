@@ -57,8 +57,13 @@ impl Model {
                     |collection: &Collection| depots.contains(&collection.depot) && collection.date >= since;
                 let mut is_changed = false;
                 for household in &mut self.households {
-                    is_changed |=
-                        household.collections.extract_if(.., |(.., collection)| is_undone(collection)).count() > 0;
+                    is_changed |= household
+                        .collections
+                        .extract_if(.., |(sequence, _, Collection { depot, .. })| {
+                            is_undone(&Collection { depot: *depot, date: self.entry_dates[&(*depot, *sequence)] })
+                        })
+                        .count()
+                        > 0;
                     while household.cards.pop_if(|(_, replacement)| is_undone(replacement)).is_some() {
                         is_changed = true;
                     }
