@@ -11,7 +11,7 @@ use crate::erasure::ObjectId;
 use crate::statement::{
     compute_commitment, get_batch_message, get_notarize_message, get_released_notarize_message, get_renew_message,
 };
-use crate::wire::{Attestation, Body, Lease, Motion, Origin, Proposal, Rows, Votes};
+use crate::wire::{Attestation, Body, Lease, Motion, Origin, Proposal, Rows, Votes, encode};
 
 /// The most stored entry bytes of a new block. It bounds the cost of executing and of serving one.
 pub const MAX_BLOCK_BYTES: usize = 36_000;
@@ -71,6 +71,8 @@ pub struct Ballot {
     pub base: Ledger,
     /// The lease that the votes grant.
     pub lease: Lease,
+    /// The size of the encoded proposal.
+    pub proposal_bytes: usize,
     /// What the votes say about blocks.
     pub subject: Subject,
     /// The depots whose unsigned batches in the new block need their votes.
@@ -84,6 +86,7 @@ pub fn has_base(view: &ChainView, proposal: &Proposal) -> bool {
     let next_height = view.ledger().height() + 1;
     match &proposal.motion {
         Motion::Finalize(prefix, ..) => proposal.height <= next_height + 1 && view.find_candidate(prefix).is_some(),
+        Motion::Amend(_, prefix, _) => proposal.height == next_height && view.find_candidate(prefix).is_some(),
         _ => proposal.height == next_height,
     }
 }
@@ -203,8 +206,12 @@ impl Ballot {
                 let (block, required) = execute_body(view, scheme, view.ledger(), body)?;
                 (Subject::Notarize { round, block, original: None }, required)
             }
-            &Motion::Amend(round, ref rows, attestation) => {
-                let candidate = execute_rows(view, view.ledger(), rows)?;
+            &Motion::Amend(round, ref prefix, attestation) => {
+                // Acknowledgements count only under the same parent.
+                let candidate = view
+                    .find_candidate(prefix)
+                    .filter(|candidate| candidate.parent.block_hash() == view.ledger().block_hash());
+                let candidate = candidate.ok_or(ProposalError::UnknownBase)?.clone();
                 let original = AttestedBlock { candidate, attestation }.verify(scheme)?;
                 let mut block = original.candidate.block.clone();
                 block.batches.retain(|batch| !attestation.get_missing_depots().contains(batch.depot));
@@ -229,12 +236,12 @@ impl Ballot {
             Subject::Finalize { block, .. } => block.candidate.parent.clone(),
             _ => view.ledger().clone(),
         };
-        Ok(Self::new(id, base, proposal.lease, subject, required))
+        Ok(Self { proposal_bytes: encode(proposal).len(), ..Self::new(id, base, proposal.lease, subject, required) })
     }
 
     /// Returns the ballot on `subject`, whose proofs the caller has verified.
     pub fn new(id: ObjectId, base: Ledger, lease: Lease, subject: Subject, required: NodeSet) -> Self {
-        let ballot = Self { id, base, lease, subject, required, message: Vec::new() };
+        let ballot = Self { id, base, lease, proposal_bytes: 0, subject, required, message: Vec::new() };
         Self { message: ballot.build_message(), ..ballot }
     }
 

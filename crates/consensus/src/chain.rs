@@ -124,6 +124,8 @@ impl ChainView {
 /// A node's blocks.
 pub struct Chain {
     view: ChainView,
+    /// The latest block whose attestation lacks a required vote.
+    incomplete_block: Option<AttestedBlock>,
     recent_blocks: VecDeque<CertifiedBlock>,
     store: Box<dyn BlockStore>,
     options: Options,
@@ -133,7 +135,7 @@ impl Chain {
     /// Returns the chain that ends with `ledger`'s last block.
     pub fn new(ledger: Ledger, store: Box<dyn BlockStore>, options: Options) -> Self {
         let view = ChainView { ledger, candidates: VecDeque::new(), tip: None, models: Vec::new() };
-        let mut chain = Self { view, recent_blocks: VecDeque::new(), store, options };
+        let mut chain = Self { view, incomplete_block: None, recent_blocks: VecDeque::new(), store, options };
         chain.update_models();
         chain
     }
@@ -181,12 +183,16 @@ impl Chain {
     /// Makes `block` the tip if its verified attestation is a notarization of a later round than the tip's.
     pub fn offer_tip(&mut self, block: &AttestedBlock) {
         let is_later = |tip: &AttestedBlock| block.attestation.get_round() > tip.attestation.get_round();
-        if self.is_next(&block.candidate)
-            && block.attestation.get_missing_depots().is_empty()
-            && self.view.tip.as_ref().is_none_or(is_later)
-        {
+        if !block.attestation.get_missing_depots().is_empty() {
+            self.incomplete_block = Some(block.clone());
+        } else if self.is_next(&block.candidate) && self.view.tip.as_ref().is_none_or(is_later) {
             self.view.tip = Some(block.clone());
         }
+    }
+
+    /// Returns the uncommitted block that a motion may name: the tip, or else one that needs an amendment.
+    pub fn find_attested_block(&self) -> Option<&AttestedBlock> {
+        self.view.tip().or(self.incomplete_block.as_ref().filter(|block| self.is_next(&block.candidate)))
     }
 
     /// Commits `candidate`, which must be the next block, with its verified `certificate`.
@@ -214,22 +220,31 @@ impl Chain {
     }
 
     fn update_models(&mut self) {
-        let mut models: Vec<(Range<u64>, Arc<RowModel>)> = Vec::new();
         for height in (self.height() + 1..).take(PIPELINE_DEPTH as usize) {
-            let heights = self.get_training_heights(height);
-            let known = models.iter().chain(&self.view.models).find(|(known_heights, _)| *known_heights == heights);
-            let model = known.map_or_else(|| Arc::new(self.train_model(heights.clone())), |(_, model)| model.clone());
-            models.push((heights, model));
+            self.view.models.push((self.get_training_heights(height), self.load_model(height)));
         }
-        self.view.models = models;
+        self.view.models.drain(..self.view.models.len() - PIPELINE_DEPTH as usize);
+    }
+
+    /// Returns the row model of the block at `height`, which is committed or one of the next.
+    pub fn load_model(&self, height: u64) -> Arc<RowModel> {
+        let heights = self.get_training_heights(height);
+        let known = self.view.models.iter().find(|(known_heights, _)| *known_heights == heights);
+        known.map_or_else(|| Arc::new(self.train_model(heights)), |(_, model)| model.clone())
     }
 
     /// The heights stay above the last checkpoint, since a node that has downloaded it lacks the earlier blocks.
     fn get_training_heights(&self, height: u64) -> Range<u64> {
-        let end = height.saturating_sub(PIPELINE_DEPTH) / MODEL_INTERVAL_BLOCKS * MODEL_INTERVAL_BLOCKS + 1;
-        let start = end.saturating_sub(MAX_TRAINING_BLOCKS);
-        let checkpoint_height = (start..height).rfind(|&height| self.options.is_checkpoint_height(height));
-        checkpoint_height.map_or(start, |height| height + 1).min(end)..end
+        let min_height = height.saturating_sub(PIPELINE_DEPTH + MODEL_INTERVAL_BLOCKS + MAX_TRAINING_BLOCKS);
+        let checkpoint_height = (min_height..height).rfind(|&height| self.options.is_checkpoint_height(height));
+        // While there are few blocks to learn from, each one counts.
+        let interval = if checkpoint_height.is_some_and(|start| height < start + 2 * MODEL_INTERVAL_BLOCKS) {
+            1
+        } else {
+            MODEL_INTERVAL_BLOCKS
+        };
+        let end = height.saturating_sub(PIPELINE_DEPTH) / interval * interval + 1;
+        end.saturating_sub(MAX_TRAINING_BLOCKS).max(checkpoint_height.map_or(0, |height| height + 1)).min(end)..end
     }
 
     fn train_model(&self, heights: Range<u64>) -> RowModel {

@@ -7,7 +7,7 @@ use crate::timing::{SLOT_US, Slot, Timing};
 use crate::wire::{Claim, Draw, Lease};
 
 /// The mean time between two tickets. A longer one means fewer collisions and a longer vacancy.
-const TICKET_INTERVAL_US: i64 = 220_000;
+const TICKET_INTERVAL_US: i64 = 300_000;
 /// The head start of the standby, in which its first frames stop the other candidates.
 const STANDBY_LEAD_US: i64 = 150_000;
 /// The most by which nodes that heard the same frames disagree on the start of a vacancy.
@@ -42,6 +42,8 @@ struct Vacancy {
     term: u32,
     /// Whether frames of a plan that this node lacks were heard. That plan may have used up a term.
     has_activity: bool,
+    /// Whether the standby has filled it.
+    is_recall: bool,
 }
 
 /// The lottery in progress.
@@ -62,6 +64,8 @@ pub struct Leadership {
     is_lease_provisional: bool,
     /// The lease or trial that this node follows or last followed.
     tenure: Option<Lease>,
+    /// The claim that started `tenure`.
+    claim: Option<Claim>,
     release_time: Option<GridTime>,
     /// The last leader that served a term and then released the channel, until it has been recalled once.
     standby: Option<NodeIndex>,
@@ -89,9 +93,16 @@ impl Leadership {
             lease: None,
             is_lease_provisional: false,
             tenure: None,
+            claim: None,
             release_time: None,
             standby: None,
-            vacancy: Some(Vacancy { start, cause: VacancyCause::Expiry, term: 0, has_activity: false }),
+            vacancy: Some(Vacancy {
+                start,
+                cause: VacancyCause::Expiry,
+                term: 0,
+                has_activity: false,
+                is_recall: false,
+            }),
             filled_vacancy: None,
             frame_time: now,
             traffic_end: now,
@@ -164,9 +175,9 @@ impl Leadership {
     }
 
     fn start_term(&mut self, tenure: Lease, now: GridTime) {
-        self.standby.take_if(|standby| *standby == tenure.leader);
-        self.filled_vacancy = self.vacancy.or(self.filled_vacancy);
-        (self.tenure, self.release_time) = (Some(tenure), None);
+        let is_recall = self.standby.take_if(|standby| *standby == tenure.leader).is_some();
+        self.filled_vacancy = self.vacancy.map(|vacancy| Vacancy { is_recall, ..vacancy }).or(self.filled_vacancy);
+        (self.tenure, self.claim, self.release_time) = (Some(tenure), None, None);
         self.resume_term(now);
     }
 
@@ -185,11 +196,26 @@ impl Leadership {
             return true;
         }
         let Some(claim) = claim else { return false };
-        let is_valid = self.vacancy.is_some_and(|vacancy| self.is_claim_due(&vacancy, leader, claim, start));
+        let is_valid = self.vacancy.is_some_and(|vacancy| self.is_claim_due(&vacancy, leader, claim, start))
+            || self.is_better_claim(claim);
         if is_valid {
             self.start_term(self.get_trial(leader, claim), now);
+            self.claim = Some(*claim);
         }
         is_valid
+    }
+
+    /// Returns whether `claim` beats that of the current trial. In terrain, two candidates that start together can
+    /// each win some followers, who then all move to the better ticket.
+    fn is_better_claim(&self, claim: &Claim) -> bool {
+        let is_recall = self.filled_vacancy.is_some_and(|vacancy| vacancy.is_recall);
+        !self.is_certified()
+            && !is_recall
+            && self.claim.is_some_and(|current| {
+                current.draw == claim.draw
+                    && current.start.abs_diff(claim.start) <= self.timing.get_silence_slots()
+                    && self.get_ticket_us(&claim.ticket) < self.get_ticket_us(&current.ticket)
+            })
     }
 
     fn is_claim_due(&self, vacancy: &Vacancy, candidate: NodeIndex, claim: &Claim, start: GridTime) -> bool {
@@ -245,9 +271,12 @@ impl Leadership {
         if lottery.standby == Some(candidate) {
             return 0;
         }
+        lottery.standby.map_or(0, |_| STANDBY_LEAD_US) + self.get_ticket_us(ticket)
+    }
+
+    fn get_ticket_us(&self, ticket: &Signature) -> i64 {
         let hash = u64::from_le_bytes(*blake3::hash(&ticket.0).as_bytes().first_chunk().expect("a hash has 32 bytes"));
-        let range_us = TICKET_INTERVAL_US as u64 * self.timing.node_count() as u64;
-        lottery.standby.map_or(0, |_| STANDBY_LEAD_US) + (hash % range_us) as i64
+        (hash % (TICKET_INTERVAL_US as u64 * self.timing.node_count() as u64)) as i64
     }
 
     /// Records that the leader gives up the channel at `time`.
@@ -311,7 +340,7 @@ impl Leadership {
             Some((GridTime::of_slot(timeout_slot.next_multiple_of(SILENCE_QUANTUM_SLOTS)), VacancyCause::Silence)),
         ];
         let (start, cause) = ends.into_iter().flatten().min_by_key(|(time, _)| *time)?;
-        Some(Vacancy { start, cause, term: tenure.term.wrapping_add(1), has_activity: false })
+        Some(Vacancy { start, cause, term: tenure.term.wrapping_add(1), has_activity: false, is_recall: false })
     }
 
     /// Returns the current or next draw, unless this node has stood in it.
@@ -345,6 +374,7 @@ impl Leadership {
         self.update(now);
         self.own_draw = Some(claim.draw);
         self.start_term(self.get_trial(candidate, claim), now);
+        self.claim = Some(*claim);
     }
 }
 

@@ -9,7 +9,8 @@ use slotledger_link::GridTime;
 
 use crate::timing::Slot;
 use crate::wire::{
-    Bulletin, DETAIL_COUNT, KIND_BYTES, Position, Profile, Progress, Report, SizeClass, Summary, encode, expand_detail,
+    Bulletin, DETAIL_COUNT, KIND_BYTES, Position, Profile, Progress, Reception, Report, SizeClass, Summary, encode,
+    expand_detail,
 };
 
 /// A node that lags by fewer blocks reports [`Progress::Behind`].
@@ -34,7 +35,8 @@ pub struct Peer {
     pub report_time: GridTime,
     /// The committed height at that time.
     pub report_height: u64,
-    is_report_direct: bool,
+    /// Whether the report came from the node itself.
+    pub is_report_direct: bool,
     /// The start of the data that the node needs next, by its own word.
     pub position: Option<Position>,
     /// The slot of its latest bulletin.
@@ -49,6 +51,8 @@ pub struct Peer {
     pub link_quality: f32,
     /// The moving average of its request per round, in bytes.
     pub demand_bytes: f32,
+    /// The moving average, over many rounds, of whether it had a request.
+    pub request_rate: f32,
     /// The last slot in which an invalid signature, symbol or summary arrived in its window.
     pub offence_slot: Option<Slot>,
     /// Its software and calendar.
@@ -61,6 +65,7 @@ pub struct Peers {
     peers: Vec<Peer>,
     /// The start of the latest plan with a proposal. Requests are relative to that proposal.
     round_start: GridTime,
+    previous_round_start: GridTime,
     suspects: NodeSet,
     /// The moving average of the share of the counted votes, over good links, that this node did not receive itself.
     private_loss: f32,
@@ -83,6 +88,7 @@ impl Peers {
         Self {
             peers: vec![peer; MAX_NODE_COUNT],
             round_start: now + 1,
+            previous_round_start: now,
             suspects: NodeSet::new(),
             private_loss: 0.1,
             owner_history: (0, now.slot()),
@@ -101,6 +107,11 @@ impl Peers {
     /// Returns the report of `node` since the latest proposal.
     pub fn get_current_report(&self, node: NodeIndex) -> Option<Report> {
         (self[node].report_time >= self.round_start).then_some(self[node].report)
+    }
+
+    /// Returns the start of the round before the current one.
+    pub fn previous_round_start(&self) -> GridTime {
+        self.previous_round_start
     }
 
     /// Returns the nodes in whose windows invalid data arrived recently. This is no proof.
@@ -143,9 +154,10 @@ impl Peers {
         for node in members.iter() {
             let request_bytes = self.get_current_report(node).map_or(0, |report| report.request.to_bytes());
             let peer = self.get_peer_mut(node);
+            peer.request_rate += (f32::from(request_bytes > 0) - peer.request_rate) / 24.0;
             peer.demand_bytes += (request_bytes as f32 - peer.demand_bytes) / 3.0;
         }
-        self.round_start = start;
+        self.previous_round_start = std::mem::replace(&mut self.round_start, start);
     }
 
     /// Records the `report` of `node`, whose details are relative to the committed `height`.
@@ -172,7 +184,7 @@ impl Peers {
             (_, position) => position,
         };
         peer.report_height = height;
-        if let Progress::Ready(Some(relay)) = report.progress {
+        if let Progress::Ready(Reception::Weak(relay)) = report.progress {
             peer.relay = Some(relay);
         }
         (peer.report, peer.report_time, peer.is_report_direct, peer.active_slot) =
@@ -227,7 +239,9 @@ impl Peers {
         body_bytes: usize,
         rng: &mut impl Rng,
     ) -> Summary {
-        let is_plain = |node: NodeIndex| self[node].report.progress == Progress::Ready(None);
+        let is_plain = |node: NodeIndex| {
+            matches!(self[node].report.progress, Progress::Ready(Reception::Direct | Reception::Faded))
+        };
         let has_request = |node: NodeIndex| self[node].report.request > SizeClass::default();
         let mut nodes: Vec<_> = nodes.iter().filter(|&node| self.has_direct_report(node, plan_start)).collect();
         nodes.retain(|&node| has_request(node) || !is_plain(node));

@@ -14,7 +14,7 @@ use crate::wire::{
 /// The most windows of one plan, which bounds the work that a hostile plan can cause.
 const MAX_WINDOW_COUNT: usize = 4000;
 /// The symbols of a segment per slot. Longer frames would be more efficient, but a periodic jammer hits them all.
-const SEGMENT_SYMBOLS_PER_SLOT: usize = 5;
+pub const SEGMENT_SYMBOLS_PER_SLOT: usize = 5;
 
 /// What a window is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,6 +32,8 @@ pub enum Duty {
         /// Whether the node may stay silent.
         is_optional: bool,
     },
+    /// A sign of life.
+    Probe,
     /// The sum of the plan's votes.
     Aggregate,
     /// The plan's reports.
@@ -102,8 +104,15 @@ impl Schedule {
         get_owner: &mut dyn FnMut(Slot) -> NodeIndex,
     ) -> Option<Self> {
         let chunks = plan.find_grants().map_or(Some(Vec::new()), list_chunks)?;
-        let mut layout =
-            Layout { plan: &plan, timing, gaps: Vec::new(), windows: Vec::new(), end_us: start.0, relay_turn: 0 };
+        let mut layout = Layout {
+            plan: &plan,
+            timing,
+            gaps: Vec::new(),
+            windows: Vec::new(),
+            end_us: start.0,
+            relay_turn: 0,
+            owner_voters: None,
+        };
         layout.add_transfer(&plan.transfer, Duty::Plan)?;
         for section in &plan.sections {
             layout.add_section(section, &chunks, get_owner)?;
@@ -145,6 +154,7 @@ struct Layout<'a> {
     windows: Vec<Window>,
     end_us: i64,
     relay_turn: usize,
+    owner_voters: Option<NodeSet>,
 }
 
 impl Layout<'_> {
@@ -169,21 +179,21 @@ impl Layout<'_> {
                 senders.try_for_each(|&sender| self.add_window(sender, Duty::Serve(position, block_count), body_bytes))
             }
             Section::Votes { mut voters, uses_owner_windows } => {
-                let slot_count = voters.len() / (self.timing.count_lent_windows(VOTE_BYTES) + 1);
-                let first_slot = (self.end_us / SLOT_US + 1) as Slot;
-                for slot in (first_slot..).take(if uses_owner_windows { slot_count } else { 0 }) {
-                    let (start, sender) = (GridTime::of_slot(slot), get_owner(slot));
-                    if voters.contains(sender) && is_vote_slot(slot) {
-                        voters.remove(sender);
-                        self.windows.push(Window { start, sender, duty: Duty::Vote, body_bytes: VOTE_BYTES });
-                    }
+                if uses_owner_windows {
+                    voters = voters.difference(&self.add_owner_votes(get_owner));
                 }
                 voters.iter().try_for_each(|voter| self.add_window(voter, Duty::Vote, VOTE_BYTES))
             }
             Section::Reports { reporters, aggregate_count, spacing_ms, summary_count, summary_bytes } => {
                 let duty = Duty::Status { is_optional: aggregate_count == 0 };
                 let spacing_us = i64::from(spacing_ms) * 1000;
-                let mut reporters = reporters.iter();
+                let voters = self
+                    .windows
+                    .iter()
+                    .filter(|window| window.duty == Duty::Vote)
+                    .map(|window| window.sender)
+                    .collect();
+                let mut reporters = reporters.difference(&voters).iter();
                 for _ in 0..aggregate_count {
                     let start_us = self.end_us + spacing_us;
                     while self.end_us < start_us
@@ -215,10 +225,30 @@ impl Layout<'_> {
             Section::Open { window_count, .. } => {
                 (0..window_count).try_for_each(|_| self.add_window(leader, Duty::Open, appeal_bytes))
             }
+            Section::Probe(nodes) => nodes.iter().try_for_each(|node| self.add_window(node, Duty::Probe, STATUS_BYTES)),
             Section::Heartbeat(count) => {
-                (0..count).try_for_each(|_| self.add_window(leader, Duty::Status { is_optional: false }, STATUS_BYTES))
+                (0..count).try_for_each(|_| self.add_window(leader, Duty::Probe, STATUS_BYTES))
             }
         }
+    }
+
+    /// Returns the voters that vote in their owner windows. The first call chooses them for the whole plan.
+    fn add_owner_votes(&mut self, get_owner: &mut dyn FnMut(Slot) -> NodeIndex) -> NodeSet {
+        *self.owner_voters.get_or_insert_with(|| {
+            let voters = self.plan.sections.iter().fold(NodeSet::new(), |all, section| match section {
+                Section::Votes { voters, uses_owner_windows: true } => all.union(voters),
+                _ => all,
+            });
+            let slot_count = voters.len() / (self.timing.count_lent_windows(VOTE_BYTES) + 1);
+            let mut owner_voters = NodeSet::new();
+            for slot in ((self.end_us / SLOT_US + 1) as Slot..).take(slot_count).filter(|&slot| is_vote_slot(slot)) {
+                let (start, sender) = (GridTime::of_slot(slot), get_owner(slot));
+                if voters.contains(sender) && owner_voters.insert(sender) {
+                    self.windows.push(Window { start, sender, duty: Duty::Vote, body_bytes: VOTE_BYTES });
+                }
+            }
+            owner_voters
+        })
     }
 
     fn add_transfer(&mut self, transfer: &Transfer, get_duty: fn(Option<u16>) -> Duty) -> Option<()> {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use slotledger_crypto::Scheme;
 use slotledger_ledger::{Block, BlockError, Certificate, Ledger};
-use slotledger_row_codec::{RowModel, RowStatistics};
+use slotledger_row_codec::RowModel;
 
 use crate::chain::{AttestedBlock, Candidate, Chain};
 use crate::wire::{Rows, Segment, ServedBlock, Votes};
@@ -14,46 +14,18 @@ pub fn count_entry_bytes(block: &Block) -> usize {
     block.iter_entries().map(|(_, entry)| entry.as_bytes().len()).sum()
 }
 
-/// The row model within one segment, so that a segment decodes at any height.
-struct SegmentModel {
-    statistics: RowStatistics,
-    model: RowModel,
-    block_count: usize,
-}
-
-impl SegmentModel {
-    fn new() -> Self {
-        Self { statistics: RowStatistics::new(), model: RowModel::new(), block_count: 0 }
-    }
-
-    /// Returns the model for the block after `previous_block`.
-    fn advance(&mut self, previous_block: Option<&Block>) -> &RowModel {
-        if let Some(block) = previous_block {
-            block.batches.iter().for_each(|batch| self.statistics.record_batch(&batch.entries));
-            self.block_count += 1;
-            if self.block_count.is_power_of_two() {
-                self.model = RowModel::from_statistics(&self.statistics);
-            }
-        }
-        &self.model
-    }
-}
-
 /// Returns the `block_count` blocks after `base_height`, of which the last may be the tip, if `chain` has them all.
 pub fn build_segment(chain: &Chain, base_height: u64, block_count: u8) -> Option<Segment> {
     let last_height = base_height.checked_add(block_count.into()).filter(|&height| height <= chain.height() + 1)?;
-    let (mut model, mut previous_block, mut blocks) = (SegmentModel::new(), None, Vec::new());
+    let (model, mut blocks) = (chain.load_model(base_height + 1), Vec::new());
     for height in base_height + 1..=last_height.min(chain.height()) {
         let certified = chain.get_block(height)?;
         let Certificate { round, aggregate, child_hash } = certified.certificate;
-        let rows = Rows::new(&certified.block.batches, model.advance(previous_block.as_ref()));
+        let rows = Rows::new(&certified.block.batches, &model);
         blocks.push(Box::new(ServedBlock { rows, round, child_hash, votes: Votes(aggregate) }));
-        previous_block = Some(certified.block);
     }
-    let tip = if last_height > chain.height() { Some(chain.view().tip()?) } else { None };
-    let tip = tip.map(|tip| {
-        Box::new((Rows::new(&tip.candidate.block.batches, model.advance(previous_block.as_ref())), tip.attestation))
-    });
+    let tip = if last_height > chain.height() { Some(chain.find_attested_block()?) } else { None };
+    let tip = tip.map(|tip| Box::new((Rows::new(&tip.candidate.block.batches, &model), tip.attestation)));
     Some(Segment::Chain { base_height, blocks, tip })
 }
 
@@ -69,16 +41,16 @@ pub struct VerifiedSegment {
 }
 
 /// Executes the blocks of `segment` that follow `ledger`, and verifies their proofs.
-pub fn verify_segment(segment: &Segment, mut ledger: Ledger, scheme: &Scheme) -> VerifiedSegment {
+pub fn verify_segment(segment: &Segment, mut ledger: Ledger, model: &RowModel, scheme: &Scheme) -> VerifiedSegment {
     let mut verified = VerifiedSegment::default();
     let Segment::Chain { base_height, blocks, tip } = segment else { return verified };
-    let (mut model, mut previous_block, mut height) = (SegmentModel::new(), None, *base_height);
+    let mut height = *base_height;
     for ServedBlock { rows, round, child_hash, votes } in blocks.iter().map(Box::as_ref) {
         height += 1;
-        let Some(block) = rows.decode_block(height, model.advance(previous_block.as_ref())) else { return verified };
         if height > ledger.height() {
+            let Some(block) = rows.decode_block(height, model) else { return verified };
             let certificate = Certificate { round: *round, aggregate: votes.0, child_hash: *child_hash };
-            let result = Candidate::execute(&ledger, block.clone()).map_err(Some).and_then(|candidate| {
+            let result = Candidate::execute(&ledger, block).map_err(Some).and_then(|candidate| {
                 let (block_hash, state_root) = (candidate.hash(), candidate.ledger.state_root());
                 let result = certificate.verify(
                     scheme,
@@ -98,10 +70,9 @@ pub fn verify_segment(segment: &Segment, mut ledger: Ledger, scheme: &Scheme) ->
                 Err(error) => return VerifiedSegment { failure: Some((height, error)), ..verified },
             }
         }
-        previous_block = Some(block);
     }
     verified.tip = tip.as_deref().and_then(|(rows, attestation)| {
-        let block = rows.decode_block(height + 1, model.advance(previous_block.as_ref()))?;
+        let block = rows.decode_block(height + 1, model)?;
         AttestedBlock { candidate: Candidate::execute(&ledger, block).ok()?, attestation: *attestation }
             .verify(scheme)
             .ok()

@@ -96,7 +96,12 @@ impl Timing {
 
     /// Returns the longest lease (rule L1), which is also the length of a term that omits an appeal (rule C2).
     pub fn get_max_lease_slots(&self) -> Slot {
-        13 * self.poll_slots
+        12 * self.poll_slots
+    }
+
+    /// Returns by how much a proposal of `proposal_bytes` may lengthen its lease, since large blocks make long rounds.
+    pub fn get_extension_slots(&self, proposal_bytes: usize) -> Slot {
+        ((12 * self.radio.get_airtime_us(proposal_bytes) / SLOT_US) as Slot).min(4 * self.poll_slots)
     }
 
     /// Returns the silence in lent time after which the leader counts as failed (rule L3).
@@ -116,7 +121,7 @@ impl Timing {
 
     /// Returns how long a node goes without service in one term before it complains (rule C3).
     pub fn get_complaint_slots(&self) -> Slot {
-        10 * self.poll_slots
+        12 * self.poll_slots
     }
 
     /// Returns the length of a term that drew a complaint (rule C3).

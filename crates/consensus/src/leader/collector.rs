@@ -127,13 +127,8 @@ impl Collector {
             .sum()
     }
 
-    /// Returns the grants of the next pass for a child of `parent`. `limit_budget` adapts the budget to the channel.
-    pub fn select_grants(
-        &mut self,
-        context: &Context,
-        parent: &Ledger,
-        limit_budget: impl Fn(usize) -> usize,
-    ) -> Grants {
+    /// Returns the grants of the next pass for a child of `parent`. The block's budget is at most `max_bytes`.
+    pub fn select_grants(&mut self, context: &Context, parent: &Ledger, max_bytes: usize) -> Grants {
         if self.parent.as_ref().is_none_or(|(known, _)| known.block_hash() != parent.block_hash()) {
             self.receptions.clear();
             self.parent =
@@ -145,7 +140,7 @@ impl Collector {
         if self.receptions.is_empty() {
             let get_demand =
                 |depot| (context.peers[depot].demand_bytes as usize + self.get_request_bytes(context, depot)) / 2;
-            let budget_bytes = limit_budget(compute_budget(context.get_followers().iter().map(get_demand).collect()));
+            let budget_bytes = compute_budget(context.get_followers().iter().map(get_demand).collect()).min(max_bytes);
             let weighted: Vec<_> = requests.iter().map(|&(depot, bytes)| (bytes, get_weight(depot))).collect();
             self.share_bytes = compute_fair_share(&weighted, budget_bytes);
         }
@@ -170,6 +165,10 @@ impl Collector {
             signers: depots.iter().filter(|depot| self.receptions[depot].is_signed).collect(),
             copy_count: 1,
         }
+    }
+
+    pub fn has_grant(&self, depot: NodeIndex) -> bool {
+        self.receptions.contains_key(&depot)
     }
 
     /// Returns whether relays should send `chunk`.

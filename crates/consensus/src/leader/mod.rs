@@ -221,7 +221,7 @@ impl Leader {
     fn select_step(&mut self, context: &Context, policy: &mut dyn LeaderPolicy) -> Step {
         let mut planner = Planner::new(context, self.reach);
         if !self.is_polling && self.should_release(context) && policy.allows_release(context) {
-            let plan = Plan { is_last: true, ..planner.build_plan(&mut self.rng) };
+            let plan = Plan { is_last: true, ..planner.build_plan(self.airtime_us == 0, &mut self.rng) };
             return Step { plan, proposal: None, kind: StepKind::Elect };
         }
         let intent = self.proposer.get_intent(context);
@@ -230,11 +230,16 @@ impl Leader {
         if self.is_polling || is_settled && self.pass_count == 0 {
             self.add_service(context, &mut planner);
         }
+        let poll = self.poll.as_mut().filter(|_| self.is_polling);
+        let voters = poll.and_then(|poll| {
+            let voters = poll.select_voters(context, self.reach.yield_rate, NodeSet::new(), &mut self.rng);
+            (poll.pass_count > 3 || !planner.add_direct_votes(voters)).then_some(voters)
+        });
         if let Some(parent) = self.find_collection_parent(context, intent).filter(|_| is_settled) {
             self.add_collection(context, parent, &mut planner);
         }
-        if self.is_polling {
-            self.add_retry(context, &mut planner);
+        if let Some(voters) = voters {
+            self.add_retry(context, voters, &mut planner);
         }
         let (parent, has_tip) = (context.chain.view().get_tip_ledger(), context.chain.view().tip().is_some());
         let mut batches = Vec::new();
@@ -248,6 +253,7 @@ impl Leader {
         // Only a proposal that finalizes the tip carries the last certificate itself.
         let must_publish = self.find_unpublished_certificate().is_some() && (!has_tip || intent == Intent::Amend);
         let kind = match planner.is_empty() {
+            _ if self.is_polling => StepKind::Collect,
             true if has_motion && !must_publish => return self.propose(context, batches, policy),
             true if !has_motion => StepKind::Idle,
             _ => StepKind::Collect,
@@ -256,13 +262,16 @@ impl Leader {
         if kind == StepKind::Idle {
             self.add_idle_wait(context, &mut planner);
         }
-        Step { plan: planner.build_plan(&mut self.rng), proposal: None, kind }
+        Step { plan: planner.build_plan(self.airtime_us == 0, &mut self.rng), proposal: None, kind }
     }
 
-    /// Returns the time that a round can spend on entries or laggards without risking the lease.
-    fn get_spare_slots(&self, context: &Context) -> usize {
-        let reserve_slots = context.timing.get_trial_slots() / if self.reach.is_degraded() { 1 } else { 2 };
-        context.get_remaining_slots().saturating_sub(reserve_slots).max(6) as usize
+    /// Returns how many row bytes this round can still collect and spread after `planner`'s sections, within the lease.
+    fn get_spare_bytes(&self, context: &Context, planner: &Planner) -> usize {
+        let slowdown = 1.0 + self.reach.relay_ratio / 2.0 + (1.0 - self.reach.yield_rate);
+        // A round without entries, and its retries.
+        let reserve_slots = 0.55 * context.timing.get_trial_slots() as f32 * slowdown;
+        let spare_slots = context.get_remaining_slots() as f32 - reserve_slots - planner.count_served_slots() as f32;
+        (spare_slots.max(8.0) * BYTES_PER_SLOT as f32 / slowdown) as usize
     }
 
     /// Adds symbols of the proposal and segments for the nodes that report a lack.
@@ -282,7 +291,7 @@ impl Leader {
         let budget_bytes = if is_idle { 2 * MIN_SERVICE_BYTES } else { MIN_SERVICE_BYTES.max(3 * proposal_bytes) };
         let limits = ServiceLimits {
             nodes,
-            budget_bytes: budget_bytes.min(self.get_spare_slots(context) * BYTES_PER_SLOT),
+            budget_bytes: budget_bytes.min(self.get_spare_bytes(context, planner)),
             relay_ratio: self.reach.relay_ratio,
         };
         let (sections, receivers) =
@@ -333,15 +342,16 @@ impl Leader {
         if !is_worthwhile {
             return;
         }
-        let (max_bytes, relay_ratio) = (self.get_spare_slots(context) * BYTES_PER_SLOT, self.reach.relay_ratio);
-        let limit_budget =
-            |budget_bytes: usize| (budget_bytes.min(max_bytes) as f32 / (1.0 + relay_ratio / 4.0)) as usize;
-        planner.add_batches(self.collector.select_grants(context, parent, limit_budget), self.pass_count > 0);
+        let max_bytes = self.get_spare_bytes(context, planner);
+        planner.add_batches(self.collector.select_grants(context, parent, max_bytes), self.pass_count > 0);
         if self.pass_count == 0 {
             let has_appeal = |node| context.peers.get_current_report(node).is_some_and(|report| report.has_appeal);
             let holders: NodeSet = context.get_followers().iter().filter(|&node| has_appeal(node)).collect();
             let reliable_holders = holders.intersection(&get_reliable_nodes(context));
-            let echo_count = (3 + context.auditor.list_omitted(parent).count()).min(MAX_ECHO_COUNT);
+            // For each appeal that the leader has heard and no grant covers, it has probably missed another.
+            let appeals = context.auditor.list_omitted(parent);
+            let echo_count = (2 + appeals.filter(|appeal| !self.collector.has_grant(appeal.offer.batch.depot)).count())
+                .min(MAX_ECHO_COUNT);
             planner
                 .add_echoes(reliable_holders.iter().choose_multiple(&mut self.rng, echo_count).into_iter().collect());
         }
@@ -351,11 +361,10 @@ impl Leader {
         self.open_slot.is_some_and(|slot| context.start.slot() < slot + context.timing.get_short_term_slots())
     }
 
-    fn add_retry(&mut self, context: &Context, planner: &mut Planner) {
+    fn add_retry(&self, context: &Context, voters: NodeSet, planner: &mut Planner) {
         let (unheard_nodes, are_open_windows_used) =
             (context.get_unheard_followers(), self.are_open_windows_used(context));
-        let Some(poll) = &mut self.poll else { return };
-        let voters = poll.select_voters(context, self.reach.yield_rate, NodeSet::new(), &mut self.rng);
+        let Some(poll) = &self.poll else { return };
         let likely_voters = poll.filter_likely(context, voters);
         let is_scarce = (likely_voters.len() as f32 * self.reach.yield_rate) < 1.2 * poll.count_missing_votes() as f32;
         let scarce_voters = if is_scarce { likely_voters } else { poll.get_missing_depots().intersection(&voters) };
@@ -398,7 +407,7 @@ impl Leader {
         if extends_chain {
             self.fair_share = self.collector.finish_round();
         }
-        let lease = select_lease(context, &motion, timing.get_max_lease_slots());
+        let lease = select_lease(context, &motion);
         let kind = match motion {
             Motion::Renew => StepKind::Elect,
             Motion::Notarize(..) | Motion::Amend(..) => StepKind::Notarize,
@@ -420,13 +429,15 @@ impl Leader {
             self.add_first_pass(context, poll, depot_count, &mut planner);
         }
         (self.is_polling, self.poll) = (poll.is_some(), poll);
-        Step { plan: planner.build_plan(&mut self.rng), proposal: encoder, kind }
+        Step { plan: planner.build_plan(self.airtime_us == 0, &mut self.rng), proposal: encoder, kind }
     }
 
     fn add_first_pass(&mut self, context: &Context, poll: &mut Poll, depot_count: usize, planner: &mut Planner) {
         let timing = context.timing;
         let uses_owner_windows =
             !context.are_owners_busy && context.auditor.list_omitted(context.ledger()).count() < 12;
+        let busy_rate = context.get_followers().iter().map(|node| context.peers[node].request_rate).sum::<f32>()
+            / timing.node_count() as f32;
         let symbol_count = usize::from(poll.transfer.leader_count + poll.transfer.relay_count);
         let proposal_us =
             symbol_count as i64 * SLOT_US / timing.count_lent_windows(poll.transfer.symbol_bytes.into()) as i64;
@@ -434,14 +445,17 @@ impl Leader {
         let slot_count = poll.count_missing_votes() / timing.count_lent_windows(VOTE_BYTES) + 1;
         let owners = (first_slot..).take(slot_count).filter_map(context.find_free_owner).collect();
         let voters = poll.select_voters(context, self.reach.yield_rate.max(0.85), owners, &mut self.rng);
-        planner.add_votes(voters, uses_owner_windows);
+        // Busy depots vote last, so that their requests are recent.
+        let busy_voters = context.peers.filter_nodes(voters, |peer| peer.request_rate > busy_rate);
+        planner.add_votes(voters.difference(&busy_voters), uses_owner_windows);
+        planner.add_votes(busy_voters, uses_owner_windows);
         let probes_open_window = u8::from(context.chain.height().is_multiple_of(2));
         let window_count = if self.are_open_windows_used(context) { OPEN_WINDOW_COUNT } else { probes_open_window };
         planner.add_open_windows(context.get_unheard_followers(), window_count);
         let online = context.get_online_followers();
         let is_asked =
             |&node: &u16| online.contains(node) || (u64::from(node) + context.chain.height()).is_multiple_of(2);
-        let reporters = context.get_followers().difference(&voters).iter().filter(is_asked).collect();
+        let reporters = context.get_followers().iter().filter(is_asked).collect();
         let request_count =
             if context.leadership.is_certified() { depot_count.max(20) } else { timing.node_count() / 2 };
         planner.add_reports(reporters, voters.len().max(1), Some(request_count));

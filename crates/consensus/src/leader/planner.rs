@@ -13,11 +13,20 @@ use crate::wire::{FORWARD_ITEM_BYTES, Grants, KIND_BYTES, Plan, SYMBOL_HEADER_BY
 /// Each relay hears a frame and is heard by the leader with probability one half, so this many lose one in sixty.
 const RELAY_COUNT: usize = 6;
 
+const PROBE_COUNT: usize = 10;
+const NACK_COUNT: u8 = 4;
+/// The airtime of a frame without its body, in bytes.
+const FRAME_OVERHEAD_BYTES: usize = 15;
+/// Up to this many retried voters repeat their votes, which is quicker than a chain of aggregates.
+const MAX_DIRECT_VOTER_COUNT: usize = 3;
+
 /// A plan under construction.
 pub struct Planner<'a> {
     context: &'a Context<'a>,
     reach: Reach,
     sections: Vec<Section>,
+    /// Votes that need no aggregate, and so can fill the pauses after the batches.
+    fillers: Vec<NodeSet>,
     /// The nodes that the plan must reach above all.
     targets: NodeSet,
     /// The time that receivers of the sections so far still need before they can answer.
@@ -27,11 +36,19 @@ pub struct Planner<'a> {
 impl<'a> Planner<'a> {
     pub fn new(context: &'a Context, reach: Reach) -> Self {
         let pending_delay_us = LEAD_US + 2 * context.host_speed.verify_us;
-        Self { context, reach, sections: Vec::new(), targets: NodeSet::new(), pending_delay_us }
+        Self { context, reach, sections: Vec::new(), fillers: Vec::new(), targets: NodeSet::new(), pending_delay_us }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.sections.is_empty()
+        self.sections.is_empty() && self.fillers.is_empty()
+    }
+
+    /// Returns about how many slots the segments so far take.
+    pub fn count_served_slots(&self) -> usize {
+        let count_symbols = |section: &Section| {
+            if let Section::Serve { symbol_count, .. } = section { usize::from(*symbol_count) } else { 0 }
+        };
+        self.sections.iter().map(count_symbols).sum::<usize>() / crate::schedule::SEGMENT_SYMBOLS_PER_SLOT
     }
 
     fn count_relays(&self, base_count: usize) -> u8 {
@@ -84,9 +101,13 @@ impl<'a> Planner<'a> {
         let chunks = list_chunks(&grants).unwrap_or_default();
         let sizes = chunks.iter().map(|chunk| chunk.range.len() + FORWARD_ITEM_BYTES);
         let (total_bytes, Some(largest_bytes)) = (sizes.clone().sum::<usize>(), sizes.max()) else { return };
-        if self.reach.is_lossy() || is_retry {
-            let airtime_bytes = total_bytes + 15 * chunks.len();
-            grants.copy_count = (if self.reach.is_lossy() { 2400 } else { 150 } / airtime_bytes).clamp(1, 3) as u8;
+        let has_good_links = self.reach.relay_ratio == 0.0;
+        let airtime_bytes = total_bytes + FRAME_OVERHEAD_BYTES * chunks.len();
+        // Relays cannot help with a frame that reached nobody, and a few chunks are sooner repeated than forwarded.
+        let is_direct = has_good_links && (self.context.peers.has_no_private_loss() || airtime_bytes < 130);
+        if self.reach.is_lossy() || is_direct {
+            let max_count = if airtime_bytes < 130 { 4 } else { 3 };
+            grants.copy_count = (2000 / airtime_bytes).clamp(1, max_count) as u8;
         }
         if is_retry {
             self.targets = self.targets.union(&grants.depots);
@@ -96,30 +117,34 @@ impl<'a> Planner<'a> {
         self.add_pause();
         self.sections.push(Section::Batches(grants));
         let max_bytes = MAX_CHUNK_BYTES + FORWARD_ITEM_BYTES;
-        loop {
-            let is_last = missing_bytes <= 2 * max_bytes;
-            let window_count = match is_last {
-                true => self.count_relays(if chunks.len() < 4 { RELAY_COUNT - 2 } else { RELAY_COUNT }),
-                false => (missing_bytes * 4 / 3 / max_bytes).min(u8::MAX.into()) as u8,
+        let mut is_complete = is_direct;
+        while !is_complete {
+            is_complete = missing_bytes <= 2 * max_bytes;
+            let window_count = match is_complete {
+                true => self.count_relays(RELAY_COUNT + usize::from(2 * missing_bytes > 3 * max_bytes)),
+                false => (missing_bytes * 4 / 3).div_ceil(max_bytes).min(u8::MAX.into()) as u8,
             };
             // With few chunks, each relay sends all that it heard.
             let lists_missing = total_bytes > max_bytes / 2;
             let body_bytes =
-                if lists_missing { (missing_bytes * 4 / 5).clamp(largest_bytes, max_bytes) } else { total_bytes };
-            self.pending_delay_us = LEAD_US;
+                if lists_missing { (missing_bytes + 20).clamp(largest_bytes, max_bytes) } else { total_bytes };
             if lists_missing {
-                self.pending_delay_us = LEAD_US / 2;
-                self.add_pause();
-                self.sections.push(Section::Nack(3));
-                self.pending_delay_us = LEAD_US * 3 / 4;
+                self.add_filled_pause(LEAD_US * 2 / 3);
+                self.sections.push(Section::Nack(NACK_COUNT));
             }
-            self.add_pause();
+            self.add_filled_pause(if lists_missing { LEAD_US * 3 / 4 } else { LEAD_US });
             self.sections.push(Section::Forward { window_count, body_bytes: (KIND_BYTES + body_bytes) as u8 });
-            if is_last {
-                return;
-            }
             missing_bytes = (missing_bytes as f32 * DESIGN_LOSS) as usize;
         }
+    }
+
+    fn add_filled_pause(&mut self, duration_us: i64) {
+        self.pending_delay_us = duration_us;
+        while let Some(voters) = self.fillers.pop_if(|_| self.pending_delay_us > 0) {
+            self.pending_delay_us -= voters.len() as i64 * self.context.timing.get_window_us(VOTE_BYTES);
+            self.sections.push(Section::Votes { voters, uses_owner_windows: false });
+        }
+        self.add_pause();
     }
 
     pub fn add_echoes(&mut self, senders: NodeSet) {
@@ -136,13 +161,20 @@ impl<'a> Planner<'a> {
         }
     }
 
+    /// Makes a few `voters` over good links repeat their votes in the plan's pauses. Returns whether it did.
+    pub fn add_direct_votes(&mut self, voters: NodeSet) -> bool {
+        let is_direct = voters.len() <= MAX_DIRECT_VOTER_COUNT && self.reach.relay_ratio == 0.0;
+        if is_direct {
+            self.fillers = vec![voters; 3];
+        }
+        is_direct
+    }
+
     /// Adds the votes of a later pass. `scarce_voters` vote several times if frames often reach nobody.
     pub fn add_retried_votes(&mut self, voters: NodeSet, scarce_voters: NodeSet) {
         self.add_votes(voters, false);
         self.targets = self.targets.union(&scarce_voters);
-        let votes_per_slot = self.context.timing.count_lent_windows(VOTE_BYTES);
-        let copy_count =
-            if self.reach.is_lossy() { (5 * votes_per_slot / (scarce_voters.len() + 6)).min(3) } else { 0 };
+        let copy_count = if self.reach.is_lossy() { (28 / (scarce_voters.len() + 6)).min(3) } else { 0 };
         (0..copy_count).for_each(|_| self.add_votes(scarce_voters, false));
     }
 
@@ -163,7 +195,9 @@ impl<'a> Planner<'a> {
         let node_count = self.context.timing.node_count();
         let summary_bytes = request_count.map_or(0, |count| {
             let report_count = if self.reach.is_degraded() { 6 } else { 2 };
-            KIND_BYTES + 3 + count.min(node_count.div_ceil(8)) + count.min(node_count) + 4 * report_count
+            // A relay hears about 70% of the requests, and their number varies.
+            let count = (count * 4 / 5 + 6).min(node_count);
+            KIND_BYTES + 3 + count.min(node_count.div_ceil(8)) + count + 4 * report_count
         });
         self.add_pause();
         self.sections.push(Section::Reports {
@@ -180,9 +214,15 @@ impl<'a> Planner<'a> {
         self.sections.extend([Section::Pause((duration_us / 1000) as u16), Section::Heartbeat(3)]);
     }
 
-    /// Returns the plan with its sections and relays.
-    pub fn build_plan(self, rng: &mut impl Rng) -> Plan {
-        let relay_count = if self.reach.relay_ratio > 0.3 { 20 } else { 2 * RELAY_COUNT - 1 };
+    /// Returns the plan with its sections and relays. With `has_probe`, it starts with a few statuses.
+    pub fn build_plan(mut self, has_probe: bool, rng: &mut impl Rng) -> Plan {
+        std::mem::take(&mut self.fillers).into_iter().for_each(|voters| self.add_votes(voters, false));
+        if has_probe {
+            let nodes = select_relays(self.context, PROBE_COUNT, NodeSet::new(), rng).into_iter().collect();
+            let delay_ms = (LEAD_US + 3 * self.context.host_speed.verify_us) / 1000;
+            self.sections.splice(..0, [Section::Pause(delay_ms as u16), Section::Probe(nodes)]);
+        }
+        let relay_count = if self.reach.relay_ratio > 0.3 { 20 } else { RELAY_COUNT + 2 };
         Plan {
             relays: select_relays(self.context, relay_count, self.targets, rng),
             sections: self.sections,

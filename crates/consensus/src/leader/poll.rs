@@ -114,7 +114,14 @@ impl Poll {
         nodes.shuffle(rng);
         nodes.sort_by_key(|&(node, is_likely, probability)| {
             let class = -(probability * 3.0 / yield_rate).round() as i32;
-            (!required.contains(node), !is_likely, class, !online.contains(node), !owners.contains(node))
+            (
+                !required.contains(node),
+                !is_likely,
+                class,
+                !online.contains(node),
+                !owners.contains(node),
+                (20.0 * context.peers[node].request_rate) as u8,
+            )
         });
         let is_silent = |node| context.peers.get_current_report(node).is_none();
         let (mut voters, mut mean, mut variance) = (NodeSet::new(), 0.0, 0.0_f32);

@@ -11,7 +11,7 @@ use crate::batch::OfferedBatch;
 use crate::chain::AttestedBlock;
 use crate::timing::Slot;
 use crate::voter::compose_round;
-use crate::wire::{Body, Lease, Motion, Objection, Rows, Votes, get_hash_prefix};
+use crate::wire::{Body, Lease, Motion, Objection, Rows, Votes, encode, get_hash_prefix};
 
 /// The kind of the next motion.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -81,8 +81,8 @@ impl Proposer {
         self.last_round = compose_round(self.era, context.start.slot()).max(self.last_round + 1);
         if let Some(AttestedBlock { candidate, attestation }) = self.find_amendment(context).cloned() {
             self.amendment = None;
-            let rows = Rows::new(&candidate.block.batches, get_model(&candidate.parent));
-            return (Motion::Amend(self.last_round, rows, attestation), NodeSet::new());
+
+            return (Motion::Amend(self.last_round, get_hash_prefix(&candidate.hash()), attestation), NodeSet::new());
         }
         let body = build_body(context, batches, get_model(view.get_tip_ledger()));
         let required = body.as_ref().map_or_else(NodeSet::new, |body| {
@@ -136,15 +136,19 @@ pub fn estimate_term_end(context: &Context, depots: NodeSet) -> Slot {
     if is_warned { term_end.min(tenure.start + timing.get_short_term_slots()) } else { term_end }
 }
 
-/// Returns the lease to ask for with `motion`: `lease_slots` long, if the voters grant that.
-pub fn select_lease(context: &Context, motion: &Motion, lease_slots: Slot) -> Lease {
+/// Returns the longest lease that the voters are likely to grant with `motion`.
+pub fn select_lease(context: &Context, motion: &Motion) -> Lease {
     let depots = match motion {
         Motion::Notarize(_, Body { rows, .. }) | Motion::Finalize(_, _, Some(Body { rows, .. })) => rows.depots,
-        Motion::Amend(_, rows, attestation) => rows.depots.difference(&attestation.get_missing_depots()),
+        Motion::Amend(_, prefix, attestation) => {
+            let batches =
+                context.chain.view().find_candidate(prefix).into_iter().flat_map(|candidate| &candidate.block.batches);
+            batches.map(|batch| batch.depot).collect::<NodeSet>().difference(&attestation.get_missing_depots())
+        }
         _ => NodeSet::new(),
     };
     let is_notarize_vote = matches!(motion, Motion::Notarize(..) | Motion::Amend(..));
-    let slot = context.start.slot();
-    let max_end = context.leadership.get_max_lease_end(slot, estimate_term_end(context, depots), is_notarize_vote);
-    Lease { end: (slot + lease_slots).clamp(context.tenure.end, max_end), ..context.tenure }
+    let slot = context.start.slot() + context.timing.get_extension_slots(encode(motion).len());
+    let end = context.leadership.get_max_lease_end(slot, estimate_term_end(context, depots), is_notarize_vote);
+    Lease { end, ..context.tenure }
 }

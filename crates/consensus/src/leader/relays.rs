@@ -6,11 +6,9 @@ use slotledger_crypto::{NodeIndex, NodeSet};
 
 use super::Context;
 use crate::peers::WEAK_LINK_QUALITY;
-use crate::wire::Progress;
+use crate::wire::{Progress, Reception};
 
-/// The relays' share of the symbols rises if more than this share of the reliable voters miss a poll.
-const TARGET_MISS_RATE: f32 = 0.04;
-const MAX_RELAY_RATIO: f32 = 1.6;
+const MAX_RELAY_RATIO: f32 = 1.5;
 
 /// The leader's estimate of how well its plans get through.
 #[derive(Clone, Copy, Debug)]
@@ -19,11 +17,19 @@ pub struct Reach {
     pub relay_ratio: f32,
     /// The moving average of the share of the reliable voters whose votes arrive in a poll's first pass.
     pub yield_rate: f32,
+    /// The moving average of the share of the voters that needed relays.
+    fade_rate: f32,
+    last_miss_rate: f32,
 }
 
 impl Reach {
     pub fn new(relay_ratio: f32) -> Self {
-        Self { relay_ratio: relay_ratio.min(MAX_RELAY_RATIO), yield_rate: 0.97 }
+        Self {
+            relay_ratio: relay_ratio.min(MAX_RELAY_RATIO),
+            yield_rate: 0.98 - relay_ratio.min(1.0) / 12.0,
+            fade_rate: (relay_ratio - 0.7).max(0.0) / 5.0,
+            last_miss_rate: 0.0,
+        }
     }
 
     /// Returns whether links fade or differ, or frames often reach nobody.
@@ -49,15 +55,28 @@ impl Reach {
             return;
         }
         let miss_rate = reliable.difference(&signers).len() as f32 / reliable.len() as f32;
-        self.yield_rate += (1.0 - miss_rate - self.yield_rate) / 3.0;
+        // Nodes that fail together miss one poll and are then no longer reliable. Only a bad channel spoils two in a row.
+        let lasting_miss_rate = miss_rate.min(std::mem::replace(&mut self.last_miss_rate, miss_rate) + 0.03);
+        self.yield_rate += (1.0 - lasting_miss_rate - self.yield_rate) / 2.0;
+        let heard_signers = context.peers.filter_nodes(signers.intersection(&reliable), |peer| peer.is_report_direct);
+        let faded_nodes = context.filter_by_progress(|progress| progress == Progress::Ready(Reception::Faded));
+        let fade_rate = faded_nodes.intersection(&heard_signers).len() as f32 / heard_signers.len().max(1) as f32;
+        self.fade_rate += (fade_rate - self.fade_rate) * (heard_signers.len() as f32 / 100.0).clamp(0.05, 0.6);
         let min_slot = context.start.slot().saturating_sub(context.timing.get_appeal_slots());
         let weak_nodes = context.peers.filter_nodes(context.get_followers(), |peer| {
             peer.active_slot >= min_slot && peer.link_quality < WEAK_LINK_QUALITY
         });
-        let min_ratio = (weak_nodes.len() as f32 * 0.4).min(1.0);
-        let max_ratio = if context.peers.has_no_private_loss() { min_ratio } else { MAX_RELAY_RATIO };
-        let change = (3.0 * (miss_rate - TARGET_MISS_RATE)).min(0.4);
-        self.relay_ratio = (self.relay_ratio + change).clamp(min_ratio, max_ratio);
+        let weak_nodes = weak_nodes.union(
+            &context
+                .filter_by_progress(|progress| matches!(progress, Progress::Ready(Reception::Weak(_))))
+                .intersection(&signers),
+        );
+        let terrain_ratio = (weak_nodes.len() as f32 * 0.3).min(0.9);
+        let fade_ratio = 7.0 * (self.fade_rate - 0.025);
+        let miss_ratio =
+            if context.peers.has_no_private_loss() { 0.0 } else { 4.0 * (0.94 - self.yield_rate).max(0.0) };
+        let target_ratio = (terrain_ratio.max(fade_ratio) + miss_ratio).min(MAX_RELAY_RATIO);
+        self.relay_ratio = target_ratio.max(self.relay_ratio - 0.4);
     }
 }
 
@@ -85,7 +104,7 @@ pub fn select_relays(context: &Context, count: usize, targets: NodeSet, rng: &mu
         (!reliable.contains(node), !is_recent, peers[node].link_quality < 0.5)
     });
     relays.truncate(count.min(reliable.len().max(3)));
-    let weak_nodes = context.filter_by_progress(|progress| matches!(progress, Progress::Ready(Some(_))));
+    let weak_nodes = context.filter_by_progress(|progress| matches!(progress, Progress::Ready(Reception::Weak(_))));
     let mut nodes: Vec<_> = targets.union(&weak_nodes).iter().filter(|&node| peers[node].link_quality < 0.55).collect();
     nodes.shuffle(rng);
     nodes.sort_by_key(|&node| (!targets.contains(node), peers[node].vote_rate > 0.8));

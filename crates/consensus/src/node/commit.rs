@@ -101,10 +101,13 @@ impl Node {
     }
 
     fn request_segment_check(&mut self) {
-        if let Some(segment) = self.catch_up.start_verification(self.chain.height()) {
+        if let Some(segment @ Segment::Chain { base_height, .. }) =
+            self.catch_up.start_verification(self.chain.height())
+        {
+            let model = self.chain.load_model(base_height + 1);
             let (ledger, signer) = (self.chain.ledger().clone(), self.signer.clone());
             self.outbox.request_job(self.now + SLOT_US, move || {
-                Computed::Segment(Box::new(verify_segment(&segment, ledger, &signer.scheme)))
+                Computed::Segment(Box::new(verify_segment(&segment, ledger, &model, &signer.scheme)))
             });
         }
     }

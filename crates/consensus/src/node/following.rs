@@ -33,6 +33,7 @@ pub struct ActivePlan {
     /// This node's lent windows that are still to come.
     pub own_windows: VecDeque<Window>,
     pub heard_nodes: NodeSet,
+    pub leader_symbol_count: usize,
     pub echoed_depots: NodeSet,
     pub forwarder: Option<Forwarder>,
     pub tally: Tally,
@@ -46,6 +47,12 @@ pub struct ActivePlan {
 }
 
 impl ActivePlan {
+    /// Returns whether far fewer of the leader's symbols of the proposal have arrived than independent loss explains.
+    pub fn has_faded(&self) -> bool {
+        let is_leader_symbol = |window: &&Window| matches!(window.duty, Duty::Proposal(Some(_)));
+        5 * self.leader_symbol_count < 2 * self.schedule.windows.iter().filter(is_leader_symbol).count()
+    }
+
     /// Returns when the plan next needs a timer.
     pub fn get_next_time(&self) -> Option<GridTime> {
         self.own_windows.front().map(|window| window.start - LEAD_US).into_iter().chain(self.votes_end).min()
@@ -132,6 +139,7 @@ impl Node {
             object,
             is_obeyed: false,
             heard_nodes: NodeSet::new(),
+            leader_symbol_count: 0,
             echoed_depots: NodeSet::new(),
             forwarder: find_last(&own_windows, &[Duty::Forward]).map(|_| Forwarder::default()),
             tally: Tally::default(),

@@ -21,6 +21,8 @@ const RECEPTION_DELAY_US: i64 = 2_000;
 const MAX_JOB_WAIT_US: i64 = 6 * SLOT_US;
 /// If this many nodes in a row leave their windows unused, nobody has received the plan.
 const SILENT_WINDOW_COUNT: usize = 24;
+/// Fewer statuses are too often all lost.
+const MIN_PROBE_COUNT: usize = 3;
 /// After this many plans without an answer, the leader is cut off and only disturbs its successor.
 const MAX_UNANSWERED_COUNT: usize = 3;
 /// A node leads only while it hears this share of the owners. A small side of a partition does not.
@@ -36,6 +38,18 @@ pub struct OwnTerm {
     /// When the leader next acts.
     timer: GridTime,
     unanswered_count: usize,
+}
+
+/// Returns the time by which some node has almost surely answered, unless nobody has received the plan.
+fn find_abort_time(schedule: &Schedule) -> Option<GridTime> {
+    let list_starts = |duty| {
+        let windows =
+            schedule.windows.iter().filter(move |window| window.duty == duty && window.sender != schedule.plan.leader);
+        windows.map(|window| window.start)
+    };
+    let probe_end =
+        list_starts(Duty::Probe).skip(MIN_PROBE_COUNT - 1).last().map(|start| start + 2 * RECEPTION_DELAY_US);
+    probe_end.or_else(|| list_starts(Duty::Vote).nth(SILENT_WINDOW_COUNT))
 }
 
 impl Node {
@@ -139,24 +153,23 @@ impl Node {
             self.grid.own_term = Some(term);
             return None;
         }
-        let voters = plan.schedule.get_senders(|duty| duty == Duty::Vote);
-        let is_unanswered =
-            8 * answering_nodes.len() <= voters.len() && voters.len() >= self.chain.ledger().committee().quorum() / 2;
-        term.unanswered_count = if answering_nodes.is_empty() || is_unanswered {
-            term.unanswered_count + usize::from(is_unanswered)
-        } else {
-            0
-        };
-        if is_unanswered && !self.grid.leadership.is_certified() && voters.len() >= SILENT_WINDOW_COUNT {
+        let is_aborted = time < end;
+        term.unanswered_count =
+            if answering_nodes.is_empty() { term.unanswered_count + usize::from(is_aborted) } else { 0 };
+        let recent_slot = time.slot() + u64::BITS - 2 * self.timing.get_silence_slots();
+        let is_deaf = answering_nodes.is_empty() && self.grid.peers.count_recent_owners(recent_slot) == 0;
+        let has_collided = is_aborted && plan.schedule.start.slot() == tenure.start;
+        tracing::debug!(
+            answer_count = answering_nodes.len(),
+            vote_count = plan.tally.get_signers().len(),
+            remaining_slots = tenure.end - time.slot(),
+            unready = ?answering_nodes.iter().map(|node| self.grid.peers[node].report.progress).filter(|progress| !matches!(progress, crate::wire::Progress::Ready(_))).collect::<Vec<_>>(),
+            "reviewed a plan"
+        );
+        if has_collided {
             self.grid.leadership.resign(time);
-            self.grid.plan = None;
-            return None;
         }
-        let is_deaf =
-            self.grid.peers.count_recent_owners(time.slot() + u64::BITS - 2 * self.timing.get_silence_slots()) == 0;
-        if is_deaf && answering_nodes.is_empty()
-            || term.unanswered_count >= MAX_UNANSWERED_COUNT && voters.len() >= SILENT_WINDOW_COUNT
-        {
+        if has_collided || is_deaf || term.unanswered_count >= MAX_UNANSWERED_COUNT {
             self.grid.plan = None;
             return None;
         }
@@ -198,13 +211,9 @@ impl Node {
         };
         tracing::debug!(start_us = start.0, duration_us = schedule.end - start, ?kind, plan = ?schedule.plan, "issued a plan");
         let vote_windows = schedule.windows.iter().filter(|window| window.duty == Duty::Vote);
-        let (height, duration_us, window_count) =
-            (self.chain.height() + 1, schedule.end - start, vote_windows.clone().count());
+        let (height, duration_us, window_count) = (self.chain.height() + 1, schedule.end - start, vote_windows.count());
         self.outbox.emit_event(Event::StepStarted { height, step: kind, duration_us, window_count });
-        term.timer = vote_windows
-            .map(|window| window.start)
-            .nth(SILENT_WINDOW_COUNT)
-            .unwrap_or(schedule.end + RECEPTION_DELAY_US);
+        term.timer = find_abort_time(&schedule).unwrap_or(schedule.end) + RECEPTION_DELAY_US;
         let granted_depots = schedule.plan.find_grants().map(|grants| grants.depots).unwrap_or_default();
         granted_depots.iter().for_each(|depot| self.request_pair_key(depot, 0));
         self.chain.ledger().committee().members().iter().for_each(|depot| self.prepare_pair_key(depot));

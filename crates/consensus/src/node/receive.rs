@@ -89,6 +89,7 @@ impl Node {
         let Some(plan) = &mut self.grid.plan else { return };
         if duty != Duty::Open {
             plan.heard_nodes.insert(sender);
+            plan.leader_symbol_count += usize::from(matches!(duty, Duty::Proposal(Some(_))));
             self.grid.peers.record_frame(sender, time.slot());
         }
         match (duty, frame) {
@@ -121,6 +122,7 @@ impl Node {
                     self.request_sum();
                 }
             }
+            (Duty::Probe, _) => {}
             (Duty::Summary, Frame::Summary(summary)) => {
                 if !self.grid.peers.record_summary(&summary, plan.schedule.plan.height, plan.schedule.start, time) {
                     self.record_offences([sender].into_iter().collect());

@@ -8,7 +8,8 @@ use crate::erasure::OBJECT_HEADER_BYTES;
 use crate::peers::{MAX_NEAR_LAG_BLOCKS, WEAK_LINK_QUALITY};
 use crate::segment::build_segment;
 use crate::wire::{
-    AHEAD_UNIT_BYTES, DETAIL_COUNT, Objection, Position, Progress, Report, SizeClass, encode, truncate_detail,
+    AHEAD_UNIT_BYTES, DETAIL_COUNT, Objection, Position, Progress, Reception, Report, SizeClass, encode,
+    truncate_detail,
 };
 
 impl Node {
@@ -52,22 +53,18 @@ impl Node {
 
     fn get_progress(&self) -> Progress {
         let Some(plan) = self.schedule().map(|schedule| &schedule.plan).filter(|_| !self.has_missed_plans()) else {
-            return if self.is_lagging() || self.has_missed_plans() {
-                self.describe_lag()
-            } else {
-                Progress::Ready(None)
-            };
+            return if self.is_lagging() || self.has_missed_plans() { self.describe_lag() } else { Progress::READY };
         };
         let height = self.chain.height();
         // A plan that publishes a certificate, or a proposal that carries one, is one height ahead of its receivers.
         let is_behind = plan.height > height + u64::from(plan.proposal.is_some());
         let Some(id) = plan.proposal.filter(|_| !is_behind) else {
-            return if is_behind { self.describe_lag() } else { Progress::Ready(None) };
+            return if is_behind { self.describe_lag() } else { Progress::READY };
         };
         match self.proposals.find_ballot(&id) {
-            Some(open) if open.certificate.is_some() && self.mempool.is_recovered() => Progress::Ready(None),
+            Some(open) if open.certificate.is_some() && self.mempool.is_recovered() => Progress::READY,
             Some(open) => match open.decision {
-                Ok(write_id) if self.outbox.is_synced(write_id) => Progress::Ready(None),
+                Ok(write_id) if self.outbox.is_synced(write_id) => Progress::READY,
                 Ok(_) => Progress::Busy,
                 Err(progress) => progress,
             },
@@ -84,11 +81,13 @@ impl Node {
     pub(super) fn build_report(&mut self) -> Report {
         let mut progress = self.get_progress();
         let leader = self.schedule().map(|schedule| schedule.plan.leader).filter(|&leader| leader != self.signer.index);
-        if progress == Progress::Ready(None) {
+        if progress == Progress::READY {
             if !self.mempool.recovery().may_vote(self.chain.ledger()) {
                 progress = Progress::Refusing(Objection::Ineligible);
             } else if leader.is_some_and(|leader| self.grid.peers[leader].link_quality < WEAK_LINK_QUALITY) {
-                progress = Progress::Ready(self.sample_neighbor());
+                progress = Progress::Ready(self.sample_neighbor().map_or(Reception::Faded, Reception::Weak));
+            } else if self.grid.plan.as_ref().is_some_and(super::ActivePlan::has_faded) {
+                progress = Progress::Ready(Reception::Faded);
             }
         }
         let (latest, slot) = (self.get_latest_ledger(), self.get_slot());

@@ -89,6 +89,7 @@ impl Node {
                     || !matches!(report.progress, Progress::Ready(_));
                 (has_need || !is_optional).then_some(Frame::Status(report))
             }
+            Duty::Probe => Some(Frame::Status(Report::default())),
             Duty::Aggregate => Some(Frame::Aggregate(plan.schedule.plan.proposal?[0], plan.tally.sum()?)),
             Duty::Summary => {
                 let nodes = plan.heard_nodes.union(&plan.schedule.get_invitees());

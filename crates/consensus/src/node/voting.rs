@@ -100,7 +100,11 @@ impl Node {
         let slot = time.slot();
         let term_end = self.grid.auditor.get_term_end(&self.timing, &tenure, ballot.get_latest_ledger(), slot);
         let is_notarize_vote = matches!(ballot.subject, Subject::Notarize { .. });
-        let max_end = self.grid.leadership.get_max_lease_end(slot + 1, term_end, is_notarize_vote);
+        let max_end = self.grid.leadership.get_max_lease_end(
+            slot + 1 + self.timing.get_extension_slots(ballot.proposal_bytes),
+            term_end,
+            is_notarize_vote,
+        );
         if ballot.grants_lease() && !(ballot.lease.is_same_term(&tenure) && ballot.lease.end <= max_end) {
             return Err(Progress::Refusing(Objection::Lease));
         }

@@ -110,7 +110,7 @@ pub enum Section {
     },
     /// Statuses, aggregates spaced evenly among them, and then summaries.
     Reports {
-        /// The nodes with a status window.
+        /// The nodes with a status window, unless they have a vote window earlier in the plan.
         #[serde(with = "node_set")]
         reporters: NodeSet,
         /// The number of aggregates. Without any, a node that needs nothing leaves its status window unused.
@@ -143,6 +143,8 @@ pub enum Section {
         /// The number of windows.
         window_count: u8,
     },
+    /// A status from each of these nodes, which tells a candidate whether its plan got through.
+    Probe(#[serde(with = "node_set")] NodeSet),
     /// This many short frames of the leader, which show that it runs.
     Heartbeat(u8),
 }

@@ -132,7 +132,7 @@ pub enum Motion {
     /// Notarize a new block.
     Notarize(Round, Body),
     /// Notarize an attested block again, without the batches that the attestation does not authenticate.
-    Amend(Round, Rows, Attestation),
+    Amend(Round, HashPrefix, Attestation),
     /// Finalize a notarized block, and notarize its child if there is one.
     Finalize(HashPrefix, Attestation, Option<Body>),
 }
@@ -173,7 +173,7 @@ pub struct ServedBlock {
 /// Data for nodes that lag.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Segment {
-    /// Consecutive blocks. Each is encoded under a row model trained on those before it in the segment.
+    /// Consecutive blocks. All are encoded under the row model of the first.
     Chain {
         /// The height before the first block.
         base_height: u64,

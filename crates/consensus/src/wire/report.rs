@@ -38,8 +38,8 @@ impl SizeClass {
 /// A node's state relative to the current plan. Each detail is below [`DETAIL_COUNT`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Progress {
-    /// It can vote. If it receives the leader badly, it names a node that it receives well.
-    Ready(Option<NodeIndex>),
+    /// It can vote.
+    Ready(Reception),
     /// It still evaluates the proposal or syncs its vote.
     Busy,
     /// It lacks this many symbols of the proposal.
@@ -54,6 +54,17 @@ pub enum Progress {
     Ahead(u16),
     /// It will not vote on this proposal.
     Refusing(Objection),
+}
+
+/// How a node receives the leader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reception {
+    /// Well enough.
+    Direct,
+    /// Usually well, but it needed relays for this proposal.
+    Faded,
+    /// Badly. It receives this node well.
+    Weak(NodeIndex),
 }
 
 /// The reason for a refusal.
@@ -85,11 +96,14 @@ pub struct Report {
 
 impl Default for Report {
     fn default() -> Self {
-        Self { request: SizeClass(0), progress: Progress::Ready(None), has_appeal: false, has_complaint: false }
+        Self { request: SizeClass(0), progress: Progress::READY, has_appeal: false, has_complaint: false }
     }
 }
 
 impl Progress {
+    /// The state of a node that needs nothing.
+    pub const READY: Self = Self::Ready(Reception::Direct);
+
     /// Returns whether the node lacks committed blocks or the notarized one.
     pub fn is_lagging(self) -> bool {
         matches!(self, Self::Behind(_) | Self::FarBehind(_) | Self::Downloading(_))
@@ -100,7 +114,9 @@ impl Progress {
 impl From<Report> for [u8; 3] {
     fn from(report: Report) -> Self {
         let (variant, detail) = match report.progress {
-            Progress::Ready(relay) => (0, relay.map_or(0, |relay| relay + 1)),
+            Progress::Ready(Reception::Direct) => (0, 0),
+            Progress::Ready(Reception::Faded) => (0, 1),
+            Progress::Ready(Reception::Weak(relay)) => (0, relay + 2),
             Progress::Busy => (1, 0),
             Progress::Incomplete(detail) => (2, detail),
             Progress::Behind(detail) => (3, detail),
@@ -127,7 +143,9 @@ impl From<[u8; 3]> for Report {
         let bits = u32::from_be_bytes([0, bytes[0] & 0xf, bytes[1], bytes[2]]);
         let detail = bits as u16 % DETAIL_COUNT;
         let progress = match (bits >> 9 & 7, detail) {
-            (0, _) => Progress::Ready(detail.checked_sub(1).filter(|&relay| usize::from(relay) < MAX_NODE_COUNT)),
+            (0, 1) => Progress::Ready(Reception::Faded),
+            (0, 2..) if usize::from(detail - 2) < MAX_NODE_COUNT => Progress::Ready(Reception::Weak(detail - 2)),
+            (0, _) => Progress::READY,
             (1, _) => Progress::Busy,
             (2, _) => Progress::Incomplete(detail),
             (3, _) => Progress::Behind(detail),

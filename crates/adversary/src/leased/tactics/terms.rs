@@ -4,7 +4,7 @@ use slotledger_consensus::batch::OfferedBatch;
 use slotledger_consensus::compose_round;
 use slotledger_consensus::erasure::ObjectId;
 use slotledger_consensus::timing::Slot;
-use slotledger_consensus::wire::{Lease, Motion, Plan, Proposal, Rows, Section, SizeClass, Votes};
+use slotledger_consensus::wire::{Lease, Motion, Plan, Proposal, Section, SizeClass, Votes, get_hash_prefix};
 use slotledger_crypto::NodeSet;
 use slotledger_ledger::Ledger;
 
@@ -147,14 +147,11 @@ pub struct NeverFinalize;
 impl Tactic for NeverFinalize {
     fn edit_proposal(&mut self, context: &LeaderContext, _: &mut Coalition, proposal: &mut Proposal) {
         let view = context.chain.view();
-        if let Some((tip, model)) = view.tip().zip(view.get_model(proposal.height)) {
+        if let Some(tip) = view.tip() {
             let slot = context.start.slot();
             let era = (0..u16::MAX).find(|&era| compose_round(era, 0) > tip.attestation.get_round()).unwrap_or(0);
-            proposal.motion = Motion::Amend(
-                compose_round(era, slot),
-                Rows::new(&tip.candidate.block.batches, model),
-                tip.attestation,
-            );
+            proposal.motion =
+                Motion::Amend(compose_round(era, slot), get_hash_prefix(&tip.candidate.hash()), tip.attestation);
         }
     }
 }

@@ -14,7 +14,7 @@ impl Tactic for VoteAlways {
         match (turn.duty, turn.get_frame()) {
             (Some(Duty::Vote), Some(&Frame::Status(report))) => {
                 turn.set_frame(Frame::Vote(
-                    Report { progress: Progress::Ready(None), ..report },
+                    Report { progress: Progress::READY, ..report },
                     context.coalition.sign(&ballot.message),
                 ));
             }
@@ -22,7 +22,7 @@ impl Tactic for VoteAlways {
                 Some(Duty::Status { .. }),
                 Some(&Frame::Status(report @ Report { progress: Progress::Refusing(_), .. })),
             ) => {
-                turn.set_frame(Frame::Status(Report { progress: Progress::Ready(None), ..report }));
+                turn.set_frame(Frame::Status(Report { progress: Progress::READY, ..report }));
             }
             (Some(Duty::Aggregate), Some(&Frame::Aggregate(tag, votes)))
                 if context.is_coalition_leading() && schedule.plan.has_proposal() =>
@@ -57,7 +57,7 @@ impl Tactic for Abstain {
         }
         let objections =
             [Objection::Lease, Objection::OtherChild, Objection::StaleRound(u16::MAX)].map(Progress::Refusing);
-        let excuses = [&objections[..], &[Progress::Busy, Progress::Incomplete(3), Progress::Ready(None)]].concat();
+        let excuses = [&objections[..], &[Progress::Busy, Progress::Incomplete(3), Progress::READY]].concat();
         let progress = excuses[(context.coalition.get_rank() + period as usize) % excuses.len()];
         match turn.get_frame() {
             Some(&Frame::Vote(report, _)) => turn.set_frame(Frame::Status(Report { progress, ..report })),
