@@ -1,0 +1,112 @@
+//! No block holds an entry that its depot did not submit, or holds one twice.
+
+use std::sync::Arc;
+
+use slotledger_consensus::batch::{Envelope, PAIR_KEY_DOMAIN};
+use slotledger_consensus::chain::Candidate;
+use slotledger_consensus::statement::get_batch_message;
+use slotledger_consensus::wire::*;
+use slotledger_crypto::NodeSet;
+use slotledger_ledger::{Batch, Ledger};
+
+use crate::INELIGIBLE;
+use crate::harness::{LEADER, Script, TARGET, create_issue, create_key};
+
+fn create_own_block(parent: &Ledger, cards: &[u64]) -> Arc<Candidate> {
+    Script::execute_batch(parent, TARGET, cards.iter().copied().map(create_issue).collect())
+}
+
+#[test]
+fn a_depot_votes_only_for_a_prefix_of_its_own_queue() {
+    let mut script = Script::new();
+    script.submit_issues(&[1, 2]);
+    for cards in [&[9][..], &[2], &[2, 1], &[1, 1], &[1, 2, 3]] {
+        assert_eq!(script.poll_notarize(&create_own_block(&script.get_ledger(), cards), 1), INELIGIBLE, "{cards:?}");
+    }
+    assert_eq!(script.poll_notarize(&create_own_block(&script.get_ledger(), &[1]), 1), Ok(()));
+}
+
+#[test]
+fn a_child_continues_the_queue_after_the_entries_of_its_uncommitted_parent() {
+    let mut script = Script::new();
+    script.submit_issues(&[1, 2]);
+    let block = create_own_block(&script.get_ledger(), &[1]);
+    assert_eq!(script.poll_notarize(&block, 1), Ok(()));
+    let (attestation, message) = script.attest_block(&block, Origin::Notarize(1));
+    let attestation = Attestation { votes: script.sign_aggregate(&[TARGET, 1, 2], &message), ..attestation };
+    for (card, expected) in [(1, INELIGIBLE), (9, INELIGIBLE), (2, Ok(()))] {
+        let body = script.create_body(&create_own_block(&block.ledger, &[card]));
+        let motion = Motion::Finalize(get_hash_prefix(&block.hash()), attestation, Some(body));
+        assert_eq!(script.poll_motion(motion), expected, "card {card}");
+    }
+}
+
+#[test]
+fn a_notarization_needs_the_vote_of_each_unsigned_depot() {
+    let mut script = Script::new();
+    let [block, _] = Script::create_siblings(&script.get_ledger());
+    assert_eq!(script.poll_notarize(&block, 1), Ok(()));
+    let (complete, message) = script.attest_block(&block, Origin::Notarize(1));
+    let incomplete = Attestation { votes: script.sign_aggregate(&[TARGET, 2, 3], &message), ..complete };
+    let prefix = get_hash_prefix(&block.hash());
+    for attestation in [incomplete, Attestation { required: NodeSet::new(), ..incomplete }] {
+        assert!(script.poll_motion(Motion::Finalize(prefix, attestation, None)).is_err());
+        script.serve_tip(&block, attestation);
+        assert!(script.host.node.chain().view().tip().is_none());
+    }
+    assert_eq!(script.poll_motion(Motion::Finalize(prefix, complete, None)), Ok(()));
+}
+
+#[test]
+fn an_amendment_omits_the_batches_of_depots_that_did_not_vote() {
+    let mut script = Script::new();
+    let [expected, _] = Script::create_siblings(&script.get_ledger());
+    let mut block = expected.block.clone();
+    block.batches.insert(0, Batch { depot: TARGET, entries: vec![create_issue(9)] });
+    let forged = Candidate::execute(&script.get_ledger(), block).unwrap();
+    assert_eq!(script.poll_amend(&forged, 2, Origin::Notarize(1)), Ok(()));
+    assert_eq!(script.host.node.ballot().unwrap().get_new_block().unwrap().hash(), expected.hash());
+}
+
+#[test]
+fn a_signed_batch_needs_its_depots_signature_for_its_sequence_and_parent() {
+    let mut script = Script::new();
+    let ledger = script.get_ledger();
+    let block = Script::execute_batch(&ledger, 2, vec![create_issue(1)]);
+    let signers: NodeSet = [2].into_iter().collect();
+    for (signer, sequence, parent_hash, is_bound, expected) in [
+        (LEADER, 0, None, false, INELIGIBLE),
+        (2, 1, None, false, INELIGIBLE),
+        (2, 0, Some([9; 32]), true, INELIGIBLE),
+        (2, 0, Some([9; 32]), false, INELIGIBLE),
+        (2, 0, Some(ledger.block_hash()), true, Ok(())),
+        (2, 0, None, false, Ok(())),
+    ] {
+        let message = get_batch_message(&ledger.chain_id(), &block.block.batches[0], sequence, parent_hash);
+        let mut votes = script.sign_aggregate(&[signer], &message);
+        votes.signers = signers;
+        let bound_signers = if is_bound { signers } else { NodeSet::new() };
+        let body = Body { signatures: Some(Votes(votes)), bound_signers, ..script.create_body(&block) };
+        assert_eq!(script.poll_motion(Motion::Notarize(1, body)), expected, "{signer} {sequence} {parent_hash:?}");
+    }
+}
+
+/// Otherwise the signature would stay valid after a wipe, once a boot entry has taken the parent's sequence number.
+#[test]
+fn a_signature_after_uncommitted_entries_covers_the_parent() {
+    let mut script = Script::new();
+    script.submit_issues(&[1, 2]);
+    let parent = create_own_block(&script.get_ledger(), &[1]);
+    assert_eq!(script.poll_notarize(&parent, 1), Ok(()));
+    let (depots, sizes) = ([TARGET].into_iter().collect(), vec![SizeClass::round_up(16)]);
+    let grants = Grants { parent: get_hash_prefix(&parent.hash()), depots, sizes, signers: depots, copy_count: 1 };
+    script.run_plan(Plan { sections: vec![Section::Batches(grants)], ..Plan::default() });
+
+    let chunk = script.host.frames.iter().find_map(|frame| if let Frame::Chunk(data) = frame { Some(data) } else { None });
+    let pair_key = create_key(LEADER).derive_shared_secret(&create_key(TARGET).public_key(), PAIR_KEY_DOMAIN);
+    let envelope = Envelope::open(chunk.unwrap(), true, &pair_key, 2).unwrap();
+    let batch = Batch { depot: TARGET, entries: vec![create_issue(2)] };
+    let message = get_batch_message(&parent.ledger.chain_id(), &batch, 2, Some(parent.hash()));
+    assert_eq!(envelope.signature, Some(script.sign_message(TARGET, &message)));
+    assert_ne!(message, get_batch_message(&parent.ledger.chain_id(), &batch, 2, None));
+}
