@@ -6,15 +6,13 @@ use slotledger_crypto::{Aggregate, Digest, NodeSet, Scheme};
 use slotledger_ledger::{BlockError, Certificate, Ledger, get_chained_finalize_message, get_finalize_message};
 use slotledger_voting::Round;
 
+use crate::block_size::{BlockCapacity, MAX_BLOCK_BYTES};
 use crate::chain::{AttestedBlock, Candidate, ChainView};
 use crate::erasure::ObjectId;
 use crate::statement::{
     compute_commitment, get_batch_message, get_notarize_message, get_released_notarize_message, get_renew_message,
 };
 use crate::wire::{Attestation, Body, Lease, Motion, Origin, Proposal, Rows, Votes, encode};
-
-/// The most stored entry bytes of a new block. It bounds the cost of executing and of serving one.
-pub const MAX_BLOCK_BYTES: usize = 36_000;
 
 /// The reason why a node cannot vote on a proposal.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -23,7 +21,7 @@ pub enum ProposalError {
     #[error("the proposal builds on an unknown block")]
     UnknownBase,
     /// The rows do not decode, or the block is too large.
-    #[error("the rows do not decode, or exceed {MAX_BLOCK_BYTES} bytes")]
+    #[error("the rows do not decode, or exceed the size limit of a block")]
     MalformedRows,
     /// The sum of the batch signatures does not verify.
     #[error("the batch signatures are invalid")]
@@ -31,6 +29,9 @@ pub enum ProposalError {
     /// The attestation's votes do not verify, are too few or are from a later round.
     #[error("the attestation is invalid")]
     Attestation,
+    /// The attestation is for none of these blocks. Another block may have the same hash prefix.
+    #[error("the attestation is not for a known block")]
+    OtherBlock(Vec<Digest>),
     /// The block changes the committee or follows rule version 1, and the proposal names a child.
     #[error("votes on this block cannot name a child")]
     ForbiddenChild,
@@ -170,6 +171,20 @@ impl AttestedBlock {
     }
 }
 
+/// Tries every block whose hash starts with `prefix`, since a leader can construct several.
+fn find_attested_block(
+    view: &ChainView,
+    scheme: &Scheme,
+    prefix: &[u8],
+    attestation: Attestation,
+) -> Result<AttestedBlock, ProposalError> {
+    view.list_candidates(prefix)
+        .find_map(|candidate| AttestedBlock { candidate: candidate.clone(), attestation }.verify(scheme).ok())
+        .ok_or_else(|| {
+            ProposalError::OtherBlock(view.list_candidates(prefix).map(|candidate| candidate.hash()).collect())
+        })
+}
+
 fn execute_rows(view: &ChainView, parent: &Ledger, rows: &Rows) -> Result<Arc<Candidate>, ProposalError> {
     let height = parent.height() + 1;
     let block = rows.decode_block(height, view.get_model(height).ok_or(ProposalError::UnknownBase)?);
@@ -219,14 +234,13 @@ impl Ballot {
                 (Subject::Notarize { round, block, original: Some(original) }, NodeSet::new())
             }
             &Motion::Finalize(ref prefix, attestation, ref body) => {
-                let candidate = view.find_candidate(prefix).ok_or(ProposalError::UnknownBase)?.clone();
                 if !attestation.get_missing_depots().is_empty() {
                     return Err(ProposalError::Attestation);
                 }
-                if body.is_some() && !candidate.allows_child() {
+                let block = find_attested_block(view, scheme, prefix, attestation)?;
+                if body.is_some() && !block.candidate.allows_child() {
                     return Err(ProposalError::ForbiddenChild);
                 }
-                let block = AttestedBlock { candidate, attestation }.verify(scheme)?;
                 let child = body.as_ref().map(|body| execute_body(view, scheme, &block.candidate.ledger, body));
                 let (child, required) = child.transpose()?.unzip();
                 (Subject::Finalize { block, child }, required.unwrap_or_default())
@@ -237,6 +251,18 @@ impl Ballot {
             _ => view.ledger().clone(),
         };
         Ok(Self { proposal_bytes: encode(proposal).len(), ..Self::new(id, base, proposal.lease, subject, required) })
+    }
+
+    /// Returns the ballot, unless it introduces a block that exceeds `capacity`.
+    pub fn check_size(self, view: &ChainView, mut capacity: BlockCapacity) -> Result<Self, ProposalError> {
+        let is_attested = matches!(self.subject, Subject::Notarize { original: Some(_), .. });
+        if let Some(candidate) = self.get_new_block().filter(|_| !is_attested) {
+            let model = view.get_model(candidate.block.height).ok_or(ProposalError::UnknownBase)?;
+            if !candidate.block.batches.iter().all(|batch| capacity.reserve_batch(batch, model)) {
+                return Err(ProposalError::MalformedRows);
+            }
+        }
+        Ok(self)
     }
 
     /// Returns the ballot on `subject`, whose proofs the caller has verified.

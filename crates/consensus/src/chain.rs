@@ -99,8 +99,14 @@ impl ChainView {
 
     /// Returns the executed block whose hash starts with `prefix`.
     pub fn find_candidate(&self, prefix: &[u8]) -> Option<&Arc<Candidate>> {
-        let mut candidates = self.tip.iter().map(|tip| &tip.candidate).chain(&self.candidates);
-        candidates.find(|candidate| candidate.hash().starts_with(prefix))
+        self.list_candidates(prefix).next()
+    }
+
+    /// Iterates over all executed blocks whose hash starts with `prefix`, the tip first.
+    pub fn list_candidates<'a>(&'a self, prefix: &[u8]) -> impl Iterator<Item = &'a Arc<Candidate>> {
+        let tip = self.tip.as_ref().map(|tip| &tip.candidate);
+        let others = self.candidates.iter().filter(move |other| tip.is_none_or(|tip| tip.hash() != other.hash()));
+        tip.into_iter().chain(others).filter(|candidate| candidate.hash().starts_with(prefix))
     }
 
     /// Returns the state after the block whose hash starts with `prefix`.

@@ -6,6 +6,7 @@
 pub mod auditor;
 pub mod ballot;
 pub mod batch;
+pub mod block_size;
 mod catch_up;
 pub mod chain;
 mod dissemination;

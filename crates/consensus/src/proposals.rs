@@ -4,13 +4,13 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use slotledger_core_api::WriteId;
-use slotledger_crypto::{Aggregate, Signature};
+use slotledger_crypto::{Aggregate, Digest, Signature};
 use slotledger_link::LocalTime;
 
-use crate::ballot::{Ballot, has_base};
+use crate::ballot::{Ballot, ProposalError, has_base};
 use crate::chain::ChainView;
 use crate::erasure::ObjectId;
-use crate::wire::{Progress, Proposal};
+use crate::wire::{Motion, Progress, Proposal};
 
 /// A laggard keeps this many bytes of the proposals that it overhears, so that only its gap must be served (rule S1).
 const MAX_WAITING_BYTES: usize = 256 * 1024;
@@ -35,12 +35,22 @@ struct WaitingProposal {
     id: ObjectId,
     proposal: Proposal,
     size_bytes: usize,
+    /// The blocks that have the proposal's hash prefix, and that its attestation is not for.
+    excluded_hashes: Vec<Digest>,
+}
+
+impl WaitingProposal {
+    fn is_ready(&self, view: &ChainView) -> bool {
+        has_base(view, &self.proposal)
+            && !matches!(&self.proposal.motion, Motion::Finalize(prefix, ..)
+                if view.list_candidates(prefix).all(|candidate| self.excluded_hashes.contains(&candidate.hash())))
+    }
 }
 
 #[derive(Default)]
 pub struct Proposals {
     waiting: VecDeque<WaitingProposal>,
-    evaluating: Option<ObjectId>,
+    evaluating: Option<WaitingProposal>,
     last_invalid: Option<ObjectId>,
     /// The newest first.
     ballots: VecDeque<OpenBallot>,
@@ -51,7 +61,12 @@ impl Proposals {
         if self.find_ballot(&id).is_some() || self.is_waiting(&id) || self.is_evaluating(&id) {
             return;
         }
-        self.waiting.push_back(WaitingProposal { id, proposal, size_bytes: size_bytes.max(MIN_PROPOSAL_BYTES) });
+        self.waiting.push_back(WaitingProposal {
+            id,
+            proposal,
+            size_bytes: size_bytes.max(MIN_PROPOSAL_BYTES),
+            excluded_hashes: Vec::new(),
+        });
         while self.waiting.iter().map(|waiting| waiting.size_bytes).sum::<usize>() > MAX_WAITING_BYTES {
             self.waiting.pop_front();
         }
@@ -67,22 +82,23 @@ impl Proposals {
             return None;
         }
         self.waiting.retain(|waiting| waiting.proposal.height >= view.ledger().height());
-        let index =
-            self.waiting.iter().position(|waiting| is_relevant(&waiting.id) && has_base(view, &waiting.proposal))?;
-        let WaitingProposal { id, proposal, .. } = self.waiting.remove(index)?;
-        self.evaluating = Some(id);
-        Some((id, proposal))
+        let index = self.waiting.iter().position(|waiting| is_relevant(&waiting.id) && waiting.is_ready(view))?;
+        let waiting = self.evaluating.insert(self.waiting.remove(index)?);
+        Some((waiting.id, waiting.proposal.clone()))
     }
 
-    /// Ends the evaluation in progress. `None` means that the proposal is invalid.
-    pub fn finish_evaluation(&mut self, ballot: Option<OpenBallot>) {
-        let id = self.evaluating.take();
-        match ballot {
-            Some(ballot) => {
+    /// Ends the evaluation in progress.
+    pub fn finish_evaluation(&mut self, result: Result<OpenBallot, ProposalError>) {
+        let Some(waiting) = self.evaluating.take() else { return };
+        match result {
+            Ok(ballot) => {
                 self.ballots.truncate(MAX_BALLOT_COUNT - 1);
                 self.ballots.push_front(ballot);
             }
-            None => self.last_invalid = id,
+            Err(ProposalError::OtherBlock(excluded_hashes)) => {
+                self.waiting.push_back(WaitingProposal { excluded_hashes, ..waiting });
+            }
+            Err(_) => self.last_invalid = Some(waiting.id),
         }
     }
 
@@ -92,11 +108,11 @@ impl Proposals {
 
     /// Returns whether the proposal with `id` builds on a block that `view` lacks.
     pub fn is_blocked(&self, id: &ObjectId, view: &ChainView) -> bool {
-        self.waiting.iter().rev().any(|waiting| waiting.id == *id && !has_base(view, &waiting.proposal))
+        self.waiting.iter().rev().any(|waiting| waiting.id == *id && !waiting.is_ready(view))
     }
 
     pub fn is_evaluating(&self, id: &ObjectId) -> bool {
-        self.evaluating == Some(*id)
+        self.evaluating.as_ref().is_some_and(|waiting| waiting.id == *id)
     }
 
     pub fn is_invalid(&self, id: &ObjectId) -> bool {

@@ -6,8 +6,8 @@ use slotledger_row_codec::RowModel;
 use slotledger_voting::Round;
 
 use super::{Context, is_handover};
-use crate::ballot::MAX_BLOCK_BYTES;
 use crate::batch::OfferedBatch;
+use crate::block_size::BlockCapacity;
 use crate::chain::AttestedBlock;
 use crate::timing::Slot;
 use crate::voter::compose_round;
@@ -102,11 +102,8 @@ fn build_body(context: &Context, mut batches: Vec<OfferedBatch>, model: &RowMode
     let count_bytes =
         |offer: &OfferedBatch| offer.batch.entries.iter().map(|entry| entry.as_bytes().len()).sum::<usize>();
     batches.sort_by_key(count_bytes);
-    let mut total_bytes = 0;
-    batches.retain(|offer| {
-        total_bytes += count_bytes(offer);
-        total_bytes <= MAX_BLOCK_BYTES
-    });
+    let mut capacity = BlockCapacity::new(context.timing);
+    batches.retain(|offer| capacity.reserve_batch(&offer.batch, model));
     batches.sort_by_key(|offer| offer.batch.depot);
     let signed = || batches.iter().filter_map(|offer| Some((offer.batch.depot, offer.signature.as_ref()?)));
     let signature = context.scheme.add(signed().map(|(_, signature)| &signature.signature));

@@ -6,7 +6,7 @@ use slotledger_crypto::{MAX_NODE_COUNT, NodeIndex, NodeSet};
 
 use super::Context;
 use super::redundancy::count_symbols;
-use crate::erasure::OBJECT_HEADER_BYTES;
+use crate::erasure::{MAX_SOURCE_COUNT, OBJECT_HEADER_BYTES};
 use crate::peers::WEAK_LINK_QUALITY;
 use crate::schedule::get_segment_symbol_bytes;
 use crate::segment::{build_segment, count_entry_bytes};
@@ -216,7 +216,11 @@ fn measure_segment(
         estimated_bytes += BLOCK_OVERHEAD_BYTES + count_entry_bytes(&block.block) / 2;
         block_count += 1;
     }
-    let block_count = Some(block_count.max(u8::from(is_first))).filter(|&block_count| block_count > 0)?;
-    let size_bytes = encode(&build_segment(context.chain, base_height, block_count)?).len();
+    // One block always fits in an object, but several may not.
+    let max_bytes = MAX_SOURCE_COUNT * get_segment_symbol_bytes(context.timing) - OBJECT_HEADER_BYTES;
+    let (block_count, size_bytes) = (1..=block_count.max(u8::from(is_first)))
+        .rev()
+        .map_while(|count| Some((count, encode(&build_segment(context.chain, base_height, count)?).len())))
+        .find(|&(_, size_bytes)| size_bytes <= max_bytes)?;
     Some((block_count, size_bytes, Position::Chain(base_height + u64::from(block_count))))
 }

@@ -9,6 +9,7 @@ use slotledger_link::LocalTime;
 use super::Node;
 use super::outbox::Computed;
 use crate::ballot::{Ballot, ProposalError, Subject};
+use crate::block_size::BlockCapacity;
 use crate::erasure::{Encoder, ObjectId};
 use crate::proposals::OpenBallot;
 use crate::timing::{LEAD_US, SLOT_US};
@@ -39,8 +40,10 @@ impl Node {
         let is_relevant = |id: &ObjectId| is_lagging || Some(*id) == planned_id;
         let Some((id, proposal)) = self.proposals.start_evaluation(self.chain.view(), is_relevant) else { return };
         let (view, signer, now) = (self.chain.view().clone(), self.signer.clone(), self.now);
+        let capacity = BlockCapacity::new(&self.timing);
         self.outbox.request_job(now + LEAD_US, move || {
-            let result = Ballot::evaluate(&view, &signer.scheme, id, &proposal).map(|ballot| {
+            let result = Ballot::evaluate(&view, &signer.scheme, id, &proposal);
+            let result = result.and_then(|ballot| ballot.check_size(&view, capacity)).map(|ballot| {
                 let signature = signer.sign(&ballot.message);
                 (Arc::new(ballot), signature)
             });
@@ -50,7 +53,7 @@ impl Node {
 
     pub(super) fn open_ballot(&mut self, result: Result<(Arc<Ballot>, Signature), ProposalError>, start: LocalTime) {
         let result = result.inspect_err(|error| tracing::debug!(%error, "refused a proposal"));
-        let open = result.ok().map(|(ballot, signature)| {
+        let open = result.map(|(ballot, signature)| {
             if let Subject::Finalize { block, .. } | Subject::Notarize { original: Some(block), .. } = &ballot.subject {
                 self.apply_attestation(block);
             }
@@ -107,6 +110,10 @@ impl Node {
         );
         if ballot.grants_lease() && !(ballot.lease.is_same_term(&tenure) && ballot.lease.end <= max_end) {
             return Err(Progress::Refusing(Objection::Lease));
+        }
+        if let Subject::Finalize { block, .. } = &ballot.subject {
+            // The lock is stored with the tip as its proof, and the block may have become the next one only now.
+            self.chain.offer_tip(block);
         }
         match self.voter.record_vote(&ballot.subject, self.chain.view().tip(), slot, self.now) {
             Ok(true) => Ok(self.save_voting_state()),

@@ -102,7 +102,8 @@ fn a_signature_after_uncommitted_entries_covers_the_parent() {
     let grants = Grants { parent: get_hash_prefix(&parent.hash()), depots, sizes, signers: depots, copy_count: 1 };
     script.run_plan(Plan { sections: vec![Section::Batches(grants)], ..Plan::default() });
 
-    let chunk = script.host.frames.iter().find_map(|frame| if let Frame::Chunk(data) = frame { Some(data) } else { None });
+    let chunk =
+        script.host.frames.iter().find_map(|frame| if let Frame::Chunk(data) = frame { Some(data) } else { None });
     let pair_key = create_key(LEADER).derive_shared_secret(&create_key(TARGET).public_key(), PAIR_KEY_DOMAIN);
     let envelope = Envelope::open(chunk.unwrap(), true, &pair_key, 2).unwrap();
     let batch = Batch { depot: TARGET, entries: vec![create_issue(2)] };

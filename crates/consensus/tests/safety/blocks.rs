@@ -4,14 +4,15 @@ use std::collections::HashMap;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use slotledger_consensus::ballot::{Ballot, MAX_BLOCK_BYTES};
+use slotledger_consensus::ballot::Ballot;
+use slotledger_consensus::block_size::{BlockCapacity, MAX_BLOCK_BYTES};
 use slotledger_consensus::erasure::Encoder;
 use slotledger_consensus::schedule::get_segment_symbol_bytes;
 use slotledger_consensus::segment::build_segment;
 use slotledger_consensus::wire::*;
 use slotledger_ledger::{Entry, Fragment, MAX_ENTRY_BYTES, MAX_FRAGMENT_BYTES};
 
-use crate::harness::{LEADER, Script, create_issue};
+use crate::harness::{LEADER, PEERS, Script, create_issue};
 
 #[test]
 fn the_largest_valid_block_fits_in_a_segment() {
@@ -21,12 +22,22 @@ fn the_largest_valid_block_fits_in_a_segment() {
         Entry::Admin(Fragment { index: 1, last_index: 2, data }).encode().unwrap()
     };
     let entries: Vec<_> = (0..MAX_BLOCK_BYTES / MAX_ENTRY_BYTES).map(create_fragment).collect();
-    let blocks = (1..=entries.len()).map(|count| Script::execute_batch(&script.get_ledger(), LEADER, entries[..count].into()));
+    let blocks =
+        (1..=entries.len()).map(|count| Script::execute_batch(&script.get_ledger(), LEADER, entries[..count].into()));
     let largest = blocks.rev().find(|block| {
-        let proposal = Proposal { height: 2, lease: Lease::default(), motion: Motion::Notarize(1, script.create_body(block)) };
-        Ballot::evaluate(script.host.node.chain().view(), &script.host.scheme, [0; 8], &proposal).is_ok()
+        let proposal =
+            Proposal { height: 2, lease: Lease::default(), motion: Motion::Notarize(1, script.create_body(block)) };
+        let (view, capacity) = (script.host.node.chain().view(), BlockCapacity::new(script.host.node.timing()));
+        Ballot::evaluate(view, &script.host.scheme, [0; 8], &proposal).unwrap().check_size(view, capacity).is_ok()
     });
-    script.commit_block(&largest.unwrap());
+    let largest = largest.unwrap();
+    let oversized =
+        Script::execute_batch(&script.get_ledger(), LEADER, entries[..=largest.block.count_entries()].into());
+    for (block, expected) in [(&oversized, crate::INELIGIBLE), (&largest, Ok(()))] {
+        script.publish_lease(|script, message| script.sign_aggregate(&PEERS, message));
+        assert_eq!(script.poll_notarize(block, 1), expected);
+    }
+    script.commit_block(&largest);
     let node = &script.host.node;
     let segment = encode(&build_segment(node.chain(), 1, 1).unwrap());
     let encoder = Encoder::new(ObjectKind::Segment, &segment, get_segment_symbol_bytes(node.timing()));
@@ -39,7 +50,8 @@ fn a_node_asks_for_a_block_whose_hash_prefix_equals_that_of_its_own() {
     let ledger = script.get_ledger();
     let create_block = |card| Script::execute_batch(&ledger, LEADER, vec![create_issue(card)]);
     let mut cards_by_prefix = HashMap::new();
-    let find_collision = |card| Some([cards_by_prefix.insert(get_hash_prefix(&create_block(card).hash()), card)?, card]);
+    let find_collision =
+        |card| Some([cards_by_prefix.insert(get_hash_prefix(&create_block(card).hash()), card)?, card]);
     let [held, finalized] = (0..).find_map(find_collision).unwrap().map(create_block);
 
     assert_eq!(script.poll_finalize(&held, 1, None), Ok(()));

@@ -48,15 +48,19 @@ fn a_lease_needs_a_quorum_of_valid_votes() {
 
 #[test]
 fn joining_an_unknown_term_needs_a_valid_vote_of_an_honest_node() {
-    for (signers, claimed_signers, is_joined) in [(&[1][..], &[1][..], false), (&[1], &[1, 2], false), (&[1, 2], &[1, 2], true)] {
+    for (signers, claimed_signers, is_joined) in
+        [(&[1][..], &[1][..], false), (&[1], &[1, 2], false), (&[1, 2], &[1, 2], true)]
+    {
         let mut script = Script::new();
         script.host.restart_node();
         let (start, ledger) = (script.host.get_time().slot(), script.get_ledger());
         let lease = Lease { term: 5, leader: LEADER, start, end: start + 40 };
-        let id = script.send_object(ObjectKind::Proposal, &encode(&Proposal { height: 2, lease, motion: Motion::Renew }));
+        let id =
+            script.send_object(ObjectKind::Proposal, &encode(&Proposal { height: 2, lease, motion: Motion::Renew }));
         let sections = vec![create_aggregate_section(1)];
         script.send_plan(Plan { proposal: Some(id), relays: vec![LEADER], sections, ..Plan::default() }, LEADER);
-        let mut votes = script.sign_aggregate(signers, &get_renew_message(&ledger.chain_id(), &ledger.block_hash(), &lease));
+        let mut votes =
+            script.sign_aggregate(signers, &get_renew_message(&ledger.chain_id(), &ledger.block_hash(), &lease));
         votes.signers = claimed_signers.iter().copied().collect();
         script.host.deliver_in_window(LEADER, &Frame::Aggregate(id[0], votes));
         assert_eq!(script.find_lease().is_some(), is_joined, "{signers:?} as {claimed_signers:?}");
@@ -81,7 +85,8 @@ fn a_finalize_vote_needs_a_valid_notarization() {
 fn an_amendment_needs_a_valid_attestation() {
     let mut script = Script::new();
     let [block, _] = Script::create_siblings(&script.get_ledger());
-    let ((attestation, message), rows) = (script.attest_block(&block, Origin::Notarize(1)), script.create_body(&block).rows);
+    let ((attestation, message), rows) =
+        (script.attest_block(&block, Origin::Notarize(1)), script.create_body(&block).rows);
     for votes in script.list_invalid_votes(&message) {
         assert!(script.poll_motion(Motion::Amend(2, rows.clone(), Attestation { votes, ..attestation })).is_err());
     }
@@ -130,7 +135,8 @@ fn a_served_lock_needs_a_valid_notarization() {
 #[test]
 fn a_relay_sums_only_valid_votes_and_aggregates() {
     let mut script = Script::new();
-    let id = script.send_proposal(2, Motion::Notarize(1, script.create_body(&Script::create_siblings(&script.get_ledger())[0])));
+    let id = script
+        .send_proposal(2, Motion::Notarize(1, script.create_body(&Script::create_siblings(&script.get_ledger())[0])));
     let votes = Section::Votes { voters: [2, 3].into_iter().collect(), uses_owner_windows: false };
     let sections = vec![votes, create_aggregate_section(2)];
     script.send_plan(Plan { proposal: Some(id), relays: vec![LEADER, TARGET], sections, ..Plan::default() }, LEADER);
@@ -149,7 +155,8 @@ fn only_a_validly_signed_appeal_is_echoed() {
     let message = get_batch_message(&script.get_ledger().chain_id(), &batch, 0, None);
     for signer in [3, 2] {
         let (signature, rows) = (script.sign_message(signer, &message), RowModel::new().encode(&batch.entries));
-        let echo = Frame::Attributed(2, Box::new(Frame::Appeal(Report::default(), Appeal { sequence: 0, signature, rows })));
+        let echo =
+            Frame::Attributed(2, Box::new(Frame::Appeal(Report::default(), Appeal { sequence: 0, signature, rows })));
         let [first, second] = [3, TARGET].map(|sender| Section::Echo([sender].into_iter().collect()));
         script.ensure_lease();
         script.send_plan(Plan { sections: vec![first, Section::Pause(200), second], ..Plan::default() }, LEADER);

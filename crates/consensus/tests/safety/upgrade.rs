@@ -33,7 +33,8 @@ fn read_disk(database_path: &Path) -> Disk {
 fn the_block_that_the_first_release_locked_is_the_one_that_commits() {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/data/release-0.1.0/lock");
     let read_text = |path: &str| fs::read_to_string(directory.join(path)).unwrap();
-    let read_key = |index| SecretKey::from_bytes(&hex::decode(read_text(&format!("node-{index}/node.key")).trim()).unwrap());
+    let read_key =
+        |index| SecretKey::from_bytes(&hex::decode(read_text(&format!("node-{index}/node.key")).trim()).unwrap());
     let secret_keys = (0..4).map(read_key).collect::<Result<_, _>>().unwrap();
     let genesis = serde_json::from_str(&read_text("genesis.json")).unwrap();
     let disk = read_disk(&directory.join(format!("node-{TARGET}/data/ledger.db")));
@@ -60,8 +61,10 @@ fn a_notarization_of_the_first_release_cannot_hide_a_missing_depot_or_grant_a_le
     let message = get_released_notarize_message(&block.ledger.chain_id(), 2, 1, &block.hash(), true);
     let origin = Origin::Released { round: 1, needs_owners: true, signatures: None };
     let required = [block.block.batches[0].depot].into_iter().collect();
-    let valid = Attestation { origin, required, lease: Lease::default(), votes: script.sign_aggregate(&PEERS, &message) };
-    let without_depot = Attestation { required: NodeSet::new(), votes: script.sign_aggregate(&[0, 2, 3], &message), ..valid };
+    let valid =
+        Attestation { origin, required, lease: Lease::default(), votes: script.sign_aggregate(&PEERS, &message) };
+    let without_depot =
+        Attestation { required: NodeSet::new(), votes: script.sign_aggregate(&[0, 2, 3], &message), ..valid };
     let signatures = Some(Votes(script.sign_aggregate(&[1], b"other")));
     let prefix = get_hash_prefix(&block.hash());
     for attestation in [

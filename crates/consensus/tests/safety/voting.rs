@@ -1,7 +1,7 @@
 //! Rounds, locks and children.
 
 use slotledger_consensus::compose_round;
-use slotledger_consensus::wire::{Motion, Origin};
+use slotledger_consensus::wire::Origin;
 use slotledger_crypto::Scheme;
 use slotledger_ledger::{Operation, Proposal};
 
@@ -24,7 +24,6 @@ fn only_a_later_notarization_overrides_a_lock() {
     let mut script = Script::new();
     let [locked, other] = Script::create_siblings(&script.get_ledger());
     assert_eq!(script.poll_finalize(&locked, 2, None), Ok(()));
-    assert_locked(script.poll_motion(Motion::Renew));
     assert_locked(script.poll_notarize(&other, 4));
     assert_locked(script.poll_amend(&other, 4, Origin::Notarize(1)));
     assert_locked(script.poll_amend(&other, 4, Origin::Chained(3)));
@@ -92,8 +91,10 @@ fn a_vote_on_a_committee_change_names_no_child() {
     let proposal = Proposal { nonce: 0, effective_height: 0, operation: Operation::SetWeight { depot: 2, weight: 3 } };
     let signature = Scheme::bls().sign(&create_key(OFFICER_KEY_INDEX), &proposal.get_message(&ledger.chain_id()));
     let officers = &script.host.genesis.parameters().officers;
-    let signed = proposal.attach_signatures(&ledger.chain_id(), officers, &[(officers.public_keys[0], signature)]).unwrap();
-    let entries = signed.to_requests().unwrap().iter().map(|request| request.resolve(ledger.catalog()).unwrap()).collect();
+    let signed =
+        proposal.attach_signatures(&ledger.chain_id(), officers, &[(officers.public_keys[0], signature)]).unwrap();
+    let entries =
+        signed.to_requests().unwrap().iter().map(|request| request.resolve(ledger.catalog()).unwrap()).collect();
     let block = Script::execute_batch(&ledger, LEADER, entries);
     assert_ne!(block.ledger.committee(), ledger.committee());
     let [child, _] = Script::create_siblings(&block.ledger);

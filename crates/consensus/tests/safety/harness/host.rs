@@ -3,8 +3,9 @@
 use std::ops::Range;
 
 use slotledger_consensus::Node;
+use slotledger_consensus::leader::{Context, LeaderPolicy};
 use slotledger_consensus::timing::{SLOT_US, Slot};
-use slotledger_consensus::wire::Frame;
+use slotledger_consensus::wire::{Frame, Motion, Proposal};
 use slotledger_core_api::{BlockStore, Checkpoint, Core, Options, Output, Setup, Write, WriteId};
 use slotledger_crypto::{LinkKey, NodeIndex, Scheme, SecretKey};
 use slotledger_ledger::{CertifiedBlock, CommitteeChange, Genesis, Ledger};
@@ -67,6 +68,15 @@ pub struct Host {
     unsynced_writes: Vec<(WriteId, Write)>,
 }
 
+/// Keeps the target from voting on blocks of its own, when it stands for a vacancy between two scripted polls.
+struct RenewOnlyPolicy;
+
+impl LeaderPolicy for RenewOnlyPolicy {
+    fn edit_proposal(&mut self, _context: &Context, proposal: &mut Proposal) {
+        proposal.motion = Motion::Renew;
+    }
+}
+
 fn boot_node(genesis: &Genesis, secret_key: &SecretKey, scheme: &Scheme, disk: &Disk, now_us: i64) -> Node {
     let mut ledger = Ledger::new(genesis);
     disk.blocks.iter().for_each(|certified| ledger.apply(ledger.execute(&certified.block).unwrap()));
@@ -85,7 +95,9 @@ fn boot_node(genesis: &Genesis, secret_key: &SecretKey, scheme: &Scheme, disk: &
         radio: RadioParameters::DEFAULT,
         options: Options::default(),
     };
-    Node::new(setup, now_us).unwrap()
+    let mut node = Node::new(setup, now_us).unwrap();
+    node.set_policy(Box::new(RenewOnlyPolicy));
+    node
 }
 
 impl Host {

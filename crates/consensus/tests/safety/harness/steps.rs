@@ -5,7 +5,8 @@ use std::sync::Arc;
 use slotledger_consensus::chain::Candidate;
 use slotledger_consensus::erasure::{Encoder, ObjectId};
 use slotledger_consensus::statement::{
-    compute_commitment, get_batch_message, get_notarize_message, get_plan_message, get_renew_message, get_ticket_message,
+    compute_commitment, get_batch_message, get_notarize_message, get_plan_message, get_renew_message,
+    get_ticket_message,
 };
 use slotledger_consensus::wire::*;
 use slotledger_core_api::Core;
@@ -55,7 +56,11 @@ impl Script {
     /// Returns votes on `message` that are no quorum's: too few, with a false signer, and on another message.
     pub fn list_invalid_votes(&self, message: &[u8]) -> [Aggregate; 3] {
         let minority = self.sign_aggregate(&PEERS[..2], message);
-        [minority, Aggregate { signers: PEERS.into_iter().collect(), ..minority }, self.sign_aggregate(&PEERS, b"other")]
+        [
+            minority,
+            Aggregate { signers: PEERS.into_iter().collect(), ..minority },
+            self.sign_aggregate(&PEERS, b"other"),
+        ]
     }
 
     /// Returns the child of `parent` with one batch of `depot`.
@@ -104,18 +109,26 @@ impl Script {
         encoder.id()
     }
 
+    fn send_segment(&mut self, segment: &Segment) {
+        // A node ignores segments while it has the ballot of the current plan.
+        if self.host.node.ballot().is_some() {
+            self.send_plan(Plan::default(), LEADER);
+        }
+        self.send_object(ObjectKind::Segment, &encode(segment));
+    }
+
     /// Serves `candidate` as a committed block whose certificate has `votes`.
     pub fn serve_block(&mut self, candidate: &Candidate, votes: Aggregate) {
         let rows = Rows::new(&candidate.block.batches, &RowModel::new());
         let blocks = vec![Box::new(ServedBlock { rows, round: 1, child_hash: None, votes: Votes(votes) })];
         let segment = Segment::Chain { base_height: candidate.parent.height(), blocks, tip: None };
-        self.send_object(ObjectKind::Segment, &encode(&segment));
+        self.send_segment(&segment);
     }
 
     pub fn serve_tip(&mut self, candidate: &Candidate, attestation: Attestation) {
         let tip = Some(Box::new((Rows::new(&candidate.block.batches, &RowModel::new()), attestation)));
         let segment = Segment::Chain { base_height: candidate.parent.height(), blocks: Vec::new(), tip };
-        self.send_object(ObjectKind::Segment, &encode(&segment));
+        self.send_segment(&segment);
     }
 
     pub fn commit_block(&mut self, candidate: &Candidate) {
@@ -179,7 +192,8 @@ impl Script {
     /// Publishes a new term of [`LEADER`], with the votes that `create_votes` makes of its message.
     pub fn publish_lease(&mut self, create_votes: impl Fn(&Self, &[u8]) -> Aggregate) {
         let (start, ledger) = (self.host.get_time().slot(), self.get_ledger());
-        let lease = Lease { term: start, leader: LEADER, start, end: start + self.host.node.timing().get_max_lease_slots() };
+        let lease =
+            Lease { term: start, leader: LEADER, start, end: start + self.host.node.timing().get_max_lease_slots() };
         let votes = create_votes(self, &get_renew_message(&ledger.chain_id(), &ledger.block_hash(), &lease));
         let proposal = Proposal { height: ledger.height() + 1, lease, motion: Motion::Renew };
         let id = self.send_object(ObjectKind::Proposal, &encode(&proposal));
@@ -200,7 +214,9 @@ impl Script {
             let min_end = self.host.get_time().slot() + if self.certifies_leases { 30 } else { 20 };
             match self.find_lease().filter(|lease| lease.end > min_end) {
                 Some(lease) => return lease,
-                None if self.certifies_leases => self.publish_lease(|script, message| script.sign_aggregate(&PEERS, message)),
+                None if self.certifies_leases => {
+                    self.publish_lease(|script, message| script.sign_aggregate(&PEERS, message))
+                }
                 None => self.claim_trial(),
             }
         }
@@ -263,7 +279,12 @@ impl Script {
     }
 
     /// Asks for a finalize vote on `candidate`, which [`PEERS`] have notarized in `round`.
-    pub fn poll_finalize(&mut self, candidate: &Candidate, round: Round, child: Option<&Candidate>) -> Result<(), Progress> {
+    pub fn poll_finalize(
+        &mut self,
+        candidate: &Candidate,
+        round: Round,
+        child: Option<&Candidate>,
+    ) -> Result<(), Progress> {
         self.introduce_block(candidate);
         self.poll_motion(self.create_finalize_motion(candidate, Origin::Notarize(round), child))
     }
