@@ -1,6 +1,6 @@
 # Import: ids for rows without one, and ambiguous cells
 
-## Ids
+## Ids in 0.1.0
 
 Importing twice must change nothing, and the node deduplicates by id alone. Many files have no id column.
 
@@ -16,6 +16,40 @@ Households draw the same ration every month, so equal rows are the normal case a
 The hash of all entries is the default and `--id-prefix` the option for growing files. A file with any invalid row is not
 imported at all, so correcting a row never changes the ids of rows that are already in the ledger. KoboToolbox's `_uuid`
 is ignored because it changes when a submission is edited.
+
+## Ids after 0.1.0
+
+Every line of that table has a wrong cell, and the default's were hit in use: an appended row booked the whole file again,
+February's count of 0 was taken for January's, and one KoboToolbox submission had two ids in two exports. The hash also
+covered base units, so a new pack size changed every id. The mistake was to look for an id that decides. A file
+with the rows 40, 60 and 10 after one with 40 and 60 is undecidable, and the only right answer is a question.
+
+| Way to notice the overlap | Verdict |
+|---|---|
+| A journal of imported files on the laptop | Fails on a second laptop |
+| Row hash as the id, and refusal if some rows are known and some not | Cannot tell an interrupted import from an edited file. Resuming "book them anyway" would book twice. |
+| Known rows form a prefix, so assume an append | Drops Tuesday's 40 l if Monday's file was just that row |
+| `row-CONTENT/DATE/OCCURRENCE/FILE`, and a query by id prefix | Chosen. The same file resumes; the same content under another file hash is a question. The client stores nothing. |
+
+The file hash covers the name and the ignored cells too, because "Month: February" may be all that differs. The content
+hash uses a pack's name and not its size, and omits lots and reasons, which a later version of a file may add.
+KoboToolbox's `_id` is the id, since default exports have it and edits keep it; its UUIDs and the ids of 0.1.0 are aliases.
+
+The import reads the node's newest 20,000 submissions, which also shows ids that a spreadsheet rewrote (`0041` to `41`),
+and looks up older ones by id. At a node with 20,504, a one-row file took 0.6 s and a repeat of 20,500 rows 37 s, bound by the
+limit of 2,000 requests a second; their first import took 127 s.
+
+A node that lost its disk has no ids. `import` now claims that each row may have been tried at height 0, so an equal entry
+without an id gives `unknown`. The cost is that such a node asks about a later equal delivery too.
+
+Still undetected: a file without ids whose every row was changed, and a file whose id column was removed.
+
+## Unknown columns
+
+Refusing every unknown column breaks each file with a name or a note; ignoring them shipped the wrong lot. More synonyms
+fix only the examples. An unknown column is now listed, and refused if its name suggests a field that no other column
+holds, or if its values are units, kinds, lots in stock or cancellations. The test of values works in any language.
+A totals label alone does not decide either, since Total sells diesel: a row that could be an entry must be a sum.
 
 ## Cells
 
@@ -38,3 +72,8 @@ unterminated quote silently swallows the rest of the file. Lines are counted fro
 the quote.
 
 A dry run of 100,000 rows took 0.60, 0.69 and 0.73 s with JSON output, against a limit of 2 s, so it was not optimized.
+
+A second run, with 257 variants of four samples, found one misread: `2.5E-01` became 2.5 of the unit `e-01`, which only a dry
+run without a catalog accepted. It also showed that a row of units under the header was refused. Both are read now.
+Reading a workbook by its values alone was a wrong first guess: the format `0 "kg"` holds the unit, `00000` a lot's leading
+zeros, and a typed `07/2027` is stored as 1 July.

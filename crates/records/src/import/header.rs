@@ -225,6 +225,17 @@ impl<'a> Header<'a> {
         })
     }
 
+    /// Returns the indexes of the cells that hold quantities, or in a register sizes.
+    pub fn list_figure_indexes(&self) -> Vec<usize> {
+        match self.layout {
+            Layout::Entries => {
+                [Column::Quantity, Column::Counted].iter().filter_map(|&column| self.get_index(column)).collect()
+            }
+            Layout::Tally => self.item_columns().map(|(cell_index, _)| cell_index).collect(),
+            Layout::Register => self.get_index(Column::Size).into_iter().collect(),
+        }
+    }
+
     /// Returns the trimmed cell of `row` in `column`, or `None` if the column is absent or the cell is blank.
     pub fn get_cell<'r>(&self, row: &'r Row, column: Column) -> Option<&'r str> {
         row.get_value(self.get_index(column)?)

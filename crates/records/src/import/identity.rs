@@ -48,6 +48,8 @@ pub(super) struct Identity {
     pub incomparable_prefix: Option<&'static str>,
     /// If the id is derived from the content, as `row-HASH/DATE/OCCURRENCE`: the hash of the file, which is appended.
     pub file_hash: Option<String>,
+    /// If the file gives the id: the ending that its ids would have without their column, which depends on its name.
+    pub name_suffix: Option<String>,
 }
 
 /// A query for a node's submissions.
@@ -88,12 +90,19 @@ impl ImportedEntry {
 pub(super) struct IdAssigner<'a> {
     header: &'a Header<'a>,
     file_hash: String,
+    name_suffix: String,
     occurrence_counts: HashMap<String, u32>,
 }
 
 impl<'a> IdAssigner<'a> {
     pub fn new(header: &'a Header, file_hash: blake3::Hash) -> Self {
-        Self { header, file_hash: shorten_hash(file_hash), occurrence_counts: HashMap::new() }
+        let name_suffix = format!("-{}", &shorten_hash(blake3::hash(header.options.file_stem.as_bytes()))[..8]);
+        Self {
+            header,
+            file_hash: shorten_hash(file_hash) + &name_suffix,
+            name_suffix,
+            occurrence_counts: HashMap::new(),
+        }
     }
 
     /// Sets the ids of the `entries` of `row`.
@@ -110,7 +119,15 @@ impl<'a> IdAssigner<'a> {
             let item = entry.request.item.as_ref().filter(|_| self.header.layout == Layout::Tally);
             let mut ids = ids.iter().map(|id| item.map_or_else(|| id.clone(), |item| format!("{id}/{item}")));
             (entry.id, entry.identity) = match ids.next() {
-                Some(id) => (id, Identity { aliases: ids.collect(), incomparable_prefix, file_hash: None }),
+                Some(id) => (
+                    id,
+                    Identity {
+                        aliases: ids.collect(),
+                        incomparable_prefix,
+                        file_hash: None,
+                        name_suffix: self.header.options.id_prefix.is_none().then(|| self.name_suffix.clone()),
+                    },
+                ),
                 None => {
                     (self.derive_id(entry), Identity { file_hash: Some(self.file_hash.clone()), ..Identity::default() })
                 }
@@ -150,11 +167,20 @@ impl<'a> IdAssigner<'a> {
     }
 
     /// The hash covers the fields as the file gives them, so it does not depend on pack sizes or on the ledger's date.
+    /// It omits the fields that a later version of the file may add.
     fn derive_id(&mut self, entry: &ImportedEntry) -> String {
-        let mut request = remove_lateness(&entry.request);
+        let mut request = EntryRequest {
+            lot: None,
+            expires_on: None,
+            loss_reason: None,
+            reason_code: None,
+            book_quantity: None,
+            ..remove_lateness(&entry.request)
+        };
         let item = request.item.as_deref().and_then(|code| self.header.options.find_item(code));
-        for quantity in request.quantity.iter_mut().chain(&mut request.book_quantity) {
-            let Quantity::Text(text) = &*quantity else { continue };
+        if let Some(quantity) = &mut request.quantity
+            && let Quantity::Text(text) = &*quantity
+        {
             let (number, unit) = text.split_once(' ').unwrap_or((text, ""));
             let item_without_packs = item.map(|item| Item { packs: Default::default(), ..item.clone() });
             let base_units = item_without_packs.and_then(|item| quantity.to_base_units(&item).ok());

@@ -74,11 +74,13 @@ pub fn plan_import<'a>(entries: &'a [ImportedEntry], submissions: &'a [Submissio
         options,
         by_id: submissions.iter().map(|submission| (submission.id.as_str(), submission)).collect(),
         by_normalized_id: HashMap::new(),
+        by_content: HashMap::new(),
         claimed_ids: HashSet::new(),
         messages: Messages::default(),
     };
     for submission in submissions {
         planner.by_normalized_id.entry(normalize_id(&submission.id)).or_default().push(submission);
+        planner.by_content.entry(format_content(&submission.request)).or_default().push(submission);
     }
     let own_submissions: Vec<_> = entries.iter().map(|entry| planner.find_last_attempt(entry)).collect();
     planner.claimed_ids.extend(own_submissions.iter().flatten().map(|submission| submission.id.as_str()));
@@ -96,6 +98,7 @@ struct Planner<'a> {
     options: PlanOptions,
     by_id: BTreeMap<&'a str, &'a Submission>,
     by_normalized_id: HashMap<String, Vec<&'a Submission>>,
+    by_content: HashMap<String, Vec<&'a Submission>>,
     /// The submissions that stand for a row of this file. Each stands for one row at most.
     claimed_ids: HashSet<&'a str>,
     messages: Messages,
@@ -124,8 +127,8 @@ impl<'a> Planner<'a> {
         let is_later = entry.date > Some(earlier.date.add_days(1));
         if entry.identity.file_hash.is_none() && (is_later || !has_same_content(entry, earlier)) {
             let Submission { id, date, request, .. } = earlier;
-            let content = serde_json::to_string(request).expect("a request is representable in JSON");
-            let conflict = format!("id {id:?} was used on {date} with other content or an earlier date: {content}");
+            let content = format_content(request);
+            let conflict = format!("id {id:?} was used on {date} with other content or another date: {content}");
             if earlier.state == SubmissionState::Rejected {
                 return Err(format!("{conflict}, which was rejected; pass --retry-rejected to book this row"));
             }
@@ -163,21 +166,31 @@ impl<'a> Planner<'a> {
         Ok((entry.get_submission_id(), &entry.request))
     }
 
-    /// Finds an unclaimed submission with the same content: from another file without ids, or under an id that a
-    /// spreadsheet may have rewritten, as it turns `0041` into `41`.
+    /// Finds an unclaimed submission with the same content: from a file without ids, or under an id that a spreadsheet
+    /// may have rewritten, as it turns `0041` into `41`.
     fn find_similar_submission(&self, entry: &ImportedEntry) -> Option<&'a Submission> {
         let is_available = |earlier: &Submission| {
-            earlier.state == SubmissionState::Accepted && !self.claimed_ids.contains(earlier.id.as_str())
+            let is_other_lot =
+                earlier.request.lot.as_ref().zip(entry.request.lot.as_ref()).is_some_and(|(left, right)| left != right);
+            earlier.state == SubmissionState::Accepted
+                && !is_other_lot
+                && !self.claimed_ids.contains(earlier.id.as_str())
         };
-        let Some(prefix) = entry.get_content_prefix() else {
-            let mut candidates = self.by_normalized_id.get(&normalize_id(&entry.id))?.iter().copied();
-            return candidates.find(|earlier| is_available(earlier) && has_same_content(entry, earlier));
+        let dates = entry.date.map_or(vec![String::new()], |date| vec![format!("{date}/"), format!("{NO_DATE}/")]);
+        if let Some(prefix) = entry.get_content_prefix() {
+            return dates
+                .iter()
+                .find_map(|date| self.iter_prefix(&format!("{prefix}{date}")).find(|earlier| is_available(earlier)));
+        }
+        let is_of_same_file = |earlier: &&&Submission| {
+            entry.identity.name_suffix.as_ref().is_some_and(|suffix| earlier.id.trim_end_matches('~').ends_with(suffix))
+                && dates.iter().any(|date| earlier.id.contains(date))
         };
-        let prefixes = match entry.date {
-            Some(date) => vec![format!("{prefix}{date}/"), format!("{prefix}{NO_DATE}/")],
-            None => vec![prefix.to_owned()],
-        };
-        prefixes.iter().find_map(|prefix| self.iter_prefix(prefix).find(|earlier| is_available(earlier)))
+        let rows_without_ids =
+            self.by_content.get(&format_content(&entry.request)).into_iter().flatten().filter(is_of_same_file);
+        let mut candidates =
+            self.by_normalized_id.get(&normalize_id(&entry.id)).into_iter().flatten().chain(rows_without_ids).copied();
+        candidates.find(|earlier| is_available(earlier) && has_same_content(entry, earlier))
     }
 
     fn iter_prefix<'p>(&'p self, prefix: &'p str) -> impl Iterator<Item = &'a Submission> + 'p {
@@ -213,6 +226,10 @@ impl<'a> Planner<'a> {
 fn has_same_content(entry: &ImportedEntry, earlier: &Submission) -> bool {
     let is_same_date = entry.date.zip(earlier.request.issued_on).is_none_or(|(date, issued_on)| date == issued_on);
     is_same_date && remove_lateness(&entry.request) == remove_lateness(&earlier.request)
+}
+
+fn format_content(request: &EntryRequest) -> String {
+    serde_json::to_string(&remove_lateness(request)).expect("a request is representable in JSON")
 }
 
 fn normalize_id(id: &str) -> String {

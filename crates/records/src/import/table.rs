@@ -5,6 +5,7 @@ use super::{
     csv_rows,
     header::{Header, Layout},
     messages::{ImportError, MAX_FILE_BYTES, Messages},
+    number::split_quantity,
     options::ImportOptions,
     row::{Row, is_formula_error},
     totals::remove_totals,
@@ -26,7 +27,7 @@ pub(super) struct Table<'a> {
     /// The rows above the header, and those between its names and its hashtags.
     pub title_rows: Vec<Row>,
     pub rows: Vec<Row>,
-    /// A hash of the file's name and of every cell's letters and digits, so it does not depend on the file's format.
+    /// A hash of every cell's letters and digits, so it does not depend on the file's format.
     pub file_hash: blake3::Hash,
 }
 
@@ -41,8 +42,8 @@ impl<'a> Table<'a> {
             return Err(ImportError::at_header(header.line, message.to_owned()));
         }
         header.check_names()?;
+        check_titles(&title_rows[..header.row_indexes.start], &header, messages);
         let mut hasher = blake3::Hasher::new();
-        hasher.update(options.file_stem.as_bytes());
         for (_, value) in title_rows.iter().flat_map(Row::values) {
             hasher.update(b",").update(normalize_key(value).as_bytes());
         }
@@ -62,6 +63,31 @@ impl<'a> Table<'a> {
         });
         remove_totals(&mut rows, &header, messages);
         Ok(Self { header, title_rows, rows, file_hash: hasher.finalize() })
+    }
+}
+
+/// Adds an error for each of `title_rows` that holds data: of an earlier table, or sorted above its own header.
+fn check_titles(title_rows: &[Row], header: &Header, messages: &mut Messages) {
+    let earlier_header = Header::find(title_rows, header.options);
+    for (row, header) in
+        title_rows.iter().flat_map(|row| earlier_header.iter().chain([header]).map(move |header| (row, header)))
+    {
+        let has_figure = header.list_figure_indexes().into_iter().any(|cell_index| {
+            row.get_value(cell_index)
+                .is_some_and(|value| split_quantity(value, header.get_decimal_mark(row, Some(cell_index))).is_ok())
+        });
+        let has_key = match header.get_cell(row, Column::Item) {
+            Some(code) => header.options.find_item(code).is_some(),
+            None => header
+                .parse_card(row, Column::Household)
+                .is_ok_and(|card| card.is_some_and(|card| card.to_string().contains(char::is_numeric))),
+        };
+        if has_figure && has_key {
+            messages.add_error(
+                row.line,
+                "the row holds data, but is above the header; keep one table, with its header first",
+            );
+        }
     }
 }
 

@@ -38,13 +38,7 @@ type SumsByItem = HashMap<Option<String>, Sums>;
 
 /// Removes the totals rows with a notice, and with an error the rows that may or may not be totals.
 pub(super) fn remove_totals(rows: &mut Vec<Row>, header: &Header, messages: &mut Messages) {
-    let figure_indexes: Vec<usize> = match header.layout {
-        Layout::Entries => {
-            [Column::Quantity, Column::Counted].iter().filter_map(|&column| header.get_index(column)).collect()
-        }
-        Layout::Tally => header.item_columns().map(|(cell_index, _)| cell_index).collect(),
-        Layout::Register => header.get_index(Column::Size).into_iter().collect(),
-    };
+    let figure_indexes = header.list_figure_indexes();
     let key_columns: &[Column] = match header.layout {
         Layout::Entries => &[Column::Item, Column::TargetSequence, Column::NewCard],
         _ => &[Column::Household, Column::Recipient],

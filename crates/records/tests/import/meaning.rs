@@ -226,3 +226,14 @@ fn an_issue_never_spends_the_ration_of_another_period() {
     assert_refused(create_file("Fecha", "31/01/2027"), 2, "earlier ration period");
     assert_refused(format!("Tally of 8 January 2027\n{}", create_file("Note", "")), 3, "earlier ration period");
 }
+
+#[test]
+fn data_above_the_header_is_no_title() {
+    assert_refused("issue,rice,5,17\nkind,item,qty,card\nreceive,rice,5,\n", 1, "above the header");
+    assert_refused(
+        "qty,item,kind\n5,rice,receive\n\nid,kind,item,qty,card\na,issue,rice,5,17\n",
+        2,
+        "above the header",
+    );
+    assert_refused("17,4\ncard,size\n18,2\n", 1, "above the header");
+}

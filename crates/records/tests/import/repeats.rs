@@ -194,3 +194,18 @@ fn an_issue_is_not_booked_again_as_a_late_issue() {
         node.assert_booked(file, RETRY, &["late_issue rice 5 household=17 issued_on=2027-02-09"]);
     }
 }
+
+#[test]
+fn a_column_that_is_added_later_makes_no_new_events() {
+    let file = "kind,item,qty,counterparty\ntransfer,amoxicillin,9,3\n";
+    let add_column =
+        |name: &str, value: &str| format!("kind,item,qty,counterparty,{name}\ntransfer,amoxicillin,9,3,{value}\n");
+    Node::with_file(file).assert_refused(&add_column("lot", "AMX1"), "an equal row");
+    Node::with_file(file).assert_refused(&add_column("id", "a"), "an equal row");
+    let expected = ["transfer amoxicillin 9 counterparty=3 lot=AMX2"];
+    Node::with_file(&add_column("lot", "AMX1")).assert_booked(
+        &add_column("lot", "AMX2"),
+        PlanOptions::default(),
+        &expected,
+    );
+}
