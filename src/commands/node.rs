@@ -16,11 +16,16 @@ pub struct Arguments {
     /// The most verbose level of the JSON log on standard error: error, warn, info, debug or trace
     #[arg(long, env = "SLOTLEDGER_LOG", value_name = "LEVEL", default_value = "info")]
     log_level: Level,
+    /// In the state disks_lost only: vote although this node lost its disk. HEIGHT must be the greatest height that any
+    /// depot or archive has; a lower one can fork the ledger
+    #[arg(long, value_name = "HEIGHT")]
+    resume_height: Option<u64>,
 }
 
 impl Arguments {
     pub fn load_config_and_start_log(&self) -> anyhow::Result<Config> {
-        let config = Config::load(&self.config_path)?;
+        let mut config = Config::load(&self.config_path)?;
+        config.options.resume_height = self.resume_height.or(config.options.resume_height);
         tracing_subscriber::fmt()
             .json()
             .flatten_event(true)

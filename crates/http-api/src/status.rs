@@ -19,8 +19,14 @@ pub struct NodeStatus {
     pub state: String,
     /// `state` in words, with the numbers that led to it.
     pub explanation: String,
-    /// Whether the node has not caught up since it started, or is below `min_height`.
+    /// Whether the node has a `stale_reason`, or is below `min_height`.
     pub stale: bool,
+    /// Why the node's reads are marked stale and it refuses new entries.
+    #[serde(default)]
+    pub stale_reason: Option<String>,
+    /// Names the clocks that contradict `date`.
+    #[serde(default)]
+    pub date_alarm: Option<String>,
     /// Whether the node has caught up since it started.
     pub is_recovered: bool,
     /// The heights whose blocks the node lacks, because it caught up from a checkpoint.

@@ -1,14 +1,12 @@
 //! A node's own estimate of the date, which it reports to the ledger.
 
-use slotledger_crypto::NodeIndex;
-
-use crate::{Date, EncodedEntry, Ledger};
+use crate::Date;
 
 const MICROSECONDS_PER_DAY: i64 = 86_400_000_000;
 /// A wall clock that is further ahead of the ledger's date is treated as reset. Officers set the date after a longer outage.
 const MAX_WALL_CLOCK_LEAD_DAYS: u16 = 92;
 
-/// Decides when a depot submits a calendar entry.
+/// Derives a depot's date from its host's clocks.
 ///
 /// The wall clock is used while it is plausible. Otherwise, as after a power cut that reset it, the depot counts days
 /// on its monotonic clock from the ledger's date. Ration periods then continue, late by the length of the outage,
@@ -26,24 +24,16 @@ struct Anchor {
 }
 
 impl DepotCalendar {
-    /// Returns the entry to submit if `depot`'s date is ahead of the ledger's and is not its committed report.
-    ///
-    /// Call it about once a minute on a ledger that has caught up, while no earlier result is pending.
-    pub fn poll_entry(
-        &mut self,
-        ledger: &Ledger,
-        depot: NodeIndex,
-        unix_seconds: i64,
-        monotonic_us: i64,
-    ) -> Option<EncodedEntry> {
-        let ledger_date = ledger.date();
+    /// Returns the depot's date. Call it at least once a minute, with the date of a ledger that has caught up.
+    pub fn estimate_date(&mut self, ledger_date: Date, unix_seconds: i64, monotonic_us: i64) -> Date {
         let counted_date = self.count_days(ledger_date, monotonic_us);
         let wall_date = Date::from_unix_seconds(unix_seconds);
-        // A correct clock may be one day behind the ledger around midnight.
-        let is_plausible =
-            wall_date.add_days(1) >= ledger_date && wall_date <= ledger_date.add_days(MAX_WALL_CLOCK_LEAD_DAYS);
-        let date = if is_plausible { wall_date } else { counted_date };
-        ledger.create_date_report(depot, date)
+        if Self::is_plausible(wall_date, ledger_date) { wall_date } else { counted_date }
+    }
+
+    /// Returns whether a correct clock may show `date`. Around midnight it may be one day behind the ledger.
+    pub fn is_plausible(date: Date, ledger_date: Date) -> bool {
+        date.add_days(1) >= ledger_date && date <= ledger_date.add_days(MAX_WALL_CLOCK_LEAD_DAYS)
     }
 
     fn count_days(&mut self, ledger_date: Date, monotonic_us: i64) -> Date {

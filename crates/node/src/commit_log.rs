@@ -7,8 +7,8 @@ use std::path::PathBuf;
 use slotledger_crypto::Digest;
 use slotledger_ledger::Ledger;
 
-use crate::NodeError;
-use crate::runtime::get_unix_time;
+use crate::error::NodeError;
+use crate::host_clock::get_unix_time;
 
 pub(crate) struct CommitLog {
     path: PathBuf,

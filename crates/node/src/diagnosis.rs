@@ -123,6 +123,7 @@ pub(crate) fn explain_state(state: Option<State>, status: &NodeStatus) -> String
     if !status.core.offenders.is_empty() {
         sentences.push(format!("Signed conflicting messages: {}.", list_names(status, &status.core.offenders)));
     }
+    sentences.extend(status.date_alarm.clone());
     sentences.join(" ")
 }
 
@@ -137,8 +138,8 @@ fn summarize_state(state: State, status: &NodeStatus) -> String {
                               secret_key_file, or wait for the officers' operation that adds or resumes the depot."
             .into(),
         State::Diverged => format!(
-            "This software cannot follow the other depots beyond height {}. Install the release that they run.",
-            status.height
+            "This software cannot follow the ledger: {}. Install the release that the other depots run.",
+            status.stale_reason.as_deref().unwrap_or_default()
         ),
         State::DisksLost => format!(
             "Too many depots have lost their disks, and may not vote. Follow \"Many disks are lost\" in the \

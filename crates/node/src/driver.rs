@@ -9,14 +9,15 @@ use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
 use prometheus_client::metrics::histogram::Histogram;
-use slotledger_core_api::{Core, Event, JobQueue, Output, Setup, Status, SubmitError, WriteId};
+use slotledger_core_api::{JobQueue, Setup, Status, SubmitError, Ticket, WriteId};
+use slotledger_ledger::Date;
 use slotledger_radio::{Radio, RadioConnector, RadioError, RadioStatus};
+use slotledger_replica::{Action, BatchingCore, Submission};
 
 use crate::cores::create_core;
-use crate::error::FailureSender;
-use crate::storage::Submission;
-use crate::write_queue::{WriteBatch, WriteQueue};
-use crate::{Link, NodeError};
+use crate::error::{FailureSender, NodeError};
+use crate::link::Link;
+use crate::write_queue::WriteQueue;
 
 /// The longest time for which a thread blocks before it checks for a stop request.
 const STOP_CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -39,7 +40,7 @@ struct BootedCore {
 }
 
 struct CoreState {
-    core: Box<dyn Core>,
+    node: BatchingCore,
     link: Box<dyn Link>,
     /// The time of the next timer.
     deadline_us: i64,
@@ -55,11 +56,16 @@ impl Driver {
         &self,
         connector: &dyn RadioConnector,
         setup: Setup,
+        abandoned_tickets: Vec<Ticket>,
         link: Box<dyn Link>,
     ) -> Result<bool, NodeError> {
         let Some(radio) = self.connect_radio(connector)? else { return Ok(false) };
         let now_us = radio.read_clock_us();
-        let state = Mutex::new(CoreState { core: create_core(setup, now_us)?, link, deadline_us: now_us });
+        let state = Mutex::new(CoreState {
+            node: BatchingCore::new(create_core(setup, now_us)?, abandoned_tickets),
+            link,
+            deadline_us: now_us,
+        });
         tracing::info!("radio connected");
         let (deadline_advanced, job_queued) = (Condvar::new(), Condvar::new());
         let booted = BootedCore { radio, state, deadline_advanced, jobs: Mutex::default(), job_queued };
@@ -91,7 +97,7 @@ impl Driver {
             if let Some(frame) = booted.radio.receive(STOP_CHECK_INTERVAL)? {
                 let state = &mut *booted.state.lock();
                 let now_us = booted.radio.read_clock_us();
-                state.link.deliver_frame(&mut *state.core, now_us, frame.start_us, &frame.payload);
+                state.link.deliver_frame(&mut *state.node.core, now_us, frame.start_us, &frame.payload);
                 self.try_drain_outputs(booted, state)?;
             }
         }
@@ -108,8 +114,8 @@ impl Driver {
             let now_us = booted.radio.read_clock_us();
             if now_us >= state.deadline_us {
                 lateness.observe((now_us - state.deadline_us) as f64 / 1e6);
-                let CoreState { core, link, .. } = &mut *state;
-                link.fire_timer(&mut **core, now_us);
+                let CoreState { node, link, .. } = &mut *state;
+                link.fire_timer(&mut *node.core, now_us);
                 self.try_drain_outputs(booted, &mut state)?;
             }
             let timeout = booted.radio.get_wall_time_until(state.deadline_us).min(STOP_CHECK_INTERVAL);
@@ -130,34 +136,47 @@ impl Driver {
             drop(jobs);
             let result = (job.work)();
             let state = &mut *booted.state.lock();
-            state.link.deliver_result(&mut *state.core, booted.radio.read_clock_us(), result);
+            state.link.deliver_result(&mut *state.node.core, booted.radio.read_clock_us(), result);
             self.try_drain_outputs(booted, state)?;
         }
         Ok(())
     }
 
-    /// Offers an entry to the core and, if the core accepts it, queues `submission` for the disk.
-    pub fn submit_entry(&self, submission: Submission) -> Result<(), SubmitError> {
+    /// See [`BatchingCore::submit`].
+    pub fn submit(&self, submission: Submission) -> Result<(), SubmitError> {
         let booted = self.booted.get().ok_or(SubmitError::NotRecovered)?;
         let state = &mut *booted.state.lock();
-        state.core.submit(booted.radio.read_clock_us(), submission.ticket, submission.entry.clone())?;
-        self.write_queue.push_submission(submission);
+        state.node.submit(booted.radio.read_clock_us(), submission)?;
         self.drain_outputs(booted, state);
         Ok(())
+    }
+
+    /// Sets the date that the core tells its peers.
+    pub fn set_witnessed_date(&self, date: Option<Date>) {
+        if let Some(booted) = self.booted.get() {
+            let state = &mut *booted.state.lock();
+            state.node.core.set_witnessed_date(date);
+            self.drain_outputs(booted, state);
+        }
+    }
+
+    /// Returns the time on the radio's clock, or `None` before the radio's first answer.
+    pub fn read_clock_us(&self) -> Option<i64> {
+        self.booted.get().map(|booted| booted.radio.read_clock_us())
     }
 
     /// Tells the core that every write up to `write_id` is durable.
     pub fn confirm_sync(&self, write_id: WriteId) {
         let booted = self.booted.wait();
         let state = &mut *booted.state.lock();
-        state.core.handle_synced(booted.radio.read_clock_us(), write_id);
+        state.node.core.handle_synced(booted.radio.read_clock_us(), write_id);
         self.drain_outputs(booted, state);
     }
 
     /// Returns the status of the core and of the radio, or `None` before the radio's first answer.
     pub fn get_status(&self) -> Option<(Status, RadioStatus)> {
         let BootedCore { radio, state, .. } = self.booted.get()?;
-        let status = state.lock().core.get_status(radio.read_clock_us());
+        let status = state.lock().node.core.get_status(radio.read_clock_us());
         Some((status, radio.get_status()))
     }
 
@@ -177,42 +196,27 @@ impl Driver {
     }
 
     fn try_drain_outputs(&self, booted: &BootedCore, state: &mut CoreState) -> Result<(), RadioError> {
-        let CoreState { core, link, deadline_us } = state;
-        let core = &mut **core;
-        let mut batch = WriteBatch::default();
-        let mut events = Vec::new();
-        let mut frames = Vec::new();
-        while let Some(output) = core.poll_output() {
-            match output {
-                Output::Transmit { start_us, payload } => frames.push((start_us, payload)),
-                Output::Write { id, write } => batch.push_write(id, write),
-                Output::Compute(job) => {
+        let CoreState { node, link, deadline_us } = state;
+        while let Some(action) = node.poll_action() {
+            match action {
+                Action::Transmit(start_us, payload) => {
+                    link.send_frame(&*node.core, &*booted.radio, start_us, &payload)?
+                }
+                Action::Compute(job) => {
                     booted.jobs.lock().push(job);
                     booted.job_queued.notify_one();
                 }
-                Output::Event(event) => events.push(event),
+                Action::Event(_) => {}
             }
         }
-        batch.is_recovered = events.contains(&Event::Recovered);
-        batch.ledger = batch.advances_height().then(|| core.ledger().clone());
-        self.write_queue.push_batch(batch);
-        for (start_us, payload) in frames {
-            link.send_frame(core, &*booted.radio, start_us, &payload)?;
-        }
         link.flush_frames(&*booted.radio)?;
-        let next_deadline_us = link.next_timer_us(core);
+        if let Some(batch) = node.take_batch() {
+            self.write_queue.push_batch(batch);
+        }
+        let next_deadline_us = link.next_timer_us(&*node.core);
         if next_deadline_us < std::mem::replace(deadline_us, next_deadline_us) {
             booted.deadline_advanced.notify_one();
         }
-        events.iter().for_each(log_event);
         Ok(())
-    }
-}
-
-fn log_event(event: &Event) {
-    match event {
-        Event::LeaderChanged(leader, reason) => tracing::info!(leader, ?reason, "leader changed"),
-        Event::Recovered => tracing::info!("caught up; reads and submissions are enabled"),
-        event => tracing::debug!(?event, "protocol event"),
     }
 }

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use slotledger_core_api::SetupError;
 use slotledger_radio::RadioError;
 
-use crate::ConfigError;
+use crate::config::ConfigError;
 use crate::storage::StorageError;
 
 /// The reason why a node cannot start or continue.

@@ -4,28 +4,29 @@
 //! makes the core's writes durable, confirms them to the core and publishes the durable view.
 //! The main thread serves HTTP from that view.
 //!
-//! An entry goes from `http::entries` through `admission` and `driver` into the core, and its block comes back through
+//! An entry goes from `http::entries` through the replica and `driver` into the core, and its block comes back through
 //! `write_queue`, `persister` and `storage`.
 
-mod admission;
 mod block_store;
-mod calendar;
 mod commit_log;
 mod config;
 mod cores;
 mod diagnosis;
 mod driver;
 mod error;
+mod host_clock;
 mod http;
 mod link;
 mod metrics;
 mod persister;
 mod restore;
 mod runtime;
+mod shared;
 mod status;
 mod storage;
 #[cfg(test)]
 mod tests;
+mod threads;
 mod write_queue;
 
 pub use config::{Config, ConfigError, Limits, Token};

@@ -1,15 +1,19 @@
 //! The storage thread: makes writes durable, and only then tells the core and the clients.
 
 use std::thread::{Scope, ScopedJoinHandle};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use slotledger_ledger::CertifiedBlock;
+use slotledger_replica::{ChainStep, Gap, View, WriteBatch};
 
-use crate::NodeError;
 use crate::commit_log::CommitLog;
-use crate::runtime::{Shared, spawn_thread};
-use crate::storage::{Gap, SnapshotSchedule, Writer, write_snapshot};
-use crate::write_queue::{ChainStep, WriteBatch};
+use crate::error::NodeError;
+use crate::shared::Shared;
+use crate::storage::{SnapshotSchedule, Writer, write_snapshot};
+use crate::threads::spawn_thread;
+
+/// The longest time for which an idle node overlooks that its data directory was removed.
+const FILE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 pub(crate) struct Persister {
     pub writer: Writer,
@@ -26,7 +30,11 @@ impl Persister {
     ) -> Result<(), NodeError> {
         let mut snapshot_thread: Option<ScopedJoinHandle<()>> = None;
         let (mut checkpoint_thread, mut due_checkpoint) = (None::<ScopedJoinHandle<()>>, None);
-        while let Some(mut batch) = shared.write_queue.take_batch() {
+        while let Some(mut batch) = shared.write_queue.take_batch(FILE_CHECK_INTERVAL) {
+            if batch.is_empty() {
+                self.writer.check_files()?;
+                continue;
+            }
             due_checkpoint = batch.checkpoint.take().or(due_checkpoint);
             self.persist_batch(shared, batch)?;
             self.writer.run_due_wal_checkpoint()?;
@@ -57,7 +65,6 @@ impl Persister {
         let start = Instant::now();
         self.writer.write_batch(&batch)?;
         shared.metrics.sync_duration.observe(start.elapsed().as_secs_f64());
-        let mut new_gaps = Vec::new();
         for step in &batch.chain_steps {
             let (height, block_hash, state_root) = match step {
                 ChainStep::Commit(commit) => {
@@ -71,7 +78,6 @@ impl Persister {
                     let gap = Gap::from(&**installation);
                     shared.checkpoints.set_base_height(gap.last_height);
                     self.snapshot_schedule.record_installation();
-                    new_gaps.push(gap);
                     (gap.last_height, gap.block_hash, installation.state.ledger.state_root())
                 }
             };
@@ -82,16 +88,9 @@ impl Persister {
         if let Some(write_id) = batch.last_write_id {
             shared.driver.confirm_sync(write_id);
         }
-        // A batch with only votes changes nothing that a client can see, so it does not wake the HTTP thread.
-        if batch.ledger.is_some() || batch.is_recovered || !batch.submissions.is_empty() {
-            shared.view.send_modify(|view| {
-                if let Some(ledger) = batch.ledger {
-                    view.ledger = ledger.into();
-                }
-                view.gaps.extend(new_gaps);
-                view.is_recovered |= batch.is_recovered;
-                view.last_ticket = batch.submissions.last().map_or(view.last_ticket, |submission| submission.ticket);
-            });
+        // A batch with only votes does not wake the HTTP thread.
+        if View::is_changed_by(&batch) {
+            shared.view.send_modify(|view| view.apply_batch(batch));
         }
         Ok(())
     }

@@ -3,10 +3,10 @@
 use slotledger_core_api::{CHECKPOINT_INTERVAL_BLOCKS, CertifiedState, Commit, PendingQueue};
 use slotledger_crypto::Scheme;
 use slotledger_ledger::{CertifiedBlock, Ledger};
+use slotledger_replica::{ChainStep, Store, WriteBatch};
 
+use crate::config::{Config, ConfigError};
 use crate::storage::{Reader, Storage, StorageError, write_snapshot};
-use crate::write_queue::{ChainStep, WriteBatch};
-use crate::{Config, ConfigError};
 
 /// The blocks plus entries of one transaction, which costs one sync and one signature check.
 const BATCH_SIZE: usize = 20_000;
@@ -18,7 +18,7 @@ pub struct RestoreSummary {
     pub previous_height: u64,
     /// The height after.
     pub height: u64,
-    /// The number of blocks that were stored in gaps of the history.
+    /// The number of blocks that were stored in gaps of the history or over damaged ones.
     pub filled_block_count: u64,
 }
 
@@ -34,6 +34,9 @@ pub enum RestoreError<E> {
     /// The source of the blocks failed.
     #[error(transparent)]
     Source(E),
+    /// The data directory's block at this height is damaged, and the source ends before it.
+    #[error("block {0} of the data directory is damaged, and the archive ends before it; restore a later archive")]
+    DamagedBlock(u64),
     /// A block does not extend the chain or is not certified.
     #[error("block {height} is invalid: {cause}")]
     InvalidBlock {
@@ -44,8 +47,8 @@ pub enum RestoreError<E> {
     },
 }
 
-/// Executes and stores those of `blocks` that are above the height of `config`'s data directory or in its gaps.
-/// Filling a gap executes the blocks from height 1.
+/// Executes and stores those of `blocks` that are above the height of `config`'s data directory, in its gaps or
+/// damaged there. Filling a gap or replacing a block executes the blocks from height 1.
 ///
 /// The hash chain links each block to a later one whose certificate is checked: the last of its transaction, or one
 /// that changes the committee or is a checkpoint. The other certificates are stored unchecked.
@@ -58,11 +61,12 @@ pub fn restore<E>(
     let reader = Reader::open(&config.data_dir)?;
     let gaps = reader.get_gaps()?;
     let pending_entries = reader.get_pending_submissions()?.into_iter().map(|pending| (pending.ticket, pending.entry));
-    let mut queue = PendingQueue::new(config.index, &ledger, pending_entries, true);
+    let mut queue = PendingQueue::new(config.index, &ledger, pending_entries, reader.is_last_sender()?);
     // The submissions that are still pending were accepted after the gaps.
     let mut gap_queue = PendingQueue::new(config.index, &ledger, [], false);
     let previous_height = ledger.height();
-    if !gaps.is_empty() {
+    let mut damaged_heights = reader.list_damaged_heights(previous_height)?;
+    if !gaps.is_empty() || !damaged_heights.is_empty() {
         ledger = Ledger::new(&genesis);
     }
     let (start_height, mut filled_block_count, mut checkpoint) = (ledger.height(), 0, None);
@@ -71,7 +75,7 @@ pub fn restore<E>(
         .into_iter()
         .skip_while(|block| block.as_ref().is_ok_and(|block| block.block.height <= start_height))
         .peekable();
-    let (mut batch, mut batch_size) = (WriteBatch::default(), 0);
+    let (mut batch, mut past_commits, mut batch_size) = (WriteBatch::default(), Vec::new(), 0);
     while let Some(block) = blocks.next().transpose().map_err(RestoreError::Source)? {
         batch_size += 1 + block.block.count_entries();
         let is_last = batch_size >= BATCH_SIZE || blocks.peek().is_none();
@@ -84,12 +88,12 @@ pub fn restore<E>(
         }
         if height > previous_height {
             batch.chain_steps.push(ChainStep::Commit(commit.into()));
-        } else if gaps.iter().any(|gap| gap.contains(height)) {
-            batch.missing_commits.push(commit);
+        } else if damaged_heights.remove(&height) || gaps.iter().any(|gap| gap.contains(height)) {
+            past_commits.push(commit);
             filled_block_count += 1;
         }
         if is_last {
-            writer.write_batch(&std::mem::take(&mut batch))?;
+            writer.write_with_past_blocks(&std::mem::take(&mut batch), &std::mem::take(&mut past_commits))?;
             writer.run_due_wal_checkpoint()?;
             batch_size = 0;
         }
@@ -98,6 +102,9 @@ pub fn restore<E>(
         write_snapshot(&config.data_dir, &ledger)?;
     }
     checkpoint.iter().try_for_each(|state| checkpoints.write_state(state))?;
+    if let Some(&height) = damaged_heights.last() {
+        return Err(RestoreError::DamagedBlock(height));
+    }
     Ok(RestoreSummary { previous_height, height: ledger.height().max(previous_height), filled_block_count })
 }
 

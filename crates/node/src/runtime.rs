@@ -4,53 +4,29 @@ use std::io;
 use std::net::{SocketAddr, TcpListener};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::thread::{self, Scope, ScopedJoinHandle};
-use std::time::{Duration, SystemTime};
+use std::thread;
 
 use parking_lot::Mutex;
 use slotledger_core_api::{Setup, Ticket};
 use slotledger_crypto::Scheme;
-use slotledger_ledger::Ledger;
 use slotledger_radio::RadioConnector;
+use slotledger_replica::{BootState, Replica, View};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, watch};
 
-use crate::admission::Admission;
 use crate::block_store::CoreBlockStore;
 use crate::commit_log::CommitLog;
+use crate::config::Config;
 use crate::driver::Driver;
-use crate::error::FailureSender;
+use crate::error::{FailureSender, NodeError};
+use crate::http;
+use crate::link::{DirectLink, Link};
 use crate::metrics::Metrics;
 use crate::persister::Persister;
-use crate::storage::{Checkpoints, Gap, Reader, Storage};
+use crate::shared::Shared;
+use crate::storage::{Reader, Storage};
+use crate::threads::spawn_thread;
 use crate::write_queue::WriteQueue;
-use crate::{Config, DirectLink, Link, NodeError, calendar, http};
-
-/// What is durable on this node's disk. Clients are answered from it, never from the core's newer state.
-#[derive(Clone)]
-pub(crate) struct View {
-    pub ledger: Arc<Ledger>,
-    /// The heights up to that of `ledger` whose blocks the node lacks.
-    pub gaps: Vec<Gap>,
-    /// Whether `ledger` includes this boot's recovery point.
-    pub is_recovered: bool,
-    /// The highest ticket of a submission on disk.
-    pub last_ticket: Ticket,
-}
-
-/// The state that the threads share.
-pub(crate) struct Shared {
-    pub config: Config,
-    pub view: watch::Sender<View>,
-    /// The HTTP thread's connection.
-    pub reader: Mutex<Reader>,
-    pub checkpoints: Arc<Checkpoints>,
-    pub admission: Admission,
-    pub driver: Driver,
-    pub write_queue: Arc<WriteQueue>,
-    pub metrics: Metrics,
-    pub failures: FailureSender,
-}
 
 /// Runs an honest node until SIGTERM, SIGINT or a failure.
 pub fn run(config: Config, connector: &dyn RadioConnector) -> Result<(), NodeError> {
@@ -84,6 +60,7 @@ pub async fn wait_for_signal() -> io::Result<()> {
 pub struct Server {
     shared: Arc<Shared>,
     setup: Setup,
+    abandoned_tickets: Vec<Ticket>,
     persister: Persister,
     listener: TcpListener,
     local_address: SocketAddr,
@@ -104,17 +81,19 @@ impl Server {
         let failures = FailureSender(failure_sender);
         let mut seed = [0; 32];
         getrandom::fill(&mut seed).map_err(|error| NodeError::System(io::Error::other(error)))?;
-        let pending_submissions = reader.get_pending_submissions()?.into_iter();
+        let BootState { voting_state, pending_entries, is_last_sender, download, abandoned_tickets } =
+            BootState::load(&reader)?;
+        let view = View::load(&reader, ledger.clone(), config.index, secret_key.public_key())?;
         let setup = Setup {
             index: config.index,
             secret_key,
             link_key,
             scheme: Scheme::bls(),
             ledger: ledger.clone(),
-            voting_state: reader.get_voting_state()?,
-            pending_entries: pending_submissions.map(|submission| (submission.ticket, submission.entry)).collect(),
-            is_last_sender: true,
-            download: reader.get_download()?,
+            voting_state,
+            pending_entries,
+            is_last_sender,
+            download,
             block_store: Box::new(CoreBlockStore {
                 reader: Reader::open(&config.data_dir)?,
                 checkpoints: Arc::clone(&checkpoints),
@@ -131,26 +110,20 @@ impl Server {
         let local_address = listener.local_addr().map_err(to_listen_error)?;
         let commit_log = config.commit_log_file.clone().map(|path| CommitLog::open(path, &ledger)).transpose()?;
         tracing::info!(depot = config.index, height = ledger.height(), address = %local_address, "node started");
-        let last_ticket = reader.get_last_ticket()?;
         let write_queue = Arc::new(WriteQueue::new());
         let shared = Arc::new(Shared {
             config,
-            view: watch::Sender::new(View {
-                ledger: ledger.into(),
-                gaps: reader.get_gaps()?,
-                is_recovered: false,
-                last_ticket,
-            }),
+            replica: Mutex::new(Replica::new(&view)),
+            view: watch::Sender::new(view),
             reader: Mutex::new(reader),
             checkpoints,
-            admission: Admission::new(last_ticket),
             driver: Driver::new(Arc::clone(&write_queue), failures.clone()),
             write_queue,
             metrics: Metrics::new(),
             failures,
         });
         let persister = Persister { writer, snapshot_schedule, commit_log };
-        Ok(Self { shared, setup, persister, listener, local_address, failure_receiver })
+        Ok(Self { shared, setup, abandoned_tickets, persister, listener, local_address, failure_receiver })
     }
 
     /// Returns the address of the HTTP API, which differs from `listen_address` if that has port 0.
@@ -165,14 +138,14 @@ impl Server {
         link: Box<dyn Link>,
         shutdown: impl Future<Output = io::Result<()>>,
     ) -> Result<(), NodeError> {
-        let Self { shared, setup, mut persister, listener, mut failure_receiver, .. } = self;
+        let Self { shared, setup, abandoned_tickets, mut persister, listener, mut failure_receiver, .. } = self;
         let Shared { driver, failures, .. } = &*shared;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().max_blocking_threads(2).build();
         let runtime = runtime.map_err(NodeError::System)?;
         thread::scope(|scope| {
             spawn_thread(scope, "storage", failures, || persister.persist_batches(&shared, scope));
             spawn_thread(scope, "radio", failures, || {
-                if driver.boot_core(connector, setup, link)? {
+                if driver.boot_core(connector, setup, abandoned_tickets, link)? {
                     spawn_thread(scope, "timer", failures, || driver.run_timers(&shared.metrics.timer_lateness));
                     spawn_thread(scope, "worker", failures, || driver.run_jobs());
                     driver.run_receiver()?;
@@ -183,8 +156,8 @@ impl Server {
                 tokio::select! {
                     result = shutdown => result.map_err(NodeError::System),
                     Some(error) = failure_receiver.recv() => Err(error),
-                    Err(cause) = http::serve_connections(listener, Arc::clone(&shared)) => Err(NodeError::System(cause)),
-                    Err(error) = calendar::report_dates(&shared) => Err(error.into()),
+                    Err(cause) = http::serve_api(listener, Arc::clone(&shared)) => Err(NodeError::System(cause)),
+                    Err(error) = shared.run_reviews() => Err(error.into()),
                 }
             };
             let result = catch_unwind(AssertUnwindSafe(|| runtime.block_on(serve)));
@@ -195,25 +168,4 @@ impl Server {
             result.unwrap_or(Err(NodeError::Panic("HTTP")))
         })
     }
-}
-
-/// Runs `task` on a thread called `name`. An error, a panic or a failure to start the thread stops the node.
-pub(crate) fn spawn_thread<'scope>(
-    scope: &'scope Scope<'scope, '_>,
-    name: &'static str,
-    failures: &'scope FailureSender,
-    task: impl FnOnce() -> Result<(), NodeError> + Send + 'scope,
-) -> Option<ScopedJoinHandle<'scope, ()>> {
-    let guarded_task = move || {
-        if let Err(error) = catch_unwind(AssertUnwindSafe(task)).unwrap_or(Err(NodeError::Panic(name))) {
-            failures.report_failure(error);
-        }
-    };
-    let result = thread::Builder::new().name(name.into()).spawn_scoped(scope, guarded_task);
-    result.map_err(|error| failures.report_failure(NodeError::System(error))).ok()
-}
-
-/// Returns the host's wall clock, or zero if it is set before 1970.
-pub(crate) fn get_unix_time() -> Duration {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }

@@ -2,11 +2,11 @@
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use slotledger_core_api::{State, Status};
+use slotledger_core_api::Status;
 use slotledger_http_api::{CoreStatus, HistoryGap, NodeStatus, RadioHealth};
 
 use crate::diagnosis::{diagnose_depots, explain_state};
-use crate::runtime::Shared;
+use crate::shared::Shared;
 
 const NO_RADIO_STATE: &str = "no_radio";
 
@@ -19,9 +19,7 @@ pub(crate) fn collect_status(shared: &Shared, min_height: u64) -> NodeStatus {
     let (state, core, radio) = match driver_status {
         None => (None, CoreStatus::default(), RadioHealth::default()),
         Some((status, radio)) => {
-            // The core is ahead of the disk by one sync.
-            let is_unsynced = status.state == State::Ready && !view.is_recovered;
-            let state = radio.is_connected.then_some(if is_unsynced { State::Recovering } else { status.state });
+            let state = radio.is_connected.then(|| shared.replica.lock().get_state(&view, &status));
             let radio = RadioHealth {
                 is_connected: radio.is_connected,
                 late_frame_count: radio.late_frame_count,
@@ -30,12 +28,15 @@ pub(crate) fn collect_status(shared: &Shared, min_height: u64) -> NodeStatus {
             (state, describe_core(status), radio)
         }
     };
+    let stale_reason = view.get_stale_reason().map(|reason| reason.to_string());
     let status = NodeStatus {
         height: ledger.height(),
         state_root: hex::encode(ledger.state_root()),
         state: state.map_or(NO_RADIO_STATE.into(), convert_through_json),
         explanation: String::new(),
-        stale: !view.is_recovered || ledger.height() < min_height,
+        stale: stale_reason.is_some() || ledger.height() < min_height,
+        stale_reason,
+        date_alarm: shared.replica.lock().date_alarm().map(ToString::to_string),
         is_recovered: view.is_recovered,
         history_gaps: (view.gaps.iter())
             .map(|gap| HistoryGap { first_height: gap.first_height, last_height: gap.last_height })

@@ -78,7 +78,8 @@ pub struct Figures {
     pub accepted_p99_slots: f64,
     /// Rows committed while the workload lasted, per second of it.
     pub committed_per_s: f64,
-    /// The longest gap between two commit replies, or between one and the start or end of the load.
+    /// The longest gap between two commit replies, or between one and the start or end of the load. If a row of a
+    /// healthy depot never commits, the last gap lasts until the end of the run.
     pub max_stall_s: f64,
     /// The longest that an honest node lacked a committed block, counted from the end of its own last fault.
     pub max_lag_s: f64,
@@ -111,10 +112,17 @@ impl Figures {
         let load_from_us = scenario.workload.first().map_or(0, |row| row.time_us);
         let load_until_us = scenario.workload.last().map_or(0, |row| row.time_us);
         let committed_count = commit_times_us.partition_point(|&time_us| time_us <= load_until_us);
+        // A stall that never ends lasts until the end of the run.
+        let faulty_nodes = record.get_fault_nodes(scenario, |fault| {
+            fault.kind.is_hostile() || fault.kind.loses_disk() || fault.until_us.is_none()
+        });
+        let is_any_waiting = (scenario.workload.iter().zip(&record.entries))
+            .any(|(row, entry)| entry.commit_us.is_none() && !faulty_nodes.contains(&row.depot));
+        let end_us = if is_any_waiting { scenario.duration_us } else { load_until_us };
         let gaps_us = commit_times_us.windows(2).map(|pair| pair[1] - pair[0]);
         let first_gap_us = commit_times_us.first().map(|time_us| time_us - load_from_us);
         let max_stall_us =
-            gaps_us.chain(first_gap_us).chain(commit_times_us.last().map(|time_us| load_until_us - time_us)).max();
+            gaps_us.chain(first_gap_us).chain(commit_times_us.last().map(|time_us| end_us - time_us)).max();
 
         let hostile_nodes = record.get_fault_nodes(scenario, |fault| fault.kind.is_hostile());
         let mut airtimes_us = BTreeMap::<NodeIndex, i64>::new();

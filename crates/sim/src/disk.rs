@@ -1,12 +1,13 @@
 //! A node's simulated disk.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use slotledger_core_api::{BlockStore, Checkpoint, RETAINED_CHECKPOINT_COUNT, Ticket, Write, WriteId};
-use slotledger_ledger::{CertifiedBlock, CommitProof, CommitteeChange, EncodedEntry, Ledger};
-use slotledger_scenario::Reply;
+use slotledger_core_api::{BlockStore, Checkpoint, Commit, RETAINED_CHECKPOINT_COUNT, Ticket};
+use slotledger_ledger::{CertifiedBlock, CommitProof, Committee, CommitteeChange, EncodedEntry, Ledger};
+use slotledger_replica::{Gap, Store, Submission, SubmissionState, Transaction, WriteBatch};
 
 /// The synced blocks and checkpoints.
 #[derive(Clone, Default)]
@@ -14,6 +15,7 @@ pub struct Chain {
     /// The blocks from before the run, from height 1. All disks share them.
     pub history: Arc<Vec<CertifiedBlock>>,
     pub blocks: BTreeMap<u64, Arc<CertifiedBlock>>,
+    committee_changes: Vec<CommitteeChange>,
     /// The latest checkpoints with their state streams, by ascending height.
     pub checkpoints: Vec<(Checkpoint, Arc<Vec<u8>>)>,
 }
@@ -60,29 +62,25 @@ impl BlockStore for SharedChain {
         stream.get(range).map(<[u8]>::to_vec)
     }
 
-    /// A scenario has no officers, so its committee never changes.
-    fn get_committee_change(&self, _: u64) -> Option<CommitteeChange> {
-        None
+    fn get_committee_change(&self, height: u64) -> Option<CommitteeChange> {
+        self.lock().committee_changes.iter().find(|change| change.proof.header.height > height).cloned()
     }
 }
 
-/// What survives a power cut.
+/// What survives a power cut: the replica's store, in memory.
 #[derive(Clone, Default)]
 pub struct Disk {
     pub chain: SharedChain,
     /// The state from which a boot replays the blocks, unless that is the genesis.
     pub base_ledger: Option<Ledger>,
-    pub download: Vec<u8>,
     pub voting_state: Option<Vec<u8>>,
-    /// The accepted entries that are not committed, in submission order.
-    pub pending_entries: VecDeque<(Ticket, EncodedEntry)>,
-    pub is_last_sender: bool,
-    /// The final answer for each accepted entry.
-    pub results: BTreeMap<Ticket, Reply>,
-    /// This depot's committed entries that no ticket on this disk explains, each with its latest height.
-    pub orphan_heights: BTreeMap<EncodedEntry, u64>,
-    /// The height of the last installed checkpoint that skipped entries of this depot.
-    pub skipped_entries_height: Option<u64>,
+    download: Vec<u8>,
+    submissions: BTreeMap<Ticket, Submission>,
+    tickets_by_id: BTreeMap<String, Ticket>,
+    pending_tickets: BTreeSet<Ticket>,
+    orphan_heights: BTreeMap<EncodedEntry, u64>,
+    gaps: Vec<Gap>,
+    is_last_sender: bool,
 }
 
 impl Disk {
@@ -91,38 +89,132 @@ impl Disk {
         Self { chain: SharedChain(Arc::new(Mutex::new(self.chain.lock().clone()))), ..self.clone() }
     }
 
-    pub fn is_pending(&self, ticket: Ticket) -> bool {
-        self.pending_entries.iter().any(|(pending_ticket, _)| *pending_ticket == ticket)
+    pub fn get_submission(&self, ticket: Ticket) -> Option<&Submission> {
+        self.submissions.get(&ticket)
+    }
+}
+
+impl Store for Disk {
+    type Error = Infallible;
+
+    fn get_gaps(&self) -> Result<Vec<Gap>, Infallible> {
+        Ok(self.gaps.clone())
+    }
+
+    fn get_last_ticket(&self) -> Result<Ticket, Infallible> {
+        Ok(self.submissions.last_key_value().map_or(0, |(&ticket, _)| ticket))
+    }
+
+    fn get_pending_submissions(&self) -> Result<Vec<Submission>, Infallible> {
+        Ok(self.pending_tickets.iter().map(|ticket| self.submissions[ticket].clone()).collect())
+    }
+
+    fn find_submission(&self, id: &str) -> Result<Option<Submission>, Infallible> {
+        Ok(self.tickets_by_id.get(id).map(|ticket| self.submissions[ticket].clone()))
+    }
+
+    fn find_orphan(&self, content: &EncodedEntry) -> Result<Option<u64>, Infallible> {
+        Ok(self.orphan_heights.get(content).copied())
+    }
+
+    fn is_last_sender(&self) -> Result<bool, Infallible> {
+        Ok(self.is_last_sender)
+    }
+
+    fn get_voting_state(&self) -> Result<Option<Vec<u8>>, Infallible> {
+        Ok(self.voting_state.clone())
+    }
+
+    fn get_download(&self) -> Result<Vec<u8>, Infallible> {
+        Ok(self.download.clone())
+    }
+}
+
+/// An error is a broken constraint, which ends the run.
+impl Transaction for Disk {
+    type Error = String;
+
+    fn insert_submission(&mut self, submission: &Submission) -> Result<(), String> {
+        let ticket = submission.ticket;
+        if matches!(submission.state, SubmissionState::Pending) {
+            self.pending_tickets.insert(ticket);
+        }
+        let is_new = self.submissions.insert(ticket, submission.clone()).is_none()
+            && submission.id.clone().is_none_or(|id| self.tickets_by_id.insert(id, ticket).is_none());
+        is_new.then_some(()).ok_or_else(|| format!("stored ticket {ticket} or its id twice"))
+    }
+
+    fn resolve_submission(&mut self, ticket: Ticket, state: SubmissionState) -> Result<(), String> {
+        let submission = self.submissions.get_mut(&ticket).filter(|_| self.pending_tickets.remove(&ticket));
+        submission.ok_or_else(|| format!("resolved ticket {ticket}, which is not pending"))?.state = state;
+        Ok(())
+    }
+
+    fn insert_orphan(&mut self, content: &EncodedEntry, height: u64) -> Result<(), String> {
+        self.orphan_heights.insert(content.clone(), height);
+        Ok(())
+    }
+
+    fn insert_block(&mut self, commit: &Commit) -> Result<(), String> {
+        self.chain.lock().blocks.insert(commit.header.height, Arc::new(commit.block.clone()));
+        Ok(())
+    }
+
+    fn insert_gap(&mut self, gap: &Gap) -> Result<(), String> {
+        self.gaps.push(*gap);
+        Ok(())
+    }
+
+    fn insert_committee_change(&mut self, change: &CommitteeChange, _: &Committee) -> Result<(), String> {
+        self.chain.lock().committee_changes.push(change.clone());
+        Ok(())
+    }
+
+    fn set_last_sender(&mut self, is_last_sender: bool) -> Result<(), String> {
+        self.is_last_sender = is_last_sender;
+        Ok(())
+    }
+
+    fn set_voting_state(&mut self, bytes: &[u8]) -> Result<(), String> {
+        self.voting_state = Some(bytes.to_vec());
+        Ok(())
+    }
+
+    fn clear_download(&mut self) -> Result<(), String> {
+        self.download.clear();
+        Ok(())
+    }
+
+    fn extend_download(&mut self, bytes: &[u8]) -> Result<(), String> {
+        self.download.extend(bytes);
+        Ok(())
     }
 }
 
 /// The writes that a power cut would drop. A sync covers the writes that were queued when it started.
 #[derive(Default)]
 pub struct WriteBuffer {
-    writes: VecDeque<(WriteId, Write)>,
-    /// When the running sync ends, and how many writes it covers.
-    running_sync: Option<(i64, usize)>,
+    waiting_batch: Option<Box<WriteBatch>>,
+    /// The end of the running sync, and its writes.
+    running_sync: Option<(i64, Box<WriteBatch>)>,
 }
 
 impl WriteBuffer {
-    pub fn push(&mut self, id: WriteId, write: Write) {
-        self.writes.push_back((id, write));
-    }
-
-    /// Returns the identifier of the last write that is not synced yet.
-    pub fn get_last_id(&self) -> Option<WriteId> {
-        self.writes.back().map(|(id, _)| *id)
+    pub fn push(&mut self, batch: WriteBatch) {
+        self.waiting_batch.get_or_insert_default().append_batch(batch);
     }
 
     /// Starts a sync that ends at `end_us`, if one is needed and none runs. Returns the end of the running sync.
     pub fn start_sync(&mut self, end_us: i64) -> Option<i64> {
-        (!self.writes.is_empty()).then(|| self.running_sync.get_or_insert((end_us, self.writes.len())).0)
+        if self.running_sync.is_none() {
+            self.running_sync = Some((end_us, self.waiting_batch.take()?));
+        }
+        self.running_sync.as_ref().map(|(end_us, _)| *end_us)
     }
 
     /// Returns the writes of the sync that has ended by `now_us`, if any.
-    pub fn finish_sync(&mut self, now_us: i64) -> Vec<(WriteId, Write)> {
-        let finished_sync = self.running_sync.take_if(|(end_us, _)| *end_us <= now_us);
-        self.writes.drain(..finished_sync.map_or(0, |(_, write_count)| write_count)).collect()
+    pub fn finish_sync(&mut self, now_us: i64) -> Option<Box<WriteBatch>> {
+        self.running_sync.take_if(|(end_us, _)| *end_us <= now_us).map(|(_, batch)| batch)
     }
 }
 
@@ -132,15 +224,15 @@ mod tests {
 
     #[test]
     fn write_during_a_sync_waits_for_the_next_one() {
-        let get_ids = |writes: Vec<(WriteId, Write)>| writes.into_iter().map(|(id, _)| id).collect::<Vec<_>>();
+        let create_batch = |id| WriteBatch { last_write_id: Some(id), ..WriteBatch::default() };
         let mut buffer = WriteBuffer::default();
-        buffer.push(1, Write::VotingState(vec![1]));
+        buffer.push(create_batch(1));
         assert_eq!(buffer.start_sync(10_000), Some(10_000));
-        buffer.push(2, Write::VotingState(vec![2]));
+        buffer.push(create_batch(2));
         assert_eq!(buffer.start_sync(14_000), Some(10_000));
-        assert!(buffer.finish_sync(9_999).is_empty());
-        assert_eq!(get_ids(buffer.finish_sync(10_000)), [1]);
+        assert!(buffer.finish_sync(9_999).is_none());
+        assert_eq!(buffer.finish_sync(10_000).unwrap().last_write_id, Some(1));
         assert_eq!(buffer.start_sync(20_000), Some(20_000));
-        assert_eq!(get_ids(buffer.finish_sync(20_000)), [2]);
+        assert_eq!(buffer.finish_sync(20_000).unwrap().last_write_id, Some(2));
     }
 }

@@ -1,6 +1,6 @@
 //! Where the airtime and an entry's wait go, from the core's events.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use serde::Serialize;
 use slotledger_clock::SLOT_US;
@@ -71,7 +71,7 @@ pub struct Profile {
     pub installation_count: u64,
     pub refusal_count: u64,
     pub unknown_rows: Vec<usize>,
-    sendings: BTreeMap<Ticket, Sending>,
+    sendings: BTreeMap<usize, Sending>,
     first_step_times_us: BTreeMap<(u64, StepKind), i64>,
     /// The planned vote windows, used or not, spread evenly over their directive's duration.
     vote_window_times_us: Vec<i64>,
@@ -92,13 +92,19 @@ impl Profile {
         }
     }
 
-    /// Records `event` of `node`, whose queue holds `queued_tickets`.
-    pub fn record_event(&mut self, now_us: i64, node: NodeIndex, event: &Event, queued_tickets: &VecDeque<Ticket>) {
+    /// Records `event` of `node`, whose queue holds `queued_rows`.
+    pub fn record_event(
+        &mut self,
+        now_us: i64,
+        node: NodeIndex,
+        event: &Event,
+        queued_rows: &BTreeMap<Ticket, Option<usize>>,
+    ) {
         match *event {
             Event::EntriesSent { height, entry_count } => {
                 let first_sending = Sending { first_us: now_us, last_height: height, last_height_us: now_us };
-                for &ticket in queued_tickets.iter().take(entry_count) {
-                    let sending = self.sendings.entry(ticket).or_insert(first_sending);
+                for &row_index in queued_rows.values().take(entry_count).flatten() {
+                    let sending = self.sendings.entry(row_index).or_insert(first_sending);
                     if sending.last_height != height {
                         *sending = Sending { first_us: sending.first_us, ..first_sending };
                     }
@@ -134,9 +140,9 @@ impl Profile {
     /// Returns the seconds that committed entries spent in each stage. The means add up to their mean latency.
     pub fn compute_waits(&self, scenario: &Scenario, entries: &[EntryRow]) -> BTreeMap<Stage, Distribution> {
         let mut waits_s = BTreeMap::<Stage, Vec<f64>>::new();
-        for (ticket, (row, entry)) in (0..).zip(scenario.workload.iter().zip(entries)) {
+        for (row_index, (row, entry)) in (0..).zip(scenario.workload.iter().zip(entries)) {
             let Some((commit_us, height)) = entry.commit_us.zip(entry.height) else { continue };
-            let sending = self.sendings.get(&ticket);
+            let sending = self.sendings.get(&row_index);
             let mut start_us = row.time_us;
             for (stage, end_us) in [
                 (Stage::Admission, entry.accepted_us),

@@ -15,7 +15,8 @@ fn run_calendars(fixture: &mut Fixture, wall_date: &str, day_count: i64) {
         let entries: Vec<_> = (0..)
             .zip(&mut calendars)
             .filter_map(|(depot, calendar)| {
-                Some((depot, calendar.poll_entry(&fixture.ledger, depot, unix_seconds, hour * HOUR_US)?.decode()))
+                let date = calendar.estimate_date(fixture.ledger.date(), unix_seconds, hour * HOUR_US);
+                Some((depot, fixture.ledger.create_date_report(depot, date)?.decode()))
             })
             .collect();
         fixture.commit_entries(entries);

@@ -7,13 +7,12 @@ use axum::response::IntoResponse;
 use serde::Deserialize;
 use slotledger_http_api::{AtHeight, BlockEntry, BlockReply, CommitteeChangeReply, CommitteeChanges, Verdict};
 use slotledger_ledger::CommitProof;
+use slotledger_replica::Gap;
 use utoipa::IntoParams;
 
-use super::SharedState;
-use super::extract::{PathParameter, QueryParameters};
+use super::extract::{PathParameter, QueryParameters, SharedState};
 use super::problem::{Problem, query_storage};
 use super::reading::{ReadParameters, ReadReply, Reading};
-use crate::storage::Gap;
 
 const MAX_HISTORY_BLOCKS: u64 = 10_000;
 /// A reply ends with the block that reaches this size.

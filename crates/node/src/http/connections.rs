@@ -13,23 +13,29 @@ use tokio::sync::Semaphore;
 
 use super::problem::Problem;
 use super::write_timeout::WriteTimeout;
-use crate::runtime::Shared;
+use crate::config::Limits;
 
 const MAX_HEADER_BYTES: usize = 16 * 1024;
 /// The time within which an open connection must send its next request's headers.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Serves `listener` forever.
-pub(crate) async fn serve_connections(listener: std::net::TcpListener, shared: Arc<Shared>) -> io::Result<Infallible> {
+pub(crate) async fn serve_connections(
+    listener: std::net::TcpListener,
+    limits: Limits,
+    router: axum::Router,
+) -> io::Result<Infallible> {
     let mut listener = TcpListener::from_std(listener)?;
-    let connection_limit = shared.config.limits.connection_count.get();
-    let write_timeout = Duration::from_secs(shared.config.limits.write_timeout_s.get().into());
+    let connection_limit = limits.connection_count.get();
+    let write_timeout = Duration::from_secs(limits.write_timeout_s.get().into());
     let permits = Arc::new(Semaphore::new(connection_limit.into()));
-    let service = TowerToHyperService::new(super::create_router(shared));
+    let service = TowerToHyperService::new(router);
     let mut builder = http1::Builder::new();
     builder.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(MAX_HEADER_BYTES);
     // Without vectored writes, hyper copies each body into a buffer that the reply budget does not cover.
     builder.writev(true);
+    // hyper panics when it formats a date before 1970 or after 9999, and a depot's clock may be anywhere.
+    builder.auto_date_header(false);
     loop {
         // Unlike the inherent method, this one retries after errors such as a full descriptor table.
         let (stream, _) = axum::serve::Listener::accept(&mut listener).await;

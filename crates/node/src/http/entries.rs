@@ -11,19 +11,18 @@ use serde_json::json;
 use slotledger_core_api::SubmitError;
 use slotledger_http_api::{AtHeight, EntryReply, EntryStatus, Role, Verdict};
 use slotledger_ledger::EntryRequest;
+use slotledger_replica::{AdmissionError, NewSubmission, Refusal, Store, Submission};
 use tokio::time::Instant;
 use utoipa::openapi::{RefOr, Schema};
 use utoipa::{IntoParams, PartialSchema, ToSchema};
 
-use super::SharedState;
 use super::auth::Holder;
 use super::entry_reply::describe_submission;
-use super::extract::{JsonObject, PathParameter, QueryParameters};
+use super::extract::{JsonObject, PathParameter, QueryParameters, SharedState};
 use super::problem::{Problem, query_storage};
 use super::reading::{ReadParameters, ReadReply, Reading};
-use crate::admission::{AdmissionError, NewSubmission};
-use crate::runtime::Shared;
-use crate::storage::Submission;
+use crate::host_clock::get_unix_time;
+use crate::shared::Shared;
 
 const MAX_ID_LENGTH: usize = 256;
 const MAX_WAIT: Duration = Duration::from_secs(300);
@@ -99,6 +98,7 @@ fn check_permission(holder: &Holder, request: &EntryRequest) -> Result<(), Probl
     (status = 202, description = "The entry is on this node's disk", body = EntryReply),
     (status = 403, description = "The token's role may not submit this kind"),
     (status = 409, description = "The id was used with other content"),
+    (status = 428, description = "The node lost a disk, and needs `first_tried_height` to tell whether this is a retry"),
 ))]
 pub(super) async fn submit_entry(
     State(shared): SharedState,
@@ -117,23 +117,25 @@ pub(super) async fn submit_entry(
         query_storage(&shared, |reader| reader.find_submission(&id))?.ok_or(problem)?;
     }
     let entry = {
-        let reading = Reading::from(&*shared.view.borrow());
         // An old catalog could make a valid request look malformed.
-        if reading.is_stale {
+        if !shared.view.borrow().is_recovered {
             return Err(Problem::not_recovered(&shared));
         }
+        let reading = Reading::from(&*shared.view.borrow());
         let entry = reading.ledger.resolve_request(&request).map_err(Problem::unprocessable)?;
         reading.ledger.attribute_entry(shared.config.index, &entry, &holder.name)
     };
-    let new_submission =
-        NewSubmission { id: Some(id.clone()), entry: entry.clone(), submitted_by: holder.name, first_tried_height };
-    let ticket = shared.admission.admit_entry(&shared, new_submission).map_err(|error| match error {
-        AdmissionError::Refused(SubmitError::NotRecovered) => Problem::not_recovered(&shared),
-        AdmissionError::Refused(error @ SubmitError::OutOfSync) => Problem::unavailable(error),
-        AdmissionError::Refused(error @ SubmitError::QueueFull { retry_after_s }) => {
-            Problem::too_many_requests(error, retry_after_s)
-        }
-        AdmissionError::Storage(error) => Problem::from_storage_failure(&shared, error),
+    let submitted_unix_ms = get_unix_time().as_millis() as u64;
+    let new_submission = NewSubmission {
+        id: Some(id.clone()),
+        entry: entry.clone(),
+        submitted_by: holder.name,
+        submitted_unix_ms,
+        first_tried_height,
+    };
+    let ticket = shared.admit_entry(new_submission).map_err(|error| match error {
+        AdmissionError::Refused(refusal) => describe_refusal(&shared, refusal),
+        AdmissionError::Store(error) => Problem::from_storage_failure(&shared, error),
     })?;
     let _ = shared.view.subscribe().wait_for(|view| view.last_ticket >= ticket).await;
     if load_submission(&shared, &id)?.entry.without_submitter() != entry.without_submitter() {
@@ -142,6 +144,16 @@ pub(super) async fn submit_entry(
     let (reading, reply) = wait_for_commit(&shared, &id, deadline).await?;
     let status = if reply.status == EntryStatus::Pending { StatusCode::ACCEPTED } else { StatusCode::OK };
     Ok((status, reading.get_height_header(), Json(reply)))
+}
+
+fn describe_refusal(shared: &Shared, refusal: Refusal) -> Problem {
+    match refusal {
+        Refusal::Core(SubmitError::QueueFull { retry_after_s }) => Problem::too_many_requests(refusal, retry_after_s),
+        Refusal::MayBeRetry(_) => {
+            Problem::new(StatusCode::PRECONDITION_REQUIRED, refusal).with_height(shared.view.borrow().ledger.height())
+        }
+        _ => Problem::unavailable(refusal),
+    }
 }
 
 /// Get a submission

@@ -3,9 +3,10 @@
 use slotledger_crypto::NodeIndex;
 use slotledger_http_api::{EntryMovement, EntryReply, EntryStatus, ReversedBy, Verdict};
 use slotledger_ledger::{Ledger, Movement};
+use slotledger_replica::{Submission, SubmissionState};
 
 use super::reading::Reading;
-use crate::storage::{Reader, StorageError, Submission, SubmissionState};
+use crate::storage::{Reader, StorageError};
 
 /// Describes `submission` at the height of `reading`. The database is ahead of that height while the storage thread
 /// publishes a block.

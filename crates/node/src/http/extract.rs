@@ -9,8 +9,13 @@ use axum::http::StatusCode;
 use serde::de::DeserializeOwned;
 use serde_json::{Map, Value};
 
-use super::MAX_BODY_BYTES;
 use super::problem::Problem;
+use crate::shared::Shared;
+
+/// The largest request body. The largest entry is under 1 KiB of JSON.
+pub(super) const MAX_BODY_BYTES: usize = 16 * 1024;
+
+pub(super) type SharedState = axum::extract::State<std::sync::Arc<Shared>>;
 
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 

@@ -17,6 +17,9 @@ mod reply_budget;
 mod search;
 mod write_timeout;
 
+use std::convert::Infallible;
+use std::io;
+use std::net::TcpListener;
 use std::sync::Arc;
 
 use axum::extract::{DefaultBodyLimit, State};
@@ -25,19 +28,20 @@ use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::Response;
 use axum::routing::get;
 use axum::{Router, middleware};
-pub(crate) use connections::serve_connections;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use self::auth::Authenticator;
+use self::extract::{MAX_BODY_BYTES, SharedState};
 use self::problem::Problem;
-use crate::runtime::Shared;
+use crate::shared::Shared;
 
-/// The largest request body. The largest entry is under 1 KiB of JSON.
-const MAX_BODY_BYTES: usize = 16 * 1024;
 const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; frame-ancestors 'none'; base-uri 'none'; form-action 'none'";
 
-type SharedState = State<Arc<Shared>>;
+/// Serves `listener` forever.
+pub(crate) async fn serve_api(listener: TcpListener, shared: Arc<Shared>) -> io::Result<Infallible> {
+    connections::serve_connections(listener, shared.config.limits, create_router(shared)).await
+}
 
 fn create_router(shared: Arc<Shared>) -> Router {
     let authenticator = Arc::new(Authenticator::new(&shared.config));
@@ -62,6 +66,7 @@ fn create_router(shared: Arc<Shared>) -> Router {
         .routes(routes!(node::get_genesis))
         .routes(routes!(node::get_status))
         .routes(routes!(node::get_session))
+        .route_layer(middleware::map_request_with_state(Arc::clone(&shared), node::record_device_time))
         .route_layer(middleware::from_fn_with_state(authenticator, auth::authenticate_request))
         .routes(routes!(node::get_metrics))
         .split_for_parts();

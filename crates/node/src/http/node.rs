@@ -1,22 +1,40 @@
 //! The endpoints that answer in every state of the node.
 
 use axum::body::Body;
-use axum::extract::State;
+use axum::extract::{Request, State};
+use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use axum::{Extension, Json};
-use slotledger_http_api::{NodeStatus, Session};
+use slotledger_http_api::{NodeStatus, Role, Session};
 use tokio_util::io::ReaderStream;
 
-use super::SharedState;
 use super::auth::Holder;
-use super::extract::QueryParameters;
+use super::extract::{QueryParameters, SharedState};
 use super::problem::Problem;
 use super::reading::ReadParameters;
 use crate::status::collect_status;
 
+const CLIENT_TIME_HEADER: &str = "slotledger-client-time";
 const CHUNK_BYTES: usize = 32 * 1024;
 const OPENMETRICS_MEDIA_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// Tells the replica the time on a clerk's or supervisor's device, if the authenticated `request` has it.
+pub(super) async fn record_device_time(
+    State(shared): SharedState,
+    Extension(holder): Extension<Holder>,
+    request: Request,
+) -> Result<Request, Problem> {
+    if let Some(value) = request.headers().get(CLIENT_TIME_HEADER) {
+        let unix_ms = value.to_str().ok().and_then(|text| text.parse().ok()).ok_or_else(|| {
+            Problem::new(StatusCode::BAD_REQUEST, "Slotledger-Client-Time must be whole milliseconds since 1970")
+        })?;
+        if let Some(now_us) = shared.driver.read_clock_us().filter(|_| holder.role >= Role::Clerk) {
+            shared.replica.lock().record_device_time(&holder.name, i64::max(unix_ms, 0) as u64, now_us);
+        }
+    }
+    Ok(request)
+}
 
 /// Get the node's status
 #[utoipa::path(get, path = "/v1/status",

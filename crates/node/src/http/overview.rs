@@ -6,8 +6,7 @@ use slotledger_http_api::{AtHeight, DepotCover, DepotHealth, ItemCover, ItemTota
 use slotledger_ledger::{Item, Ledger, LotView, TransferView};
 use utoipa::IntoParams;
 
-use super::SharedState;
-use super::extract::QueryParameters;
+use super::extract::{QueryParameters, SharedState};
 use super::problem::{Problem, query_storage};
 use super::reading::{ReadParameters, ReadReply, Reading};
 use crate::status::collect_status;

@@ -1,14 +1,15 @@
 //! Error replies as RFC 9457 problem documents.
 
 use axum::Json;
-use axum::http::{HeaderValue, StatusCode, header};
+use axum::http::{HeaderName, HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use slotledger_http_api::ProblemDocument;
 
-use crate::runtime::Shared;
+use crate::shared::Shared;
 use crate::status::collect_status;
 use crate::storage::{Reader, StorageError};
 
+pub(super) const HEIGHT_HEADER: HeaderName = HeaderName::from_static("slotledger-height");
 pub(super) const PROBLEM_MEDIA_TYPE: &str = "application/problem+json";
 
 /// An error reply.
@@ -16,6 +17,7 @@ pub(super) const PROBLEM_MEDIA_TYPE: &str = "application/problem+json";
 pub(super) struct Problem {
     pub document: ProblemDocument,
     retry_after_s: Option<u32>,
+    height: Option<u64>,
 }
 
 impl Problem {
@@ -27,7 +29,12 @@ impl Problem {
             status: status.as_u16(),
             detail: detail.to_string(),
         };
-        Self { document, retry_after_s: None }
+        Self { document, retry_after_s: None, height: None }
+    }
+
+    /// Adds the header `Slotledger-Height`.
+    pub fn with_height(self, height: u64) -> Self {
+        Self { height: Some(height), ..self }
     }
 
     pub fn not_found(detail: impl ToString) -> Self {
@@ -65,6 +72,9 @@ impl IntoResponse for Problem {
         let mut response = (status, [(header::CONTENT_TYPE, PROBLEM_MEDIA_TYPE)], Json(&self.document)).into_response();
         if let Some(retry_after_s) = self.retry_after_s {
             response.headers_mut().insert(header::RETRY_AFTER, retry_after_s.into());
+        }
+        if let Some(height) = self.height {
+            response.headers_mut().insert(HEIGHT_HEADER, height.into());
         }
         if status == StatusCode::UNAUTHORIZED {
             response.headers_mut().insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));

@@ -11,14 +11,13 @@ use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
 use slotledger_http_api::AtHeight;
 use slotledger_ledger::Ledger;
+use slotledger_replica::{Gap, View};
 use utoipa::IntoParams;
 
 use super::extract::QueryParameters;
-use super::problem::Problem;
-use crate::runtime::{Shared, View};
-use crate::storage::Gap;
+use super::problem::{HEIGHT_HEADER, Problem};
+use crate::shared::Shared;
 
-const HEIGHT_HEADER: HeaderName = HeaderName::from_static("slotledger-height");
 const MIN_HEIGHT_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Default, Deserialize, IntoParams)]
@@ -40,7 +39,7 @@ pub(super) struct Reading {
 
 impl From<&View> for Reading {
     fn from(view: &View) -> Self {
-        Self { ledger: Arc::clone(&view.ledger), gaps: view.gaps.clone(), is_stale: !view.is_recovered }
+        Self { ledger: Arc::clone(&view.ledger), gaps: view.gaps.clone(), is_stale: view.get_stale_reason().is_some() }
     }
 }
 

@@ -4,9 +4,10 @@ use rusqlite::{Connection, OptionalExtension, named_params};
 use serde::{Deserialize, Serialize};
 use slotledger_core_api::{Commit, Ticket};
 use slotledger_ledger::{Beneficiary, Card, Date, Entry, FlagTarget, ItemIndex, Line, Movement, Outcome, ReasonCode};
+use slotledger_replica::{Submission, SubmissionState};
 
 use super::error::StorageFault;
-use super::rows::{Submission, SubmissionState, decode_value, encode_value, select_submissions};
+use super::rows::{decode_submission, decode_value, encode_value, select_submissions};
 
 /// What only the execution of a committed entry could tell.
 #[derive(Serialize, Deserialize)]
@@ -47,7 +48,7 @@ pub(super) fn create_tables(connection: &Connection) -> Result<(), StorageFault>
     let mut rows = statement.query([])?;
     while let Some(row) = rows.next()? {
         let Submission { ticket, entry, state, .. } =
-            Submission::decode_row(row.get(0)?, row.get(1)?, &row.get::<_, Vec<u8>>(2)?)?;
+            decode_submission(row.get(0)?, row.get(1)?, &row.get::<_, Vec<u8>>(2)?)?;
         let entry = entry.decode();
         for key in list_search_keys(&entry) {
             connection.prepare_cached("INSERT INTO unsorted_keys VALUES (?1, ?2)")?.execute((key, ticket))?;

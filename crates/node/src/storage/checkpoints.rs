@@ -12,9 +12,12 @@ use std::path::{Path, PathBuf};
 use parking_lot::Mutex;
 use slotledger_core_api::{CertifiedState, Checkpoint, RETAINED_CHECKPOINT_COUNT};
 use slotledger_ledger::{Ledger, StateDownload};
+use slotledger_replica::Store;
 
+use super::error::{StorageError, StorageFault, run_in_directory};
+use super::files::replace_file;
+use super::reader::Reader;
 use super::rows::{append_checksum, strip_checksum};
-use super::{Reader, StorageError, StorageFault, replace_file, run_in_directory};
 
 const FILE_PREFIX: &str = "checkpoint-";
 const FORMAT_VERSION: u8 = 1;

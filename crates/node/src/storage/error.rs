@@ -6,8 +6,6 @@ use std::path::{Path, PathBuf};
 use rusqlite::ErrorCode;
 use slotledger_crypto::NodeIndex;
 
-use super::FORMAT_VERSION;
-
 /// The reason why the data directory is unusable.
 #[derive(Debug, thiserror::Error)]
 #[error("data directory {directory}: {cause}")]
@@ -30,9 +28,15 @@ pub enum StorageFault {
     /// A checksum, a hash or SQLite's own structure is wrong.
     #[error("the database is corrupt ({0}); move the directory aside, then restore an export or start the node empty")]
     Corrupt(String),
+    /// The open database is no longer the one in the directory, so further writes would be lost.
+    #[error("its database was deleted, moved or replaced while the node ran; start the node again")]
+    Removed,
+    /// The database is an older copy than its write-ahead log.
+    #[error("ledger.db is an older copy than ledger.db-wal; put the matching file back, or delete ledger.db-wal")]
+    MismatchedLog,
     /// Another release wrote the database.
-    #[error("the database has format version {0}, but this release supports only versions up to {FORMAT_VERSION}")]
-    UnsupportedVersion(u32),
+    #[error("the database has format version {0}, but this release supports only versions up to {1}")]
+    UnsupportedVersion(u32, u32),
     /// The database belongs to another chain or depot.
     #[error("it belongs to depot {depot} of chain {chain_id}, which differs from index or genesis_file")]
     WrongIdentity {

@@ -1,5 +1,6 @@
 //! Queries. In WAL mode they neither wait for the writer nor see a transaction before its sync.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
@@ -8,12 +9,16 @@ use serde_json::value::RawValue;
 use slotledger_core_api::Ticket;
 use slotledger_crypto::Digest;
 use slotledger_ledger::{CommitteeChange, Date, EncodedEntry, Header};
+use slotledger_replica::{Gap, Store, Submission, SubmissionState};
 
 use super::activity::{self, Effects, Reversal, SubmissionFilter};
 use super::daily_issues::{IssueTotals, select_issue_totals};
+use super::error::{StorageError, StorageFault, run_in_directory};
+use super::files::DATABASE_FILE;
 use super::gaps::select_gaps;
-use super::rows::{StoredBlock, Submission, select_submissions, strip_checksum};
-use super::{DATABASE_FILE, Gap, StorageError, StorageFault, run_in_directory};
+use super::rows::{
+    IS_LAST_SENDER, StoredBlock, decode_submission, select_submissions, select_variable, strip_checksum,
+};
 
 /// A read-only connection.
 pub(crate) struct Reader {
@@ -27,6 +32,7 @@ impl Reader {
             let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_NO_MUTEX;
             let connection = Connection::open_with_flags(directory.join(DATABASE_FILE), flags)?;
             connection.execute_batch("PRAGMA cell_size_check = ON; PRAGMA cache_size = -512;")?;
+            connection.set_prepared_statement_cache_capacity(32);
             Ok(Self { directory: directory.into(), connection })
         })
     }
@@ -36,41 +42,12 @@ impl Reader {
         Ok(block_height.max(self.get_gaps()?.last().map(|gap| gap.last_height)).unwrap_or(0))
     }
 
-    /// Returns the gaps in the history by ascending height.
-    pub fn get_gaps(&self) -> Result<Vec<Gap>, StorageError> {
-        run_in_directory(&self.directory, || select_gaps(&self.connection))
-    }
-
     /// Returns the hash of the block at `height`, if the block is stored or ends a gap.
     pub fn get_block_hash(&self, height: u64) -> Result<Option<Digest>, StorageError> {
         match self.get_block(height)? {
             Some(stored) => Ok(Some(stored.block.block_hash)),
             None => Ok(self.get_gaps()?.iter().find(|gap| gap.last_height == height).map(|gap| gap.block_hash)),
         }
-    }
-
-    /// Returns the stored download. It needs no checksum, because the core verifies it again.
-    pub fn get_download(&self) -> Result<Vec<u8>, StorageError> {
-        run_in_directory(&self.directory, || {
-            let mut statement = self.connection.prepare("SELECT data FROM download ORDER BY number")?;
-            let (mut rows, mut bytes) = (statement.query([])?, Vec::new());
-            while let Some(row) = rows.next()? {
-                bytes.extend(row.get::<_, Vec<u8>>(0)?);
-            }
-            Ok(bytes)
-        })
-    }
-
-    pub fn get_last_ticket(&self) -> Result<Ticket, StorageError> {
-        Ok(self.query_value("SELECT ticket FROM submissions ORDER BY ticket DESC LIMIT 1", [])?.unwrap_or(0))
-    }
-
-    pub fn get_voting_state(&self) -> Result<Option<Vec<u8>>, StorageError> {
-        let Some(data) = self.query_value::<Vec<u8>>("SELECT data FROM voting_state", [])? else { return Ok(None) };
-        run_in_directory(&self.directory, || {
-            let bytes = strip_checksum(&[], &data);
-            Ok(Some(bytes.ok_or(StorageFault::Corrupt("the voting state fails its checksum".into()))?.to_vec()))
-        })
     }
 
     pub fn get_block(&self, height: u64) -> Result<Option<StoredBlock>, StorageError> {
@@ -135,21 +112,27 @@ impl Reader {
         })
     }
 
-    /// Returns the last height at which this depot may have committed `entry` without a submission on this disk.
-    pub fn get_orphan_height(&self, entry: &EncodedEntry) -> Result<Option<u64>, StorageError> {
-        let gap_height = self.get_gaps()?.iter().rfind(|gap| gap.has_own_entries).map(|gap| gap.last_height);
-        Ok(gap_height.max(
-            self.query_value("SELECT height FROM orphans WHERE entry = ?1", [entry.without_submitter().as_bytes()])?,
-        ))
-    }
-
-    pub fn find_submission(&self, id: &str) -> Result<Option<Submission>, StorageError> {
-        run_in_directory(&self.directory, || Ok(select_submissions(&self.connection, "id = ?1", [id])?.pop()))
-    }
-
-    /// Returns every pending submission in ticket order.
-    pub fn get_pending_submissions(&self) -> Result<Vec<Submission>, StorageError> {
-        run_in_directory(&self.directory, || select_submissions(&self.connection, "is_pending ORDER BY ticket", []))
+    /// Checks the whole database. Returns the heights up to `last_height` whose blocks are damaged or, outside the gaps,
+    /// missing. Any other damage is an error.
+    pub fn list_damaged_heights(&self, last_height: u64) -> Result<BTreeSet<u64>, StorageError> {
+        if let Some(problem) =
+            self.query_value::<String>("PRAGMA integrity_check(1)", [])?.filter(|result| result != "ok")
+        {
+            return run_in_directory(&self.directory, || Err(StorageFault::Corrupt(problem)));
+        }
+        self.get_voting_state()?;
+        self.get_committee_changes(1..=u64::MAX, u32::MAX)?;
+        run_in_directory(&self.directory, || {
+            let mut statement = self.connection.prepare("SELECT ticket, id, data FROM submissions")?;
+            let mut rows = statement.query([])?;
+            while let Some(row) = rows.next()? {
+                decode_submission(row.get(0)?, row.get(1)?, &row.get::<_, Vec<u8>>(2)?)?;
+            }
+            Ok(())
+        })?;
+        let gaps = self.get_gaps()?;
+        let stored_heights = (1..=last_height).filter(|&height| !gaps.iter().any(|gap| gap.contains(height)));
+        Ok(stored_heights.filter(|&height| self.get_existing_block(height).is_err()).collect())
     }
 
     /// Returns the clients' submissions that match `filter`, newest first.
@@ -172,6 +155,37 @@ impl Reader {
         run_in_directory(&self.directory, || select_issue_totals(&self.connection, last_date, max_day_count))
     }
 
+    /// Runs `query` with each of `sources` in place of `{source}`. They must yield the same numbers.
+    fn query_twice(
+        &self,
+        query: &str,
+        sources: [&str; 2],
+        parameters: impl Params + Copy,
+    ) -> Result<Vec<u64>, StorageError> {
+        run_in_directory(&self.directory, || {
+            let [first, second] = sources.map(|source| {
+                let mut statement = self.connection.prepare_cached(&query.replace("{source}", source))?;
+                statement.query_map(parameters, |row| row.get(0))?.collect::<Result<Vec<u64>, _>>()
+            });
+            let (first, second) = (first?, second?);
+            (first == second)
+                .then_some(first)
+                .ok_or_else(|| StorageFault::Corrupt(format!("{} differs from its copy", sources[0])))
+        })
+    }
+
+    /// Returns the submission with `ticket`, which an index yielded, and checks that it `is_expected`.
+    fn get_indexed_submission(
+        &self,
+        ticket: Ticket,
+        is_expected: impl Fn(&Submission) -> bool,
+    ) -> Result<Submission, StorageError> {
+        run_in_directory(&self.directory, || {
+            let submission = select_submissions(&self.connection, "ticket = ?1", [ticket])?.pop().filter(is_expected);
+            submission.ok_or_else(|| StorageFault::Corrupt(format!("submission {ticket} differs from its index entry")))
+        })
+    }
+
     fn query_value<T: rusqlite::types::FromSql>(
         &self,
         query: &str,
@@ -180,5 +194,59 @@ impl Reader {
         run_in_directory(&self.directory, || {
             Ok(self.connection.prepare_cached(query)?.query_row(parameters, |row| row.get(0)).optional()?)
         })
+    }
+}
+
+impl Store for Reader {
+    type Error = StorageError;
+
+    fn get_gaps(&self) -> Result<Vec<Gap>, StorageError> {
+        run_in_directory(&self.directory, || select_gaps(&self.connection))
+    }
+
+    /// The download needs no checksum, because the core verifies it again.
+    fn get_download(&self) -> Result<Vec<u8>, StorageError> {
+        run_in_directory(&self.directory, || {
+            let mut statement = self.connection.prepare("SELECT data FROM download ORDER BY number")?;
+            let (mut rows, mut bytes) = (statement.query([])?, Vec::new());
+            while let Some(row) = rows.next()? {
+                bytes.extend(row.get::<_, Vec<u8>>(0)?);
+            }
+            Ok(bytes)
+        })
+    }
+
+    fn get_last_ticket(&self) -> Result<Ticket, StorageError> {
+        Ok(self.query_value("SELECT ticket FROM submissions ORDER BY ticket DESC LIMIT 1", [])?.unwrap_or(0))
+    }
+
+    fn get_voting_state(&self) -> Result<Option<Vec<u8>>, StorageError> {
+        let Some(data) = self.query_value::<Vec<u8>>("SELECT data FROM voting_state", [])? else { return Ok(None) };
+        run_in_directory(&self.directory, || {
+            let bytes = strip_checksum(&[], &data);
+            Ok(Some(bytes.ok_or(StorageFault::Corrupt("the voting state fails its checksum".into()))?.to_vec()))
+        })
+    }
+
+    fn get_pending_submissions(&self) -> Result<Vec<Submission>, StorageError> {
+        let query = "SELECT ticket FROM submissions INDEXED BY {source} WHERE is_pending ORDER BY ticket";
+        let tickets = self.query_twice(query, ["pending_submissions", "pending_submissions_copy"], [])?;
+        let is_pending = |submission: &Submission| matches!(submission.state, SubmissionState::Pending);
+        tickets.into_iter().map(|ticket| self.get_indexed_submission(ticket, is_pending)).collect()
+    }
+
+    fn find_submission(&self, id: &str) -> Result<Option<Submission>, StorageError> {
+        let query = "SELECT ticket FROM submissions INDEXED BY {source} WHERE id = ?1";
+        let ticket = self.query_twice(query, ["sqlite_autoindex_submissions_1", "submission_ids_copy"], [id])?.pop();
+        ticket.map(|ticket| self.get_indexed_submission(ticket, |found| found.id.as_deref() == Some(id))).transpose()
+    }
+
+    fn find_orphan(&self, content: &EncodedEntry) -> Result<Option<u64>, StorageError> {
+        let query = "SELECT height FROM orphans INDEXED BY {source} WHERE entry = ?1";
+        Ok(self.query_twice(query, ["sqlite_autoindex_orphans_1", "orphans_copy"], [content.as_bytes()])?.pop())
+    }
+
+    fn is_last_sender(&self) -> Result<bool, StorageError> {
+        run_in_directory(&self.directory, || Ok(select_variable(&self.connection, IS_LAST_SENDER)? == Some(true)))
     }
 }

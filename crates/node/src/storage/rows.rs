@@ -1,59 +1,22 @@
 //! The values in the database's `data` columns. SQLite has no checksums of its own, so each value carries one.
 
-use rusqlite::{Connection, Params};
+use rusqlite::{Connection, OptionalExtension, Params};
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 use slotledger_core_api::{Commit, Ticket};
 use slotledger_crypto::Digest;
-use slotledger_ledger::{BlockSalt, CertifiedBlock, EncodedEntry, Outcome};
+use slotledger_ledger::{BlockSalt, CertifiedBlock, Outcome};
+use slotledger_replica::Submission;
 
-use super::StorageFault;
+use super::error::StorageFault;
 
-/// An entry that this node accepted, and what became of it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Submission {
-    #[serde(skip)]
-    pub ticket: Ticket,
-    /// The client's name for the entry; `None` if the node generated it.
-    #[serde(skip)]
-    pub id: Option<String>,
-    pub entry: EncodedEntry,
-    /// The name of the token's holder.
-    pub submitted_by: String,
-    pub submitted_unix_ms: u64,
-    pub state: SubmissionState,
+pub(super) fn encode_submission(submission: &Submission) -> Vec<u8> {
+    encode_value(&get_submission_key(submission.ticket, &submission.id), submission)
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum SubmissionState {
-    Pending,
-    /// An earlier try may have committed from a disk that is lost.
-    Unknown,
-    Committed(Position, Outcome),
-}
-
-/// The location of a committed entry.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Position {
-    pub height: u64,
-    /// The index in the block.
-    pub index: usize,
-    /// The index among all entries of this depot.
-    pub sequence: u64,
-}
-
-impl Submission {
-    pub(super) fn encode_row(&self) -> Vec<u8> {
-        let bytes = postcard::to_stdvec(self).expect("a submission is serializable");
-        append_checksum(&get_submission_key(self.ticket, &self.id), bytes)
-    }
-
-    pub(super) fn decode_row(ticket: Ticket, id: Option<String>, data: &[u8]) -> Result<Self, StorageFault> {
-        strip_checksum(&get_submission_key(ticket, &id), data)
-            .and_then(|bytes| postcard::from_bytes(bytes).ok())
-            .map(|submission| Self { ticket, id, ..submission })
-            .ok_or_else(|| StorageFault::Corrupt(format!("submission {ticket} fails its checksum")))
-    }
+pub(super) fn decode_submission(ticket: Ticket, id: Option<String>, data: &[u8]) -> Result<Submission, StorageFault> {
+    let submission = decode_value("submissions", &get_submission_key(ticket, &id), data)?;
+    Ok(Submission { ticket, id, ..submission })
 }
 
 pub(super) fn select_submissions(
@@ -63,7 +26,7 @@ pub(super) fn select_submissions(
 ) -> Result<Vec<Submission>, StorageFault> {
     connection
         .prepare_cached(&format!("SELECT ticket, id, data FROM submissions WHERE {clause}"))?
-        .query_and_then(parameters, |row| Submission::decode_row(row.get(0)?, row.get(1)?, &row.get::<_, Vec<u8>>(2)?))?
+        .query_and_then(parameters, |row| decode_submission(row.get(0)?, row.get(1)?, &row.get::<_, Vec<u8>>(2)?))?
         .collect()
 }
 
@@ -106,6 +69,25 @@ impl StoredBlock {
             })
             .ok_or_else(|| StorageFault::Corrupt(format!("block {height} fails its checksum")))
     }
+}
+
+/// The variable that holds [`Store::is_last_sender`](slotledger_replica::Store::is_last_sender).
+pub(super) const IS_LAST_SENDER: &str = "is_last_sender";
+
+pub(super) fn select_variable<T: DeserializeOwned>(
+    connection: &Connection,
+    name: &str,
+) -> Result<Option<T>, StorageFault> {
+    let mut statement = connection.prepare_cached("SELECT data FROM variables WHERE name = ?1")?;
+    let data: Option<Vec<u8>> = statement.query_row([name], |row| row.get(0)).optional()?;
+    data.map(|data| decode_value("variables", name.as_bytes(), &data)).transpose()
+}
+
+/// An unchanged value writes no page.
+pub(super) fn store_variable(connection: &Connection, name: &str, value: &impl Serialize) -> Result<(), StorageFault> {
+    let query = "INSERT INTO variables VALUES (?1, ?2) ON CONFLICT DO UPDATE SET data = ?2 WHERE data != ?2";
+    connection.prepare_cached(query)?.execute((name, encode_value(name.as_bytes(), value)))?;
+    Ok(())
 }
 
 /// Encodes the `data` of the row with `key`.

@@ -9,7 +9,9 @@ use std::path::Path;
 use slotledger_crypto::NodeIndex;
 use slotledger_ledger::{Block, Genesis, Ledger};
 
-use super::{Reader, StorageError, replace_file};
+use super::error::StorageError;
+use super::files::replace_file;
+use super::reader::Reader;
 
 const SNAPSHOT_FILE: &str = "state.snapshot";
 /// The replay work after which a snapshot is due, in entries.

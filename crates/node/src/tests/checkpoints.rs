@@ -4,12 +4,12 @@ use std::fs;
 
 use slotledger_core_api::{CertifiedState, Installation, Write};
 use slotledger_ledger::{CommitProof, Ledger};
+use slotledger_replica::{Store, SubmissionState, WriteBatch};
 
 use super::fixture::{Depot, assert_error_contains, create_issue};
 use super::restore::store_pending_submission;
 use super::storage::open_storage;
-use crate::storage::{Reader, SubmissionState};
-use crate::write_queue::WriteBatch;
+use crate::storage::Reader;
 
 /// Returns the state at `height` of the depot's chain.
 fn replay_state(depot: &Depot, height: usize) -> CertifiedState {

@@ -11,7 +11,7 @@ use super::fixture::{
     CLERK, NODE_COUNT, Reply, RunningNode, copy_directory, create_config, create_issue, create_parameters, wait_until,
 };
 use crate::Config;
-use crate::runtime::get_unix_time;
+use crate::host_clock::get_unix_time;
 
 pub struct Cluster {
     pub nodes: Vec<RunningNode>,

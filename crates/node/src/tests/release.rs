@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use serde_json::{Value, json};
 use slotledger_crypto::Scheme;
 use slotledger_ledger::{EntryRequest, Genesis, Ledger, Operation};
+use slotledger_replica::Store;
 
 use super::activity::search_ids;
 use super::cluster::{Cluster, get_today, start_medium};

@@ -1,10 +1,10 @@
 use slotledger_ledger::{EncodedEntry, Outcome};
+use slotledger_replica::{Store, Submission, SubmissionState, WriteBatch};
 
 use super::fixture::{Depot, assert_error_contains, create_issue};
-use super::storage::{create_depot_with_history, open_storage};
+use super::storage::{create_depot_with_history, damage_rows, open_storage};
 use crate::RestoreSummary;
-use crate::storage::{Reader, Submission, SubmissionState};
-use crate::write_queue::WriteBatch;
+use crate::storage::Reader;
 
 pub fn store_pending_submission(depot: &Depot, ticket: u64, id: &str, entry: &EncodedEntry) {
     let submission = Submission {
@@ -35,22 +35,45 @@ fn restore_skips_the_blocks_that_the_node_has() {
 }
 
 #[test]
-fn restore_resolves_pending_submissions_and_records_the_other_own_entries() {
+fn restore_confirms_a_pending_submission_only_before_an_unknown_boot() {
     let mut depot = Depot::new();
-    let [known, lost, unsent] = [1, 2, 3].map(|quantity| depot.encode_entry(create_issue(quantity)));
+    let [known, ambiguous, unsent] = [1, 2, 3].map(|quantity| depot.encode_entry(create_issue(quantity)));
     store_pending_submission(&depot, 1, "known", &known);
-    store_pending_submission(&depot, 2, "unsent", &unsent);
+    store_pending_submission(&depot, 2, "ambiguous", &ambiguous);
+    store_pending_submission(&depot, 3, "unsent", &unsent);
+    depot.append_block(vec![(0, vec![unsent.clone()]), (1, vec![known.clone()])]);
     depot.append_block(vec![(1, vec![EncodedEntry::boot(5)])]);
-    depot.append_block(vec![(0, vec![unsent.clone()]), (1, vec![lost.clone(), known.clone()])]);
+    depot.restore_blocks().unwrap();
+    depot.append_block(vec![(1, vec![ambiguous.clone()])]);
     depot.restore_blocks().unwrap();
 
     let reader = Reader::open(&depot.config.data_dir).unwrap();
     let SubmissionState::Committed(position, outcome) = reader.find_submission("known").unwrap().unwrap().state else {
         panic!("expected a committed submission");
     };
-    assert_eq!((position.height, position.index, position.sequence, outcome), (2, 2, 2, Outcome::Applied));
-    assert_eq!(Vec::from_iter(reader.get_pending_submissions().unwrap().iter().map(|pending| pending.ticket)), [2]);
-    assert_eq!([known, lost, unsent].map(|entry| reader.get_orphan_height(&entry).unwrap()), [None, Some(2), None]);
+    assert_eq!((position.height, position.index, position.sequence, outcome), (1, 1, 0, Outcome::Applied));
+    assert!(matches!(reader.find_submission("ambiguous").unwrap().unwrap().state, SubmissionState::Unknown));
+    assert_eq!(Vec::from_iter(reader.get_pending_submissions().unwrap().iter().map(|pending| pending.ticket)), [3]);
+    assert_eq!(
+        [known, ambiguous, unsent].map(|entry| reader.get_orphan_height(&entry).unwrap()),
+        [None, Some(3), None]
+    );
+}
+
+#[test]
+fn restore_replaces_damaged_blocks_or_fails() {
+    let depot = create_depot_with_history();
+    damage_rows(&depot, "blocks");
+    let first_blocks = depot.blocks[..2].iter().cloned().map(Ok::<_, std::io::Error>);
+    let reader = Reader::open(&depot.config.data_dir).unwrap();
+    assert_error_contains(depot.restore_blocks(), "block 3 fails its checksum");
+    damage_rows(&depot, "blocks WHERE height = 3");
+    assert_error_contains(
+        crate::restore(&depot.config, first_blocks.take(1)),
+        "block 2 of the data directory is damaged",
+    );
+    assert_eq!(depot.restore_blocks().unwrap().filled_block_count, 1);
+    assert_eq!(Vec::from_iter((1..=3).map(|height| reader.get_existing_block(height).unwrap().block)), depot.blocks);
 }
 
 #[test]

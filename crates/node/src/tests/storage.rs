@@ -2,10 +2,11 @@ use std::fs;
 
 use rusqlite::Connection;
 use slotledger_ledger::Genesis;
+use slotledger_replica::{Store, WriteBatch};
 
-use super::fixture::{Depot, RunningNode, assert_error_contains, copy_directory, create_parameters};
+use super::fixture::{Depot, RunningNode, assert_error_contains, copy_directory, create_issue, create_parameters};
+use super::restore::store_pending_submission;
 use crate::storage::{Reader, Storage, StorageError, StorageFault};
-use crate::write_queue::WriteBatch;
 use crate::{Server, storage};
 
 pub fn open_storage(depot: &Depot) -> Result<Storage, StorageError> {
@@ -23,10 +24,11 @@ fn execute_sql(depot: &Depot, sql: &str) {
     Connection::open(depot.config.data_dir.join("ledger.db")).unwrap().execute_batch(sql).unwrap();
 }
 
-/// Inverts the fifth byte of `data` in every row of `table`.
-fn damage_rows(depot: &Depot, table: &str) {
+/// Inverts the fifth byte of `data` in `selection`, a table with an optional `WHERE` clause.
+pub fn damage_rows(depot: &Depot, selection: &str) {
+    let table = selection.split(' ').next().unwrap();
     let connection = Connection::open(depot.config.data_dir.join("ledger.db")).unwrap();
-    let mut statement = connection.prepare(&format!("SELECT rowid, data FROM {table}")).unwrap();
+    let mut statement = connection.prepare(&format!("SELECT rowid, data FROM {selection}")).unwrap();
     let rows: Vec<(i64, Vec<u8>)> =
         statement.query_map([], |row| row.try_into()).unwrap().map(Result::unwrap).collect();
     for (row_id, mut data) in rows {
@@ -145,4 +147,68 @@ fn full_disk_is_named() {
     std::os::unix::fs::symlink("/dev/full", depot.config.data_dir.join("state.snapshot.tmp")).unwrap();
     assert_error_contains(storage::write_snapshot(&depot.config.data_dir, &depot.ledger), "the disk is full");
     assert_eq!(open_storage(&depot).unwrap().ledger.height(), 3);
+}
+
+/// Flips the lowest bit of the last byte of `pattern` in the root page of the table or index `name`.
+fn flip_bit(depot: &Depot, name: &str, pattern: &[u8]) {
+    let path = depot.config.data_dir.join("ledger.db");
+    let query = "SELECT rootpage, page_size FROM sqlite_schema, pragma_page_size WHERE name = ?1";
+    let (page, page_size): (usize, usize) =
+        Connection::open(&path).unwrap().query_row(query, [name], |row| row.try_into()).unwrap();
+    let mut bytes = fs::read(&path).unwrap();
+    let page = &mut bytes[(page - 1) * page_size..][..page_size];
+    let offset = page.windows(pattern.len()).rposition(|window| window == pattern).unwrap();
+    page[offset + pattern.len() - 1] ^= 1;
+    fs::write(path, bytes).unwrap();
+}
+
+#[test]
+fn flipped_bit_in_a_b_tree_never_hides_an_id_an_orphan_or_a_pending_entry() {
+    for name in
+        ["sqlite_autoindex_submissions_1", "submission_ids_copy", "orphans", "orphans_copy", "pending_submissions"]
+    {
+        let mut depot = Depot::new();
+        let [orphan, pending] = [1, 2].map(|quantity| depot.encode_entry(create_issue(quantity)));
+        depot.append_block(vec![(1, vec![orphan.clone()])]);
+        depot.restore_blocks().unwrap();
+        store_pending_submission(&depot, 3, "truck-40", &pending);
+        let open_reader = |pattern: &[u8]| {
+            flip_bit(&depot, name, pattern);
+            Reader::open(&depot.config.data_dir).unwrap()
+        };
+        let result = match name {
+            "orphans" | "orphans_copy" => open_reader(orphan.as_bytes()).get_orphan_height(&orphan).map(drop),
+            "pending_submissions" => open_reader(&[3, 1, 1, 3, 3]).get_pending_submissions().map(drop),
+            _ => open_reader(b"truck-40").find_submission("truck-40").map(drop),
+        };
+        assert_error_contains(result, "differs from its copy");
+    }
+}
+
+#[test]
+fn older_database_under_a_newer_log_is_refused() {
+    let depot = Depot::new();
+    let copies = ["first", "second"].map(|name| {
+        let mut storage = open_storage(&depot).unwrap();
+        storage.writer.write_batch(&WriteBatch { voting_state: Some(name.into()), ..WriteBatch::default() }).unwrap();
+        copy_directory(&depot.config.data_dir, &depot.directory.path().join(name));
+        depot.directory.path().join(name)
+    });
+    fs::copy(copies[0].join("ledger.db"), copies[1].join("ledger.db")).unwrap();
+    for _ in 0..2 {
+        assert_error_contains(Storage::open(&copies[1], &depot.genesis, 1), "older copy than ledger.db-wal");
+    }
+    fs::remove_file(copies[1].join("ledger.db-wal")).unwrap();
+    assert!(copies.iter().all(|copy| Storage::open(copy, &depot.genesis, 1).is_ok()));
+}
+
+#[test]
+fn write_to_a_removed_directory_fails_and_an_idle_node_stops() {
+    let depot = Depot::new();
+    let mut writer = open_storage(&depot).unwrap().writer;
+    fs::rename(&depot.config.data_dir, depot.directory.path().join("moved")).unwrap();
+    let node = RunningNode::start(&depot.config);
+    assert_error_contains(writer.write_batch(&WriteBatch::default()), "deleted, moved or replaced");
+    fs::remove_dir_all(&depot.config.data_dir).unwrap();
+    assert!(node.wait_for_failure().to_string().contains("deleted, moved or replaced"));
 }

@@ -10,10 +10,10 @@ use slotledger_ledger::{
     Batch, Beneficiary, Block, Certificate, CertifiedBlock, EncodedEntry, Entry, Genesis, GenesisParameters, Ledger,
     Line, REGISTER_INDEX_BASE, Registration,
 };
+use slotledger_replica::{ChainStep, Submission, SubmissionState, WriteBatch};
 
 use super::fixture::{create_config, create_parameters};
-use crate::storage::{Storage, Submission, SubmissionState, write_snapshot};
-use crate::write_queue::{ChainStep, WriteBatch};
+use crate::storage::{Storage, write_snapshot};
 
 const DEPOT_COUNT: NodeIndex = 150;
 const HOUSEHOLD_COUNT: u64 = 200_000;

@@ -4,15 +4,16 @@ mod processor;
 mod requests;
 mod storage;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use rand::Rng;
 use slotledger_adversary::{Adversary, Transmission};
-use slotledger_core_api::{Core, Event as ProtocolEvent, JobResult, Output, Setup, Status, Ticket, WriteId};
+use slotledger_core_api::{Event as ProtocolEvent, JobResult, Setup, Status, Ticket};
 use slotledger_crypto::{NodeIndex, SecretKey};
-use slotledger_ledger::Ledger;
+use slotledger_ledger::{Committee, Ledger};
 use slotledger_medium::TransmitError;
-use slotledger_scenario::{DepotClient, to_seconds};
+use slotledger_replica::{Action, BatchingCore, BootState, REVIEW_INTERVAL_US, Replica, View};
+use slotledger_scenario::{DepotClient, Reply, to_seconds};
 use tracing::span::EnteredSpan;
 
 use crate::cores::create_core;
@@ -24,15 +25,6 @@ use processor::Processor;
 /// A process's socket keeps this many frames and drops later ones.
 const SOCKET_BUFFER_FRAMES: usize = 256;
 
-/// Whether the node answers clients.
-#[derive(Clone, Copy, PartialEq)]
-enum Readiness {
-    Recovering,
-    /// The core has recovered, and this write must be synced before the disk reflects that.
-    AwaitingSync(WriteId),
-    Ready,
-}
-
 /// The cause of a call into the core that an adversary intercepts.
 enum Input<'a> {
     Frame(i64, &'a [u8]),
@@ -42,18 +34,20 @@ enum Input<'a> {
 
 /// What a power cut destroys.
 struct Process {
-    node: Box<dyn Core>,
+    node: BatchingCore,
+    replica: Replica,
+    view: View,
     processor: Processor,
     write_buffer: WriteBuffer,
     /// The height of the last commit that the core wrote, synced or not.
     written_height: u64,
     /// The greatest height that any honest node had committed when this process started.
     cluster_height_at_boot: u64,
-    readiness: Readiness,
-    /// The tickets in the core's queue, in order.
-    queued_tickets: VecDeque<Ticket>,
-    /// The submission that is answered once its write is synced.
-    unanswered_ticket: Option<Ticket>,
+    /// The committee at the height on disk.
+    stored_committee: Committee,
+    /// The tickets in the core's queue, each with its workload row.
+    queued_rows: BTreeMap<Ticket, Option<usize>>,
+    next_review_us: i64,
     /// The time of the earliest queued wake-up.
     armed_wake_us: Option<i64>,
     /// The timestamps and bytes of the frames that arrived while the process was paused or busy.
@@ -67,6 +61,10 @@ pub struct Host {
     pub client: DepotClient,
     /// The time of the queued submit event.
     armed_submit_us: Option<i64>,
+    /// The row whose submission is answered once its write is synced.
+    unanswered_row: Option<usize>,
+    /// The days by which the wall clock is ahead.
+    pub clock_error_days: i64,
     process: Option<Process>,
     is_paused: bool,
     adversary: Option<Box<dyn Adversary>>,
@@ -83,6 +81,8 @@ impl Host {
             disk: Disk::default(),
             client,
             armed_submit_us: None,
+            unanswered_row: None,
+            clock_error_days: 0,
             process: None,
             is_paused: false,
             adversary: None,
@@ -96,12 +96,13 @@ impl Host {
 
     /// Returns the core's status and height, if its process runs.
     pub fn get_status(&self, world: &World) -> Option<(Status, u64)> {
-        let node = &self.process.as_ref().filter(|_| !self.is_paused)?.node;
-        Some((node.get_status(world.get_local_us(self.index)), node.ledger().height()))
+        let Process { node, replica, view, .. } = self.process.as_ref().filter(|_| !self.is_paused)?;
+        let status = node.core.get_status(world.get_local_us(self.index));
+        Some((Status { state: replica.get_state(view, &status), ..status }, node.core.ledger().height()))
     }
 
     pub fn get_ledger(&self) -> Option<&Ledger> {
-        self.process.as_ref().map(|process| process.node.ledger())
+        self.process.as_ref().map(|process| process.node.core.ledger())
     }
 
     /// Starts the process from the disk.
@@ -109,16 +110,22 @@ impl Host {
         let _span = self.enter_span(world);
         let ledger = self.load_ledger(world);
         let written_height = ledger.height();
+        let Ok(BootState { voting_state, pending_entries, is_last_sender, download, abandoned_tickets }) =
+            BootState::load(&self.disk);
+        let Ok(view) = View::load(&self.disk, ledger.clone(), self.index, self.secret_key.public_key());
+        let get_row =
+            |&(ticket, _): &(Ticket, _)| (ticket, self.disk.get_submission(ticket).and_then(requests::get_row_index));
+        let queued_rows = pending_entries.iter().map(get_row).collect();
         let setup = Setup {
             index: self.index,
             secret_key: self.secret_key.clone(),
             link_key: world.link_key.clone(),
             scheme: world.scheme.clone(),
             ledger,
-            voting_state: self.disk.voting_state.clone(),
-            pending_entries: self.disk.pending_entries.iter().cloned().collect(),
-            is_last_sender: self.disk.is_last_sender,
-            download: self.disk.download.clone(),
+            voting_state,
+            pending_entries,
+            is_last_sender,
+            download,
             block_store: Box::new(self.disk.chain.clone()),
             seed: world.rng.random(),
             radio: world.radio,
@@ -126,7 +133,7 @@ impl Host {
         };
         tracing::info!(height = written_height, "boot");
         let node = match create_core(setup, world.get_local_us(self.index)) {
-            Ok(node) => node,
+            Ok(core) => BatchingCore::new(core, abandoned_tickets),
             Err(error) => return world.report_violation(self.index, format!("cannot start: {error}")),
         };
         self.process = Some(Process {
@@ -135,9 +142,11 @@ impl Host {
             write_buffer: WriteBuffer::default(),
             written_height,
             cluster_height_at_boot: world.safety.get_height(),
-            readiness: Readiness::Recovering,
-            queued_tickets: self.disk.pending_entries.iter().map(|(ticket, _)| *ticket).collect(),
-            unanswered_ticket: None,
+            stored_committee: view.ledger.committee().clone(),
+            queued_rows,
+            next_review_us: world.now_us + REVIEW_INTERVAL_US,
+            replica: Replica::new(&view),
+            view,
             armed_wake_us: None,
             buffered_frames: VecDeque::new(),
         });
@@ -147,8 +156,9 @@ impl Host {
 
     /// Ends the process and drops its unsynced writes.
     pub fn crash(&mut self, world: &mut World) {
-        if let Some(ticket) = self.process.take().and_then(|process| process.unanswered_ticket) {
-            self.reply_failed(world, ticket, None);
+        self.process = None;
+        if let Some(row_index) = self.unanswered_row {
+            self.reply(world, row_index, Reply::Failed { retry_after_us: None });
         }
     }
 
@@ -184,6 +194,11 @@ impl Host {
         if self.drain_outputs(world) {
             self.deliver_input(world, Input::Timer);
         }
+        if self.process.as_ref().is_some_and(|process| process.next_review_us <= world.now_us)
+            && self.drain_outputs(world)
+        {
+            self.review_state(world);
+        }
         self.finish_inputs(world);
     }
 
@@ -205,7 +220,7 @@ impl Host {
 
     fn deliver_input(&mut self, world: &World, input: Input) {
         let Some(Process { node, processor, .. }) = &mut self.process else { return };
-        let (core, now_us) = (&mut **node, world.get_local_us(self.index));
+        let (core, now_us) = (&mut *node.core, world.get_local_us(self.index));
         // An attacker's computer is arbitrarily fast.
         processor.verify_us = if self.adversary.is_some() { 0 } else { world.verify_us };
         processor.run_inline(world.now_us, || match (input, &mut self.adversary) {
@@ -232,11 +247,11 @@ impl Host {
             && !self.is_paused
             && process.processor.busy_until_us <= world.now_us
         {
-            match (process.node.poll_output(), &mut self.adversary) {
-                (Some(Output::Transmit { start_us, payload, .. }), Some(adversary)) => {
-                    adversary.handle_transmit(&*process.node, world.get_local_us(self.index), start_us, &payload);
+            match (process.node.poll_action(), &mut self.adversary) {
+                (Some(Action::Transmit(start_us, payload)), Some(adversary)) => {
+                    adversary.handle_transmit(&*process.node.core, world.get_local_us(self.index), start_us, &payload);
                 }
-                (Some(Output::Transmit { start_us, payload, .. }), None) => {
+                (Some(Action::Transmit(start_us, payload)), None) => {
                     world.profile.record_frame(&payload);
                     match world.channel.transmit(world.now_us, self.index, start_us, payload) {
                         Ok(_) => {}
@@ -244,12 +259,14 @@ impl Host {
                         Err(error) => world.report_violation(self.index, format!("sent an invalid frame: {error}")),
                     }
                 }
-                (Some(Output::Write { id, write }), _) => self.queue_write(world, id, write),
-                (Some(Output::Event(event)), _) => self.handle_event(world, &event),
-                (Some(Output::Compute(job)), _) => process.processor.push_job(job),
+                (Some(Action::Event(event)), _) => self.handle_event(world, &event),
+                (Some(Action::Compute(job)), _) => process.processor.push_job(job),
                 (None, adversary) => {
                     let transmission = adversary.as_deref_mut().and_then(Adversary::poll_transmission);
-                    let Some(Transmission { start_us, variants }) = transmission else { return true };
+                    let Some(Transmission { start_us, variants }) = transmission else {
+                        self.queue_writes(world);
+                        return true;
+                    };
                     if let Err(error) = world.channel.transmit_variants(world.now_us, self.index, start_us, variants) {
                         tracing::warn!(%error, "hostile frame dropped");
                     }
@@ -264,12 +281,14 @@ impl Host {
         let Some(process) = self.process.as_mut().filter(|_| !self.is_paused) else { return };
         let mut wake_us = process.processor.busy_until_us;
         if wake_us <= world.now_us {
-            let hostile_timer_us = self.adversary.as_ref().map(|adversary| adversary.next_timer_us(&*process.node));
-            let timer_us =
-                world.channel.to_true_us(self.index, hostile_timer_us.unwrap_or_else(|| process.node.next_timer_us()));
+            let hostile_timer_us =
+                self.adversary.as_ref().map(|adversary| adversary.next_timer_us(&*process.node.core));
+            let timer_us = world
+                .channel
+                .to_true_us(self.index, hostile_timer_us.unwrap_or_else(|| process.node.core.next_timer_us()));
             let sync_end_us = process.write_buffer.start_sync(world.now_us + world.sync_us);
             let ends_us = sync_end_us.into_iter().chain(process.processor.get_job_end_us());
-            wake_us = ends_us.fold(timer_us, i64::min).max(world.now_us);
+            wake_us = ends_us.fold(timer_us.min(process.next_review_us), i64::min).max(world.now_us);
         }
         if process.armed_wake_us.is_none_or(|armed_us| wake_us < armed_us) {
             process.armed_wake_us = Some(wake_us);
@@ -279,19 +298,14 @@ impl Host {
 
     fn handle_event(&mut self, world: &mut World, event: &ProtocolEvent) {
         let Some(process) = &mut self.process else { return };
-        tracing::debug!(?event);
-        world.profile.record_event(world.now_us, self.index, event, &process.queued_tickets);
+        world.profile.record_event(world.now_us, self.index, event, &process.queued_rows);
         if *event != ProtocolEvent::Recovered {
             return;
         }
-        let (height, expected_height) = (process.node.ledger().height(), process.cluster_height_at_boot);
+        let (height, expected_height) = (process.node.core.ledger().height(), process.cluster_height_at_boot);
         if self.is_honest && height < expected_height {
             let cause = format!("serves reads at height {height}, but {expected_height} was committed before its boot");
             world.report_violation(self.index, cause);
-        }
-        match process.write_buffer.get_last_id() {
-            Some(id) => process.readiness = Readiness::AwaitingSync(id),
-            None => self.start_serving(world),
         }
     }
 }

@@ -1,73 +1,130 @@
 //! The depot's client and the node's answers to it: what the HTTP API does on a real node.
 
 use slotledger_core_api::{SubmitError, Ticket};
-use slotledger_scenario::{Reply, SECOND_US, Submission};
+use slotledger_ledger::EncodedEntry;
+use slotledger_replica::{
+    AdmissionError, HostClock, NewSubmission, REVIEW_INTERVAL_US, Refusal, StaleReason, Store, Submission,
+    SubmissionState,
+};
+use slotledger_scenario::{Commit, Reply, SECOND_US};
 
-use super::{Host, Readiness};
+use super::{Host, Process};
 use crate::queue::Event;
 use crate::world::World;
 
-impl Host {
-    pub(super) fn is_serving(&self) -> bool {
-        !self.is_paused && self.process.as_ref().is_some_and(|process| process.readiness == Readiness::Ready)
-    }
+/// Returns the workload row of `submission`. A row's index is its id.
+pub(super) fn get_row_index(submission: &Submission) -> Option<usize> {
+    submission.id.as_ref()?.parse().ok()
+}
 
+impl Host {
     /// Answers the client's waiting queries about the entries that earlier processes accepted.
     pub(super) fn start_serving(&mut self, world: &mut World) {
-        let Some(process) = &mut self.process else { return };
-        process.readiness = Readiness::Ready;
+        self.review_state(world);
         for row_index in self.client.get_pending_rows().collect::<Vec<_>>() {
-            let ticket = row_index as Ticket;
-            self.reply(world, ticket, self.find_entry(ticket).unwrap_or(Reply::NotFound));
+            match self.disk.find_submission(&row_index.to_string()) {
+                Ok(Some(submission)) => self.reply_from_disk(world, submission.ticket),
+                Ok(None) => self.reply(world, row_index, Reply::NotFound),
+            }
         }
+    }
+
+    pub(super) fn review_state(&mut self, world: &World) {
+        let clock = self.read_clock(world);
+        let Some(Process { node, replica, view, next_review_us, .. }) = &mut self.process else { return };
+        *next_review_us = world.now_us + REVIEW_INTERVAL_US;
+        let status = node.core.get_status(clock.monotonic_us);
+        let submit = |submission| node.submit(clock.monotonic_us, submission);
+        let Ok(witnessed_date) = replica.review_state(view, &self.disk, &status, clock, submit);
+        node.core.set_witnessed_date(witnessed_date);
+    }
+
+    fn read_clock(&self, world: &World) -> HostClock {
+        let day = i64::from(world.genesis_ledger.date().to_epoch_days()) + self.clock_error_days;
+        let unix_ms = (day * 86_400_000 + world.now_us / 1000).max(0) as u64;
+        HostClock { unix_ms, monotonic_us: world.get_local_us(self.index), is_continuous: true }
     }
 
     /// Sends the client's next submission, if it is due.
     pub fn handle_submit(&mut self, world: &mut World) {
-        let _span = self.enter_span(world);
         self.armed_submit_us.take_if(|armed_us| *armed_us <= world.now_us);
-        let Some(Submission { row_index, first_tried_height }) = self.client.poll_submission(world.now_us) else {
-            return self.arm_submit(world);
-        };
-        let (ticket, entry) = (row_index as Ticket, world.entries[row_index].clone());
-        if !self.is_serving() {
-            return self.reply_failed(world, ticket, None);
+        let Some(request) = self.client.poll_submission(world.now_us) else { return self.arm_submit(world) };
+        let row_index = request.row_index;
+        let mut result = self.submit_row(world, row_index, request.first_tried_height);
+        if let Err(Refusal::MayBeRetry(height)) = result {
+            // The client sent no height, so it knows that this is its first try.
+            self.client.observe_height(height);
+            result = self.submit_row(world, row_index, Some(height));
         }
-        let orphan_height = self.disk.orphan_heights.get(&entry).copied().max(self.disk.skipped_entries_height);
-        let may_be_recorded = first_tried_height.zip(orphan_height).is_some_and(|(tried, orphan)| tried < orphan);
-        if let Some(reply) = self.find_entry(ticket).or(may_be_recorded.then_some(Reply::Unknown)) {
-            return self.reply(world, ticket, reply);
-        }
-        let Some(process) = &mut self.process else { return };
-        match process.node.submit(world.get_local_us(self.index), ticket, entry) {
-            Ok(()) => process.unanswered_ticket = Some(ticket),
-            Err(SubmitError::NotRecovered | SubmitError::OutOfSync) => self.reply_failed(world, ticket, None),
-            Err(SubmitError::QueueFull { retry_after_s }) => {
-                world.profile.refusal_count += 1;
-                self.reply_failed(world, ticket, Some(i64::from(retry_after_s) * SECOND_US));
+        match result {
+            Ok(ticket) => {
+                self.unanswered_row = Some(row_index);
+                self.reply_from_disk(world, ticket);
             }
+            Err(Refusal::Core(SubmitError::QueueFull { retry_after_s })) => {
+                world.profile.refusal_count += 1;
+                self.reply(
+                    world,
+                    row_index,
+                    Reply::Failed { retry_after_us: Some(i64::from(retry_after_s) * SECOND_US) },
+                );
+            }
+            Err(_) => self.reply(world, row_index, Reply::Failed { retry_after_us: None }),
         }
+    }
+
+    pub fn submit_row(
+        &mut self,
+        world: &mut World,
+        row_index: usize,
+        first_tried_height: Option<u64>,
+    ) -> Result<Ticket, Refusal> {
+        self.submit_entry(world, row_index.to_string(), world.entries[row_index].clone(), first_tried_height)
+    }
+
+    /// Does what `POST /v1/entries` does before it waits.
+    pub fn submit_entry(
+        &mut self,
+        world: &mut World,
+        id: String,
+        entry: EncodedEntry,
+        first_tried_height: Option<u64>,
+    ) -> Result<Ticket, Refusal> {
+        let _span = self.enter_span(world);
+        let HostClock { unix_ms: submitted_unix_ms, monotonic_us, .. } = self.read_clock(world);
+        let process = self.process.as_mut().filter(|process| !self.is_paused && process.view.is_recovered);
+        let Process { node, replica, view, processor, .. } = process.ok_or(StaleReason::NotRecovered)?;
+        let new_submission =
+            NewSubmission { id: Some(id), entry, submitted_by: String::new(), submitted_unix_ms, first_tried_height };
+        let submit = |submission| processor.run_inline(world.now_us, || node.submit(monotonic_us, submission));
+        let result = replica.admit_entry(view, &self.disk, new_submission, submit);
         self.finish_inputs(world);
+        result.map_err(|AdmissionError::Refused(refusal)| refusal)
     }
 
-    fn find_entry(&self, ticket: Ticket) -> Option<Reply> {
-        let result = self.disk.results.get(&ticket).copied();
-        result.or_else(|| self.disk.is_pending(ticket).then_some(Reply::Pending))
+    /// Tells the client the state of the submission with `ticket`, if that is one of its rows and on the disk.
+    pub(super) fn reply_from_disk(&mut self, world: &mut World, ticket: Ticket) {
+        let Some(submission) = self.disk.get_submission(ticket) else { return };
+        let Some(row_index) = get_row_index(submission) else { return };
+        let reply = match &submission.state {
+            SubmissionState::Pending => Reply::Pending,
+            SubmissionState::Unknown => Reply::Unknown,
+            SubmissionState::Committed(position, outcome) => Reply::Committed(Commit {
+                height: position.height,
+                index: position.index as u32,
+                outcome: outcome.into(),
+            }),
+        };
+        self.reply(world, row_index, reply);
     }
 
-    pub(super) fn reply_failed(&mut self, world: &mut World, ticket: Ticket, retry_after_us: Option<i64>) {
-        self.reply(world, ticket, Reply::Failed { retry_after_us });
-    }
-
-    pub(super) fn reply(&mut self, world: &mut World, ticket: Ticket, reply: Reply) {
-        tracing::trace!(ticket, ?reply);
-        if let Some(process) = &mut self.process {
-            process.unanswered_ticket.take_if(|unanswered| *unanswered == ticket);
-        }
+    pub(super) fn reply(&mut self, world: &mut World, row_index: usize, reply: Reply) {
+        tracing::trace!(row_index, ?reply);
+        self.unanswered_row.take_if(|unanswered| *unanswered == row_index);
         if reply == Reply::Unknown {
-            world.profile.unknown_rows.push(ticket as usize);
+            world.profile.unknown_rows.push(row_index);
         }
-        self.client.handle_reply(world.now_us, ticket as usize, reply);
+        self.client.handle_reply(world.now_us, row_index, reply);
         self.arm_submit(world);
     }
 

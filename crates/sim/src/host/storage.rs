@@ -1,10 +1,12 @@
 //! The path of the core's writes to the disk, and back at boot.
 
-use slotledger_core_api::{CertifiedState, Commit, Installation, Ticket, Write, WriteId};
+use slotledger_core_api::{CertifiedState, Commit, Ticket};
 use slotledger_ledger::Ledger;
-use slotledger_scenario::{CommitRow, Reply};
+use slotledger_replica::{ChainStep, SubmissionState, WriteBatch};
+use slotledger_scenario::CommitRow;
 
-use super::{Host, Readiness};
+use super::requests::get_row_index;
+use super::{Host, Process};
 use crate::world::World;
 
 impl Host {
@@ -28,63 +30,77 @@ impl Host {
         world.commits.push(CommitRow { node: self.index, time_us: world.now_us, height, block_hash, state_root });
     }
 
-    pub(super) fn queue_write(&mut self, world: &mut World, id: WriteId, write: Write) {
+    /// Checks the core's new writes and queues them for the disk.
+    pub(super) fn queue_writes(&mut self, world: &mut World) {
         let Some(process) = &mut self.process else { return };
-        match &write {
-            Write::VotingState(_) | Write::Checkpoint(_) | Write::StartDownload(_) | Write::ExtendDownload(_) => {}
-            Write::Install(installation) => {
-                if self.is_honest
-                    && let Err(cause) = world.safety.check_installation(process.written_height, installation)
-                {
-                    return world.report_violation(self.index, cause);
+        let Some(batch) = process.node.take_batch() else { return };
+        for submission in
+            batch.submissions.iter().filter(|submission| matches!(submission.state, SubmissionState::Pending))
+        {
+            process.queued_rows.insert(submission.ticket, get_row_index(submission));
+        }
+        for step in &batch.chain_steps {
+            let result = match step {
+                _ if !self.is_honest => Ok(()),
+                ChainStep::Commit(commit) => world.safety.check_commit(process.written_height, commit),
+                ChainStep::Install(installation) => {
+                    world.safety.check_installation(process.written_height, installation)
                 }
-                process.written_height = installation.state.ledger.height();
-                process.queued_tickets.retain(|ticket| !installation.unknown_tickets.contains(ticket));
+            };
+            if let Err(cause) = result {
+                return world.report_violation(self.index, cause);
             }
-            Write::Pending(ticket, _) => process.queued_tickets.push_back(*ticket),
-            Write::Commit(commit) => {
-                if self.is_honest
-                    && let Err(cause) = world.safety.check_commit(process.written_height, &commit.block)
-                {
-                    return world.report_violation(self.index, cause);
-                }
-                process.written_height = commit.block.block.height;
-                world.profile.record_commit(world.now_us, process.written_height);
-                process
-                    .queued_tickets
-                    .retain(|&ticket| commit.own_entries.iter().all(|own| own.ticket != Some(ticket)));
+            process.written_height = step.header().height;
+            world.profile.record_commit(world.now_us, process.written_height);
+            for ticket in list_resolved_tickets(step) {
+                process.queued_rows.remove(&ticket);
             }
         }
-        process.write_buffer.push(id, write);
+        process.write_buffer.push(batch);
     }
 
     /// Makes the writes of a finished sync durable, and tells the client and the core. Returns whether there was one.
     pub(super) fn finish_sync(&mut self, world: &mut World) -> bool {
-        let Some(process) = &mut self.process else { return false };
-        let writes = process.write_buffer.finish_sync(world.now_us);
-        let Some(&(last_id, _)) = writes.last() else { return false };
-        let is_recovery_synced = matches!(process.readiness, Readiness::AwaitingSync(id) if id <= last_id);
-        process
-            .processor
-            .run_inline(world.now_us, || process.node.handle_synced(world.get_local_us(self.index), last_id));
-        for (_, write) in writes {
-            match write {
-                Write::VotingState(state) => self.disk.voting_state = Some(state),
-                Write::Pending(ticket, entry) => {
-                    self.disk.pending_entries.push_back((ticket, entry));
-                    self.reply(world, ticket, Reply::Pending);
-                }
-                Write::Commit(commit) => self.store_commit(world, *commit),
-                Write::Checkpoint(state) => self.store_checkpoint(world, &state),
-                Write::StartDownload(bytes) => self.disk.download = bytes,
-                Write::ExtendDownload(bytes) => self.disk.download.extend(bytes),
-                Write::Install(installation) => self.store_installation(world, *installation),
-            }
+        let Some(batch) = self.process.as_mut().and_then(|process| process.write_buffer.finish_sync(world.now_us))
+        else {
+            return false;
+        };
+        if let Err(cause) = self.store_batch(world, &batch) {
+            world.report_violation(self.index, cause);
         }
-        if is_recovery_synced {
+        let Some(Process { node, processor, view, .. }) = &mut self.process else { return false };
+        if let Some(id) = batch.last_write_id {
+            processor.run_inline(world.now_us, || node.core.handle_synced(world.get_local_us(self.index), id));
+        }
+        let new_tickets = batch.submissions.iter().map(|submission| submission.ticket);
+        let changed_tickets =
+            Vec::from_iter(new_tickets.chain(batch.chain_steps.iter().flat_map(list_resolved_tickets)));
+        let was_recovered = view.is_recovered;
+        view.apply_batch(*batch);
+        if was_recovered {
+            changed_tickets.into_iter().for_each(|ticket| self.reply_from_disk(world, ticket));
+        } else if view.is_recovered {
             self.start_serving(world);
         }
         true
+    }
+
+    fn store_batch(&mut self, world: &mut World, batch: &WriteBatch) -> Result<(), String> {
+        let Some(process) = &mut self.process else { return Ok(()) };
+        batch.write_to(&mut self.disk, &mut process.stored_committee)?;
+        for step in &batch.chain_steps {
+            match step {
+                ChainStep::Commit(commit) => self.record_commit(world, commit)?,
+                ChainStep::Install(installation) => {
+                    self.record_height(world, &installation.state.ledger);
+                    self.store_checkpoint(world, &installation.state);
+                    self.disk.base_ledger = Some(installation.state.ledger.clone());
+                    world.profile.installation_count += 1;
+                }
+            }
+        }
+        batch.checkpoint.iter().for_each(|state| self.store_checkpoint(world, state));
+        Ok(())
     }
 
     pub fn store_checkpoint(&mut self, world: &mut World, state: &CertifiedState) {
@@ -94,52 +110,31 @@ impl Host {
         }
     }
 
-    fn store_installation(&mut self, world: &mut World, installation: Installation) {
-        let Installation { state, has_own_entries, unknown_tickets, .. } = installation;
-        self.record_height(world, &state.ledger);
-        self.store_checkpoint(world, &state);
-        world.profile.installation_count += 1;
-        self.disk.download.clear();
-        if has_own_entries {
-            self.disk.skipped_entries_height = Some(state.ledger.height());
-        }
-        self.disk.base_ledger = Some(state.ledger);
-        self.disk.pending_entries.retain(|(ticket, _)| !unknown_tickets.contains(ticket));
-        unknown_tickets.into_iter().for_each(|ticket| self.store_result(world, ticket, Reply::Unknown));
-    }
-
-    fn store_result(&mut self, world: &mut World, ticket: Ticket, reply: Reply) {
-        self.disk.results.insert(ticket, reply);
-        if self.is_serving() {
-            self.reply(world, ticket, reply);
-        }
-    }
-
-    fn store_commit(
-        &mut self,
-        world: &mut World,
-        Commit { block, outcomes, own_entries, unknown_tickets, is_last_sender, .. }: Commit,
-    ) {
-        self.disk.is_last_sender = is_last_sender;
-        self.disk.pending_entries.retain(|(ticket, _)| !unknown_tickets.contains(ticket));
-        unknown_tickets.into_iter().for_each(|ticket| self.store_result(world, ticket, Reply::Unknown));
-        let (height, block_hash, state_root) = (block.block.height, block.block_hash, block.state_root);
+    fn record_commit(&mut self, world: &mut World, commit: &Commit) -> Result<(), String> {
+        let (height, block_hash, state_root) = (commit.header.height, commit.block.block_hash, commit.block.state_root);
         world.commits.push(CommitRow { node: self.index, time_us: world.now_us, height, block_hash, state_root });
-        self.disk.chain.lock().blocks.insert(height, world.safety.intern_block(block));
-        for own in own_entries {
-            let Some(ticket) = own.ticket else {
-                self.disk.orphan_heights.insert(own.entry, height);
-                continue;
-            };
-            let pending_entries = &mut self.disk.pending_entries;
-            let position = pending_entries.iter().position(|pending| (pending.0, &pending.1) == (ticket, &own.entry));
-            if position.and_then(|position| pending_entries.remove(position)).is_none() {
-                return world
-                    .report_violation(self.index, format!("resolved ticket {ticket} with another entry, or twice"));
+        self.disk.chain.lock().blocks.entry(height).and_modify(|block| world.safety.intern_block(block));
+        for own in commit.own_entries.iter().filter(|_| self.is_honest) {
+            let Some(submission) = own.ticket.and_then(|ticket| self.disk.get_submission(ticket)) else { continue };
+            if submission.entry != own.entry {
+                return Err(format!("resolved ticket {} with another entry", submission.ticket));
             }
-            let outcome = (&outcomes[own.index]).into();
-            let result = slotledger_scenario::Commit { height, index: own.index as u32, outcome };
-            self.store_result(world, ticket, Reply::Committed(result));
+            if let Some(row_index) = get_row_index(submission) {
+                world.safety.check_position(row_index, (height, own.index))?;
+            }
         }
+        Ok(())
+    }
+}
+
+fn list_resolved_tickets(step: &ChainStep) -> Vec<Ticket> {
+    match step {
+        ChainStep::Commit(commit) => commit
+            .own_entries
+            .iter()
+            .filter_map(|own| own.ticket)
+            .chain(commit.unknown_tickets.iter().copied())
+            .collect(),
+        ChainStep::Install(installation) => installation.unknown_tickets.clone(),
     }
 }

@@ -1,0 +1,64 @@
+//! The state that the threads share, and the HTTP thread's calls into the replica.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use slotledger_core_api::Ticket;
+use slotledger_replica::{AdmissionError, NewSubmission, REVIEW_INTERVAL_US, Replica, View};
+use tokio::sync::watch;
+
+use crate::config::Config;
+use crate::driver::Driver;
+use crate::error::FailureSender;
+use crate::host_clock::read_host_clock;
+use crate::metrics::Metrics;
+use crate::storage::{Checkpoints, Reader, StorageError};
+use crate::write_queue::WriteQueue;
+
+/// The state that the threads share.
+pub(crate) struct Shared {
+    pub config: Config,
+    pub view: watch::Sender<View>,
+    /// The HTTP thread's connection.
+    pub reader: Mutex<Reader>,
+    pub checkpoints: Arc<Checkpoints>,
+    /// Only the HTTP thread locks it, before `reader`.
+    pub replica: Mutex<Replica>,
+    pub driver: Driver,
+    pub write_queue: Arc<WriteQueue>,
+    pub metrics: Metrics,
+    pub failures: FailureSender,
+}
+
+impl Shared {
+    /// See [`Replica::admit_entry`].
+    pub fn admit_entry(&self, new_submission: NewSubmission) -> Result<Ticket, AdmissionError<StorageError>> {
+        let mut replica = self.replica.lock();
+        let view = self.view.borrow().clone();
+        replica.admit_entry(&view, &*self.reader.lock(), new_submission, |submission| self.driver.submit(submission))
+    }
+
+    /// Calls [`Replica::review_state`] whenever it is due. Returns only on a failure.
+    pub async fn run_reviews(&self) -> Result<Infallible, StorageError> {
+        let mut views = self.view.subscribe();
+        loop {
+            let was_recovered = views.borrow().is_recovered;
+            self.review_state()?;
+            let recovery = views.wait_for(|view| view.is_recovered != was_recovered);
+            let _ = tokio::time::timeout(Duration::from_micros(REVIEW_INTERVAL_US as u64), recovery).await;
+        }
+    }
+
+    fn review_state(&self) -> Result<(), StorageError> {
+        let Some(((status, _), now_us)) = self.driver.get_status().zip(self.driver.read_clock_us()) else {
+            return Ok(());
+        };
+        let mut replica = self.replica.lock();
+        let (view, clock) = (self.view.borrow().clone(), read_host_clock(now_us));
+        let submit = |submission| self.driver.submit(submission);
+        self.driver.set_witnessed_date(replica.review_state(&view, &*self.reader.lock(), &status, clock, submit)?);
+        Ok(())
+    }
+}

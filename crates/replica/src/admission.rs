@@ -1,0 +1,120 @@
+//! Decides whether a submitted entry is new, so that no retry applies twice.
+
+use std::collections::VecDeque;
+
+use slotledger_core_api::{SubmitError, Ticket};
+use slotledger_ledger::EncodedEntry;
+
+use crate::records::{Submission, SubmissionState};
+use crate::store::Store;
+use crate::view::{StaleReason, View};
+
+/// An entry from a client or from the node itself, before it has a ticket.
+pub struct NewSubmission {
+    /// The client's name for the entry; `None` if the node generated it.
+    pub id: Option<String>,
+    /// The entry.
+    pub entry: EncodedEntry,
+    /// The name of the token's holder.
+    pub submitted_by: String,
+    /// The host's wall clock.
+    pub submitted_unix_ms: u64,
+    /// The highest height that the client knew before its first try.
+    pub first_tried_height: Option<u64>,
+}
+
+/// Why a new submission was not recorded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    /// The core refused it.
+    #[error(transparent)]
+    Core(#[from] SubmitError),
+    /// It could not commit through this node.
+    #[error(transparent)]
+    Stale(#[from] StaleReason),
+    /// After an outage, it would execute under the date from before the outage.
+    #[error("the node waits for the depots to agree on today's date")]
+    DateUnsettled,
+    /// This node could not tell its entries from those of the other process.
+    #[error("another node has started with this depot's key; switch one of them off and restart the other")]
+    Superseded,
+    /// It has no `first_tried_height`, and an equal entry of unknown id may have committed at this height.
+    #[error(
+        "this node lost the disk that knew the ids of its entries up to height {0}, and one of them may equal this one, \
+         so it cannot tell whether this is a retry; send it again with first_tried_height, which for a first try is \
+         the node's current height"
+    )]
+    MayBeRetry(u64),
+}
+
+/// Why [`Replica::admit_entry`](crate::Replica::admit_entry) returned no ticket.
+#[derive(Debug)]
+pub enum AdmissionError<E> {
+    /// Nothing was recorded.
+    Refused(Refusal),
+    /// The store failed.
+    Store(E),
+}
+
+impl<E> From<Refusal> for AdmissionError<E> {
+    fn from(refusal: Refusal) -> Self {
+        Self::Refused(refusal)
+    }
+}
+
+/// Assigns tickets, which reach the disk in increasing order.
+#[derive(Default)]
+pub(crate) struct Admission {
+    /// The submissions that the store may not show yet.
+    unsynced: VecDeque<(Ticket, Option<String>)>,
+}
+
+impl Admission {
+    /// Returns the ticket of the submission with `id`. `view` must be at most as recent as `store`.
+    pub fn find_ticket<S: Store>(&mut self, view: &View, store: &S, id: &str) -> Result<Option<Ticket>, S::Error> {
+        match self.find_unsynced(view, Some(id)) {
+            None => Ok(store.find_submission(id)?.map(|submission| submission.ticket)),
+            ticket => Ok(ticket),
+        }
+    }
+
+    /// Returns whether an entry that the node generated is pending.
+    pub fn has_generated_entry<S: Store>(&mut self, view: &View, store: &S) -> Result<bool, S::Error> {
+        Ok(self.find_unsynced(view, None).is_some()
+            || store.get_pending_submissions()?.iter().any(|pending| pending.id.is_none()))
+    }
+
+    /// Gives a ticket to `new_submission`, whose id the node does not know, and passes it to `submit`.
+    pub fn create_submission<S: Store>(
+        &mut self,
+        view: &View,
+        store: &S,
+        new_submission: NewSubmission,
+        submit: impl FnOnce(Submission) -> Result<(), SubmitError>,
+    ) -> Result<Ticket, AdmissionError<S::Error>> {
+        let NewSubmission { id, entry, submitted_by, submitted_unix_ms, first_tried_height } = new_submission;
+        // Once the view is recovered, the store has every orphan.
+        if let Some(reason) = view.get_stale_reason() {
+            return Err(Refusal::Stale(reason).into());
+        }
+        if view.is_superseded {
+            return Err(Refusal::Superseded.into());
+        }
+        let orphan_height = store.get_orphan_height(&entry).map_err(AdmissionError::Store)?.filter(|_| id.is_some());
+        let state = match (orphan_height, first_tried_height) {
+            (Some(orphan_height), None) => return Err(Refusal::MayBeRetry(orphan_height).into()),
+            _ if orphan_height > first_tried_height => SubmissionState::Unknown,
+            _ => SubmissionState::Pending,
+        };
+        let ticket = self.unsynced.back().map_or(0, |(ticket, _)| *ticket).max(view.last_ticket) + 1;
+        submit(Submission { ticket, id: id.clone(), entry, submitted_by, submitted_unix_ms, state })
+            .map_err(Refusal::Core)?;
+        self.unsynced.push_back((ticket, id));
+        Ok(ticket)
+    }
+
+    fn find_unsynced(&mut self, view: &View, id: Option<&str>) -> Option<Ticket> {
+        self.unsynced.retain(|(ticket, _)| *ticket > view.last_ticket);
+        self.unsynced.iter().find(|(_, other_id)| other_id.as_deref() == id).map(|(ticket, _)| *ticket)
+    }
+}

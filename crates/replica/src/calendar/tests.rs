@@ -1,0 +1,91 @@
+use slotledger_crypto::SecretKey;
+use slotledger_ledger::{Batch, Block, Catalog, Genesis, GenesisParameters, Ledger};
+
+use super::*;
+
+const NODE_COUNT: NodeIndex = 7;
+const DAY_MS: u64 = 86_400_000;
+
+/// Seven calendars that hear each other, and their ledger.
+struct Cluster {
+    ledger: Ledger,
+    start_date: Date,
+    calendars: Vec<Calendar>,
+}
+
+impl Cluster {
+    fn new() -> Self {
+        let public_keys = (0..NODE_COUNT).map(|index| SecretKey::from_seed(&[index as u8; 32]).public_key());
+        let parameters =
+            GenesisParameters { catalog: Catalog::create_sample(), ..GenesisParameters::new(Vec::new(), public_keys) };
+        let ledger = Ledger::new(&Genesis::from_parameters(parameters).unwrap());
+        Self { start_date: ledger.date(), ledger, calendars: Vec::new() }
+    }
+
+    fn to_unix_ms(&self, day: u64) -> u64 {
+        (u64::from(self.start_date.to_epoch_days()) + day) * DAY_MS + DAY_MS / 3
+    }
+
+    /// Boots all nodes and runs them for five minutes. Depots from 0 have continuous clocks at `continuous_days`, the
+    /// others show `stopped_day`, and depots from 6 downwards have devices at `device_days`. Returns the ledger's day.
+    fn run_morning(&mut self, continuous_days: &[u64], stopped_day: u64, device_days: &[u64]) -> u64 {
+        self.calendars = (0..NODE_COUNT).map(|_| Calendar::new(self.ledger.date())).collect();
+        for (depot, &day) in (0..usize::from(NODE_COUNT)).rev().zip(device_days) {
+            let unix_ms = self.to_unix_ms(day);
+            self.calendars[depot].record_device_time("amina", unix_ms, 0);
+        }
+        let mut peers = Vec::from_iter((0..NODE_COUNT).map(|depot| PeerStatus { depot, ..PeerStatus::default() }));
+        for (minute, depot) in (0..5).flat_map(|minute| (0..NODE_COUNT).map(move |depot| (minute, depot))) {
+            let (index, ledger) = (usize::from(depot), &self.ledger);
+            let continuous_day = continuous_days.get(index).copied();
+            let unix_ms = self.to_unix_ms(continuous_day.unwrap_or(stopped_day));
+            let clock =
+                HostClock { unix_ms, monotonic_us: minute * 60_000_000, is_continuous: continuous_day.is_some() };
+            peers[index].date = None;
+            let dates = self.calendars[index].estimate_dates(ledger.date(), ledger.committee(), &peers, clock);
+            peers[index].date = dates.witnessed;
+            if let Some(entry) = ledger.create_date_report(depot, dates.own) {
+                let block = Block { height: ledger.height() + 1, batches: vec![Batch { depot, entries: vec![entry] }] };
+                self.ledger.apply(ledger.execute(&block).unwrap());
+            }
+        }
+        self.ledger.date().count_days_since(self.start_date).into()
+    }
+
+    fn count_alarms(&self) -> usize {
+        self.calendars.iter().filter_map(Calendar::alarm).count()
+    }
+}
+
+#[test]
+fn depots_that_are_off_every_night_learn_the_date_from_one_running_peer() {
+    let mut cluster = Cluster::new();
+    for day in 0..=30 {
+        assert_eq!((cluster.run_morning(&[day], day / 2, &[]), cluster.count_alarms()), (day, 0));
+    }
+}
+
+#[test]
+fn long_outage_raises_the_alarm_until_more_than_f_depots_witness_the_date() {
+    let mut cluster = Cluster::new();
+    assert_eq!((cluster.run_morning(&[15], 0, &[15]), cluster.count_alarms()), (0, 7));
+    assert_eq!((cluster.run_morning(&[15], 0, &[15, 15]), cluster.count_alarms()), (15, 0));
+    assert_eq!(cluster.run_morning(&[], 0, &[40, 40, 40]), 40);
+}
+
+#[test]
+fn f_wrong_witnesses_cannot_advance_the_date_past_a_correct_one_or_by_several_days() {
+    let mut cluster = Cluster::new();
+    assert_eq!(cluster.run_morning(&[0, 1, 1], 0, &[]), 0);
+    assert_eq!(cluster.run_morning(&[1, 1], 0, &[0]), 0);
+    assert_eq!((cluster.run_morning(&[2, 40], 0, &[]), cluster.count_alarms()), (0, 7));
+}
+
+#[test]
+fn one_wrong_device_causes_an_alarm_and_no_report() {
+    let mut cluster = Cluster::new();
+    assert_eq!(cluster.run_morning(&[], 0, &[40]), 0);
+    assert_eq!(cluster.ledger.get_date_report(6), None);
+    let alarm = cluster.calendars[0].alarm().unwrap().to_string();
+    assert!(alarm.contains(&format!("{} at depots [6]", cluster.start_date.add_days(40))), "{alarm}");
+}

@@ -1,0 +1,23 @@
+//! What a node does around its protocol core, without I/O. The node process and the simulator both run it.
+//!
+//! An entry goes through [`Replica::admit_entry`] into the [`BatchingCore`], whose writes leave as a [`WriteBatch`].
+//! The driver stores each batch through a [`Transaction`], syncs it, and then applies it to the [`View`] from which
+//! clients are answered. These are separate values, so that no disk access needs the core's lock.
+
+mod admission;
+mod batch;
+mod batching_core;
+mod calendar;
+mod records;
+mod replica;
+mod store;
+mod view;
+
+pub use admission::{AdmissionError, NewSubmission, Refusal};
+pub use batch::{ChainStep, DownloadUpdate, WriteBatch};
+pub use batching_core::{Action, BatchingCore};
+pub use calendar::{DateAlarm, HostClock};
+pub use records::{Gap, Position, Submission, SubmissionState};
+pub use replica::{BootState, REVIEW_INTERVAL_US, Replica};
+pub use store::{Store, Transaction};
+pub use view::{StaleReason, View};

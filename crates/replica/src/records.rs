@@ -1,0 +1,78 @@
+//! The records that a store holds beside the blocks. Their serialized forms are part of the database format.
+
+use serde::{Deserialize, Serialize};
+use slotledger_core_api::{Installation, Ticket};
+use slotledger_crypto::Digest;
+use slotledger_ledger::{EncodedEntry, Outcome};
+
+/// An entry that this node accepted, and what became of it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Submission {
+    /// Its number in order of acceptance, from 1.
+    #[serde(skip)]
+    pub ticket: Ticket,
+    /// The client's name for the entry; `None` if the node generated it.
+    #[serde(skip)]
+    pub id: Option<String>,
+    /// The entry.
+    pub entry: EncodedEntry,
+    /// The name of the token's holder.
+    pub submitted_by: String,
+    /// The host's wall clock at the acceptance.
+    pub submitted_unix_ms: u64,
+    /// What became of it.
+    pub state: SubmissionState,
+}
+
+/// The progress of a submission.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum SubmissionState {
+    /// It is on this disk and not committed.
+    Pending,
+    /// An earlier try may have committed from a disk that is lost.
+    Unknown,
+    /// It is in the ledger.
+    Committed(Position, Outcome),
+}
+
+/// The location of a committed entry.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Position {
+    /// The block's height.
+    pub height: u64,
+    /// The index in the block.
+    pub index: usize,
+    /// The index among all entries of this depot.
+    pub sequence: u64,
+}
+
+/// Consecutive heights whose blocks the node lacks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gap {
+    /// The first missing height.
+    pub first_height: u64,
+    /// The last missing height.
+    pub last_height: u64,
+    /// The hash of the block at `last_height`.
+    pub block_hash: Digest,
+    /// Whether the blocks may have entries of this depot, which are then missing from the orphans.
+    pub has_own_entries: bool,
+}
+
+impl Gap {
+    /// Returns whether the block at `height` is missing.
+    pub fn contains(&self, height: u64) -> bool {
+        (self.first_height..=self.last_height).contains(&height)
+    }
+}
+
+impl From<&Installation> for Gap {
+    fn from(&Installation { ref state, first_height, has_own_entries, .. }: &Installation) -> Self {
+        Self {
+            first_height,
+            last_height: state.ledger.height(),
+            block_hash: state.ledger.block_hash(),
+            has_own_entries,
+        }
+    }
+}

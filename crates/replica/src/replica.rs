@@ -1,0 +1,207 @@
+//! A node's dealings with its clients, and the entries that it submits by itself.
+
+use slotledger_core_api::{PeerProblem, State, Status, SubmitError, Ticket};
+use slotledger_ledger::{Date, EncodedEntry, RuleAnnouncer};
+
+use crate::admission::{Admission, AdmissionError, NewSubmission, Refusal};
+use crate::calendar::{Calendar, DateAlarm, HostClock};
+use crate::records::Submission;
+use crate::store::Store;
+use crate::view::{StaleReason, View};
+
+/// The time between two calls of [`Replica::review_state`].
+pub const REVIEW_INTERVAL_US: i64 = 5_000_000;
+/// After its recovery point, a node waits this long for the ledger to reach its own date. Its clock may be wrong.
+const DATE_TIMEOUT_US: i64 = 30_000_000;
+
+/// The fields of the core's [`Setup`](slotledger_core_api::Setup) that come from the store.
+pub struct BootState {
+    /// The core's votes.
+    pub voting_state: Option<Vec<u8>>,
+    /// The clients' pending entries.
+    pub pending_entries: Vec<(Ticket, EncodedEntry)>,
+    /// Whether the depot's last boot entry is from this disk.
+    pub is_last_sender: bool,
+    /// The downloaded part of a checkpoint.
+    pub download: Vec<u8>,
+    /// The pending entries that an earlier boot generated. Its clock or software may have been replaced since.
+    pub abandoned_tickets: Vec<Ticket>,
+}
+
+impl BootState {
+    /// Reads `store`.
+    pub fn load<S: Store>(store: &S) -> Result<Self, S::Error> {
+        let (from_clients, generated): (Vec<_>, _) =
+            store.get_pending_submissions()?.into_iter().partition(|pending| pending.id.is_some());
+        Ok(Self {
+            voting_state: store.get_voting_state()?,
+            pending_entries: from_clients.into_iter().map(|pending| (pending.ticket, pending.entry)).collect(),
+            is_last_sender: store.is_last_sender()?,
+            download: store.get_download()?,
+            abandoned_tickets: generated.iter().map(|pending| pending.ticket).collect(),
+        })
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+enum DateWait {
+    /// The node has not compared its date with that of a recovered ledger yet.
+    #[default]
+    Unchecked,
+    Waiting {
+        date: Date,
+        deadline_us: i64,
+    },
+    Ended,
+}
+
+/// The state of one boot that is neither in the core nor on disk.
+///
+/// The `view` of each call must be at least as recent as that of the call before. `submit` must pass its argument to
+/// [`BatchingCore::submit`](crate::BatchingCore::submit).
+pub struct Replica {
+    admission: Admission,
+    calendar: Calendar,
+    announcer: RuleAnnouncer,
+    date_wait: DateWait,
+    logged_state: Option<State>,
+}
+
+impl Replica {
+    /// Starts from the `view` at the boot.
+    pub fn new(view: &View) -> Self {
+        Self {
+            admission: Admission::default(),
+            calendar: Calendar::new(view.ledger.date()),
+            announcer: RuleAnnouncer::default(),
+            date_wait: DateWait::default(),
+            logged_state: None,
+        }
+    }
+
+    /// Returns the ticket of the submission with `new_submission`'s id, and creates that submission if there is none.
+    /// It is durable once the view's `last_ticket` reaches the ticket, and its entry may differ from the given one.
+    pub fn admit_entry<S: Store>(
+        &mut self,
+        view: &View,
+        store: &S,
+        new_submission: NewSubmission,
+        submit: impl FnOnce(Submission) -> Result<(), SubmitError>,
+    ) -> Result<Ticket, AdmissionError<S::Error>> {
+        if let Some(id) = &new_submission.id
+            && let Some(ticket) = self.admission.find_ticket(view, store, id).map_err(AdmissionError::Store)?
+        {
+            return Ok(ticket);
+        }
+        if view.get_stale_reason().is_none() && !self.is_date_settled(view) {
+            return Err(Refusal::DateUnsettled.into());
+        }
+        self.admission.create_submission(view, store, new_submission, submit)
+    }
+
+    /// Logs a change of state, follows the date, and submits a due date report or rule announcement. Call it as soon as
+    /// the view is recovered, and every [`REVIEW_INTERVAL_US`]. Returns the argument for
+    /// [`Core::set_witnessed_date`](slotledger_core_api::Core::set_witnessed_date).
+    pub fn review_state<S: Store>(
+        &mut self,
+        view: &View,
+        store: &S,
+        status: &Status,
+        clock: HostClock,
+        submit: impl FnOnce(Submission) -> Result<(), SubmitError>,
+    ) -> Result<Option<Date>, S::Error> {
+        self.log_state(view, status);
+        if view.get_stale_reason().is_some() {
+            return Ok(None);
+        }
+        let (ledger, now_us) = (&*view.ledger, clock.monotonic_us);
+        let dates = self.calendar.estimate_dates(ledger.date(), ledger.committee(), &status.peers, clock);
+        self.date_wait = match self.date_wait {
+            _ if dates.own <= ledger.date() => DateWait::Ended,
+            DateWait::Unchecked => DateWait::Waiting { date: dates.own, deadline_us: now_us + DATE_TIMEOUT_US },
+            DateWait::Waiting { deadline_us, .. } if now_us < deadline_us => self.date_wait,
+            _ => DateWait::Ended,
+        };
+        let report = ledger.create_date_report(view.depot, dates.own);
+        if let Some(entry) = report.or_else(|| self.announcer.poll_entry(ledger, view.depot, now_us))
+            && !self.admission.has_generated_entry(view, store)?
+        {
+            let submitted_unix_ms = clock.unix_ms;
+            let new_submission = NewSubmission {
+                id: None,
+                entry,
+                submitted_by: String::new(),
+                submitted_unix_ms,
+                first_tried_height: None,
+            };
+            match self.admission.create_submission(view, store, new_submission, submit) {
+                Ok(ticket) => tracing::info!(ticket, date = %dates.own, "date report or rule announcement submitted"),
+                Err(AdmissionError::Refused(refusal)) => tracing::debug!(%refusal, "generated entry deferred"),
+                Err(AdmissionError::Store(error)) => return Err(error),
+            }
+        }
+        Ok(dates.witnessed)
+    }
+
+    /// Records that the clock of a device, signed in as `holder`, showed `unix_ms` at `monotonic_us`.
+    pub fn record_device_time(&mut self, holder: &str, unix_ms: u64, monotonic_us: i64) {
+        self.calendar.record_device_time(holder, unix_ms, monotonic_us);
+    }
+
+    /// Returns the clocks that contradict the ledger's date, if any do.
+    pub fn date_alarm(&self) -> Option<&DateAlarm> {
+        self.calendar.alarm()
+    }
+
+    /// Returns the state to show to clients, given the core's `status`.
+    pub fn get_state(&self, view: &View, status: &Status) -> State {
+        match (view.get_stale_reason(), status.state) {
+            (Some(StaleReason::UnsupportedRules { .. } | StaleReason::StateRootMismatch(_)), _) => State::Diverged,
+            (Some(StaleReason::NotAMember), _) if view.is_recovered => State::NotAMember,
+            (_, State::NoQuorum | State::Electing | State::Stalled) if lacks_disks(view, status) => State::DisksLost,
+            // The core is ahead of the disk by one sync.
+            (Some(_), State::Ready) => State::Recovering,
+            (None, State::Ready) if view.is_superseded || !self.is_date_settled(view) => State::Recovering,
+            (_, state) => state,
+        }
+    }
+
+    fn is_date_settled(&self, view: &View) -> bool {
+        match self.date_wait {
+            DateWait::Unchecked => false,
+            DateWait::Waiting { date, .. } => view.ledger.date() >= date,
+            DateWait::Ended => true,
+        }
+    }
+
+    fn log_state(&mut self, view: &View, status: &Status) {
+        let state = self.get_state(view, status);
+        // A stall alternates between its causes, and gets one line for all of them.
+        let merged_state = if matches!(state, State::NoQuorum | State::Electing) { State::Stalled } else { state };
+        if self.logged_state.replace(merged_state) == Some(merged_state) {
+            return;
+        }
+        let (height, quorum, heard_count) =
+            (view.ledger.height(), view.ledger.committee().quorum(), status.heard_nodes.len());
+        match (merged_state, view.get_stale_reason()) {
+            (State::Stalled | State::DisksLost, _) => {
+                tracing::warn!(?state, height, heard_count, quorum, "commits have stalled")
+            }
+            (State::Diverged | State::NotAMember, Some(reason)) => {
+                tracing::error!(?state, height, %reason, "the node cannot follow the ledger")
+            }
+            _ => tracing::info!(?state, height, "state changed"),
+        }
+    }
+}
+
+/// Returns whether lost disks prevent a quorum: of all members, or of those that are heard and would suffice.
+fn lacks_disks(view: &View, status: &Status) -> bool {
+    let committee = view.ledger.committee();
+    let lost_peers = status.peers.iter().filter(|peer| peer.problem == Some(PeerProblem::DiskLost));
+    let lost_count =
+        lost_peers.filter(|peer| status.heard_nodes.contains(peer.depot)).count() + usize::from(status.is_disk_lost);
+    [committee.members().len(), status.heard_nodes.len()]
+        .iter()
+        .any(|count| (committee.quorum()..committee.quorum() + lost_count).contains(count))
+}

@@ -1,0 +1,69 @@
+//! The interface to a node's disk. The node implements it with SQLite, and the simulator in memory.
+
+use slotledger_core_api::{Commit, Ticket};
+use slotledger_ledger::{Committee, CommitteeChange, EncodedEntry};
+
+use crate::records::{Gap, Submission, SubmissionState};
+
+/// Reads what is durable.
+pub trait Store {
+    /// A failure of the disk, which stops the node.
+    type Error;
+
+    /// Returns the gaps in the history by ascending height.
+    fn get_gaps(&self) -> Result<Vec<Gap>, Self::Error>;
+    /// Returns the highest ticket, or 0 if there is no submission.
+    fn get_last_ticket(&self) -> Result<Ticket, Self::Error>;
+    /// Returns every pending submission in ticket order.
+    fn get_pending_submissions(&self) -> Result<Vec<Submission>, Self::Error>;
+    /// Returns the submission with `id`.
+    fn find_submission(&self, id: &str) -> Result<Option<Submission>, Self::Error>;
+    /// Returns the greatest height with which `content` was passed to [`Transaction::insert_orphan`].
+    fn find_orphan(&self, content: &EncodedEntry) -> Result<Option<u64>, Self::Error>;
+    /// Returns the last value of [`Transaction::set_last_sender`].
+    fn is_last_sender(&self) -> Result<bool, Self::Error>;
+    /// Returns the core's votes.
+    fn get_voting_state(&self) -> Result<Option<Vec<u8>>, Self::Error>;
+    /// Returns the downloaded part of a checkpoint.
+    fn get_download(&self) -> Result<Vec<u8>, Self::Error>;
+
+    /// Returns the last height at which this depot may have committed `entry` without a submission on this disk.
+    fn get_orphan_height(&self, entry: &EncodedEntry) -> Result<Option<u64>, Self::Error> {
+        let gap_height = self.get_gaps()?.iter().rfind(|gap| gap.has_own_entries).map(|gap| gap.last_height);
+        Ok(gap_height.max(self.find_orphan(&entry.without_submitter())?))
+    }
+}
+
+/// Writes that become durable together or not at all.
+pub trait Transaction {
+    /// A failure of the disk, which stops the node.
+    type Error;
+
+    /// Adds `submission`. It fails if the ticket or the id exists.
+    fn insert_submission(&mut self, submission: &Submission) -> Result<(), Self::Error>;
+    /// Gives the submission with `ticket` its final `state`. It fails unless that submission is pending.
+    fn resolve_submission(&mut self, ticket: Ticket, state: SubmissionState) -> Result<(), Self::Error>;
+    /// Records an *orphan*: an entry of this depot at `height` that no submission on this disk explains.
+    fn insert_orphan(&mut self, content: &EncodedEntry, height: u64) -> Result<(), Self::Error>;
+    /// Appends the next block.
+    fn insert_block(&mut self, commit: &Commit) -> Result<(), Self::Error>;
+    /// Appends a gap.
+    fn insert_gap(&mut self, gap: &Gap) -> Result<(), Self::Error>;
+    /// Records `change` and its result `committee`.
+    fn insert_committee_change(&mut self, change: &CommitteeChange, committee: &Committee) -> Result<(), Self::Error>;
+    /// Stores [`Setup::is_last_sender`](slotledger_core_api::Setup::is_last_sender).
+    fn set_last_sender(&mut self, is_last_sender: bool) -> Result<(), Self::Error>;
+    /// Replaces the core's votes.
+    fn set_voting_state(&mut self, bytes: &[u8]) -> Result<(), Self::Error>;
+    /// Deletes the download.
+    fn clear_download(&mut self) -> Result<(), Self::Error>;
+    /// Appends to the download.
+    fn extend_download(&mut self, bytes: &[u8]) -> Result<(), Self::Error>;
+
+    /// Records those of this depot's entries in `commit` that a client may retry, and that no ticket explains.
+    fn insert_orphans(&mut self, commit: &Commit) -> Result<(), Self::Error> {
+        let mut orphans =
+            commit.own_entries.iter().filter(|own| own.ticket.is_none() && !own.entry.decode().is_system());
+        orphans.try_for_each(|own| self.insert_orphan(&own.entry.without_submitter(), commit.header.height))
+    }
+}

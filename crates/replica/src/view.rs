@@ -1,0 +1,112 @@
+//! What is durable on a node's disk, and whether it may be presented as current.
+
+use std::sync::Arc;
+
+use slotledger_core_api::Ticket;
+use slotledger_crypto::{NodeIndex, PublicKey};
+use slotledger_ledger::{Ledger, RULE_VERSION};
+
+use crate::batch::{ChainStep, WriteBatch};
+use crate::records::Gap;
+use crate::store::Store;
+
+/// Why a node's ledger may be arbitrarily far behind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StaleReason {
+    /// The ledger has moved to rules that this software lacks.
+    #[error(
+        "block {height} follows rule version {rule_version}, but this software has only versions up to {RULE_VERSION}"
+    )]
+    UnsupportedRules {
+        /// The first height under those rules.
+        height: u64,
+        /// Their version.
+        rule_version: u32,
+    },
+    /// This software executes the block at this height differently from a quorum.
+    #[error("this node computes another state root for block {0} than the one that a quorum signed")]
+    StateRootMismatch(u64),
+    /// The depot was removed or suspended, has another key, or is not added yet.
+    #[error("this node's key is not in the committee at its height")]
+    NotAMember,
+    /// The node has not passed its recovery point.
+    #[error("the node has not caught up since it started")]
+    NotRecovered,
+}
+
+/// Clients are answered from the view, never from the core's newer state.
+#[derive(Clone)]
+pub struct View {
+    /// The state after the last durable block.
+    pub ledger: Arc<Ledger>,
+    /// The heights up to that of `ledger` whose blocks the node lacks.
+    pub gaps: Vec<Gap>,
+    /// Whether `ledger` includes this boot's recovery point.
+    pub is_recovered: bool,
+    /// The highest ticket of a submission on disk.
+    pub last_ticket: Ticket,
+    /// Whether another process with this depot's key has booted since the recovery point.
+    pub is_superseded: bool,
+    pub(crate) depot: NodeIndex,
+    public_key: PublicKey,
+    diverged_height: Option<u64>,
+}
+
+impl View {
+    /// Returns the view at the boot of the node with `depot` and `public_key`, whose `store` holds the state `ledger`.
+    pub fn load<S: Store>(
+        store: &S,
+        ledger: Ledger,
+        depot: NodeIndex,
+        public_key: PublicKey,
+    ) -> Result<Self, S::Error> {
+        Ok(Self {
+            ledger: ledger.into(),
+            gaps: store.get_gaps()?,
+            is_recovered: false,
+            last_ticket: store.get_last_ticket()?,
+            is_superseded: false,
+            depot,
+            public_key,
+            diverged_height: None,
+        })
+    }
+
+    /// Returns whether `batch` changes anything that a client can see.
+    pub fn is_changed_by(batch: &WriteBatch) -> bool {
+        batch.ledger.is_some() || batch.is_recovered || !batch.submissions.is_empty() || batch.diverged_height.is_some()
+    }
+
+    /// Follows `batch`, which must be durable.
+    pub fn apply_batch(&mut self, batch: WriteBatch) {
+        self.is_recovered |= batch.is_recovered;
+        for step in &batch.chain_steps {
+            match step {
+                ChainStep::Commit(commit) => self.is_superseded = self.is_recovered && !commit.is_last_sender,
+                ChainStep::Install(installation) => self.gaps.push((&**installation).into()),
+            }
+        }
+        if let Some(ledger) = batch.ledger {
+            self.ledger = ledger.into();
+        }
+        self.last_ticket = batch.submissions.last().map_or(self.last_ticket, |submission| submission.ticket);
+        self.diverged_height =
+            batch.diverged_height.or(self.diverged_height).filter(|&height| height > self.ledger.height());
+    }
+
+    /// Returns why reads must be marked stale, and new entries refused.
+    pub fn get_stale_reason(&self) -> Option<StaleReason> {
+        let (committee, rule_version) = (self.ledger.committee(), self.ledger.rule_version());
+        if rule_version > RULE_VERSION {
+            Some(StaleReason::UnsupportedRules { height: self.ledger.height() + 1, rule_version })
+        } else if let Some(height) = self.diverged_height {
+            Some(StaleReason::StateRootMismatch(height))
+        } else if !committee.members().contains(self.depot)
+            || committee.public_keys()[usize::from(self.depot)] != self.public_key
+        {
+            Some(StaleReason::NotAMember)
+        } else {
+            (!self.is_recovered).then_some(StaleReason::NotRecovered)
+        }
+    }
+}
