@@ -10,6 +10,7 @@ pub mod block_size;
 mod catch_up;
 pub mod chain;
 mod dissemination;
+mod divergence;
 pub mod erasure;
 mod forwarding;
 pub mod leader;

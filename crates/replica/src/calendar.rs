@@ -10,8 +10,8 @@ use slotledger_core_api::PeerStatus;
 use slotledger_crypto::NodeIndex;
 use slotledger_ledger::{Committee, Date, DepotCalendar};
 
-/// A device's clock counts for this long after its last request.
-const DEVICE_TIMEOUT_US: i64 = 600_000_000;
+/// A device's or a peer's date counts for this long after it was last heard.
+const WITNESS_TIMEOUT_US: i64 = 600_000_000;
 /// The time for which a node listens for a contradiction before it believes fewer than `f + 1` witnesses.
 const LISTENING_US: i64 = 120_000_000;
 /// A clock that is a day off raises the alarm only after this long, since no two clocks pass midnight together.
@@ -99,7 +99,9 @@ impl Calendar {
         let is_credible =
             |date: &Date| *date >= clock_date.max(ledger_date) && DepotCalendar::is_plausible(*date, ledger_date);
         let device_dates = self.list_device_dates(now_us);
-        let members = peers.iter().filter(|peer| committee.members().contains(peer.depot));
+        let members = peers
+            .iter()
+            .filter(|peer| committee.members().contains(peer.depot) && peer.heard_age_us < Some(WITNESS_TIMEOUT_US));
         let peer_dates = Vec::from_iter(members.filter_map(|peer| Some((peer.depot, peer.date?))));
         let mut witness_dates = Vec::from_iter(peer_dates.iter().map(|(_, date)| *date).filter(is_credible));
         witness_dates.sort_unstable();
@@ -124,7 +126,7 @@ impl Calendar {
     }
 
     fn list_device_dates(&mut self, now_us: i64) -> Vec<Date> {
-        self.device_times.retain(|_, (_, arrival_us)| now_us - *arrival_us < DEVICE_TIMEOUT_US);
+        self.device_times.retain(|_, (_, arrival_us)| now_us - *arrival_us < WITNESS_TIMEOUT_US);
         let to_seconds =
             |&(unix_ms, arrival_us): &(u64, i64)| (unix_ms / 1000) as i64 + (now_us - arrival_us) / 1_000_000;
         self.device_times.values().map(to_seconds).map(Date::from_unix_seconds).collect()

@@ -90,6 +90,13 @@ impl Simulation<'_> {
         faults.map(|(fault, state)| (&fault.kind, state.nodes.as_slice()))
     }
 
+    /// Cuts the power of `node`, and restores it at once unless a fault keeps it off.
+    pub fn restart_node(&mut self, node: NodeIndex) {
+        self.world.channel.power_off(self.world.now_us, node);
+        self.hosts[usize::from(node)].crash(&mut self.world);
+        self.update_process(node);
+    }
+
     /// Powers, pauses or resumes `node` as the active faults require.
     fn update_process(&mut self, node: NodeIndex) {
         let get_kinds = || self.get_active_faults().filter(|(_, nodes)| nodes.contains(&node)).map(|(kind, _)| kind);

@@ -7,6 +7,7 @@ mod disk;
 mod faults;
 mod history;
 mod host;
+pub mod officers;
 mod profile;
 mod queue;
 mod report;

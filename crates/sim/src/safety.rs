@@ -87,6 +87,11 @@ impl SafetyChecker {
         }
     }
 
+    /// Returns the height at which the row at `row_index` was confirmed.
+    pub fn get_row_height(&self, row_index: usize) -> Option<u64> {
+        self.positions.get(&row_index).map(|(height, _)| *height)
+    }
+
     /// Checks that no disk has given `position`, a height and an index, to another row, or the row another position.
     pub fn check_position(&mut self, row_index: usize, position: (u64, usize)) -> Result<(), String> {
         match (*self.rows.entry(position).or_insert(row_index), *self.positions.entry(row_index).or_insert(position)) {

@@ -2,7 +2,10 @@
 //!
 //! In the safety phase, faults of every kind overlap. At most f nodes are ever hostile or lose their disk, but any
 //! number crash, pause or are partitioned, at any loss. In the liveness phase the loss is at most 30% and only hostile
-//! nodes remain: every other node must catch up and commit every entry of its client.
+//! nodes remain: every other node must catch up and commit every entry of its client. Throughout, clients repeat
+//! committed entries, up to f wall clocks are wrong, and officers rotate the link key and change the committee.
+
+mod draws;
 
 use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,28 +14,23 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Mutex;
 use std::{iter, thread};
 
-use rand::seq::{IndexedRandom, SliceRandom};
+use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use slotledger_core_api::{CoreKind, Options};
 use slotledger_crypto::NodeIndex;
-use slotledger_medium::{ChannelConfig, LossModel, Topology};
 use slotledger_scenario::{
-    Fault, FaultKind, FaultNodes, LoadPhase, SECOND_US, Scenario, Skew, Strategy, check_ledger, create_catalog,
-    generate_workload,
+    LoadPhase, SECOND_US, Scenario, Skew, WorkloadRow, check_ledger, create_catalog, generate_workload,
 };
 
+use crate::officers::{Change, Officers};
 use crate::{Run, Settings, SetupError, Simulation};
+use draws::*;
 
-const SAFETY_PHASE_S: u32 = 120;
 /// Clients go on submitting for this long into the liveness phase.
 const LIVENESS_LOAD_S: u32 = 60;
 const LIVENESS_PHASE_S: u32 = 240;
-const SAFETY_PHASE_US: i64 = SAFETY_PHASE_S as i64 * SECOND_US;
-const MAX_LIVENESS_LOSS: f64 = 0.3;
 const MAX_SAFETY_LOSS: f64 = 0.9;
-const MAX_FAULT_COUNT: usize = 12;
-const MIN_FAULT_DURATION_US: f64 = 20_000.0;
 
 /// The cluster sizes of a search.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -51,6 +49,12 @@ pub struct Case {
     pub settings: Settings,
     /// The loss of the safety phase.
     pub safety_phase_loss: f64,
+    /// The officers' changes in order, each with its earliest time.
+    pub changes: Vec<(i64, Change)>,
+    /// The depot at which the officers submit them.
+    pub officers_depot: NodeIndex,
+    /// The nodes whose wall clocks are wrong, each with the error in days.
+    pub clock_errors: Vec<(NodeIndex, i64)>,
 }
 
 impl Case {
@@ -76,13 +80,34 @@ impl Case {
             // Entries with equal bytes test how a node matches retries after it lost its disk.
             scenario.workload.iter_mut().for_each(|row| row.household = row.household.map(|card| card % 2));
         }
-        scenario.faults = draw_faults(node_count, rng);
+        if let Some(first_row) = scenario.workload.iter().find(|row| row.counterparty.is_none()).cloned()
+            && rng.random_ratio(1, 4)
+        {
+            for row in &mut scenario.workload {
+                *row = WorkloadRow { time_us: row.time_us, depot: row.depot, ..first_row.clone() };
+            }
+        }
+        let mut all_nodes: Vec<NodeIndex> = (0..node_count as NodeIndex).collect();
+        all_nodes.shuffle(rng);
+        let has_changes = core == CoreKind::Leased && rng.random();
+        // With 3f + 3 nodes, the genesis has the same f and the same quorum without the last one.
+        let has_outside_node = has_changes && node_count % 3 == 0 && rng.random();
+        let officers_depot = all_nodes[node_count - 1].min(all_nodes[node_count - 2]);
+        let changes = if has_changes { draw_changes(&all_nodes, has_outside_node, rng) } else { Vec::new() };
+        let clock_errors = draw_clock_errors(&all_nodes, rng);
+        scenario.faults = draw_faults(&all_nodes, rng);
         let is_degraded = rng.random();
         let max_loss = if is_degraded { MAX_SAFETY_LOSS } else { scenario.medium.loss };
         let safety_phase_loss = rng.random_range(scenario.medium.loss..=max_loss);
         let options = Options { core, ..Options::default() };
-        let settings = Settings { seed, uses_stand_in_signatures: size == Size::Small, options, ..Settings::default() };
-        Self { scenario, settings, safety_phase_loss }
+        let settings = Settings {
+            seed,
+            uses_stand_in_signatures: size == Size::Small,
+            options,
+            outside_node_count: has_outside_node.into(),
+            ..Settings::default()
+        };
+        Self { scenario, settings, safety_phase_loss, changes, officers_depot, clock_errors }
     }
 
     /// Plays the case. Returns its run, unless it panicked, and its failures.
@@ -97,10 +122,18 @@ impl Case {
     fn play_phases(&self) -> Result<(Run, Vec<String>), SetupError> {
         let scenario = &self.scenario;
         let mut simulation = Simulation::new(scenario, &self.settings)?;
-        simulation.extra_loss = 1.0 - (1.0 - self.safety_phase_loss) / (1.0 - scenario.medium.loss);
-        simulation.run_until(SAFETY_PHASE_US);
-        simulation.extra_loss = 0.0;
-        simulation.run_until(scenario.duration_us);
+        for &(node, error_days) in &self.clock_errors {
+            simulation.set_clock_error(node, error_days);
+        }
+        let mut officers = Officers::new(self.officers_depot, &self.changes);
+        let extra_loss = 1.0 - (1.0 - self.safety_phase_loss) / (1.0 - scenario.medium.loss);
+        for until_us in (SECOND_US..=scenario.duration_us).step_by(SECOND_US as usize) {
+            simulation.extra_loss = if until_us <= SAFETY_PHASE_US { extra_loss } else { 0.0 };
+            simulation.run_until(until_us);
+            officers.advance(&mut simulation).expect("the drawn changes are valid");
+            repeat_confirmed_row(&mut simulation);
+        }
+        check_final_state(&mut simulation, &officers);
         let node_summaries: Vec<_> =
             (0..scenario.node_count as NodeIndex).map(|node| describe_node(&simulation, node)).collect();
         let run = simulation.finish();
@@ -112,6 +145,28 @@ impl Case {
             *first_failure += &summarize_nodes(node_summaries);
         }
         Ok((run, failures))
+    }
+}
+
+/// Sends a random row again if it has committed, with or without `first_tried_height`. It must not apply twice.
+fn repeat_confirmed_row(simulation: &mut Simulation) {
+    let row_index = simulation.world.rng.random_range(0..=simulation.scenario.workload.len());
+    if let Some(height) = simulation.world.safety.get_row_height(row_index) {
+        let first_tried_height = simulation.world.rng.random_bool(0.5).then_some(height - 1);
+        let _ = simulation.repeat_row(row_index, first_tried_height);
+    }
+}
+
+/// The officers' changes are applied, the revoked link key is out of use, and no wrong clock has moved the date.
+fn check_final_state(Simulation { world, hosts, .. }: &mut Simulation, officers: &Officers) {
+    for (node, host) in (0..).zip(hosts) {
+        if let Some(change) = officers.get_open_change() {
+            world.report_violation(node, format!("still waits for the officers' {change:?}"));
+        }
+        host.check_link_key(world);
+        if let Some(ledger) = host.get_ledger().filter(|ledger| ledger.date() != world.genesis_ledger.date()) {
+            world.report_violation(node, format!("has the wrong date {}", ledger.date()));
+        }
     }
 }
 
@@ -148,67 +203,6 @@ fn summarize_nodes(node_summaries: Vec<String>) -> String {
 
 fn get_panic_message(panic: &(dyn Any + Send)) -> &str {
     panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied()).unwrap_or_default()
-}
-
-fn draw_medium(rng: &mut impl Rng) -> ChannelConfig {
-    let topology = if rng.random_ratio(1, 5) { Topology::Valley } else { Topology::Full };
-    // The dead links of a valley alone lose 5%.
-    let min_loss = if topology == Topology::Valley { 0.05 } else { 0.0 };
-    ChannelConfig {
-        loss: rng.random_range(min_loss..=MAX_LIVENESS_LOSS),
-        loss_model: [LossModel::Independent, LossModel::Burst, LossModel::Common][rng.random_range(0..3)],
-        topology,
-        clock_offset_ms: if rng.random() { 200.0 } else { 36e6 },
-        clock_drift_ppm: rng.random_range(0.0..=100.0),
-    }
-}
-
-fn draw_faults(node_count: usize, rng: &mut impl Rng) -> Vec<Fault> {
-    let mut all_nodes: Vec<NodeIndex> = (0..node_count as NodeIndex).collect();
-    all_nodes.shuffle(rng);
-    let faulty_nodes = &all_nodes[..(node_count - 1) / 3];
-    let mut faults = Vec::new();
-    for _ in 0..rng.random_range(1..=MAX_FAULT_COUNT) {
-        let at_us = rng.random_range(0..SAFETY_PHASE_US - SECOND_US);
-        let kind = draw_kind(at_us, &all_nodes, rng);
-        let nodes = if kind.is_hostile() || kind.loses_disk() {
-            FaultNodes::Listed(draw_subset(faulty_nodes, rng))
-        } else if rng.random_ratio(1, 3) {
-            FaultNodes::Proposer
-        } else {
-            FaultNodes::Listed(draw_subset(&all_nodes, rng))
-        };
-        // Log-uniform, so that some faults are shorter than a slot and some outlast several blocks.
-        let max_ratio = (SAFETY_PHASE_US - at_us) as f64 / MIN_FAULT_DURATION_US;
-        let duration_us = MIN_FAULT_DURATION_US * max_ratio.powf(rng.random::<f64>().sqrt());
-        let is_permanent = matches!(kind, FaultKind::Byzantine(_)) && rng.random();
-        faults.push(Fault { at_us, until_us: (!is_permanent).then_some(at_us + duration_us as i64), kind, nodes });
-    }
-    faults
-}
-
-fn draw_kind(at_us: i64, all_nodes: &[NodeIndex], rng: &mut impl Rng) -> FaultKind {
-    match rng.random_range(0..10) {
-        0 | 1 => FaultKind::Crash,
-        2 => FaultKind::Pause,
-        3 => FaultKind::Wipe,
-        4 => FaultKind::Rollback { snapshot_at_us: rng.random_range(0..=at_us) },
-        5 | 6 => FaultKind::Partition,
-        7 | 8 => FaultKind::Byzantine(Strategy::BASIC.get(rng.random_range(0..10)).copied().unwrap_or(Strategy::Mixed)),
-        _ => {
-            let victim_count = rng.random_range(0..=1) * rng.random_range(1..=3);
-            let victims = all_nodes.choose_multiple(rng, victim_count).copied().collect();
-            FaultKind::Babble { airtime_share: rng.random_range(0.01..0.3), victims, period_us: None }
-        }
-    }
-}
-
-/// Returns all of `nodes` a quarter of the time, and otherwise a non-empty subset of uniform size.
-fn draw_subset(nodes: &[NodeIndex], rng: &mut impl Rng) -> Vec<NodeIndex> {
-    let count = if rng.random_ratio(1, 4) { nodes.len() } else { rng.random_range(1..=nodes.len()) };
-    let mut subset: Vec<_> = nodes.choose_multiple(rng, count).copied().collect();
-    subset.sort_unstable();
-    subset
 }
 
 /// Plays the cases of `seeds` on `thread_count` threads, and passes each one's seed and failures to `report`.

@@ -7,8 +7,9 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use slotledger_core_api::{Options, Status};
 use slotledger_crypto::{LinkKey, NodeIndex, Scheme, SecretKey};
-use slotledger_ledger::{Block, BlockError, Genesis, GenesisError, Ledger, RequestError};
+use slotledger_ledger::{Block, BlockError, Genesis, GenesisError, GenesisParameters, Ledger, Officers, RequestError};
 use slotledger_medium::{Channel, ConfigError, Delivery};
+use slotledger_replica::Refusal;
 use slotledger_scenario::{DepotClient, FrameRow, RunRecord, Scenario};
 
 use crate::faults::FaultState;
@@ -29,6 +30,8 @@ pub struct Settings {
     /// Makes every node execute each block itself and hold its own ledger state. The record is the same and the run
     /// is slower; turn it on to measure a node's memory. See `journal/simulator.md`.
     pub isolates_ledgers: bool,
+    /// The number of nodes, the last ones, that the genesis lacks and that officers can add.
+    pub outside_node_count: usize,
     /// Every node's design switches.
     pub options: Options,
 }
@@ -65,6 +68,11 @@ pub fn simulate(scenario: &Scenario, settings: &Settings) -> Result<Run, SetupEr
     Ok(Simulation::new(scenario, settings)?.finish())
 }
 
+/// Returns the key of the one officer of every simulated cluster.
+pub(crate) fn create_officer_key() -> SecretKey {
+    SecretKey::from_seed(&[0; 32])
+}
+
 /// A run in progress.
 pub struct Simulation<'a> {
     pub(crate) scenario: &'a Scenario,
@@ -93,7 +101,13 @@ impl<'a> Simulation<'a> {
         let mut rng = ChaCha8Rng::seed_from_u64(settings.seed);
         let channel = Channel::new(&scenario.medium, scenario.node_count, rng.random())?.with_radio(scenario.radio)?;
         let secret_keys: Vec<_> = (0..scenario.node_count).map(|_| SecretKey::from_seed(&rng.random())).collect();
-        let genesis = Genesis::new(scenario.items.clone(), secret_keys.iter().map(SecretKey::public_key))?;
+        let founders =
+            secret_keys[..scenario.node_count - settings.outside_node_count].iter().map(SecretKey::public_key);
+        let officers = Officers { threshold: 1, public_keys: vec![create_officer_key().public_key()] };
+        let genesis = Genesis::from_parameters(GenesisParameters {
+            officers,
+            ..GenesisParameters::new(scenario.items.clone(), founders)
+        })?;
         let ledger = Ledger::new(&genesis);
         let genesis_ledger = if settings.isolates_ledgers { ledger } else { ledger.with_shared_executions() };
         let entries = (scenario.workload.iter().enumerate())
@@ -166,6 +180,22 @@ impl<'a> Simulation<'a> {
                 (checkpoint.stream_bytes, *stream) = (bytes.len(), Arc::new(bytes.to_vec()));
             }
         }
+    }
+
+    /// Replaces the options of the nodes that boot from now on.
+    pub fn set_options(&mut self, options: Options) {
+        self.world.options = options;
+    }
+
+    /// Sets the wall clock of `node` ahead of the true time by `error_days`.
+    pub fn set_clock_error(&mut self, node: NodeIndex, error_days: i64) {
+        self.hosts[usize::from(node)].clock_error_days = error_days;
+    }
+
+    /// Sends the workload row at `row_index` to its node as a second client would, which ignores the result.
+    pub fn repeat_row(&mut self, row_index: usize, first_tried_height: Option<u64>) -> Result<(), Refusal> {
+        let host = &mut self.hosts[usize::from(self.scenario.workload[row_index].depot)];
+        host.submit_row(&mut self.world, row_index, first_tried_height).map(drop)
     }
 
     /// Plays the rest of the scenario.

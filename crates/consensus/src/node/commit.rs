@@ -115,6 +115,9 @@ impl Node {
     pub(super) fn apply_segment(&mut self, segment: VerifiedSegment) {
         segment.commits.iter().for_each(|(candidate, certificate)| self.commit_block(candidate, *certificate));
         segment.tip.iter().for_each(|tip| self.apply_attestation(tip));
+        if let Some((height, _)) = segment.failure {
+            self.record_mismatch(height);
+        }
         self.catch_up.finish_verification();
         self.request_segment_check();
         self.request_evaluation();

@@ -1,20 +1,32 @@
 //! What nodes tell each other for their operators' sake.
 
-use slotledger_core_api::{PeerProblem, PeerStatus};
+use slotledger_core_api::{Event, PeerProblem, PeerStatus};
 use slotledger_crypto::NodeIndex;
+use slotledger_ledger::RULE_VERSION;
 use slotledger_link::{ForeignCause, GridTime, LocalTime};
 
 use super::Node;
 use crate::wire::{Position, Profile};
 
 impl Node {
+    /// Records that the served block at `height` does not execute here, or fails its certificate. That counts only if an
+    /// honest node has committed that height.
+    pub(super) fn record_mismatch(&mut self, height: u64) {
+        if height == self.chain.height() + 1
+            && height <= self.health.confirmed_height
+            && self.health.divergence.record_mismatch(self.now)
+        {
+            self.outbox.emit_event(Event::Diverged { height });
+        }
+    }
+
     pub(super) fn get_profile(&self) -> Profile {
         let version_parts =
             [env!("CARGO_PKG_VERSION_MAJOR"), env!("CARGO_PKG_VERSION_MINOR"), env!("CARGO_PKG_VERSION_PATCH")];
         Profile {
             software_version: version_parts.map(|part| part.parse().unwrap_or(u8::MAX)),
             date: self.health.date,
-            has_diverged: self.health.has_diverged,
+            has_diverged: self.health.divergence.is_confirmed() || self.chain.ledger().rule_version() > RULE_VERSION,
             is_disk_lost: self.mempool.recovery().is_disk_lost(self.chain.ledger()),
             is_deaf: self.grid.peers.count_recent_owners(self.get_slot()) == 0,
         }

@@ -6,6 +6,7 @@ use slotledger_ledger::Date;
 use slotledger_link::LocalTime;
 
 use super::Node;
+use crate::divergence::Divergence;
 use crate::timing::SLOT_US;
 use crate::wire::Position;
 
@@ -28,8 +29,7 @@ pub struct Health {
     pub confirmed_height: u64,
     /// The date that the node has witnessed.
     pub date: Option<Date>,
-    /// Whether the node cannot reproduce the next committed block.
-    pub has_diverged: bool,
+    pub divergence: Divergence,
     plan_height: (u64, LocalTime),
     /// A leaky bucket of invalid frames, as the time at which it is empty.
     invalid_frames_end: LocalTime,
@@ -44,7 +44,7 @@ impl Health {
             quorum_time: now,
             confirmed_height: 0,
             date: None,
-            has_diverged: false,
+            divergence: Divergence::default(),
             plan_height: (0, now),
             invalid_frames_end: now,
         }
@@ -59,7 +59,7 @@ impl Health {
     }
 
     pub fn record_commit(&mut self, now: LocalTime) {
-        (self.commit_time, self.has_diverged) = (now, false);
+        (self.commit_time, self.divergence) = (now, Divergence::default());
     }
 
     pub fn record_plan(&mut self, height: u64, now: LocalTime) {

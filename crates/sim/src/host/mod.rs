@@ -12,11 +12,11 @@ use slotledger_core_api::{Event as ProtocolEvent, JobResult, Setup, Status, Tick
 use slotledger_crypto::{NodeIndex, SecretKey};
 use slotledger_ledger::{Committee, Ledger};
 use slotledger_medium::TransmitError;
-use slotledger_replica::{Action, BatchingCore, BootState, REVIEW_INTERVAL_US, Replica, View};
+use slotledger_replica::{Action, BatchingCore, BootState, REVIEW_INTERVAL_US, Replica, StaleReason, View};
 use slotledger_scenario::{DepotClient, Reply, to_seconds};
 use tracing::span::EnteredSpan;
 
-use crate::cores::create_core;
+use crate::cores::{create_core, uses_link_key};
 use crate::disk::{Disk, WriteBuffer};
 use crate::queue::Event;
 use crate::world::World;
@@ -150,8 +150,21 @@ impl Host {
             armed_wake_us: None,
             buffered_frames: VecDeque::new(),
         });
+        self.check_link_key(world);
         self.finish_inputs(world);
         self.arm_submit(world);
+    }
+
+    /// Checks that the node does not use the genesis link key if its ledger has given it a later one. That holds at a
+    /// boot and in a settled cluster; in between, a node may wait for its peers to commit the rotation.
+    pub fn check_link_key(&self, world: &mut World) {
+        if let Some(Process { node, view, .. }) = self.process.as_ref().filter(|_| self.is_honest)
+            && view.ledger.get_link_key_envelope(self.index).is_some()
+            && view.get_stale_reason() != Some(StaleReason::NotAMember)
+            && uses_link_key(&*node.core, &world.link_key, &world.genesis_ledger, world.radio)
+        {
+            world.report_violation(self.index, "uses the revoked link key of the genesis".into());
+        }
     }
 
     /// Ends the process and drops its unsynced writes.
