@@ -92,8 +92,21 @@ impl Case {
         let has_changes = core == CoreKind::Leased && rng.random();
         // With 3f + 3 nodes, the genesis has the same f and the same quorum without the last one.
         let has_outside_node = has_changes && node_count % 3 == 0 && rng.random();
+        if has_outside_node {
+            // An added depot has no opening stock, and the checker gives every depot the same.
+            scenario.items.iter_mut().for_each(|item| item.opening_stock = 0);
+        }
         let officers_depot = all_nodes[node_count - 1].min(all_nodes[node_count - 2]);
         let changes = if has_changes { draw_changes(&all_nodes, has_outside_node, rng) } else { Vec::new() };
+        for (_, change) in &changes {
+            let absent_depot = match *change {
+                Change::Suspend(depot) => depot,
+                Change::AddDepot => node_count as NodeIndex - 1,
+                _ => continue,
+            };
+            // The ledger rejects a transfer to a depot outside the committee, which the record's checker does not model.
+            scenario.workload.retain(|row| row.counterparty != Some(absent_depot));
+        }
         let clock_errors = draw_clock_errors(&all_nodes, rng);
         scenario.faults = draw_faults(&all_nodes, rng);
         let is_degraded = rng.random();

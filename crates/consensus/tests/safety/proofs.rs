@@ -85,12 +85,13 @@ fn a_finalize_vote_needs_a_valid_notarization() {
 fn an_amendment_needs_a_valid_attestation() {
     let mut script = Script::new();
     let [block, _] = Script::create_siblings(&script.get_ledger());
-    let ((attestation, message), rows) =
-        (script.attest_block(&block, Origin::Notarize(1)), script.create_body(&block).rows);
+    assert_eq!(script.poll_notarize(&block, 1), Ok(()));
+    let ((attestation, message), prefix) =
+        (script.attest_block(&block, Origin::Notarize(1)), get_hash_prefix(&block.hash()));
     for votes in script.list_invalid_votes(&message) {
-        assert!(script.poll_motion(Motion::Amend(2, rows.clone(), Attestation { votes, ..attestation })).is_err());
+        assert!(script.poll_motion(Motion::Amend(2, prefix, Attestation { votes, ..attestation })).is_err());
     }
-    assert_eq!(script.poll_motion(Motion::Amend(2, rows, attestation)), Ok(()));
+    assert_eq!(script.poll_motion(Motion::Amend(2, prefix, attestation)), Ok(()));
 }
 
 #[test]

@@ -265,7 +265,11 @@ impl Script {
 
     /// Proposes `candidate` again in `round`, with its attestation from `origin`.
     pub fn poll_amend(&mut self, candidate: &Candidate, round: Round, origin: Origin) -> Result<(), Progress> {
-        self.poll_motion(Motion::Amend(round, self.create_body(candidate).rows, self.attest_block(candidate, origin).0))
+        self.poll_motion(Motion::Amend(
+            round,
+            get_hash_prefix(&candidate.hash()),
+            self.attest_block(candidate, origin).0,
+        ))
     }
 
     pub fn create_finalize_motion(&self, candidate: &Candidate, origin: Origin, child: Option<&Candidate>) -> Motion {
