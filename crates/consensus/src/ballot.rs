@@ -222,12 +222,11 @@ impl Ballot {
                 (Subject::Notarize { round, block, original: None }, required)
             }
             &Motion::Amend(round, ref prefix, attestation) => {
+                let original = find_attested_block(view, scheme, prefix, attestation)?;
                 // Acknowledgements count only under the same parent.
-                let candidate = view
-                    .find_candidate(prefix)
-                    .filter(|candidate| candidate.parent.block_hash() == view.ledger().block_hash());
-                let candidate = candidate.ok_or(ProposalError::UnknownBase)?.clone();
-                let original = AttestedBlock { candidate, attestation }.verify(scheme)?;
+                if original.candidate.parent.block_hash() != view.ledger().block_hash() {
+                    return Err(ProposalError::UnknownBase);
+                }
                 let mut block = original.candidate.block.clone();
                 block.batches.retain(|batch| !attestation.get_missing_depots().contains(batch.depot));
                 let block = Candidate::execute(view.ledger(), block)?;

@@ -33,8 +33,7 @@ impl BlockCapacity {
     /// The batch is encoded again, because its sender may have chosen a shorter encoding than later senders will.
     pub fn reserve_batch(&mut self, batch: &Batch, model: &RowModel) -> bool {
         let entry_bytes: usize = batch.entries.iter().map(|entry| entry.as_bytes().len()).sum();
-        let [proposed_bytes, served_bytes] = [model, &RowModel::new()].map(|model| model.encode(&batch.entries).len());
-        let row_bytes = proposed_bytes.max(served_bytes) + BATCH_OVERHEAD_BYTES;
+        let row_bytes = model.encode(&batch.entries).len() + BATCH_OVERHEAD_BYTES;
         let has_room = entry_bytes <= self.entry_bytes && row_bytes <= self.row_bytes;
         if has_room {
             *self = Self { entry_bytes: self.entry_bytes - entry_bytes, row_bytes: self.row_bytes - row_bytes };

@@ -42,7 +42,7 @@ struct WaitingProposal {
 impl WaitingProposal {
     fn is_ready(&self, view: &ChainView) -> bool {
         has_base(view, &self.proposal)
-            && !matches!(&self.proposal.motion, Motion::Finalize(prefix, ..)
+            && !matches!(&self.proposal.motion, Motion::Finalize(prefix, ..) | Motion::Amend(_, prefix, _)
                 if view.list_candidates(prefix).all(|candidate| self.excluded_hashes.contains(&candidate.hash())))
     }
 }

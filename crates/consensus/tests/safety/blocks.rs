@@ -55,8 +55,13 @@ fn a_node_asks_for_a_block_whose_hash_prefix_equals_that_of_its_own() {
     let [held, finalized] = (0..).find_map(find_collision).unwrap().map(create_block);
 
     assert_eq!(script.poll_finalize(&held, 1, None), Ok(()));
+    let attestation = script.attest_block(&finalized, Origin::Notarize(2)).0;
+    assert_eq!(
+        script.poll_motion(Motion::Amend(3, get_hash_prefix(&finalized.hash()), attestation)),
+        Err(Progress::Behind(1))
+    );
     let id = script.send_proposal(2, script.create_finalize_motion(&finalized, Origin::Notarize(2), None));
     assert_eq!(script.poll_proposal(id), Err(Progress::Behind(1)));
-    script.serve_tip(&finalized, script.attest_block(&finalized, Origin::Notarize(2)).0);
+    script.serve_tip(&finalized, attestation);
     assert_eq!(script.poll_proposal(id), Ok(()));
 }

@@ -85,7 +85,7 @@ fn a_finalize_vote_needs_a_valid_notarization() {
 fn an_amendment_needs_a_valid_attestation() {
     let mut script = Script::new();
     let [block, _] = Script::create_siblings(&script.get_ledger());
-    assert_eq!(script.poll_notarize(&block, 1), Ok(()));
+    script.introduce_block(&block);
     let ((attestation, message), prefix) =
         (script.attest_block(&block, Origin::Notarize(1)), get_hash_prefix(&block.hash()));
     for votes in script.list_invalid_votes(&message) {

@@ -119,14 +119,14 @@ impl Script {
 
     /// Serves `candidate` as a committed block whose certificate has `votes`.
     pub fn serve_block(&mut self, candidate: &Candidate, votes: Aggregate) {
-        let rows = Rows::new(&candidate.block.batches, &RowModel::new());
+        let rows = self.create_body(candidate).rows;
         let blocks = vec![Box::new(ServedBlock { rows, round: 1, child_hash: None, votes: Votes(votes) })];
         let segment = Segment::Chain { base_height: candidate.parent.height(), blocks, tip: None };
         self.send_segment(&segment);
     }
 
     pub fn serve_tip(&mut self, candidate: &Candidate, attestation: Attestation) {
-        let tip = Some(Box::new((Rows::new(&candidate.block.batches, &RowModel::new()), attestation)));
+        let tip = Some(Box::new((self.create_body(candidate).rows, attestation)));
         let segment = Segment::Chain { base_height: candidate.parent.height(), blocks: Vec::new(), tip };
         self.send_segment(&segment);
     }
@@ -265,6 +265,7 @@ impl Script {
 
     /// Proposes `candidate` again in `round`, with its attestation from `origin`.
     pub fn poll_amend(&mut self, candidate: &Candidate, round: Round, origin: Origin) -> Result<(), Progress> {
+        self.introduce_block(candidate);
         self.poll_motion(Motion::Amend(
             round,
             get_hash_prefix(&candidate.hash()),
