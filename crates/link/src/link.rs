@@ -172,8 +172,14 @@ impl Link {
             self.committee = ledger.committee().clone();
             self.clock.set_membership(Membership::new(&self.committee));
         }
-        self.clock.handle_commit(now.0);
+
         self.keys.follow_ledger(ledger, now);
+    }
+
+    /// Records a current certificate of a quorum, such as a lease, which shows that the node's grid works. Before the
+    /// node's boot entry has committed, a certificate may be a recording.
+    pub fn record_quorum(&mut self, now: LocalTime) {
+        self.clock.record_quorum(now.0);
     }
 
     /// Runs the timers.

@@ -36,6 +36,7 @@ impl Node {
             self.save_voting_state();
         }
         if self.mempool.is_recovered() && !was_recovered {
+            self.link.record_quorum(self.now);
             self.outbox.emit_event(Event::Recovered);
         }
     }
@@ -76,6 +77,9 @@ impl Node {
         let is_late = self.grid.leadership.tenure().is_some_and(|tenure| time.slot() + margin_slots > tenure.end);
         if self.grid.leadership.adopt_lease(lease, is_provisional, time) && lease.end > time.slot() {
             self.health.record_quorum(self.now);
+            if self.mempool.is_recovered() {
+                self.link.record_quorum(self.now);
+            }
             if is_late {
                 // Nodes that lack the certificate are about to open a vacancy.
                 self.grid.repetition_end = time.slot() + margin_slots;

@@ -9,8 +9,6 @@ mod line_fit;
 mod selection;
 mod tracker;
 
-use std::ops::Range;
-
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 use slotledger_crypto::NodeIndex;
@@ -31,10 +29,14 @@ const LISTEN_RANGE_US: f64 = 3e6;
 const MIN_LISTEN_RANK: f64 = 0.25;
 /// A node that hears frames postpones founding a grid until this long after its start.
 const MAX_LISTEN_US: i64 = 20 * SECOND_US;
-/// Every boot is followed by a commit. In this range of times after joining a grid, its absence suggests a split.
-const FIRST_COMMIT_OVERDUE_US: Range<i64> = 25 * SECOND_US..55 * SECOND_US;
-/// A commit is recent for this long.
-const COMMIT_LIFETIME_US: i64 = 20 * SECOND_US;
+/// Longer than the first lease and the boot entry take on a new grid.
+const FIRST_QUORUM_TIMEOUT_US: i64 = 25 * SECOND_US;
+/// Longer than most stalls, during which liars could otherwise split a working grid.
+const QUORUM_TIMEOUT_US: i64 = 90 * SECOND_US;
+/// A quorum is recent for this long.
+const QUORUM_LIFETIME_US: i64 = 30 * SECOND_US;
+/// The interval between selections while the node hears only its own grid, with a majority.
+const STEADY_SELECTION_INTERVAL_US: i64 = 3 * SECOND_US;
 const SELECTION_INTERVAL_US: i64 = SECOND_US / 2;
 /// A longer interval between two calls of `advance` is a pause.
 const MIN_PAUSE_US: i64 = 2 * SECOND_US;
@@ -60,7 +62,8 @@ struct OwnGrid {
     beacon_need: BeaconNeed,
     had_majority: bool,
     joined_us: i64,
-    last_commit_us: Option<i64>,
+    quorum_deadline_us: i64,
+    last_quorum_us: Option<i64>,
     extra_beacons: ExtraBeacons,
     next_own_sample_us: i64,
     /// Since when rule T8 has found a grid to merge into.
@@ -68,8 +71,8 @@ struct OwnGrid {
 }
 
 impl OwnGrid {
-    fn has_recent_commit(&self, now_us: i64) -> bool {
-        self.last_commit_us.is_some_and(|commit_us| now_us - commit_us < COMMIT_LIFETIME_US)
+    fn has_recent_quorum(&self, now_us: i64) -> bool {
+        self.last_quorum_us.is_some_and(|quorum_us| now_us - quorum_us < QUORUM_LIFETIME_US)
     }
 }
 
@@ -81,8 +84,7 @@ pub struct GridClock {
     table: GridTable,
     own_grid: Option<OwnGrid>,
     generation: u64,
-    /// Whether the node has seen a commit since it booted.
-    has_committed: bool,
+
     floor_slot: u32,
     start_us: i64,
     /// When the node founds a grid, unless it is synchronized by then.
@@ -102,7 +104,7 @@ impl GridClock {
             table: GridTable::new(membership),
             own_grid: None,
             generation: 0,
-            has_committed: false,
+
             floor_slot: 0,
             start_us: now_us,
             listen_until_us: now_us,
@@ -202,10 +204,9 @@ impl GridClock {
         }
     }
 
-    pub fn handle_commit(&mut self, now_us: i64) {
-        self.has_committed = true;
+    pub fn record_quorum(&mut self, now_us: i64) {
         if let Some(own) = &mut self.own_grid {
-            own.last_commit_us = Some(now_us);
+            (own.last_quorum_us, own.quorum_deadline_us) = (Some(now_us), now_us + QUORUM_TIMEOUT_US);
         }
     }
 
@@ -238,6 +239,7 @@ impl GridClock {
         if interval_us > MIN_PAUSE_US {
             self.table.record_pause(interval_us);
             self.listen_until_us += interval_us;
+            self.own_grid.iter_mut().for_each(|own| own.quorum_deadline_us += interval_us);
         }
         if let Some(own) = self.own_grid.filter(|_| interval_us > MAX_HOLDOVER_US) {
             self.table.get_grid_mut(own.id).tracker.clear_samples();
@@ -248,7 +250,7 @@ impl GridClock {
 
     /// Returns whether to send a beacon in the next slot, whoever owns it (T5). Call it once per slot.
     pub fn draw_extra_beacon(&mut self, now_us: i64) -> bool {
-        let Some(own) = self.own_grid.filter(|own| own.is_synchronized && !own.has_recent_commit(now_us)) else {
+        let Some(own) = self.own_grid.filter(|own| own.is_synchronized && !own.has_recent_quorum(now_us)) else {
             return false;
         };
         let is_drawn = own.support <= get_small_support(&self.table.membership)
@@ -289,8 +291,8 @@ impl GridClock {
         let standing = self.own_grid.map_or(Standing::default(), |own| Standing {
             is_synchronized: own.is_synchronized,
             had_majority: own.had_majority,
-            has_recent_commit: own.has_recent_commit(now_us),
-            is_first_commit_overdue: !self.has_committed && FIRST_COMMIT_OVERDUE_US.contains(&(now_us - own.joined_us)),
+            has_recent_quorum: own.has_recent_quorum(now_us),
+            is_quorum_overdue: now_us >= own.quorum_deadline_us,
         });
         if let Some(target) = find_better_grid(&self.table, now_us, &census, standing, &others) {
             return self.move_to_grid(now_us, target);
@@ -309,7 +311,10 @@ impl GridClock {
         } else {
             BeaconNeed::Steady
         };
-        let target = find_merge_target(&membership, &census, &others);
+        if others.is_empty() && own.beacon_need == BeaconNeed::Steady {
+            self.next_selection_us = now_us + STEADY_SELECTION_INTERVAL_US;
+        }
+        let target = find_merge_target(&membership, &census, &others).filter(|_| !standing.has_recent_quorum);
         own.split_start_us = target.and(own.split_start_us.or(Some(now_us)));
         if let Some((target, start_us)) = target.zip(own.split_start_us) {
             // The nodes on the earlier grid move first, if they can.
@@ -340,7 +345,8 @@ impl GridClock {
             beacon_need: BeaconNeed::Unsettled,
             had_majority: false,
             joined_us: now_us,
-            last_commit_us: None,
+            quorum_deadline_us: now_us + FIRST_QUORUM_TIMEOUT_US,
+            last_quorum_us: None,
             extra_beacons: ExtraBeacons::default(),
             next_own_sample_us: now_us,
             split_start_us: None,

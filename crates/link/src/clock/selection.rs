@@ -16,11 +16,10 @@ const MAX_SUPPORT_PER_SIGNER: usize = 24;
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Standing {
     pub is_synchronized: bool,
-    pub has_recent_commit: bool,
+    pub has_recent_quorum: bool,
     /// Whether the grid ever had a majority of the members, with more than f signers.
     pub had_majority: bool,
-    /// Whether the node joined the grid a short time ago, and should have seen a commit on it by now.
-    pub is_first_commit_overdue: bool,
+    pub is_quorum_overdue: bool,
 }
 
 pub fn get_small_support(membership: &Membership) -> usize {
@@ -44,7 +43,7 @@ pub fn find_better_grid<'a>(
     let is_near = |other: &Census| (other.grid_us - own.grid_us).abs() < MIN_REPLAY_DELAY_US;
     // T7
     let is_established = |other: &Census| {
-        let is_proven = standing.has_recent_commit
+        let is_proven = standing.has_recent_quorum
             || membership.is_majority(own.signers.len() + 1)
             || (standing.had_majority && !is_near(other));
         is_proven && own.recent.len() > membership.max_faulty / 4
@@ -69,7 +68,7 @@ pub fn find_better_grid<'a>(
         .iter()
         .filter(|other| !is_established(other) || count_proven_signers(membership, own, other) > membership.max_faulty);
     let best = candidates.filter_map(rank_grid).max_by_key(|(rank, _)| *rank).map(|(_, other)| other);
-    best.or_else(|| find_latest_grid(table, now_us, own, others).filter(|_| standing.is_first_commit_overdue))
+    best.or_else(|| find_latest_grid(table, now_us, own, others).filter(|_| standing.is_quorum_overdue))
 }
 
 /// Returns the latest grid with an unspent signer, if later grids have more than f / 3 of them (T8). Liars alone can

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use slotledger_crypto::{NodeIndex, NodeSet};
+use slotledger_crypto::{MAX_NODE_COUNT, NodeIndex};
 
 use super::line_fit::{Correction, Point, fit_correction, fit_offset};
 use crate::time::{SECOND_US, SLOT_US};
@@ -18,7 +18,7 @@ const MAX_RATE: f64 = 600e-6;
 /// this leak toward the own crystal the grid's rate would integrate that bias without bound.
 const RATE_LEAK_US: f64 = 150_000.0;
 /// The line is fitted again when one in this many samples is new.
-const REFIT_DIVISOR: usize = 32;
+const REFIT_DIVISOR: usize = 16;
 const MIN_REFIT_SAMPLE_COUNT: usize = 11;
 const MIN_ACCURATE_SAMPLE_COUNT: usize = 5;
 /// Until all honest nodes transmit, liars can have half of the samples, so no share is required beyond this count.
@@ -54,6 +54,8 @@ pub struct Tracker {
     prior_span_us: i64,
     /// By ascending slot.
     samples: VecDeque<Sample>,
+    /// By sender.
+    sample_counts: [u16; MAX_NODE_COUNT],
     /// The number of samples added since the last fit.
     unfitted_count: usize,
     /// The number of distinct senders at the last fit.
@@ -69,6 +71,7 @@ impl Tracker {
             rate: 0.0,
             jitter_us: jitter_us as f64,
             samples: [sample].into(),
+            sample_counts: std::array::from_fn(|sender| u16::from(sender == usize::from(sample.sender))),
             prior_span_us: 0,
             unfitted_count: 0,
             sender_count: 1,
@@ -106,12 +109,15 @@ impl Tracker {
             return;
         }
         let max_per_sender = MAX_SAMPLE_COUNT / self.sender_count + 2;
-        if let Some(index) = self.find_excess_sample(sample.sender, max_per_sender) {
-            self.samples.remove(index);
+        if usize::from(self.sample_counts[usize::from(sample.sender)]) >= max_per_sender
+            && let Some(index) = self.samples.iter().position(|oldest| oldest.sender == sample.sender)
+        {
+            self.remove_sample(index);
         }
         self.samples.push_back(sample);
+        self.sample_counts[usize::from(sample.sender)] += 1;
         while self.samples.len() > MAX_SAMPLE_COUNT || self.get_span_us() > MAX_SAMPLE_AGE_US {
-            self.samples.pop_front();
+            self.remove_sample(0);
         }
         self.unfitted_count += 1;
         // After a pause, the first samples may be liars', and must not move the gate.
@@ -126,6 +132,7 @@ impl Tracker {
     pub fn clear_samples(&mut self) {
         self.prior_span_us = self.prior_span_us.max(self.get_span_us());
         self.samples.clear();
+        self.sample_counts.fill(0);
     }
 
     /// Returns whether enough samples confirm the line for a node to transmit by it.
@@ -147,14 +154,16 @@ impl Tracker {
         (sample.get_offset_us() - self.offset_us) as f64 - self.rate * (sample.local_us - self.reference_us) as f64
     }
 
-    fn find_excess_sample(&self, sender: NodeIndex, max_per_sender: usize) -> Option<usize> {
-        (0..self.samples.len()).rev().filter(|index| self.samples[*index].sender == sender).nth(max_per_sender - 1)
+    fn remove_sample(&mut self, index: usize) {
+        if let Some(sample) = self.samples.remove(index) {
+            self.sample_counts[usize::from(sample.sender)] -= 1;
+        }
     }
 
     fn fit_line(&mut self, now_us: i64) {
         self.offset_us = self.to_grid_us(now_us) - now_us;
         self.reference_us = now_us;
-        self.sender_count = self.samples.iter().map(|sample| sample.sender).collect::<NodeSet>().len();
+        self.sender_count = self.sample_counts.iter().filter(|count| **count > 0).count();
         let to_point = |sample: &Sample| Point {
             sender: sample.sender,
             time_us: (sample.local_us - now_us) as f64,

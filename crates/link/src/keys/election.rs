@@ -43,6 +43,8 @@ pub struct Election {
     pub is_contested: bool,
     /// Whether more recent members use `setting` than the node's current one.
     pub has_more_users: bool,
+    /// Whether no other setting is attested or used, so that time alone cannot change the result.
+    pub is_unanimous: bool,
 }
 
 pub struct PeerTable {
@@ -122,6 +124,14 @@ impl PeerTable {
         let recent_count: usize = supports.values().map(|support| support.recent_count).sum();
         let is_contested = recent_count - supports[&setting].recent_count > membership.max_faulty;
         let has_more_users = supports[&setting].user_count > supports[&current].user_count;
-        Election { setting, eligible_settings, later_settings, earlier_settings, is_contested, has_more_users }
+        Election {
+            setting,
+            eligible_settings,
+            later_settings,
+            earlier_settings,
+            is_contested,
+            has_more_users,
+            is_unanimous: supports.len() == 1,
+        }
     }
 }

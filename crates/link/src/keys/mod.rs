@@ -137,7 +137,7 @@ impl LinkKeys {
         {
             transition.has_switched = true;
             self.run_election(now, self.attestation.setting);
-        } else if now >= self.next_election_time {
+        } else if now >= self.next_election_time && !(self.election.is_unanimous && self.transition.is_none()) {
             self.transition.take_if(|transition| now - transition.switch_time >= SWITCH_DELAY_US);
             self.run_election(now, self.setting());
         }
@@ -176,6 +176,7 @@ impl LinkKeys {
     /// Records that the frame in the owner window of `sender` used `setting`.
     pub fn record_usage(&mut self, now: LocalTime, sender: NodeIndex, setting: Setting) {
         self.peers.record_usage(now, sender, setting);
+        self.election.is_unanimous &= setting == self.setting();
         if setting.key_id == self.attestation.setting.key_id {
             self.keyring.remove_request(sender);
         }

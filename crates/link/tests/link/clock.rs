@@ -24,7 +24,7 @@ fn cold_start_of_150_nodes_takes_under_12_s() {
     for seed in list_seeds(4) {
         for conditions in [Conditions::DEFAULT, VALLEY] {
             let mut network = Network::new(conditions, seed);
-            network.can_commit = false;
+            network.can_form_quorum = false;
             network.wait_until_converged(12);
         }
     }
@@ -53,7 +53,9 @@ fn grid_holds_under_49_liars() {
                 - network.get_grid_time(0, network.now_us).unwrap().0)
                 .rem_euclid(SLOT_US);
         }
-        assert_frames_cannot_overlap(&mut network, 120);
+        assert_frames_cannot_overlap(&mut network, 40);
+        network.can_form_quorum = false;
+        assert_frames_cannot_overlap(&mut network, 75);
     }
 }
 
@@ -74,7 +76,7 @@ fn cold_start_ends_although_liars_support_every_side() {
     for seed in list_seeds(5) {
         let mut network =
             Network::new(Conditions { node_count: 7, attack: Attack::Echo(2), ..Conditions::DEFAULT }, seed);
-        network.can_commit = false;
+        network.can_form_quorum = false;
         network.wait_until_converged(120);
     }
 }
@@ -106,6 +108,19 @@ fn halves_that_started_apart_merge() {
         assert!(!network.is_converged());
         network.channel.set_partitions(&[]);
         network.wait_until_converged(60);
+    }
+}
+
+#[test]
+fn halves_merge_although_liars_led_each_to_its_own_grid() {
+    for seed in list_seeds(2) {
+        let mut network = Network::start(Conditions { node_count: 40, attack: Attack::Conform, ..VALLEY }, seed);
+        network.attack = Attack::FalseGrids(2);
+        network.channel.set_partitions(&[(0..40).step_by(2).collect()]);
+        network.run_for(200 * SECOND_US);
+        assert!(!network.is_converged());
+        network.channel.set_partitions(&[]);
+        network.wait_until_converged(120);
     }
 }
 

@@ -17,7 +17,7 @@ use node::Node;
 
 pub const SECOND_US: i64 = 1_000_000;
 const STEP_US: i64 = 25_000;
-const COMMIT_INTERVAL_US: i64 = 10 * SECOND_US;
+const LEASE_INTERVAL_US: i64 = 10 * SECOND_US;
 const LEAD_US: i64 = 20_000;
 /// The channel has room for this many depots to be added.
 const SPARE_NODE_COUNT: usize = 2;
@@ -54,8 +54,8 @@ pub struct Network {
     pub now_us: i64,
     pub attack: Attack,
     pub demand: Demand,
-    /// Whether a quorum on one grid commits once after each boot. There are no other commits, except rotations.
-    pub can_commit: bool,
+    /// Whether a quorum on one grid renews a lease. Only rotations are ever committed.
+    pub can_form_quorum: bool,
     pub liars: NodeSet,
     /// The true time at which the liars' slots start, modulo the slot length.
     pub false_grid_phase_us: i64,
@@ -82,7 +82,7 @@ impl Network {
             now_us: 0,
             attack,
             demand,
-            can_commit: true,
+            can_form_quorum: true,
             false_grid_phase_us: 0,
             liars: (node_count - liar_count..node_count).map(|index| index as NodeIndex).collect(),
             secret_keys: (0..capacity as NodeIndex).map(create_secret_key).collect(),
@@ -242,7 +242,7 @@ impl Network {
             if self.now_us % SECOND_US == 0 && std::env::var_os("LINK_TRACE").is_some() {
                 eprintln!("{} s: {}", self.now_us / SECOND_US, self.describe_grids());
             }
-            if self.now_us % COMMIT_INTERVAL_US == 0 {
+            if self.now_us % LEASE_INTERVAL_US == 0 {
                 self.commit_by_quorum();
             }
             if self.now_us % SLOT_US == STEP_US {
@@ -251,7 +251,7 @@ impl Network {
         }
     }
 
-    /// A quorum on one grid commits once after each boot, and commits again a block that all of it missed.
+    /// A quorum on one grid renews its lease, and commits again a block that all of it missed.
     fn commit_by_quorum(&mut self) {
         let get_time = |index| {
             Some((
@@ -263,7 +263,7 @@ impl Network {
         times.sort_unstable();
         let quorum = self.history.committee().quorum();
         let quorums =
-            times.windows(quorum).filter(|voters| voters[quorum - 1].0 - voters[0].0 < 1_000 && self.can_commit);
+            times.windows(quorum).filter(|voters| voters[quorum - 1].0 - voters[0].0 < 1_000 && self.can_form_quorum);
         let voters: NodeSet = quorums.flatten().map(|(_, index)| *index).collect();
         let heights = Vec::from_iter(voters.iter().map(|index| self.get_node(index).height));
         for index in voters.iter() {
@@ -273,8 +273,9 @@ impl Network {
                 && heights.iter().filter(|height| **height == node.height).count() >= quorum
             {
                 node.commit_block(now, &self.history);
-            } else if !std::mem::replace(&mut node.has_committed, true) {
-                node.link.follow_ledger(&self.history.ledgers[node.height], now);
+            }
+            if !node.is_paused {
+                node.link.record_quorum(now);
             }
         }
     }
