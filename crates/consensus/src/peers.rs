@@ -21,6 +21,8 @@ const VOTE_RATE_GAIN: f32 = 0.15;
 const LINK_QUALITY_GAIN: f32 = 0.07;
 /// A relay may lie, so a request that only a summary reports is limited to this, or to the depot's recent demand.
 const MAX_RELAYED_BYTES: usize = 48;
+/// A relayed report can be this many blocks or segments older than the known position.
+const MAX_REGRESSION: u64 = 64;
 
 /// What is known of one node.
 #[derive(Clone, Copy, Debug, Default)]
@@ -174,11 +176,14 @@ impl Peers {
                 Some(Position::Chain(expand_detail(detail, (height + 1).saturating_sub(DETAIL_COUNT.into()))))
             }
             (Progress::FarBehind(detail), Some(Position::Chain(known_height))) => {
-                Some(Position::Chain(expand_detail(detail, known_height)))
+                Some(Position::Chain(expand_detail(detail, known_height.saturating_sub(MAX_REGRESSION))))
                     .filter(|&position| position < Position::Chain(height))
             }
             (Progress::Downloading(detail), Some(Position::Checkpoint(checkpoint_height, index))) => {
-                Some(Position::Checkpoint(checkpoint_height, expand_detail(detail, index.into()) as u32))
+                Some(Position::Checkpoint(
+                    checkpoint_height,
+                    expand_detail(detail, u64::from(index).saturating_sub(MAX_REGRESSION)) as u32,
+                ))
             }
             (Progress::FarBehind(_) | Progress::Downloading(_), _) => None,
             (_, position) => position,

@@ -82,6 +82,8 @@ pub struct Downloader {
     scheme: Scheme,
     options: Options,
     download: Option<Download>,
+    /// When an offer last listed the checkpoint of the download.
+    confirmation_us: i64,
 }
 
 impl Downloader {
@@ -101,13 +103,14 @@ impl Downloader {
                 progress_us: now_us,
             })
         };
-        Self { download: read_download(), scheme, options }
+        Self { download: read_download(), scheme, options, confirmation_us: now_us }
     }
 
     /// Returns the segment to ask for. With `None` the node reports its height, and may get an offer in reply.
     pub fn get_request(&self, now_us: i64) -> Option<SegmentId> {
         let download = self.download.as_ref()?;
-        ((now_us - download.progress_us) / REQUEST_TIMEOUT_US % 2 == 0).then(|| download.get_next_segment())
+        ((now_us - download.progress_us.max(self.confirmation_us)) / REQUEST_TIMEOUT_US % 2 == 0)
+            .then(|| download.get_next_segment())
     }
 
     /// Returns the progress, once a checkpoint is proven.
@@ -147,10 +150,13 @@ impl Downloader {
         if !self.options.is_checkpoint_height(height) {
             return Err(SegmentError::NotCheckpointHeight(height));
         }
-        if let Some(Download { stream: Some(stream), progress_us, .. }) = &self.download
-            && (served_heights.contains(&stream.height()) || now_us - progress_us < REPLACEMENT_TIMEOUT_US)
-        {
-            return Ok(None);
+        if let Some(Download { stream: Some(stream), progress_us, .. }) = &self.download {
+            if served_heights.contains(&stream.height()) {
+                self.confirmation_us = now_us;
+                return Ok(None);
+            } else if now_us - progress_us < REPLACEMENT_TIMEOUT_US {
+                return Ok(None);
+            }
         }
         let known_chain = self.download.as_ref().map(|download| &download.chain);
         let known_chain = known_chain.filter(|chain| (ledger.height() + 1..height).contains(&chain.height()));

@@ -47,6 +47,8 @@ const MAX_REQUIRED_PASS_COUNT: usize = 4;
 const BYTES_PER_SLOT: usize = 120;
 /// The least segment bytes per round for nodes that lag far.
 const MIN_SERVICE_BYTES: usize = 2400;
+/// The segment bytes per round for a long transfer that makes progress.
+const BULK_SERVICE_BYTES: usize = 12_000;
 const OPEN_WINDOW_COUNT: u8 = 16;
 const MAX_ECHO_COUNT: usize = 24;
 /// The time between two requests for statuses while no entry waits.
@@ -292,6 +294,11 @@ impl Leader {
         let limits = ServiceLimits {
             nodes,
             budget_bytes: budget_bytes.min(self.get_spare_bytes(context, planner)),
+            bulk_budget_bytes: if self.pass_count == 0 && !lacks_quorum {
+                BULK_SERVICE_BYTES.min(self.get_spare_bytes(context, planner))
+            } else {
+                0
+            },
             relay_ratio: self.reach.relay_ratio,
         };
         let (sections, receivers) =

@@ -4,6 +4,8 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 use slotledger_crypto::{MAX_NODE_COUNT, NodeIndex, NodeSet};
 
+use slotledger_link::GridTime;
+
 use super::Context;
 use super::redundancy::count_symbols;
 use crate::erasure::{MAX_SOURCE_COUNT, OBJECT_HEADER_BYTES};
@@ -15,6 +17,8 @@ use crate::wire::{AHEAD_UNIT_BYTES, Position, Progress, Section, encode};
 
 /// A node that lacks at most this many blocks can vote again in the plan that serves it.
 const NEAR_LAG_BLOCKS: u64 = 3;
+/// A node that lacks more blocks than this needs a long transfer.
+const BULK_LAG_BLOCKS: u64 = 256;
 /// Downloads that are at most this many segments apart wait for each other.
 const NEAR_LAG_SEGMENTS: u32 = 16;
 /// A larger segment needs less redundancy, but its loss costs more.
@@ -41,6 +45,10 @@ struct Account {
     position: Option<Position>,
     /// Rises with each service after which the node did not advance, or fell behind again without a vote.
     strike_count: u32,
+    /// Whether the last change of the node's position was forward.
+    has_advanced: bool,
+    /// The position after the last service, and the start of its plan.
+    service_end: Option<(Position, GridTime)>,
     fetch_count: u32,
 }
 
@@ -55,6 +63,8 @@ pub struct ServiceLimits {
     pub nodes: NodeSet,
     /// The segment bytes after which no further segment starts.
     pub budget_bytes: usize,
+    /// The same for a node that lags far and advances with each service.
+    pub bulk_budget_bytes: usize,
     /// The leader's estimate of how much relays must add.
     pub relay_ratio: f32,
 }
@@ -85,8 +95,13 @@ impl Server {
         for node in context.filter_by_progress(Progress::is_lagging).intersection(&limits.nodes).iter() {
             let Some(position) = context.peers[node].position else { continue };
             let account = &mut self.accounts[usize::from(node)];
+            account.has_advanced = account
+                .position
+                .filter(|&served| served != position)
+                .map_or(account.has_advanced, |served| served < position);
             match account.position.take_if(|served| *served != position) {
                 Some(served) if served < position => account.strike_count = account.strike_count.saturating_sub(2),
+                Some(Position::Chain(_)) if matches!(position, Position::Checkpoint(..)) => {}
                 Some(_) => account.strike_count += MAX_STRIKE_COUNT,
                 None => {}
             }
@@ -107,7 +122,15 @@ impl Server {
                 near_positions.map(|laggard| laggard.1.0).chain([first_position]).min().unwrap_or(first_position);
             let budget_bytes =
                 if 2 * tier < MAX_STRIKE_COUNT { limits.budget_bytes } else { limits.budget_bytes.min(SEGMENT_BYTES) };
-            let mut position = start;
+            let is_bulk = tier == 0
+                && self.accounts[usize::from(laggards[0].2)].has_advanced
+                && start < Position::Chain(context.chain.height().saturating_sub(BULK_LAG_BLOCKS));
+            let budget_bytes = budget_bytes.max(if is_bulk { limits.bulk_budget_bytes } else { 0 });
+            let (node, mut position) = (laggards[0].2, start);
+            let frontier = self.find_frontier(context, node).filter(|_| is_bulk && start == first_position);
+            if let Some((frontier, false)) = frontier {
+                position = frontier;
+            }
             while used_bytes < budget_bytes
                 && let Some((block_count, size_bytes, end)) =
                     measure_segment(context, position, budget_bytes - used_bytes, position == start)
@@ -130,6 +153,8 @@ impl Server {
                 if is_offer {
                     break;
                 }
+                position = frontier.map_or(position, |(frontier, _)| frontier.max(position));
+                self.accounts[usize::from(node)].service_end = Some((position, context.start));
             }
             laggards.remove(0);
             laggards.retain(|laggard| !served_nodes.contains(laggard.2));
@@ -139,6 +164,14 @@ impl Server {
             (account.position, account.strike_count) = (context.peers[node].position, account.strike_count + 1);
         }
         (sections, served_nodes)
+    }
+
+    /// Returns the first segment that the download of `node` has not been served, and whether the node has since reported
+    /// that it lacks an earlier one. It keeps the segments after a missing one, so they are not repeated.
+    fn find_frontier(&self, context: &Context, node: NodeIndex) -> Option<(Position, bool)> {
+        let (peer, (frontier, service_time)) = (&context.peers[node], self.accounts[usize::from(node)].service_end?);
+        let position = peer.position.filter(|&position| position <= frontier && shares_download(position, frontier))?;
+        Some((frontier, position < frontier && peer.report_time > service_time))
     }
 
     /// Returns the senders for `receivers`, and the factor by which they send more than the design loss needs.

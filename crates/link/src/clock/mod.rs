@@ -180,7 +180,8 @@ impl GridClock {
         let may_be_replayed = self.table.find_signed_grid(now_us, sample.sender).is_some_and(|grid| {
             grid.tracker.to_grid_us(sample.local_us) - i64::from(sample.slot) * SLOT_US >= MIN_REPLAY_DELAY_US
         });
-        if sample.slot >= LAST_SLOT || (may_be_replayed && !is_on_own_grid) {
+        let is_live = is_on_own_grid && self.own_grid.is_some_and(|own| own.has_recent_quorum(now_us));
+        if sample.slot >= LAST_SLOT || (may_be_replayed && !is_live) {
             return;
         }
         let grid_id =
@@ -295,6 +296,10 @@ impl GridClock {
             is_quorum_overdue: now_us >= own.quorum_deadline_us,
         });
         if let Some(target) = find_better_grid(&self.table, now_us, &census, standing, &others) {
+            if standing.is_quorum_overdue && target.grid_us > census.grid_us {
+                // The members that have not moved yet must not attract the node back.
+                self.table.spend_members(now_us, census.present);
+            }
             return self.move_to_grid(now_us, target);
         }
         let Some(own) = &mut self.own_grid else { return };

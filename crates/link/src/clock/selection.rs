@@ -46,7 +46,7 @@ pub fn find_better_grid<'a>(
         let is_proven = standing.has_recent_quorum
             || membership.is_majority(own.signers.len() + 1)
             || (standing.had_majority && !is_near(other));
-        is_proven && own.recent.len() > membership.max_faulty / 4
+        is_proven && !standing.is_quorum_overdue && own.recent.len() > membership.max_faulty / 4
     };
     let rank_grid = |other: &'a Census| {
         // T9: a member that is heard on both grids counts for the later one, because the earlier may be a recording.
