@@ -156,13 +156,15 @@ fn leader_with_a_gap_serves_a_node_that_needs_blocks_in_it() {
 
 #[test]
 fn one_transfer_serves_several_laggards() {
-    let measure_recovery_s = |nodes: &[NodeIndex]| {
+    let measure_recovery_s = |nodes: &[NodeIndex], seed| {
         let scenario = create_history_scenario(vec![create_fault(FaultKind::Wipe, nodes, 20, 30)]);
         let mut simulation =
-            Simulation::with_history(&scenario, &create_leased_settings(), generate_history_block).unwrap();
+            Simulation::with_history(&scenario, &Settings { seed, ..create_leased_settings() }, generate_history_block)
+                .unwrap();
         run_until_condition(&mut simulation, 31, |simulation| nodes.iter().all(|&node| is_ready(simulation, node))) - 30
     };
-    let (single_s, shared_s) = (measure_recovery_s(&[3]), measure_recovery_s(&[3, 4]));
+    let [single_s, shared_s] =
+        [&[3][..], &[3, 4]].map(|nodes| (1..=8).map(|seed| measure_recovery_s(nodes, seed)).sum::<i64>());
     assert!(2 * shared_s < 3 * single_s, "one node took {single_s} s and two took {shared_s} s");
 }
 

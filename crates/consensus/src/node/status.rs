@@ -159,7 +159,9 @@ impl Node {
             quorum_age_slots > (self.timing.get_max_lease_slots() + self.timing.get_trial_slots() / 2).into();
         let is_long_behind = quorum_age_slots > (3 * self.timing.get_max_lease_slots()).into();
         let has_leader = self.link.to_grid(now).and_then(|time| self.grid.leadership.get_tenure_at(time)).is_some();
-        if !self.link.is_synchronized() {
+        if self.link.is_key_missing() && !self.is_member() {
+            State::NotAMember
+        } else if !self.link.is_synchronized() {
             State::Synchronizing
         } else if self.is_lagging() && (is_long_behind || !self.mempool.is_recovered()) {
             State::CatchingUp
