@@ -7,6 +7,7 @@ mod cards;
 mod counts;
 mod flags;
 mod issues;
+mod membership;
 mod operations;
 mod quotas;
 mod register;

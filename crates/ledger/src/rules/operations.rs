@@ -6,9 +6,9 @@ use slotledger_crypto::NodeIndex;
 
 use super::Executor;
 use crate::{
-    AdminError, Catalog, CommitteeError, Depot, DepotWeight, Item, ItemIndex, Officers, Operation,
+    AdminError, Catalog, Depot, Item, ItemIndex, Officers, Operation,
     admin::check_no_negation,
-    state::{LinkKeyRecord, RecalledLots, Stock, SuspendedDepot},
+    state::{RecalledLots, Stock},
 };
 
 const MAX_RECALLED_LOTS: usize = 256;
@@ -183,51 +183,6 @@ impl Executor<'_> {
             return Err(AdminError::Invalid(format!("{code} already has {MAX_RECALLED_LOTS} recalled lots")));
         }
         self.transaction.put(index, &lots);
-        Ok(())
-    }
-
-    /// Records which depots are suspended. The committee alone cannot tell them from removed ones.
-    fn update_suspensions(&mut self, operation: &Operation) -> Result<(), AdminError> {
-        let is_suspended = |executor: &Self, depot| executor.transaction.get::<SuspendedDepot>(depot).is_some();
-        match *operation {
-            Operation::ReplaceKey { depot, .. } | Operation::RemoveDepot { depot, .. }
-                if !self.committee.members().contains(depot) && !is_suspended(self, depot) =>
-            {
-                return Err(CommitteeError::NotMember(depot).into());
-            }
-            Operation::RemoveDepot { depot, .. } => self.transaction.delete::<SuspendedDepot>(depot),
-            Operation::SuspendDepots { ref depots, .. } => {
-                for &depot in depots {
-                    self.transaction.put(depot, &SuspendedDepot { weight: self.committee.get_weight(depot) });
-                }
-            }
-            Operation::ResumeDepots { ref depots, .. } => {
-                for &DepotWeight { depot, .. } in depots {
-                    if !is_suspended(self, depot) {
-                        return Err(AdminError::Invalid(format!("depot {depot} is not suspended")));
-                    }
-                    self.transaction.delete::<SuspendedDepot>(depot);
-                }
-            }
-            _ => {}
-        }
-        Ok(())
-    }
-
-    fn change_committee(&mut self, operation: &Operation) -> Result<(), AdminError> {
-        let committee = operation.derive_committee(&self.committee)?;
-        if !self.has_released_rules() && committee.public_keys() != self.committee.public_keys() {
-            check_no_negation(committee.public_keys(), "depot")?;
-        }
-        self.update_suspensions(operation)?;
-        if let Some(rotation) = operation.rotation() {
-            rotation.validate(&committee)?;
-            let record = LinkKeyRecord { height: self.height, rotation: rotation.clone() };
-            self.transaction.put((), &record);
-            self.link_key = Some(Arc::new(record));
-        }
-        self.transaction.put((), &committee);
-        self.committee = Arc::new(committee);
         Ok(())
     }
 }

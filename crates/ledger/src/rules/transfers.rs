@@ -6,16 +6,16 @@ use slotledger_crypto::NodeIndex;
 
 use super::{Executor, stock::Cause};
 use crate::{
-    AdminError, Amount, ItemIndex, Line,
+    Amount, Line,
     MovementKind::{self, TransferIn, TransferOut, TransitLoss},
     ReasonCode, Rejection,
-    state::{Cargo, Destination, Settlement, Shipment, Stock, UndoRecord, WaybillRoute, merge_parcels, sum_quantities},
+    state::{Cargo, Destination, Settlement, Shipment, UndoRecord, WaybillRoute, sum_quantities},
 };
 
 /// Bounds the state that one depot's unconfirmed transfers occupy. A waybill has one parcel for each item and lot on it.
 const MAX_TRANSIT_PARCELS: u32 = 4096;
 
-fn create_cause(kind: MovementKind, counterparty: NodeIndex, is_reversal: bool) -> Cause {
+pub(super) fn create_cause(kind: MovementKind, counterparty: NodeIndex, is_reversal: bool) -> Cause {
     Cause { kind, is_reversal, counterparty: Some(counterparty) }
 }
 
@@ -167,44 +167,6 @@ impl Executor<'_> {
             self.put_shipment(sender, number, &shipment);
         }
         Ok(())
-    }
-
-    /// Moves the stock of the departed depot `from` to the member `to`, with what other departed depots have sent to it.
-    pub(super) fn move_stock(&mut self, from: NodeIndex, to: NodeIndex) -> Result<(), AdminError> {
-        let members = self.committee.members();
-        if usize::from(from) >= self.committee.node_count() || members.contains(from) || !members.contains(to) {
-            return Err(AdminError::Invalid(format!(
-                "depot {from} must be suspended or removed, and depot {to} active"
-            )));
-        }
-        let mut stocks = BTreeMap::from_iter(self.transaction.scan::<Stock>((from, 0)..=(from, ItemIndex::MAX)));
-        let shipments = self.transaction.scan::<Shipment>((0, 0)..=(NodeIndex::MAX, u64::MAX));
-        let shipments =
-            Vec::from_iter(shipments.filter(|((sender, _), it)| it.receiver == from && !members.contains(*sender)));
-        let submitting_depot = std::mem::replace(&mut self.depot, from);
-        for ((sender, number), shipment) in shipments {
-            for Cargo { item, parcels, .. } in self.take_remainder(sender, number, &shipment, |_, _| true) {
-                self.record_parcels(item, &parcels, 1, create_cause(TransferIn, sender, false));
-                merge_parcels(&mut stocks.entry((from, item)).or_default().parcels, &parcels);
-                self.put_shipment(sender, number, &shipment);
-            }
-        }
-        let mut result = Err(AdminError::Invalid(format!("depot {from} has no stock")));
-        for ((_, item), mut stock) in stocks.into_iter().filter(|(_, stock)| !stock.parcels.is_empty()) {
-            let parcels = std::mem::take(&mut stock.parcels);
-            self.depot = from;
-            self.record_parcels(item, &parcels, -1, create_cause(TransferOut, to, false));
-            self.put_stock(item, &stock);
-            self.depot = to;
-            result = self
-                .add_stock_within(item, &parcels, create_cause(TransferIn, from, false), usize::MAX)
-                .map_err(|rejection| AdminError::Invalid(rejection.to_string()));
-            if result.is_err() {
-                break;
-            }
-        }
-        self.depot = submitting_depot;
-        result
     }
 
     fn check_counterparty(&self, depot: NodeIndex) -> Result<(), Rejection> {

@@ -1,0 +1,99 @@
+//! Changes of the committee, and the stock of departed depots.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use slotledger_crypto::NodeIndex;
+
+use super::{Executor, transfers::create_cause};
+use crate::{
+    AdminError, CommitteeError, DepotWeight, ItemIndex,
+    MovementKind::{TransferIn, TransferOut},
+    Operation,
+    admin::check_no_negation,
+    state::{Cargo, LinkKeyRecord, Shipment, Stock, SuspendedDepot, merge_parcels},
+};
+
+impl Executor<'_> {
+    /// Moves the stock of the departed depot `from` to the member `to`, with what other departed depots have sent to it.
+    pub(super) fn move_stock(&mut self, from: NodeIndex, to: NodeIndex) -> Result<(), AdminError> {
+        let members = self.committee.members();
+        if usize::from(from) >= self.committee.node_count() || members.contains(from) || !members.contains(to) {
+            return Err(AdminError::Invalid(format!(
+                "depot {from} must be suspended or removed, and depot {to} active"
+            )));
+        }
+        let mut stocks = BTreeMap::from_iter(self.transaction.scan::<Stock>((from, 0)..=(from, ItemIndex::MAX)));
+        let shipments = self.transaction.scan::<Shipment>((0, 0)..=(NodeIndex::MAX, u64::MAX));
+        let shipments =
+            Vec::from_iter(shipments.filter(|((sender, _), it)| it.receiver == from && !members.contains(*sender)));
+        let submitting_depot = std::mem::replace(&mut self.depot, from);
+        for ((sender, number), shipment) in shipments {
+            for Cargo { item, parcels, .. } in self.take_remainder(sender, number, &shipment, |_, _| true) {
+                self.record_parcels(item, &parcels, 1, create_cause(TransferIn, sender, false));
+                merge_parcels(&mut stocks.entry((from, item)).or_default().parcels, &parcels);
+                self.put_shipment(sender, number, &shipment);
+            }
+        }
+        let mut result = Err(AdminError::Invalid(format!("depot {from} has no stock")));
+        for ((_, item), mut stock) in stocks.into_iter().filter(|(_, stock)| !stock.parcels.is_empty()) {
+            let parcels = std::mem::take(&mut stock.parcels);
+            self.depot = from;
+            self.record_parcels(item, &parcels, -1, create_cause(TransferOut, to, false));
+            self.put_stock(item, &stock);
+            self.depot = to;
+            result = self
+                .add_stock_within(item, &parcels, create_cause(TransferIn, from, false), usize::MAX)
+                .map_err(|rejection| AdminError::Invalid(rejection.to_string()));
+            if result.is_err() {
+                break;
+            }
+        }
+        self.depot = submitting_depot;
+        result
+    }
+
+    /// Records which depots are suspended. The committee alone cannot tell them from removed ones.
+    fn update_suspensions(&mut self, operation: &Operation) -> Result<(), AdminError> {
+        let is_suspended = |executor: &Self, depot| executor.transaction.get::<SuspendedDepot>(depot).is_some();
+        match *operation {
+            Operation::ReplaceKey { depot, .. } | Operation::RemoveDepot { depot, .. }
+                if !self.committee.members().contains(depot) && !is_suspended(self, depot) =>
+            {
+                return Err(CommitteeError::NotMember(depot).into());
+            }
+            Operation::RemoveDepot { depot, .. } => self.transaction.delete::<SuspendedDepot>(depot),
+            Operation::SuspendDepots { ref depots, .. } => {
+                for &depot in depots {
+                    self.transaction.put(depot, &SuspendedDepot { weight: self.committee.get_weight(depot) });
+                }
+            }
+            Operation::ResumeDepots { ref depots, .. } => {
+                for &DepotWeight { depot, .. } in depots {
+                    if !is_suspended(self, depot) {
+                        return Err(AdminError::Invalid(format!("depot {depot} is not suspended")));
+                    }
+                    self.transaction.delete::<SuspendedDepot>(depot);
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    pub(super) fn change_committee(&mut self, operation: &Operation) -> Result<(), AdminError> {
+        let committee = operation.derive_committee(&self.committee)?;
+        if !self.has_released_rules() && committee.public_keys() != self.committee.public_keys() {
+            check_no_negation(committee.public_keys(), "depot")?;
+        }
+        self.update_suspensions(operation)?;
+        if let Some(rotation) = operation.rotation() {
+            rotation.validate(&committee)?;
+            let record = LinkKeyRecord { height: self.height, rotation: rotation.clone() };
+            self.transaction.put((), &record);
+            self.link_key = Some(Arc::new(record));
+        }
+        self.transaction.put((), &committee);
+        self.committee = Arc::new(committee);
+        Ok(())
+    }
+}
