@@ -128,6 +128,13 @@ def verify_entries(block: Json) -> None:
     require(outcomes_hash.hex() == block["header"]["outcomes_hash"], "the outcomes do not match the header")
 
 
+def strip_submitter(encoded: bytes) -> bytes:
+    """Return the entry `encoded` without the optional prefix that names its submitter."""
+    if encoded[0] < 0xF8:
+        return encoded
+    return encoded[{0xFE: 2, 0xFF: 2 + encoded[1]}.get(encoded[0], 1) :]
+
+
 def encode_unit_issue(household: int, item_index: int) -> bytes:
     """Return the short form of an issue of quantity 1, for a household below 2^18 and an item index below 4."""
     bits = f"0{household:018b}0{item_index:02b}" + "00" + "000000"
@@ -147,7 +154,8 @@ def main() -> None:
     verify_entries(block)
     entry = block["entries"][reply["index"]]
     rice_index = [item["code"] for item in genesis["items"]].index("rice")
-    require(bytes.fromhex(entry["encoded"]) == encode_unit_issue(HOUSEHOLD, rice_index), "the entry is another one")
+    encoded = strip_submitter(bytes.fromhex(entry["encoded"]))
+    require(encoded == encode_unit_issue(HOUSEHOLD, rice_index), "the entry is another one")
     print(f"verified: the entry was {entry['outcome']} at height {block['header']['height']}")
 
     block["header"]["state_root"] = bytes(32).hex()
