@@ -115,3 +115,69 @@ fn parse_line(text: &str) -> anyhow::Result<LineRequest> {
     let (quantity, lot) = amount.split_once('@').map_or((amount, None), |(quantity, lot)| (quantity, Some(lot.trim())));
     Ok(LineRequest { item: item.trim().into(), quantity: quantity.into(), lot: lot.map(str::parse).transpose()? })
 }
+
+#[cfg(test)]
+mod tests {
+    use clap::{Args, FromArgMatches};
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    fn parse_request(command_line: &str) -> anyhow::Result<Value> {
+        let command = EntryArguments::augment_args(clap::Command::new("submit").no_binary_name(true));
+        let arguments = EntryArguments::from_arg_matches(&command.try_get_matches_from(command_line.split(' '))?)?;
+        Ok(json!(arguments.into_request(&Catalog::create_sample())?))
+    }
+
+    #[test]
+    fn arguments_become_the_fields_of_the_request() {
+        for (command_line, expected) in [
+            (
+                "Write-Off oil 1.5 l --reason-code cold-chain",
+                json!({"kind": "write_off", "item": "oil", "quantity": 1500, "reason_code": "cold_chain"}),
+            ),
+            (
+                "issue --line rice=2bags --line amoxicillin=3@A1 --recipient clinic-1",
+                json!({"kind": "basket", "recipient": "clinic-1", "lines": [
+                    {"item": "rice", "quantity": 50}, {"item": "amoxicillin", "quantity": 3, "lot": "A1"},
+                ]}),
+            ),
+            (
+                "count beans 2 kg --book-quantity 3kg",
+                json!({"kind": "count", "item": "beans", "quantity": 2000, "book_quantity": 3000}),
+            ),
+            (
+                "confirm --counterparty 2 --waybill 9 --loss-reason stolen",
+                json!({"kind": "confirm", "lines": [], "counterparty": 2, "waybill": 9, "loss_reason": "stolen"}),
+            ),
+            ("return --waybill 9", json!({"kind": "return", "waybill": 9})),
+            ("reverse --target-sequence 4", json!({"kind": "reverse", "target_sequence": 4})),
+            ("flag --household 00123", json!({"kind": "flag", "household": 123})),
+            (
+                "replace_card --household sv-1 --new-card sv-2",
+                json!({"kind": "replace_card", "household": "SV-1", "new_card": "SV-2"}),
+            ),
+            (
+                "correct_expiry amoxicillin --lot A1 --expires-on 2030-01-31",
+                json!({"kind": "correct_expiry", "item": "amoxicillin", "lot": "A1", "expires_on": "2030-01-31"}),
+            ),
+        ] {
+            assert_eq!(parse_request(command_line).unwrap(), expected);
+        }
+    }
+
+    #[test]
+    fn invalid_arguments_name_their_cause() {
+        for (command_line, expected_message) in [
+            ("receive rice 1,5 kg", "ambiguous"),
+            ("receive rice 5 l", "not valid for rice"),
+            ("receive rice 5 --household 3", "does not take field household"),
+            ("transfer rice 5 --counterparty Atlantis", "no depot is named"),
+            ("basket --line rice", "expected ITEM=QUANTITY"),
+            ("boot", "possible values"),
+        ] {
+            let message = parse_request(command_line).unwrap_err().to_string();
+            assert!(message.contains(expected_message), "{command_line}: {message}");
+        }
+    }
+}

@@ -106,13 +106,13 @@ pub(super) async fn get_catalog(reading: Reading) -> ReadReply<Catalog> {
 /// Get a card's status and allowances
 #[utoipa::path(get, path = "/v1/households/{card}", params(("card" = String, Path), ReadParameters), responses(
     (status = 200, description = "The household; `status` says if the card is unknown", body = AtHeight<HouseholdView>),
+    (status = 422, description = "`card` is not a valid card"),
 ))]
 pub(super) async fn get_household(
     PathParameter(card): PathParameter<String>,
     reading: Reading,
 ) -> Result<ReadReply<HouseholdView>, Problem> {
-    let card: Card =
-        card.parse().map_err(|error| Problem::new(axum::http::StatusCode::BAD_REQUEST, format!("{error}")))?;
+    let card: Card = card.parse().map_err(Problem::unprocessable)?;
     Ok(reading.create_reply(reading.ledger.get_household(card)))
 }
 

@@ -2,10 +2,10 @@
 
 use serde_json::{Value, json};
 use slotledger_http_api::{AtHeight, Overview};
-use slotledger_ledger::Operation;
+use slotledger_ledger::{Ledger, Operation, Registration};
 
 use super::cluster::{Cluster, get_today};
-use super::fixture::{AUDITOR, CLERK, Depot, RunningNode, SUPERVISOR};
+use super::fixture::{AUDITOR, CLERK, Depot, RunningNode, SUPERVISOR, sign_operation};
 
 fn commit_entry(node: &RunningNode, id: &str, mut entry: Value) -> Value {
     entry["id"] = id.into();
@@ -82,6 +82,25 @@ fn entries_name_their_lots_losses_differences_and_reversals_and_can_be_searched(
     ] {
         assert_eq!(search_ids(node, query), expected_ids, "{query}");
     }
+    let registration = Operation::RegisterHouseholds(vec![Registration { card: 17.into(), size: 1, home_depot: None }]);
+    let ledger = Ledger::new(&cluster.configs[0].load_genesis().unwrap());
+    for (index, request) in sign_operation(&ledger, registration).iter().enumerate() {
+        commit_entry(node, &format!("register/{index}"), json!(request));
+    }
+    commit_entry(node, "lost-card", json!({"kind": "replace_card", "household": 17, "new_card": "SV-9"}));
+    let sequence = commit_entry(
+        node,
+        "new-card",
+        json!({"kind": "issue", "item": "oil", "quantity": 1, "household": "SV-9"}),
+    )["sequence"]
+        .take();
+    let flag = json!({"id": "flag", "kind": "flag", "target_sequence": sequence});
+    assert_eq!(
+        node.send_request("POST", "/v1/entries?wait_s=180", CLERK, &flag.to_string()).json["outcome"],
+        "applied"
+    );
+    assert_eq!(node.send_get("/v1/flags").json["flags"][0]["submitted_by"], "carl");
+    assert_eq!(search_ids(node, "card=sv-9"), ["flag", "new-card", "lost-card"]);
     node.send_get("/v1/entries?item=sugar").assert_problem(404, "\"sugar\" is not in the catalog");
 }
 

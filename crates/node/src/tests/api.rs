@@ -131,7 +131,7 @@ fn malformed_requests_get_problem_documents_that_name_the_cause() {
     }
     node.send_request("POST", "/v1/entries?wait_s=NaN", CLERK, "{}").assert_problem(400, "wait_s is NaN");
     node.send_get("/v1/balances?min_height=x").assert_problem(400, "min_height");
-    node.send_get("/v1/households/9007199254740992?allow_stale=true").assert_problem(400, "9007199254740992");
+    node.send_get("/v1/households/9007199254740992?allow_stale=true").assert_problem(422, "9007199254740992");
     node.send_get("/v1/absent").assert_problem(404, "no route for GET /v1/absent");
     node.send_request("PUT", "/v1/status", CLERK, "").assert_problem(405, "Allow");
 }
