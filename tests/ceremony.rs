@@ -193,6 +193,11 @@ fn status_check_fails_unless_ready_and_full_devices_cause_no_panic() {
     let status_command = format!("status --url {} --token {}", depot.url, depot.load_config().tokens[0].token);
     assert!(expect_success(depot.run_command(&status_command)).starts_with("no_radio"));
     expect_failure(depot.run_command(&format!("{status_command} --check")), "the state is no_radio");
+    let balance_command = status_command.replacen("status", "balance", 1);
+    expect_failure(depot.run_command(&balance_command), "has not caught up");
+    assert!(
+        expect_success(depot.run_command(&format!("{balance_command} --allow-stale"))).contains("possibly out of date")
+    );
     for command_line in [&status_command, "node --config missing.toml", "completions bash", "keygen --output new"] {
         let open_full_device = || fs::File::options().write(true).open("/dev/full").unwrap();
         let mut command = create_command(depot.directory.path());

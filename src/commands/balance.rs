@@ -15,6 +15,9 @@ pub struct Arguments {
     /// Show names and display units, such as 12.5 kg, instead of indexes and base units
     #[arg(long, conflicts_with = "json")]
     human_readable: bool,
+    /// Accept the stored data of a node that has not caught up
+    #[arg(long)]
+    allow_stale: bool,
     /// Print the node's reply as JSON
     #[arg(long)]
     json: bool,
@@ -24,13 +27,15 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let client = arguments.connection.connect()?;
-    let query = Vec::from_iter(arguments.depot.map(|depot| ("depot", depot)));
+    let mut query = Vec::from_iter(arguments.depot.map(|depot| ("depot", depot)));
+    query.extend(arguments.allow_stale.then(|| ("allow_stale", true.to_string())));
     let reply: AtHeight<Balances> = client.read("/v1/balances", &query)?;
     if arguments.json {
         return print_json(&reply);
     }
-    print_line(format!("height {}", reply.height))?;
-    let catalog: Catalog = client.read("/v1/catalog", &[])?;
+    let note = reply.stale.then(|| format!(", possibly out of date: {}", reply.stale_reason.unwrap_or_default()));
+    print_line(format!("height {}{}", reply.height, note.unwrap_or_default()))?;
+    let catalog: Catalog = client.read("/v1/catalog", &[("allow_stale", true.to_string())])?;
     let rows = reply.content.balances.into_iter().map(|row| {
         if arguments.human_readable {
             [row.depot_name, row.item_name, format_quantity(&catalog, &row.item, row.stock)]

@@ -138,10 +138,17 @@ impl Client {
         self.parse_reply(self.send_read(&format!("/v1/blocks/{height}"), &[], 0)?, 0)
     }
 
-    /// Reads JSON whose `height` is the height that it reflects, and checks that against `min_height`.
+    /// Reads JSON whose `height` is the height that it reflects, and checks that against `min_height`. Refuses a stale
+    /// reply unless `query` has `allow_stale`.
     pub fn read<T: DeserializeOwned>(&self, path: &str, query: &[(&str, String)]) -> Result<T, ClientError> {
         let min_height = self.history.get_height()?;
-        self.parse_reply(self.send_read(path, query, 0)?, min_height)
+        let reply: Value = self.parse_reply(self.send_read(path, query, 0)?, min_height)?;
+        match reply["stale_reason"].as_str() {
+            Some(reason) if query.iter().all(|(name, _)| *name != "allow_stale") => {
+                Err(ClientError::StaleNode(reason.into()))
+            }
+            _ => Ok(serde_json::from_value(reply)?),
+        }
     }
 
     /// Sends a read with `min_height` and returns the successful response, for bodies that are not JSON.

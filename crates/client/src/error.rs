@@ -44,6 +44,9 @@ pub enum ClientError {
         /// The height that the request demanded.
         min_height: u64,
     },
+    /// The node has stopped following the ledger for this reason.
+    #[error("the node's data may be out of date: {0}")]
+    StaleNode(String),
     /// The entry was tried at another depot's node. Each node has its own ids, so both would apply it.
     #[error(
         "entry {id:?} was first sent to depot {first_depot}, where it may have applied, and depot {depot} would apply it \

@@ -163,6 +163,14 @@ fn first_try_is_vouched_for_only_if_no_other_client_can_have_tried_the_id() {
 }
 
 #[test]
+fn stale_reply_is_refused_unless_the_query_allows_it() {
+    let reply = (200, json!({"height": 3, "stale": true, "stale_reason": "removed", "balances": []}));
+    let client = Client::new(&start_server(vec![reply.clone(), reply]).0, TOKEN).unwrap();
+    assert!(matches!(client.get_balances(None), Err(ClientError::StaleNode(reason)) if reason == "removed"));
+    assert_eq!(client.read::<Value>("/v1/balances", &[("allow_stale", "true".into())]).unwrap()["height"], 3);
+}
+
+#[test]
 fn id_is_escaped_in_the_path_and_404_is_none() {
     let (url, server) = start_server(vec![(404, json!({}))]);
     assert_eq!(Client::new(&url, TOKEN).unwrap().get_entry("till 2/41?", 3).unwrap(), None);

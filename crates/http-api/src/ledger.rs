@@ -12,6 +12,9 @@ pub struct AtHeight<Content> {
     pub height: u64,
     /// Whether the node may lack later blocks.
     pub stale: bool,
+    /// Why the reply is stale.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stale_reason: Option<String>,
     /// The part of the state.
     #[serde(flatten)]
     pub content: Content,

@@ -52,7 +52,7 @@ pub(super) async fn get_block(
         height,
         block_hash: hex::encode(stored.block.block_hash),
         state_root: hex::encode(stored.block.state_root),
-        stale: reading.is_stale,
+        stale: reading.stale_reason.is_some(),
         header: query_storage(&shared, |reader| reader.get_header(&stored, &ledger.chain_id()))?,
         entries: entries.collect(),
         salt: stored.salt,

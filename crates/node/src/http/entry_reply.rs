@@ -31,7 +31,7 @@ pub(super) fn describe_submission(
         ticket: submission.ticket,
         submitted_by: submission.submitted_by,
         submitted_unix_ms: submission.submitted_unix_ms,
-        stale: reading.is_stale,
+        stale: reading.stale_reason.is_some(),
         counterparty_name: entry.counterparty.map(|depot| ledger.catalog().get_depot_name(depot)),
         entry,
     };

@@ -34,12 +34,16 @@ pub(super) struct ReadParameters {
 pub(super) struct Reading {
     pub ledger: Arc<Ledger>,
     pub gaps: Vec<Gap>,
-    pub is_stale: bool,
+    pub stale_reason: Option<String>,
 }
 
 impl From<&View> for Reading {
     fn from(view: &View) -> Self {
-        Self { ledger: Arc::clone(&view.ledger), gaps: view.gaps.clone(), is_stale: view.get_stale_reason().is_some() }
+        Self {
+            ledger: Arc::clone(&view.ledger),
+            gaps: view.gaps.clone(),
+            stale_reason: view.get_stale_reason().map(|reason| reason.to_string()),
+        }
     }
 }
 
@@ -74,7 +78,8 @@ impl Reading {
     }
 
     pub fn create_reply<Content>(&self, content: Content) -> ReadReply<Content> {
-        ReadReply(AtHeight { height: self.ledger.height(), stale: self.is_stale, content })
+        let stale_reason = self.stale_reason.clone();
+        ReadReply(AtHeight { height: self.ledger.height(), stale: stale_reason.is_some(), stale_reason, content })
     }
 }
 

@@ -222,3 +222,34 @@ fn select_by_sequence<T: serde::de::DeserializeOwned>(
     let data: Option<Vec<u8>> = statement.query_row([sequence], |row| row.get(0)).optional()?.flatten();
     data.map(|data| decode_value(table, &sequence.to_le_bytes(), &data)).transpose()
 }
+
+#[cfg(test)]
+mod tests {
+    use slotledger_ledger::Rejection;
+    use slotledger_replica::Position;
+
+    use super::*;
+    use crate::storage::rows::encode_submission;
+
+    #[test]
+    fn migration_finds_the_applied_reversals_of_format_version_1() {
+        let connection = Connection::open_in_memory().unwrap();
+        connection.execute_batch(include_str!("schema.sql")).unwrap();
+        for (ticket, outcome) in [(1, Outcome::Applied), (2, Outcome::Rejected(Rejection::NotReversible(2)))] {
+            let submission = Submission {
+                ticket,
+                id: Some(ticket.to_string()),
+                entry: Entry::Reverse { sequence: ticket, reason: None }.encode().unwrap(),
+                submitted_by: String::new(),
+                submitted_unix_ms: 0,
+                state: SubmissionState::Committed(Position { height: 7, index: 0, sequence: 10 + ticket }, outcome),
+            };
+            let row = (ticket, &submission.id, encode_submission(&submission));
+            connection.execute("INSERT INTO submissions VALUES (?1, ?2, 0, ?3)", row).unwrap();
+        }
+        create_tables(&connection).unwrap();
+        let get_reversal =
+            |target| select_reversal(&connection, target).unwrap().map(|reversal| (reversal.sequence, reversal.height));
+        assert_eq!([1, 2].map(get_reversal), [Some((11, 7)), None]);
+    }
+}
