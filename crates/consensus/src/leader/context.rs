@@ -53,7 +53,8 @@ impl Context<'_> {
 
     /// Returns the members other than the leader.
     pub fn get_followers(&self) -> NodeSet {
-        let mut followers = self.ledger().committee().members();
+        // The ring grows a few seconds after the committee.
+        let mut followers = self.ledger().committee().members().intersection(&NodeSet::full(self.timing.node_count()));
         followers.remove(self.index);
         followers
     }

@@ -51,7 +51,7 @@ impl Node {
         let report = Report { has_complaint: self.has_complaint(&report, slot), ..report };
         // In a long stall every depot has an appeal, which would leave no room for what ends a disagreement.
         let is_stalled = self.count_slots_since(self.health.quorum_time) > self.timing.get_max_lease_slots();
-        let yields_window = is_stalled && !report.progress.is_lagging() && self.rng.random_bool(0.5);
+        let yields_window = is_stalled && !self.is_lagging() && self.rng.random_bool(0.5);
         if let Some(heard) = self.get_own_appeal().filter(|_| !yields_window) {
             return Frame::Appeal(report, heard.appeal.clone());
         }

@@ -55,6 +55,9 @@ impl Node {
                 report
             }
             Frame::Aggregate(tag, votes) => return self.request_certificate_check(&[tag], votes),
+            Frame::Symbol(symbol) if symbol.kind == ObjectKind::Segment => {
+                return self.handle_symbol(Some(owner), symbol);
+            }
             frame => {
                 if let Some(window) = self.find_window(time).filter(|window| window.sender == owner) {
                     self.handle_scheduled_frame(&window, frame);

@@ -145,8 +145,16 @@ impl LinkKeys {
 
     /// Returns the ciphers under which lent frames are accepted. Each further one adds to the rate of forgeries.
     pub fn iter_lent_ciphers(&self) -> impl Iterator<Item = &Cipher> {
-        let later_settings = self.election.later_settings.iter().take(1).filter(|setting| !self.is_trusted(**setting));
-        self.trusted_settings.iter().chain(later_settings).filter_map(|setting| self.find_cipher(setting.key_id))
+        let is_untrusted = |setting: &&Setting| !self.is_trusted(**setting);
+        let later_settings = self.election.later_settings.iter().take(1).filter(is_untrusted);
+        // A node that is alone in having committed a rotation must hear the leader of the others.
+        let earlier_settings =
+            self.election.earlier_settings.iter().filter(is_untrusted).take(self.is_contested().into());
+        self.trusted_settings
+            .iter()
+            .chain(later_settings)
+            .chain(earlier_settings)
+            .filter_map(|setting| self.find_cipher(setting.key_id))
     }
 
     /// Returns the settings under which an owner frame may open.
