@@ -1,0 +1,99 @@
+//! What the replica tells clients and operators when disks, clocks and hosts fail.
+
+mod common;
+
+use common::{create_fault, create_scenario, create_settings, play_checked};
+use slotledger_core_api::{CoreKind, Options, State};
+use slotledger_replica::{Refusal, StaleReason};
+use slotledger_scenario::{FaultKind, Figures, Scenario, SECOND_US, Selection};
+use slotledger_sim::officers::{Change, Officers};
+use slotledger_sim::{Settings, Simulation};
+
+fn start_simulation(scenario: &Scenario) -> Simulation<'_> {
+    let options = Options { core: CoreKind::Leased, ..Options::default() };
+    Simulation::new(scenario, &Settings { options, ..create_settings(1) }).unwrap()
+}
+
+fn get_state(simulation: &Simulation, node: u16) -> State {
+    simulation.get_status(node).unwrap().0.state
+}
+
+#[test]
+fn retry_after_a_lost_disk_is_refused_without_a_height_and_never_applies_twice() {
+    let scenario = create_scenario(vec![create_fault(FaultKind::Wipe, &[2], 60, 61)]);
+    let row_index = scenario.workload.iter().position(|row| row.depot == 2).unwrap();
+    let mut simulation = start_simulation(&scenario);
+    simulation.run_until(59 * SECOND_US);
+    assert_eq!(simulation.repeat_row(row_index, None), Ok(()));
+    simulation.run_until(180 * SECOND_US);
+    let entry_count = simulation.get_ledger(0).unwrap().get_next_sequence(2);
+    assert!(matches!(simulation.repeat_row(row_index, None), Err(Refusal::MayBeRetry(_))));
+    assert_eq!(simulation.repeat_row(row_index, Some(0)), Ok(()));
+    simulation.run_until(240 * SECOND_US);
+    assert_eq!(simulation.get_ledger(0).unwrap().get_next_sequence(2), entry_count);
+}
+
+#[test]
+fn more_than_f_lost_disks_are_named_and_resume_height_ends_the_stall() {
+    let scenario = create_scenario(vec![create_fault(FaultKind::Wipe, &[0, 1, 2], 60, 61)]);
+    let mut simulation = start_simulation(&scenario);
+    simulation.run_until(240 * SECOND_US);
+    assert_eq!(Vec::from_iter((0..7).map(|node| get_state(&simulation, node))), [State::DisksLost; 7]);
+    let resume_height = (0..7).map(|node| simulation.get_ledger(node).unwrap().height()).max();
+    simulation.set_options(Options { core: CoreKind::Leased, resume_height, ..Options::default() });
+    simulation.restart_node(0);
+    simulation.run_until(400 * SECOND_US);
+    assert_eq!(Vec::from_iter((0..7).map(|node| get_state(&simulation, node))), [State::Ready; 7]);
+    assert_eq!(simulation.finish().violation, None);
+}
+
+#[test]
+fn suspended_depot_refuses_entries_until_it_is_resumed() {
+    let scenario = create_scenario(Vec::new());
+    let row_index = scenario.workload.iter().rposition(|row| row.depot == 1).unwrap();
+    let mut simulation = start_simulation(&scenario);
+    let mut officers = Officers::new(0, &[(30 * SECOND_US, Change::Suspend(1)), (80 * SECOND_US, Change::Resume(1))]);
+    for time_s in 1..200 {
+        simulation.run_until(time_s * SECOND_US);
+        officers.advance(&mut simulation).unwrap();
+        if time_s == 79 {
+            assert_eq!(get_state(&simulation, 1), State::NotAMember);
+            assert_eq!(simulation.repeat_row(row_index, None), Err(Refusal::Stale(StaleReason::NotAMember)));
+        }
+    }
+    assert!(simulation.finish().record.entries.iter().all(|entry| entry.commit_us.is_some()));
+}
+
+#[test]
+fn no_node_is_ready_after_an_outage_until_the_ledger_has_the_new_date() {
+    let scenario = create_scenario(vec![create_fault(FaultKind::Crash, &[0, 1, 2, 3, 4, 5, 6], 60, 70)]);
+    let mut simulation = start_simulation(&scenario);
+    let expected_date = simulation.get_ledger(0).unwrap().date().add_days(3);
+    simulation.run_until(65 * SECOND_US);
+    (0..7).for_each(|node| simulation.set_clock_error(node, 3));
+    for time_ms in (70_000..180_000).step_by(20) {
+        simulation.run_until(time_ms * 1000);
+        for node in (0..7).filter(|&node| get_state(&simulation, node) == State::Ready) {
+            assert_eq!(simulation.get_ledger(node).unwrap().date(), expected_date);
+        }
+    }
+    assert_eq!(get_state(&simulation, 0), State::Ready);
+}
+
+#[test]
+fn stall_that_never_ends_counts_until_the_end_of_the_run() {
+    let mut scenario = create_scenario(vec![create_fault(FaultKind::Crash, &[0, 1, 2], 100, 0)]);
+    (scenario.duration_us, scenario.faults[0].until_us) = (600 * SECOND_US, None);
+    let record = start_simulation(&scenario).finish().record;
+    let max_stall_s = Figures::compute(&scenario, &record, &Selection::default()).max_stall_s;
+    assert!((490.0..510.0).contains(&max_stall_s), "{max_stall_s}");
+}
+
+#[test]
+fn entry_is_accepted_only_after_the_hosts_sync() {
+    let mut scenario = create_scenario(Vec::new());
+    scenario.host.sync_ms = 200.0;
+    let entries = play_checked(&scenario).record.entries;
+    let waits_us = scenario.workload.iter().zip(entries).map(|(row, entry)| entry.accepted_us.unwrap() - row.time_us);
+    assert_eq!(waits_us.min(), Some(200_000));
+}
