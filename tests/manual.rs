@@ -118,6 +118,7 @@ impl Deployment {
             .env("SLOTLEDGER_CONFIG", root.join("etc/slotledger/node.toml"))
             .env("SLOTLEDGER_URL", format!("http://{listen_address}"))
             .env("SLOTLEDGER_TOKEN", self.get_token(machine).unwrap_or_default())
+            .env("HEIGHT", fs::read_to_string(self.get_path("height")).unwrap_or_default())
             .env("NAME", machine)
             .current_dir(&root)
             .stdout(open_log())
@@ -164,7 +165,7 @@ impl Drop for Deployment {
 #[test]
 fn every_procedure_of_the_manual_runs() {
     let deployment = Deployment::create();
-    let [hilltop, lakeside, _, riverside] = DEPOTS;
+    let [hilltop, lakeside, mill_road, riverside] = DEPOTS;
     deployment.start_ledger();
     deployment.run_block(&[hilltop], "token add");
     let client = deployment.connect_when_ready(hilltop);
@@ -204,7 +205,21 @@ fn every_procedure_of_the_manual_runs() {
     deployment.run_block(&[NEW_MACHINE], "slotledger restore");
     assert_eq!(get_stock(&deployment.connect_when_ready(NEW_MACHINE), 0, "rice"), rice_stock);
 
-    assert!(deployment.run_block(&[lakeside], "systemctl restart").contains("ready at height"));
+    // Two of the four depots lose their disks.
+    for machine in [lakeside, mill_road] {
+        deployment.run_script(machine, "systemctl stop slotledger; rm /var/lib/slotledger/*");
+    }
+    let read_log = || fs::read_to_string(deployment.get_path("hilltop/service.log")).unwrap();
+    let log_bytes = read_log().len();
+    wait_until("the stall is logged", || read_log()[log_bytes..].contains("commits have stalled").then_some(()));
+    let height = client.get_status().unwrap().height;
+    fs::write(deployment.get_path("height"), height.to_string()).unwrap();
+    assert!(deployment.run_block(&[lakeside], "resume_height").contains("ready at height"));
+    for expected in [r#""message":"leader changed","leader":"#, r#""reason":"First""#, r#""replaced_depots":"[3]""#] {
+        assert!(read_log().contains(expected), "the log lacks {expected}");
+    }
+
+    assert!(deployment.run_block(&[lakeside], "bin/\nsystemctl restart").contains("ready at height"));
     deployment.run_block(&[hilltop], "cluster up");
     wait_until("the cluster is up", || deployment.get_path("hilltop/valley/cluster.json").exists().then_some(()));
     assert_eq!(deployment.unused_blocks.take(), BTreeSet::new(), "blocks that the test does not run");

@@ -17,7 +17,7 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let config = arguments.node.load_config_and_start_log()?;
+    let (config, _log_guard) = arguments.node.load_config_and_start_log()?;
     let connector = super::node::create_connector(&config);
     let link = HostileLink::new(config.clone(), connector.clone(), arguments.assignment_path)?;
     Ok(Server::open(config)?.run_until(&connector, Box::new(link), wait_for_signal())?)

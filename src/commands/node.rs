@@ -6,6 +6,9 @@ use std::path::PathBuf;
 use slotledger_medium::UdpConnector;
 use slotledger_node::Config;
 use tracing::Level;
+use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
+
+const LOG_BUFFER_LINES: usize = 4096;
 
 /// Run one depot's node until SIGTERM or Ctrl-C
 #[derive(clap::Args)]
@@ -23,18 +26,21 @@ pub struct Arguments {
 }
 
 impl Arguments {
-    pub fn load_config_and_start_log(&self) -> anyhow::Result<Config> {
+    /// Dropping the guard flushes the log.
+    pub fn load_config_and_start_log(&self) -> anyhow::Result<(Config, WorkerGuard)> {
         let mut config = Config::load(&self.config_path)?;
         config.options.resume_height = self.resume_height.or(config.options.resume_height);
+        // The core logs while it holds its mutex, so a blocked stream must drop lines instead of delaying frames.
+        let (writer, guard) = NonBlockingBuilder::default().buffered_lines_limit(LOG_BUFFER_LINES).finish(io::stderr());
         tracing_subscriber::fmt()
             .json()
             .flatten_event(true)
             .with_max_level(self.log_level)
-            .with_writer(io::stderr)
+            .with_writer(writer)
             // Reporting a failed write would panic on the same stream.
             .log_internal_errors(false)
             .init();
-        Ok(config)
+        Ok((config, guard))
     }
 }
 
@@ -43,7 +49,7 @@ pub fn create_connector(config: &Config) -> UdpConnector {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let config = arguments.load_config_and_start_log()?;
+    let (config, _log_guard) = arguments.load_config_and_start_log()?;
     let connector = create_connector(&config);
     Ok(slotledger_node::run(config, &connector)?)
 }

@@ -77,8 +77,18 @@ impl BatchingCore {
         if committee.hash() != self.committee.hash() {
             let (old_members, new_members) = (self.committee.members(), committee.members());
             let evicted_depots = Vec::from_iter(old_members.difference(&new_members).iter());
+            let key_pairs = self.committee.public_keys().iter().zip(committee.public_keys()).enumerate();
+            let replaced_depots =
+                Vec::from_iter(key_pairs.filter(|(_, (old, new))| old != new).map(|(depot, _)| depot));
             let added_depots = Vec::from_iter(new_members.difference(&old_members).iter());
-            tracing::info!(height, ?evicted_depots, ?added_depots, quorum = committee.quorum(), "committee changed");
+            tracing::info!(
+                height,
+                ?evicted_depots,
+                ?added_depots,
+                ?replaced_depots,
+                quorum = committee.quorum(),
+                "committee changed"
+            );
             self.committee = committee.clone();
         }
     }

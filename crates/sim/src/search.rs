@@ -117,6 +117,7 @@ impl Case {
             seed,
             uses_stand_in_signatures: size == Size::Small,
             options,
+            has_officer: has_changes,
             outside_node_count: has_outside_node.into(),
             ..Settings::default()
         };

@@ -30,6 +30,8 @@ pub struct Settings {
     /// Makes every node execute each block itself and hold its own ledger state. The record is the same and the run
     /// is slower; turn it on to measure a node's memory. See `journal/simulator.md`.
     pub isolates_ledgers: bool,
+    /// Whether the genesis has an officer, whom [`Officers`](crate::officers::Officers) needs.
+    pub has_officer: bool,
     /// The number of nodes, the last ones, that the genesis lacks and that officers can add.
     pub outside_node_count: usize,
     /// Every node's design switches.
@@ -68,7 +70,7 @@ pub fn simulate(scenario: &Scenario, settings: &Settings) -> Result<Run, SetupEr
     Ok(Simulation::new(scenario, settings)?.finish())
 }
 
-/// Returns the key of the one officer of every simulated cluster.
+/// Returns the key of the one officer of a simulated cluster.
 pub(crate) fn create_officer_key() -> SecretKey {
     SecretKey::from_seed(&[0; 32])
 }
@@ -103,7 +105,8 @@ impl<'a> Simulation<'a> {
         let secret_keys: Vec<_> = (0..scenario.node_count).map(|_| SecretKey::from_seed(&rng.random())).collect();
         let founders =
             secret_keys[..scenario.node_count - settings.outside_node_count].iter().map(SecretKey::public_key);
-        let officers = Officers { threshold: 1, public_keys: vec![create_officer_key().public_key()] };
+        let public_keys = Vec::from_iter(settings.has_officer.then(|| create_officer_key().public_key()));
+        let officers = Officers { threshold: public_keys.len(), public_keys };
         let genesis = Genesis::from_parameters(GenesisParameters {
             officers,
             ..GenesisParameters::new(scenario.items.clone(), founders)

@@ -5,13 +5,13 @@ mod common;
 use common::{create_fault, create_scenario, create_settings, play_checked};
 use slotledger_core_api::{CoreKind, Options, State};
 use slotledger_replica::{Refusal, StaleReason};
-use slotledger_scenario::{FaultKind, Figures, Scenario, SECOND_US, Selection};
+use slotledger_scenario::{FaultKind, Figures, SECOND_US, Scenario, Selection};
 use slotledger_sim::officers::{Change, Officers};
 use slotledger_sim::{Settings, Simulation};
 
 fn start_simulation(scenario: &Scenario) -> Simulation<'_> {
     let options = Options { core: CoreKind::Leased, ..Options::default() };
-    Simulation::new(scenario, &Settings { options, ..create_settings(1) }).unwrap()
+    Simulation::new(scenario, &Settings { options, has_officer: true, ..create_settings(1) }).unwrap()
 }
 
 fn get_state(simulation: &Simulation, node: u16) -> State {

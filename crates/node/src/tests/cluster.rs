@@ -3,12 +3,13 @@
 use std::fs;
 
 use serde_json::{Value, json};
-use slotledger_ledger::{Date, Genesis, GenesisParameters};
+use slotledger_ledger::{Date, EncodedEntry, Genesis, GenesisParameters, RULE_VERSION};
 use slotledger_medium::{ChannelConfig, MediumConfig, MediumServer};
 use tempfile::TempDir;
 
 use super::fixture::{
-    CLERK, NODE_COUNT, Reply, RunningNode, copy_directory, create_config, create_issue, create_parameters, wait_until,
+    CLERK, Depot, NODE_COUNT, Reply, RunningNode, copy_directory, create_config, create_issue, create_parameters,
+    wait_until,
 };
 use crate::Config;
 use crate::host_clock::get_unix_time;
@@ -144,6 +145,9 @@ fn retry_after_a_lost_disk_is_unknown_and_never_applies_twice() {
 
     cluster.restart_first_node(|config| fs::remove_dir_all(&config.data_dir).unwrap());
     cluster.nodes[0].wait_until_ready();
+    let refusal = cluster.submit_issue("before-backup", 1, 0, None);
+    refusal.assert_problem(428, "cannot tell whether this is a retry");
+    assert!(refusal.headers["slotledger-height"].to_str().unwrap().parse::<u64>().unwrap() > height);
     assert_eq!(cluster.submit_issue("before-backup", 1, 0, Some(0)).json["status"], "unknown");
     assert_eq!(cluster.get_issued_quantity(), 3);
     // An equal entry at or below `first_tried_height` cannot be an earlier try.
@@ -158,4 +162,35 @@ fn depots_advance_the_date_to_their_calendars() {
     let get_date = || serde_json::from_value::<Date>(cluster.nodes[0].send_get("/v1/status").json["date"].take());
     wait_until(|| get_date().unwrap() >= today);
     assert_eq!(cluster.nodes[0].send_get("/v1/entries").json["entries"], json!([]));
+}
+
+#[test]
+fn device_with_another_date_raises_the_alarm() {
+    let cluster = Cluster::start(get_today());
+    let send_time = |value: &str| {
+        let request = ureq::get(format!("http://{}/v1/session", cluster.nodes[0].address));
+        let request = request.config().http_status_as_error(false).proxy(None).build();
+        request
+            .header("Authorization", format!("Bearer {CLERK}"))
+            .header("Slotledger-Client-Time", value)
+            .call()
+            .unwrap()
+    };
+    assert_eq!(send_time("today").status(), 400);
+    // Formatting that header would panic on a host whose clock is before 1970.
+    assert!(!send_time("-5").headers().contains_key("date"));
+    let get_alarm = || cluster.nodes[0].send_get("/v1/status").json["date_alarm"].take();
+    wait_until(|| get_alarm().as_str().is_some_and(|alarm| alarm.contains("1970-01-01 on this node or a device")));
+}
+
+#[test]
+fn node_without_the_ledgers_rules_names_them_and_marks_reads_stale() {
+    let (mut depot, medium) = (Depot::new(), start_medium());
+    let announcement = EncodedEntry::announce_rule_version(RULE_VERSION as u8 + 1);
+    depot.append_block([0, 2, 3].map(|sender| (sender, vec![announcement.clone()])).into());
+    depot.restore_blocks().unwrap();
+    let node = RunningNode::start(&Config { medium_address: medium.local_address().to_string(), ..depot.config });
+    wait_until(|| node.send_get("/v1/status").json["state"] == "diverged");
+    node.send_get("/v1/balances").assert_problem(503, &format!("block 2 follows rule version {}", RULE_VERSION + 1));
+    assert_eq!(node.send_get("/v1/balances?allow_stale=true").json["stale"], true);
 }
