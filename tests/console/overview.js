@@ -19,6 +19,14 @@ export function createDepotName(depot) {
 }
 
 /**
+ * @param {string} item
+ * @returns {number} 400 of the item's display unit, in base units.
+ */
+function getDailyIssue(item) {
+  return ["beans", "oil"].includes(item) ? 400_000 : 400;
+}
+
+/**
  * @param {string[]} itemCodes
  * @returns {Overview} The first item lasts `149 - depot` days at each depot.
  */
@@ -30,15 +38,21 @@ function createOverview(itemCodes) {
       const days = index === 0 ? DEPOT_COUNT - 1 - depot : 7 + ((depot * 37) % (18 * index));
       return {
         item,
-        stock: 400 * days,
-        usable_stock: 400 * days,
+        stock: getDailyIssue(item) * days,
+        usable_stock: getDailyIssue(item) * days,
         days_of_cover: index > 2 && depot % index === 0 ? null : days,
       };
     }),
   }));
   const totals = itemCodes.map((item, index) => {
     const stock = depots.reduce((sum, { items }) => sum + Number(items[index]?.stock), 0);
-    return { item, stock, usable_stock: stock, in_transit: 2500 * index, days_of_cover: stock / 400 / DEPOT_COUNT };
+    return {
+      item,
+      stock,
+      usable_stock: stock,
+      in_transit: 6 * index * getDailyIssue(item),
+      days_of_cover: stock / getDailyIssue(item) / DEPOT_COUNT,
+    };
   });
   const lots = DEPOTS.slice(0, 40).map((depot) => ({
     depot,

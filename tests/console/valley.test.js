@@ -15,7 +15,7 @@ function getFutureDate(dayCount) {
   return new Date(Date.now() + dayCount * DAY_MS).toISOString().slice(0, 10);
 }
 
-const { cluster, describeOnDevices } = await startFixture();
+const { cluster, devices, describeOnDevices } = await startFixture();
 await Promise.all([
   cluster.getNode(2).commitEntry({ kind: "issue", item: "diesel", quantity: 20_000, recipient: "clinic-1" }),
   cluster
@@ -67,4 +67,12 @@ describeOnDevices("valley page", 3, ({ openAs }) => {
     await page.clock.setFixedTime(Date.now() + 10 * DAY_MS);
     await alarm.waitFor({ state: "hidden" });
   });
+});
+
+it("displays the node's alarm about another device's date", async (test) => {
+  const [desktop] = devices;
+  await desktop.openAs(test, "secondClerk", "Counter");
+  const page = await desktop.openAs(test, "clerk", "Stock");
+  await page.clock.setFixedTime(Date.now() + 10 * DAY_MS);
+  await waitForText(page.getByRole("alert"), /ledger's date is .* a device signed in/);
 });

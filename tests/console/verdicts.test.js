@@ -22,6 +22,18 @@ import { createCard, startFixture, switchUser } from "./fixture.js";
 
 const { cluster, browser, describeOnDevices } = await startFixture();
 
+/**
+ * The node keeps receiving the true time, so that the cluster's date stays the same for the other tests.
+ * @param {import("playwright-core").Page} page
+ * @param {number} durationMs
+ */
+async function advanceDeviceClock(page, durationMs) {
+  await page.route("**/v1/**", (route) =>
+    route.fallback({ headers: { ...route.request().headers(), "slotledger-client-time": String(Date.now()) } }),
+  );
+  await page.clock.setFixedTime(Date.now() + durationMs);
+}
+
 describeOnDevices("verdicts", 3, ({ node, decimalMark, openAs, openCounter }) => {
   /** @param {import("node:test").TestContext} test */
   async function issueToNewCard(test) {
@@ -71,7 +83,7 @@ describeOnDevices("verdicts", 3, ({ node, decimalMark, openAs, openCounter }) =>
   it("displays no stored green card that it cannot check", async (test) => {
     const { page, card, verdict, sequence } = await issueToNewCard(test);
     const unblock = await blockRequests(page, /\/v1\/entries/);
-    await page.clock.setFixedTime(Date.now() + 60_000);
+    await advanceDeviceClock(page, 60_000);
     await waitForText(verdict, /ask a supervisor/i);
     await node.commitEntry({ kind: "reverse", target_sequence: sequence });
     await page.addInitScript(() => {
@@ -104,13 +116,13 @@ describeOnDevices("verdicts", 3, ({ node, decimalMark, openAs, openCounter }) =>
 
   it("questions an uncleared green card after an hour, and issues anew after days", async (test) => {
     const { page, card, verdict, sequence } = await issueToNewCard(test);
-    await page.clock.setFixedTime(Date.now() + 3_600_000);
+    await advanceDeviceClock(page, 3_600_000);
     await waitForText(verdict, /issued earlier/i);
     await scanCard(page, card);
     await waitForText(verdict, /issued earlier.*Issue again/i);
     assert.equal(await node.getUsedQuantity(card, "rice"), 5);
 
-    await page.clock.setFixedTime(Date.now() + 3 * DAY_MS);
+    await advanceDeviceClock(page, 3 * DAY_MS);
     await scanCard(page, card);
     await waitForUsedRice(card, 10);
     await waitForText(verdict, new RegExp(`^✓ hand over.*Entry \\d+\\. An earlier issue, entry ${sequence},`, "i"));
@@ -131,7 +143,7 @@ describeOnDevices("verdicts", 3, ({ node, decimalMark, openAs, openCounter }) =>
     const unblock = await blockRequests(page, "**/v1/predictions*");
     await scanCard(page, card);
     await locateCard(page, `Card ${card}`).waitFor();
-    await page.clock.setFixedTime(Date.now() + DAY_MS / 2);
+    await advanceDeviceClock(page, DAY_MS / 2);
     await waitForText(await assertVerdict(page, `Card ${card}`, "Do not hand over"), /Nothing was issued/);
     unblock();
     await scanCard(page, card);
