@@ -3,7 +3,6 @@
 //! [`Node`] connects components with private state, and implements [`Core`](slotledger_core_api::Core) for the node
 //! process and the simulator. Rule numbers in comments refer to `docs/protocol.md`.
 
-pub mod auditor;
 pub mod ballot;
 pub mod batch;
 pub mod block_size;
@@ -11,6 +10,7 @@ mod catch_up;
 pub mod chain;
 mod dissemination;
 mod divergence;
+pub mod election;
 pub mod erasure;
 mod forwarding;
 pub mod leader;

@@ -44,8 +44,7 @@ pub enum Duty {
     Nack,
     /// Missing chunks.
     Forward,
-    /// An omitted appeal.
-    Echo,
+
     /// Any invited node's vote, status or appeal.
     Open,
 }
@@ -96,7 +95,7 @@ pub fn is_vote_slot(slot: Slot) -> bool {
 }
 
 impl Schedule {
-    /// Lays out `plan` from `start` on. Returns `None` if the plan is inconsistent or longer than a lease.
+    /// Lays out `plan` from `start` on. Returns `None` if the plan is inconsistent or longer than any lease.
     pub fn new(
         plan: Plan,
         start: GridTime,
@@ -119,7 +118,7 @@ impl Schedule {
         }
         let Layout { mut windows, end_us, .. } = layout;
         windows.sort_by_key(|window| window.start);
-        let is_short = end_us - start.0 <= i64::from(timing.get_max_lease_slots()) * SLOT_US;
+        let is_short = end_us - start.0 <= i64::from(2 * timing.get_max_lease_slots()) * SLOT_US;
         is_short.then_some(Self { plan, start, end: GridTime(end_us), windows, chunks })
     }
 
@@ -182,7 +181,11 @@ impl Layout<'_> {
                 if uses_owner_windows {
                     voters = voters.difference(&self.add_owner_votes(get_owner));
                 }
-                voters.iter().try_for_each(|voter| self.add_window(voter, Duty::Vote, VOTE_BYTES))
+                // The order changes with each plan, so that a coalition cannot choose to fill the first windows.
+                let (mut voters, multiplier) =
+                    (Vec::from_iter(voters.iter()), (self.end_us as u32).wrapping_mul(0x9e37_79b9) | 1);
+                voters.sort_unstable_by_key(|&voter| u32::from(voter + 1).wrapping_mul(multiplier));
+                voters.into_iter().try_for_each(|voter| self.add_window(voter, Duty::Vote, VOTE_BYTES))
             }
             Section::Reports { reporters, aggregate_count, spacing_ms, summary_count, summary_bytes } => {
                 let duty = Duty::Status { is_optional: aggregate_count == 0 };
@@ -218,9 +221,6 @@ impl Layout<'_> {
             }
             Section::Forward { window_count, body_bytes } => {
                 self.add_relay_windows(window_count.into(), Duty::Forward, body_bytes.into())
-            }
-            Section::Echo(senders) => {
-                senders.iter().try_for_each(|sender| self.add_window(sender, Duty::Echo, appeal_bytes))
             }
             Section::Open { window_count, .. } => {
                 (0..window_count).try_for_each(|_| self.add_window(leader, Duty::Open, appeal_bytes))

@@ -89,14 +89,9 @@ impl Timing {
         ((body_us * i64::from(self.radio.bit_rate) / 8_000_000) as usize).min(MAX_BODY_BYTES)
     }
 
-    /// Returns how long a candidate holds the channel without a certificate (rule L4).
-    pub fn get_trial_slots(&self) -> Slot {
-        6 * self.poll_slots
-    }
-
-    /// Returns the longest lease (rule L1), which is also the length of a term that omits an appeal (rule C2).
+    /// Returns the length of a trial (rule L5), and the longest lease for a small proposal (rule L1).
     pub fn get_max_lease_slots(&self) -> Slot {
-        12 * self.poll_slots
+        10 * self.poll_slots
     }
 
     /// Returns by how much a proposal of `proposal_bytes` may lengthen its lease, since large blocks make long rounds.
@@ -114,19 +109,19 @@ impl Timing {
         5 * self.poll_slots
     }
 
-    /// Returns the age at which a block must include an appeal (rule C2).
+    /// Returns how long a node goes without any service in one term before it complains (rule C2).
     pub fn get_service_slots(&self) -> Slot {
         8 * self.poll_slots
     }
 
-    /// Returns how long a node goes without service in one term before it complains (rule C3).
+    /// Returns how long an entry of a depot that gets some service waits before the depot complains (rule C2).
     pub fn get_complaint_slots(&self) -> Slot {
         12 * self.poll_slots
     }
 
-    /// Returns the length of a term that drew a complaint (rule C3).
+    /// Returns the length of a term that drew a complaint (rule C2).
     pub fn get_short_term_slots(&self) -> Slot {
-        24 * self.poll_slots
+        20 * self.poll_slots
     }
 
     /// Returns the longest term (rule L2).
@@ -184,7 +179,7 @@ mod tests {
     #[test]
     fn timeouts_grow_with_the_ring() {
         let timing = Timing::new(RadioParameters::DEFAULT, 150);
-        assert!(timing.resize_ring(300).get_trial_slots() > timing.get_trial_slots());
-        assert_eq!(timing.resize_ring(4).get_trial_slots(), timing.get_trial_slots());
+        assert!(timing.resize_ring(300).get_max_lease_slots() > timing.get_max_lease_slots());
+        assert_eq!(timing.resize_ring(4).get_max_lease_slots(), timing.get_max_lease_slots());
     }
 }

@@ -54,11 +54,15 @@ impl Voter {
 
     /// Returns whether `round` is low enough that a leader cannot use up the rounds (rule V4).
     fn admits_round(&self, round: Round, tip: Option<&AttestedBlock>, slot: Slot, now: LocalTime) -> bool {
+        round as Slot <= slot + 1 && round >> Slot::BITS <= self.get_max_era(tip, slot, now).into()
+    }
+
+    /// Returns the highest era in which this node signs a notarize vote.
+    pub fn get_max_era(&self, tip: Option<&AttestedBlock>, slot: Slot, now: LocalTime) -> u16 {
         let (start_time, start_era) = self.start;
         let elapsed_us = (now - start_time).max(0);
         let spare_era_count = (2 + elapsed_us / FAST_ERA_US).min(FAST_ERA_COUNT) + elapsed_us / SLOW_ERA_US;
-        let max_era = (start_era + spare_era_count as Round).max(self.get_min_era(tip, slot).into());
-        round as Slot <= slot + 1 && round >> Slot::BITS <= max_era
+        u16::try_from(start_era + spare_era_count as Round).unwrap_or(u16::MAX).max(self.get_min_era(tip, slot))
     }
 
     /// Records a vote on `subject`, whose first block is at this voter's height. Returns whether the record changed.

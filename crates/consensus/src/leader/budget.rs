@@ -1,11 +1,11 @@
 //! Shares a block's bytes among the depots (rule F1).
 
 /// The least budget. With 49 spammers it still gives an honest depot several times the guaranteed rate.
-pub const MIN_BUDGET_BYTES: usize = 1800;
+pub const MIN_BUDGET_BYTES: usize = 1500;
 /// A larger block would not fit in a lease.
 pub const MAX_BUDGET_BYTES: usize = 9000;
 /// The least share of a depot of weight 1: the guaranteed rate for the longest round.
-pub const MIN_SHARE_BYTES: usize = 24;
+pub const MIN_SHARE_BYTES: usize = 16;
 
 /// Returns the row bytes of the next block. They follow the median depot's demand, which a third of the depots cannot
 /// raise above an honest depot's.

@@ -15,6 +15,9 @@ use crate::wire::{Grants, Progress, SizeClass, get_hash_prefix};
 
 /// A depot whose grants yielded nothing in this many rounds in a row gets only small ones, and not in every round.
 const MAX_FAILURE_COUNT: usize = 2;
+/// The row bytes that take as long as an unsigned and a signed batch's other bytes.
+const OVERHEAD_BYTES: usize = 6;
+const SIGNED_OVERHEAD_BYTES: usize = 30;
 const PROBE_BYTES: usize = 40;
 /// The size of a grant in which any single entry fits.
 const LARGE_GRANT_BYTES: usize = MAX_ENTRY_BYTES + 48;
@@ -37,6 +40,8 @@ pub struct Collector {
     parent: Option<(Ledger, Arc<RowModel>)>,
     receptions: BTreeMap<NodeIndex, Reception>,
     batches: BTreeMap<NodeIndex, OfferedBatch>,
+    /// The batches whose signature covers no parent, and which can thus wait for a later block.
+    appeals: BTreeMap<NodeIndex, OfferedBatch>,
     /// The bytes per unit of weight in this round, if the requests exceed the budget.
     share_bytes: Option<usize>,
     round_count: usize,
@@ -53,6 +58,7 @@ impl Collector {
             parent: None,
             receptions: BTreeMap::new(),
             batches: BTreeMap::new(),
+            appeals: BTreeMap::new(),
             share_bytes: None,
             round_count: 0,
             failure_counts: vec![0; MAX_NODE_COUNT],
@@ -140,7 +146,11 @@ impl Collector {
         if self.receptions.is_empty() {
             let get_demand =
                 |depot| (context.peers[depot].demand_bytes as usize + self.get_request_bytes(context, depot)) / 2;
-            let budget_bytes = compute_budget(context.get_followers().iter().map(get_demand).collect()).min(max_bytes);
+            let budget_bytes = compute_budget(context.get_followers().iter().map(get_demand).collect());
+            let get_overhead = |&(depot, _): &(NodeIndex, usize)| {
+                if self.needs_signature(context, depot) { SIGNED_OVERHEAD_BYTES } else { OVERHEAD_BYTES }
+            };
+            let budget_bytes = budget_bytes.min(max_bytes.saturating_sub(requests.iter().map(get_overhead).sum()));
             let weighted: Vec<_> = requests.iter().map(|&(depot, bytes)| (bytes, get_weight(depot))).collect();
             self.share_bytes = compute_fair_share(&weighted, budget_bytes);
         }
@@ -167,8 +177,8 @@ impl Collector {
         }
     }
 
-    pub fn has_grant(&self, depot: NodeIndex) -> bool {
-        self.receptions.contains_key(&depot)
+    pub fn has_grants(&self) -> bool {
+        !self.receptions.is_empty()
     }
 
     /// Returns whether relays should send `chunk`.
@@ -226,12 +236,18 @@ impl Collector {
 
     /// Keeps `offer` for the next block. The caller has verified its signature, if it has one.
     pub fn add_batch(&mut self, offer: OfferedBatch) {
-        self.batches.insert(offer.batch.depot, offer);
+        let is_unbound = offer.signature.is_some_and(|signature| signature.parent_hash.is_none());
+        if is_unbound { &mut self.appeals } else { &mut self.batches }.insert(offer.batch.depot, offer);
+    }
+
+    /// Drops all batches, since their keys may no longer count.
+    pub fn discard_batches(&mut self) {
+        (self.batches, self.appeals) = Default::default();
     }
 
     /// Returns the batches for a child of `parent`: those collected, the leader's own and the appeals.
     pub fn select_batches(&self, context: &Context, parent: &Ledger) -> Vec<OfferedBatch> {
-        let appeals = context.auditor.list_omitted(parent).map(|appeal| &appeal.offer);
+        let appeals = self.appeals.values().filter(|offer| offer.continues(parent));
         let is_usable = |offer: &&OfferedBatch| {
             offer.continues(parent) && (offer.signature.is_some() || !self.signing_depots.contains(offer.batch.depot))
         };
@@ -251,8 +267,8 @@ impl Collector {
         let granted_bytes: usize = self.receptions.values().map(|reception| reception.size.to_bytes()).sum();
         let is_full = 4 * self.count_collected_bytes() >= 3 * granted_bytes;
         for (depot, reception) in std::mem::take(&mut self.receptions) {
-            let is_answered =
-                self.batches.contains_key(&depot) || reception.is_complete && self.blocked_depots.contains(depot);
+            let is_answered = self.batches.contains_key(&depot)
+                || reception.is_complete && (self.blocked_depots.contains(depot) || self.appeals.contains_key(&depot));
             let failure_count = &mut self.failure_counts[usize::from(depot)];
             *failure_count = if is_answered { 0 } else { *failure_count + 1 };
         }

@@ -4,7 +4,6 @@ use slotledger_crypto::{NodeIndex, NodeSet, Scheme};
 use slotledger_ledger::Ledger;
 use slotledger_link::GridTime;
 
-use crate::auditor::Auditor;
 use crate::ballot::Ballot;
 use crate::chain::Chain;
 use crate::leadership::Leadership;
@@ -33,14 +32,15 @@ pub struct Context<'a> {
     pub ballot: Option<&'a Ballot>,
     /// The estimates of the other nodes.
     pub peers: &'a Peers,
-    /// The appeals and complaints.
-    pub auditor: &'a Auditor,
+
     /// The leases.
     pub leadership: &'a Leadership,
     /// The leader's own entries.
     pub mempool: &'a Mempool,
     /// Returns the owner of a slot, unless the link layer may need its window.
     pub find_free_owner: &'a dyn Fn(Slot) -> Option<NodeIndex>,
+    /// The highest era in which the leader itself would vote.
+    pub max_era: u16,
     /// Whether owners serve a laggard in their windows.
     pub are_owners_busy: bool,
 }

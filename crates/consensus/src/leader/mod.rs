@@ -34,13 +34,13 @@ pub use context::Context;
 use planner::Planner;
 pub use policy::{HonestPolicy, LeaderPolicy};
 use poll::Poll;
-use proposer::{Intent, Proposer, estimate_term_end, select_lease};
+use proposer::{Intent, Proposer, select_lease};
 pub use redundancy::select_transfer;
 use relays::{Reach, get_reliable_nodes};
 use serving::{Server, ServiceLimits};
 
 /// A leader releases the channel once it has transmitted for this long, which limits its duty cycle (rule L2).
-const MAX_AIRTIME_US: i64 = 22_000_000;
+const MAX_AIRTIME_US: i64 = 30_000_000;
 /// The most passes of a poll that only wait for depots with unsigned batches.
 const MAX_REQUIRED_PASS_COUNT: usize = 4;
 /// The object bytes that one slot collects and spreads, or serves twice over.
@@ -50,7 +50,7 @@ const MIN_SERVICE_BYTES: usize = 2400;
 /// The segment bytes per round for a long transfer that makes progress.
 const BULK_SERVICE_BYTES: usize = 12_000;
 const OPEN_WINDOW_COUNT: u8 = 16;
-const MAX_ECHO_COUNT: usize = 24;
+
 /// The time between two requests for statuses while no entry waits.
 const IDLE_INTERVAL_US: i64 = 700_000;
 
@@ -113,6 +113,11 @@ impl Leader {
             open_slot: None,
             rng: ChaCha8Rng::from_seed(seed),
         }
+    }
+
+    /// Returns how long the leader has transmitted.
+    pub fn airtime_us(&self) -> i64 {
+        self.airtime_us
     }
 
     /// Returns the nodes whose votes on the current proposal are counted.
@@ -179,8 +184,10 @@ impl Leader {
         let Some(poll) = self.poll.as_ref().filter(|_| self.is_polling) else { return };
         if let Some(votes) = poll.get_certificate() {
             let missing_depots = poll.get_missing_depots();
-            let max_pass_count =
-                MAX_REQUIRED_PASS_COUNT - usize::from(missing_depots.len() > 2 && !self.reach.is_lossy());
+            let max_pass_count = match context.get_remaining_slots() {
+                slots if 2 * slots < context.timing.get_max_lease_slots() => 2,
+                _ => MAX_REQUIRED_PASS_COUNT - usize::from(!self.reach.is_lossy()),
+            };
             self.is_polling = !missing_depots.is_empty() && poll.pass_count < max_pass_count;
             if !missing_depots.is_empty() && !self.is_polling {
                 self.collector.record_amendment(missing_depots, context.start.slot());
@@ -212,7 +219,7 @@ impl Leader {
     }
 
     fn should_release(&self, context: &Context) -> bool {
-        let term_end = estimate_term_end(context, context.ledger().committee().members()).max(context.tenure.end);
+        let term_end = context.leadership.get_term_end(Slot::MAX);
         let needed_slots = self.round_slots + context.timing.get_silence_slots();
         self.is_lease_refused
             || !context.ledger().committee().members().contains(context.index)
@@ -245,12 +252,12 @@ impl Leader {
         }
         let (parent, has_tip) = (context.chain.view().get_tip_ledger(), context.chain.view().tip().is_some());
         let mut batches = Vec::new();
-        if planner.is_empty() && intent == Intent::Extend {
+        if planner.is_empty() && intent == Intent::Extend && is_settled {
             batches = self.collector.select_batches(context, parent);
             policy.edit_batches(context, parent, &mut batches);
         }
-        let needs_lease =
-            !context.leadership.is_certified() || context.get_remaining_slots() < context.timing.get_trial_slots();
+        let needs_lease = !context.leadership.is_certified()
+            || context.get_remaining_slots() < 2 * context.timing.get_max_lease_slots() / 5;
         let has_motion = has_tip || intent == Intent::Amend || !batches.is_empty() || needs_lease;
         // Only a proposal that finalizes the tip carries the last certificate itself.
         let must_publish = self.find_unpublished_certificate().is_some() && (!has_tip || intent == Intent::Amend);
@@ -271,7 +278,7 @@ impl Leader {
     fn get_spare_bytes(&self, context: &Context, planner: &Planner) -> usize {
         let slowdown = 1.0 + self.reach.relay_ratio / 2.0 + (1.0 - self.reach.yield_rate);
         // A round without entries, and its retries.
-        let reserve_slots = 0.55 * context.timing.get_trial_slots() as f32 * slowdown;
+        let reserve_slots = 0.32 * context.timing.get_max_lease_slots() as f32 * slowdown;
         let spare_slots = context.get_remaining_slots() as f32 - reserve_slots - planner.count_served_slots() as f32;
         (spare_slots.max(8.0) * BYTES_PER_SLOT as f32 / slowdown) as usize
     }
@@ -319,7 +326,10 @@ impl Leader {
         let reported_count =
             nodes.difference(&last_poll.get_signers()).iter().filter_map(get_deficit).max().unwrap_or(0);
         // A node that has missed a plan has sent no report.
-        let assumed_count = poll.map_or(0, |poll| (poll.source_count * poll.pass_count.min(4)).div_ceil(8));
+        let assumed_count = poll.map_or(0, |poll| {
+            (poll.source_count.isqrt() * poll.pass_count.min(4)).div_ceil(3)
+                + (poll.source_count as f32 * self.reach.relay_ratio / 8.0) as usize
+        });
         let missing_count = reported_count.max(assumed_count).min(last_poll.source_count);
         if missing_count > 0 {
             planner.add_repair(&last_poll.transfer, missing_count, self.is_polling && self.pass_count > 0);
@@ -332,7 +342,10 @@ impl Leader {
             return (intent == Intent::Extend).then(|| context.chain.view().get_tip_ledger());
         }
         let ballot = context.ballot.filter(|ballot| ballot.get_new_block().is_none_or(|block| block.allows_child()))?;
-        (2 * self.get_signers().len() > context.ledger().committee().quorum()).then(|| ballot.get_latest_ledger())
+        // Without a certificate, the rest of the lease must go to the missing votes.
+        let (vote_count, quorum) = (self.get_signers().len(), context.ledger().committee().quorum());
+        let has_time = context.get_remaining_slots() > self.round_slots + context.timing.get_max_lease_slots() / 4;
+        (vote_count >= quorum || has_time && 4 * vote_count > 3 * quorum).then(|| ballot.get_latest_ledger())
     }
 
     fn add_collection(&mut self, context: &Context, parent: &Ledger, planner: &mut Planner) {
@@ -344,24 +357,13 @@ impl Leader {
             _ if self.is_polling => self.pass_count < 4 || collected_bytes == 0,
             1 => 25 * missing_bytes > collected_bytes,
             2 | 3 => 8 * missing_bytes > collected_bytes,
-            _ => false,
+            _ => !self.collector.has_grants(),
         };
         if !is_worthwhile {
             return;
         }
         let max_bytes = self.get_spare_bytes(context, planner);
         planner.add_batches(self.collector.select_grants(context, parent, max_bytes), self.pass_count > 0);
-        if self.pass_count == 0 {
-            let has_appeal = |node| context.peers.get_current_report(node).is_some_and(|report| report.has_appeal);
-            let holders: NodeSet = context.get_followers().iter().filter(|&node| has_appeal(node)).collect();
-            let reliable_holders = holders.intersection(&get_reliable_nodes(context));
-            // For each appeal that the leader has heard and no grant covers, it has probably missed another.
-            let appeals = context.auditor.list_omitted(parent);
-            let echo_count = (2 + appeals.filter(|appeal| !self.collector.has_grant(appeal.offer.batch.depot)).count())
-                .min(MAX_ECHO_COUNT);
-            planner
-                .add_echoes(reliable_holders.iter().choose_multiple(&mut self.rng, echo_count).into_iter().collect());
-        }
     }
 
     fn are_open_windows_used(&self, context: &Context) -> bool {
@@ -406,7 +408,7 @@ impl Leader {
         policy: &mut dyn LeaderPolicy,
     ) -> Step {
         let (slot, timing) = (context.start.slot(), context.timing);
-        let last_round_slots = (slot - std::mem::replace(&mut self.proposal_slot, slot)).min(timing.get_trial_slots());
+        let last_round_slots = (slot - std::mem::replace(&mut self.proposal_slot, slot)).min(timing.get_appeal_slots());
         self.round_slots = last_round_slots.max((self.round_slots + last_round_slots) / 2);
         let depot_count = batches.len();
         let extends_chain = self.proposer.get_intent(context) == Intent::Extend;
@@ -441,8 +443,9 @@ impl Leader {
 
     fn add_first_pass(&mut self, context: &Context, poll: &mut Poll, depot_count: usize, planner: &mut Planner) {
         let timing = context.timing;
-        let uses_owner_windows =
-            !context.are_owners_busy && context.auditor.list_omitted(context.ledger()).count() < 12;
+        let uses_owner_windows = !context.are_owners_busy
+            && self.round_slots < timing.get_appeal_slots()
+            && (context.leadership.is_certified() || is_handover(context));
         let busy_rate = context.get_followers().iter().map(|node| context.peers[node].request_rate).sum::<f32>()
             / timing.node_count() as f32;
         let symbol_count = usize::from(poll.transfer.leader_count + poll.transfer.relay_count);

@@ -147,13 +147,6 @@ impl<'a> Planner<'a> {
         self.add_pause();
     }
 
-    pub fn add_echoes(&mut self, senders: NodeSet) {
-        if !senders.is_empty() {
-            self.add_pause();
-            self.sections.push(Section::Echo(senders));
-        }
-    }
-
     pub fn add_votes(&mut self, voters: NodeSet, uses_owner_windows: bool) {
         if !voters.is_empty() {
             self.add_pause();

@@ -46,8 +46,8 @@ impl Proposer {
     pub fn record_objection(&mut self, context: &Context, objection: Objection) {
         self.childless_height = Some(context.chain.height());
         if let Objection::StaleRound(era) = objection {
-            // A report may be false, so the era rises by one at a time.
-            self.era = era.clamp(self.era, self.era + 1);
+            // A report may be false, so the era stays within what this node itself would accept.
+            self.era = era.min(context.max_era).max(self.era);
             self.amendment = context.chain.view().tip().cloned();
         }
     }
@@ -119,33 +119,8 @@ fn build_body(context: &Context, mut batches: Vec<OfferedBatch>, model: &RowMode
     (!batches.is_empty()).then_some(body)
 }
 
-/// Returns until when the voters are likely to let the term last, if the next block holds the batches of `depots`.
-pub fn estimate_term_end(context: &Context, depots: NodeSet) -> Slot {
-    let Context { timing, tenure, auditor, .. } = context;
-    let omitted = auditor.list_omitted(context.chain.view().get_tip_ledger());
-    let omitted = omitted.filter(|appeal| !depots.contains(appeal.offer.batch.depot));
-    // The voters judge later than the leader, and may have heard a complaint that it has missed.
-    let term_end = auditor.get_term_end_with(timing, tenure, omitted, context.start.slot() + timing.get_appeal_slots());
-    let is_warned = context
-        .get_followers()
-        .iter()
-        .any(|node| context.peers[node].report.has_complaint && context.peers[node].report_time.slot() > tenure.start);
-    if is_warned { term_end.min(tenure.start + timing.get_short_term_slots()) } else { term_end }
-}
-
-/// Returns the longest lease that the voters are likely to grant with `motion`.
+/// Returns the longest lease that the voters are likely to grant with `motion`. They judge later than the leader.
 pub fn select_lease(context: &Context, motion: &Motion) -> Lease {
-    let depots = match motion {
-        Motion::Notarize(_, Body { rows, .. }) | Motion::Finalize(_, _, Some(Body { rows, .. })) => rows.depots,
-        Motion::Amend(_, prefix, attestation) => {
-            let batches =
-                context.chain.view().find_candidate(prefix).into_iter().flat_map(|candidate| &candidate.block.batches);
-            batches.map(|batch| batch.depot).collect::<NodeSet>().difference(&attestation.get_missing_depots())
-        }
-        _ => NodeSet::new(),
-    };
-    let is_notarize_vote = matches!(motion, Motion::Notarize(..) | Motion::Amend(..));
-    let slot = context.start.slot() + context.timing.get_extension_slots(encode(motion).len());
-    let end = context.leadership.get_max_lease_end(slot, estimate_term_end(context, depots), is_notarize_vote);
-    Lease { end, ..context.tenure }
+    let max_end = context.leadership.get_max_lease_end(context.start.slot(), encode(motion).len());
+    Lease { end: max_end.min(context.leadership.get_term_end(Slot::MAX)), ..context.tenure }
 }

@@ -6,7 +6,7 @@ use slotledger_row_codec::RowModel;
 
 use super::Node;
 use super::outbox::Computed;
-use crate::auditor::HeardAppeal;
+
 use crate::batch::{BatchSignature, Envelope, OfferedBatch, PAIR_KEY_DOMAIN};
 use crate::schedule::Duty;
 use crate::statement::get_batch_message;
@@ -115,10 +115,7 @@ impl Node {
         match term.leader.collector.add_chunk(chunk, data, is_direct, key) {
             Some(offer) if offer.signature.is_some() => {
                 term.unverified_count += 1;
-                let (ledger, signer) = (self.chain.ledger().clone(), self.signer.clone());
-                self.outbox.request_job(self.now + SLOT_US, move || {
-                    Computed::Offer(offer.verify_signature(&ledger, &signer.scheme).then_some(offer))
-                });
+                self.request_offer_check(offer);
             }
             Some(offer) => term.leader.collector.add_batch(offer),
             None => {}
@@ -168,40 +165,36 @@ impl Node {
         self.outbox.request_job(self.now + SLOT_US / 2, move || {
             let signature = signer.sign(&get_batch_message(&chain_id, &offer.batch, offer.first_sequence, None));
             let appeal = Appeal { sequence: offer.first_sequence as u8, signature, rows };
-            let offer = OfferedBatch { signature: Some(BatchSignature { signature, parent_hash: None }), ..offer };
-            Computed::OwnAppeal(HeardAppeal { offer, appeal, slot })
+            Computed::OwnAppeal(offer.first_sequence, appeal)
         });
     }
 
-    pub(super) fn get_own_appeal(&self) -> Option<&HeardAppeal> {
-        self.prepared
-            .appeal
-            .as_ref()
-            .filter(|appeal| appeal.offer.continues(self.chain.ledger()) && self.should_appeal())
+    pub(super) fn get_own_appeal(&self) -> Option<&Appeal> {
+        let (sequence, appeal) = self.prepared.appeal.as_ref()?;
+        (*sequence == self.chain.ledger().get_next_sequence(self.signer.index) && self.should_appeal())
+            .then_some(appeal)
     }
 
+    /// Passes `appeal` to this node's collector, if it leads.
     pub(super) fn handle_appeal(&mut self, depot: NodeIndex, appeal: Appeal) {
-        // The depot may have seen one more commit than this node.
-        let sequences =
-            [self.chain.ledger(), self.chain.view().get_tip_ledger()].map(|ledger| ledger.get_next_sequence(depot));
-        let Some(first_sequence) = sequences.into_iter().find(|&sequence| sequence as u8 == appeal.sequence) else {
-            return;
-        };
+        let Some(term) = &mut self.grid.own_term else { return };
+        let first_sequence = self.chain.ledger().get_next_sequence(depot);
         let Some(entries) = RowModel::new().decode(&appeal.rows).ok().filter(|entries| !entries.is_empty()) else {
             return;
         };
-        if self.grid.auditor.has_appeal(depot) {
+        if first_sequence as u8 != appeal.sequence {
             return;
         }
+        term.unverified_count += 1;
         let signature = Some(BatchSignature { signature: appeal.signature, parent_hash: None });
         let offer = OfferedBatch { batch: Batch { depot, entries }, first_sequence, signature };
-        let (ledger, signer, slot) = (self.chain.ledger().clone(), self.signer.clone(), self.get_slot());
-        self.outbox.request_job(self.now + 5 * SLOT_US, move || {
-            Computed::Appeal(offer.verify_signature(&ledger, &signer.scheme).then_some(HeardAppeal {
-                offer,
-                appeal,
-                slot,
-            }))
+        self.request_offer_check(offer);
+    }
+
+    fn request_offer_check(&mut self, offer: OfferedBatch) {
+        let (ledger, signer) = (self.chain.ledger().clone(), self.signer.clone());
+        self.outbox.request_job(self.now + SLOT_US, move || {
+            Computed::Offer(offer.verify_signature(&ledger, &signer.scheme).then_some(offer))
         });
     }
 }

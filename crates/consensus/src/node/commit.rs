@@ -11,7 +11,7 @@ use crate::chain::{AttestedBlock, Candidate};
 use crate::segment::{VerifiedSegment, verify_segment};
 use crate::timing::SLOT_US;
 use crate::voter::Voter;
-use crate::wire::{Lease, Origin, Segment};
+use crate::wire::{Lease, Segment};
 
 impl Node {
     /// Commits `candidate` with its verified `certificate`, if it is the next block.
@@ -46,9 +46,10 @@ impl Node {
         self.voter = Voter::new(Default::default(), self.now);
         self.health.record_commit(self.now);
         self.link.follow_ledger(self.chain.ledger(), self.now);
-        self.grid.auditor.remove_committed(self.chain.ledger(), is_committee_changed);
+
         if is_committee_changed {
             self.prepared.pair_keys.clear();
+            self.grid.own_term.iter_mut().for_each(|term| term.leader.collector.discard_batches());
         }
         self.update_download();
         self.request_segment_check();
@@ -64,18 +65,14 @@ impl Node {
         }
         self.chain.add_candidate(&block.candidate);
         self.chain.offer_tip(block);
-        match block.attestation.origin {
-            Origin::Chained(_) => self.adopt_lease(block.attestation.lease, false),
-            Origin::Notarize(_) => self.adopt_lease(block.attestation.lease, true),
-            Origin::Released { .. } => {}
-        }
+        self.adopt_lease(block.attestation.lease);
     }
 
-    pub(super) fn adopt_lease(&mut self, lease: Lease, is_provisional: bool) {
+    pub(super) fn adopt_lease(&mut self, lease: Lease) {
         let time = self.get_grid_time();
         let margin_slots = 2 * self.timing.get_silence_slots();
         let is_late = self.grid.leadership.tenure().is_some_and(|tenure| time.slot() + margin_slots > tenure.end);
-        if self.grid.leadership.adopt_lease(lease, is_provisional, time) && lease.end > time.slot() {
+        if self.grid.leadership.adopt_lease(lease, time) && lease.end > time.slot() {
             self.health.record_quorum(self.now);
             if self.mempool.is_recovered() {
                 self.link.record_quorum(self.now);

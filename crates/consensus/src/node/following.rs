@@ -14,7 +14,7 @@ use crate::erasure::Encoder;
 use crate::forwarding::Forwarder;
 use crate::leadership::VacancyCause;
 use crate::schedule::{Duty, Schedule, Window};
-use crate::statement::{get_plan_message, get_ticket_message};
+use crate::statement::get_plan_message;
 use crate::tally::{Summation, Tally};
 use crate::timing::{LEAD_US, SLOT_US};
 use crate::wire::{Plan, SignedPlan, decode};
@@ -34,7 +34,7 @@ pub struct ActivePlan {
     pub own_windows: VecDeque<Window>,
     pub heard_nodes: NodeSet,
     pub leader_symbol_count: usize,
-    pub echoed_depots: NodeSet,
+
     pub forwarder: Option<Forwarder>,
     pub tally: Tally,
     pub is_summing: bool,
@@ -65,18 +65,13 @@ impl Node {
         let (time, ledger) = (self.get_grid_time(), self.chain.ledger());
         let start = plan.start.expand_near(time);
         let Some(&public_key) = ledger.committee().public_keys().get(usize::from(plan.leader)) else { return };
-        let max_age_us = i64::from(self.timing.get_trial_slots()) * SLOT_US;
+        let max_age_us = i64::from(self.timing.get_appeal_slots()) * SLOT_US;
         if !(0..max_age_us).contains(&(time - start)) || !ledger.committee().members().contains(plan.leader) {
             return;
         }
         let (signer, chain_id, now) = (self.signer.clone(), ledger.chain_id(), self.now);
         self.outbox.request_job(now, move || {
-            let verify = |message: Vec<u8>, signature| signer.scheme.verify(&public_key, &message, signature);
-            let is_valid = verify(get_plan_message(&chain_id, &plan, start), &signature)
-                && plan
-                    .claim
-                    .as_ref()
-                    .is_none_or(|claim| verify(get_ticket_message(&chain_id, claim.draw), &claim.ticket));
+            let is_valid = signer.scheme.verify(&public_key, &get_plan_message(&chain_id, &plan, start), &signature);
             Computed::Plan(is_valid.then_some((plan, start, object)), now)
         });
     }
@@ -140,7 +135,7 @@ impl Node {
             is_obeyed: false,
             heard_nodes: NodeSet::new(),
             leader_symbol_count: 0,
-            echoed_depots: NodeSet::new(),
+
             forwarder: find_last(&own_windows, &[Duty::Forward]).map(|_| Forwarder::default()),
             tally: Tally::default(),
             is_summing: false,
@@ -163,7 +158,7 @@ impl Node {
         plan.is_obeyed = true;
         let Plan { leader, fair_share, is_last, .. } = plan.schedule.plan;
         if is_last {
-            self.grid.leadership.record_release(plan.schedule.end + LEAD_US);
+            self.grid.leadership.record_release((plan.schedule.end + 2 * LEAD_US).slot() + 1);
         }
         self.mempool.set_fair_share(fair_share);
         let previous_leader = self.health.leader.replace(leader);

@@ -6,12 +6,12 @@ use slotledger_crypto::Signature;
 use slotledger_link::GridTime;
 
 use super::Node;
-use super::outbox::Computed;
+
 use crate::erasure::Encoder;
 use crate::leader::{Context, HonestPolicy, Leader, Step};
 use crate::leadership::VacancyCause;
 use crate::schedule::{Duty, Schedule};
-use crate::statement::{get_plan_message, get_ticket_message};
+use crate::statement::get_plan_message;
 use crate::timing::{LEAD_US, SLOT_US, Slot};
 use crate::wire::{Claim, Lease, ObjectKind, ShortTime, SignedPlan, encode};
 
@@ -25,8 +25,6 @@ const SILENT_WINDOW_COUNT: usize = 24;
 const MIN_PROBE_COUNT: usize = 3;
 /// After this many plans without an answer, the leader is cut off and only disturbs its successor.
 const MAX_UNANSWERED_COUNT: usize = 3;
-/// A node leads only while it hears this share of the owners. A small side of a partition does not.
-const MIN_OWNER_PERCENT: usize = 22;
 /// The least relay ratio after a failed leader, whose estimate may have been the cause.
 const CAUTIOUS_RELAY_RATIO: f32 = 0.7;
 
@@ -53,62 +51,35 @@ fn find_abort_time(schedule: &Schedule) -> Option<GridTime> {
 }
 
 impl Node {
-    pub(super) fn prepare_ticket(&mut self) {
-        let draw = self.grid.leadership.get_next_draw(self.get_grid_time() + LEAD_US);
-        if let Some(draw) = draw.filter(|&draw| self.prepared.ticket.is_none_or(|(prepared, _)| prepared != draw)) {
-            self.prepared.ticket = Some((draw, None));
-            let (signer, message) = (self.signer.clone(), get_ticket_message(&self.chain.ledger().chain_id(), draw));
-            self.outbox.request_job(self.now + SLOT_US, move || Computed::Ticket(draw, signer.sign(&message)));
-        }
-    }
-
-    /// Returns when this node next acts as leader or stands as a candidate.
+    /// Returns when this node next acts as leader.
     pub(super) fn get_leader_time(&self) -> Option<GridTime> {
-        if let Some(term) = &self.grid.own_term {
-            return Some(term.timer);
-        }
-        let (draw, ticket) = self.prepared.ticket.as_ref()?;
-        let time = self.grid.leadership.get_claim_time(
-            self.signer.index,
-            *draw,
-            ticket.as_ref()?,
-            self.link.to_grid(self.now)?,
-        )?;
-        Some(time - LEAD_US)
+        self.grid.own_term.as_ref().map(|term| term.timer)
     }
 
-    fn hears_owners(&self) -> bool {
-        let committee = self.chain.ledger().committee();
-        let peer_count = committee.members().len() - 1;
-        let heard_count = self.grid.peers.count_recent_owners(self.get_slot()) as usize;
-        100 * heard_count * self.timing.node_count() >= MIN_OWNER_PERCENT * u64::BITS as usize * peer_count
-    }
-
-    fn may_stand(&self) -> bool {
-        let committee = self.chain.ledger().committee();
-        self.link.is_synchronized()
-            && self.is_member()
-            && !self.is_lagging()
-            && self.mempool.recovery().may_vote(self.chain.ledger())
-            && self.hears_owners()
-            && 2 * self.get_heard_nodes(self.now).len() > committee.members().len()
-    }
-
-    fn stand_for_vacancy(&mut self, start: GridTime) -> Option<Box<OwnTerm>> {
-        let (draw, ticket) = self.prepared.ticket?;
-        let claim = Claim { draw, start: start.slot(), ticket: ticket? };
-        if !self.may_stand() {
-            self.grid.leadership.skip_draw(draw);
-            return None;
-        }
-        self.grid.leadership.start_trial(self.signer.index, &claim, start);
+    /// Starts this node's trial with its first plan.
+    pub(super) fn start_trial(&mut self, claim: Claim) {
+        let (time, leadership) = (self.get_grid_time(), &mut self.grid.leadership);
+        leadership.start_term(leadership.get_trial(self.signer.index, &claim), time);
         let mut relay_ratio = self.schedule().map_or(0.0, |schedule| f32::from(schedule.plan.relay_percent) / 100.0);
         if self.grid.leadership.get_vacancy_cause() != Some(VacancyCause::Release) {
             relay_ratio = relay_ratio.max(CAUTIOUS_RELAY_RATIO);
         }
-        let era = self.voter.get_min_era(self.chain.view().tip(), start.slot());
-        let leader = Leader::new(claim, relay_ratio, era, self.rng.random());
-        Some(Box::new(OwnTerm { leader, unverified_count: 0, timer: start, unanswered_count: 0 }))
+        let leader = Leader::new(
+            claim,
+            relay_ratio,
+            self.voter.get_min_era(self.chain.view().tip(), claim.start),
+            self.rng.random(),
+        );
+        let start = self.get_next_plan_start().max(GridTime::of_slot(claim.start));
+        self.issue_next_plan(
+            Box::new(OwnTerm { leader, unverified_count: 0, timer: start, unanswered_count: 0 }),
+            start,
+        );
+    }
+
+    fn get_next_plan_start(&self) -> GridTime {
+        let time = self.get_grid_time();
+        ShortTime::round_up(time + LEAD_US + self.host_speed.verify_us / 2).expand_near(time)
     }
 
     pub(super) fn add_leader_vote(&mut self, signature: Signature) {
@@ -124,12 +95,14 @@ impl Node {
         if self.get_leader_time().is_none_or(|leader_time| time < leader_time) {
             return;
         }
-        let start = ShortTime::round_up(time + LEAD_US + self.host_speed.verify_us / 2).expand_near(time);
-        let term = match self.grid.own_term.take() {
-            Some(term) => self.review_own_plan(term, start),
-            None => self.stand_for_vacancy(start),
-        };
-        let Some((mut term, tenure)) = term.zip(self.get_own_tenure(start)) else { return };
+        let start = self.get_next_plan_start();
+        if let Some(term) = self.grid.own_term.take().and_then(|term| self.review_own_plan(term, start)) {
+            self.issue_next_plan(term, start);
+        }
+    }
+
+    fn issue_next_plan(&mut self, mut term: Box<OwnTerm>, start: GridTime) {
+        let Some(tenure) = self.get_own_tenure(start) else { return };
         let mut policy = std::mem::replace(&mut self.policy, Box::new(HonestPolicy));
         let step = self.with_context(start, tenure, |context| term.leader.create_step(context, &mut *policy));
         self.policy = policy;
@@ -156,9 +129,14 @@ impl Node {
         let is_aborted = time < end;
         term.unanswered_count =
             if answering_nodes.is_empty() { term.unanswered_count + usize::from(is_aborted) } else { 0 };
-        let recent_slot = time.slot() + u64::BITS - 2 * self.timing.get_silence_slots();
-        let is_deaf = answering_nodes.is_empty() && self.grid.peers.count_recent_owners(recent_slot) == 0;
-        let has_collided = is_aborted && plan.schedule.start.slot() == tenure.start;
+        let is_deaf =
+            answering_nodes.is_empty() && self.is_deaf(time.slot().saturating_sub(self.timing.get_silence_slots()));
+        let known_count = answering_nodes.union(&plan.tally.get_signers()).len();
+        let is_ignored = plan.schedule.plan.has_proposal()
+            && !is_aborted
+            && 4 * known_count < self.chain.ledger().committee().members().len();
+        let has_collided = is_aborted && plan.schedule.start.slot() == tenure.start
+            || is_ignored && !self.grid.leadership.is_certified();
         tracing::debug!(
             answer_count = answering_nodes.len(),
             vote_count = plan.tally.get_signers().len(),
@@ -192,7 +170,7 @@ impl Node {
             chain: &self.chain,
             ballot: self.ballot().map(|ballot| &**ballot),
             peers: &self.grid.peers,
-            auditor: &self.grid.auditor,
+            max_era: self.voter.get_max_era(self.chain.view().tip(), start.slot(), self.now),
             leadership: &self.grid.leadership,
             mempool: &self.mempool,
             find_free_owner: &|slot: Slot| crate::schedule::is_vote_slot(slot).then(|| self.link.get_owner(slot)),
@@ -217,6 +195,9 @@ impl Node {
         let granted_depots = schedule.plan.find_grants().map(|grants| grants.depots).unwrap_or_default();
         granted_depots.iter().for_each(|depot| self.request_pair_key(depot, 0));
         self.chain.ledger().committee().members().iter().for_each(|depot| self.prepare_pair_key(depot));
+        if schedule.plan.is_last {
+            self.start_rest(term.leader.airtime_us());
+        }
         self.grid.own_term = Some(term).filter(|_| !schedule.plan.is_last);
         let object = self.dissemination.insert_object(object);
         self.adopt_plan(schedule, object, true);

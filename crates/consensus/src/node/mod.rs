@@ -1,6 +1,7 @@
 //! One node. It owns the components and passes values between them; each submodule connects one group of them.
 
 mod batches;
+mod candidacy;
 mod commit;
 mod diagnosis;
 mod download;
@@ -28,7 +29,6 @@ use slotledger_ledger::{Date, EncodedEntry, Ledger};
 use slotledger_link::{GridTime, Link, LocalTime};
 use slotledger_state_sync::Downloader;
 
-use crate::auditor::{Auditor, HeardAppeal};
 use crate::ballot::Ballot;
 use crate::batch::PairKey;
 use crate::catch_up::CatchUp;
@@ -45,7 +45,7 @@ use crate::state_sync::StateSync;
 use crate::timing::{HostSpeed, LEAD_US, SLOT_US, Slot, Timing};
 use crate::voter::Voter;
 use crate::voting_state::VotingState;
-use crate::wire::{Draw, Position};
+use crate::wire::{Appeal, Draw, Position};
 use batches::BatchKey;
 use following::ActivePlan;
 use leading::OwnTerm;
@@ -72,7 +72,7 @@ struct GridState {
     ticked_slot: Option<Slot>,
     leadership: Leadership,
     peers: Peers,
-    auditor: Auditor,
+
     plan: Option<ActivePlan>,
     own_term: Option<Box<OwnTerm>>,
     /// The slot until which this node repeats the latest certificate in its owner window.
@@ -86,7 +86,7 @@ impl GridState {
             ticked_slot: None,
             leadership: Leadership::new(timing, now),
             peers: Peers::new(now),
-            auditor: Auditor::default(),
+
             plan: None,
             own_term: None,
             repetition_end: 0,
@@ -99,7 +99,7 @@ impl GridState {
 struct Prepared {
     pair_keys: BTreeMap<NodeIndex, Option<PairKey>>,
     batch: Option<(BatchKey, Option<Vec<u8>>)>,
-    appeal: Option<HeardAppeal>,
+    appeal: Option<(u64, Appeal)>,
     ticket: Option<(Draw, Option<Signature>)>,
     /// The last served segment, with its position and block count.
     segment: Option<((Position, u8), Encoder)>,
@@ -114,6 +114,8 @@ pub struct Node {
     /// The time of the latest call.
     now: LocalTime,
     next_tick: LocalTime,
+    /// Until when this node leaves the lead to others, to limit its duty cycle.
+    rest_end: LocalTime,
     timing: Timing,
     host_speed: HostSpeed,
     link: Link,
@@ -160,6 +162,7 @@ impl Node {
             policy: Box::new(HonestPolicy),
             now,
             next_tick: now,
+            rest_end: now,
             timing,
             host_speed: HostSpeed::default(),
             grid: GridState::new(link.generation(), timing, GridTime::default()),
@@ -262,13 +265,16 @@ impl Node {
         };
         let slot = (time + LEAD_US + SLOT_US / 10).slot();
         self.next_tick = self.now + (GridTime::of_slot(slot + 1) - time) - LEAD_US;
-        self.grid.leadership.update(time);
+
         self.update_recovery();
+        if self.is_deaf(slot) || !self.is_lagging() && !self.has_missed_plans() {
+            self.health.current_time = self.now;
+        }
         if self.grid.ticked_slot.replace(slot) != Some(slot) && GridTime::of_slot(slot) > time {
             self.fill_owner_window(slot);
+            self.run_election(slot);
         }
         self.prepare_appeal(slot);
-        self.prepare_ticket();
     }
 }
 
@@ -332,8 +338,8 @@ impl Core for Node {
             Computed::Sum(plan_start, summation) => self.apply_sum(plan_start, &summation),
             Computed::Download(downloader, outcome) => self.apply_download(downloader, *outcome),
             Computed::Segment(segment) => self.apply_segment(*segment),
-            Computed::Appeal(Some(appeal)) => self.grid.auditor.add_appeal(appeal),
-            Computed::OwnAppeal(appeal) => self.prepared.appeal = Some(appeal),
+            Computed::Bid(Some(bid)) => self.grid.leadership.add_bid(bid),
+            Computed::OwnAppeal(sequence, appeal) => self.prepared.appeal = Some((sequence, appeal)),
             Computed::Offer(offer) => self.add_verified_offer(offer),
             Computed::OwnBatch(key, bytes) => {
                 if let Some((_, prepared)) = self.prepared.batch.as_mut().filter(|(expected, _)| *expected == key) {
@@ -348,7 +354,7 @@ impl Core for Node {
                 self.grid.leadership.join_term(tenure, self.link.to_grid(self.now).unwrap_or_default());
                 self.review_obedience();
             }
-            Computed::Support(None) | Computed::Certificate(None) | Computed::Appeal(None) => {}
+            Computed::Support(None) | Computed::Certificate(None) | Computed::Bid(None) => {}
         }
     }
 

@@ -9,13 +9,13 @@ use slotledger_link::{GridTime, LocalTime};
 use slotledger_state_sync::{Downloader, SegmentOutcome};
 
 use super::batches::BatchKey;
-use crate::auditor::HeardAppeal;
+
 use crate::ballot::{Ballot, ProposalError};
 use crate::batch::{OfferedBatch, PairKey};
 use crate::erasure::Encoder;
 use crate::segment::VerifiedSegment;
 use crate::tally::Summation;
-use crate::wire::{Draw, Lease, Plan};
+use crate::wire::{Appeal, Bid, Draw, Lease, Plan};
 
 /// The result of a background job. `None` stands for an invalid signature.
 pub enum Computed {
@@ -30,8 +30,9 @@ pub enum Computed {
     Sum(GridTime, Summation),
     Segment(Box<VerifiedSegment>),
     Download(Box<Downloader>, Box<SegmentOutcome>),
-    Appeal(Option<HeardAppeal>),
-    OwnAppeal(HeardAppeal),
+    Bid(Option<Bid>),
+    /// This depot's appeal, with its first sequence number.
+    OwnAppeal(u64, Appeal),
     Offer(Option<OfferedBatch>),
     OwnBatch(BatchKey, Vec<u8>),
     Ticket(Draw, Signature),

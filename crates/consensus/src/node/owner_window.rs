@@ -1,11 +1,11 @@
-//! Fills this node's owner window, which no leader controls (rules G2, C1, C3 and S2).
+//! Fills this node's owner window, which no leader controls (rules G2, C1, C2 and S2).
 
 use rand::Rng;
 use slotledger_link::{Demand, GridTime, SlotUse};
 
 use super::Node;
 use crate::timing::Slot;
-use crate::wire::{Bulletin, Frame, Position, Report};
+use crate::wire::{Bulletin, Frame, Position, Progress, Report, SizeClass};
 
 impl Node {
     pub(super) fn fill_owner_window(&mut self, slot: Slot) {
@@ -28,32 +28,20 @@ impl Node {
         }
     }
 
-    /// Returns whether this node has gone without service for too long within the current term.
-    fn has_complaint(&self, report: &Report, slot: Slot) -> bool {
-        let Some(term_slots) = self.grid.leadership.tenure().and_then(|tenure| slot.checked_sub(tenure.start)) else {
-            return false;
-        };
-        let (committed, complaint_slots) = (self.chain.ledger(), self.timing.get_complaint_slots());
-        let has_waited = |ledger, min_slots| {
-            let oldest_time = self.mempool.get_oldest_time(committed, ledger);
-            oldest_time.is_some_and(|time| self.count_slots_since(time).min(term_slots) >= min_slots)
-        };
-        let is_unserved = self.count_slots_since(self.health.commit_time).min(term_slots) >= complaint_slots;
-        match report.progress.is_lagging() {
-            true if is_unserved || self.has_missed_plans() && has_waited(committed, complaint_slots / 2) => true,
-            true if !self.mempool.is_recovered() => false,
-            _ => has_waited(self.get_latest_ledger(), complaint_slots) || has_waited(committed, 2 * complaint_slots),
-        }
-    }
-
     fn build_owner_frame(&mut self, slot: Slot) -> Frame {
         let (start, report) = (GridTime::of_slot(slot), self.build_report());
-        let report = Report { has_complaint: self.has_complaint(&report, slot), ..report };
+        // The proposal may still be on its way.
+        let is_transient = matches!(report.progress, Progress::Busy | Progress::Incomplete(_));
+        let report = if is_transient {
+            Report { progress: Progress::READY, request: SizeClass::default(), ..report }
+        } else {
+            report
+        };
         // In a long stall every depot has an appeal, which would leave no room for what ends a disagreement.
         let is_stalled = self.count_slots_since(self.health.quorum_time) > self.timing.get_max_lease_slots();
         let yields_window = is_stalled && !self.is_lagging() && self.rng.random_bool(0.5);
-        if let Some(heard) = self.get_own_appeal().filter(|_| !yields_window) {
-            return Frame::Appeal(report, heard.appeal.clone());
+        if let Some(appeal) = self.get_own_appeal().filter(|_| !yields_window) {
+            return Frame::Appeal(report, appeal.clone());
         }
         if !report.has_complaint && !report.progress.is_lagging() || yields_window {
             let repeats_certificate = slot <= self.grid.repetition_end || is_stalled && self.rng.random_bool(0.3);

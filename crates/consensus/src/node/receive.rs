@@ -1,6 +1,6 @@
 //! Passes each received frame to the component that it concerns. Its window identifies its sender (rule G3).
 
-use slotledger_crypto::{MAX_NODE_COUNT, NodeIndex, NodeSet};
+use slotledger_crypto::{NodeIndex, NodeSet};
 use slotledger_link::{GridTime, LocalTime, Reception};
 
 use super::Node;
@@ -24,8 +24,8 @@ impl Node {
                 Frame::from_bytes(&body).map(|frame| self.handle_owner_frame(slot, sender, frame)).is_ok()
             }
             Reception::Lent { start, body } => {
-                self.grid.leadership.record_frame(start, self.timing.radio().get_airtime_us(payload.len()));
-                Frame::from_bytes(&body).map(|frame| self.handle_lent_frame(start, frame)).is_ok()
+                let airtime_us = self.timing.radio().get_airtime_us(payload.len());
+                Frame::from_bytes(&body).map(|frame| self.handle_lent_frame(start, airtime_us, frame)).is_ok()
             }
         };
         if is_valid {
@@ -65,20 +65,21 @@ impl Node {
                 return;
             }
         };
-        if let Some(tenure) = self.grid.leadership.tenure().filter(|_| report.has_complaint) {
-            self.grid.auditor.record_complaint(&tenure, slot);
-        }
         // A node that has missed only the latest certificate usually gets it from the next plan.
         let is_commit_old = self.count_slots_since(self.health.commit_time) > self.timing.get_appeal_slots();
         if let Some(Position::Chain(height)) = self.grid.peers[owner].position
-            && (report.progress.is_lagging() || is_commit_old || height + 1 < self.chain.height())
+            && (report.progress.is_lagging() || is_commit_old || height < self.chain.height().saturating_sub(1))
             && (report.progress.is_lagging() || self.grid.peers[owner].bulletin_slot == slot)
         {
             self.catch_up.record_laggard(slot, height, self.chain.height());
         }
     }
 
-    fn handle_lent_frame(&mut self, time: GridTime, frame: Frame) {
+    fn handle_lent_frame(&mut self, time: GridTime, airtime_us: i64, frame: Frame) {
+        if let Frame::Bid(bid) = frame {
+            return self.handle_bid(bid, time.slot());
+        }
+        self.grid.leadership.record_frame(time, airtime_us);
         match (self.find_window(time), frame) {
             (Some(window), frame) => self.handle_scheduled_frame(&window, frame),
             (None, Frame::Symbol(symbol)) => self.handle_symbol(None, symbol),
@@ -108,12 +109,6 @@ impl Node {
                     term.leader.open_slot = Some(time.slot());
                 }
                 self.handle_reply(node, *frame, time);
-            }
-            (Duty::Echo, Frame::Attributed(depot, frame)) if usize::from(depot) < MAX_NODE_COUNT => {
-                if let Frame::Appeal(_, appeal) = *frame {
-                    plan.echoed_depots.insert(depot);
-                    self.handle_appeal(depot, appeal);
-                }
             }
             (Duty::Aggregate, Frame::Aggregate(_, aggregate)) if !plan.is_obeyed => {
                 self.request_support_check(aggregate)
@@ -157,7 +152,12 @@ impl Node {
 
     fn record_report(&mut self, node: NodeIndex, report: Report, time: GridTime) {
         let height = self.chain.height().max(self.health.confirmed_height);
-        self.grid.peers.record_report(node, report, height, time, true);
+        // A bulletin may predate the node's reply to the current plan, so it yields to a summary.
+        let is_reply = self.find_window(time).is_some();
+        self.grid.peers.record_report(node, report, height, time, is_reply);
+        if report.has_complaint {
+            self.grid.leadership.record_complaint(time.slot());
+        }
     }
 
     pub(super) fn record_offences(&mut self, nodes: NodeSet) {

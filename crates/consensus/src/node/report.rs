@@ -7,6 +7,7 @@ use super::Node;
 use crate::erasure::OBJECT_HEADER_BYTES;
 use crate::peers::{MAX_NEAR_LAG_BLOCKS, WEAK_LINK_QUALITY};
 use crate::segment::build_segment;
+use crate::timing::Slot;
 use crate::wire::{
     AHEAD_UNIT_BYTES, DETAIL_COUNT, Objection, Position, Progress, Reception, Report, SizeClass, encode,
     truncate_detail,
@@ -78,6 +79,29 @@ impl Node {
         }
     }
 
+    /// Returns whether this node has gone without service for too long within the current term (rule C2).
+    fn has_complaint(&self, progress: Progress, slot: Slot) -> bool {
+        let term_slots = self.grid.leadership.tenure().map_or(Slot::MAX, |tenure| slot.saturating_sub(tenure.start));
+        let has_passed = |time, slots| self.count_slots_since(time).min(term_slots) >= slots;
+        let (committed, service_slots) = (self.chain.ledger(), self.timing.get_service_slots());
+        if progress.is_lagging() {
+            return has_passed(self.health.commit_time.max(self.health.current_time), service_slots)
+                || self.mempool.is_recovered()
+                    && self.mempool.get_oldest_time(committed, committed).is_some_and(|time| {
+                        has_passed(time.max(self.health.current_time), self.timing.get_complaint_slots())
+                    });
+        }
+        let Some(oldest_time) =
+            self.mempool.get_oldest_time(committed, committed).filter(|&time| has_passed(time, service_slots))
+        else {
+            return false;
+        };
+        let latest = self.get_latest_ledger();
+        let is_served = |time| time > oldest_time && !has_passed(time, self.timing.get_complaint_slots());
+        has_passed(self.health.commit_time, service_slots)
+            || !self.mempool.get_oldest_time(committed, latest).is_none_or(is_served)
+    }
+
     pub(super) fn build_report(&mut self) -> Report {
         let mut progress = self.get_progress();
         let leader = self.schedule().map(|schedule| schedule.plan.leader).filter(|&leader| leader != self.signer.index);
@@ -97,13 +121,14 @@ impl Node {
             (Progress::Behind(_), _) | (_, None) => self.mempool.create_offer(latest, &RowModel::new(), max_bytes),
             (_, Some(model)) => self.mempool.create_offer(latest, model, max_bytes),
         };
-        let warning_slots = self.timing.get_service_slots() / 4;
+
         Report {
             request: SizeClass::round_up(offer.filter(|_| self.is_member()).map_or(0, |(_, rows)| rows.len())),
             progress,
-            has_appeal: !progress.is_lagging()
-                && self.grid.auditor.list_omitted(latest).any(|appeal| slot >= appeal.slot + warning_slots),
-            has_complaint: self.grid.leadership.tenure().is_some_and(|tenure| self.grid.auditor.has_complaint(&tenure)),
+            has_complaint: self.has_complaint(progress, slot)
+                || self.grid.leadership.is_contested()
+                    && !self.has_missed_plans()
+                    && self.grid.plan.as_ref().is_some_and(|plan| plan.is_obeyed),
         }
     }
 

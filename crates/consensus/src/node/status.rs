@@ -25,6 +25,8 @@ pub struct Health {
     pub commit_time: LocalTime,
     /// The time of the last current certificate, or at which the node joined its grid.
     pub quorum_time: LocalTime,
+    /// The last time at which the node either did not lag or heard nobody.
+    pub current_time: LocalTime,
     /// The greatest height that an honest node has reported.
     pub confirmed_height: u64,
     /// The date that the node has witnessed.
@@ -42,6 +44,7 @@ impl Health {
             leader: None,
             commit_time: now,
             quorum_time: now,
+            current_time: now,
             confirmed_height: 0,
             date: None,
             divergence: Divergence::default(),
@@ -51,7 +54,7 @@ impl Health {
     }
 
     pub fn record_new_grid(&mut self, now: LocalTime) {
-        self.quorum_time = now;
+        (self.quorum_time, self.current_time) = (now, now);
     }
 
     pub fn record_quorum(&mut self, now: LocalTime) {
@@ -155,8 +158,7 @@ impl Node {
 
     fn get_state(&self, now: LocalTime) -> State {
         let quorum_age_slots = (now - self.health.quorum_time) / SLOT_US;
-        let is_stalled =
-            quorum_age_slots > (self.timing.get_max_lease_slots() + self.timing.get_trial_slots() / 2).into();
+        let is_stalled = quorum_age_slots > (self.timing.get_max_lease_slots() + self.timing.get_appeal_slots()).into();
         let is_long_behind = quorum_age_slots > (3 * self.timing.get_max_lease_slots()).into();
         let has_leader = self.link.to_grid(now).and_then(|time| self.grid.leadership.get_tenure_at(time)).is_some();
         if self.link.is_key_missing() && !self.is_member() {

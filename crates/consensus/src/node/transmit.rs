@@ -1,7 +1,7 @@
 //! Fills this node's lent windows. It only picks what is ready: no signature is made or checked here.
 
 use rand::Rng;
-use rand::seq::IteratorRandom;
+
 use slotledger_core_api::Output;
 use slotledger_link::GridTime;
 use slotledger_radio::MIN_LEAD_US;
@@ -84,9 +84,7 @@ impl Node {
             Duty::Vote => Some(self.build_reply()),
             Duty::Status { is_optional } => {
                 let report = self.build_report();
-                let has_need = report.request > SizeClass::default()
-                    || report.has_appeal
-                    || !matches!(report.progress, Progress::Ready(_));
+                let has_need = report.request > SizeClass::default() || !matches!(report.progress, Progress::Ready(_));
                 (has_need || !is_optional).then_some(Frame::Status(report))
             }
             Duty::Probe => Some(Frame::Status(Report::default())),
@@ -109,22 +107,11 @@ impl Node {
                 let chunks = plan.forwarder.as_ref()?.select_chunks(window.body_bytes, &mut self.rng);
                 (!chunks.is_empty()).then_some(Frame::Forward(chunks))
             }
-            Duty::Echo => {
-                let latest = self.get_latest_ledger().clone();
-                let appeals = self.grid.auditor.list_omitted(&latest).choose_multiple(&mut self.rng, 8);
-                let heard = appeals
-                    .into_iter()
-                    .min_by_key(|heard| (plan.echoed_depots.contains(heard.offer.batch.depot), heard.slot))?;
-                Some(Frame::Attributed(
-                    heard.offer.batch.depot,
-                    Box::new(Frame::Appeal(Report::default(), heard.appeal.clone())),
-                ))
-            }
             Duty::Open => {
                 // In a single open window, several invited nodes would always collide.
                 let is_single = plan.schedule.windows.iter().filter(|window| window.duty == Duty::Open).count() == 1;
                 let is_appeal_turn = plan.own_windows.iter().filter(|window| window.duty == Duty::Open).count() == 1;
-                let frame = match self.get_own_appeal().filter(|_| is_appeal_turn).map(|heard| heard.appeal.clone()) {
+                let frame = match self.get_own_appeal().filter(|_| is_appeal_turn).cloned() {
                     Some(appeal) => Frame::Appeal(self.build_report(), appeal),
                     None => self.build_reply(),
                 };

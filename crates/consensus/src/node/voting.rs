@@ -101,13 +101,8 @@ impl Node {
         let tenure = self.grid.leadership.get_tenure_at(time).filter(|_| is_eligible);
         let tenure = tenure.ok_or(Progress::Refusing(Objection::Ineligible))?;
         let slot = time.slot();
-        let term_end = self.grid.auditor.get_term_end(&self.timing, &tenure, ballot.get_latest_ledger(), slot);
-        let is_notarize_vote = matches!(ballot.subject, Subject::Notarize { .. });
-        let max_end = self.grid.leadership.get_max_lease_end(
-            slot + 1 + self.timing.get_extension_slots(ballot.proposal_bytes),
-            term_end,
-            is_notarize_vote,
-        );
+        let leadership = &self.grid.leadership;
+        let max_end = leadership.get_max_lease_end(slot + 1, ballot.proposal_bytes).min(leadership.get_term_end(slot));
         if ballot.grants_lease() && !(ballot.lease.is_same_term(&tenure) && ballot.lease.end <= max_end) {
             return Err(Progress::Refusing(Objection::Lease));
         }
@@ -187,7 +182,7 @@ impl Node {
         }
         match ballot.attest_new_block(votes) {
             Some(block) => self.apply_attestation(&block),
-            None if ballot.grants_lease() => self.adopt_lease(ballot.lease, false),
+            None if ballot.grants_lease() => self.adopt_lease(ballot.lease),
             None => {}
         }
         self.request_evaluation();

@@ -6,12 +6,14 @@ use slotledger_crypto::{Aggregate, NodeIndex, NodeSet, Signature};
 use slotledger_ledger::Date;
 
 use super::fields::{node_set, signature};
-use super::{Position, Report, SizeClass, Votes, WireError, decode, encode};
+use super::{Bid, Position, Report, SizeClass, Votes, WireError, decode, encode};
 
 /// The size of a [`Frame::Status`].
 pub const STATUS_BYTES: usize = 3;
 /// The size of a [`Frame::Vote`].
 pub const VOTE_BYTES: usize = STATUS_BYTES + Signature::BYTES;
+/// The largest size of a [`Frame::Bid`].
+pub const BID_BYTES: usize = Signature::BYTES + 9;
 /// The size of a [`Frame::Appeal`] without its rows.
 pub const APPEAL_HEADER_BYTES: usize = VOTE_BYTES + 1;
 /// The size of a [`Frame::Symbol`] without its data.
@@ -121,6 +123,8 @@ pub enum Frame {
     Nack(Vec<u8>),
     /// Chunks that a relay heard, each with its index in the plan.
     Forward(Vec<(u16, Vec<u8>)>),
+    /// The sender's bid, or the lowest that it has heard.
+    Bid(Bid),
     /// A symbol of an object.
     Symbol(Symbol),
     /// A vote, a status or an appeal of the named node, in a window that does not imply that node.
@@ -142,6 +146,7 @@ impl Frame {
             Self::Bulletin(report, bulletin) => (3, encode(&(report, bulletin))),
             Self::Aggregate(tag, aggregate) => (4, encode(&(0_u8, tag, Votes(*aggregate)))),
             Self::Summary(summary) => (5, encode(&(0_u8, summary))),
+            Self::Bid(bid) => (13, encode(&(0_u8, bid))),
             Self::Chunk(data) => (6, [&[0], &data[..]].concat()),
             Self::Nack(bitmap) => (7, [&[0], &bitmap[..]].concat()),
             Self::Forward(chunks) => (8, std::iter::once(0).chain(chunks.iter().flat_map(encode)).collect()),
@@ -192,6 +197,7 @@ impl Frame {
                 index: get_number(low_byte),
                 data: data.to_vec(),
             }),
+            (13, _) => Self::Bid(decode(rest)?),
             _ => return Err(WireError::Header),
         })
     }

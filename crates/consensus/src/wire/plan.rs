@@ -40,16 +40,25 @@ pub enum Draw {
     Period(u32),
 }
 
-/// A candidate's proof that it may hold the channel on trial.
+/// A candidate's entry in a lottery.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Claim {
+pub struct Bid {
+    /// The candidate.
+    pub candidate: NodeIndex,
     /// The lottery.
     pub draw: Draw,
-    /// The slot of the candidate's first plan.
-    pub start: Slot,
     /// The candidate's signature on `draw`. A key has only one, so the candidate cannot choose it.
     #[serde(with = "signature")]
     pub ticket: Signature,
+}
+
+/// The trial of a lottery's winner or of the standby.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claim {
+    /// The number of the term.
+    pub term: u32,
+    /// The slot of the candidate's first plan.
+    pub start: Slot,
 }
 
 /// The symbols of one object in one plan.
@@ -133,8 +142,6 @@ pub enum Section {
         /// The size of each.
         body_bytes: u8,
     },
-    /// Each of these nodes repeats an appeal that the leader has omitted.
-    Echo(#[serde(with = "node_set")] NodeSet),
     /// Windows of which each invited node picks some in secret, so that no insider can aim at them (rule J1).
     Open {
         /// The invited nodes.

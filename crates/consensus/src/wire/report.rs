@@ -88,15 +88,13 @@ pub struct Report {
     pub request: SizeClass,
     /// The node's state.
     pub progress: Progress,
-    /// The node holds an appeal that the polled block omits.
-    pub has_appeal: bool,
-    /// In a bulletin or an appeal, the owner complains. Otherwise the node has heard a complaint in this term.
+    /// The node goes without service, or has heard a complaint in this term.
     pub has_complaint: bool,
 }
 
 impl Default for Report {
     fn default() -> Self {
-        Self { request: SizeClass(0), progress: Progress::READY, has_appeal: false, has_complaint: false }
+        Self { request: SizeClass(0), progress: Progress::READY, has_complaint: false }
     }
 }
 
@@ -130,7 +128,6 @@ impl From<Report> for [u8; 3] {
         };
         let bits = u32::from(detail.min(DETAIL_COUNT - 1))
             | variant << 9
-            | u32::from(report.has_appeal) << 12
             | u32::from(report.has_complaint) << 13
             | u32::from(report.request.min(SizeClass::MAX).0) << 14;
         let [_, bytes @ ..] = bits.to_be_bytes();
@@ -157,12 +154,7 @@ impl From<[u8; 3]> for Report {
             (_, 2) => Progress::Refusing(Objection::OtherChild),
             _ => Progress::Refusing(Objection::StaleRound(detail - 3)),
         };
-        Self {
-            request: SizeClass((bits >> 14) as u8),
-            progress,
-            has_appeal: bits >> 12 & 1 == 1,
-            has_complaint: bits >> 13 & 1 == 1,
-        }
+        Self { request: SizeClass((bits >> 14) as u8), progress, has_complaint: bits >> 13 & 1 == 1 }
     }
 }
 

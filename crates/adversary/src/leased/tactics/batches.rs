@@ -86,7 +86,7 @@ impl Tactic for Flood {
         parent: &Ledger,
         batches: &mut Vec<OfferedBatch>,
     ) {
-        let spare_slots = context.get_remaining_slots().saturating_sub(context.timing.get_trial_slots() * 2 / 3);
+        let spare_slots = context.get_remaining_slots().saturating_sub(context.timing.get_max_lease_slots() * 2 / 5);
         let row_bytes = (spare_slots as usize * Self::BYTES_PER_SLOT / coalition.members.len())
             .clamp(SMALL_REQUEST_BYTES, SizeClass::MAX.to_bytes());
         for depot in coalition.members.intersection(&parent.committee().members()).iter() {

@@ -80,18 +80,13 @@ impl Tactic for Censor {
 
     fn edit_batches(
         &mut self,
-        context: &LeaderContext,
+        _: &LeaderContext,
         coalition: &mut Coalition,
-        parent: &Ledger,
+        _: &Ledger,
         batches: &mut Vec<OfferedBatch>,
     ) {
-        let (victims, min_age_slots) =
-            (coalition.get_victims(self.nodes_per_victim), context.timing.get_service_slots() * 3 / 4);
+        let victims = coalition.get_victims(self.nodes_per_victim);
         batches.retain(|offer| !victims.contains(offer.batch.depot));
-        let due_appeals =
-            context.auditor.list_omitted(parent).filter(|appeal| context.start.slot() >= appeal.slot + min_age_slots);
-        batches
-            .extend(due_appeals.map(|appeal| appeal.offer.clone()).filter(|offer| victims.contains(offer.batch.depot)));
     }
 
     fn edit_plan(&mut self, _: &LeaderContext, coalition: &mut Coalition, plan: &mut Plan) {

@@ -1,8 +1,5 @@
 //! Attacks on the election of a leader.
 
-use std::collections::BTreeMap;
-
-use rand::Rng;
 use slotledger_consensus::schedule::{Duty, Schedule};
 use slotledger_consensus::statement::get_ticket_message;
 use slotledger_consensus::timing::Slot;
@@ -36,7 +33,6 @@ fn mute_own_plans(context: &Context, turn: &mut Turn) {
 /// before each trial ends, so that no vacancy opens.
 #[derive(Default)]
 pub struct Usurp {
-    tickets: BTreeMap<Draw, Signature>,
     next_slot: Slot,
 }
 
@@ -47,29 +43,13 @@ impl Tactic for Usurp {
 
     fn handle_timer(&mut self, context: &mut Context) {
         let (slot, trial_slots, leadership) =
-            (context.time.slot(), context.node.timing().get_trial_slots(), context.node.leadership());
+            (context.time.slot(), context.node.timing().get_max_lease_slots(), context.node.leadership());
         let Some(tenure) = leadership.tenure().filter(|_| slot >= self.next_slot) else { return };
-        // In a vacancy the tickets keep the members from colliding with each other, and otherwise a random interval does.
-        let max_interval_slots = context
-            .get_tenure()
-            .map_or(1, |tenure| (2 + context.coalition.members.len() as Slot / 2).min(tenure.end - slot));
-        self.next_slot = slot + context.coalition.rng.random_range(1..=max_interval_slots);
-        if context.get_tenure().is_some()
-            && context.coalition.members.contains(tenure.leader)
-            && slot < tenure.start + trial_slots / 2
-        {
-            return;
-        }
-        let draws = [0, 1, 2].map(|offset| Draw::Term(tenure.term.wrapping_add(offset)));
-        let draws = [&draws[..], &[Draw::Period(slot / trial_slots)]].concat();
-        self.tickets.retain(|draw, _| draws.contains(draw));
+        self.next_slot = slot + 1;
         let (_, start) = create_plan(context);
-        for draw in draws {
-            let claim = Claim {
-                draw,
-                start: start.slot(),
-                ticket: *self.tickets.entry(draw).or_insert_with(|| sign_ticket(context, draw)),
-            };
+        let own_term = leadership.find_claim(context.index, start.slot()).map(|claim| claim.term);
+        for term in own_term.into_iter().chain([0, 1, 2].map(|offset| tenure.term.wrapping_add(offset))) {
+            let claim = Claim { term, start: start.slot() };
             if leadership.clone().accept_plan(context.index, Some(&claim), start, start) {
                 send_trial(context, claim, Vec::new(), trial_slots);
                 self.next_slot = slot + trial_slots;
@@ -101,21 +81,18 @@ impl Tactic for Impersonate {
             return;
         }
         let term = term.max(tenure.term).wrapping_add(1);
-        let claim = Claim {
-            draw: Draw::Term(term),
-            start: context.time.slot(),
-            ticket: sign_ticket(context, Draw::Term(term)),
-        };
+        let claim = Claim { term, start: context.time.slot() };
+        let signature = sign_ticket(context, Draw::Term(term));
         let mut voters = context.node.chain().ledger().committee().members();
         voters.remove(context.index);
         let sections = vec![Section::Pause(30), Section::Votes { voters, uses_owner_windows: false }];
-        let Some(schedule) = send_trial(context, claim, sections, context.node.timing().get_trial_slots() * 2 / 3)
+        let Some(schedule) = send_trial(context, claim, sections, context.node.timing().get_max_lease_slots() * 2 / 3)
         else {
             return;
         };
         for window in schedule.windows.iter().filter(|window| window.duty == Duty::Vote) {
             let mut turn = Turn::new(window.start, Some(window.duty), window.body_bytes);
-            turn.set_frame(Frame::Vote(Report::default(), claim.ticket));
+            turn.set_frame(Frame::Vote(Report::default(), signature));
             context.send_turn(turn);
         }
         self.last_trial = Some((schedule.end, term));

@@ -59,7 +59,7 @@ fn invent_report(context: &mut Context) -> Report {
             [Objection::Lease, Objection::OtherChild, Objection::StaleRound(u16::MAX)][rng.random_range(0..3)],
         ),
     };
-    Report { request: SizeClass::round_up(rng.random_range(0..2_000)), progress, has_appeal: true, ..Report::default() }
+    Report { request: SizeClass::round_up(rng.random_range(0..2_000)), progress, ..Report::default() }
 }
 
 impl Tactic for FalseReports {

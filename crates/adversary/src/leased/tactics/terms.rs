@@ -19,18 +19,9 @@ pub struct Overstay;
 
 impl Tactic for Overstay {
     fn edit_proposal(&mut self, context: &LeaderContext, _: &mut Coalition, proposal: &mut Proposal) {
-        let (LeaderContext { auditor, timing, tenure, .. }, slot) = (context, context.start.slot());
-        let depots = match &proposal.motion {
-            Motion::Notarize(_, body) | Motion::Finalize(_, _, Some(body)) => body.rows.depots,
-            _ => NodeSet::new(),
-        };
-        let omitted = auditor
-            .list_omitted(context.chain.view().get_tip_ledger())
-            .filter(|appeal| !depots.contains(appeal.offer.batch.depot));
-        let term_end = auditor.get_term_end_with(timing, tenure, omitted, slot + 2 * PUBLICATION_SLOTS);
-        let is_notarize_vote = matches!(proposal.motion, Motion::Notarize(..) | Motion::Amend(..));
-        proposal.lease.end =
-            proposal.lease.end.max(context.leadership.get_max_lease_end(slot, term_end, is_notarize_vote));
+        let (leadership, slot) = (context.leadership, context.start.slot());
+        let max_end = leadership.get_max_lease_end(slot, slotledger_consensus::wire::encode(proposal).len());
+        proposal.lease.end = proposal.lease.end.max(max_end.min(leadership.get_term_end(slot + 2 * PUBLICATION_SLOTS)));
     }
 
     fn allows_release(&self, context: &LeaderContext) -> bool {
@@ -43,7 +34,7 @@ pub struct Delay;
 
 impl Tactic for Delay {
     fn edit_plan(&mut self, context: &LeaderContext, _: &mut Coalition, plan: &mut Plan) {
-        let round_slots = context.timing.get_trial_slots() * 2 / 3;
+        let round_slots = context.timing.get_max_lease_slots() * 2 / 5;
         match plan.certificate {
             // The voters have not extended the lease, so another block gains no time.
             Some(_) if context.get_remaining_slots() < round_slots => {

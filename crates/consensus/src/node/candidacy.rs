@@ -1,0 +1,127 @@
+//! Takes part in lotteries, and starts this node's own trial (rules L4 and L5).
+
+use rand::Rng;
+use rand::seq::IteratorRandom;
+use slotledger_link::GridTime;
+
+use super::Node;
+use super::outbox::Computed;
+use crate::election::{BID_SLOTS, LOTTERY_SLOTS, Lottery, PERIOD_SLOTS, is_ticket_low, list_bid_windows};
+use crate::leadership::Vacancy;
+use crate::peers::WEAK_LINK_QUALITY;
+use crate::statement::get_ticket_message;
+use crate::timing::{SLOT_US, Slot};
+use crate::wire::{Bid, Frame};
+
+/// A node takes part only while it hears this share of the owners. A small side of a partition does not.
+const MIN_OWNER_PERCENT: usize = 24;
+/// A node at an end of a valley, with more than this share of weak links, makes a slow leader.
+const MAX_WEAK_LINK_PERCENT: usize = 20;
+/// After a term, a node rests until the airtime of that term is this share of the time.
+const MAX_DUTY_PERCENT: i64 = 1;
+
+impl Node {
+    /// Does this node's part in the succession in `slot`, which is about to start.
+    pub(super) fn run_election(&mut self, slot: Slot) {
+        self.grid.leadership.update(slot);
+        self.prepare_ticket(slot + 2);
+        let leadership = &self.grid.leadership;
+        let Some(vacancy) = leadership.get_vacancy(slot) else { return };
+        if leadership.is_traffic_dense(GridTime::of_slot(slot))
+            || !self.link.is_synchronized()
+            || !self.hears_owners(slot)
+        {
+            return;
+        }
+        let claim = leadership.find_claim(self.signer.index, slot);
+        if let Some(claim) = claim.filter(|_| self.may_stand(&vacancy, slot)) {
+            self.start_trial(claim);
+        } else if let Some(lottery) = vacancy.get_lottery(slot) {
+            self.transmit_bids(&vacancy, lottery, slot);
+        }
+    }
+
+    /// Signs the ticket for the lottery that may run in `slot`.
+    fn prepare_ticket(&mut self, slot: Slot) {
+        let lottery = self
+            .grid
+            .leadership
+            .get_vacancy(Slot::MAX)
+            .and_then(|vacancy| vacancy.get_lottery(slot.max(vacancy.start + BID_SLOTS)));
+        if let Some(Lottery { draw, .. }) =
+            lottery.filter(|lottery| self.prepared.ticket.is_none_or(|(draw, _)| draw != lottery.draw))
+        {
+            self.prepared.ticket = Some((draw, None));
+            let (signer, message) = (self.signer.clone(), get_ticket_message(&self.chain.ledger().chain_id(), draw));
+            self.outbox.request_job(self.now + SLOT_US, move || Computed::Ticket(draw, signer.sign(&message)));
+        }
+    }
+
+    fn transmit_bids(&mut self, vacancy: &Vacancy, Lottery { draw, start }: Lottery, slot: Slot) {
+        let (candidate, timing) = (self.signer.index, self.timing);
+        let windows = list_bid_windows(&timing, slot);
+        let (bid, windows) = if slot < start + BID_SLOTS {
+            let member_count = self.chain.ledger().committee().members().len();
+            let ticket = self.prepared.ticket.filter(|(prepared, _)| *prepared == draw).and_then(|(_, ticket)| ticket);
+            let ticket = ticket.filter(|ticket| is_ticket_low(ticket, member_count) && self.may_stand(vacancy, slot));
+            let window_count = usize::from(self.rng.random_bool(0.8));
+            (ticket.map(|ticket| Bid { candidate, draw, ticket }), windows.choose_multiple(&mut self.rng, window_count))
+        } else {
+            let bid = self.grid.leadership.bids().find_lowest(draw).filter(|_| slot < start + LOTTERY_SLOTS);
+            (bid.copied(), windows.filter(|(_, sender)| *sender == candidate).collect())
+        };
+        for ((time, _), bid) in windows.into_iter().zip(bid.iter().cycle()) {
+            self.transmit_payload(time, self.link.seal_lent(time, &Frame::Bid(*bid).to_bytes()));
+        }
+    }
+
+    pub(super) fn handle_bid(&mut self, bid: Bid, slot: Slot) {
+        let (leadership, ledger) = (&self.grid.leadership, self.chain.ledger());
+        let lottery = leadership.get_vacancy(slot).and_then(|vacancy| vacancy.get_lottery(slot));
+        if lottery.is_some_and(|lottery| lottery.draw == bid.draw)
+            && ledger.committee().members().contains(bid.candidate)
+            && leadership.bids().is_lowest(&bid)
+        {
+            let (signer, public_key) =
+                (self.signer.clone(), ledger.committee().public_keys()[usize::from(bid.candidate)]);
+            let message = get_ticket_message(&ledger.chain_id(), bid.draw);
+            self.outbox.request_job(self.now, move || {
+                Computed::Bid(signer.scheme.verify(&public_key, &message, &bid.ticket).then_some(bid))
+            });
+        }
+    }
+
+    fn hears_owners(&self, slot: Slot) -> bool {
+        let peer_count = self.chain.ledger().committee().members().len() - 1;
+        let heard_count = self.grid.peers.count_recent_owners(slot) as usize;
+        100 * heard_count * self.timing.node_count() >= MIN_OWNER_PERCENT * u64::BITS as usize * peer_count
+            && !self.is_deaf(slot)
+    }
+
+    /// Returns whether this node has heard no owner for longer than a silence timeout.
+    pub(super) fn is_deaf(&self, slot: Slot) -> bool {
+        self.grid.peers.count_recent_owners(slot + u64::BITS - self.timing.get_silence_slots()) == 0
+    }
+
+    /// Returns whether this node may lead. One that would do so badly waits for a few lotteries.
+    fn may_stand(&self, vacancy: &Vacancy, slot: Slot) -> bool {
+        let members = self.chain.ledger().committee().members();
+        let weak_nodes = self.grid.peers.filter_nodes(members, |peer| {
+            peer.link_quality < WEAK_LINK_QUALITY && peer.active_slot + self.timing.get_offline_slots() > slot
+        });
+        let is_suitable = vacancy.standby == Some(self.signer.index)
+            || 100 * weak_nodes.len() <= MAX_WEAK_LINK_PERCENT * members.len() && self.now >= self.rest_end;
+        let is_current = !self.is_lagging() && !self.has_missed_plans()
+            || vacancy.standby == Some(self.signer.index) && self.ballot().is_some();
+        (is_suitable && is_current || slot > vacancy.start + 2 * PERIOD_SLOTS)
+            && self.is_member()
+            && self.health.confirmed_height <= self.chain.height()
+            && self.mempool.recovery().may_vote(self.chain.ledger())
+            && 2 * self.get_heard_nodes(self.now).len() > members.len()
+    }
+
+    /// Makes this node rest after a term with `airtime_us`, as long as enough others are left to lead meanwhile.
+    pub(super) fn start_rest(&mut self, airtime_us: i64) {
+        self.rest_end = self.now + airtime_us * (100 / MAX_DUTY_PERCENT).min(self.timing.node_count() as i64);
+    }
+}
