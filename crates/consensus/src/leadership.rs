@@ -5,12 +5,12 @@ use slotledger_link::GridTime;
 
 use crate::election::{Bids, LOTTERY_SLOTS, Lottery, PERIOD_SLOTS};
 use crate::timing::{SLOT_US, Slot, Timing};
-use crate::wire::{Bid, Claim, Draw, Lease};
+use crate::wire::{Bid, Claim, Draw, Lease, Standby};
 
 /// The head start of the standby, in which its first plan arrives.
 const RECALL_SLOTS: Slot = 4;
 /// A standby is recalled at most this often without an uncontested term, since it may be hostile itself.
-const MAX_RECALL_COUNT: u32 = 10;
+const MAX_RECALL_COUNT: u8 = 16;
 /// A complaint takes effect after this long, in which it spreads to the leader.
 const WARNING_SLOTS: Slot = 25;
 /// Traffic is dense if its received frames fill one part in this many of the time.
@@ -57,6 +57,11 @@ impl Vacancy {
     }
 }
 
+/// Returns whether the holder of `lease` becomes the standby even after a contested term.
+fn is_replacement_due(lease: &Lease) -> bool {
+    lease.standby.is_none_or(|standby| standby.recall_count >= MAX_RECALL_COUNT && standby.node != lease.leader)
+}
+
 /// One node's view of who leads.
 #[derive(Clone, Debug)]
 pub struct Leadership {
@@ -68,8 +73,8 @@ pub struct Leadership {
     release_slot: Option<Slot>,
     /// The slot of the first complaint in the current term.
     complaint_slot: Option<Slot>,
-    /// The last leader whose term nobody contested, and how often it has been recalled since.
-    standby: Option<(NodeIndex, u32)>,
+    /// The standby of the next lease, and whether this node has seen how the term of `lease` ended.
+    next_standby: (Option<Standby>, bool),
     vacancy: Option<Vacancy>,
     /// The cause of the vacancy before the current term.
     previous_cause: Option<VacancyCause>,
@@ -91,7 +96,7 @@ impl Leadership {
             tenure: None,
             release_slot: None,
             complaint_slot: None,
-            standby: None,
+            next_standby: (None, false),
             vacancy: Some(Vacancy { start: now.slot(), cause: VacancyCause::Expiry, term: None, standby: None }),
             previous_cause: None,
             bids: Bids::default(),
@@ -180,6 +185,12 @@ impl Leadership {
         if !is_plausible || self.lease.is_some_and(|known| (known.start, known.end) >= (lease.start, lease.end)) {
             return false;
         }
+        if self.release_slot.is_none()
+            || !self.is_certified()
+            || self.lease.is_none_or(|known| !known.is_same_term(&lease))
+        {
+            self.next_standby = (lease.standby.filter(|standby| standby.node != lease.leader), false);
+        }
         self.lease = Some(lease);
         match self.tenure {
             Some(tenure) if tenure.is_same_term(&lease) => {
@@ -198,12 +209,7 @@ impl Leadership {
     pub fn start_term(&mut self, tenure: Lease, now: GridTime) {
         let vacancy = self.get_vacancy(now.slot() + 1);
         self.previous_cause = vacancy.map(|vacancy| vacancy.cause);
-        let failed_leader =
-            self.tenure.filter(|_| self.previous_cause.is_some_and(|cause| cause != VacancyCause::Release));
-        self.standby.take_if(|(standby, _)| failed_leader.is_some_and(|failed| failed.leader == *standby));
-        if let Some((_, recall_count)) = self.standby.as_mut().filter(|(standby, _)| *standby == tenure.leader) {
-            *recall_count += 1;
-        }
+        self.next_standby.1 |= self.is_certified() && self.is_contested();
         (self.tenure, self.release_slot, self.complaint_slot) = (Some(tenure), None, None);
         self.resume_term(now);
     }
@@ -242,9 +248,29 @@ impl Leadership {
         (self.bids.find_lowest(lottery.draw)?.candidate == candidate).then_some(Claim { term, start: slot })
     }
 
+    /// Returns whether a lease of the current term may name `standby`. A node that does not know how the last term ended
+    /// also accepts that term's leader.
+    pub fn is_standby_valid(&self, standby: Option<Standby>) -> bool {
+        let Some((lease, tenure)) = self.lease.zip(self.tenure) else { return true };
+        standby == tenure.standby
+            || !self.is_certified()
+                && standby.is_some_and(|standby| {
+                    lease
+                        .standby
+                        .is_some_and(|known| known.node == standby.node && known.recall_count <= standby.recall_count)
+                        || standby.node == lease.leader && (!self.next_standby.1 || is_replacement_due(&lease))
+                        || tenure.start > lease.end + self.timing.get_short_term_slots()
+                })
+    }
+
     /// Returns the trial that `claim` gives `candidate`.
     pub fn get_trial(&self, candidate: NodeIndex, claim: &Claim) -> Lease {
+        let count_recall = |standby: Standby| Standby {
+            recall_count: standby.recall_count.saturating_add((standby.node == candidate).into()),
+            ..standby
+        };
         Lease {
+            standby: self.next_standby.0.map(count_recall),
             term: claim.term,
             leader: candidate,
             start: claim.start,
@@ -253,19 +279,16 @@ impl Leadership {
     }
 
     /// Records that the leader gives up the channel in `slot`.
-    pub fn record_release(&mut self, slot: Slot) {
+    pub fn record_release(&mut self, slot: Slot, is_contested: bool) {
         let Some(tenure) = self.tenure.filter(|tenure| slot <= tenure.end && self.release_slot.is_none()) else {
             return;
         };
         (self.release_slot, self.traffic_end) = (Some(slot), GridTime::default());
-        let (term_slots, short_term_slots) = (slot.saturating_sub(tenure.start), self.timing.get_short_term_slots());
-        let is_replacement_due =
-            self.standby.is_none_or(|(standby, count)| count >= MAX_RECALL_COUNT && standby != tenure.leader);
-        if term_slots > short_term_slots && !self.is_contested()
-            || is_replacement_due && 2 * term_slots > short_term_slots
-        {
-            self.standby = Some((tenure.leader, 0));
-        }
+        let Some(lease) = self.lease.filter(|lease| lease.is_same_term(&tenure)) else { return };
+        let is_proven =
+            slot > lease.start + self.timing.get_short_term_slots() && !is_contested && !self.is_contested();
+        let leader = Standby { node: lease.leader, recall_count: 0 };
+        self.next_standby = (if is_proven || is_replacement_due(&lease) { Some(leader) } else { lease.standby }, true);
     }
 
     /// Ends this node's own trial, which too few nodes follow.
@@ -318,7 +341,7 @@ impl Leadership {
                 (timeout_slot.next_multiple_of(SILENCE_QUANTUM_SLOTS), VacancyCause::Silence),
             ];
             let (start, cause) = ends.into_iter().min_by_key(|(slot, _)| *slot)?;
-            let standby = self.standby.map(|(standby, _)| standby).filter(|&standby| standby != tenure.leader);
+            let standby = self.next_standby.0.map(|standby| standby.node).filter(|&standby| standby != tenure.leader);
             Some(Vacancy { start, cause, term: Some(tenure.term.wrapping_add(1)), standby })
         };
         self.vacancy.or_else(predict_vacancy).filter(|vacancy| vacancy.start <= slot)
@@ -332,7 +355,7 @@ mod tests {
 
     use super::*;
 
-    const LEASE: Lease = Lease { term: 7, leader: 1, start: 100, end: 500 };
+    const LEASE: Lease = Lease { term: 7, leader: 1, start: 100, end: 500, standby: None };
 
     fn create_follower() -> Leadership {
         let mut leadership = Leadership::new(Timing::new(RadioParameters::DEFAULT, 4), GridTime::of_slot(400));
@@ -374,11 +397,11 @@ mod tests {
     #[test]
     fn uncontested_leader_is_recalled_after_its_successor_but_never_succeeds_itself() {
         let mut leadership = create_follower();
-        leadership.record_release(402);
+        leadership.record_release(402, false);
         assert!(!offer_claim(&mut leadership, 1, 8, 402));
         add_bid(&mut leadership, 2, 8);
         assert!(offer_claim(&mut leadership, 2, 8, 402 + LOTTERY_SLOTS));
-        leadership.record_release(412);
+        leadership.record_release(412, false);
         assert!(offer_claim(&mut leadership, 1, 9, 412));
         assert_eq!(leadership.get_vacancy(Slot::MAX).unwrap().standby, None);
     }

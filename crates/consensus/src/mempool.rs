@@ -9,8 +9,9 @@ use slotledger_row_codec::RowModel;
 use crate::batch::OfferedBatch;
 use crate::wire::SizeClass;
 
-/// A depot may always have this many entries waiting for a block: 48 s at the guaranteed rate.
-const GUARANTEED_ENTRY_COUNT: usize = 24;
+/// The time between two entries at the guaranteed rate, and how many such entries may come at once.
+const GUARANTEED_INTERVAL_US: i64 = 2_000_000;
+const GUARANTEED_BURST_COUNT: i64 = 18;
 /// The limit of a depot that has committed nothing lately. It grows with each block that carries the depot's entries,
 /// so that the depots cannot together accept far more than the channel drains.
 const INITIAL_ENTRY_COUNT: usize = 150;
@@ -27,11 +28,13 @@ pub struct Mempool {
     boot_time: LocalTime,
     fair_share: Option<SizeClass>,
     recent_batch_count: usize,
+    /// A leaky bucket of the entries within the guaranteed rate, as the time at which it is empty.
+    guarantee_end: LocalTime,
 }
 
 impl Mempool {
     pub(crate) fn new(depot: NodeIndex, queue: PendingQueue, recovery: Recovery, boot_time: LocalTime) -> Self {
-        Self { depot, queue, recovery, boot_time, fair_share: None, recent_batch_count: 0 }
+        Self { depot, queue, recovery, boot_time, fair_share: None, recent_batch_count: 0, guarantee_end: boot_time }
     }
 
     pub(crate) fn count_pending(&self) -> usize {
@@ -65,16 +68,20 @@ impl Mempool {
     }
 
     /// Refuses a new entry if it would not get into one of the next few blocks after `tip`.
-    pub(crate) fn check_room(&self, committed: &Ledger, tip: &Ledger) -> Result<(), SubmitError> {
+    pub(crate) fn check_room(&self, committed: &Ledger, tip: &Ledger, now: LocalTime) -> Result<(), SubmitError> {
         let weight = usize::from(committed.committee().get_weight(self.depot));
         let shared_count =
             self.fair_share.map_or(usize::MAX, |share| share.to_bytes() * weight / SHARE_BYTES_PER_ENTRY);
-        let max_count = shared_count.min(INITIAL_ENTRY_COUNT + 2 * self.recent_batch_count).max(GUARANTEED_ENTRY_COUNT);
+        let is_guaranteed = self.guarantee_end - now < (GUARANTEED_BURST_COUNT - 1) * GUARANTEED_INTERVAL_US;
+        let max_count = if is_guaranteed { usize::MAX } else { shared_count }
+            .min(INITIAL_ENTRY_COUNT + 2 * self.recent_batch_count);
         let has_room = self.queue.len() < max_count + self.count_in_flight(committed, tip);
         has_room.then_some(()).ok_or(SubmitError::QueueFull { retry_after_s: RETRY_AFTER_S })
     }
 
     pub(crate) fn push_entry(&mut self, ticket: Ticket, entry: EncodedEntry, write_id: WriteId, time: LocalTime) {
+        self.guarantee_end = (self.guarantee_end.max(time) + GUARANTEED_INTERVAL_US)
+            .min(time + GUARANTEED_BURST_COUNT * GUARANTEED_INTERVAL_US);
         self.queue.push(ticket, entry, write_id, time.0);
     }
 

@@ -9,14 +9,18 @@ use slotledger_link::GridTime;
 
 use crate::timing::Slot;
 use crate::wire::{
-    Bulletin, DETAIL_COUNT, KIND_BYTES, Position, Profile, Progress, Reception, Report, SizeClass, Summary, encode,
-    expand_detail,
+    Bulletin, DETAIL_COUNT, Grants, KIND_BYTES, Position, Profile, Progress, Reception, Report, SizeClass, Summary,
+    encode, expand_detail,
 };
 
 /// A node that lags by fewer blocks reports [`Progress::Behind`].
 pub const MAX_NEAR_LAG_BLOCKS: u64 = DETAIL_COUNT as u64 - 32;
 /// A link below this quality needs relays.
 pub const WEAK_LINK_QUALITY: f32 = 0.35;
+/// The guaranteed 0.5 entries/s, at five bytes each.
+const GUARANTEED_BYTES_PER_S: f32 = 2.5;
+const MAX_CREDIT_BYTES: f32 = 100.0;
+const DOUBT_DECAY_PER_ROUND: f32 = 0.95;
 const VOTE_RATE_GAIN: f32 = 0.15;
 const LINK_QUALITY_GAIN: f32 = 0.07;
 /// A relay may lie, so a request that only a summary reports is limited to this, or to the depot's recent demand.
@@ -55,19 +59,31 @@ pub struct Peer {
     pub demand_bytes: f32,
     /// The moving average, over many rounds, of whether it had a request.
     pub request_rate: f32,
+    /// The row bytes that it may send beyond the fair share: a token bucket at the guaranteed rate.
+    pub credit_bytes: f32,
+    /// Rises with each request for repair that an honest node rarely makes, and decays.
+    pub doubt: f32,
     /// The last slot in which an invalid signature, symbol or summary arrived in its window.
     pub offence_slot: Option<Slot>,
     /// Its software and calendar.
     pub profile: Option<Profile>,
 }
 
+impl Peer {
+    /// Returns whether the node's requests for repair are probably true.
+    pub fn is_credible(&self) -> bool {
+        self.doubt < 2.5
+    }
+}
+
 /// The estimates of all nodes.
 #[derive(Clone, Debug)]
 pub struct Peers {
     peers: Vec<Peer>,
-    /// The start of the latest plan with a proposal. Requests are relative to that proposal.
-    round_start: GridTime,
-    previous_round_start: GridTime,
+    /// The starts of the latest plans with a proposal, the newest first. Requests are relative to the newest.
+    round_starts: [GridTime; 3],
+    /// The depots whose credit this round's grants have been charged to.
+    charged_depots: NodeSet,
     suspects: NodeSet,
     /// The moving average of the share of the counted votes, over good links, that this node did not receive itself.
     private_loss: f32,
@@ -86,11 +102,17 @@ impl Index<NodeIndex> for Peers {
 impl Peers {
     /// Returns the estimates of a node that joins a grid at `now`.
     pub fn new(now: GridTime) -> Self {
-        let peer = Peer { active_slot: now.slot(), vote_rate: 0.85, link_quality: 0.6, ..Peer::default() };
+        let peer = Peer {
+            active_slot: now.slot(),
+            vote_rate: 0.85,
+            link_quality: 0.6,
+            credit_bytes: MAX_CREDIT_BYTES,
+            ..Peer::default()
+        };
         Self {
             peers: vec![peer; MAX_NODE_COUNT],
-            round_start: now + 1,
-            previous_round_start: now,
+            round_starts: [now + 1; 3],
+            charged_depots: NodeSet::new(),
             suspects: NodeSet::new(),
             private_loss: 0.1,
             owner_history: (0, now.slot()),
@@ -108,12 +130,12 @@ impl Peers {
 
     /// Returns the report of `node` since the latest proposal.
     pub fn get_current_report(&self, node: NodeIndex) -> Option<Report> {
-        (self[node].report_time >= self.round_start).then_some(self[node].report)
+        (self[node].report_time >= self.round_starts[0]).then_some(self[node].report)
     }
 
-    /// Returns the start of the round before the current one.
-    pub fn previous_round_start(&self) -> GridTime {
-        self.previous_round_start
+    /// Returns how many rounds, up to three, have started since `time`.
+    pub fn count_rounds_since(&self, time: GridTime) -> usize {
+        self.round_starts.iter().filter(|&&start| start > time).count()
     }
 
     /// Returns the nodes in whose windows invalid data arrived recently. This is no proof.
@@ -155,11 +177,30 @@ impl Peers {
     pub fn start_round(&mut self, start: GridTime, members: NodeSet) {
         for node in members.iter() {
             let request_bytes = self.get_current_report(node).map_or(0, |report| report.request.to_bytes());
+            let (report, round_s) = (self.get_current_report(node), (start - self.round_starts[0]) as f32 / 1e6);
             let peer = self.get_peer_mut(node);
+            let is_near = peer.position >= Some(Position::Chain(peer.report_height.saturating_sub(3)));
+            let is_costly = report.is_some_and(|report| {
+                matches!(report.progress, Progress::Incomplete(4..)) || report.progress.is_lagging() && is_near
+            });
+            peer.doubt = peer.doubt.min(8.0) * DOUBT_DECAY_PER_ROUND
+                + if is_costly && peer.is_report_direct { peer.link_quality } else { 0.0 };
+            peer.credit_bytes = (peer.credit_bytes + GUARANTEED_BYTES_PER_S * round_s).clamp(0.0, MAX_CREDIT_BYTES);
             peer.request_rate += (f32::from(request_bytes > 0) - peer.request_rate) / 24.0;
             peer.demand_bytes += (request_bytes as f32 - peer.demand_bytes) / 3.0;
         }
-        self.previous_round_start = std::mem::replace(&mut self.round_start, start);
+        self.round_starts.rotate_right(1);
+        (self.round_starts[0], self.charged_depots) = (start, NodeSet::new());
+    }
+
+    /// Charges the part of `grants` above `share_bytes` to the depots' credits, once per round.
+    pub fn record_grants(&mut self, grants: &Grants, share_bytes: usize) {
+        for (depot, size) in grants.depots.iter().zip(&grants.sizes) {
+            if self.charged_depots.insert(depot) {
+                let peer = self.get_peer_mut(depot);
+                peer.credit_bytes = (peer.credit_bytes - size.to_bytes().saturating_sub(share_bytes) as f32).max(0.0);
+            }
+        }
     }
 
     /// Records the `report` of `node`, whose details are relative to the committed `height`.
@@ -171,6 +212,8 @@ impl Peers {
         if is_ready && (!was_ready || peer.vote_rate > 0.7) {
             peer.miss_count = peer.miss_count.min(u32::from(peer.vote_rate <= 0.7));
         }
+        let known_position =
+            if was_ready { Some(Position::Chain(peer.report_height.saturating_sub(2))) } else { peer.position };
         peer.position = match (report.progress, peer.position) {
             (Progress::Behind(detail), _) => {
                 Some(Position::Chain(expand_detail(detail, (height + 1).saturating_sub(DETAIL_COUNT.into()))))
@@ -188,6 +231,10 @@ impl Peers {
             (Progress::FarBehind(_) | Progress::Downloading(_), _) => None,
             (_, position) => position,
         };
+        // An honest node's height falls only with its disk.
+        peer.doubt += f32::from(
+            is_direct && report.progress.is_lagging() && peer.position.is_some() && peer.position < known_position,
+        );
         peer.report_height = height;
         if let Progress::Ready(Reception::Weak(relay)) = report.progress {
             peer.relay = Some(relay);
@@ -199,6 +246,7 @@ impl Peers {
     /// Records the `bulletin` of `node`.
     pub fn record_bulletin(&mut self, node: NodeIndex, bulletin: &Bulletin) {
         let peer = self.get_peer_mut(node);
+        peer.doubt += f32::from(peer.report.progress.is_lagging() && peer.miss_count == 0) / 2.0;
         (peer.position, peer.bulletin_slot) = (Some(bulletin.position), peer.report_time.slot());
         peer.relay = bulletin.relay.filter(|&relay| usize::from(relay) < MAX_NODE_COUNT).or(peer.relay);
         peer.profile = bulletin.profile.or(peer.profile);
@@ -286,6 +334,10 @@ impl Peers {
         for node in signers.iter() {
             let peer = self.get_peer_mut(node);
             (peer.miss_count, peer.active_slot) = (0, slot);
+            let is_far = peer.position < Some(Position::Chain(peer.report_height.saturating_sub(4)));
+            if peer.report.progress.is_lagging() {
+                (peer.doubt, peer.report.progress) = (peer.doubt + f32::from(is_far), Progress::READY);
+            }
         }
         let neighbors = self.filter_nodes(signers.intersection(&polled), |peer| peer.link_quality > WEAK_LINK_QUALITY);
         let lost_share = neighbors.difference(&heard).len() as f32 / neighbors.len().max(1) as f32;

@@ -116,7 +116,7 @@ impl Timing {
 
     /// Returns how long an entry of a depot that gets some service waits before the depot complains (rule C2).
     pub fn get_complaint_slots(&self) -> Slot {
-        12 * self.poll_slots
+        15 * self.poll_slots
     }
 
     /// Returns the length of a term that drew a complaint (rule C2).

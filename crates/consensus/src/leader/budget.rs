@@ -1,31 +1,37 @@
 //! Shares a block's bytes among the depots (rule F1).
 
-/// The least budget. With 49 spammers it still gives an honest depot several times the guaranteed rate.
-pub const MIN_BUDGET_BYTES: usize = 1500;
-/// A larger block would not fit in a lease.
-pub const MAX_BUDGET_BYTES: usize = 9000;
-/// The least share of a depot of weight 1: the guaranteed rate for the longest round.
-pub const MIN_SHARE_BYTES: usize = 16;
+/// What the depots that ask for more than they get may always take together, if they are few.
+const MIN_SATURATED_BYTES: usize = 1600;
+/// Each such depot lowers that by this much, since each also has its guaranteed rate.
+const BYTES_PER_SATURATED_DEPOT: usize = 24;
+/// The least share of a depot of weight 1.
+pub const MIN_SHARE_BYTES: usize = 6;
 
-/// Returns the row bytes of the next block. They follow the median depot's demand, which a third of the depots cannot
-/// raise above an honest depot's.
-pub fn compute_budget(mut demands_bytes: Vec<usize>) -> usize {
-    let depot_count = demands_bytes.len();
-    demands_bytes.sort_unstable();
-    let median_bytes = demands_bytes.get(depot_count / 2).copied().unwrap_or(0);
-    (2 * depot_count * median_bytes).clamp(MIN_BUDGET_BYTES, MAX_BUDGET_BYTES)
-}
-
-/// Returns the max-min fair bytes per unit of weight for `requests` of (bytes, weight), or `None` if they all fit.
-pub fn compute_fair_share(requests: &[(usize, usize)], budget_bytes: usize) -> Option<usize> {
+/// Returns the max-min fair bytes per unit of weight for all depots' `requests` of (bytes, weight), or `None` if every
+/// request is met.
+///
+/// The share rises until the block reaches `max_bytes`, or the depots above it take 1.5 times as much as those below.
+/// Real demand has a thin tail and stays under that ratio, so a busy valley gets large blocks. Spammers are a third of
+/// the depots with an endless backlog, so they reach it while the block is still small.
+pub fn compute_fair_share(requests: &[(usize, usize)], max_bytes: usize) -> Option<usize> {
     let mut requests = requests.to_vec();
     requests.sort_by_key(|&(bytes, weight)| bytes.div_ceil(weight));
-    let (mut free_bytes, mut total_weight) = (budget_bytes, requests.iter().map(|(_, weight)| weight).sum::<usize>());
-    for (bytes, weight) in requests {
-        if bytes.div_ceil(weight) > free_bytes / total_weight {
-            return Some((free_bytes / total_weight).max(MIN_SHARE_BYTES));
+    let (mut met_bytes, mut total_weight) = (0, requests.iter().map(|(_, weight)| weight).sum::<usize>());
+    let mut met_share_bytes = MIN_SHARE_BYTES;
+    for (met_count, &(bytes, weight)) in requests.iter().enumerate() {
+        let saturated_count = requests.len() - met_count;
+        let tail_bytes = match 5 * saturated_count > 2 * requests.len() {
+            true => usize::MAX,
+            false => {
+                MIN_SATURATED_BYTES.saturating_sub(saturated_count * BYTES_PER_SATURATED_DEPOT).max(met_bytes * 3 / 2)
+            }
+        };
+        let share_bytes = tail_bytes.min(max_bytes.saturating_sub(met_bytes)) / total_weight;
+        if bytes.div_ceil(weight) > share_bytes.max(met_share_bytes) {
+            return Some(share_bytes.max(met_share_bytes));
         }
-        (free_bytes, total_weight) = (free_bytes - bytes, total_weight - weight);
+        (met_bytes, total_weight) = (met_bytes + bytes, total_weight - weight);
+        met_share_bytes = met_share_bytes.max(bytes.div_ceil(weight));
     }
     None
 }
@@ -35,13 +41,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_third_of_the_depots_cannot_raise_the_budget() {
-        assert_eq!(compute_budget([vec![2; 101], vec![3000; 49]].concat()), MIN_BUDGET_BYTES);
-        assert_eq!(compute_budget(vec![20; 150]), 6000);
+    fn spammers_take_a_bounded_multiple_of_the_honest_bytes() {
+        assert_eq!(compute_fair_share(&[vec![(4, 1); 101], vec![(3000, 1); 49]].concat(), 9000), Some(12));
     }
 
     #[test]
-    fn small_requests_are_met_and_large_ones_share_the_rest_by_weight() {
+    fn skewed_honest_demand_is_met_in_full() {
+        let requests: Vec<_> = (1..=150).map(|rank| (1200 / rank, 1)).collect();
+        assert_eq!(compute_fair_share(&requests, 9000), None);
+    }
+
+    #[test]
+    fn large_requests_share_a_full_block_by_weight() {
         assert_eq!(compute_fair_share(&[(100, 1), (900, 1)], 1000), None);
         assert_eq!(compute_fair_share(&[(100, 1), (900, 1), (900, 2)], 1000), Some(300));
     }

@@ -8,7 +8,7 @@ use slotledger_ledger::{Batch, Ledger, MAX_ENTRY_BYTES};
 use slotledger_row_codec::RowModel;
 
 use super::Context;
-use super::budget::{compute_budget, compute_fair_share};
+use super::budget::compute_fair_share;
 use crate::batch::{BatchSignature, ChunkSpec, Envelope, OfferedBatch, PairKey};
 use crate::timing::Slot;
 use crate::wire::{Grants, Progress, SizeClass, get_hash_prefix};
@@ -18,13 +18,16 @@ const MAX_FAILURE_COUNT: usize = 2;
 /// The row bytes that take as long as an unsigned and a signed batch's other bytes.
 const OVERHEAD_BYTES: usize = 6;
 const SIGNED_OVERHEAD_BYTES: usize = 30;
+/// A larger block would not fit in a lease.
+const MAX_BUDGET_BYTES: usize = 9000;
 const PROBE_BYTES: usize = 40;
 /// The size of a grant in which any single entry fits.
 const LARGE_GRANT_BYTES: usize = MAX_ENTRY_BYTES + 48;
 /// The most combinations of differing copies of its chunks that are tried for one batch.
 const MAX_COMBINATION_COUNT: usize = 16;
-/// If two blocks within this time lack a required vote, every depot signs for the rest of the term.
-const AMENDMENT_INTERVAL_SLOTS: Slot = 300;
+/// If two blocks within this time lack a required vote, every depot signs for a while.
+const AMENDMENT_INTERVAL_SLOTS: Slot = 160;
+const SIGNING_ROUND_COUNT: usize = 6;
 
 /// A grant of the current round with the chunks that have arrived.
 struct Reception {
@@ -48,7 +51,8 @@ pub struct Collector {
     failure_counts: Vec<usize>,
     /// The depots whose first entry did not fit in their grant.
     blocked_depots: NodeSet,
-    signing_depots: NodeSet,
+    /// By depot, the round until which it must sign.
+    signing_ends: Vec<usize>,
     amendment_slot: Option<Slot>,
 }
 
@@ -63,26 +67,31 @@ impl Collector {
             round_count: 0,
             failure_counts: vec![0; MAX_NODE_COUNT],
             blocked_depots: NodeSet::new(),
-            signing_depots: NodeSet::new(),
+            signing_ends: vec![0; MAX_NODE_COUNT],
             amendment_slot: None,
         }
     }
 
     /// Records that `depots` did not vote on a block with their unsigned batches.
     pub fn record_amendment(&mut self, depots: NodeSet, slot: Slot) {
-        self.signing_depots = self.signing_depots.union(&depots);
-        if self
+        let is_repeated = self
             .amendment_slot
             .replace(slot)
-            .is_some_and(|previous_slot| slot < previous_slot + AMENDMENT_INTERVAL_SLOTS)
-        {
-            self.signing_depots = NodeSet::full(MAX_NODE_COUNT);
+            .is_some_and(|previous_slot| slot < previous_slot + AMENDMENT_INTERVAL_SLOTS);
+        for depot in if is_repeated { NodeSet::full(MAX_NODE_COUNT) } else { depots }.iter() {
+            let end = &mut self.signing_ends[usize::from(depot)];
+            *end = self.round_count + if *end == 0 { SIGNING_ROUND_COUNT } else { 4 * SIGNING_ROUND_COUNT };
         }
+    }
+
+    fn must_sign(&self, depot: NodeIndex) -> bool {
+        self.round_count < self.signing_ends[usize::from(depot)]
     }
 
     fn needs_signature(&self, context: &Context, depot: NodeIndex) -> bool {
         let (peer, is_loss_common) = (&context.peers[depot], context.peers.has_no_private_loss());
-        self.signing_depots.union(&context.peers.suspects()).contains(depot)
+        self.must_sign(depot)
+            || context.peers.suspects().contains(depot)
             || peer.miss_count > u32::from(is_loss_common)
             || peer.vote_rate < if is_loss_common { 0.45 } else { 0.75 }
             || peer.link_quality < 0.2
@@ -144,18 +153,26 @@ impl Collector {
         let requests = self.list_new_requests(context, parent);
         let get_weight = |depot| usize::from(parent.committee().get_weight(depot));
         if self.receptions.is_empty() {
-            let get_demand =
-                |depot| (context.peers[depot].demand_bytes as usize + self.get_request_bytes(context, depot)) / 2;
-            let budget_bytes = compute_budget(context.get_followers().iter().map(get_demand).collect());
             let get_overhead = |&(depot, _): &(NodeIndex, usize)| {
                 if self.needs_signature(context, depot) { SIGNED_OVERHEAD_BYTES } else { OVERHEAD_BYTES }
             };
-            let budget_bytes = budget_bytes.min(max_bytes.saturating_sub(requests.iter().map(get_overhead).sum()));
-            let weighted: Vec<_> = requests.iter().map(|&(depot, bytes)| (bytes, get_weight(depot))).collect();
-            self.share_bytes = compute_fair_share(&weighted, budget_bytes);
+            let get_credit = |depot| context.peers[depot].credit_bytes as usize;
+            let credit_bytes: usize = requests.iter().map(|&(depot, bytes)| (bytes / 4).min(get_credit(depot))).sum();
+            let max_bytes = max_bytes
+                .min(MAX_BUDGET_BYTES)
+                .saturating_sub(requests.iter().map(get_overhead).sum::<usize>() + credit_bytes / 2);
+            let depots = context.get_followers().intersection(&parent.committee().members());
+            let weighted: Vec<_> =
+                depots.iter().map(|depot| (self.get_request_bytes(context, depot), get_weight(depot))).collect();
+            self.share_bytes = compute_fair_share(&weighted, max_bytes);
         }
         for (depot, request_bytes) in requests {
-            let mut limit_bytes = self.share_bytes.map_or(usize::MAX, |share_bytes| share_bytes * get_weight(depot));
+            // A request that no admission control would have let grow gets its credit in small parts.
+            let credit_bytes = context.peers[depot].credit_bytes as usize;
+            let credit_bytes =
+                if request_bytes > 8 * credit_bytes { credit_bytes.min(PROBE_BYTES / 2) } else { credit_bytes };
+            let mut limit_bytes =
+                self.share_bytes.map_or(usize::MAX, |share_bytes| share_bytes * get_weight(depot) + credit_bytes);
             // A large entry goes out at the depot's fair rate, as one large grant in several rounds.
             if self.blocked_depots.contains(depot) && limit_bytes < LARGE_GRANT_BYTES {
                 if !(usize::from(depot) + self.round_count).is_multiple_of(LARGE_GRANT_BYTES / limit_bytes) {
@@ -249,7 +266,7 @@ impl Collector {
     pub fn select_batches(&self, context: &Context, parent: &Ledger) -> Vec<OfferedBatch> {
         let appeals = self.appeals.values().filter(|offer| offer.continues(parent));
         let is_usable = |offer: &&OfferedBatch| {
-            offer.continues(parent) && (offer.signature.is_some() || !self.signing_depots.contains(offer.batch.depot))
+            offer.continues(parent) && (offer.signature.is_some() || !self.must_sign(offer.batch.depot))
         };
         let own_bytes = self.share_bytes.unwrap_or(SizeClass::MAX.to_bytes()).max(LARGE_GRANT_BYTES);
         let own_offer = context
@@ -262,10 +279,12 @@ impl Collector {
         by_depot.into_values().cloned().collect()
     }
 
-    /// Ends the round. Returns the share that depots should limit their queues to, if the block is really full.
-    pub fn finish_round(&mut self) -> Option<SizeClass> {
-        let granted_bytes: usize = self.receptions.values().map(|reception| reception.size.to_bytes()).sum();
-        let is_full = 4 * self.count_collected_bytes() >= 3 * granted_bytes;
+    /// Returns this round's bytes per unit of weight, if the requests exceed the budget.
+    pub fn get_fair_share(&self) -> Option<SizeClass> {
+        self.share_bytes.map(SizeClass::round_up)
+    }
+
+    pub fn finish_round(&mut self) {
         for (depot, reception) in std::mem::take(&mut self.receptions) {
             let is_answered = self.batches.contains_key(&depot)
                 || reception.is_complete && (self.blocked_depots.contains(depot) || self.appeals.contains_key(&depot));
@@ -274,6 +293,5 @@ impl Collector {
         }
         self.batches.clear();
         self.round_count += 1;
-        self.share_bytes.take().filter(|_| is_full).map(SizeClass::round_up)
     }
 }

@@ -26,8 +26,7 @@ use crate::leadership::VacancyCause;
 use crate::schedule::{Duty, Schedule};
 use crate::timing::{SLOT_US, Slot};
 use crate::wire::{
-    Claim, Motion, ObjectKind, Objection, Plan, Progress, Proposal, STATUS_BYTES, ShortTime, SizeClass, VOTE_BYTES,
-    Votes, encode,
+    Claim, Motion, ObjectKind, Objection, Plan, Progress, Proposal, STATUS_BYTES, ShortTime, VOTE_BYTES, Votes, encode,
 };
 pub(crate) use collector::Collector;
 pub use context::Context;
@@ -68,6 +67,8 @@ pub(crate) struct Step {
 /// The state of a node while it leads or stands as a candidate.
 pub(crate) struct Leader {
     claim: Claim,
+    /// The committed height at which the leader got its lease, or the current one until then.
+    first_height: u64,
     poll: Option<Poll>,
     /// Whether `poll` still asks for votes.
     is_polling: bool,
@@ -79,7 +80,7 @@ pub(crate) struct Leader {
     proposer: Proposer,
     server: Server,
     reach: Reach,
-    fair_share: Option<SizeClass>,
+
     /// The plans without a proposal since the last one with a proposal or a wait.
     pass_count: usize,
     proposal_slot: Slot,
@@ -96,6 +97,7 @@ impl Leader {
     pub fn new(claim: Claim, relay_ratio: f32, era: u16, seed: [u8; 32]) -> Self {
         Self {
             claim,
+            first_height: 0,
             poll: None,
             is_polling: false,
             poll_base: Default::default(),
@@ -104,7 +106,7 @@ impl Leader {
             proposer: Proposer::new(era),
             server: Server::new(),
             reach: Reach::new(relay_ratio),
-            fair_share: None,
+
             pass_count: 0,
             proposal_slot: claim.start,
             round_slots: 0,
@@ -148,6 +150,9 @@ impl Leader {
 
     /// Returns the next plan.
     pub fn create_step(&mut self, context: &Context, policy: &mut dyn LeaderPolicy) -> Step {
+        if !context.leadership.is_certified() {
+            self.first_height = context.chain.height();
+        }
         self.review_poll(context);
         let mut step = self.select_step(context, policy);
         let certificate = self.find_unpublished_certificate();
@@ -163,15 +168,24 @@ impl Leader {
                 .as_ref()
                 .map(|poll| poll.id)
                 .filter(|_| step.kind != StepKind::Idle || certificate.is_some()),
-            certificate: certificate.map(Votes),
-            fair_share: self.fair_share,
+            // A candidate's votes so far win over the nodes that have missed its election.
+            certificate: certificate
+                .or(self
+                    .poll
+                    .as_ref()
+                    .filter(|_| self.is_polling && !context.leadership.is_certified())
+                    .and_then(|poll| poll.votes))
+                .map(Votes),
+            fair_share: self.collector.get_fair_share(),
             relay_percent: (100.0 * self.reach.relay_ratio) as u8,
             ..step.plan
         };
         policy.edit_plan(context, &mut step.plan);
         // The transfer's own counts may each need one more byte.
+        let is_crucial = step.plan.is_last || self.airtime_us == 0 && is_handover(context);
         let plan_bytes = encode(&step.plan).len() + Signature::BYTES + 2;
-        step.plan.transfer = select_transfer(plan_bytes, self.reach.relay_ratio, context.timing);
+        step.plan.transfer =
+            select_transfer(plan_bytes, self.reach.relay_ratio * if is_crucial { 2.0 } else { 1.0 }, context.timing);
         step
     }
 
@@ -199,9 +213,17 @@ impl Leader {
             (self.poll, self.is_polling) = (None, false);
             return;
         }
-        let objectors = context.filter_by_progress(
-            |progress| matches!(progress, Progress::Refusing(objection) if objection != Objection::Ineligible),
-        );
+        let objectors = context.filter_by_progress(|progress| match (progress, context.ballot) {
+            (Progress::Refusing(Objection::Lease), Some(ballot)) => {
+                ballot.lease.end > context.leadership.get_term_end(Slot::MAX)
+                    || !context.leadership.is_certified() && poll.pass_count > 3
+            }
+            // Only a predecessor can have made a voter name another child or enter a later round.
+            (Progress::Refusing(objection), _) => {
+                objection != Objection::Ineligible && context.chain.height() == self.first_height
+            }
+            _ => false,
+        });
         let objectors = objectors.difference(&poll.get_signers());
         // Liars object too, so an objection counts at once only if an honest node shares it.
         let credible_objectors = match poll.pass_count {
@@ -224,13 +246,19 @@ impl Leader {
         self.is_lease_refused
             || !context.ledger().committee().members().contains(context.index)
             || context.leadership.is_certified()
+                && !self.collector.has_grants()
                 && (self.airtime_us > MAX_AIRTIME_US || term_end < context.start.slot() + needed_slots)
     }
 
     fn select_step(&mut self, context: &Context, policy: &mut dyn LeaderPolicy) -> Step {
         let mut planner = Planner::new(context, self.reach);
-        if !self.is_polling && self.should_release(context) && policy.allows_release(context) {
-            let plan = Plan { is_last: true, ..planner.build_plan(self.airtime_us == 0, &mut self.rng) };
+        let is_ending = self.should_release(context) && policy.allows_release(context);
+        if is_ending && !self.is_polling {
+            let plan = Plan {
+                is_last: true,
+                is_contested: context.leadership.is_contested(),
+                ..planner.build_plan(self.airtime_us == 0, &mut self.rng)
+            };
             return Step { plan, proposal: None, kind: StepKind::Elect };
         }
         let intent = self.proposer.get_intent(context);
@@ -244,7 +272,7 @@ impl Leader {
             let voters = poll.select_voters(context, self.reach.yield_rate, NodeSet::new(), &mut self.rng);
             (poll.pass_count > 3 || !planner.add_direct_votes(voters)).then_some(voters)
         });
-        if let Some(parent) = self.find_collection_parent(context, intent).filter(|_| is_settled) {
+        if let Some(parent) = self.find_collection_parent(context, intent).filter(|_| is_settled && !is_ending) {
             self.add_collection(context, parent, &mut planner);
         }
         if let Some(voters) = voters {
@@ -300,6 +328,7 @@ impl Leader {
         let budget_bytes = if is_idle { 2 * MIN_SERVICE_BYTES } else { MIN_SERVICE_BYTES.max(3 * proposal_bytes) };
         let limits = ServiceLimits {
             nodes,
+            is_urgent: lacks_quorum && self.pass_count > 0,
             budget_bytes: budget_bytes.min(self.get_spare_bytes(context, planner)),
             bulk_budget_bytes: if self.pass_count == 0 && !lacks_quorum {
                 BULK_SERVICE_BYTES.min(self.get_spare_bytes(context, planner))
@@ -312,13 +341,18 @@ impl Leader {
             self.server.select_segments(context, &limits, get_reliable_nodes(context), &mut self.rng);
         planner.add_segments(sections, receivers);
         let Some(last_poll) = &self.poll else { return };
-        if lacks_quorum && (!context.leadership.is_certified() || last_poll.pass_count > 3) {
-            planner.add_segments(self.server.select_fetch(context, &mut self.rng), NodeSet::new());
+        if lacks_quorum
+            && context.chain.height() == self.first_height
+            && let Some(section) = self.server.select_fetch(context, &mut self.rng)
+        {
+            planner.add_segments([section], NodeSet::new());
+            planner.add_wait(0);
         }
         let get_deficit = |node| match context.peers.get_current_report(node)?.progress {
-            // A report of a node that rarely votes may be false.
-            Progress::Incomplete(count) if context.peers[node].miss_count > 2 && !lacks_quorum => {
-                Some(usize::from(count).min(3))
+            Progress::Incomplete(count)
+                if !context.peers[node].is_credible() && !(lacks_quorum && last_poll.pass_count > 1) =>
+            {
+                Some(usize::from(count).min(2))
             }
             Progress::Incomplete(count) => Some(usize::from(count)),
             _ => None,
@@ -356,7 +390,7 @@ impl Leader {
             0 => true,
             _ if self.is_polling => self.pass_count < 4 || collected_bytes == 0,
             1 => 25 * missing_bytes > collected_bytes,
-            2 | 3 => 8 * missing_bytes > collected_bytes,
+            2 => 6 * missing_bytes > collected_bytes,
             _ => !self.collector.has_grants(),
         };
         if !is_worthwhile {
@@ -378,6 +412,9 @@ impl Leader {
         let is_scarce = (likely_voters.len() as f32 * self.reach.yield_rate) < 1.2 * poll.count_missing_votes() as f32;
         let scarce_voters = if is_scarce { likely_voters } else { poll.get_missing_depots().intersection(&voters) };
         planner.add_retried_votes(voters, scarce_voters);
+        if voters.len() > likely_voters.len() + 16 {
+            planner.add_wait(0);
+        }
         if poll.count_missing_votes() > 0 && (poll.pass_count > 3 || are_open_windows_used) {
             let invitees = if poll.pass_count > 3 { context.get_followers() } else { unheard_nodes };
             planner.add_open_windows(invitees.difference(&poll.get_signers()), OPEN_WINDOW_COUNT);
@@ -393,7 +430,8 @@ impl Leader {
 
     /// Asks for statuses a few times. Nodes that need nothing stay silent, so this takes little airtime (rule E4).
     fn add_idle_wait(&mut self, context: &Context, planner: &mut Planner) {
-        (self.pass_count, self.fair_share) = (0, self.collector.finish_round());
+        self.pass_count = 0;
+        self.collector.finish_round();
         (self.proposal_slot, self.round_slots) = (context.start.slot(), 0);
         let pass_us =
             context.timing.node_count() as i64 * SLOT_US / context.timing.count_lent_windows(STATUS_BYTES) as i64;
@@ -414,7 +452,7 @@ impl Leader {
         let extends_chain = self.proposer.get_intent(context) == Intent::Extend;
         let (motion, required) = self.proposer.create_motion(context, batches);
         if extends_chain {
-            self.fair_share = self.collector.finish_round();
+            self.collector.finish_round();
         }
         let lease = select_lease(context, &motion);
         let kind = match motion {

@@ -65,6 +65,8 @@ pub struct ServiceLimits {
     pub budget_bytes: usize,
     /// The same for a node that lags far and advances with each service.
     pub bulk_budget_bytes: usize,
+    /// Whether nothing else needs the channel, or nothing commits without the laggards.
+    pub is_urgent: bool,
     /// The leader's estimate of how much relays must add.
     pub relay_ratio: f32,
 }
@@ -105,8 +107,10 @@ impl Server {
                 Some(_) => account.strike_count += MAX_STRIKE_COUNT,
                 None => {}
             }
-            if account.strike_count < MAX_STRIKE_COUNT || self.round_count.is_multiple_of(3) {
-                laggards.push((account.strike_count / 2, std::cmp::Reverse(position), node));
+            let strike_count =
+                account.strike_count + if context.peers[node].is_credible() { 0 } else { MAX_STRIKE_COUNT };
+            if strike_count < MAX_STRIKE_COUNT || limits.is_urgent || self.round_count.is_multiple_of(4) {
+                laggards.push((strike_count / 2, std::cmp::Reverse(position), node));
             }
         }
         laggards.sort_unstable();
@@ -120,8 +124,11 @@ impl Server {
             });
             let start =
                 near_positions.map(|laggard| laggard.1.0).chain([first_position]).min().unwrap_or(first_position);
-            let budget_bytes =
-                if 2 * tier < MAX_STRIKE_COUNT { limits.budget_bytes } else { limits.budget_bytes.min(SEGMENT_BYTES) };
+            let budget_bytes = if 2 * tier < MAX_STRIKE_COUNT {
+                limits.budget_bytes
+            } else {
+                limits.budget_bytes.min(SEGMENT_BYTES / 2)
+            };
             let is_bulk = tier == 0
                 && self.accounts[usize::from(laggards[0].2)].has_advanced
                 && start < Position::Chain(context.chain.height().saturating_sub(BULK_LAG_BLOCKS));

@@ -135,11 +135,9 @@ impl Node {
         let oldest_time = self.mempool.get_oldest_time(committed, latest);
         // An entry is requested in one round and proposed in the next, however long the rounds are.
         let is_overdue = |time| {
-            let is_skipped = self.link.to_grid(time) < Some(self.grid.peers.previous_round_start())
-                || self.is_lagging()
-                || self.has_missed_plans();
+            let is_skipped = self.count_rounds_since(time) > 1 || self.is_lagging() || self.has_missed_plans();
             self.count_slots_since(time)
-                >= if is_skipped { self.timing.get_appeal_slots() } else { self.timing.get_service_slots() }
+                >= if is_skipped { self.timing.get_appeal_slots() } else { self.timing.get_complaint_slots() }
         };
         oldest_time.is_some_and(is_overdue)
             && latest.get_next_sequence(self.signer.index) == committed.get_next_sequence(self.signer.index)

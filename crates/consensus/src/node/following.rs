@@ -30,6 +30,7 @@ pub struct ActivePlan {
     pub object: Arc<Encoder>,
     /// Whether the plan's leader holds the channel. If not, this node only listens and reports.
     pub is_obeyed: bool,
+    was_followed: bool,
     /// This node's lent windows that are still to come.
     pub own_windows: VecDeque<Window>,
     pub heard_nodes: NodeSet,
@@ -47,6 +48,11 @@ pub struct ActivePlan {
 }
 
 impl ActivePlan {
+    /// Returns whether many nodes were heard to answer this plan or its leader's earlier ones.
+    pub fn is_followed(&self) -> bool {
+        self.was_followed || 8 * self.heard_nodes.len() > usize::from(self.schedule.plan.node_count) + 8
+    }
+
     /// Returns whether far fewer of the leader's symbols of the proposal have arrived than independent loss explains.
     pub fn has_faded(&self) -> bool {
         let is_leader_symbol = |window: &&Window| matches!(window.duty, Duty::Proposal(Some(_)));
@@ -104,7 +110,15 @@ impl Node {
 
     pub(super) fn adopt_plan(&mut self, schedule: Schedule, object: Arc<Encoder>, is_obeyed: bool) {
         let (index, plan) = (self.signer.index, &schedule.plan);
+        let was_followed = self.grid.plan.as_ref().is_some_and(|previous| {
+            previous.schedule.plan.leader == plan.leader
+                && previous.is_followed()
+                && schedule.start < previous.schedule.end + 20 * SLOT_US
+        });
         let mut poll = self.finish_plan(&schedule);
+        if let Some((grants, share)) = plan.find_grants().zip(plan.fair_share).filter(|_| is_obeyed) {
+            self.grid.peers.record_grants(grants, share.to_bytes());
+        }
         if plan.has_proposal() {
             self.grid.peers.start_round(schedule.start, self.chain.ledger().committee().members());
             self.record_offences(NodeSet::new());
@@ -133,6 +147,7 @@ impl Node {
         self.grid.plan = Some(ActivePlan {
             object,
             is_obeyed: false,
+            was_followed,
             heard_nodes: NodeSet::new(),
             leader_symbol_count: 0,
 
@@ -158,7 +173,9 @@ impl Node {
         plan.is_obeyed = true;
         let Plan { leader, fair_share, is_last, .. } = plan.schedule.plan;
         if is_last {
-            self.grid.leadership.record_release((plan.schedule.end + 2 * LEAD_US).slot() + 1);
+            self.grid
+                .leadership
+                .record_release((plan.schedule.end + 2 * LEAD_US).slot() + 1, plan.schedule.plan.is_contested);
         }
         self.mempool.set_fair_share(fair_share);
         let previous_leader = self.health.leader.replace(leader);
@@ -200,7 +217,10 @@ impl Node {
         let Some((ballot, schedule)) = self.ballot().cloned().zip(self.schedule()) else { return };
         let trial = schedule.plan.claim.map(|claim| self.grid.leadership.get_trial(schedule.plan.leader, &claim));
         let tenure = trial.filter(|trial| trial.is_same_term(&ballot.lease)).unwrap_or(ballot.lease);
-        if ballot.grants_lease() && votes.signers.len() > ballot.base.committee().max_faulty() {
+        if ballot.grants_lease()
+            && self.grid.plan.as_ref().is_some_and(|plan| !plan.is_obeyed)
+            && votes.signers.len() > ballot.base.committee().max_faulty()
+        {
             let signer = self.signer.clone();
             self.outbox.request_job(self.now + SLOT_US, move || {
                 Computed::Support(ballot.verify_votes(&signer.scheme, &votes).then_some(tenure))

@@ -241,6 +241,11 @@ impl Node {
         ((self.now - time) / SLOT_US).clamp(0, Slot::MAX.into()) as Slot
     }
 
+    /// Returns the rounds, up to three, that have started since `time`.
+    fn count_rounds_since(&self, time: LocalTime) -> usize {
+        self.grid.peers.count_rounds_since(self.link.to_grid(time).unwrap_or_default())
+    }
+
     /// Adapts to a new grid or ring of the link layer.
     fn follow_link(&mut self) {
         if self.timing.node_count() != self.link.ring_size() {
@@ -251,6 +256,7 @@ impl Node {
             self.grid = GridState::new(self.link.generation(), self.timing, self.get_grid_time());
             self.voter = Voter::new(self.voter.record(), self.now);
             self.health.record_new_grid(self.now);
+            tracing::debug!(slot = self.get_slot(), "changed the grid");
             self.next_tick = self.now;
         }
     }
@@ -305,7 +311,7 @@ impl Core for Node {
     fn submit(&mut self, now_us: i64, ticket: Ticket, entry: EncodedEntry) -> Result<(), SubmitError> {
         self.now = LocalTime(now_us);
         self.check_admission()?;
-        self.mempool.check_room(self.chain.ledger(), self.chain.view().get_tip_ledger())?;
+        self.mempool.check_room(self.chain.ledger(), self.get_latest_ledger(), self.now)?;
         let write_id = self.outbox.request_write(Write::Pending(ticket, entry.clone()));
         self.mempool.push_entry(ticket, entry, write_id, self.now);
         Ok(())

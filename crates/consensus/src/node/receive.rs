@@ -68,6 +68,7 @@ impl Node {
         // A node that has missed only the latest certificate usually gets it from the next plan.
         let is_commit_old = self.count_slots_since(self.health.commit_time) > self.timing.get_appeal_slots();
         if let Some(Position::Chain(height)) = self.grid.peers[owner].position
+            && self.grid.peers[owner].is_credible()
             && (report.progress.is_lagging() || is_commit_old || height < self.chain.height().saturating_sub(1))
             && (report.progress.is_lagging() || self.grid.peers[owner].bulletin_slot == slot)
         {
@@ -156,6 +157,9 @@ impl Node {
         let is_reply = self.find_window(time).is_some();
         self.grid.peers.record_report(node, report, height, time, is_reply);
         if report.has_complaint {
+            if !self.grid.leadership.is_contested() && self.grid.own_term.is_some() {
+                tracing::debug!(node, ?report, "reviewed a complaint");
+            }
             self.grid.leadership.record_complaint(time.slot());
         }
     }

@@ -53,16 +53,18 @@ impl Node {
         }
     }
 
-    /// Returns whether this node may use `window`. Without a leader of its own, it answers any plan's questions.
+    /// Returns whether this node may use `window`. It also answers a leader whose election it has missed, if others do.
     fn may_use_window(&self, window: &Window) -> bool {
         let leader = self.grid.leadership.get_tenure_at(window.start).map(|tenure| tenure.leader);
-        self.grid.plan.as_ref().is_some_and(|plan| match leader {
-            Some(leader) => leader == plan.schedule.plan.leader,
-            None => {
-                !plan.is_obeyed
-                    && self.is_lagging()
-                    && matches!(window.duty, Duty::Vote | Duty::Status { .. } | Duty::Chunk(_))
-            }
+        let last_leader = self.grid.leadership.tenure().map(|tenure| tenure.leader);
+        self.grid.plan.as_ref().is_some_and(|plan| {
+            let is_question = matches!(window.duty, Duty::Vote | Duty::Status { .. } | Duty::Chunk(_));
+            let is_lagging = self.health.confirmed_height > self.chain.height();
+            let may_have_missed = last_leader != Some(plan.schedule.plan.leader) || self.is_lagging();
+            leader == Some(plan.schedule.plan.leader)
+                || is_question
+                    && (may_have_missed && plan.is_followed()
+                        || leader.is_none() && (is_lagging || last_leader.is_none()))
         })
     }
 

@@ -103,7 +103,11 @@ impl Node {
         let slot = time.slot();
         let leadership = &self.grid.leadership;
         let max_end = leadership.get_max_lease_end(slot + 1, ballot.proposal_bytes).min(leadership.get_term_end(slot));
-        if ballot.grants_lease() && !(ballot.lease.is_same_term(&tenure) && ballot.lease.end <= max_end) {
+        if ballot.grants_lease()
+            && !(ballot.lease.is_same_term(&tenure)
+                && ballot.lease.end <= max_end
+                && leadership.is_standby_valid(ballot.lease.standby))
+        {
             return Err(Progress::Refusing(Objection::Lease));
         }
         if let Subject::Finalize { block, .. } = &ballot.subject {
@@ -151,6 +155,7 @@ impl Node {
         let planned = self.schedule().and_then(|schedule| schedule.plan.proposal.zip(schedule.plan.certificate));
         if let Some((id, Votes(votes))) = planned {
             self.request_certificate_check(&id, votes);
+            self.request_support_check(votes);
         }
     }
 
@@ -158,7 +163,9 @@ impl Node {
     pub(super) fn request_certificate_check(&mut self, prefix: &[u8], votes: Aggregate) {
         let Some(OpenBallot { ballot, certificate, .. }) = self.proposals.find_ballot(prefix) else { return };
         let is_complete = |votes: &Aggregate| ballot.required.is_subset(&votes.signers);
-        if certificate.is_none_or(|known| is_complete(&votes) && !is_complete(&known)) {
+        if votes.signers.len() >= ballot.base.committee().quorum()
+            && certificate.is_none_or(|known| is_complete(&votes) && !is_complete(&known))
+        {
             let (ballot, signer) = (ballot.clone(), self.signer.clone());
             self.outbox.request_job(self.now + SLOT_US / 10, move || {
                 Computed::Certificate(ballot.verify_certificate(&signer.scheme, &votes).then_some((ballot, votes)))

@@ -171,7 +171,7 @@ pub struct Plan {
     pub claim: Option<Claim>,
     /// The proposal that the plan spreads, polls or certifies.
     pub proposal: Option<ObjectId>,
-    /// A quorum's votes on `proposal`.
+    /// A quorum's votes on `proposal` or, during a trial, the votes so far.
     pub certificate: Option<Votes>,
     /// If the block budget is used up, the row bytes per block that a depot of weight 1 can count on.
     pub fair_share: Option<SizeClass>,
@@ -179,6 +179,8 @@ pub struct Plan {
     pub relay_percent: u8,
     /// Whether the leader gives up the channel at the end of this plan.
     pub is_last: bool,
+    /// Whether it does so after a complaint, so that the standby succeeds it.
+    pub is_contested: bool,
     /// The relays.
     pub relays: Vec<NodeIndex>,
     /// The symbols of the plan itself.

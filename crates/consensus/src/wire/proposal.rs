@@ -29,12 +29,23 @@ pub struct Lease {
     pub start: Slot,
     /// The first slot after the lease.
     pub end: Slot,
+    /// The node that succeeds the holder after a failure or a complaint.
+    pub standby: Option<Standby>,
+}
+
+/// The last leader whose term nobody contested.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standby {
+    /// The node.
+    pub node: NodeIndex,
+    /// How often it has been recalled since.
+    pub recall_count: u8,
 }
 
 impl Lease {
     /// Returns whether both leases belong to one term of one leader.
     pub fn is_same_term(&self, other: &Self) -> bool {
-        *self == Self { end: self.end, ..*other }
+        *self == Self { end: self.end, standby: self.standby, ..*other }
     }
 }
 
