@@ -41,6 +41,11 @@ pub fn is_ticket_low(ticket: &Signature, member_count: usize) -> bool {
     u64::from(rank_ticket(ticket)) * (member_count as u64) < BIDDER_COUNT << u32::BITS
 }
 
+/// Returns the candidate of `period` if no bid counts.
+pub fn select_by_period(period: u32, node_count: usize) -> NodeIndex {
+    (hash_to_number(&period.to_le_bytes()) as usize % node_count) as NodeIndex
+}
+
 /// Returns the windows of a lottery in `slot`, each with the node that repeats the lowest bid there in the last slots.
 pub fn list_bid_windows(timing: &Timing, slot: Slot) -> impl Iterator<Item = (GridTime, NodeIndex)> {
     let first_start = GridTime::of_slot(slot) + timing.get_owner_window_us();

@@ -3,7 +3,7 @@
 use slotledger_crypto::NodeIndex;
 use slotledger_link::GridTime;
 
-use crate::election::{Bids, LOTTERY_SLOTS, Lottery, PERIOD_SLOTS};
+use crate::election::{Bids, LOTTERY_SLOTS, Lottery, PERIOD_SLOTS, select_by_period};
 use crate::timing::{SLOT_US, Slot, Timing};
 use crate::wire::{Bid, Claim, Draw, Lease, Standby};
 
@@ -155,6 +155,17 @@ impl Leadership {
     pub fn record_complaint(&mut self, slot: Slot) {
         if self.tenure.is_some_and(|tenure| slot >= tenure.start + self.timing.get_service_slots()) {
             self.complaint_slot.get_or_insert(slot);
+            self.apply_probation();
+        }
+    }
+
+    /// Ends a term that drew an early complaint at a time on which all nodes agree, whatever its lease says (rule C3).
+    fn apply_probation(&mut self) {
+        if let Some((tenure, complaint_slot)) = self.tenure.as_mut().zip(self.complaint_slot) {
+            let probation_end = tenure.start + self.timing.get_short_term_slots();
+            if complaint_slot + 2 * WARNING_SLOTS <= probation_end {
+                tenure.end = tenure.end.min(probation_end);
+            }
         }
     }
 
@@ -195,6 +206,7 @@ impl Leadership {
         match self.tenure {
             Some(tenure) if tenure.is_same_term(&lease) => {
                 self.tenure = Some(Lease { end: lease.end.max(tenure.end), ..lease });
+                self.apply_probation();
                 if self.get_tenure_at(now).is_some() {
                     self.resume_term(now);
                 }
@@ -245,7 +257,14 @@ impl Leadership {
         }
         let lottery = self.vacancy?.get_lottery(slot).filter(|lottery| slot == lottery.start + LOTTERY_SLOTS)?;
         let (Draw::Term(term) | Draw::Period(term)) = lottery.draw;
-        (self.bids.find_lowest(lottery.draw)?.candidate == candidate).then_some(Claim { term, start: slot })
+        // A jammer can destroy every bid at little cost, so in a long vacancy the grid's time alone names a candidate.
+        let is_long = slot > self.vacancy?.start + self.timing.get_appeal_slots() && term % 2 == 0;
+        let winner = if is_long {
+            select_by_period(term, self.timing.node_count())
+        } else {
+            self.bids.find_lowest(lottery.draw)?.candidate
+        };
+        (winner == candidate).then_some(Claim { term, start: slot })
     }
 
     /// Returns whether a lease of the current term may name `standby`. A node that does not know how the last term ended
@@ -254,7 +273,7 @@ impl Leadership {
         let Some((lease, tenure)) = self.lease.zip(self.tenure) else { return true };
         standby == tenure.standby
             || !self.is_certified()
-                && standby.is_some_and(|standby| {
+                && standby.map_or(tenure.term > lease.term.saturating_add(1), |standby| {
                     lease
                         .standby
                         .is_some_and(|known| known.node == standby.node && known.recall_count <= standby.recall_count)
@@ -269,8 +288,12 @@ impl Leadership {
             recall_count: standby.recall_count.saturating_add((standby.node == candidate).into()),
             ..standby
         };
+        let has_failed = |standby: &Standby| {
+            !self.is_certified()
+                && self.tenure.is_some_and(|tenure| tenure.leader == standby.node && tenure.start != claim.start)
+        };
         Lease {
-            standby: self.next_standby.0.map(count_recall),
+            standby: self.next_standby.0.filter(|standby| !has_failed(standby)).map(count_recall),
             term: claim.term,
             leader: candidate,
             start: claim.start,

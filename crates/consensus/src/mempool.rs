@@ -17,6 +17,7 @@ const GUARANTEED_BURST_COUNT: i64 = 18;
 const INITIAL_ENTRY_COUNT: usize = 150;
 /// A queue of this many row bytes per entry of the fair share drains in about two blocks.
 const SHARE_BYTES_PER_ENTRY: usize = 2;
+const MIN_GROWTH_BYTES: usize = 16;
 const MAX_OFFERED_COUNT: usize = 1024;
 const RETRY_AFTER_S: u32 = 1;
 
@@ -54,8 +55,12 @@ impl Mempool {
         self.recovery.update_exception(is_due, is_lagging)
     }
 
-    pub(crate) fn set_fair_share(&mut self, fair_share: Option<SizeClass>) {
-        self.fair_share = fair_share;
+    /// Follows the share that a plan states. It at most doubles per round, so that refused entries do not all return at once.
+    pub(crate) fn update_fair_share(&mut self, fair_share: Option<SizeClass>, is_new_round: bool) {
+        let grown_share = self
+            .fair_share
+            .map(|share| SizeClass::round_up(share.to_bytes().max(MIN_GROWTH_BYTES) << u8::from(is_new_round)));
+        self.fair_share = grown_share.filter(|&share| share < SizeClass::MAX).into_iter().chain(fair_share).min();
     }
 
     pub(crate) fn record_sync(&mut self, synced_id: WriteId) {

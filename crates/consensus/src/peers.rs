@@ -193,12 +193,12 @@ impl Peers {
         (self.round_starts[0], self.charged_depots) = (start, NodeSet::new());
     }
 
-    /// Charges the part of `grants` above `share_bytes` to the depots' credits, once per round.
-    pub fn record_grants(&mut self, grants: &Grants, share_bytes: usize) {
+    /// Charges `grants` to the depots' credits, once per round.
+    pub fn record_grants(&mut self, grants: &Grants) {
         for (depot, size) in grants.depots.iter().zip(&grants.sizes) {
             if self.charged_depots.insert(depot) {
                 let peer = self.get_peer_mut(depot);
-                peer.credit_bytes = (peer.credit_bytes - size.to_bytes().saturating_sub(share_bytes) as f32).max(0.0);
+                peer.credit_bytes = (peer.credit_bytes - size.to_bytes() as f32).max(0.0);
             }
         }
     }

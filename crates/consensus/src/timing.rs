@@ -91,12 +91,12 @@ impl Timing {
 
     /// Returns the length of a trial (rule L5), and the longest lease for a small proposal (rule L1).
     pub fn get_max_lease_slots(&self) -> Slot {
-        10 * self.poll_slots
+        11 * self.poll_slots
     }
 
     /// Returns by how much a proposal of `proposal_bytes` may lengthen its lease, since large blocks make long rounds.
     pub fn get_extension_slots(&self, proposal_bytes: usize) -> Slot {
-        ((12 * self.radio.get_airtime_us(proposal_bytes) / SLOT_US) as Slot).min(4 * self.poll_slots)
+        ((16 * self.radio.get_airtime_us(proposal_bytes) / SLOT_US) as Slot).min(5 * self.poll_slots)
     }
 
     /// Returns the silence in lent time after which the leader counts as failed (rule L3).
@@ -121,7 +121,7 @@ impl Timing {
 
     /// Returns the length of a term that drew a complaint (rule C2).
     pub fn get_short_term_slots(&self) -> Slot {
-        20 * self.poll_slots
+        18 * self.poll_slots
     }
 
     /// Returns the longest term (rule L2).

@@ -47,6 +47,8 @@ pub struct Collector {
     appeals: BTreeMap<NodeIndex, OfferedBatch>,
     /// The bytes per unit of weight in this round, if the requests exceed the budget.
     share_bytes: Option<usize>,
+    /// The same, if the rest of the lease is too short for them.
+    cap_bytes: Option<usize>,
     round_count: usize,
     failure_counts: Vec<usize>,
     /// The depots whose first entry did not fit in their grant.
@@ -64,6 +66,7 @@ impl Collector {
             batches: BTreeMap::new(),
             appeals: BTreeMap::new(),
             share_bytes: None,
+            cap_bytes: None,
             round_count: 0,
             failure_counts: vec![0; MAX_NODE_COUNT],
             blocked_depots: NodeSet::new(),
@@ -109,6 +112,19 @@ impl Collector {
         }
     }
 
+    /// Returns the fair share of `depot`, or more while it stays within the guaranteed rate.
+    fn get_limit_bytes(&self, context: &Context, depot: NodeIndex) -> usize {
+        let (weight, credit_bytes) =
+            (context.ledger().committee().get_weight(depot).max(1), context.peers[depot].credit_bytes as usize);
+        // Such a depot's backlog is small.
+        let credit_bytes = if self.get_request_bytes(context, depot) > 4 * credit_bytes {
+            credit_bytes.min(PROBE_BYTES / 2)
+        } else {
+            credit_bytes
+        };
+        self.share_bytes.map_or(usize::MAX, |share_bytes| credit_bytes.max(share_bytes * usize::from(weight)))
+    }
+
     fn list_new_requests(&self, context: &Context, parent: &Ledger) -> Vec<(NodeIndex, usize)> {
         let depots = context.get_followers().intersection(&parent.committee().members());
         let depots = depots.iter().filter(|depot| !self.receptions.contains_key(depot));
@@ -143,7 +159,7 @@ impl Collector {
     }
 
     /// Returns the grants of the next pass for a child of `parent`. The block's budget is at most `max_bytes`.
-    pub fn select_grants(&mut self, context: &Context, parent: &Ledger, max_bytes: usize) -> Grants {
+    pub fn select_grants(&mut self, context: &Context, parent: &Ledger, max_bytes: usize, tail_ratio: f32) -> Grants {
         if self.parent.as_ref().is_none_or(|(known, _)| known.block_hash() != parent.block_hash()) {
             self.receptions.clear();
             self.parent =
@@ -156,23 +172,23 @@ impl Collector {
             let get_overhead = |&(depot, _): &(NodeIndex, usize)| {
                 if self.needs_signature(context, depot) { SIGNED_OVERHEAD_BYTES } else { OVERHEAD_BYTES }
             };
-            let get_credit = |depot| context.peers[depot].credit_bytes as usize;
-            let credit_bytes: usize = requests.iter().map(|&(depot, bytes)| (bytes / 4).min(get_credit(depot))).sum();
-            let max_bytes = max_bytes
-                .min(MAX_BUDGET_BYTES)
-                .saturating_sub(requests.iter().map(get_overhead).sum::<usize>() + credit_bytes / 2);
+            let max_bytes = max_bytes.min(MAX_BUDGET_BYTES).saturating_sub(requests.iter().map(get_overhead).sum());
+            let get_demand = |depot| {
+                (2 * context.peers[depot].demand_bytes as usize + self.get_request_bytes(context, depot)).div_ceil(3)
+            };
             let depots = context.get_followers().intersection(&parent.committee().members());
-            let weighted: Vec<_> =
-                depots.iter().map(|depot| (self.get_request_bytes(context, depot), get_weight(depot))).collect();
-            self.share_bytes = compute_fair_share(&weighted, max_bytes);
+            let demands: Vec<_> = depots.iter().map(|depot| (get_demand(depot), get_weight(depot))).collect();
+            self.share_bytes = compute_fair_share(&demands, MAX_BUDGET_BYTES, tail_ratio);
+            let limited: Vec<_> = requests
+                .iter()
+                .map(|&(depot, bytes)| (bytes.min(self.get_limit_bytes(context, depot)), get_weight(depot)))
+                .collect();
+            self.cap_bytes = compute_fair_share(&limited, max_bytes, f32::MAX);
         }
         for (depot, request_bytes) in requests {
-            // A request that no admission control would have let grow gets its credit in small parts.
-            let credit_bytes = context.peers[depot].credit_bytes as usize;
-            let credit_bytes =
-                if request_bytes > 8 * credit_bytes { credit_bytes.min(PROBE_BYTES / 2) } else { credit_bytes };
+            let cap_bytes = self.cap_bytes.map_or(usize::MAX, |cap_bytes| cap_bytes * get_weight(depot));
             let mut limit_bytes =
-                self.share_bytes.map_or(usize::MAX, |share_bytes| share_bytes * get_weight(depot) + credit_bytes);
+                self.get_limit_bytes(context, depot).min(cap_bytes.max(context.peers[depot].credit_bytes as usize / 3));
             // A large entry goes out at the depot's fair rate, as one large grant in several rounds.
             if self.blocked_depots.contains(depot) && limit_bytes < LARGE_GRANT_BYTES {
                 if !(usize::from(depot) + self.round_count).is_multiple_of(LARGE_GRANT_BYTES / limit_bytes) {
@@ -281,7 +297,7 @@ impl Collector {
 
     /// Returns this round's bytes per unit of weight, if the requests exceed the budget.
     pub fn get_fair_share(&self) -> Option<SizeClass> {
-        self.share_bytes.map(SizeClass::round_up)
+        self.share_bytes.into_iter().chain(self.cap_bytes.map(|cap_bytes| 2 * cap_bytes)).min().map(SizeClass::round_up)
     }
 
     pub fn finish_round(&mut self) {

@@ -21,6 +21,7 @@ use slotledger_core_api::StepKind;
 use slotledger_crypto::{Aggregate, Digest, NodeSet, Signature};
 use slotledger_ledger::Ledger;
 
+use crate::batch::OfferedBatch;
 use crate::erasure::Encoder;
 use crate::leadership::VacancyCause;
 use crate::schedule::{Duty, Schedule};
@@ -35,6 +36,7 @@ pub use policy::{HonestPolicy, LeaderPolicy};
 use poll::Poll;
 use proposer::{Intent, Proposer, select_lease};
 pub use redundancy::select_transfer;
+use redundancy::select_transfer_with;
 use relays::{Reach, get_reliable_nodes};
 use serving::{Server, ServiceLimits};
 
@@ -42,8 +44,8 @@ use serving::{Server, ServiceLimits};
 const MAX_AIRTIME_US: i64 = 30_000_000;
 /// The most passes of a poll that only wait for depots with unsigned batches.
 const MAX_REQUIRED_PASS_COUNT: usize = 4;
-/// The object bytes that one slot collects and spreads, or serves twice over.
-const BYTES_PER_SLOT: usize = 120;
+/// How much more the depots that ask for more than they get may take than the others, on a good channel.
+const TAIL_RATIO: f32 = 2.0;
 /// The least segment bytes per round for nodes that lag far.
 const MIN_SERVICE_BYTES: usize = 2400;
 /// The segment bytes per round for a long transfer that makes progress.
@@ -184,8 +186,12 @@ impl Leader {
         // The transfer's own counts may each need one more byte.
         let is_crucial = step.plan.is_last || self.airtime_us == 0 && is_handover(context);
         let plan_bytes = encode(&step.plan).len() + Signature::BYTES + 2;
-        step.plan.transfer =
-            select_transfer(plan_bytes, self.reach.relay_ratio * if is_crucial { 2.0 } else { 1.0 }, context.timing);
+        step.plan.transfer = select_transfer_with(
+            self.reach.needs_short_frames(context),
+            plan_bytes,
+            self.reach.relay_ratio * if is_crucial { 2.0 } else { 1.0 },
+            context.timing,
+        );
         step
     }
 
@@ -242,12 +248,14 @@ impl Leader {
 
     fn should_release(&self, context: &Context) -> bool {
         let term_end = context.leadership.get_term_end(Slot::MAX);
-        let needed_slots = self.round_slots + context.timing.get_silence_slots();
+        let needed_slots = (1.3 * self.reach.estimate_poll_slots(context.timing)) as Slot + self.round_slots / 4;
+        let is_overdue = context.leadership.is_contested()
+            && context.start.slot() + needed_slots > context.tenure.start + context.timing.get_short_term_slots();
         self.is_lease_refused
             || !context.ledger().committee().members().contains(context.index)
             || context.leadership.is_certified()
                 && !self.collector.has_grants()
-                && (self.airtime_us > MAX_AIRTIME_US || term_end < context.start.slot() + needed_slots)
+                && (self.airtime_us > MAX_AIRTIME_US || is_overdue || term_end < context.start.slot() + needed_slots)
     }
 
     fn select_step(&mut self, context: &Context, policy: &mut dyn LeaderPolicy) -> Step {
@@ -282,6 +290,7 @@ impl Leader {
         let mut batches = Vec::new();
         if planner.is_empty() && intent == Intent::Extend && is_settled {
             batches = self.collector.select_batches(context, parent);
+            self.trim_batches(context, parent, &mut batches);
             policy.edit_batches(context, parent, &mut batches);
         }
         let needs_lease = !context.leadership.is_certified()
@@ -302,13 +311,25 @@ impl Leader {
         Step { plan: planner.build_plan(self.airtime_us == 0, &mut self.rng), proposal: None, kind }
     }
 
+    /// Drops the largest of `batches` until their poll can end within the lease.
+    fn trim_batches(&self, context: &Context, parent: &Ledger, batches: &mut Vec<OfferedBatch>) {
+        let Some(model) = context.chain.view().get_model(parent.height() + 1) else { return };
+        let spare_slots = context.get_remaining_slots() as f32 - 0.9 * self.reach.estimate_poll_slots(context.timing);
+        let mut free_bytes = spare_slots.max(2.0) / self.reach.estimate_byte_slots(context.timing);
+        batches.sort_by_key(|offer| offer.batch.entries.len());
+        batches.retain(|offer| {
+            free_bytes -= model.encode(&offer.batch.entries).len() as f32;
+            free_bytes >= 0.0
+        });
+    }
+
     /// Returns how many row bytes this round can still collect and spread after `planner`'s sections, within the lease.
     fn get_spare_bytes(&self, context: &Context, planner: &Planner) -> usize {
-        let slowdown = 1.0 + self.reach.relay_ratio / 2.0 + (1.0 - self.reach.yield_rate);
-        // A round without entries, and its retries.
-        let reserve_slots = 0.32 * context.timing.get_max_lease_slots() as f32 * slowdown;
-        let spare_slots = context.get_remaining_slots() as f32 - reserve_slots - planner.count_served_slots() as f32;
-        (spare_slots.max(8.0) * BYTES_PER_SLOT as f32 / slowdown) as usize
+        let reserve_slots = 1.2 * self.reach.estimate_poll_slots(context.timing) + planner.count_served_slots() as f32;
+        // Collecting a byte takes about as long as spreading it without relays.
+        let byte_slots =
+            self.reach.estimate_byte_slots(context.timing) + Reach::new(0.0).estimate_byte_slots(context.timing);
+        ((context.get_remaining_slots() as f32 - reserve_slots).max(4.0) / byte_slots) as usize
     }
 
     /// Adds symbols of the proposal and segments for the nodes that report a lack.
@@ -350,7 +371,7 @@ impl Leader {
         }
         let get_deficit = |node| match context.peers.get_current_report(node)?.progress {
             Progress::Incomplete(count)
-                if !context.peers[node].is_credible() && !(lacks_quorum && last_poll.pass_count > 1) =>
+                if !(context.peers[node].is_credible() || lacks_quorum && last_poll.pass_count > 1) =>
             {
                 Some(usize::from(count).min(2))
             }
@@ -397,7 +418,10 @@ impl Leader {
             return;
         }
         let max_bytes = self.get_spare_bytes(context, planner);
-        planner.add_batches(self.collector.select_grants(context, parent, max_bytes), self.pass_count > 0);
+        planner.add_batches(
+            self.collector.select_grants(context, parent, max_bytes, TAIL_RATIO / (1.0 + self.reach.relay_ratio)),
+            self.pass_count > 0,
+        );
     }
 
     fn are_open_windows_used(&self, context: &Context) -> bool {
@@ -439,12 +463,7 @@ impl Leader {
         planner.add_reports(context.get_followers(), 0, Some(6));
     }
 
-    fn propose(
-        &mut self,
-        context: &Context,
-        batches: Vec<crate::batch::OfferedBatch>,
-        policy: &mut dyn LeaderPolicy,
-    ) -> Step {
+    fn propose(&mut self, context: &Context, batches: Vec<OfferedBatch>, policy: &mut dyn LeaderPolicy) -> Step {
         let (slot, timing) = (context.start.slot(), context.timing);
         let last_round_slots = (slot - std::mem::replace(&mut self.proposal_slot, slot)).min(timing.get_appeal_slots());
         self.round_slots = last_round_slots.max((self.round_slots + last_round_slots) / 2);
@@ -463,7 +482,8 @@ impl Leader {
         let mut proposal = Proposal { height: context.chain.height() + 1, lease, motion };
         policy.edit_proposal(context, &mut proposal);
         let object = encode(&proposal);
-        let transfer = select_transfer(object.len(), self.reach.relay_ratio, timing);
+        let transfer =
+            select_transfer_with(self.reach.needs_short_frames(context), object.len(), self.reach.relay_ratio, timing);
         let encoder = Encoder::new(ObjectKind::Proposal, &object, transfer.symbol_bytes.into());
         let mut planner = Planner::new(context, self.reach);
         (self.poll_base, self.published_count, self.pass_count) = (get_poll_base(context), 0, 0);
@@ -492,7 +512,7 @@ impl Leader {
         let first_slot = (context.start + proposal_us + context.host_speed.vote_us + 2 * SLOT_US).slot();
         let slot_count = poll.count_missing_votes() / timing.count_lent_windows(VOTE_BYTES) + 1;
         let owners = (first_slot..).take(slot_count).filter_map(context.find_free_owner).collect();
-        let voters = poll.select_voters(context, self.reach.yield_rate.max(0.85), owners, &mut self.rng);
+        let voters = poll.select_voters(context, self.reach.yield_rate, owners, &mut self.rng);
         // Busy depots vote last, so that their requests are recent.
         let busy_voters = context.peers.filter_nodes(voters, |peer| peer.request_rate > busy_rate);
         planner.add_votes(voters.difference(&busy_voters), uses_owner_windows);

@@ -25,6 +25,8 @@ pub struct Poll {
     /// The number of plans that have asked for votes.
     pub pass_count: usize,
     quorum: usize,
+    /// Whether honest nodes often miss a poll.
+    is_lossy: bool,
     attempt_counts: Vec<u8>,
 }
 
@@ -38,6 +40,7 @@ impl Poll {
             votes: None,
             pass_count: 0,
             quorum,
+            is_lossy: false,
             attempt_counts: vec![0; MAX_NODE_COUNT],
         }
     }
@@ -70,7 +73,7 @@ impl Poll {
     /// Returns the probability that `node` sends a valid vote if it receives the plan and the proposal.
     fn estimate_probability(&self, context: &Context, node: NodeIndex) -> f32 {
         let peer = &context.peers[node];
-        let max_miss_count = if context.peers.has_no_private_loss() { 3 } else { 1 };
+        let max_miss_count = if self.is_lossy { 3 } else { 1 };
         let is_lagging = match context.peers.get_current_report(node).map(|report| report.progress) {
             Some(Progress::Refusing(_) | Progress::Ahead(_)) => self.pass_count > 0,
             Some(progress) => progress.is_lagging() && !super::serving::is_near(context, node),
@@ -88,6 +91,7 @@ impl Poll {
         owners: NodeSet,
         rng: &mut impl Rng,
     ) -> NodeSet {
+        self.is_lossy = yield_rate < 0.87 || context.peers.has_no_private_loss();
         let candidates = context.get_followers().difference(&self.get_signers());
         let (online, required) = (context.get_online_followers(), self.get_missing_depots());
         let own_count = usize::from(self.pass_count == 0);
@@ -101,7 +105,7 @@ impl Poll {
         let mut nodes: Vec<_> = (candidates.iter())
             .map(|node| {
                 let attempt_count = self.attempt_counts[usize::from(node)];
-                let is_doubtful = context.peers[node].miss_count > 0 && !context.peers.has_no_private_loss();
+                let is_doubtful = context.peers[node].miss_count > 0 && !self.is_lossy;
                 let probability = self.estimate_probability(context, node);
                 let is_likely = probability > MIN_LIKELY_PROBABILITY && online.contains(node);
                 (

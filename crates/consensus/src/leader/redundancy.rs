@@ -2,7 +2,10 @@
 
 use crate::erasure::OBJECT_HEADER_BYTES;
 use crate::timing::Timing;
-use crate::wire::{SYMBOL_HEADER_BYTES, Transfer};
+use crate::wire::{SYMBOL_HEADER_BYTES, Transfer, VOTE_BYTES};
+
+/// A larger object would have too many short symbols.
+const MAX_SHORT_FRAME_OBJECT_BYTES: usize = 4000;
 
 /// The loss for which transfers are sized. They do not follow the leader's own loss, which says little about others'.
 pub const DESIGN_LOSS: f32 = 0.3;
@@ -27,12 +30,28 @@ pub fn count_symbols(needed_count: usize, failure_rate: f64) -> usize {
 
 /// Returns the shortest transfer of an object of `object_bytes`, in which relays add `relay_ratio` of the symbols.
 pub fn select_transfer(object_bytes: usize, relay_ratio: f32, timing: &Timing) -> Transfer {
+    select_transfer_with(false, object_bytes, relay_ratio, timing)
+}
+
+/// Like [`select_transfer`]. With `needs_short_frames`, no frame is longer than a vote.
+pub fn select_transfer_with(
+    needs_short_frames: bool,
+    object_bytes: usize,
+    relay_ratio: f32,
+    timing: &Timing,
+) -> Transfer {
     let total_bytes = OBJECT_HEADER_BYTES + object_bytes;
-    let shapes = SYMBOLS_PER_SLOT.filter_map(|count| {
-        let max_symbol_bytes = timing.get_fitting_body_bytes(count).saturating_sub(SYMBOL_HEADER_BYTES);
-        let source_count = (max_symbol_bytes > 0).then(|| total_bytes.div_ceil(max_symbol_bytes))?;
-        Some((total_bytes.div_ceil(source_count), count_symbols(source_count, MAX_FAILURE_RATE)))
-    });
+    let shapes = SYMBOLS_PER_SLOT
+        .filter(|&count| {
+            !needs_short_frames
+                || object_bytes > MAX_SHORT_FRAME_OBJECT_BYTES
+                || count >= timing.count_lent_windows(VOTE_BYTES).min(*SYMBOLS_PER_SLOT.end())
+        })
+        .filter_map(|count| {
+            let max_symbol_bytes = timing.get_fitting_body_bytes(count).saturating_sub(SYMBOL_HEADER_BYTES);
+            let source_count = (max_symbol_bytes > 0).then(|| total_bytes.div_ceil(max_symbol_bytes))?;
+            Some((total_bytes.div_ceil(source_count), count_symbols(source_count, MAX_FAILURE_RATE)))
+        });
     let get_cost = |&(symbol_bytes, count): &(usize, usize)| {
         1000 * count / timing.count_lent_windows(SYMBOL_HEADER_BYTES + symbol_bytes)
     };

@@ -6,6 +6,7 @@ use slotledger_crypto::{NodeIndex, NodeSet};
 
 use super::Context;
 use crate::peers::WEAK_LINK_QUALITY;
+use crate::timing::Timing;
 use crate::wire::{Progress, Reception};
 
 const MAX_RELAY_RATIO: f32 = 1.5;
@@ -40,6 +41,21 @@ impl Reach {
     /// Returns whether a frame often fails to reach the leader even through relays.
     pub fn is_lossy(&self) -> bool {
         self.yield_rate < 0.87
+    }
+
+    /// Returns whether frames are lost far more often than their links explain, as under a periodic jammer.
+    pub fn needs_short_frames(&self, context: &Context) -> bool {
+        self.yield_rate < 0.75 && !context.peers.has_no_private_loss()
+    }
+
+    /// Returns the slots that a poll with its retries takes, without the block's entries.
+    pub fn estimate_poll_slots(&self, timing: &Timing) -> f32 {
+        timing.get_appeal_slots() as f32 * (0.48 + 0.25 * self.relay_ratio + 1.0 - self.yield_rate)
+    }
+
+    /// Returns the slots that spreading one row byte takes.
+    pub fn estimate_byte_slots(&self, timing: &Timing) -> f32 {
+        (1.0 + 0.8 * self.relay_ratio) * 215.0 / timing.radio().bit_rate as f32
     }
 
     /// Adapts to a first pass in which `signers` of the `polled` nodes were counted.

@@ -81,6 +81,7 @@ impl Node {
         if lottery.is_some_and(|lottery| lottery.draw == bid.draw)
             && ledger.committee().members().contains(bid.candidate)
             && leadership.bids().is_lowest(&bid)
+            && is_ticket_low(&bid.ticket, ledger.committee().members().len())
         {
             let (signer, public_key) =
                 (self.signer.clone(), ledger.committee().public_keys()[usize::from(bid.candidate)]);

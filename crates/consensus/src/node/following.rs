@@ -116,8 +116,8 @@ impl Node {
                 && schedule.start < previous.schedule.end + 20 * SLOT_US
         });
         let mut poll = self.finish_plan(&schedule);
-        if let Some((grants, share)) = plan.find_grants().zip(plan.fair_share).filter(|_| is_obeyed) {
-            self.grid.peers.record_grants(grants, share.to_bytes());
+        if let Some(grants) = plan.find_grants().filter(|_| is_obeyed && plan.fair_share.is_some()) {
+            self.grid.peers.record_grants(grants);
         }
         if plan.has_proposal() {
             self.grid.peers.start_round(schedule.start, self.chain.ledger().committee().members());
@@ -177,7 +177,11 @@ impl Node {
                 .leadership
                 .record_release((plan.schedule.end + 2 * LEAD_US).slot() + 1, plan.schedule.plan.is_contested);
         }
-        self.mempool.set_fair_share(fair_share);
+        self.mempool.update_fair_share(fair_share, plan.schedule.plan.has_proposal());
+        if plan.schedule.plan.has_proposal() {
+            self.relay_ratio +=
+                (f32::from(plan.schedule.plan.relay_percent) / 100.0 - self.relay_ratio).clamp(-0.15, 0.15);
+        }
         let previous_leader = self.health.leader.replace(leader);
         if previous_leader != Some(leader) {
             let reason = match self.grid.leadership.get_vacancy_cause() {

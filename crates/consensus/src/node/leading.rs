@@ -26,7 +26,7 @@ const MIN_PROBE_COUNT: usize = 3;
 /// After this many plans without an answer, the leader is cut off and only disturbs its successor.
 const MAX_UNANSWERED_COUNT: usize = 3;
 /// The least relay ratio after a failed leader, whose estimate may have been the cause.
-const CAUTIOUS_RELAY_RATIO: f32 = 0.7;
+const CAUTIOUS_RELAY_RATIO: f32 = 0.4;
 
 /// The state of this node's own trial or term.
 pub struct OwnTerm {
@@ -60,7 +60,7 @@ impl Node {
     pub(super) fn start_trial(&mut self, claim: Claim) {
         let (time, leadership) = (self.get_grid_time(), &mut self.grid.leadership);
         leadership.start_term(leadership.get_trial(self.signer.index, &claim), time);
-        let mut relay_ratio = self.schedule().map_or(0.0, |schedule| f32::from(schedule.plan.relay_percent) / 100.0);
+        let mut relay_ratio = self.relay_ratio;
         if self.grid.leadership.get_vacancy_cause() != Some(VacancyCause::Release) {
             relay_ratio = relay_ratio.max(CAUTIOUS_RELAY_RATIO);
         }

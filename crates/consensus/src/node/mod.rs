@@ -118,6 +118,8 @@ pub struct Node {
     rest_end: LocalTime,
     timing: Timing,
     host_speed: HostSpeed,
+    /// Follows the leaders' relay ratios slowly, so that one of them cannot mislead its successor.
+    relay_ratio: f32,
     link: Link,
     grid: GridState,
     chain: Chain,
@@ -165,6 +167,7 @@ impl Node {
             rest_end: now,
             timing,
             host_speed: HostSpeed::default(),
+            relay_ratio: 0.5,
             grid: GridState::new(link.generation(), timing, GridTime::default()),
             link,
             chain,

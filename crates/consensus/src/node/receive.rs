@@ -157,7 +157,10 @@ impl Node {
         let is_reply = self.find_window(time).is_some();
         self.grid.peers.record_report(node, report, height, time, is_reply);
         if report.has_complaint {
-            if !self.grid.leadership.is_contested() && self.grid.own_term.is_some() {
+            if !self.grid.leadership.is_contested()
+                && self.grid.own_term.is_some()
+                && self.grid.leadership.is_certified()
+            {
                 tracing::debug!(node, ?report, "reviewed a complaint");
             }
             self.grid.leadership.record_complaint(time.slot());

@@ -101,7 +101,7 @@ impl Node {
             (time > oldest_time || self.count_rounds_since(time) < 3 || self.ballot().is_none())
                 && !has_passed(time, self.timing.get_complaint_slots())
         };
-        has_passed(self.health.commit_time, service_slots)
+        term_slots >= self.timing.get_max_lease_slots() && has_passed(self.health.commit_time, service_slots)
             || !self.mempool.get_oldest_time(committed, latest).is_none_or(is_served)
     }
 

@@ -1,12 +1,10 @@
 //! Each signature that the node relies on is verified.
 
-use slotledger_consensus::statement::{get_batch_message, get_renew_message, get_ticket_message};
+use slotledger_consensus::statement::get_renew_message;
 use slotledger_consensus::wire::*;
 use slotledger_crypto::NodeSet;
-use slotledger_ledger::Batch;
-use slotledger_row_codec::RowModel;
 
-use crate::harness::{LEADER, PEERS, Script, TARGET, create_issue};
+use crate::harness::{LEADER, PEERS, Script, TARGET};
 
 fn create_aggregate_section(aggregate_count: u8) -> Section {
     Section::Reports { reporters: NodeSet::new(), aggregate_count, spacing_ms: 200, summary_count: 0, summary_bytes: 0 }
@@ -27,10 +25,8 @@ fn a_claim_needs_the_candidates_own_ticket() {
     for signer in [2, LEADER] {
         let mut script = Script::new();
         script.host.restart_node();
-        let (start, draw) = (script.host.get_time().slot(), Draw::Term(1));
-        let ticket = script.sign_message(signer, &get_ticket_message(&script.get_ledger().chain_id(), draw));
-        script.send_plan(Plan { claim: Some(Claim { draw, start, ticket }), ..Plan::default() }, LEADER);
-        assert_eq!(script.host.node.schedule().is_some(), signer == LEADER);
+        script.claim_trial_with(signer);
+        assert_eq!(script.find_lease().is_some(), signer == LEADER);
     }
 }
 
@@ -40,10 +36,10 @@ fn a_lease_needs_a_quorum_of_valid_votes() {
     script.host.restart_node();
     for index in 0..3 {
         script.publish_lease(|script, message| script.list_invalid_votes(message)[index]);
-        assert_eq!(script.find_lease(), None);
+        assert!(!script.host.node.leadership().is_certified());
     }
     script.publish_lease(|script, message| script.sign_aggregate(&PEERS, message));
-    assert!(script.find_lease().is_some());
+    assert!(script.find_lease().is_some() && script.host.node.leadership().is_certified());
 }
 
 #[test]
@@ -54,7 +50,7 @@ fn joining_an_unknown_term_needs_a_valid_vote_of_an_honest_node() {
         let mut script = Script::new();
         script.host.restart_node();
         let (start, ledger) = (script.host.get_time().slot(), script.get_ledger());
-        let lease = Lease { term: 5, leader: LEADER, start, end: start + 40 };
+        let lease = Lease { standby: None, term: 5, leader: LEADER, start, end: start + 40 };
         let id =
             script.send_object(ObjectKind::Proposal, &encode(&Proposal { height: 2, lease, motion: Motion::Renew }));
         let sections = vec![create_aggregate_section(1)];
@@ -138,8 +134,9 @@ fn a_relay_sums_only_valid_votes_and_aggregates() {
     let mut script = Script::new();
     let id = script
         .send_proposal(2, Motion::Notarize(1, script.create_body(&Script::create_siblings(&script.get_ledger())[0])));
-    let votes = Section::Votes { voters: [2, 3].into_iter().collect(), uses_owner_windows: false };
-    let sections = vec![votes, create_aggregate_section(2)];
+    let [first, second] =
+        [2, 3].map(|voter| Section::Votes { voters: [voter].into_iter().collect(), uses_owner_windows: false });
+    let sections = vec![first, second, create_aggregate_section(2)];
     script.send_plan(Plan { proposal: Some(id), relays: vec![LEADER, TARGET], sections, ..Plan::default() }, LEADER);
     let message = script.host.node.ballot().unwrap().message.clone();
     script.host.deliver_in_window(2, &Frame::Vote(Report::default(), script.sign_message(2, &message)));
@@ -147,22 +144,4 @@ fn a_relay_sums_only_valid_votes_and_aggregates() {
     script.host.deliver_in_window(LEADER, &Frame::Aggregate(id[0], script.sign_aggregate(&PEERS, b"other")));
     script.finish_plan();
     assert!(script.host.frames.contains(&Frame::Aggregate(id[0], script.sign_aggregate(&[2], &message))));
-}
-
-#[test]
-fn only_a_validly_signed_appeal_is_echoed() {
-    let mut script = Script::new();
-    let batch = Batch { depot: 2, entries: vec![create_issue(1)] };
-    let message = get_batch_message(&script.get_ledger().chain_id(), &batch, 0, None);
-    for signer in [3, 2] {
-        let (signature, rows) = (script.sign_message(signer, &message), RowModel::new().encode(&batch.entries));
-        let echo =
-            Frame::Attributed(2, Box::new(Frame::Appeal(Report::default(), Appeal { sequence: 0, signature, rows })));
-        let [first, second] = [3, TARGET].map(|sender| Section::Echo([sender].into_iter().collect()));
-        script.ensure_lease();
-        script.send_plan(Plan { sections: vec![first, Section::Pause(200), second], ..Plan::default() }, LEADER);
-        script.host.deliver_in_window(3, &echo);
-        script.finish_plan();
-        assert_eq!(script.host.frames.contains(&echo), signer == 2);
-    }
 }

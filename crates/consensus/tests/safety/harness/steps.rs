@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use slotledger_consensus::chain::Candidate;
+use slotledger_consensus::election::LOTTERY_SLOTS;
 use slotledger_consensus::erasure::{Encoder, ObjectId};
 use slotledger_consensus::statement::{
     compute_commitment, get_batch_message, get_notarize_message, get_plan_message, get_renew_message,
@@ -12,6 +13,7 @@ use slotledger_consensus::wire::*;
 use slotledger_core_api::Core;
 use slotledger_crypto::{Aggregate, NodeIndex, NodeSet, Scheme, Signature};
 use slotledger_ledger::{Batch, Block, EncodedEntry, Ledger, get_chained_finalize_message, get_finalize_message};
+
 use slotledger_row_codec::RowModel;
 use slotledger_voting::Round;
 
@@ -192,8 +194,13 @@ impl Script {
     /// Publishes a new term of [`LEADER`], with the votes that `create_votes` makes of its message.
     pub fn publish_lease(&mut self, create_votes: impl Fn(&Self, &[u8]) -> Aggregate) {
         let (start, ledger) = (self.host.get_time().slot(), self.get_ledger());
-        let lease =
-            Lease { term: start, leader: LEADER, start, end: start + self.host.node.timing().get_max_lease_slots() };
+        let lease = Lease {
+            standby: None,
+            term: start,
+            leader: LEADER,
+            start,
+            end: start + self.host.node.timing().get_max_lease_slots(),
+        };
         let votes = create_votes(self, &get_renew_message(&ledger.chain_id(), &ledger.block_hash(), &lease));
         let proposal = Proposal { height: ledger.height() + 1, lease, motion: Motion::Renew };
         let id = self.send_object(ObjectKind::Proposal, &encode(&proposal));
@@ -201,11 +208,27 @@ impl Script {
     }
 
     fn claim_trial(&mut self) {
-        let time = self.host.get_time();
-        let draw = self.host.node.leadership().get_next_draw(time);
-        let draw = draw.unwrap_or(Draw::Period(time.slot() / self.host.node.timing().get_trial_slots()));
-        let ticket = self.sign_message(LEADER, &get_ticket_message(&self.get_ledger().chain_id(), draw));
-        self.send_plan(Plan { claim: Some(Claim { draw, start: time.slot(), ticket }), ..Plan::default() }, LEADER);
+        self.claim_trial_with(LEADER);
+    }
+
+    /// Enters [`LEADER`] in the next lottery with a ticket that `signer` made, and claims the channel after it.
+    pub fn claim_trial_with(&mut self, signer: NodeIndex) {
+        let lottery = loop {
+            let slot = self.host.get_time().slot() + 1;
+            self.host.wait_until(|host| host.get_time().slot() >= slot);
+            let lottery = self.host.node.leadership().get_vacancy(slot).and_then(|vacancy| vacancy.get_lottery(slot));
+            if let Some(lottery) = lottery.filter(|lottery| {
+                lottery.start == slot && !matches!(lottery.draw, Draw::Period(period) if period % 2 == 0)
+            }) {
+                break lottery;
+            }
+        };
+        let draw @ (Draw::Term(term) | Draw::Period(term)) = lottery.draw;
+        let ticket = self.sign_message(signer, &get_ticket_message(&self.get_ledger().chain_id(), draw));
+        self.host.deliver_frame(&Frame::Bid(Bid { candidate: LEADER, draw, ticket }));
+        let start = lottery.start + LOTTERY_SLOTS;
+        self.host.wait_until(|host| host.get_time().slot() >= start);
+        self.send_plan(Plan { claim: Some(Claim { term, start }), ..Plan::default() }, LEADER);
     }
 
     /// Returns a lease of [`LEADER`] that the target obeys, and that outlasts a poll.
