@@ -1,10 +1,14 @@
 //! CSV output in which text never becomes a formula.
 
-use std::io::{self, Write};
+use std::{
+    borrow::Cow,
+    fmt,
+    io::{self, Write},
+};
 
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
-use serde::Serialize;
+use serde::{Deserializer, Serialize, de};
 use serde_json::value::RawValue;
 
 /// The rows that one thread formats at a time.
@@ -37,28 +41,48 @@ impl<W: Write> SpreadsheetWriter<W> {
 
 fn format_rows(rows: &[impl Serialize], columns: &[&str]) -> io::Result<Vec<u8>> {
     let mut writer = csv::Writer::from_writer(Vec::new());
-    let mut json = Vec::new();
+    let (mut json, indexes) = (Vec::new(), FxHashMap::from_iter(columns.iter().copied().zip(0..)));
     for row in rows {
         json.clear();
         serde_json::to_writer(&mut json, row)?;
-        let fields: FxHashMap<&str, &RawValue> = serde_json::from_slice(&json)?;
-        for column in columns {
-            match fields.get(column).map(|value| value.get()) {
-                None | Some("null") => writer.write_field("")?,
-                Some(text) if text.starts_with('"') => {
-                    writer.write_field(escape_formula(serde_json::from_str(text)?))?
-                }
-                Some(number) => writer.write_field(number)?,
-            }
+        let json = str::from_utf8(&json).map_err(io::Error::other)?;
+        for cell in serde_json::Deserializer::from_str(json).deserialize_map(CellVisitor(&indexes))? {
+            let Some(text) = cell.strip_prefix('"').and_then(|text| text.strip_suffix('"')) else {
+                writer.write_field(if cell == "null" { "" } else { cell })?;
+                continue;
+            };
+            let text = if text.contains('\\') { Cow::Owned(serde_json::from_str(cell)?) } else { text.into() };
+            writer.write_field(&*escape_formula(text))?;
         }
         writer.write_record(None::<&str>)?;
     }
     writer.into_inner().map_err(|error| error.into_error())
 }
 
+/// Arranges the JSON text of an object's fields by the index of their column.
+struct CellVisitor<'a>(&'a FxHashMap<&'a str, usize>);
+
+impl<'de> de::Visitor<'de> for CellVisitor<'_> {
+    type Value = Vec<&'de str>;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("an object")
+    }
+
+    fn visit_map<A: de::MapAccess<'de>>(self, mut fields: A) -> Result<Self::Value, A::Error> {
+        let mut cells = vec![""; self.0.len()];
+        while let Some((name, value)) = fields.next_entry::<&str, &RawValue>()? {
+            if let Some(&index) = self.0.get(name) {
+                cells[index] = value.get();
+            }
+        }
+        Ok(cells)
+    }
+}
+
 /// Puts an apostrophe before text that a spreadsheet would evaluate. A spreadsheet in another locale splits cells at
 /// semicolons or tabs, so the text after those is escaped too.
-fn escape_formula(text: String) -> String {
+fn escape_formula(text: Cow<str>) -> Cow<str> {
     let is_formula = |part: &str| part.trim_start_matches([' ', '"']).starts_with(['=', '+', '-', '@']);
     let parts = text.split_inclusive([';', '\t', '\r', '\n']);
     if !parts.clone().any(is_formula) {
@@ -78,7 +102,7 @@ mod tests {
         let mut output = Vec::new();
         let mut writer = SpreadsheetWriter::new(&mut output, "lot,change,note", false).unwrap();
         writer.write_rows(&[json!({"lot": "=1+1", "change": -5})]).unwrap();
-        writer.write_rows(&[json!({"lot": " -A1", "change": 2, "note": "a;@SUM(A1)"})]).unwrap();
-        assert_eq!(String::from_utf8(output).unwrap(), "lot,change,note\n'=1+1,-5,\n' -A1,2,a;'@SUM(A1)\n");
+        writer.write_rows(&[json!({"lot": " -A1", "change": 2, "note": "a;@SUM(A1)\t=B1"})]).unwrap();
+        assert_eq!(String::from_utf8(output).unwrap(), "lot,change,note\n'=1+1,-5,\n' -A1,2,a;'@SUM(A1)\t'=B1\n");
     }
 }

@@ -215,6 +215,8 @@ fn a_recall_accounts_for_every_unit_of_a_lot_that_the_ledger_picked() {
         ["issue,100,OLD,amina", "issue,30,X9,amina"]
     );
     assert_eq!([1, 3].map(|depot| build_stock_card(&archive, None, depot, "amoxicillin").unwrap().closing), [0, 209]);
+    let card = build_stock_card(&archive, None, 1, "amoxicillin").unwrap();
+    assert_eq!(format_rows("household,change,submitted_by", &card.rows[3..5]), ["A-1,-7,amina", "A-1,7,bao"]);
     let exceptions = build_exception_report(&archive, parse_month("2025-01"), None, get_operation_name).unwrap().rows;
     assert_eq!(format_rows("exception,quantity,detail", &exceptions).last().unwrap(), "operation,209,move_stock");
 }

@@ -1,9 +1,6 @@
 //! Every movement of one item at one depot, with the running balance.
 
-use std::{
-    collections::HashMap,
-    io::{Read, Seek},
-};
+use std::io::{Read, Seek};
 
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -105,14 +102,17 @@ pub fn build_stock_card(
         }
     })?;
     let opening = period.get_opening_stock(depot, item);
-    let (mut balance, mut indexes_by_sequence) = (opening, HashMap::new());
+    let mut balance = opening;
     for index in 0..rows.len() {
         balance = balance.saturating_add(rows[index].change.into());
         rows[index].balance = balance;
-        indexes_by_sequence.extend(rows[index].sequence.map(|sequence| (sequence, index)));
-        if let Some(&target_index) =
-            rows[index].reversed_sequence.and_then(|sequence| indexes_by_sequence.get(&sequence))
-        {
+        let find_target = |sequence| {
+            // Sequence numbers ascend, and a target is recent.
+            let target_index =
+                rows[..index].iter().rposition(|row| row.sequence.is_some_and(|other| other <= sequence))?;
+            (rows[target_index].sequence == Some(sequence)).then_some(target_index)
+        };
+        if let Some(target_index) = rows[index].reversed_sequence.and_then(find_target) {
             rows[index].parties = rows[target_index].parties.clone();
         }
     }
