@@ -16,7 +16,7 @@ first release's record. At the study's bounds it visits exactly the study's numb
 | Bounds | States | Random walks | Time |
 |---|---|---|---|
 | Default: one round less in most cases | 0.9 million | 3,000 | 9 s on four threads |
-| `--features large-models` | 10.2 million | 30,000 | 256 s of CPU time |
+| `--features large-models` | 10.3 million | 30,000 | 256 s of CPU time |
 
 The study's three longest searches, of up to 60 million states, were not ported.
 
