@@ -111,3 +111,18 @@ fn a_signature_after_uncommitted_entries_covers_the_parent() {
     assert_eq!(envelope.signature, Some(script.sign_message(TARGET, &message)));
     assert_ne!(message, get_batch_message(&parent.ledger.chain_id(), &batch, 2, None));
 }
+
+#[test]
+fn an_acknowledgement_under_another_parent_authenticates_nothing() {
+    let mut script = Script::new();
+    let [parent, other_parent] = Script::create_siblings(&script.get_ledger());
+    let [child, other_child] =
+        [&parent, &other_parent].map(|parent| Script::execute_batch(&parent.ledger, 2, vec![create_issue(5)]));
+    script.commit_block(&parent);
+    script.introduce_block(&child);
+    for (attested, is_accepted) in [(&other_child, false), (&child, true)] {
+        let motion =
+            Motion::Amend(2, get_hash_prefix(&child.hash()), script.attest_block(attested, Origin::Chained(1)).0);
+        assert_eq!(script.poll_motion(motion).is_ok(), is_accepted);
+    }
+}
