@@ -83,6 +83,8 @@ pub struct Leadership {
     frame_time: GridTime,
     /// A leaky bucket of the airtime of those frames, as the time at which it is empty.
     traffic_end: GridTime,
+    /// The last time at which the traffic was dense.
+    dense_time: GridTime,
     /// The start of the last term that this node joined for its votes.
     joined_start: Slot,
 }
@@ -102,6 +104,7 @@ impl Leadership {
             bids: Bids::default(),
             frame_time: now,
             traffic_end: now,
+            dense_time: GridTime::default(),
             joined_start: 0,
         }
     }
@@ -128,7 +131,11 @@ impl Leadership {
 
     /// Returns whether the lent time is so busy at `now` that some leader's plan must be running.
     pub fn is_traffic_dense(&self, now: GridTime) -> bool {
+        // A node that has missed a whole election also stays out of the next, on whose start it would disagree.
+        let has_missed_term =
+            self.vacancy.is_some_and(|vacancy| self.dense_time.slot() > vacancy.start + 2 * PERIOD_SLOTS);
         self.traffic_end - now > TRAFFIC_MEMORY_US / 2
+            || has_missed_term && now.slot() < self.dense_time.slot() + 3 * PERIOD_SLOTS
     }
 
     /// Returns whether a certificate confirms the current term.
@@ -326,6 +333,9 @@ impl Leadership {
         if self.release_slot.is_none_or(|slot| time.slot() >= slot) {
             self.traffic_end =
                 (self.traffic_end.max(time) + DENSE_TRAFFIC_DIVISOR * airtime_us).min(time + TRAFFIC_MEMORY_US * 3 / 2);
+        }
+        if self.traffic_end - time > TRAFFIC_MEMORY_US / 2 {
+            self.dense_time = time;
         }
     }
 

@@ -9,8 +9,8 @@ use slotledger_link::GridTime;
 
 use crate::timing::Slot;
 use crate::wire::{
-    Bulletin, DETAIL_COUNT, Grants, KIND_BYTES, Position, Profile, Progress, Reception, Report, SizeClass, Summary,
-    encode, expand_detail,
+    Bulletin, DETAIL_COUNT, Grants, KIND_BYTES, Position, Profile, Progress, Reception, Report, Rows, SizeClass,
+    Summary, encode, expand_detail,
 };
 
 /// A node that lags by fewer blocks reports [`Progress::Behind`].
@@ -63,6 +63,12 @@ pub struct Peer {
     pub credit_bytes: f32,
     /// Rises with each request for repair that an honest node rarely makes, and decays.
     pub doubt: f32,
+    /// The number of consecutive rounds in which it had a grant and sent less than half of it.
+    pub unused_grant_count: usize,
+    /// The last slot in which a block failed for lack of its vote.
+    pub repudiation_slot: Option<Slot>,
+    /// The last relay that passed on its report. Links are about symmetric, so it may receive that relay.
+    pub witness: Option<NodeIndex>,
     /// The last slot in which an invalid signature, symbol or summary arrived in its window.
     pub offence_slot: Option<Slot>,
     /// Its software and calendar.
@@ -84,6 +90,8 @@ pub struct Peers {
     round_starts: [GridTime; 3],
     /// The depots whose credit this round's grants have been charged to.
     charged_depots: NodeSet,
+    /// The depots whose votes the latest certificate lacks for their batches.
+    missing_depots: NodeSet,
     suspects: NodeSet,
     /// The moving average of the share of the counted votes, over good links, that this node did not receive itself.
     private_loss: f32,
@@ -105,7 +113,7 @@ impl Peers {
         let peer = Peer {
             active_slot: now.slot(),
             vote_rate: 0.85,
-            link_quality: 0.6,
+            link_quality: 0.67,
             credit_bytes: MAX_CREDIT_BYTES,
             ..Peer::default()
         };
@@ -113,6 +121,7 @@ impl Peers {
             peers: vec![peer; MAX_NODE_COUNT],
             round_starts: [now + 1; 3],
             charged_depots: NodeSet::new(),
+            missing_depots: NodeSet::new(),
             suspects: NodeSet::new(),
             private_loss: 0.1,
             owner_history: (0, now.slot()),
@@ -189,8 +198,30 @@ impl Peers {
             peer.request_rate += (f32::from(request_bytes > 0) - peer.request_rate) / 24.0;
             peer.demand_bytes += (request_bytes as f32 - peer.demand_bytes) / 3.0;
         }
+        std::mem::take(&mut self.missing_depots)
+            .iter()
+            .for_each(|depot| self.get_peer_mut(depot).repudiation_slot = Some(start.slot()));
         self.round_starts.rotate_right(1);
         (self.round_starts[0], self.charged_depots) = (start, NodeSet::new());
+    }
+
+    /// Records the `depots` whose votes the latest certificate lacks for their batches.
+    pub fn record_missing_depots(&mut self, depots: NodeSet) {
+        self.missing_depots = depots;
+    }
+
+    /// Records how much of its grant each depot has filled in the block with `rows`.
+    pub fn record_grant_use(&mut self, grants: &Grants, rows: &Rows) {
+        for (depot, size) in grants.depots.iter().zip(&grants.sizes) {
+            let batch = rows.depots.iter().zip(&rows.batches).find(|(sender, _)| *sender == depot);
+            let peer = self.get_peer_mut(depot);
+            peer.unused_grant_count =
+                if batch.is_some_and(|(_, batch)| 2 * batch.len() + MAX_RELAYED_BYTES >= size.to_bytes()) {
+                    0
+                } else {
+                    peer.unused_grant_count + 1
+                };
+        }
     }
 
     /// Charges `grants` to the depots' credits, once per round.
@@ -254,7 +285,14 @@ impl Peers {
 
     /// Records the reports in `summary` that this node missed in the plan that started at `plan_start`.
     /// Returns false, and records nothing, if the summary contradicts the reports that this node heard.
-    pub fn record_summary(&mut self, summary: &Summary, height: u64, plan_start: GridTime, time: GridTime) -> bool {
+    pub fn record_summary(
+        &mut self,
+        relay: NodeIndex,
+        summary: &Summary,
+        height: u64,
+        plan_start: GridTime,
+        time: GridTime,
+    ) -> bool {
         let requests = summary.depots.iter().zip(&summary.requests);
         let reports = requests.map(|(depot, &request)| (depot, Report { request, ..Report::default() }));
         let reports =
@@ -276,6 +314,7 @@ impl Peers {
                 report.request = report.request.max(self[node].report.request);
             }
             self.record_report(node, report, height, time, false);
+            self.get_peer_mut(node).witness = Some(relay);
         }
         true
     }
@@ -299,9 +338,14 @@ impl Peers {
         let mut nodes: Vec<_> = nodes.iter().filter(|&node| self.has_direct_report(node, plan_start)).collect();
         nodes.retain(|&node| has_request(node) || !is_plain(node));
         nodes.shuffle(rng);
-        nodes.sort_by_key(|&node| {
-            let is_ready = matches!(self[node].report.progress, Progress::Ready(_));
-            (!has_request(node), !is_plain(node), is_ready, self[node].miss_count > 4)
+        // A few reports of missing data go first.
+        let mut urgent_count = 0;
+        nodes.sort_by_cached_key(|&node| {
+            let lacks_data = self[node].report.progress.is_lagging()
+                || matches!(self[node].report.progress, Progress::Incomplete(_));
+            urgent_count += usize::from(lacks_data && self[node].is_credible());
+            let is_deferred = !lacks_data || urgent_count > body_bytes / 20;
+            (is_deferred || !self[node].is_credible(), !has_request(node), !is_plain(node))
         });
         loop {
             let depots: NodeSet = nodes.iter().copied().filter(|&node| is_plain(node)).collect();
@@ -378,7 +422,7 @@ mod tests {
             create_peers((0..20).map(|depot| (depot, 9))).build_summary(NodeSet::full(20), START, 60, &mut rng);
         for (heard_bytes, is_accepted) in [(9, true), (0, false)] {
             let mut leader = create_peers((0..14).map(|depot| (depot, heard_bytes)));
-            assert_eq!(leader.record_summary(&summary, 0, START, START), is_accepted);
+            assert_eq!(leader.record_summary(1, &summary, 0, START, START), is_accepted);
             assert_eq!(leader.get_current_report(19).map(|report| report.request.to_bytes()), is_accepted.then_some(9));
         }
     }

@@ -10,6 +10,7 @@ use slotledger_row_codec::RowModel;
 use super::Context;
 use super::budget::compute_fair_share;
 use crate::batch::{BatchSignature, ChunkSpec, Envelope, OfferedBatch, PairKey};
+use crate::peers::Peers;
 use crate::timing::Slot;
 use crate::wire::{Grants, Progress, SizeClass, get_hash_prefix};
 
@@ -19,7 +20,7 @@ const MAX_FAILURE_COUNT: usize = 2;
 const OVERHEAD_BYTES: usize = 6;
 const SIGNED_OVERHEAD_BYTES: usize = 30;
 /// A larger block would not fit in a lease.
-const MAX_BUDGET_BYTES: usize = 9000;
+const MAX_BUDGET_BYTES: usize = 7500;
 const PROBE_BYTES: usize = 40;
 /// The size of a grant in which any single entry fits.
 const LARGE_GRANT_BYTES: usize = MAX_ENTRY_BYTES + 48;
@@ -59,7 +60,7 @@ pub struct Collector {
 }
 
 impl Collector {
-    pub fn new() -> Self {
+    pub fn new(peers: &Peers) -> Self {
         Self {
             parent: None,
             receptions: BTreeMap::new(),
@@ -68,7 +69,9 @@ impl Collector {
             share_bytes: None,
             cap_bytes: None,
             round_count: 0,
-            failure_counts: vec![0; MAX_NODE_COUNT],
+            failure_counts: (0..MAX_NODE_COUNT as NodeIndex)
+                .map(|depot| peers[depot].unused_grant_count.min(MAX_FAILURE_COUNT))
+                .collect(),
             blocked_depots: NodeSet::new(),
             signing_ends: vec![0; MAX_NODE_COUNT],
             amendment_slot: None,
@@ -95,6 +98,9 @@ impl Collector {
         let (peer, is_loss_common) = (&context.peers[depot], context.peers.has_no_private_loss());
         self.must_sign(depot)
             || context.peers.suspects().contains(depot)
+            || peer
+                .repudiation_slot
+                .is_some_and(|slot| context.start.slot() < slot + context.timing.get_max_term_slots() / 2)
             || peer.miss_count > u32::from(is_loss_common)
             || peer.vote_rate < if is_loss_common { 0.45 } else { 0.75 }
             || peer.link_quality < 0.2
@@ -297,7 +303,7 @@ impl Collector {
 
     /// Returns this round's bytes per unit of weight, if the requests exceed the budget.
     pub fn get_fair_share(&self) -> Option<SizeClass> {
-        self.share_bytes.into_iter().chain(self.cap_bytes.map(|cap_bytes| 2 * cap_bytes)).min().map(SizeClass::round_up)
+        self.share_bytes.into_iter().chain(self.cap_bytes).min().map(SizeClass::round_up)
     }
 
     pub fn finish_round(&mut self) {

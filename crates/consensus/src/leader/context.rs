@@ -68,7 +68,9 @@ impl Context<'_> {
     /// Returns the followers whose scheduled frames have not arrived lately. A jammer may aim at them.
     pub fn get_unheard_followers(&self) -> NodeSet {
         let min_slot = self.start.slot().saturating_sub(self.timing.get_service_slots());
-        self.peers.filter_nodes(self.get_followers(), |peer| peer.heard_slot < Some(min_slot))
+        // After a stall, nobody has been heard lately.
+        let is_unheard = |slot: Slot| slot < min_slot && self.peers.count_rounds_since(GridTime::of_slot(slot)) > 2;
+        self.peers.filter_nodes(self.get_followers(), |peer| peer.heard_slot.is_none_or(is_unheard))
     }
 
     /// Returns the followers whose report since the latest proposal satisfies `predicate`.

@@ -18,12 +18,13 @@ use rand::SeedableRng;
 use rand::seq::IteratorRandom;
 use rand_chacha::ChaCha8Rng;
 use slotledger_core_api::StepKind;
-use slotledger_crypto::{Aggregate, Digest, NodeSet, Signature};
+use slotledger_crypto::{Aggregate, Digest, NodeIndex, NodeSet, Signature};
 use slotledger_ledger::Ledger;
 
 use crate::batch::OfferedBatch;
 use crate::erasure::Encoder;
 use crate::leadership::VacancyCause;
+use crate::peers::Peers;
 use crate::schedule::{Duty, Schedule};
 use crate::timing::{SLOT_US, Slot};
 use crate::wire::{
@@ -44,8 +45,8 @@ use serving::{Server, ServiceLimits};
 const MAX_AIRTIME_US: i64 = 30_000_000;
 /// The most passes of a poll that only wait for depots with unsigned batches.
 const MAX_REQUIRED_PASS_COUNT: usize = 4;
-/// How much more the depots that ask for more than they get may take than the others, on a good channel.
-const TAIL_RATIO: f32 = 2.0;
+/// How much more the depots that ask for more than they get may take than the others.
+const TAIL_RATIO: f32 = 1.8;
 /// The least segment bytes per round for nodes that lag far.
 const MIN_SERVICE_BYTES: usize = 2400;
 /// The segment bytes per round for a long transfer that makes progress.
@@ -90,13 +91,15 @@ pub(crate) struct Leader {
     airtime_us: i64,
     is_lease_refused: bool,
     /// The last slot in which an open window brought an appeal or a vote that was needed.
-    pub open_slot: Option<Slot>,
+    open_slot: Option<Slot>,
+    /// The nodes that were heard in the current plan's open windows.
+    open_senders: NodeSet,
     rng: ChaCha8Rng,
 }
 
 impl Leader {
     /// `relay_ratio` is the predecessor's estimate, and `era` the least that this node's own votes allow.
-    pub fn new(claim: Claim, relay_ratio: f32, era: u16, seed: [u8; 32]) -> Self {
+    pub fn new(claim: Claim, relay_ratio: f32, era: u16, peers: &Peers, seed: [u8; 32]) -> Self {
         Self {
             claim,
             first_height: 0,
@@ -104,7 +107,7 @@ impl Leader {
             is_polling: false,
             poll_base: Default::default(),
             published_count: 0,
-            collector: Collector::new(),
+            collector: Collector::new(peers),
             proposer: Proposer::new(era),
             server: Server::new(),
             reach: Reach::new(relay_ratio),
@@ -115,8 +118,15 @@ impl Leader {
             airtime_us: 0,
             is_lease_refused: false,
             open_slot: None,
+            open_senders: NodeSet::new(),
             rng: ChaCha8Rng::from_seed(seed),
         }
+    }
+
+    /// Records a frame of `node` in an open window in `slot`.
+    pub fn record_open_frame(&mut self, node: NodeIndex, is_appeal: bool, slot: Slot) {
+        self.open_senders.insert(node);
+        self.open_slot = self.open_slot.max(is_appeal.then_some(slot));
     }
 
     /// Returns how long the leader has transmitted.
@@ -137,8 +147,10 @@ impl Leader {
         let (poll, sum) = self.poll.as_mut().filter(|_| self.is_polling).zip(sum)?;
         poll.add_votes(sum, context.scheme);
         self.server.record_votes(sum.signers);
-        let open_voters =
-            sum.signers.intersection(&schedule.get_invitees()).intersection(&context.get_unheard_followers());
+        let open_voters = sum
+            .signers
+            .intersection(&std::mem::take(&mut self.open_senders))
+            .intersection(&context.get_unheard_followers());
         if poll.count_missing_votes() == 0
             && poll.get_signers().difference(&open_voters).len() < context.ledger().committee().quorum()
         {
@@ -187,7 +199,7 @@ impl Leader {
         let is_crucial = step.plan.is_last || self.airtime_us == 0 && is_handover(context);
         let plan_bytes = encode(&step.plan).len() + Signature::BYTES + 2;
         step.plan.transfer = select_transfer_with(
-            self.reach.needs_short_frames(context),
+            relays::estimate_excess_loss(context),
             plan_bytes,
             self.reach.relay_ratio * if is_crucial { 2.0 } else { 1.0 },
             context.timing,
@@ -234,8 +246,8 @@ impl Leader {
         // Liars object too, so an objection counts at once only if an honest node shares it.
         let credible_objectors = match poll.pass_count {
             _ if objectors.len() > context.ledger().committee().max_faulty() => objectors,
-            0..2 => NodeSet::new(),
-            2..7 => context.peers.filter_nodes(objectors, |peer| peer.miss_count == 0),
+            0..4 => NodeSet::new(),
+            4..7 => context.peers.filter_nodes(objectors, |peer| peer.miss_count == 0),
             _ => objectors,
         };
         let objector = credible_objectors.iter().choose(&mut self.rng);
@@ -246,9 +258,15 @@ impl Leader {
         }
     }
 
+    fn count_proposal_bytes(&self) -> usize {
+        self.poll.as_ref().map_or(0, |poll| poll.source_count * usize::from(poll.transfer.symbol_bytes))
+    }
+
     fn should_release(&self, context: &Context) -> bool {
         let term_end = context.leadership.get_term_end(Slot::MAX);
-        let needed_slots = (1.3 * self.reach.estimate_poll_slots(context.timing)) as Slot + self.round_slots / 4;
+        let needed_slots = (1.2 * self.reach.estimate_poll_slots(context.timing)
+            + 1.4 * self.count_proposal_bytes() as f32 * self.reach.estimate_byte_slots(context.timing))
+            as Slot;
         let is_overdue = context.leadership.is_contested()
             && context.start.slot() + needed_slots > context.tenure.start + context.timing.get_short_term_slots();
         self.is_lease_refused
@@ -343,8 +361,7 @@ impl Leader {
             }
             _ => context.get_followers(),
         };
-        let proposal_bytes =
-            self.poll.as_ref().map_or(0, |poll| poll.source_count * usize::from(poll.transfer.symbol_bytes));
+        let proposal_bytes = self.count_proposal_bytes();
         let is_idle = !self.is_polling && context.chain.view().tip().is_none();
         let budget_bytes = if is_idle { 2 * MIN_SERVICE_BYTES } else { MIN_SERVICE_BYTES.max(3 * proposal_bytes) };
         let limits = ServiceLimits {
@@ -418,10 +435,7 @@ impl Leader {
             return;
         }
         let max_bytes = self.get_spare_bytes(context, planner);
-        planner.add_batches(
-            self.collector.select_grants(context, parent, max_bytes, TAIL_RATIO / (1.0 + self.reach.relay_ratio)),
-            self.pass_count > 0,
-        );
+        planner.add_batches(self.collector.select_grants(context, parent, max_bytes, TAIL_RATIO), self.pass_count > 0);
     }
 
     fn are_open_windows_used(&self, context: &Context) -> bool {
@@ -483,7 +497,7 @@ impl Leader {
         policy.edit_proposal(context, &mut proposal);
         let object = encode(&proposal);
         let transfer =
-            select_transfer_with(self.reach.needs_short_frames(context), object.len(), self.reach.relay_ratio, timing);
+            select_transfer_with(relays::estimate_excess_loss(context), object.len(), self.reach.relay_ratio, timing);
         let encoder = Encoder::new(ObjectKind::Proposal, &object, transfer.symbol_bytes.into());
         let mut planner = Planner::new(context, self.reach);
         (self.poll_base, self.published_count, self.pass_count) = (get_poll_base(context), 0, 0);

@@ -30,20 +30,15 @@ pub fn count_symbols(needed_count: usize, failure_rate: f64) -> usize {
 
 /// Returns the shortest transfer of an object of `object_bytes`, in which relays add `relay_ratio` of the symbols.
 pub fn select_transfer(object_bytes: usize, relay_ratio: f32, timing: &Timing) -> Transfer {
-    select_transfer_with(false, object_bytes, relay_ratio, timing)
+    select_transfer_with(1.0, object_bytes, relay_ratio, timing)
 }
 
-/// Like [`select_transfer`]. With `needs_short_frames`, no frame is longer than a vote.
-pub fn select_transfer_with(
-    needs_short_frames: bool,
-    object_bytes: usize,
-    relay_ratio: f32,
-    timing: &Timing,
-) -> Transfer {
+/// Like [`select_transfer`]. With an `excess_loss` above 1, the leader sends that much more, in frames no longer than a vote.
+pub fn select_transfer_with(excess_loss: f32, object_bytes: usize, relay_ratio: f32, timing: &Timing) -> Transfer {
     let total_bytes = OBJECT_HEADER_BYTES + object_bytes;
     let shapes = SYMBOLS_PER_SLOT
         .filter(|&count| {
-            !needs_short_frames
+            excess_loss == 1.0
                 || object_bytes > MAX_SHORT_FRAME_OBJECT_BYTES
                 || count >= timing.count_lent_windows(VOTE_BYTES).min(*SYMBOLS_PER_SLOT.end())
         })
@@ -58,8 +53,8 @@ pub fn select_transfer_with(
     let (symbol_bytes, count) = shapes.min_by_key(get_cost).expect("every supported radio fits five symbols in a slot");
     Transfer {
         symbol_bytes: symbol_bytes as u8,
-        leader_count: (count as f32 * (1.0 - 0.2 * relay_ratio.min(1.0))).ceil() as u16,
-        relay_count: (count as f32 * relay_ratio).round() as u16,
+        leader_count: (count as f32 * excess_loss * (1.0 - 0.2 * relay_ratio.min(1.0))).ceil() as u16,
+        relay_count: (count as f32 * relay_ratio / excess_loss).round() as u16,
     }
 }
 

@@ -43,11 +43,6 @@ impl Reach {
         self.yield_rate < 0.87
     }
 
-    /// Returns whether frames are lost far more often than their links explain, as under a periodic jammer.
-    pub fn needs_short_frames(&self, context: &Context) -> bool {
-        self.yield_rate < 0.75 && !context.peers.has_no_private_loss()
-    }
-
     /// Returns the slots that a poll with its retries takes, without the block's entries.
     pub fn estimate_poll_slots(&self, timing: &Timing) -> f32 {
         timing.get_appeal_slots() as f32 * (0.48 + 0.25 * self.relay_ratio + 1.0 - self.yield_rate)
@@ -94,6 +89,14 @@ impl Reach {
         let target_ratio = (terrain_ratio.max(fade_ratio) + miss_ratio).min(MAX_RELAY_RATIO);
         self.relay_ratio = target_ratio.max(self.relay_ratio - 0.4);
     }
+}
+
+/// Returns the factor by which the typical link delivers less than transfers are sized for, as under a jammer, or 1.
+pub fn estimate_excess_loss(context: &Context) -> f32 {
+    let mut qualities: Vec<_> =
+        get_reliable_nodes(context).iter().map(|node| context.peers[node].link_quality).collect();
+    qualities.sort_by(f32::total_cmp);
+    qualities.get(qualities.len() / 2).filter(|&&quality| quality < 0.61).map_or(1.0, |quality| 0.78 / quality.max(0.4))
 }
 
 /// Returns the followers that vote reliably, have the chain and have sent no invalid data.

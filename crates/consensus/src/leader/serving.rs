@@ -9,7 +9,7 @@ use slotledger_link::GridTime;
 use super::Context;
 use super::redundancy::count_symbols;
 use crate::erasure::{MAX_SOURCE_COUNT, OBJECT_HEADER_BYTES};
-use crate::peers::WEAK_LINK_QUALITY;
+use crate::peers::{Peer, WEAK_LINK_QUALITY};
 use crate::schedule::get_segment_symbol_bytes;
 use crate::segment::{build_segment, count_entry_bytes};
 use crate::state_sync::{build_served_segment, route_position};
@@ -199,13 +199,21 @@ impl Server {
         {
             return (vec![context.index], surplus);
         }
-        let named_relays: NodeSet = receivers.iter().filter_map(|node| context.peers[node].relay).collect();
-        let mut senders = named_relays.intersection(&helpers).iter().choose_multiple(rng, 3);
-        if senders.is_empty() || weak_nodes != receivers {
-            senders.extend(helpers.iter().choose_multiple(rng, 3 - senders.len()));
-            senders.push(context.index);
+        let list_senders = |get_sender: fn(&Peer) -> Option<NodeIndex>| {
+            receivers
+                .iter()
+                .filter_map(|node| get_sender(&context.peers[node]))
+                .collect::<NodeSet>()
+                .intersection(&helpers)
+        };
+        let mut senders = list_senders(|peer| peer.relay).iter().choose_multiple(rng, 3);
+        if senders.len() == 1 && weak_nodes == receivers && strike_count == 0 {
+            return (senders, 1.0);
         }
-        (senders, surplus + 0.25)
+        senders.extend(list_senders(|peer| peer.witness).iter().choose_multiple(rng, 4 - senders.len()));
+        senders.extend(helpers.iter().choose_multiple(rng, 3_usize.saturating_sub(senders.len())));
+        senders.extend((weak_nodes != receivers || senders.is_empty()).then_some(context.index));
+        (senders, surplus + if weak_nodes.is_empty() { 0.15 } else { 0.35 })
     }
 
     /// Returns the section in which one of the nodes that claim to be ahead sends what the leader lacks.

@@ -116,6 +116,12 @@ impl Node {
                 && schedule.start < previous.schedule.end + 20 * SLOT_US
         });
         let mut poll = self.finish_plan(&schedule);
+        if let Some(grants) = plan
+            .find_grants()
+            .filter(|grants| self.grid.grants.as_ref().is_none_or(|known| known.parent != grants.parent))
+        {
+            self.grid.grants = Some(grants.clone());
+        }
         if let Some(grants) = plan.find_grants().filter(|_| is_obeyed && plan.fair_share.is_some()) {
             self.grid.peers.record_grants(grants);
         }

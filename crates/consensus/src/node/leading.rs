@@ -68,6 +68,7 @@ impl Node {
             claim,
             relay_ratio,
             self.voter.get_min_era(self.chain.view().tip(), claim.start),
+            &self.grid.peers,
             self.rng.random(),
         );
         let start = self.get_next_plan_start().max(GridTime::of_slot(claim.start));

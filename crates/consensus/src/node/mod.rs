@@ -45,7 +45,7 @@ use crate::state_sync::StateSync;
 use crate::timing::{HostSpeed, LEAD_US, SLOT_US, Slot, Timing};
 use crate::voter::Voter;
 use crate::voting_state::VotingState;
-use crate::wire::{Appeal, Draw, Position};
+use crate::wire::{Appeal, Draw, Grants, Position};
 use batches::BatchKey;
 use following::ActivePlan;
 use leading::OwnTerm;
@@ -77,6 +77,8 @@ struct GridState {
     own_term: Option<Box<OwnTerm>>,
     /// The slot until which this node repeats the latest certificate in its owner window.
     repetition_end: Slot,
+    /// The first grants for the next block.
+    grants: Option<Grants>,
 }
 
 impl GridState {
@@ -90,6 +92,7 @@ impl GridState {
             plan: None,
             own_term: None,
             repetition_end: 0,
+            grants: None,
         }
     }
 }

@@ -106,8 +106,8 @@ impl Node {
                 self.handle_reply(sender, frame, time)
             }
             (Duty::Open, Frame::Attributed(node, frame)) if plan.schedule.get_invitees().contains(node) => {
-                if let (Some(term), Frame::Appeal(..)) = (&mut self.grid.own_term, &*frame) {
-                    term.leader.open_slot = Some(time.slot());
+                if let Some(term) = &mut self.grid.own_term {
+                    term.leader.record_open_frame(node, matches!(*frame, Frame::Appeal(..)), time.slot());
                 }
                 self.handle_reply(node, *frame, time);
             }
@@ -123,7 +123,13 @@ impl Node {
             }
             (Duty::Probe, _) => {}
             (Duty::Summary, Frame::Summary(summary)) => {
-                if !self.grid.peers.record_summary(&summary, plan.schedule.plan.height, plan.schedule.start, time) {
+                if !self.grid.peers.record_summary(
+                    sender,
+                    &summary,
+                    plan.schedule.plan.height,
+                    plan.schedule.start,
+                    time,
+                ) {
                     self.record_offences([sender].into_iter().collect());
                 }
             }

@@ -98,8 +98,9 @@ impl Node {
         };
         let latest = self.get_latest_ledger();
         let is_served = |time| {
-            (time > oldest_time || self.count_rounds_since(time) < 3 || self.ballot().is_none())
-                && !has_passed(time, self.timing.get_complaint_slots())
+            self.count_rounds_since(time) < 3
+                || (time > oldest_time || self.ballot().is_none())
+                    && !has_passed(time, self.timing.get_complaint_slots())
         };
         term_slots >= self.timing.get_max_lease_slots() && has_passed(self.health.commit_time, service_slots)
             || !self.mempool.get_oldest_time(committed, latest).is_none_or(is_served)

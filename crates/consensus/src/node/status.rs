@@ -110,7 +110,9 @@ impl Node {
             let is_obeying = self.grid.plan.as_ref().is_some_and(|plan| plan.is_obeyed);
             if self.mempool.update_exception(
                 is_stalled || is_genesis && (is_obeying || self.is_height_shared()),
-                self.is_lagging(),
+                // Any node misses a block now and then, and the others may still need this one for a quorum.
+                self.health.get_network_height(self.now)
+                    > self.chain.height() + if self.mempool.recovery().may_vote(self.chain.ledger()) { 2 } else { 0 },
             ) {
                 self.save_voting_state();
             }

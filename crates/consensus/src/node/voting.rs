@@ -15,14 +15,20 @@ use crate::proposals::OpenBallot;
 use crate::timing::{LEAD_US, SLOT_US};
 use crate::voter::Abstention;
 use crate::voting_state::VotingState;
-use crate::wire::{Objection, Progress, Votes, decode};
+use crate::wire::{Motion, Objection, Progress, Proposal, Votes, decode};
 
 /// Owners repeat a certificate for this long, for the nodes that have missed its plan.
 const REPETITION_SLOTS: u32 = 4;
 
 impl Node {
     pub(super) fn handle_proposal(&mut self, object: &Encoder) {
-        if let Ok(proposal) = decode(object.object()) {
+        if let Ok(proposal) = decode::<Proposal>(object.object()) {
+            if let Motion::Notarize(_, body) | Motion::Finalize(_, _, Some(body)) = &proposal.motion
+                && self.get_planned_proposal() == Some(object.id())
+                && let Some(grants) = self.grid.grants.take()
+            {
+                self.grid.peers.record_grant_use(&grants, &body.rows);
+            }
             self.proposals.add_proposal(object.id(), proposal, object.object().len());
             self.request_evaluation();
         }
@@ -179,6 +185,7 @@ impl Node {
         self.proposals.find_ballot_mut(&ballot.id).into_iter().for_each(|open| open.certificate = Some(votes));
         self.grid.repetition_end = self.grid.repetition_end.max(slot + REPETITION_SLOTS);
         self.health.record_quorum(self.now);
+        self.grid.peers.record_missing_depots(ballot.required.difference(&votes.signers));
         if let Some(plan) = self.grid.plan.as_mut().filter(|plan| plan.schedule.plan.proposal == Some(ballot.id))
             && let Some((polled, heard)) = plan.poll.take()
         {
