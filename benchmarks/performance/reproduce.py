@@ -34,17 +34,17 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--jobs", type=int, default=os.cpu_count(), help="parallel simulations (default: all cores)")
     parser.add_argument("--program", type=Path, help="the executable to measure (default: build the working tree)")
-    parser.add_argument("--baseline-program", type=Path, help="the one to compare with (default: build `baseline`)")
+    parser.add_argument("--baseline-program", type=Path, help="the one to compare with (default: build 760bd8c)")
     arguments = parser.parse_args()
     cache_directory = WORK_DIRECTORY / "cache"
     cache_directory.mkdir(parents=True, exist_ok=True)
     programs = {
         "current": arguments.program or build_program(REPOSITORY, arguments.jobs),
-        "baseline": arguments.baseline_program or build_program(extract_revision("baseline"), arguments.jobs),
+        "baseline": arguments.baseline_program or build_program(extract_revision("760bd8c"), arguments.jobs),
     }
     with ThreadPoolExecutor(arguments.jobs) as executor:
         futures = {
-            (case, seed): executor.submit(get_run, programs[case.version], case, seed, cache_directory)
+            (case, seed): executor.submit(get_run, programs, case, seed, cache_directory)
             for seed in SEEDS
             for case in list_cases()
         }

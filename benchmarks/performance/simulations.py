@@ -27,7 +27,6 @@ class Case:
     has_real_signatures: bool = False
     loss: float | None = None
     rate_per_s: int | None = None
-    option: str | None = None
 
 
 @dataclass(frozen=True)
@@ -90,31 +89,31 @@ def read_run(workload_path: Path, record_directory: Path) -> Run:
     )
 
 
-def run_simulation(program: Path, case: Case, seed: int) -> Run:
+def run_simulation(programs: dict[str, Path], case: Case, seed: int) -> Run:
     with tempfile.TemporaryDirectory() as directory_name:
         directory = Path(directory_name)
         template_path, scenario_path = directory / "template.toml", directory / "scenario.toml"
         record_directory = directory / "record"
         template_path.write_text(create_template(case))
         sim_flags = [] if case.has_real_signatures else ["--stand-in-signatures"]
-        sim_flags += [f"--option={case.option}"] if case.option else []
         commands: list[list[str | Path]] = [
-            [program, "scenario", "generate", template_path, "--output", directory, f"--seed={seed}"],
-            [program, "sim", scenario_path, "--output", record_directory, f"--seed={seed}", *sim_flags],
+            [programs["current"], "scenario", "generate", template_path, "--output", directory, f"--seed={seed}"],
+            [programs[case.version], "sim", scenario_path, "--output", record_directory, f"--seed={seed}", *sim_flags],
         ]
         for command in commands:
             subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
         # A sweep passes the promised limits on purpose, so a failed check is reported and the run is kept.
-        check_command: list[str | Path] = [program, "scenario", "check", scenario_path, record_directory]
+        check_command: list[str | Path] = [programs["current"], "scenario", "check", scenario_path, record_directory]
         check = subprocess.run(check_command, check=False, capture_output=True, text=True)
         print(case, f"seed={seed}", check.stdout + check.stderr if check.returncode else "passed", file=sys.stderr)
         return read_run(directory / "workload.csv", record_directory)
 
 
-def get_run(program: Path, case: Case, seed: int, cache_directory: Path) -> Run:
+def get_run(programs: dict[str, Path], case: Case, seed: int, cache_directory: Path) -> Run:
     """Simulates `case`, unless `cache_directory` has the result of the same executable, template and seed."""
+    program = programs[case.version]
     key = hashlib.sha256(program.read_bytes() + repr((case, seed, create_template(case))).encode()).hexdigest()
     cache_path = cache_directory / f"{key}.json"
     if not cache_path.exists():
-        cache_path.write_text(json.dumps(vars(run_simulation(program, case, seed))))
+        cache_path.write_text(json.dumps(vars(run_simulation(programs, case, seed))))
     return Run(**json.loads(cache_path.read_text()))

@@ -102,7 +102,6 @@ def format_tables(results: Results) -> str:
         "Current": cases.CURRENT.items(),
         "Baseline": cases.BASELINE.items(),
         "Stand-in signatures": cases.STAND_IN.items(),
-        "Signed batches, stand-in signatures": cases.SIGNED_BATCHES.items(),
         "Loss": loss_cases,
         "Load": [(f"{rate}/s", case) for rate, case in cases.LOAD_SWEEP.items()],
     }

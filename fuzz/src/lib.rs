@@ -1,6 +1,8 @@
-//! The protocol tests' harness and properties, built as a library for the fuzz targets.
+//! The consensus tests' properties, built as a library for the fuzz targets.
 
-#[path = "../../crates/protocol/tests/protocol/harness/mod.rs"]
-pub mod harness;
-#[path = "../../crates/protocol/tests/protocol/properties/mod.rs"]
-pub mod properties;
+#[path = "../../crates/consensus/tests/tampering"]
+pub mod tampering {
+    mod cluster;
+    mod edit;
+    pub mod property;
+}

@@ -45,7 +45,8 @@ pub enum Action {
 pub enum Rewrite {
     Edit(Edits),
     Status([u8; 3]),
-    Bulletin([u8; 3], Edits),
+    /// A negative height wraps around.
+    Bulletin([u8; 3], i8, Edits),
 }
 
 fn create_entry(quantity: u64) -> EncodedEntry {
@@ -134,8 +135,8 @@ fn rewrite_payload(cluster: &Cluster, original: &Transmission, kind: u8, rewrite
     let body = match rewrite {
         Rewrite::Edit(edits) => edits.edit_bytes(body),
         Rewrite::Status(report) => Frame::Status(report.into()).to_bytes(),
-        Rewrite::Bulletin(report, edits) => {
-            let bulletin = Bulletin { position: Position::Chain(node.chain().height()), relay: Some(0), profile: None };
+        Rewrite::Bulletin(report, height, edits) => {
+            let bulletin = Bulletin { position: Position::Chain((height >> 4) as u64), relay: Some(0), profile: None };
             Frame::Bulletin(report.into(), edits.edit_value(bulletin)).to_bytes()
         }
     };
