@@ -124,6 +124,8 @@ pub enum Strategy {
     FalseActivity,
     /// As leader, serves nobody and arranges to be its own successor.
     SucceedSelf,
+    /// Jams the bids of each lottery, and then bids itself.
+    JamBids,
 }
 
 impl Strategy {
@@ -140,7 +142,7 @@ impl Strategy {
     ];
 
     /// The strategies that aim at particular rules of the protocol.
-    pub const TARGETED: [Self; 12] = [
+    pub const TARGETED: [Self; 13] = [
         Self::Eclipse,
         Self::Covert,
         Self::Flood,
@@ -153,6 +155,7 @@ impl Strategy {
         Self::FalseHeight,
         Self::FalseActivity,
         Self::SucceedSelf,
+        Self::JamBids,
     ];
 
     /// Returns the strategy of the node at `position` in the fault's node list; never [`Strategy::Mixed`].

@@ -66,6 +66,7 @@ pub fn create_tactics(kind: &FaultKind, position: usize) -> Option<Vec<Box<dyn T
         Strategy::FalseHeight => list_tactics![Complain, BlockElection::new(ElectionSignal::FalseHeight)],
         Strategy::FalseActivity => list_tactics![Complain, BlockElection::new(ElectionSignal::FrameBursts(11))],
         Strategy::SucceedSelf => list_tactics![Complain, Stall, SucceedSelf],
+        Strategy::JamBids => list_tactics![Complain, JamBids::default(), Usurp::default()],
         Strategy::Mixed => unreachable!("resolve() never returns Mixed"),
     })
 }

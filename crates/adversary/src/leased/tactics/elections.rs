@@ -1,14 +1,15 @@
 //! Attacks on the election of a leader.
 
+use slotledger_consensus::election::{BID_SLOTS, LOTTERY_SLOTS, Lottery, is_ticket_low, list_bid_windows, rank_ticket};
 use slotledger_consensus::schedule::{Duty, Schedule};
 use slotledger_consensus::statement::get_ticket_message;
-use slotledger_consensus::timing::Slot;
-use slotledger_consensus::wire::{Claim, Draw, Frame, Plan, Report, Section};
+use slotledger_consensus::timing::{LEAD_US, MAX_BODY_BYTES, Slot};
+use slotledger_consensus::wire::{Bid, Claim, Draw, Frame, Plan, Report, Section};
 use slotledger_crypto::Signature;
 use slotledger_link::GridTime;
 
 use super::plans::{create_plan, pad_plan, send_plan};
-use super::{Context, Tactic, Turn};
+use super::{Content, Context, Tactic, Turn};
 
 fn sign_ticket(context: &Context, draw: Draw) -> Signature {
     context.coalition.sign(&get_ticket_message(&context.node.chain().ledger().chain_id(), draw))
@@ -146,6 +147,52 @@ impl Tactic for BlockElection {
                     context.send_turn(turn);
                 }
                 self.next_slot = slot + 3;
+            }
+        }
+    }
+}
+
+/// The coalition's first member puts an empty frame in each window of a lottery's candidates. The member with the lowest
+/// ticket bids in the windows of the repeaters, and then idles through its trial.
+#[derive(Default)]
+pub struct JamBids {
+    last_slot: Slot,
+    lowest_bid: Option<Bid>,
+}
+
+impl Tactic for JamBids {
+    fn handle_timer(&mut self, context: &mut Context) {
+        let slot = (context.time + 2 * LEAD_US).slot();
+        let lottery = context.node.leadership().get_vacancy(slot).and_then(|vacancy| vacancy.get_lottery(slot));
+        let Some(Lottery { draw, start }) = lottery.filter(|_| slot > self.last_slot) else { return };
+        self.last_slot = slot;
+        if self.lowest_bid.is_none_or(|bid| bid.draw != draw) {
+            let message = get_ticket_message(&context.node.chain().ledger().chain_id(), draw);
+            let bids = context.coalition.members.iter().map(|candidate| Bid {
+                candidate,
+                draw,
+                ticket: context.coalition.sign_as(candidate, &message),
+            });
+            self.lowest_bid = bids.min_by_key(|bid| rank_ticket(&bid.ticket));
+        }
+        let member_count = context.node.chain().ledger().committee().members().len();
+        let own_bid =
+            self.lowest_bid.filter(|bid| bid.candidate == context.index && is_ticket_low(&bid.ticket, member_count));
+        // A plan starts in the slot before `slot`.
+        if slot == start + LOTTERY_SLOTS + 1 && own_bid.is_some() {
+            let (Draw::Term(term) | Draw::Period(term)) = draw;
+            let slot_count = context.node.timing().get_max_lease_slots() - LOTTERY_SLOTS;
+            send_trial(context, Claim { term, start: slot - 1 }, Vec::new(), slot_count);
+            self.last_slot += slot_count;
+        } else if slot < start + LOTTERY_SLOTS {
+            let content = match slot < start + BID_SLOTS {
+                true => (context.coalition.get_rank() == 0).then(|| Content::Payload(Vec::new())),
+                false => own_bid.map(|bid| Content::Frame(Frame::Bid(bid))),
+            };
+            for ((time, _), content) in list_bid_windows(context.node.timing(), slot).zip(content.iter().cycle()) {
+                let mut turn = Turn::new(time, None, MAX_BODY_BYTES);
+                turn.set_content(content.clone());
+                context.send_turn(turn);
             }
         }
     }

@@ -26,7 +26,7 @@ use super::{entries, plans};
 pub use babble::{AimedBabble, Babble, Silence};
 pub use batches::{EquivocateBatches, Flood, Repudiate, Spam};
 pub use censor::{Censor, DropRelayed, Eclipse, NODES_PER_ECLIPSED_DEPOT, Split};
-pub use elections::{BlockElection, ElectionSignal, Impersonate, Usurp};
+pub use elections::{BlockElection, ElectionSignal, Impersonate, JamBids, Usurp};
 pub use fork::Fork;
 pub use garbage::{Forge, Mutate, Pollute};
 pub use replay::Replay;
