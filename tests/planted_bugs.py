@@ -48,14 +48,15 @@ def copy_repository(destination: Path) -> None:
 
 
 def run_test(directory: Path, bug: Bug, expected_result: str) -> str | None:
-    """Runs the test of `bug` in `directory`. Returns the problem, or None if cargo reports `expected_result`."""
-    crate, executable, test_name = bug.test
-    command = ["cargo", "test", "--package", f"slotledger-{crate}", "--test", executable, "--", test_name]
+    """Runs the tests of `bug` in `directory`. Returns the problem, or None if cargo reports `expected_result`."""
+    crate, executable, *test_names = bug.test
+    command = ["cargo", "test", "--package", f"slotledger-{crate}", "--test", executable, "--", *test_names]
     environment = os.environ | CARGO_ENVIRONMENT
     result = subprocess.run(command, cwd=directory, env=environment, capture_output=True, text=True, check=False)
-    if f"{test_name} ... {expected_result}" in result.stdout:
+    other_names = [name for name in test_names if f"{name} ... {expected_result}" not in result.stdout]
+    if not other_names:
         return None
-    return f"the result of {test_name} is not {expected_result}\n{result.stdout or result.stderr}"
+    return f"the result of {other_names} is not {expected_result}\n{result.stdout or result.stderr}"
 
 
 def check_bug(directory: Path, bug: Bug) -> str | None:
