@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
-use slotledger_core_api::{BlockStore, Options};
+use slotledger_core_api::{BlockStore, Options, SetupError};
 use slotledger_crypto::Digest;
 use slotledger_ledger::{Block, BlockError, Certificate, CertifiedBlock, Execution, Ledger};
 use slotledger_row_codec::{RowModel, RowStatistics};
@@ -139,11 +139,21 @@ pub struct Chain {
 
 impl Chain {
     /// Returns the chain that ends with `ledger`'s last block.
-    pub fn new(ledger: Ledger, store: Box<dyn BlockStore>, options: Options) -> Self {
+    ///
+    /// It fails if `store` lacks a recent block after the last checkpoint. Row models are trained on those, and with
+    /// another model than its peers' a node could decode no proposal and no segment.
+    pub fn new(ledger: Ledger, store: Box<dyn BlockStore>, options: Options) -> Result<Self, SetupError> {
+        const { assert!(PIPELINE_DEPTH + MODEL_INTERVAL_BLOCKS + MAX_TRAINING_BLOCKS <= RECENT_BLOCK_COUNT as u64) };
+        let recent_blocks = (1..=ledger.height())
+            .rev()
+            .take(RECENT_BLOCK_COUNT)
+            .take_while(|&height| !options.is_checkpoint_height(height))
+            .map(|height| store.get_block(height).ok_or(SetupError::MissingRecentBlock(height)))
+            .collect::<Result<_, _>>()?;
         let view = ChainView { ledger, candidates: VecDeque::new(), tip: None, models: Vec::new() };
-        let mut chain = Self { view, incomplete_block: None, recent_blocks: VecDeque::new(), store, options };
+        let mut chain = Self { view, incomplete_block: None, recent_blocks, store, options };
         chain.update_models();
-        chain
+        Ok(chain)
     }
 
     /// Returns the state and the uncommitted blocks.

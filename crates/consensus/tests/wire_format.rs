@@ -39,7 +39,7 @@ fn list_frames() -> Vec<Sample> {
         ("bulletin", Frame::Bulletin(report, Bulletin { position: Position::Chain(812), relay: Some(5), profile })),
         ("aggregate_gaps", Frame::Aggregate(1, create_votes([3, 140]).0)),
         ("aggregate_complement", Frame::Aggregate(1, create_votes(2..150).0)),
-        ("aggregate_bitmap", Frame::Aggregate(1, create_votes((0..40).step_by(2)).0)),
+        ("aggregate_bitmap", Frame::Aggregate(1, create_votes((0..40).step_by(3)).0)),
         ("summary", Frame::Summary(summary)),
         ("chunk", Frame::Chunk(vec![1, 2])),
         ("nack", Frame::Nack(vec![5])),

@@ -288,6 +288,9 @@ pub enum SubmitError {
 /// The reason why a node cannot start from its disk.
 #[derive(Debug, thiserror::Error)]
 pub enum SetupError {
+    /// The disk lacks the committed block at this height, which is after the last checkpoint.
+    #[error("block {0} is missing from the data directory; restore the directory from an archive, or empty it")]
+    MissingRecentBlock(u64),
     /// The voting state is from a later release.
     #[error("the stored voting state has format version {0}, which this release cannot read")]
     UnknownVersion(u8),

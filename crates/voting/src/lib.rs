@@ -32,7 +32,7 @@ pub enum Refusal {
     Locked(Round),
 }
 
-/// One node's votes at one height. The caller syncs it to disk before it transmits a vote that it allowed (rule V5).
+/// One node's votes at one height. The caller syncs it to disk before it transmits a vote that it allowed (rule V6).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Voter<Value> {
     notarize_vote: Option<Vote<Value>>,

@@ -155,7 +155,7 @@ impl Node {
         let health = Health::new(secret_key.public_key(), now);
         let queue = PendingQueue::new(index, &ledger, setup.pending_entries, setup.is_last_sender);
         let state_sync = StateSync::new(Downloader::resume(&setup.download, &ledger, scheme.clone(), options, now_us));
-        let mut chain = Chain::new(ledger, setup.block_store, options);
+        let mut chain = Chain::new(ledger, setup.block_store, options)?;
         if let Some((block, attestation)) = block.zip(attestation) {
             let candidate = Candidate::execute(chain.ledger(), block)
                 .map_err(|error| SetupError::CorruptVotingState(error.into()))?;

@@ -1,6 +1,8 @@
 //! Votes and entries reach the disk before the radio, and a node that may have lost some does not vote.
 
+use slotledger_consensus::chain::Chain;
 use slotledger_consensus::wire::{Frame, Origin, Progress};
+use slotledger_core_api::{Options, SetupError};
 
 use crate::harness::{Disk, Script, TARGET, create_issue};
 use crate::{INELIGIBLE, OTHER_CHILD, STALE_ROUND, assert_locked};
@@ -134,4 +136,15 @@ fn a_false_genesis_does_not_let_a_wiped_or_rolled_back_node_vote_at_its_last_hei
         script.commit_block(&boot_block);
         assert_eq!(script.poll_notarize(&second, 1), INELIGIBLE, "is_wiped: {is_wiped}");
     }
+}
+
+#[test]
+fn a_node_does_not_start_without_a_block_that_trains_its_row_model() {
+    let mut script = Script::new();
+    script.commit_block(&Script::create_siblings(&script.get_ledger())[0]);
+    let open_chain = |disk: &Disk| Chain::new(script.get_ledger(), Box::new(disk.clone()), Options::default());
+    let mut disk = script.host.disk.clone();
+    assert!(open_chain(&disk).is_ok());
+    disk.blocks.remove(0);
+    assert!(matches!(open_chain(&disk), Err(SetupError::MissingRecentBlock(1))));
 }

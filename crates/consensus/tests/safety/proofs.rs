@@ -1,10 +1,13 @@
 //! Each signature that the node relies on is verified.
 
-use slotledger_consensus::statement::get_renew_message;
+use slotledger_consensus::leader::HonestPolicy;
+use slotledger_consensus::statement::{get_batch_message, get_renew_message};
 use slotledger_consensus::wire::*;
 use slotledger_crypto::NodeSet;
+use slotledger_ledger::Batch;
+use slotledger_row_codec::RowModel;
 
-use crate::harness::{LEADER, PEERS, Script, TARGET};
+use crate::harness::{LEADER, PEERS, Script, TARGET, create_issue};
 
 fn create_aggregate_section(aggregate_count: u8) -> Section {
     Section::Reports { reporters: NodeSet::new(), aggregate_count, spacing_ms: 200, summary_count: 0, summary_bytes: 0 }
@@ -144,4 +147,21 @@ fn a_relay_sums_only_valid_votes_and_aggregates() {
     script.host.deliver_in_window(LEADER, &Frame::Aggregate(id[0], script.sign_aggregate(&PEERS, b"other")));
     script.finish_plan();
     assert!(script.host.frames.contains(&Frame::Aggregate(id[0], script.sign_aggregate(&[2], &message))));
+}
+
+#[test]
+fn a_leader_proposes_only_validly_signed_appeals() {
+    let mut script = Script::new();
+    script.host.node.set_policy(Box::new(HonestPolicy));
+    script.follow_target_until(|host| host.node.leadership().is_certified());
+    let term = script.host.node.leadership().tenure().unwrap();
+    let [forged, genuine] = [2, 3].map(|depot| Batch { depot, entries: vec![create_issue(1)] });
+    for batch in [&forged, &genuine] {
+        let signature = script.sign_message(3, &get_batch_message(&script.get_ledger().chain_id(), batch, 0, None));
+        let appeal = Appeal { sequence: 0, signature, rows: RowModel::new().encode(&batch.entries) };
+        script.host.deliver_as_owner(batch.depot, &Frame::Appeal(Report::default(), appeal));
+    }
+    script.follow_target_until(|host| host.disk.blocks.len() == 2);
+    assert_eq!(script.host.disk.blocks[1].block.batches, [genuine]);
+    assert!(script.host.node.leadership().tenure().unwrap().is_same_term(&term));
 }

@@ -156,8 +156,16 @@ impl Host {
         self.deliver_frame_at(window.expect("sender has a later window").start, frame);
     }
 
-    fn deliver_frame_at(&mut self, start: GridTime, frame: &Frame) {
-        let payload = self.node.link().seal_lent(start, &frame.to_bytes());
+    /// Delivers `frame` in the next owner window of `owner`.
+    pub fn deliver_as_owner(&mut self, owner: NodeIndex, frame: &Frame) {
+        let slot = (self.get_time().slot() + 1..).find(|&slot| self.node.link().get_owner(slot) == owner).unwrap();
+        self.deliver_frame_at(GridTime::of_slot(slot), frame);
+    }
+
+    pub fn deliver_frame_at(&mut self, start: GridTime, frame: &Frame) {
+        let (link, body) = (self.node.link(), frame.to_bytes());
+        let payload =
+            if start.0 % SLOT_US == 0 { link.seal_owner(start.slot(), &body) } else { link.seal_lent(start, &body) };
         self.wait_until(|host| host.get_time() > start + RadioParameters::DEFAULT.get_airtime_us(payload.len()));
         self.node.handle_frame(self.now_us, self.node.link().to_local(start).unwrap().0, &payload);
         self.drain_outputs();

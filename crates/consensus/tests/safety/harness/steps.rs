@@ -5,6 +5,7 @@ use std::sync::Arc;
 use slotledger_consensus::chain::Candidate;
 use slotledger_consensus::election::LOTTERY_SLOTS;
 use slotledger_consensus::erasure::{Encoder, ObjectId};
+use slotledger_consensus::schedule::Duty;
 use slotledger_consensus::statement::{
     compute_commitment, get_batch_message, get_notarize_message, get_plan_message, get_renew_message,
     get_ticket_message,
@@ -13,7 +14,6 @@ use slotledger_consensus::wire::*;
 use slotledger_core_api::Core;
 use slotledger_crypto::{Aggregate, NodeIndex, NodeSet, Scheme, Signature};
 use slotledger_ledger::{Batch, Block, EncodedEntry, Ledger, get_chained_finalize_message, get_finalize_message};
-
 use slotledger_row_codec::RowModel;
 use slotledger_voting::Round;
 
@@ -251,6 +251,26 @@ impl Script {
         let end_slot = self.host.get_time().slot() + 3 * self.host.node.timing().get_service_slots();
         self.host.wait_until(|host| host.get_time().slot() > end_slot);
         self.certifies_leases = false;
+    }
+
+    /// Lets the target lead until `condition` holds. The peers report, and vote on whatever it proposes.
+    pub fn follow_target_until(&mut self, condition: impl Fn(&Host) -> bool) {
+        let find_peer_window = |host: &Host| {
+            let mut windows = host.node.schedule()?.windows.iter().filter(|window| window.start > host.get_time());
+            windows
+                .find(|window| window.sender != TARGET && matches!(window.duty, Duty::Vote | Duty::Status { .. }))
+                .copied()
+        };
+        for _ in 0..1000 {
+            self.host.wait_until(|host| condition(host) || find_peer_window(host).is_some());
+            let Some(window) = find_peer_window(&self.host).filter(|_| !condition(&self.host)) else { return };
+            let frame = match self.host.node.ballot().filter(|_| window.duty == Duty::Vote) {
+                Some(ballot) => Frame::Vote(Report::default(), self.sign_message(window.sender, &ballot.message)),
+                None => Frame::Status(Report::default()),
+            };
+            self.host.deliver_frame_at(window.start, &frame);
+        }
+        panic!("the condition is false after 1000 windows");
     }
 
     pub fn restart_into_stall(&mut self) {
