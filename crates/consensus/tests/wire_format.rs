@@ -67,6 +67,7 @@ fn create_plan() -> Plan {
         Section::Forward { window_count: 3, body_bytes: 90 },
         Section::Open { invitees: nodes, window_count: 16 },
         Section::Heartbeat(1),
+        Section::Probe(nodes),
     ];
     Plan {
         leader: 140,

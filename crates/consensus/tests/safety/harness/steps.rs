@@ -258,7 +258,9 @@ impl Script {
         let find_peer_window = |host: &Host| {
             let mut windows = host.node.schedule()?.windows.iter().filter(|window| window.start > host.get_time());
             windows
-                .find(|window| window.sender != TARGET && matches!(window.duty, Duty::Vote | Duty::Status { .. }))
+                .find(|window| {
+                    window.sender != TARGET && matches!(window.duty, Duty::Vote | Duty::Probe | Duty::Status { .. })
+                })
                 .copied()
         };
         for _ in 0..1000 {
