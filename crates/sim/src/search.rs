@@ -81,7 +81,7 @@ impl Case {
             scenario.workload.iter_mut().for_each(|row| row.household = row.household.map(|card| card % 2));
         }
         if let Some(first_row) = scenario.workload.iter().find(|row| row.counterparty.is_none()).cloned()
-            && rng.random_ratio(1, 4)
+            && rng.random_ratio(1, 2)
         {
             for row in &mut scenario.workload {
                 *row = WorkloadRow { time_us: row.time_us, depot: row.depot, ..first_row.clone() };
@@ -139,6 +139,7 @@ impl Case {
         for &(node, error_days) in &self.clock_errors {
             simulation.set_clock_error(node, error_days);
         }
+        simulation.hosts.iter_mut().for_each(|host| host.notices_losses_late = simulation.world.rng.random_ratio(3, 4));
         let mut officers = Officers::new(self.officers_depot, &self.changes);
         let extra_loss = 1.0 - (1.0 - self.safety_phase_loss) / (1.0 - scenario.medium.loss);
         for until_us in (SECOND_US..=scenario.duration_us).step_by(SECOND_US as usize) {

@@ -63,6 +63,9 @@ pub struct Host {
     armed_submit_us: Option<i64>,
     /// The row whose submission is answered once its write is synced.
     unanswered_row: Option<usize>,
+    /// Whether the client learns of lost rows only at the next review, so that its later rows overtake them.
+    pub notices_losses_late: bool,
+    lost_rows: Vec<usize>,
     /// The days by which the wall clock is ahead.
     pub clock_error_days: i64,
     process: Option<Process>,
@@ -82,6 +85,8 @@ impl Host {
             client,
             armed_submit_us: None,
             unanswered_row: None,
+            notices_losses_late: false,
+            lost_rows: Vec::new(),
             clock_error_days: 0,
             process: None,
             is_paused: false,

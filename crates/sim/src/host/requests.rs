@@ -24,12 +24,16 @@ impl Host {
         for row_index in self.client.get_pending_rows().collect::<Vec<_>>() {
             match self.disk.find_submission(&row_index.to_string()) {
                 Ok(Some(submission)) => self.reply_from_disk(world, submission.ticket),
+                Ok(None) if self.notices_losses_late => self.lost_rows.push(row_index),
                 Ok(None) => self.reply(world, row_index, Reply::NotFound),
             }
         }
     }
 
-    pub(super) fn review_state(&mut self, world: &World) {
+    pub(super) fn review_state(&mut self, world: &mut World) {
+        for row_index in std::mem::take(&mut self.lost_rows) {
+            self.reply(world, row_index, Reply::NotFound);
+        }
         let clock = self.read_clock(world);
         let Some(Process { node, replica, view, next_review_us, .. }) = &mut self.process else { return };
         *next_review_us = world.now_us + REVIEW_INTERVAL_US;

@@ -47,18 +47,26 @@ pub fn draw_faults(all_nodes: &[NodeIndex], rng: &mut impl Rng) -> Vec<Fault> {
         let is_permanent = matches!(kind, FaultKind::Byzantine(_)) && rng.random();
         faults.push(Fault { at_us, until_us: (!is_permanent).then_some(at_us + duration_us as i64), kind, nodes });
     }
-    if rng.random_ratio(1, 4) {
+    if rng.random_ratio(1, 3) {
         faults.extend(draw_disk_swap(draw_subset(faulty_nodes, rng), rng));
     }
     faults
 }
 
-/// Takes the disks of `nodes` out, runs them on empty ones, and puts the old ones back with their pending entries.
-fn draw_disk_swap(nodes: Vec<NodeIndex>, rng: &mut impl Rng) -> [Fault; 2] {
+/// Cuts `nodes` off, so that entries stay pending on their disks. Then runs them on empty disks, and puts the old ones back.
+fn draw_disk_swap(nodes: Vec<NodeIndex>, rng: &mut impl Rng) -> [Fault; 3] {
     let snapshot_at_us = rng.random_range(SAFETY_PHASE_US / 6..SAFETY_PHASE_US / 2);
     let return_us = rng.random_range(SAFETY_PHASE_US * 2 / 3..SAFETY_PHASE_US - SECOND_US);
-    [(snapshot_at_us, FaultKind::Wipe), (return_us, FaultKind::Rollback { snapshot_at_us })].map(|(at_us, kind)| {
-        Fault { at_us, until_us: Some(at_us + SECOND_US), kind, nodes: FaultNodes::Listed(nodes.clone()) }
+    [
+        (snapshot_at_us - 10 * SECOND_US, snapshot_at_us, FaultKind::Partition),
+        (snapshot_at_us, snapshot_at_us + SECOND_US, FaultKind::Wipe),
+        (return_us, return_us + SECOND_US, FaultKind::Rollback { snapshot_at_us }),
+    ]
+    .map(|(at_us, until_us, kind)| Fault {
+        at_us,
+        until_us: Some(until_us),
+        kind,
+        nodes: FaultNodes::Listed(nodes.clone()),
     })
 }
 
