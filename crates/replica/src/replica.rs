@@ -110,8 +110,8 @@ impl Replica {
         clock: HostClock,
         submit: impl FnOnce(Submission) -> Result<(), SubmitError>,
     ) -> Result<Option<Date>, S::Error> {
-        self.log_state(view, status);
         if view.get_stale_reason().is_some() {
+            self.log_state(view, status);
             return Ok(None);
         }
         let (ledger, now_us) = (&*view.ledger, clock.monotonic_us);
@@ -122,6 +122,7 @@ impl Replica {
             DateWait::Waiting { deadline_us, .. } if now_us < deadline_us => self.date_wait,
             _ => DateWait::Ended,
         };
+        self.log_state(view, status);
         let report = ledger.create_date_report(view.depot, dates.own);
         if let Some(entry) = report.or_else(|| self.announcer.poll_entry(ledger, view.depot, now_us))
             && !self.admission.has_generated_entry(view, store)?

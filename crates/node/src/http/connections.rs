@@ -34,8 +34,6 @@ pub(crate) async fn serve_connections(
     builder.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(MAX_HEADER_BYTES);
     // Without vectored writes, hyper copies each body into a buffer that the reply budget does not cover.
     builder.writev(true);
-    // hyper panics when it formats a date before 1970 or after 9999, and a depot's clock may be anywhere.
-    builder.auto_date_header(false);
     loop {
         // Unlike the inherent method, this one retries after errors such as a full descriptor table.
         let (stream, _) = axum::serve::Listener::accept(&mut listener).await;

@@ -177,8 +177,7 @@ fn device_with_another_date_raises_the_alarm() {
             .unwrap()
     };
     assert_eq!(send_time("today").status(), 400);
-    // Formatting that header would panic on a host whose clock is before 1970.
-    assert!(!send_time("-5").headers().contains_key("date"));
+    assert_eq!(send_time("-5").status(), 200);
     let get_alarm = || cluster.nodes[0].send_get("/v1/status").json["date_alarm"].take();
     wait_until(|| get_alarm().as_str().is_some_and(|alarm| alarm.contains("1970-01-01 on this node or a device")));
 }

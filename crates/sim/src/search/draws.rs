@@ -47,7 +47,9 @@ pub fn draw_faults(all_nodes: &[NodeIndex], rng: &mut impl Rng) -> Vec<Fault> {
         let is_permanent = matches!(kind, FaultKind::Byzantine(_)) && rng.random();
         faults.push(Fault { at_us, until_us: (!is_permanent).then_some(at_us + duration_us as i64), kind, nodes });
     }
-    if rng.random_ratio(1, 3) {
+    if rng.random_ratio(1, 4) {
+        // The empty disks must commit entries before the old ones return, which many other faults would prevent.
+        faults.truncate(2);
         faults.extend(draw_disk_swap(draw_subset(faulty_nodes, rng), rng));
     }
     faults
