@@ -33,9 +33,10 @@ The statement expires after 32 blocks, so a forgotten setting does not cover the
 
 ## Another state root
 
-A served block has no hashes, so a mismatch proves nothing, and adding them costs 64 bytes per served block. The node waits
-for five mismatches over 45 s at a height that more than f peers report. A false alarm needs a node that truly lags and gets
-only forged blocks for that long, and it ends with the next commit.
+A served block has no hashes, so a mismatch proves nothing, and adding them costs 64 bytes per served block. The first rule
+waited for five mismatches, but a real node with a planted wrong root verified only three segments in 70 s. Now one mismatch
+counts if no commit follows for 45 s while more than f peers report that height. A false alarm needs a forged block and a node
+that is not served for that long. Its reads are then stale anyway, and the alarm ends with the next commit.
 
 ## The date
 
@@ -44,3 +45,15 @@ requiring f + 1 witnesses leaves a valley with one correct clock behind. So fewe
 and only if no witness contradicts them. Under nightly shutdowns that is the true date, whoever says it. The remaining risk:
 with no honest witness at all, a liar gains a day each time that half of the depots restart. A bound of three days would cover
 weekends, but would triple that gain.
+
+A clock before 1970 panics inside hyper. Turning its `Date` header off did not help, since it formats the date regardless, so
+`crates/httpdate` replaces the dependency that panics.
+
+## The search
+
+A planted match by content survived 100 seeds twice. It needs a pending entry on a disk that is taken out, equal entries committed
+from an empty disk, and the old disk's return; under 12 overlapping faults the empty disk rarely commits. With that sequence as one
+draw beside at most two other faults, 4 of 100 seeds find it. A boot with the genesis link key fails 16 of 100.
+
+The simulator's profile of `counter` (44 CPU s with stand-in signatures) is flat: no function has over 6%, and none of the host
+over 0.7%. Executions were already shared, so nothing was changed for speed.

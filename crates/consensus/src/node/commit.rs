@@ -116,8 +116,8 @@ impl Node {
     pub(super) fn apply_segment(&mut self, segment: VerifiedSegment) {
         segment.commits.iter().for_each(|(candidate, certificate)| self.commit_block(candidate, *certificate));
         segment.tip.iter().for_each(|tip| self.apply_attestation(tip));
-        if let Some((height, _)) = segment.failure {
-            self.record_mismatch(height);
+        if segment.failure.is_some_and(|(height, _)| height == self.chain.height() + 1) {
+            self.health.divergence.record_mismatch(self.now);
         }
         self.catch_up.finish_verification();
         self.request_segment_check();

@@ -9,13 +9,9 @@ use super::Node;
 use crate::wire::{Position, Profile};
 
 impl Node {
-    /// Records that the served block at `height` does not execute here, or fails its certificate. That counts only if an
-    /// honest node has committed that height.
-    pub(super) fn record_mismatch(&mut self, height: u64) {
-        if height == self.chain.height() + 1
-            && height <= self.health.confirmed_height
-            && self.health.divergence.record_mismatch(self.now)
-        {
+    pub(super) fn check_divergence(&mut self) {
+        let height = self.chain.height() + 1;
+        if height <= self.health.confirmed_height && self.health.divergence.record_lag(self.now) {
             self.outbox.emit_event(Event::Diverged { height });
         }
     }

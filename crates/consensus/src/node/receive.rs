@@ -47,6 +47,7 @@ impl Node {
                 self.record_report(owner, report, time);
                 self.grid.peers.record_bulletin(owner, &bulletin);
                 self.update_confirmed_height();
+                self.check_divergence();
                 report
             }
             Frame::Appeal(report, appeal) => {
