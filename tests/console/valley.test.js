@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { it } from "node:test";
 import { DAY_MS } from "../../crates/node/console/format.js";
 import { clickButton, locateRow, waitForText } from "./browser.js";
+import { waitUntil } from "./cluster.js";
 import { startFixture } from "./fixture.js";
 import { DEPOT_COUNT, mockLargeValley } from "./overview.js";
 
@@ -75,4 +76,11 @@ it("displays the node's alarm about another device's date", async (test) => {
   const page = await desktop.openAs(test, "clerk", "Stock");
   await page.clock.setFixedTime(Date.now() + 10 * DAY_MS);
   await waitForText(page.getByRole("alert"), /ledger's date is .* a device signed in/);
+});
+
+// A node believes the earliest of its users' recent dates, so only one user's clock is advanced in this file.
+it("advances the ledger's date to that of the devices at two depots", async (test) => {
+  for (const { openAs } of devices)
+    await (await openAs(test, "clerk", "Counter")).clock.setFixedTime(Date.now() + 12 * DAY_MS);
+  await waitUntil(async () => assert.equal((await cluster.getNode(3).sendRequest("status")).date, getFutureDate(12)));
 });
