@@ -87,6 +87,10 @@ pub struct Leadership {
     dense_time: GridTime,
     /// The start of the last term that this node joined for its votes.
     joined_start: Slot,
+    /// The end of the last plan that this node obeyed.
+    plan_end: GridTime,
+    /// Whether this node joined the current term without a verified bid or vote.
+    is_joined_on_trust: bool,
 }
 
 impl Leadership {
@@ -106,6 +110,8 @@ impl Leadership {
             traffic_end: now,
             dense_time: GridTime::default(),
             joined_start: 0,
+            plan_end: now,
+            is_joined_on_trust: false,
         }
     }
 
@@ -229,7 +235,8 @@ impl Leadership {
         let vacancy = self.get_vacancy(now.slot() + 1);
         self.previous_cause = vacancy.map(|vacancy| vacancy.cause);
         self.next_standby.1 |= self.is_certified() && self.is_contested();
-        (self.tenure, self.release_slot, self.complaint_slot) = (Some(tenure), None, None);
+        (self.tenure, self.release_slot, self.complaint_slot, self.is_joined_on_trust) =
+            (Some(tenure), None, None, false);
         self.resume_term(now);
     }
 
@@ -350,6 +357,22 @@ impl Leadership {
                 now,
             );
             self.joined_start = tenure.start;
+        }
+    }
+
+    /// Records the end of a plan that this node obeys.
+    pub fn record_plan_end(&mut self, end: GridTime) {
+        self.plan_end = end;
+    }
+
+    /// Follows a trial that many nodes seem to answer, if this node's own leader has stopped. Answers can be forged, so it
+    /// never does so for two terms in a row.
+    pub fn join_trial(&mut self, candidate: NodeIndex, claim: &Claim, now: GridTime) {
+        let trial = self.get_trial(candidate, claim);
+        let is_leader_gone = now.slot() > self.plan_end.slot() + self.timing.get_silence_slots() + RECALL_SLOTS;
+        if is_leader_gone && !self.is_joined_on_trust && self.tenure.is_none_or(|tenure| tenure.leader != candidate) {
+            self.join_term(trial, now);
+            self.is_joined_on_trust = self.tenure.is_some_and(|tenure| tenure.is_same_term(&trial));
         }
     }
 

@@ -21,6 +21,10 @@ pub const WEAK_LINK_QUALITY: f32 = 0.35;
 const GUARANTEED_BYTES_PER_S: f32 = 2.5;
 const MAX_CREDIT_BYTES: f32 = 100.0;
 const DOUBT_DECAY_PER_ROUND: f32 = 0.95;
+/// Too many relays cost less than too few, so a node assumes fading links until it has seen otherwise.
+const INITIAL_FADE_RATE: f32 = 0.17;
+const FADE_RATE_GAIN: f32 = 0.03;
+const JAM_MEMORY_US: i64 = 180_000_000;
 const VOTE_RATE_GAIN: f32 = 0.15;
 const LINK_QUALITY_GAIN: f32 = 0.07;
 /// A relay may lie, so a request that only a summary reports is limited to this, or to the depot's recent demand.
@@ -95,6 +99,10 @@ pub struct Peers {
     suspects: NodeSet,
     /// The moving average of the share of the counted votes, over good links, that this node did not receive itself.
     private_loss: f32,
+    /// The moving average of the share of the plans that this node could not decode from the leader's symbols alone.
+    fade_rate: f32,
+    /// The last time at which more than a third of the nodes lacked symbols of a proposal.
+    jam_time: Option<GridTime>,
     /// One bit for each of the latest slots, set if its owner was heard, and the latest such slot.
     owner_history: (u64, Slot),
 }
@@ -124,6 +132,8 @@ impl Peers {
             missing_depots: NodeSet::new(),
             suspects: NodeSet::new(),
             private_loss: 0.1,
+            fade_rate: INITIAL_FADE_RATE,
+            jam_time: None,
             owner_history: (0, now.slot()),
         }
     }
@@ -155,6 +165,21 @@ impl Peers {
     /// Returns whether a frame that this node loses usually reaches nobody.
     pub fn has_no_private_loss(&self) -> bool {
         self.private_loss < 0.03
+    }
+
+    /// Returns the share of the plans that this node could not decode from the leader's symbols alone.
+    pub fn fade_rate(&self) -> f32 {
+        self.fade_rate
+    }
+
+    /// Records whether this node needed relays for a plan, or missed it.
+    pub fn record_fade(&mut self, has_faded: bool) {
+        self.fade_rate += FADE_RATE_GAIN * (f32::from(has_faded) - self.fade_rate);
+    }
+
+    /// Returns whether a recent proposal failed at so many nodes that a jammer is likely.
+    pub fn was_jammed(&self, now: GridTime) -> bool {
+        self.jam_time.is_some_and(|time| now - time < JAM_MEMORY_US)
     }
 
     /// Returns how many owners of the 64 slots before `slot` were heard.
@@ -331,9 +356,7 @@ impl Peers {
         body_bytes: usize,
         rng: &mut impl Rng,
     ) -> Summary {
-        let is_plain = |node: NodeIndex| {
-            matches!(self[node].report.progress, Progress::Ready(Reception::Direct | Reception::Faded))
-        };
+        let is_plain = |node: NodeIndex| self[node].report.progress == Progress::READY;
         let has_request = |node: NodeIndex| self[node].report.request > SizeClass::default();
         let mut nodes: Vec<_> = nodes.iter().filter(|&node| self.has_direct_report(node, plan_start)).collect();
         nodes.retain(|&node| has_request(node) || !is_plain(node));
@@ -362,6 +385,10 @@ impl Peers {
 
     /// Records which of the online nodes with a window, `expected`, this node received.
     pub fn record_receptions(&mut self, expected: NodeSet, heard: NodeSet) {
+        let incomplete_nodes = self.filter_nodes(heard, |peer| matches!(peer.report.progress, Progress::Incomplete(_)));
+        if incomplete_nodes.len() > (heard.len() / 2).max(16) {
+            self.jam_time = Some(self.round_starts[0]);
+        }
         for node in expected.iter() {
             let peer = self.get_peer_mut(node);
             peer.link_quality += LINK_QUALITY_GAIN * (f32::from(heard.contains(node)) - peer.link_quality);

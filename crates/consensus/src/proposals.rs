@@ -128,6 +128,11 @@ impl Proposals {
         self.ballots.iter_mut().find(|open| open.ballot.id == *id)
     }
 
+    /// Returns the size of the largest recent proposal.
+    pub fn get_largest_bytes(&self) -> usize {
+        self.ballots.iter().map(|open| open.ballot.proposal_bytes).max().unwrap_or(0)
+    }
+
     /// Returns the newest certificate with its proposal's identifier.
     pub fn get_latest_certificate(&self) -> Option<(ObjectId, Aggregate)> {
         self.ballots.iter().find_map(|open| Some((open.ballot.id, open.certificate?)))

@@ -16,7 +16,11 @@ use super::turn::Turn;
 const WAIT_SECTIONS: [Section; 2] = [Section::Pause(400), Section::Heartbeat(3)];
 
 fn lay_out_plan(mut plan: Plan, start: GridTime, timing: &Timing) -> Option<Schedule> {
-    let relay_ratio = if plan.relays.is_empty() { 0.0 } else { f32::from(plan.relay_percent) / 100.0 };
+    let relay_ratio = if plan.relays.is_empty() {
+        0.0
+    } else {
+        f32::from(plan.transfer.relay_count) / f32::from(plan.transfer.leader_count.max(1))
+    };
     plan.transfer = select_transfer(encode(&plan).len() + Signature::BYTES + 2, relay_ratio, timing);
     let leader = plan.leader;
     Schedule::new(plan, start, timing, &mut |_| leader)

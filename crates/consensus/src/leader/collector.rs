@@ -8,7 +8,7 @@ use slotledger_ledger::{Batch, Ledger, MAX_ENTRY_BYTES};
 use slotledger_row_codec::RowModel;
 
 use super::Context;
-use super::budget::compute_fair_share;
+use super::budget::{MIN_SHARE_BYTES, compute_fair_share};
 use crate::batch::{BatchSignature, ChunkSpec, Envelope, OfferedBatch, PairKey};
 use crate::peers::Peers;
 use crate::timing::Slot;
@@ -109,7 +109,8 @@ impl Collector {
 
     fn get_request_bytes(&self, context: &Context, depot: NodeIndex) -> usize {
         let request_bytes = context.peers.get_current_report(depot).map_or(0, |report| report.request.to_bytes());
-        match self.failure_counts[usize::from(depot)] {
+        let is_suspect = context.peers.suspects().contains(depot) && !context.peers[depot].is_credible();
+        match self.failure_counts[usize::from(depot)].max(if is_suspect { 2 * MAX_FAILURE_COUNT } else { 0 }) {
             count if count < MAX_FAILURE_COUNT => request_bytes,
             count if (usize::from(depot) + self.round_count).is_multiple_of((count / 2).min(4)) => {
                 request_bytes.min(PROBE_BYTES)
@@ -172,13 +173,23 @@ impl Collector {
                 context.chain.view().get_model(parent.height() + 1).map(|model| (parent.clone(), model.clone()));
         }
         let mut depots: NodeSet = self.list_retries().map(|(depot, _)| depot).collect();
-        let requests = self.list_new_requests(context, parent);
+        let get_overhead = |&(depot, _): &(NodeIndex, usize)| {
+            if self.needs_signature(context, depot) { SIGNED_OVERHEAD_BYTES } else { OVERHEAD_BYTES }
+        };
+        // If the lease has no room even for small batches, the depots take turns.
+        let mut requests = self.list_new_requests(context, parent);
+        requests.sort_by_key(|&(depot, _)| {
+            u32::from(depot + 1).wrapping_mul(context.start.slot().wrapping_mul(0x9e37_79b9) | 1)
+        });
+        let mut total_bytes = 0;
+        requests.retain(|request| {
+            total_bytes += get_overhead(request) + MIN_SHARE_BYTES;
+            total_bytes <= max_bytes
+        });
+        let overhead_bytes = requests.iter().map(get_overhead).sum();
         let get_weight = |depot| usize::from(parent.committee().get_weight(depot));
         if self.receptions.is_empty() {
-            let get_overhead = |&(depot, _): &(NodeIndex, usize)| {
-                if self.needs_signature(context, depot) { SIGNED_OVERHEAD_BYTES } else { OVERHEAD_BYTES }
-            };
-            let max_bytes = max_bytes.min(MAX_BUDGET_BYTES).saturating_sub(requests.iter().map(get_overhead).sum());
+            let max_bytes = max_bytes.min(MAX_BUDGET_BYTES).saturating_sub(overhead_bytes);
             let get_demand = |depot| {
                 (2 * context.peers[depot].demand_bytes as usize + self.get_request_bytes(context, depot)).div_ceil(3)
             };

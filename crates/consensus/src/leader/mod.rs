@@ -98,8 +98,8 @@ pub(crate) struct Leader {
 }
 
 impl Leader {
-    /// `relay_ratio` is the predecessor's estimate, and `era` the least that this node's own votes allow.
-    pub fn new(claim: Claim, relay_ratio: f32, era: u16, peers: &Peers, seed: [u8; 32]) -> Self {
+    /// `era` is the least that this node's own votes allow.
+    pub fn new(claim: Claim, era: u16, peers: &Peers, seed: [u8; 32]) -> Self {
         Self {
             claim,
             first_height: 0,
@@ -110,7 +110,7 @@ impl Leader {
             collector: Collector::new(peers),
             proposer: Proposer::new(era),
             server: Server::new(),
-            reach: Reach::new(relay_ratio),
+            reach: Reach::new(),
 
             pass_count: 0,
             proposal_slot: claim.start,
@@ -167,6 +167,7 @@ impl Leader {
         if !context.leadership.is_certified() {
             self.first_height = context.chain.height();
         }
+        self.reach.update_ratio(context);
         self.review_poll(context);
         let mut step = self.select_step(context, policy);
         let certificate = self.find_unpublished_certificate();
@@ -191,7 +192,7 @@ impl Leader {
                     .and_then(|poll| poll.votes))
                 .map(Votes),
             fair_share: self.collector.get_fair_share(),
-            relay_percent: (100.0 * self.reach.relay_ratio) as u8,
+
             ..step.plan
         };
         policy.edit_plan(context, &mut step.plan);
@@ -346,7 +347,7 @@ impl Leader {
         let reserve_slots = 1.2 * self.reach.estimate_poll_slots(context.timing) + planner.count_served_slots() as f32;
         // Collecting a byte takes about as long as spreading it without relays.
         let byte_slots =
-            self.reach.estimate_byte_slots(context.timing) + Reach::new(0.0).estimate_byte_slots(context.timing);
+            self.reach.estimate_byte_slots(context.timing) + Reach::new().estimate_byte_slots(context.timing);
         ((context.get_remaining_slots() as f32 - reserve_slots).max(4.0) / byte_slots) as usize
     }
 
@@ -431,10 +432,14 @@ impl Leader {
             2 => 6 * missing_bytes > collected_bytes,
             _ => !self.collector.has_grants(),
         };
-        if !is_worthwhile {
+        let mut max_bytes = self.get_spare_bytes(context, planner);
+        if !is_worthwhile || 2 * collected_bytes > 3 * max_bytes {
             return;
         }
-        let max_bytes = self.get_spare_bytes(context, planner);
+        // The block that follows a failure is smaller, in case its predecessor failed by size.
+        if !is_handover(context) && context.start.slot() < context.tenure.start + context.timing.get_service_slots() {
+            max_bytes = max_bytes * 3 / 4;
+        }
         planner.add_batches(self.collector.select_grants(context, parent, max_bytes, TAIL_RATIO), self.pass_count > 0);
     }
 

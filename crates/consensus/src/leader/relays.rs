@@ -18,19 +18,26 @@ pub struct Reach {
     pub relay_ratio: f32,
     /// The moving average of the share of the reliable voters whose votes arrive in a poll's first pass.
     pub yield_rate: f32,
-    /// The moving average of the share of the voters that needed relays.
-    fade_rate: f32,
     last_miss_rate: f32,
 }
 
 impl Reach {
-    pub fn new(relay_ratio: f32) -> Self {
-        Self {
-            relay_ratio: relay_ratio.min(MAX_RELAY_RATIO),
-            yield_rate: 0.98 - relay_ratio.min(1.0) / 12.0,
-            fade_rate: (relay_ratio - 0.7).max(0.0) / 5.0,
-            last_miss_rate: 0.0,
-        }
+    pub fn new() -> Self {
+        Self { relay_ratio: 0.0, yield_rate: 0.97, last_miss_rate: 0.06 }
+    }
+
+    /// Sets the relay ratio from what this node has measured itself, so that neither a predecessor nor liars decide it.
+    pub fn update_ratio(&mut self, context: &Context) {
+        let min_slot = context.start.slot().saturating_sub(context.timing.get_offline_slots());
+        let weak_nodes = context.peers.filter_nodes(context.get_followers(), |peer| {
+            peer.active_slot >= min_slot && peer.link_quality < WEAK_LINK_QUALITY
+        });
+        let terrain_ratio = (weak_nodes.len() as f32 * 0.35 - 0.2).clamp(0.0, 0.9);
+        let fade_ratio = (9.0 * (context.peers.fade_rate() - 0.04)).clamp(0.0, 1.15);
+        let miss_ratio =
+            if context.peers.has_no_private_loss() { 0.0 } else { 4.0 * (0.93 - self.yield_rate).max(0.0) };
+        self.relay_ratio = (terrain_ratio.max(fade_ratio) + miss_ratio).min(MAX_RELAY_RATIO);
+        self.yield_rate = self.yield_rate.min(1.0 - self.relay_ratio / 25.0);
     }
 
     /// Returns whether links fade or differ, or frames often reach nobody.
@@ -69,25 +76,6 @@ impl Reach {
         // Nodes that fail together miss one poll and are then no longer reliable. Only a bad channel spoils two in a row.
         let lasting_miss_rate = miss_rate.min(std::mem::replace(&mut self.last_miss_rate, miss_rate) + 0.03);
         self.yield_rate += (1.0 - lasting_miss_rate - self.yield_rate) / 2.0;
-        let heard_signers = context.peers.filter_nodes(signers.intersection(&reliable), |peer| peer.is_report_direct);
-        let faded_nodes = context.filter_by_progress(|progress| progress == Progress::Ready(Reception::Faded));
-        let fade_rate = faded_nodes.intersection(&heard_signers).len() as f32 / heard_signers.len().max(1) as f32;
-        self.fade_rate += (fade_rate - self.fade_rate) * (heard_signers.len() as f32 / 100.0).clamp(0.05, 0.6);
-        let min_slot = context.start.slot().saturating_sub(context.timing.get_appeal_slots());
-        let weak_nodes = context.peers.filter_nodes(context.get_followers(), |peer| {
-            peer.active_slot >= min_slot && peer.link_quality < WEAK_LINK_QUALITY
-        });
-        let weak_nodes = weak_nodes.union(
-            &context
-                .filter_by_progress(|progress| matches!(progress, Progress::Ready(Reception::Weak(_))))
-                .intersection(&signers),
-        );
-        let terrain_ratio = (weak_nodes.len() as f32 * 0.3).min(0.9);
-        let fade_ratio = 7.0 * (self.fade_rate - 0.025);
-        let miss_ratio =
-            if context.peers.has_no_private_loss() { 0.0 } else { 4.0 * (0.94 - self.yield_rate).max(0.0) };
-        let target_ratio = (terrain_ratio.max(fade_ratio) + miss_ratio).min(MAX_RELAY_RATIO);
-        self.relay_ratio = target_ratio.max(self.relay_ratio - 0.4);
     }
 }
 
@@ -96,7 +84,11 @@ pub fn estimate_excess_loss(context: &Context) -> f32 {
     let mut qualities: Vec<_> =
         get_reliable_nodes(context).iter().map(|node| context.peers[node].link_quality).collect();
     qualities.sort_by(f32::total_cmp);
-    qualities.get(qualities.len() / 2).filter(|&&quality| quality < 0.61).map_or(1.0, |quality| 0.78 / quality.max(0.4))
+    let min_factor = if context.peers.was_jammed(context.start) { 1.3 } else { 1.0 };
+    qualities
+        .get(qualities.len() / 2)
+        .filter(|&&quality| quality < 0.58)
+        .map_or(min_factor, |quality| 0.78 / quality.max(0.4))
 }
 
 /// Returns the followers that vote reliably, have the chain and have sent no invalid data.

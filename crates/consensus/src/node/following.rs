@@ -34,7 +34,6 @@ pub struct ActivePlan {
     /// This node's lent windows that are still to come.
     pub own_windows: VecDeque<Window>,
     pub heard_nodes: NodeSet,
-    pub leader_symbol_count: usize,
 
     pub forwarder: Option<Forwarder>,
     pub tally: Tally,
@@ -53,12 +52,6 @@ impl ActivePlan {
         self.was_followed || 8 * self.heard_nodes.len() > usize::from(self.schedule.plan.node_count) + 8
     }
 
-    /// Returns whether far fewer of the leader's symbols of the proposal have arrived than independent loss explains.
-    pub fn has_faded(&self) -> bool {
-        let is_leader_symbol = |window: &&Window| matches!(window.duty, Duty::Proposal(Some(_)));
-        5 * self.leader_symbol_count < 2 * self.schedule.windows.iter().filter(is_leader_symbol).count()
-    }
-
     /// Returns when the plan next needs a timer.
     pub fn get_next_time(&self) -> Option<GridTime> {
         self.own_windows.front().map(|window| window.start - LEAD_US).into_iter().chain(self.votes_end).min()
@@ -66,7 +59,7 @@ impl ActivePlan {
 }
 
 impl Node {
-    pub(super) fn request_plan_check(&mut self, object: Arc<Encoder>) {
+    pub(super) fn request_plan_check(&mut self, object: Arc<Encoder>, is_relayed: bool) {
         let Ok(SignedPlan { plan, signature }) = decode(object.object()) else { return };
         let (time, ledger) = (self.get_grid_time(), self.chain.ledger());
         let start = plan.start.expand_near(time);
@@ -74,6 +67,18 @@ impl Node {
         let max_age_us = i64::from(self.timing.get_appeal_slots()) * SLOT_US;
         if !(0..max_age_us).contains(&(time - start)) || !ledger.committee().members().contains(plan.leader) {
             return;
+        }
+        if let Some(previous) = self
+            .grid
+            .plan
+            .as_ref()
+            .map(|plan| &plan.schedule)
+            .filter(|previous| previous.plan.leader == plan.leader && previous.start < start)
+        {
+            if start > previous.end + 3 * SLOT_US / 2 {
+                self.grid.peers.record_fade(true);
+            }
+            self.grid.peers.record_fade(is_relayed);
         }
         let (signer, chain_id, now) = (self.signer.clone(), ledger.chain_id(), self.now);
         self.outbox.request_job(now, move || {
@@ -90,6 +95,10 @@ impl Node {
         }
         let is_obeyed = self.grid.leadership.accept_plan(plan.leader, plan.claim.as_ref(), start, time);
         if !is_obeyed {
+            if let Some((term, tenure)) = self.grid.own_term.as_mut().zip(self.grid.leadership.tenure()) {
+                term.has_rival |=
+                    plan.claim.is_none_or(|claim| (claim.start, plan.leader) < (tenure.start, tenure.leader));
+            }
             if plan.claim.is_some() && self.grid.leadership.is_certified() {
                 // The candidate has missed a certificate.
                 self.grid.repetition_end = time.slot() + self.timing.get_appeal_slots();
@@ -155,7 +164,6 @@ impl Node {
             is_obeyed: false,
             was_followed,
             heard_nodes: NodeSet::new(),
-            leader_symbol_count: 0,
 
             forwarder: find_last(&own_windows, &[Duty::Forward]).map(|_| Forwarder::default()),
             tally: Tally::default(),
@@ -177,6 +185,7 @@ impl Node {
     fn obey_plan(&mut self) {
         let Some(plan) = &mut self.grid.plan else { return };
         plan.is_obeyed = true;
+        self.grid.leadership.record_plan_end(plan.schedule.end);
         let Plan { leader, fair_share, is_last, .. } = plan.schedule.plan;
         if is_last {
             self.grid
@@ -184,10 +193,6 @@ impl Node {
                 .record_release((plan.schedule.end + 2 * LEAD_US).slot() + 1, plan.schedule.plan.is_contested);
         }
         self.mempool.update_fair_share(fair_share, plan.schedule.plan.has_proposal());
-        if plan.schedule.plan.has_proposal() {
-            self.relay_ratio +=
-                (f32::from(plan.schedule.plan.relay_percent) / 100.0 - self.relay_ratio).clamp(-0.15, 0.15);
-        }
         let previous_leader = self.health.leader.replace(leader);
         if previous_leader != Some(leader) {
             let reason = match self.grid.leadership.get_vacancy_cause() {
@@ -235,6 +240,20 @@ impl Node {
             self.outbox.request_job(self.now + SLOT_US, move || {
                 Computed::Support(ballot.verify_votes(&signer.scheme, &votes).then_some(tenure))
             });
+        }
+    }
+
+    /// Joins the trial of the current plan if many nodes answer it and this node's own leader is gone (rule L7).
+    pub(super) fn review_foreign_trial(&mut self) {
+        let plan = self
+            .grid
+            .plan
+            .as_ref()
+            .filter(|plan| !plan.is_obeyed && plan.is_followed())
+            .map(|plan| &plan.schedule.plan);
+        if let Some((leader, claim)) = plan.and_then(|plan| Some((plan.leader, plan.claim?))) {
+            self.grid.leadership.join_trial(leader, &claim, self.link.to_grid(self.now).unwrap_or_default());
+            self.review_obedience();
         }
     }
 

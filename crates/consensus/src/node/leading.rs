@@ -9,7 +9,7 @@ use super::Node;
 
 use crate::erasure::Encoder;
 use crate::leader::{Context, HonestPolicy, Leader, Step};
-use crate::leadership::VacancyCause;
+
 use crate::schedule::{Duty, Schedule};
 use crate::statement::get_plan_message;
 use crate::timing::{LEAD_US, SLOT_US, Slot};
@@ -25,14 +25,14 @@ const SILENT_WINDOW_COUNT: usize = 24;
 const MIN_PROBE_COUNT: usize = 3;
 /// After this many plans without an answer, the leader is cut off and only disturbs its successor.
 const MAX_UNANSWERED_COUNT: usize = 3;
-/// The least relay ratio after a failed leader, whose estimate may have been the cause.
-const CAUTIOUS_RELAY_RATIO: f32 = 0.4;
 
 /// The state of this node's own trial or term.
 pub struct OwnTerm {
     pub leader: Leader,
     /// The signed batches whose check is running.
     pub unverified_count: usize,
+    /// Whether a plan of a leader with a lease or an earlier claim has arrived.
+    pub has_rival: bool,
     /// When the leader next acts.
     timer: GridTime,
     unanswered_count: usize,
@@ -60,20 +60,15 @@ impl Node {
     pub(super) fn start_trial(&mut self, claim: Claim) {
         let (time, leadership) = (self.get_grid_time(), &mut self.grid.leadership);
         leadership.start_term(leadership.get_trial(self.signer.index, &claim), time);
-        let mut relay_ratio = self.relay_ratio;
-        if self.grid.leadership.get_vacancy_cause() != Some(VacancyCause::Release) {
-            relay_ratio = relay_ratio.max(CAUTIOUS_RELAY_RATIO);
-        }
         let leader = Leader::new(
             claim,
-            relay_ratio,
             self.voter.get_min_era(self.chain.view().tip(), claim.start),
             &self.grid.peers,
             self.rng.random(),
         );
         let start = self.get_next_plan_start().max(GridTime::of_slot(claim.start));
         self.issue_next_plan(
-            Box::new(OwnTerm { leader, unverified_count: 0, timer: start, unanswered_count: 0 }),
+            Box::new(OwnTerm { leader, unverified_count: 0, has_rival: false, timer: start, unanswered_count: 0 }),
             start,
         );
     }
@@ -136,8 +131,12 @@ impl Node {
         let is_ignored = plan.schedule.plan.has_proposal()
             && !is_aborted
             && 4 * known_count < self.chain.ledger().committee().members().len();
+        let vote_count = term.leader.get_signers().union(&plan.tally.get_signers()).len();
+        let is_outvoted = term.has_rival
+            && plan.schedule.plan.proposal.is_some()
+            && 2 * vote_count < self.chain.ledger().committee().members().len();
         let has_collided = is_aborted && plan.schedule.start.slot() == tenure.start
-            || is_ignored && !self.grid.leadership.is_certified();
+            || (is_ignored || is_outvoted) && !self.grid.leadership.is_certified();
         tracing::debug!(
             answer_count = answering_nodes.len(),
             vote_count = plan.tally.get_signers().len(),

@@ -121,8 +121,6 @@ pub struct Node {
     rest_end: LocalTime,
     timing: Timing,
     host_speed: HostSpeed,
-    /// Follows the leaders' relay ratios slowly, so that one of them cannot mislead its successor.
-    relay_ratio: f32,
     link: Link,
     grid: GridState,
     chain: Chain,
@@ -170,7 +168,7 @@ impl Node {
             rest_end: now,
             timing,
             host_speed: HostSpeed::default(),
-            relay_ratio: 0.5,
+
             grid: GridState::new(link.generation(), timing, GridTime::default()),
             link,
             chain,
@@ -279,6 +277,7 @@ impl Node {
         self.next_tick = self.now + (GridTime::of_slot(slot + 1) - time) - LEAD_US;
 
         self.update_recovery();
+        self.review_foreign_trial();
         if self.is_deaf(slot) || !self.is_lagging() && !self.has_missed_plans() {
             self.health.current_time = self.now;
         }

@@ -95,7 +95,7 @@ impl Node {
         let Some(plan) = &mut self.grid.plan else { return };
         if duty != Duty::Open {
             plan.heard_nodes.insert(sender);
-            plan.leader_symbol_count += usize::from(matches!(duty, Duty::Proposal(Some(_))));
+
             self.grid.peers.record_frame(sender, time.slot());
         }
         match (duty, frame) {
@@ -164,13 +164,11 @@ impl Node {
         let is_reply = self.find_window(time).is_some();
         self.grid.peers.record_report(node, report, height, time, is_reply);
         if report.has_complaint {
-            if !self.grid.leadership.is_contested()
-                && self.grid.own_term.is_some()
-                && self.grid.leadership.is_certified()
-            {
+            let was_contested = self.grid.leadership.is_contested();
+            self.grid.leadership.record_complaint(time.slot());
+            if self.grid.leadership.is_contested() && !was_contested && self.grid.own_term.is_some() {
                 tracing::debug!(node, ?report, "reviewed a complaint");
             }
-            self.grid.leadership.record_complaint(time.slot());
         }
     }
 
@@ -186,13 +184,14 @@ impl Node {
         // The leader's symbols define its object, so only relays can be wrong.
         let relay = sender.filter(|&sender| self.schedule().is_some_and(|schedule| schedule.plan.leader != sender));
         let sender = if symbol.index < crate::erasure::FIRST_REPAIR_INDEX { relay } else { sender };
+        let is_relayed = symbol.index >= crate::erasure::FIRST_REPAIR_INDEX;
         let delivery = self.dissemination.handle_symbol(sender, symbol, &self.grid.peers.suspects(), &mut self.rng);
         if !delivery.polluters.is_empty() {
             self.record_offences(delivery.polluters);
         }
         let Some(object) = delivery.object else { return };
         match object.kind() {
-            ObjectKind::Plan => self.request_plan_check(object),
+            ObjectKind::Plan => self.request_plan_check(object, is_relayed),
             ObjectKind::Proposal => self.handle_proposal(&object),
             ObjectKind::Segment => decode(object.object()).into_iter().for_each(|segment| self.handle_segment(segment)),
         }

@@ -97,12 +97,14 @@ impl Node {
             return false;
         };
         let latest = self.get_latest_ledger();
+        let extension_slots = self.timing.get_extension_slots(self.proposals.get_largest_bytes());
         let is_served = |time| {
             self.count_rounds_since(time) < 3
                 || (time > oldest_time || self.ballot().is_none())
                     && !has_passed(time, self.timing.get_complaint_slots())
         };
-        term_slots >= self.timing.get_max_lease_slots() && has_passed(self.health.commit_time, service_slots)
+        term_slots >= self.timing.get_max_lease_slots()
+            && has_passed(self.health.commit_time, service_slots + extension_slots / 2)
             || !self.mempool.get_oldest_time(committed, latest).is_none_or(is_served)
     }
 
@@ -113,9 +115,7 @@ impl Node {
             if !self.mempool.recovery().may_vote(self.chain.ledger()) {
                 progress = Progress::Refusing(Objection::Ineligible);
             } else if leader.is_some_and(|leader| self.grid.peers[leader].link_quality < WEAK_LINK_QUALITY) {
-                progress = Progress::Ready(self.sample_neighbor().map_or(Reception::Faded, Reception::Weak));
-            } else if self.grid.plan.as_ref().is_some_and(super::ActivePlan::has_faded) {
-                progress = Progress::Ready(Reception::Faded);
+                progress = Progress::Ready(self.sample_neighbor().map_or(Reception::Direct, Reception::Weak));
             }
         }
         let (latest, slot) = (self.get_latest_ledger(), self.get_slot());

@@ -175,8 +175,6 @@ pub struct Plan {
     pub certificate: Option<Votes>,
     /// If the block budget is used up, the row bytes per block that a depot of weight 1 can count on.
     pub fair_share: Option<SizeClass>,
-    /// The relays' symbols per 100 of the leader's. A successor starts from this estimate.
-    pub relay_percent: u8,
     /// Whether the leader gives up the channel at the end of this plan.
     pub is_last: bool,
     /// Whether it does so after a complaint, so that the standby succeeds it.

@@ -61,8 +61,7 @@ pub enum Progress {
 pub enum Reception {
     /// Well enough.
     Direct,
-    /// Usually well, but it needed relays for this proposal.
-    Faded,
+
     /// Badly. It receives this node well.
     Weak(NodeIndex),
 }
@@ -113,8 +112,8 @@ impl From<Report> for [u8; 3] {
     fn from(report: Report) -> Self {
         let (variant, detail) = match report.progress {
             Progress::Ready(Reception::Direct) => (0, 0),
-            Progress::Ready(Reception::Faded) => (0, 1),
-            Progress::Ready(Reception::Weak(relay)) => (0, relay + 2),
+
+            Progress::Ready(Reception::Weak(relay)) => (0, relay + 1),
             Progress::Busy => (1, 0),
             Progress::Incomplete(detail) => (2, detail),
             Progress::Behind(detail) => (3, detail),
@@ -140,8 +139,7 @@ impl From<[u8; 3]> for Report {
         let bits = u32::from_be_bytes([0, bytes[0] & 0xf, bytes[1], bytes[2]]);
         let detail = bits as u16 % DETAIL_COUNT;
         let progress = match (bits >> 9 & 7, detail) {
-            (0, 1) => Progress::Ready(Reception::Faded),
-            (0, 2..) if usize::from(detail - 2) < MAX_NODE_COUNT => Progress::Ready(Reception::Weak(detail - 2)),
+            (0, 1..) if usize::from(detail - 1) < MAX_NODE_COUNT => Progress::Ready(Reception::Weak(detail - 1)),
             (0, _) => Progress::READY,
             (1, _) => Progress::Busy,
             (2, _) => Progress::Incomplete(detail),

@@ -18,8 +18,8 @@ fn a_plan_needs_its_leaders_signature() {
     let mut script = Script::new();
     script.ensure_lease();
     for signer in [2, LEADER] {
-        script.send_plan(Plan { relay_percent: 77, ..Plan::default() }, signer);
-        assert_eq!(script.host.node.schedule().unwrap().plan.relay_percent == 77, signer == LEADER);
+        script.send_plan(Plan { is_contested: true, ..Plan::default() }, signer);
+        assert_eq!(script.host.node.schedule().unwrap().plan.is_contested, signer == LEADER);
     }
 }
 

@@ -48,7 +48,7 @@ pub struct FalseReports;
 fn invent_report(context: &mut Context) -> Report {
     let (height, rng) = (context.node.chain().height(), &mut context.coalition.rng);
     let progress = match rng.random_range(0..8) {
-        0 => Progress::Ready(context.coalition.members.iter().choose(rng).map_or(Reception::Faded, Reception::Weak)),
+        0 => Progress::Ready(context.coalition.members.iter().choose(rng).map_or(Reception::Direct, Reception::Weak)),
         1 => Progress::Incomplete(DETAIL_COUNT - 1),
         2 => Progress::Behind(truncate_detail(height.saturating_sub(1))),
         3 => Progress::Behind(truncate_detail(rng.random_range(0..=height))),

@@ -77,12 +77,12 @@ impl Tactic for SucceedSelf {
     }
 }
 
-/// States a fair share of nothing, the largest redundancy for its successor and, once it has a lease, a later height.
+/// States a fair share of nothing and, once it has a lease, a later height.
 pub struct Mislead;
 
 impl Tactic for Mislead {
     fn edit_plan(&mut self, context: &LeaderContext, _: &mut Coalition, plan: &mut Plan) {
-        (plan.fair_share, plan.relay_percent) = (Some(SizeClass::default()), u8::MAX);
+        plan.fair_share = Some(SizeClass::default());
         if context.leadership.is_certified() && plan.certificate.is_none() {
             plan.height += 1_000;
         }
