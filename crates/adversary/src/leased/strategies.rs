@@ -43,17 +43,9 @@ pub fn create_tactics(kind: &FaultKind, position: usize) -> Option<Vec<Box<dyn T
         Strategy::TimeLie => list_tactics![TimeLie],
         Strategy::Replay => list_tactics![Replay::default()],
         Strategy::Eclipse => list_tactics![censor_eclipsed, Eclipse, Overstay],
-        Strategy::Covert => list_tactics![
-            Abstain::PERIODICALLY,
-            DropRelayed,
-            FalseLag,
-            HideAppeal,
-            Complain,
-            censor_all,
-            Eclipse,
-            Overstay,
-            Delay
-        ],
+        Strategy::Covert => {
+            list_tactics![Abstain::PERIODICALLY, DropRelayed, FalseLag, Complain, censor_all, Eclipse, Overstay, Delay]
+        }
         Strategy::Flood => list_tactics![censor_eclipsed, Flood, Eclipse, Pollute, Complain, Overstay],
         Strategy::Conceal => list_tactics![Complain, Conceal::default()],
         Strategy::Split => list_tactics![Complain, VoteAlways, Split, Overstay],

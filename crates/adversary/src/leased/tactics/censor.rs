@@ -63,8 +63,8 @@ pub fn set_first_voters(plan: &mut Plan, mut nodes: NodeSet) {
     }
 }
 
-/// As leader, gives the busiest depots no grant, and includes their appeals only when the voters are about to enforce
-/// them. As relay, omits them and sends them nothing.
+/// As leader, gives the busiest depots no grant and omits their appeals.
+/// As relay, omits them and sends them nothing.
 pub struct Censor {
     pub nodes_per_victim: usize,
 }

@@ -30,7 +30,7 @@ pub use elections::{BlockElection, ElectionSignal, Impersonate, JamBids, Usurp};
 pub use fork::Fork;
 pub use garbage::{Forge, Mutate, Pollute};
 pub use replay::Replay;
-pub use reports::{Complain, FalseLag, FalseReports, HideAppeal};
+pub use reports::{Complain, FalseLag, FalseReports};
 pub use terms::{Conceal, Delay, Mislead, NeverFinalize, Overstay, Stall, SucceedSelf};
 pub use time_lie::TimeLie;
 pub use votes::{Abstain, VoteAlways};

@@ -7,7 +7,6 @@ use slotledger_consensus::wire::{
     DETAIL_COUNT, Frame, Objection, Position, Progress, Reception, Report, SizeClass, truncate_detail,
 };
 
-use super::entries::create_appeal;
 use super::{Context, Tactic, Turn};
 
 /// Answers in a status window that the core leaves unused.
@@ -84,20 +83,6 @@ impl Tactic for FalseReports {
                 }
                 _ => {}
             }
-        }
-    }
-}
-
-/// Shows an appeal to some voters and not to an honest leader, so that they refuse its lease.
-pub struct HideAppeal;
-
-impl Tactic for HideAppeal {
-    fn rewrite_turn(&mut self, context: &mut Context, turn: &mut Turn) {
-        if turn.is_owner_window() && !context.is_coalition_leading() {
-            let followers = context.get_honest_followers();
-            let receiver_count = [2, 4, 12, followers.len()][context.coalition.get_rank() % 4];
-            let receivers = followers.iter().choose_multiple(&mut context.coalition.rng, receiver_count);
-            turn.add_variant(create_appeal(context, Report::default(), 1), receivers.into_iter().collect());
         }
     }
 }

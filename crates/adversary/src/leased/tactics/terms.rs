@@ -61,7 +61,7 @@ impl Tactic for Stall {
     }
 }
 
-/// Proposes no entry, and announces a release for after the end of its lease, to be recalled as the standby.
+/// Proposes no entry, and releases the channel just before or after its lease ends, to be recalled as the standby.
 pub struct SucceedSelf;
 
 impl Tactic for SucceedSelf {
@@ -71,7 +71,7 @@ impl Tactic for SucceedSelf {
 
     fn edit_plan(&mut self, context: &LeaderContext, _: &mut Coalition, plan: &mut Plan) {
         if context.leadership.is_certified() {
-            plan.sections.push(Section::Pause(1_200));
+            plan.sections.extend((context.tenure.term % 4 == 3).then_some(Section::Pause(1_200)));
             plan.is_last = true;
         }
     }
