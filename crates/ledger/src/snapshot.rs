@@ -1,6 +1,6 @@
 //! The full state as bytes.
 
-use std::io;
+use std::io::{self, Read};
 
 use slotledger_crypto::Digest;
 
@@ -11,6 +11,8 @@ use crate::{
 };
 
 const FORMAT_VERSION: u8 = 1;
+/// More than the version, the hashes and the header take.
+const MAX_PREFIX_BYTES: u64 = 1024;
 
 /// Bytes are not a snapshot of this ledger.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -27,6 +29,9 @@ pub enum SnapshotError {
     /// The records do not hash to the header's state root.
     #[error("the snapshot's records do not match its state root")]
     StateRootMismatch,
+    /// The input failed.
+    #[error("cannot read the snapshot: {0}")]
+    Io(io::ErrorKind),
 }
 
 impl Ledger {
@@ -47,7 +52,15 @@ impl Ledger {
     ///
     /// That detects corruption, not forgery. If `bytes` come from another party, check a certificate for the
     /// result's [`Ledger::block_hash`] with a committee that is already trusted, before any other use.
-    pub fn from_snapshot(genesis: &Genesis, mut bytes: &[u8]) -> Result<Self, SnapshotError> {
+    pub fn from_snapshot(genesis: &Genesis, bytes: &[u8]) -> Result<Self, SnapshotError> {
+        Self::read_snapshot(genesis, bytes)
+    }
+
+    /// As [`Ledger::from_snapshot`], without holding the snapshot in memory.
+    pub fn read_snapshot(genesis: &Genesis, mut input: impl Read) -> Result<Self, SnapshotError> {
+        let (mut prefix, convert_error) = (Vec::new(), |error: io::Error| SnapshotError::Io(error.kind()));
+        input.by_ref().take(MAX_PREFIX_BYTES).read_to_end(&mut prefix).map_err(convert_error)?;
+        let mut bytes = &prefix[..];
         let version = take_value(&mut bytes, "version")?;
         if version != FORMAT_VERSION {
             return Err(DecodeError::UnsupportedVersion(version).into());
@@ -62,7 +75,9 @@ impl Ledger {
         {
             return Err(SnapshotError::BlockHashMismatch);
         }
-        let trie = Trie::from_bytes(bytes)?;
+        let trie = Trie::read_from(bytes.chain(input))
+            .map_err(convert_error)?
+            .ok_or(DecodeError::OutOfRange("state record"))?;
         if trie.root() != header.state_root {
             return Err(SnapshotError::StateRootMismatch);
         }

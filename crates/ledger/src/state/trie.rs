@@ -7,12 +7,15 @@
 mod coder;
 mod stream;
 
-use std::{fmt, io, sync::Arc};
+use std::{
+    fmt,
+    io::{self, Read},
+    sync::Arc,
+};
 
 use slotledger_crypto::Digest;
 
 pub(crate) use self::stream::StreamDecoder;
-use crate::DecodeError;
 
 /// The key of a record.
 pub(crate) type Key = u128;
@@ -92,20 +95,18 @@ impl Trie {
         write_records(self.iter_from(0), output)
     }
 
-    /// Rebuilds a trie from the output of [`Trie::write_to`].
-    pub fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
+    /// Rebuilds a trie from the output of [`Trie::write_to`]. Returns `None` if a record is malformed.
+    pub fn read_from(mut input: impl Read) -> io::Result<Option<Self>> {
         // Loading in chunks bounds the temporary memory; each chunk only rehashes the trie's rightmost path.
-        const CHUNK_RECORDS: usize = 4096;
-        let mut records = Records::new(bytes);
-        let mut trie = Self::default();
-        loop {
-            let writes: Vec<Write> =
-                records.by_ref().take(CHUNK_RECORDS).map(|(key, value)| (key, Some(value))).collect();
-            if writes.is_empty() {
-                return records.bytes.is_empty().then_some(trie).ok_or(DecodeError::OutOfRange("state record"));
-            }
-            trie = trie.update(&writes);
+        const CHUNK_BYTES: u64 = 16 * 1024;
+        let (mut trie, mut buffer, mut next_key) = (Self::default(), Vec::new(), 0);
+        while input.by_ref().take(CHUNK_BYTES).read_to_end(&mut buffer)? > 0 {
+            let mut records = Records { bytes: &buffer, next_key };
+            trie = trie.update(&Vec::from_iter(records.by_ref().map(|(key, value)| (key, Some(value)))));
+            next_key = records.next_key;
+            buffer.drain(..buffer.len() - records.bytes.len());
         }
+        Ok(buffer.is_empty().then_some(trie))
     }
 }
 
@@ -314,7 +315,7 @@ mod tests {
                 prop_assert!(previous_trie.iter_from(0).eq(previous_expected));
                 let mut bytes = Vec::new();
                 trie.write_to(&mut bytes).unwrap();
-                prop_assert_eq!(Trie::from_bytes(&bytes).unwrap().root(), trie.root());
+                prop_assert_eq!(Trie::read_from(&bytes[..]).unwrap().unwrap().root(), trie.root());
             }
         }
     }

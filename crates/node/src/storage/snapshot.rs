@@ -65,8 +65,8 @@ pub(super) fn read_snapshot(
     reader: &Reader,
     genesis: &Genesis,
 ) -> Result<Option<Ledger>, StorageError> {
-    let result = match fs::read(directory.join(SNAPSHOT_FILE)) {
-        Ok(bytes) => Ledger::from_snapshot(genesis, &bytes).map_err(|error| error.to_string()),
+    let result = match fs::File::open(directory.join(SNAPSHOT_FILE)) {
+        Ok(file) => Ledger::read_snapshot(genesis, file).map_err(|error| error.to_string()),
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
         Err(error) => Err(error.to_string()),
     };
