@@ -272,9 +272,11 @@ impl Leadership {
         let lottery = self.vacancy?.get_lottery(slot).filter(|lottery| slot == lottery.start + LOTTERY_SLOTS)?;
         let (Draw::Term(term) | Draw::Period(term)) = lottery.draw;
         // A jammer can destroy every bid at little cost, so in a long vacancy the grid's time alone names a candidate.
-        let is_long = slot > self.vacancy?.start + self.timing.get_appeal_slots() && term % 2 == 0;
+        let is_long = term % 2 == 0
+            && (slot > self.vacancy?.start + self.timing.get_appeal_slots()
+                || self.lease.is_some_and(|lease| slot > lease.end + self.timing.get_short_term_slots()));
         let winner = if is_long {
-            select_by_period(term, self.timing.node_count())
+            select_by_period(slot / PERIOD_SLOTS, self.timing.node_count())
         } else {
             self.bids.find_lowest(lottery.draw)?.candidate
         };

@@ -101,6 +101,8 @@ pub struct Peers {
     private_loss: f32,
     /// The moving average of the share of the plans that this node could not decode from the leader's symbols alone.
     fade_rate: f32,
+    /// The moving average of the share of the reliable voters whose votes arrive in a poll's first pass.
+    yield_rate: f32,
     /// The last time at which more than a third of the nodes lacked symbols of a proposal.
     jam_time: Option<GridTime>,
     /// One bit for each of the latest slots, set if its owner was heard, and the latest such slot.
@@ -134,6 +136,7 @@ impl Peers {
             private_loss: 0.1,
             fade_rate: INITIAL_FADE_RATE,
             jam_time: None,
+            yield_rate: 0.95,
             owner_history: (0, now.slot()),
         }
     }
@@ -170,6 +173,31 @@ impl Peers {
     /// Returns the share of the plans that this node could not decode from the leader's symbols alone.
     pub fn fade_rate(&self) -> f32 {
         self.fade_rate
+    }
+
+    /// Returns the share of the reliable voters whose votes arrive in a poll's first pass.
+    pub fn yield_rate(&self) -> f32 {
+        self.yield_rate
+    }
+
+    /// Records that the votes of `signers` arrived in a first pass for `polled`. A leader receives no plans, so it takes a
+    /// good yield as evidence that links do not fade.
+    pub fn record_first_pass(&mut self, polled: NodeSet, signers: NodeSet, is_leader: bool) {
+        let reliable = self.filter_nodes(polled.difference(&self.suspects), |peer| {
+            peer.miss_count == 0 && matches!(peer.report.progress, Progress::Ready(_) | Progress::Incomplete(_))
+        });
+        if 2 * signers.len() > polled.len() && !reliable.is_empty() {
+            let yield_rate = reliable.intersection(&signers).len() as f32 / reliable.len() as f32;
+            self.yield_rate += ((yield_rate - self.yield_rate) / 3.0).max(-0.06);
+            let sample_count = if !is_leader {
+                0
+            } else if yield_rate > 0.975 {
+                6
+            } else {
+                usize::from(yield_rate < 0.95 && !self.has_no_private_loss())
+            };
+            (0..sample_count).for_each(|_| self.record_fade(yield_rate < 0.95));
+        }
     }
 
     /// Records whether this node needed relays for a plan, or missed it.
@@ -411,6 +439,8 @@ impl Peers {
             }
         }
         let neighbors = self.filter_nodes(signers.intersection(&polled), |peer| peer.link_quality > WEAK_LINK_QUALITY);
+        let neighbors =
+            self.filter_nodes(neighbors, |peer| peer.heard_slot.is_some_and(|heard_slot| heard_slot + 100 > slot));
         let lost_share = neighbors.difference(&heard).len() as f32 / neighbors.len().max(1) as f32;
         self.private_loss += (lost_share.min(0.15) - self.private_loss) / 4.0;
     }

@@ -65,9 +65,13 @@ impl Tally {
 
     /// Returns by how many signers [`Tally::compute_sum`] would enlarge the sum if everything were valid.
     pub fn count_unverified_signers(&self) -> usize {
-        let signers = self.get_signers();
-        let bases = self.aggregates.iter().map(|(_, aggregate)| aggregate.signers).chain([signers]);
-        bases.map(|base| base.union(&self.voters).len()).max().unwrap_or(0) - signers.len()
+        self.get_claimed_signers().len() - self.get_signers().len()
+    }
+
+    /// Returns the signers of the largest sum if everything were valid.
+    pub fn get_claimed_signers(&self) -> NodeSet {
+        let bases = self.aggregates.iter().map(|(_, aggregate)| aggregate.signers).chain([self.get_signers()]);
+        bases.map(|base| base.union(&self.voters)).max_by_key(NodeSet::len).unwrap_or_default()
     }
 
     /// Adds the direct votes to the aggregate with which they give the most signers. That takes one call of `verify`,

@@ -1,9 +1,9 @@
 //! Shares a block's bytes among the depots (rule F1).
 
 /// What the depots that ask for more than they get may always take together, if they are few.
-const MIN_SATURATED_BYTES: usize = 1600;
+const MIN_SATURATED_BYTES: usize = 1400;
 /// Each such depot lowers that by this much, since each also has its guaranteed rate.
-const BYTES_PER_SATURATED_DEPOT: usize = 24;
+const BYTES_PER_SATURATED_DEPOT: usize = 60;
 /// The least share of a depot of weight 1.
 pub const MIN_SHARE_BYTES: usize = 6;
 
@@ -24,6 +24,7 @@ pub fn compute_fair_share(requests: &[(usize, usize)], max_bytes: usize, tail_ra
             true => usize::MAX,
             false => MIN_SATURATED_BYTES
                 .saturating_sub(saturated_count * BYTES_PER_SATURATED_DEPOT)
+                .max(MIN_SATURATED_BYTES * 2 / 5)
                 .max((met_bytes as f32 * tail_ratio) as usize),
         };
         let share_bytes = tail_bytes.min(max_bytes.saturating_sub(met_bytes)) / total_weight;

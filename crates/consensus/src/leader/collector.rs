@@ -95,15 +95,15 @@ impl Collector {
     }
 
     fn needs_signature(&self, context: &Context, depot: NodeIndex) -> bool {
-        let (peer, is_loss_common) = (&context.peers[depot], context.peers.has_no_private_loss());
+        let (peer, is_loss_common) = (&context.peers[depot], context.peers.yield_rate() < 0.9);
         self.must_sign(depot)
             || context.peers.suspects().contains(depot)
             || peer
                 .repudiation_slot
                 .is_some_and(|slot| context.start.slot() < slot + context.timing.get_max_term_slots() / 2)
             || peer.miss_count > u32::from(is_loss_common)
-            || peer.vote_rate < if is_loss_common { 0.45 } else { 0.75 }
-            || peer.link_quality < 0.2
+            || peer.vote_rate < context.peers.yield_rate() * if is_loss_common { 0.55 } else { 0.8 }
+            || peer.link_quality < 0.3
             || !matches!(peer.report.progress, Progress::Ready(_))
     }
 

@@ -47,6 +47,7 @@ const MAX_AIRTIME_US: i64 = 30_000_000;
 const MAX_REQUIRED_PASS_COUNT: usize = 4;
 /// How much more the depots that ask for more than they get may take than the others.
 const TAIL_RATIO: f32 = 1.8;
+const DEGRADED_TAIL_RATIO: f32 = 1.1;
 /// The least segment bytes per round for nodes that lag far.
 const MIN_SERVICE_BYTES: usize = 2400;
 /// The segment bytes per round for a long transfer that makes progress.
@@ -110,7 +111,7 @@ impl Leader {
             collector: Collector::new(peers),
             proposer: Proposer::new(era),
             server: Server::new(),
-            reach: Reach::new(),
+            reach: Reach::new(peers.yield_rate()),
 
             pass_count: 0,
             proposal_slot: claim.start,
@@ -167,6 +168,9 @@ impl Leader {
         if !context.leadership.is_certified() {
             self.first_height = context.chain.height();
         }
+        if self.airtime_us == 0 && context.chain.view().tip().is_none() {
+            self.proposer.set_amendment(context.chain.find_attested_block().cloned());
+        }
         self.reach.update_ratio(context);
         self.review_poll(context);
         let mut step = self.select_step(context, policy);
@@ -217,9 +221,14 @@ impl Leader {
         let Some(poll) = self.poll.as_ref().filter(|_| self.is_polling) else { return };
         if let Some(votes) = poll.get_certificate() {
             let missing_depots = poll.get_missing_depots();
-            let max_pass_count = match context.get_remaining_slots() {
-                slots if 2 * slots < context.timing.get_max_lease_slots() => 2,
-                _ => MAX_REQUIRED_PASS_COUNT - usize::from(!self.reach.is_lossy()),
+            let max_pass_count = MAX_REQUIRED_PASS_COUNT - usize::from(!self.reach.is_degraded());
+            // A depot that answers without a vote will not change its mind.
+            let refusers =
+                context.filter_by_progress(|progress| matches!(progress, Progress::Refusing(_) | Progress::Ahead(_)));
+            let max_pass_count = if missing_depots.intersection(&refusers).is_empty() || missing_depots.len() > 4 {
+                max_pass_count
+            } else {
+                0
             };
             self.is_polling = !missing_depots.is_empty() && poll.pass_count < max_pass_count;
             if !missing_depots.is_empty() && !self.is_polling {
@@ -347,7 +356,7 @@ impl Leader {
         let reserve_slots = 1.2 * self.reach.estimate_poll_slots(context.timing) + planner.count_served_slots() as f32;
         // Collecting a byte takes about as long as spreading it without relays.
         let byte_slots =
-            self.reach.estimate_byte_slots(context.timing) + Reach::new().estimate_byte_slots(context.timing);
+            self.reach.estimate_byte_slots(context.timing) + Reach::new(1.0).estimate_byte_slots(context.timing);
         ((context.get_remaining_slots() as f32 - reserve_slots).max(4.0) / byte_slots) as usize
     }
 
@@ -364,11 +373,19 @@ impl Leader {
         };
         let proposal_bytes = self.count_proposal_bytes();
         let is_idle = !self.is_polling && context.chain.view().tip().is_none();
-        let budget_bytes = if is_idle { 2 * MIN_SERVICE_BYTES } else { MIN_SERVICE_BYTES.max(3 * proposal_bytes) };
+        let budget_bytes = if is_idle {
+            2 * MIN_SERVICE_BYTES
+        } else {
+            ((MIN_SERVICE_BYTES as f32 / (1.0 + self.reach.relay_ratio)) as usize).max(3 * proposal_bytes / 2)
+        };
         let limits = ServiceLimits {
             nodes,
             is_urgent: lacks_quorum && self.pass_count > 0,
-            budget_bytes: budget_bytes.min(self.get_spare_bytes(context, planner)),
+            budget_bytes: budget_bytes.min(
+                self.get_spare_bytes(context, planner)
+                    .saturating_sub(if lacks_quorum { 0 } else { proposal_bytes })
+                    .max(1),
+            ),
             bulk_budget_bytes: if self.pass_count == 0 && !lacks_quorum {
                 BULK_SERVICE_BYTES.min(self.get_spare_bytes(context, planner))
             } else {
@@ -402,6 +419,14 @@ impl Leader {
         let assumed_count = poll.map_or(0, |poll| {
             (poll.source_count.isqrt() * poll.pass_count.min(4)).div_ceil(3)
                 + (poll.source_count as f32 * self.reach.relay_ratio / 8.0) as usize
+        });
+        let is_unreported = |node| context.peers.get_current_report(node).is_none();
+        let may_have_faded = self.reach.relay_ratio > 0.3
+            && poll.is_some_and(|poll| poll.get_missing_depots().iter().any(is_unreported));
+        let assumed_count = assumed_count.max(if may_have_faded {
+            last_poll.source_count * last_poll.pass_count.min(2) / 4
+        } else {
+            0
         });
         let missing_count = reported_count.max(assumed_count).min(last_poll.source_count);
         if missing_count > 0 {
@@ -440,7 +465,15 @@ impl Leader {
         if !is_handover(context) && context.start.slot() < context.tenure.start + context.timing.get_service_slots() {
             max_bytes = max_bytes * 3 / 4;
         }
-        planner.add_batches(self.collector.select_grants(context, parent, max_bytes, TAIL_RATIO), self.pass_count > 0);
+        planner.add_batches(
+            self.collector.select_grants(
+                context,
+                parent,
+                max_bytes,
+                if self.reach.is_degraded() { DEGRADED_TAIL_RATIO } else { TAIL_RATIO },
+            ),
+            self.pass_count > 0,
+        );
     }
 
     fn are_open_windows_used(&self, context: &Context) -> bool {

@@ -167,7 +167,7 @@ impl<'a> Planner<'a> {
     pub fn add_retried_votes(&mut self, voters: NodeSet, scarce_voters: NodeSet) {
         self.add_votes(voters, false);
         self.targets = self.targets.union(&scarce_voters);
-        let copy_count = if self.reach.is_lossy() { (28 / (scarce_voters.len() + 6)).min(3) } else { 0 };
+        let copy_count = if self.reach.is_lossy() { (44 / (scarce_voters.len() + 10)).min(3) } else { 0 };
         (0..copy_count).for_each(|_| self.add_votes(scarce_voters, false));
     }
 

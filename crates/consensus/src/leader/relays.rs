@@ -22,8 +22,8 @@ pub struct Reach {
 }
 
 impl Reach {
-    pub fn new() -> Self {
-        Self { relay_ratio: 0.0, yield_rate: 0.97, last_miss_rate: 0.06 }
+    pub fn new(yield_rate: f32) -> Self {
+        Self { relay_ratio: 0.0, yield_rate, last_miss_rate: 1.0 - yield_rate }
     }
 
     /// Sets the relay ratio from what this node has measured itself, so that neither a predecessor nor liars decide it.

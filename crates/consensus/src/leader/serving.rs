@@ -22,7 +22,7 @@ const BULK_LAG_BLOCKS: u64 = 256;
 /// Downloads that are at most this many segments apart wait for each other.
 const NEAR_LAG_SEGMENTS: u32 = 16;
 /// A larger segment needs less redundancy, but its loss costs more.
-const SEGMENT_BYTES: usize = 2000;
+const SEGMENT_BYTES: usize = 1600;
 /// The size of a served block without its entries.
 const BLOCK_OVERHEAD_BYTES: usize = 130;
 const MAX_FAILURE_RATE: f64 = 0.06;
@@ -257,8 +257,8 @@ fn measure_segment(
             return Some((0, size_bytes, end));
         }
     };
-    let (mut block_count, mut estimated_bytes) = (0, 0);
-    while estimated_bytes < free_bytes.min(SEGMENT_BYTES)
+    let (mut block_count, mut estimated_bytes) = (0_u8, 0);
+    while estimated_bytes + estimated_bytes / (2 * usize::from(block_count)).max(1) < free_bytes.min(SEGMENT_BYTES)
         && let Some(block) = context.chain.get_block(base_height.saturating_add(u64::from(block_count) + 1))
     {
         estimated_bytes += BLOCK_OVERHEAD_BYTES + count_entry_bytes(&block.block) / 2;

@@ -218,6 +218,13 @@ impl Node {
         if 4 * plan.heard_nodes.len() > expected.len() {
             self.grid.peers.record_receptions(expected, plan.heard_nodes);
         }
+        if plan.schedule.plan.has_proposal() {
+            self.grid.peers.record_first_pass(
+                plan.schedule.get_senders(|duty| duty == Duty::Vote),
+                plan.tally.get_claimed_signers(),
+                plan.schedule.plan.leader == self.signer.index,
+            );
+        }
         let (polled, heard) = plan.poll.filter(|_| plan.schedule.plan.proposal == next.plan.proposal)?;
         Some((polled, heard.union(&plan.tally.voters())))
     }

@@ -85,7 +85,9 @@ impl Node {
         let has_passed = |time, slots| self.count_slots_since(time).min(term_slots) >= slots;
         let (committed, service_slots) = (self.chain.ledger(), self.timing.get_service_slots());
         if progress.is_lagging() {
-            return has_passed(self.health.commit_time.max(self.health.current_time), service_slots)
+            // After a restart, a node may have to wait for other laggards.
+            let timeout_slots = if self.mempool.is_recovered() { service_slots } else { 5 * service_slots };
+            return has_passed(self.health.commit_time.max(self.health.current_time), timeout_slots)
                 || self.mempool.is_recovered()
                     && self.mempool.get_oldest_time(committed, committed).is_some_and(|time| {
                         has_passed(time.max(self.health.current_time), self.timing.get_complaint_slots())
@@ -99,7 +101,7 @@ impl Node {
         let latest = self.get_latest_ledger();
         let extension_slots = self.timing.get_extension_slots(self.proposals.get_largest_bytes());
         let is_served = |time| {
-            self.count_rounds_since(time) < 3
+            time > self.health.earlier_commit_times[1]
                 || (time > oldest_time || self.ballot().is_none())
                     && !has_passed(time, self.timing.get_complaint_slots())
         };

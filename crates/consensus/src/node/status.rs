@@ -23,6 +23,8 @@ pub struct Health {
     pub leader: Option<NodeIndex>,
     /// The time of the last commit, or of the boot.
     pub commit_time: LocalTime,
+    /// The times of the two commits before it, the newer first.
+    pub earlier_commit_times: [LocalTime; 2],
     /// The time of the last current certificate, or at which the node joined its grid.
     pub quorum_time: LocalTime,
     /// The last time at which the node either did not lag or heard nobody.
@@ -43,6 +45,7 @@ impl Health {
             public_key,
             leader: None,
             commit_time: now,
+            earlier_commit_times: [now; 2],
             quorum_time: now,
             current_time: now,
             confirmed_height: 0,
@@ -62,6 +65,7 @@ impl Health {
     }
 
     pub fn record_commit(&mut self, now: LocalTime) {
+        self.earlier_commit_times = [self.commit_time, self.earlier_commit_times[0]];
         (self.commit_time, self.divergence) = (now, Divergence::default());
     }
 
