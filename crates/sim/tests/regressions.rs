@@ -53,7 +53,6 @@ fn node_with_lossy_links_catches_up() {
 
 /// Node 6 loses over 98% of the frames of four of its six peers.
 #[test]
-#[ignore = "a known limit; see docs/simulation.md"]
 fn node_with_mostly_dead_links_catches_up() {
     check_liveness(&create_valley_scenario(), [39]);
 }
@@ -89,7 +88,6 @@ fn depot_with_a_dead_link_to_the_leader_commits_under_common_loss() {
 
 /// With these seeds, some entries are not committed 240 s after the load ends.
 #[test]
-#[ignore = "a known limit; see docs/simulation.md"]
 fn every_depot_of_a_valley_commits_under_common_loss() {
     check_liveness(&create_common_loss_valley_scenario(), [3, 5]);
 }
