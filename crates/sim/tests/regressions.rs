@@ -27,16 +27,13 @@ fn node_that_missed_the_first_height_completes_a_quorum() {
     assert!(run.record.ledger.iter().any(|row| row.depot == 6));
 }
 
-/// Seven of 13 nodes elect a leader, whose polls never end. Nodes on another grid could read only their beacons.
+/// Seven and six of 13 nodes found two grids, and elect without end. Only their beacons can reach the other side.
 #[test]
-fn nodes_without_a_quorum_keep_sending_beacons() {
-    let crash = Fault { until_us: None, ..create_fault(FaultKind::Crash, &[7, 8, 9, 10, 11, 12], 0, 0) };
-    let mut scenario = Scenario { node_count: 13, ..create_scenario(vec![crash]) };
-    scenario.medium.loss = 0.05;
-    let record = simulate(&scenario, &create_settings(1)).unwrap().record;
-    let beacon_count = record.metadata.extra["airtime_by_frame_kind"]["beacon"]["count"].as_i64().unwrap();
-    let owned_slot_count = scenario.duration_us / record.metadata.slot_us * 7 / 13;
-    assert!(3 * beacon_count > owned_slot_count, "{beacon_count} beacons in {owned_slot_count} slots");
+fn two_grids_without_a_quorum_merge() {
+    let partition = create_fault(FaultKind::Partition, &[7, 8, 9, 10, 11, 12], 0, 120);
+    let mut scenario = Scenario { node_count: 13, ..create_scenario(vec![partition]) };
+    (scenario.medium.loss, scenario.medium.clock_offset_ms) = (0.05, 36e6);
+    check_liveness(&scenario, 0..5);
 }
 
 fn create_valley_scenario() -> Scenario {
@@ -86,7 +83,7 @@ fn depot_with_a_dead_link_to_the_leader_commits_under_common_loss() {
     check_liveness(&create_common_loss_valley_scenario(), [0, 1, 2, 4, 6]);
 }
 
-/// With these seeds, some entries are not committed 240 s after the load ends.
+/// Two more terrains, in which the rows of poorly linked depots must also commit.
 #[test]
 fn every_depot_of_a_valley_commits_under_common_loss() {
     check_liveness(&create_common_loss_valley_scenario(), [3, 5]);
