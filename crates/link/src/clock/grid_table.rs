@@ -9,7 +9,8 @@ use crate::membership::Membership;
 
 /// These durations are multiples of `Membership::recent_us`.
 const PRESENT_PERIODS: i64 = 4;
-const SPENT_PERIODS: i64 = 20;
+const MIN_SPENT_PERIODS: i64 = 3;
+const MAX_SPENT_PERIODS: i64 = 48;
 const CLAIM_LIFETIME_PERIODS: i64 = 80;
 const NEVER_US: i64 = i64::MIN / 2;
 
@@ -54,8 +55,8 @@ pub struct GridTable {
     pub grids: BTreeMap<GridId, Grid>,
     pub membership: Membership,
     claims: Vec<Option<Claim>>,
-    /// When each member last attracted this node to a grid.
-    spent_us: Vec<i64>,
+    /// When each member last attracted this node to a grid, and for how many periods it is spent. That number doubles.
+    spendings: Vec<(i64, i64)>,
     /// The total time for which the node was paused. The table's times omit it, so that a pause expires nothing.
     paused_us: i64,
     next_grid_id: GridId,
@@ -63,8 +64,8 @@ pub struct GridTable {
 
 impl GridTable {
     pub fn new(membership: Membership) -> Self {
-        let (claims, spent_us) = (vec![None; MAX_NODE_COUNT], vec![NEVER_US; MAX_NODE_COUNT]);
-        Self { grids: BTreeMap::new(), membership, claims, spent_us, paused_us: 0, next_grid_id: 0 }
+        let (claims, spendings) = (vec![None; MAX_NODE_COUNT], vec![(NEVER_US, 0); MAX_NODE_COUNT]);
+        Self { grids: BTreeMap::new(), membership, claims, spendings, paused_us: 0, next_grid_id: 0 }
     }
 
     pub fn get_grid_mut(&mut self, grid_id: GridId) -> &mut Grid {
@@ -143,14 +144,23 @@ impl GridTable {
     }
 
     pub fn spend_members(&mut self, now_us: i64, members: NodeSet) {
-        members.iter().for_each(|member| self.spent_us[usize::from(member)] = now_us - self.paused_us);
+        for member in self.filter_unspent(now_us, members).iter() {
+            let spending = &mut self.spendings[usize::from(member)];
+            *spending = (now_us - self.paused_us, (2 * spending.1).clamp(MIN_SPENT_PERIODS, MAX_SPENT_PERIODS));
+        }
+    }
+
+    pub fn clear_spending(&mut self) {
+        self.spendings.fill((NEVER_US, 0));
     }
 
     pub fn count_unspent(&self, now_us: i64, members: NodeSet) -> usize {
-        members
-            .iter()
-            .filter(|member| !self.is_within(now_us, self.spent_us[usize::from(*member)], SPENT_PERIODS))
-            .count()
+        self.filter_unspent(now_us, members).len()
+    }
+
+    fn filter_unspent(&self, now_us: i64, members: NodeSet) -> NodeSet {
+        let is_spent = |(time_us, period_count)| self.is_within(now_us, time_us, period_count);
+        members.iter().filter(|member| !is_spent(self.spendings[usize::from(*member)])).collect()
     }
 
     fn is_within(&self, now_us: i64, time_us: i64, period_count: i64) -> bool {

@@ -5,6 +5,8 @@ use slotledger_crypto::NodeIndex;
 use crate::time::SLOT_US;
 
 const ITERATION_COUNT: usize = 3;
+/// A sender pulls the line by its residual, up to this and the jitter, divided by the number of senders.
+const MAX_PULL_US: f64 = 60.0;
 /// A correction is always accepted if the median distance from the line is then at most this and the jitter.
 const NOISE_US: f64 = 20.0;
 /// With fewer points the liars are too often the majority of one half, so outliers are removed first.
@@ -54,7 +56,11 @@ pub fn fit_correction(mut points: Vec<Point>, jitter_us: f64) -> Correction {
     let parallel_line = fit_offset(older.iter().chain(&newer));
     // By chance the liars can be the majority of one half. The line through that half then misses most points.
     let is_plausible = get_distance_us(resistant_line) <= (NOISE_US + jitter_us).max(get_distance_us(parallel_line));
-    if is_plausible { resistant_line } else { parallel_line }
+    let line = if is_plausible { resistant_line } else { parallel_line };
+    // A median alone lets two groups stay apart, if each hears mostly itself. One Huber step pulls them together.
+    let limit_us = MAX_PULL_US + jitter_us;
+    let pull_us: f64 = newer.iter().map(|point| line.get_residual_us(point).clamp(-limit_us, limit_us)).sum();
+    Correction { offset_us: line.offset_us + pull_us / newer.len() as f64, ..line }
 }
 
 /// Returns the line with the least truncated residuals (MSAC), among those through the points half a window apart and

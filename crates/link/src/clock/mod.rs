@@ -206,6 +206,9 @@ impl GridClock {
     }
 
     pub fn record_quorum(&mut self, now_us: i64) {
+        if self.own_grid.is_some_and(|own| !own.has_recent_quorum(now_us)) {
+            self.table.clear_spending();
+        }
         if let Some(own) = &mut self.own_grid {
             (own.last_quorum_us, own.quorum_deadline_us) = (Some(now_us), now_us + QUORUM_TIMEOUT_US);
         }
@@ -296,7 +299,7 @@ impl GridClock {
             is_quorum_overdue: now_us >= own.quorum_deadline_us,
         });
         if let Some(target) = find_better_grid(&self.table, now_us, &census, standing, &others) {
-            if standing.is_quorum_overdue && target.grid_us > census.grid_us {
+            if standing.is_quorum_overdue && target.grid_us - census.grid_us >= MIN_REPLAY_DELAY_US {
                 // The members that have not moved yet must not attract the node back.
                 self.table.spend_members(now_us, census.present);
             }

@@ -3,10 +3,14 @@
 use slotledger_crypto::NodeSet;
 
 use super::grid_table::{Census, GridTable};
+use super::{FOUNDING_GAP_SLOTS, MAX_LISTEN_US};
 use crate::membership::Membership;
+use crate::time::SLOT_US;
 
 /// A replayed frame is at least this late: it must be received, and handed to a radio.
 pub const MIN_REPLAY_DELAY_US: i64 = slotledger_radio::MIN_LEAD_US;
+/// Owner frames of two grids that are less than this apart overlap.
+const MAX_DRIFT_US: i64 = 2_400;
 /// A grid with at most this many members, and at most f, is *small*.
 const MAX_SMALL_SUPPORT: usize = 8;
 /// One member can forge the owner frames of all, so a grid's support is at most this many members per signer.
@@ -41,6 +45,11 @@ pub fn find_better_grid<'a>(
     let min_support = get_small_support(membership).saturating_sub(spent_count);
     let get_rank = |support: usize, census: &Census| (support.max(min_support), census.grid_us);
     let is_near = |other: &Census| (other.grid_us - own.grid_us).abs() < MIN_REPLAY_DELAY_US;
+    let is_survivor = |later: &Census, earlier: &Census| {
+        min_support > 0
+            && later.grid_us - earlier.grid_us > MAX_LISTEN_US
+            && earlier.grid_us % (i64::from(FOUNDING_GAP_SLOTS) * SLOT_US) < MAX_LISTEN_US
+    };
     // T7
     let is_established = |other: &Census| {
         let is_proven = standing.has_recent_quorum
@@ -61,14 +70,37 @@ pub fn find_better_grid<'a>(
         let own_support = get_support(own_members.len(), own.signers.len()) + usize::from(standing.is_synchronized);
         let support =
             get_support(table.count_unspent(now_us, other_members), table.count_unspent(now_us, other.past_signers));
+        // Without a quorum the nodes merge forward (T8), so a step back needs a clear lead.
+        let own_support =
+            own_support + if standing.is_quorum_overdue && other.grid_us < own.grid_us { own_support / 2 } else { 0 };
         let rank = get_rank(support, other);
-        (support > 0 && rank > get_rank(own_support, own)).then_some((rank, other))
+        // The survivors of a power cut outrank a grid that has just been founded.
+        let is_better = if is_survivor(own, other) && own.signers.len() > 1 {
+            false
+        } else if is_survivor(other, own) && other.signers.len() > 1 {
+            true
+        } else {
+            rank > get_rank(own_support, own)
+        };
+        (support > 0 && is_better).then_some((rank, other))
     };
     let candidates = others
         .iter()
         .filter(|other| !is_established(other) || count_proven_signers(membership, own, other) > membership.max_faulty);
     let best = candidates.filter_map(rank_grid).max_by_key(|(rank, _)| *rank).map(|(_, other)| other);
-    best.or_else(|| find_latest_grid(table, now_us, own, others).filter(|_| standing.is_quorum_overdue))
+    (best.or_else(|| find_drifted_grid(table, now_us, own, others)))
+        .or_else(|| find_latest_grid(table, now_us, own, others).filter(|_| standing.is_quorum_overdue))
+}
+
+/// Returns a grid that has drifted from `own` in a partition, if it has more than f members and is later or much larger.
+/// A quorum can form across such grids, so T7 does not apply. Forging that many frames would jam the own grid.
+fn find_drifted_grid<'a>(table: &GridTable, now_us: i64, own: &Census, others: &'a [Census]) -> Option<&'a Census> {
+    others.iter().find(|other| {
+        (other.grid_us - own.grid_us).abs() < MAX_DRIFT_US
+            && table.count_unspent(now_us, other.present) > table.membership.max_faulty
+            && other.signers.len() > get_small_support(&table.membership)
+            && (other.grid_us > own.grid_us || 2 * other.recent.len() > 3 * own.recent.len())
+    })
 }
 
 /// Returns the latest grid with an unspent signer, if later grids have more than f / 3 of them (T8). Liars alone can
