@@ -103,13 +103,21 @@ fn find_drifted_grid<'a>(table: &GridTable, now_us: i64, own: &Census, others: &
     })
 }
 
-/// Returns the latest grid with an unspent signer, if later grids have more than f / 3 of them (T8). Liars alone can
-/// cause that, but at most three times before they are spent.
+/// Returns the latest grid with more than f / 3 unspent signers (T8). Liars alone can offer one, but at most three times
+/// before they are spent. A node that may be nearly alone with liars also adds up the signers of several grids.
 fn find_latest_grid<'a>(table: &GridTable, now_us: i64, own: &Census, others: &'a [Census]) -> Option<&'a Census> {
     let count_signers = |other: &Census| table.count_unspent(now_us, other.signers);
     let later_grids = others.iter().filter(|other| other.grid_us > own.grid_us && count_signers(other) > 0);
     let signer_count: usize = later_grids.clone().map(count_signers).sum();
-    later_grids.max_by_key(|other| other.grid_us).filter(|_| 3 * signer_count > table.membership.max_faulty)
+    let is_enough = |count| 3 * count > table.membership.max_faulty;
+    let may_be_alone = own.present.len() <= table.membership.max_faulty + get_small_support(&table.membership);
+    let large_grid =
+        later_grids.clone().filter(|other| is_enough(count_signers(other))).max_by_key(|other| other.grid_us);
+    large_grid.or_else(|| {
+        later_grids
+            .max_by_key(|other| (count_signers(other), other.grid_us))
+            .filter(|_| may_be_alone && is_enough(signer_count))
+    })
 }
 
 /// Counts the signers of `other`, without those that have probably returned to `own`, or whose beacons may be recordings.
