@@ -49,3 +49,16 @@ Owner frames are also tried against the other known grids, so a rebooted node co
 | A margin against moving back; spending that doubles from 3 rotations | Merge under `Silent` up to 217 s | No change: a wrong guess. `FalseGrids(2)` up to 145 s against 210 |
 | One Huber step after the median, which let two groups 400 µs apart stay apart | 217 s; spread under `Oscillate(300)` up to 537 µs | 39 s; 95 µs. `Shift(400)` median 95 to 116 µs |
 | Two survivors outrank a grid under 20 s old | With 140 or more disks wiped, time jumped back on seed 1 | Seeds 0 to 5 hold. On seed 6 the new grid's frames collide with all of the survivors', and only the stored time prevents the jump. |
+| Only a node that may be alone adds up the signers of several later grids | `EscalatingGrid` scattered the nodes on 1 of 5 seeds | Cold start 26 / 40 s; `Echo(101)` slows to 63 / 125 s |
+
+The links' own network hid one fault, because it grants a lease within 10 s of agreement. The real first commit under `time_lie` takes 35 s, so the timeout of
+25 s let liars move a grid that was already complete. Seconds until 90 honest nodes have the first block, over 12 seeds of that scenario:
+
+| Version | Result |
+|---|---|
+| No rule for survivors, and a margin of four members | 69 or more; over 90 on 9 seeds |
+| 90 s once a majority is heard, with the rule for survivors and no margin | 47 to 81; over 90 on 2 |
+| The same without that rule, and with the margin | 36 to 79; over 90 on 2 |
+| 90 s once f + 1 are heard (chosen) | 34 to 41 |
+
+The rule for survivors and its test were withdrawn: liars used it to move every node several times in the first 20 s.

@@ -29,7 +29,7 @@ const LISTEN_RANGE_US: f64 = 3e6;
 const MIN_LISTEN_RANK: f64 = 0.25;
 /// A node that hears frames postpones founding a grid until this long after its start.
 const MAX_LISTEN_US: i64 = 20 * SECOND_US;
-/// Longer than the first lease and the boot entry take on a new grid.
+/// The timeout on a new grid on which the node may be alone with liars: longer than it takes to hear f + 1 members.
 const FIRST_QUORUM_TIMEOUT_US: i64 = 25 * SECOND_US;
 /// Longer than most stalls, during which liars could otherwise split a working grid.
 const QUORUM_TIMEOUT_US: i64 = 90 * SECOND_US;
@@ -308,6 +308,9 @@ impl GridClock {
         let Some(own) = &mut self.own_grid else { return };
         own.support = census.recent.len();
         let is_majority = membership.is_majority(census.present.len() + 1);
+        if census.present.len() > membership.max_faulty {
+            own.quorum_deadline_us = own.quorum_deadline_us.max(own.joined_us + QUORUM_TIMEOUT_US);
+        }
         own.had_majority |= is_majority && census.signers.len() > membership.max_faulty;
         let is_survivor =
             now_us - own.joined_us > MAX_LISTEN_US && (1..=get_small_support(&membership)).contains(&own.support);

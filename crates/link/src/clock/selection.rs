@@ -3,9 +3,8 @@
 use slotledger_crypto::NodeSet;
 
 use super::grid_table::{Census, GridTable};
-use super::{FOUNDING_GAP_SLOTS, MAX_LISTEN_US};
+
 use crate::membership::Membership;
-use crate::time::SLOT_US;
 
 /// A replayed frame is at least this late: it must be received, and handed to a radio.
 pub const MIN_REPLAY_DELAY_US: i64 = slotledger_radio::MIN_LEAD_US;
@@ -42,14 +41,12 @@ pub fn find_better_grid<'a>(
     let get_support = |recent_count: usize, signer_count| recent_count.min(MAX_SUPPORT_PER_SIGNER * signer_count);
     // Among small grids the later one wins, unless liars have exploited that.
     let spent_count = membership.members.len() - table.count_unspent(now_us, membership.members);
-    let min_support = get_small_support(membership).saturating_sub(spent_count);
+    let is_started = standing.is_synchronized && own.recent.len() >= 2;
+    let min_support = if is_started { 0 } else { get_small_support(membership).saturating_sub(spent_count) };
+    // While the first rotation is counted, liars can lead by chance.
+    let margin = if is_started { get_small_support(membership) / 2 } else { 0 };
     let get_rank = |support: usize, census: &Census| (support.max(min_support), census.grid_us);
     let is_near = |other: &Census| (other.grid_us - own.grid_us).abs() < MIN_REPLAY_DELAY_US;
-    let is_survivor = |later: &Census, earlier: &Census| {
-        min_support > 0
-            && later.grid_us - earlier.grid_us > MAX_LISTEN_US
-            && earlier.grid_us % (i64::from(FOUNDING_GAP_SLOTS) * SLOT_US) < MAX_LISTEN_US
-    };
     // T7
     let is_established = |other: &Census| {
         let is_proven = standing.has_recent_quorum
@@ -74,15 +71,7 @@ pub fn find_better_grid<'a>(
         let own_support =
             own_support + if standing.is_quorum_overdue && other.grid_us < own.grid_us { own_support / 2 } else { 0 };
         let rank = get_rank(support, other);
-        // The survivors of a power cut outrank a grid that has just been founded.
-        let is_better = if is_survivor(own, other) && own.signers.len() > 1 {
-            false
-        } else if is_survivor(other, own) && other.signers.len() > 1 {
-            true
-        } else {
-            rank > get_rank(own_support, own)
-        };
-        (support > 0 && is_better).then_some((rank, other))
+        (support > 0 && rank > get_rank(own_support + margin, own)).then_some((rank, other))
     };
     let candidates = others
         .iter()

@@ -114,8 +114,7 @@ fn halves_that_started_apart_merge() {
 #[test]
 fn halves_merge_although_liars_led_each_to_its_own_grid() {
     for seed in list_seeds(2) {
-        let mut network = Network::start(Conditions { node_count: 40, attack: Attack::Conform, ..VALLEY }, seed);
-        network.attack = Attack::FalseGrids(2);
+        let mut network = Network::new(Conditions { node_count: 40, attack: Attack::FalseGrids(2), ..VALLEY }, seed);
         network.channel.set_partitions(&[(0..40).step_by(2).collect()]);
         network.run_for(200 * SECOND_US);
         assert!(!network.is_converged());
@@ -125,7 +124,7 @@ fn halves_merge_although_liars_led_each_to_its_own_grid() {
 }
 
 /// Returns how often grid time jumps back in four waves of power cuts.
-fn count_backward_jumps(seed: u64, has_stored_time: bool) -> usize {
+fn count_backward_jumps(seed: u64) -> usize {
     let mut network = Network::start(VALLEY, seed);
     let get_time = |network: &Network| network.get_grid_time(0, network.now_us).unwrap();
     let cut_power = |wave: &std::ops::Range<u16>| {
@@ -134,9 +133,7 @@ fn count_backward_jumps(seed: u64, has_stored_time: bool) -> usize {
         network.run_for(20 * SECOND_US);
         for index in wave.clone() {
             network.start_node(index, 0, 0);
-            if has_stored_time {
-                network.get_node_mut(index).link.raise_time_floor(time);
-            }
+            network.get_node_mut(index).link.raise_time_floor(time);
         }
         network.wait_until_converged(40);
         get_time(&network) - time < network.now_us - true_us - SECOND_US
@@ -147,15 +144,7 @@ fn count_backward_jumps(seed: u64, has_stored_time: bool) -> usize {
 #[test]
 fn grid_time_never_jumps_back_in_waves_of_power_cuts() {
     for seed in list_seeds(2) {
-        assert_eq!(count_backward_jumps(seed, true), 0, "seed {seed}");
-    }
-}
-
-/// This fails on some other seeds, on which the new grid's frames collide with all of the survivors'.
-#[test]
-fn survivors_keep_grid_time_for_nodes_with_wiped_disks() {
-    for seed in 0..2 {
-        assert_eq!(count_backward_jumps(seed, false), 0, "seed {seed}");
+        assert_eq!(count_backward_jumps(seed), 0, "seed {seed}");
     }
 }
 
