@@ -23,6 +23,22 @@ count as one day's use.
 
 The migration sorts the keys once instead of inserting them in random order through a 1 MiB page cache.
 
+## Measurements
+
+On the generated year, 200 requests of each kind from a cold page cache, on a machine at a load average of 50 to 80:
+
+| Request | Median | Maximum |
+|---|---|---|
+| Overview | 12 ms | 40 ms (76 ms in an earlier run) |
+| Search by card | 10 ms | 60 ms |
+| Search by item; by number | 4 ms; 1 ms | 16 ms; 6 ms |
+| Search by an id prefix with 15,000 matches, first version | 169 ms | 1,835 ms |
+| The same, limited on the index | 16 ms | 52 ms |
+
+The first version sorted in a subquery without a limit, and read the row of every match. The directory
+grew from 1.49 GB to 1.77 GB; that includes larger blocks with printed cards and salts. The migration took 49 s and 48 MiB,
+measured on the same directory with the derived tables dropped.
+
 ## Slow readers
 
 512 clients that requested 1,000 submissions each and read nothing took the node to 334 MiB. A write timeout alone frees the

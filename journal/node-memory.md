@@ -32,6 +32,25 @@ size of the state, which with a year's state would probably have passed the limi
 With all four, 150 nodes with a year's state stayed at their startup peak, 40.6 MiB at most, through a snapshot and six
 minutes at 40 entries/s.
 
+## The allocator, and 200,000 printed cards
+
+The executable later got mimalloc for the simulator's sake, which made `mallopt` ineffective. With printed cards, the genesis
+file has 17 MB and a year's snapshot 18.5 MB. Peak resident memory of release builds, one run each:
+
+| Case | mimalloc | mimalloc without huge pages | glibc with `mallopt` |
+|---|---|---|---|
+| Four nodes accept 16,000 to 19,000 issues in 150 s; the largest node | 63 MiB | 43 MiB | 30 MiB |
+| The same: CPU time of each node | 7.5 to 7.9 s | 6.9 to 7.6 s | 7.5 to 8.7 s |
+| Restart on a year of history, then reads | 77 MiB | 70 MiB | 62 MiB |
+
+mimalloc is removed. That costs the simulator 0 to 11%: 150 s of `counter` with stand-in signatures took 5.6, 4.8 and 5.0 CPU
+seconds with it and 5.9, 5.3 and 5.0 without, in the development profile.
+
+| Further change | Gain by itself |
+|---|---|
+| Parsing the genesis file as a stream | 64 to 50 MiB at a first start, with mimalloc |
+| Reading the snapshot as a stream | 62 to 47 MiB on a year of history |
+
 ## Not chosen
 
 - Setting `MALLOC_ARENA_MAX` in the service unit: it would not cover nodes that are started any other way.

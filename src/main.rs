@@ -24,10 +24,6 @@ struct CommandLine {
     command: commands::Command,
 }
 
-/// The simulator spends a quarter of its time in the system allocator.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 fn main() -> ExitCode {
     match CommandLine::parse().command.run() {
         Ok(()) => ExitCode::SUCCESS,

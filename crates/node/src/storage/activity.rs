@@ -111,9 +111,10 @@ pub(super) fn search_submissions(
         SubmissionFilter { reversed_after_height: Some(_), .. } => {
             "reversals CROSS JOIN effects USING (sequence) WHERE height > :reversed_after"
         }
-        // The index has the tickets, so sorting them here avoids reading the row of every match.
+        // The index on `id` has the tickets, so limiting them here avoids reading the row of every match.
         SubmissionFilter { id_prefix: Some(_), .. } => {
-            "(SELECT ticket FROM submissions WHERE id >= :prefix AND id < :prefix || x'ff' ORDER BY +ticket DESC)"
+            "(SELECT ticket FROM submissions WHERE id >= :prefix AND id < :prefix || x'ff' AND +ticket < :before
+              ORDER BY +ticket DESC LIMIT iif(:item IS NULL, :limit, -1))"
         }
         SubmissionFilter { item: Some(_), .. } => "search_keys WHERE key = :item",
         _ => "submissions",
