@@ -213,7 +213,11 @@ impl Leadership {
             || !self.is_certified()
             || self.lease.is_none_or(|known| !known.is_same_term(&lease))
         {
-            self.next_standby = (lease.standby.filter(|standby| standby.node != lease.leader), false);
+            // A recalled standby stays the standby if it has worked until the end of a short term.
+            let short_term_slots = self.timing.get_short_term_slots();
+            let has_served = (short_term_slots + WARNING_SLOTS..2 * short_term_slots)
+                .contains(&lease.end.saturating_sub(lease.start));
+            self.next_standby = (lease.standby.filter(|standby| standby.node != lease.leader || has_served), false);
         }
         self.lease = Some(lease);
         match self.tenure {

@@ -9,8 +9,8 @@ use slotledger_link::GridTime;
 
 use crate::timing::Slot;
 use crate::wire::{
-    Bulletin, DETAIL_COUNT, Grants, KIND_BYTES, Position, Profile, Progress, Reception, Report, Rows, SizeClass,
-    Summary, encode, expand_detail,
+    Bulletin, DETAIL_COUNT, Grants, KIND_BYTES, Objection, Position, Profile, Progress, Reception, Report, Rows,
+    SizeClass, Summary, encode, expand_detail,
 };
 
 /// A node that lags by fewer blocks reports [`Progress::Behind`].
@@ -20,7 +20,7 @@ pub const WEAK_LINK_QUALITY: f32 = 0.35;
 /// The guaranteed 0.5 entries/s, at five bytes each.
 const GUARANTEED_BYTES_PER_S: f32 = 2.5;
 const MAX_CREDIT_BYTES: f32 = 100.0;
-const DOUBT_DECAY_PER_ROUND: f32 = 0.95;
+const DOUBT_DECAY_PER_ROUND: f32 = 0.96;
 /// Too many relays cost less than too few, so a node assumes fading links until it has seen otherwise.
 const INITIAL_FADE_RATE: f32 = 0.17;
 const FADE_RATE_GAIN: f32 = 0.03;
@@ -94,8 +94,7 @@ pub struct Peers {
     round_starts: [GridTime; 3],
     /// The depots whose credit this round's grants have been charged to.
     charged_depots: NodeSet,
-    /// The depots whose votes the latest certificate lacks for their batches.
-    missing_depots: NodeSet,
+
     suspects: NodeSet,
     /// The moving average of the share of the counted votes, over good links, that this node did not receive itself.
     private_loss: f32,
@@ -131,7 +130,7 @@ impl Peers {
             peers: vec![peer; MAX_NODE_COUNT],
             round_starts: [now + 1; 3],
             charged_depots: NodeSet::new(),
-            missing_depots: NodeSet::new(),
+
             suspects: NodeSet::new(),
             private_loss: 0.1,
             fade_rate: INITIAL_FADE_RATE,
@@ -243,24 +242,37 @@ impl Peers {
             let peer = self.get_peer_mut(node);
             let is_near = peer.position >= Some(Position::Chain(peer.report_height.saturating_sub(3)));
             let is_costly = report.is_some_and(|report| {
-                matches!(report.progress, Progress::Incomplete(4..)) || report.progress.is_lagging() && is_near
+                matches!(
+                    report.progress,
+                    Progress::Incomplete(4..)
+                        | Progress::Ahead(_)
+                        | Progress::Refusing(Objection::Lease | Objection::OtherChild | Objection::StaleRound(_))
+                ) || report.progress.is_lagging()
+                    && peer.miss_count == 0
+                    && peer.position.is_none()
+                    && peer.request_rate > 0.5
+                    || report.progress.is_lagging() && is_near
             });
             peer.doubt = peer.doubt.min(8.0) * DOUBT_DECAY_PER_ROUND
                 + if is_costly && peer.is_report_direct { peer.link_quality } else { 0.0 };
             peer.credit_bytes = (peer.credit_bytes + GUARANTEED_BYTES_PER_S * round_s).clamp(0.0, MAX_CREDIT_BYTES);
+            // A node that is no longer polled has no other way to regain its reputation.
+            if peer.vote_rate < 0.8
+                && peer.miss_count <= 1
+                && report.is_some_and(|report| matches!(report.progress, Progress::Ready(_)))
+            {
+                peer.vote_rate += 0.015;
+            }
             peer.request_rate += (f32::from(request_bytes > 0) - peer.request_rate) / 24.0;
             peer.demand_bytes += (request_bytes as f32 - peer.demand_bytes) / 3.0;
         }
-        std::mem::take(&mut self.missing_depots)
-            .iter()
-            .for_each(|depot| self.get_peer_mut(depot).repudiation_slot = Some(start.slot()));
         self.round_starts.rotate_right(1);
         (self.round_starts[0], self.charged_depots) = (start, NodeSet::new());
     }
 
-    /// Records the `depots` whose votes the latest certificate lacks for their batches.
-    pub fn record_missing_depots(&mut self, depots: NodeSet) {
-        self.missing_depots = depots;
+    /// Records that a block was amended in `slot` because `depots` did not vote for their batches.
+    pub fn record_repudiations(&mut self, depots: NodeSet, slot: Slot) {
+        depots.iter().for_each(|depot| self.get_peer_mut(depot).repudiation_slot = Some(slot));
     }
 
     /// Records how much of its grant each depot has filled in the block with `rows`.

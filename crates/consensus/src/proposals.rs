@@ -10,7 +10,7 @@ use slotledger_link::LocalTime;
 use crate::ballot::{Ballot, ProposalError, has_base};
 use crate::chain::ChainView;
 use crate::erasure::ObjectId;
-use crate::wire::{Motion, Progress, Proposal};
+use crate::wire::{Attestation, Motion, Origin, Progress, Proposal};
 
 /// A laggard keeps this many bytes of the proposals that it overhears, so that only its gap must be served (rule S1).
 const MAX_WAITING_BYTES: usize = 256 * 1024;
@@ -126,6 +126,17 @@ impl Proposals {
 
     pub fn find_ballot_mut(&mut self, id: &ObjectId) -> Option<&mut OpenBallot> {
         self.ballots.iter_mut().find(|open| open.ballot.id == *id)
+    }
+
+    /// Returns whether a waiting proposal finalizes a block at `height` with the certificate of that block's parent.
+    pub fn has_chained_proposal(&self, height: u64) -> bool {
+        self.waiting.iter().any(|waiting| {
+            waiting.proposal.height == height
+                && matches!(
+                    waiting.proposal.motion,
+                    Motion::Finalize(_, Attestation { origin: Origin::Chained(_), .. }, _)
+                )
+        })
     }
 
     /// Returns the size of the largest recent proposal.

@@ -103,7 +103,7 @@ impl Collector {
                 .is_some_and(|slot| context.start.slot() < slot + context.timing.get_max_term_slots() / 2)
             || peer.miss_count > u32::from(is_loss_common)
             || peer.vote_rate < context.peers.yield_rate() * if is_loss_common { 0.55 } else { 0.8 }
-            || peer.link_quality < 0.3
+            || peer.link_quality < 0.15
             || !matches!(peer.report.progress, Progress::Ready(_))
     }
 
@@ -191,7 +191,10 @@ impl Collector {
         if self.receptions.is_empty() {
             let max_bytes = max_bytes.min(MAX_BUDGET_BYTES).saturating_sub(overhead_bytes);
             let get_demand = |depot| {
-                (2 * context.peers[depot].demand_bytes as usize + self.get_request_bytes(context, depot)).div_ceil(3)
+                let is_failing = self.failure_counts[usize::from(depot)] > 0;
+                (if is_failing { 0 } else { 2 * context.peers[depot].demand_bytes as usize }
+                    + self.get_request_bytes(context, depot))
+                .div_ceil(3)
             };
             let depots = context.get_followers().intersection(&parent.committee().members());
             let demands: Vec<_> = depots.iter().map(|depot| (get_demand(depot), get_weight(depot))).collect();

@@ -206,7 +206,14 @@ impl Leader {
         step.plan.transfer = select_transfer_with(
             relays::estimate_excess_loss(context),
             plan_bytes,
-            self.reach.relay_ratio * if is_crucial { 2.0 } else { 1.0 },
+            self.reach.relay_ratio
+                * if is_crucial {
+                    2.0
+                } else if step.plan.has_proposal() {
+                    1.4
+                } else {
+                    1.1
+                },
             context.timing,
         );
         step
@@ -409,6 +416,9 @@ impl Leader {
                 if !(context.peers[node].is_credible() || lacks_quorum && last_poll.pass_count > 1) =>
             {
                 Some(usize::from(count).min(2))
+            }
+            Progress::Incomplete(count) if self.reach.relay_ratio == 0.0 && !lacks_quorum => {
+                Some(usize::from(count).min(2 + last_poll.source_count / 5))
             }
             Progress::Incomplete(count) => Some(usize::from(count)),
             _ => None,

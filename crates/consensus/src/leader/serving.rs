@@ -163,7 +163,10 @@ impl Server {
                 position = frontier.map_or(position, |(frontier, _)| frontier.max(position));
                 self.accounts[usize::from(node)].service_end = Some((position, context.start));
             }
-            laggards.remove(0);
+            // In terrain some node misses almost every block, which must not leave nothing for those that lag far.
+            if is_near(context, laggards.remove(0).2) {
+                used_bytes /= 2;
+            }
             laggards.retain(|laggard| !served_nodes.contains(laggard.2));
         }
         for node in served_nodes.iter() {

@@ -112,8 +112,7 @@ impl Node {
         });
         let is_suitable = vacancy.standby == Some(self.signer.index)
             || 100 * weak_nodes.len() <= MAX_WEAK_LINK_PERCENT * members.len() && self.now >= self.rest_end;
-        let is_current = !self.is_lagging() && !self.has_missed_plans()
-            || vacancy.standby == Some(self.signer.index) && self.ballot().is_some();
+        let is_current = !self.is_lagging() && !self.has_missed_plans() || vacancy.standby == Some(self.signer.index);
         (is_suitable && is_current || slot > vacancy.start + 2 * PERIOD_SLOTS)
             && self.is_member()
             && self.health.confirmed_height <= self.chain.height()

@@ -103,10 +103,15 @@ impl Node {
 
     fn request_segment_check(&mut self) {
         if let Some(segment @ Segment::Chain { base_height, .. }) =
-            self.catch_up.start_verification(self.chain.height())
+            self.catch_up.start_verification(self.chain.view().get_tip_ledger().height())
         {
             let model = self.chain.load_model(base_height + 1);
-            let (ledger, signer) = (self.chain.ledger().clone(), self.signer.clone());
+            let base = if base_height > self.chain.height() {
+                self.chain.view().get_tip_ledger()
+            } else {
+                self.chain.ledger()
+            };
+            let (ledger, signer) = (base.clone(), self.signer.clone());
             self.outbox.request_job(self.now + SLOT_US, move || {
                 Computed::Segment(Box::new(verify_segment(&segment, ledger, &model, &signer.scheme)))
             });
@@ -115,6 +120,8 @@ impl Node {
 
     pub(super) fn apply_segment(&mut self, segment: VerifiedSegment) {
         segment.commits.iter().for_each(|(candidate, certificate)| self.commit_block(candidate, *certificate));
+        // A child of the tip commits nothing yet, but an overheard proposal may build on it.
+        segment.commits.iter().take(1).for_each(|(candidate, _)| self.chain.add_candidate(candidate));
         segment.tip.iter().for_each(|tip| self.apply_attestation(tip));
         if segment.failure.is_some_and(|(height, _)| height == self.chain.height() + 1) {
             self.health.divergence.record_mismatch(self.now);

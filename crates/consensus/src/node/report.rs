@@ -112,6 +112,15 @@ impl Node {
 
     pub(super) fn build_report(&mut self) -> Report {
         let mut progress = self.get_progress();
+        // A node that has missed one proposal holds the block before it, whose certificate is in the next proposal.
+        let tip_height = self.chain.view().get_tip_ledger().height();
+        if matches!(progress, Progress::Behind(_))
+            && self.health.get_network_height(self.now) <= tip_height + 1
+            && self.count_slots_since(self.health.commit_time) < self.timing.get_short_term_slots()
+            && self.proposals.has_chained_proposal(tip_height + 1)
+        {
+            progress = Progress::Behind(truncate_detail(tip_height));
+        }
         let leader = self.schedule().map(|schedule| schedule.plan.leader).filter(|&leader| leader != self.signer.index);
         if progress == Progress::READY {
             if !self.mempool.recovery().may_vote(self.chain.ledger()) {

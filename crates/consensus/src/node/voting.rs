@@ -185,7 +185,9 @@ impl Node {
         self.proposals.find_ballot_mut(&ballot.id).into_iter().for_each(|open| open.certificate = Some(votes));
         self.grid.repetition_end = self.grid.repetition_end.max(slot + REPETITION_SLOTS);
         self.health.record_quorum(self.now);
-        self.grid.peers.record_missing_depots(ballot.required.difference(&votes.signers));
+        if let Subject::Notarize { original: Some(original), .. } = &ballot.subject {
+            self.grid.peers.record_repudiations(original.attestation.get_missing_depots(), slot);
+        }
         if let Some(plan) = self.grid.plan.as_mut().filter(|plan| plan.schedule.plan.proposal == Some(ballot.id))
             && let Some((polled, heard)) = plan.poll.take()
         {
