@@ -57,3 +57,10 @@ draw beside at most two other faults, 4 of 100 seeds find it. A boot with the ge
 
 The simulator's profile of `counter` (44 CPU s with stand-in signatures) is flat: no function has over 6%, and none of the host
 over 0.7%. Executions were already shared, so nothing was changed for speed.
+
+## Frames and idle writes
+
+The log is written by its own thread, since the core logs under its mutex. Seven real nodes ran on 32 cores at a load average
+of 70, and one of them answered 125,000 HTTP requests in 80 s. It had 10 late frames of 1,542 (0.65%), and the other six had 22
+of 3,742 (0.59%). An idle machine was not measured. Blocks older than the last 64, and checkpoint segments, are still read from
+the disk under the mutex. An idle node of four wrote 8,192 bytes in one minute.

@@ -77,3 +77,72 @@ Wrong guesses and failures:
 The simulator's resident memory says nothing about a node, since it holds 150 disks and the run record. `node_memory`
 counts the bytes that a node's crash frees. Its first version gave one figure, which rose by 30 KiB per 1,000 entries and
 could not be told from a leak. It now keeps a clone of the ledger across the crash, and so measures the core alone.
+
+## Results of release 760bd8c
+
+All runs used a shared AMD EPYC server. Each result names the commit that it was measured on.
+
+`burst` with BLS signatures plays its 780 s in 59 to 63 s on one core, 12 to 13 times as fast as channel time. The three
+runs, with seed 1 on `ee8cf87`, wrote byte-identical records.
+
+### Fault search
+
+| Size | Commit | Seeds | Safety failures | Liveness failures |
+|---|---|---|---|---|
+| 4 to 16 nodes | `ee8cf87` | 0 to 9,999 | 0 | 9 |
+| 150 nodes | `ee8cf87` | 0 to 99 | 0 | 4 |
+| 150 nodes | `7f3f16a` | 100 to 249 | 0 | 2 |
+
+None of these liveness failures is fixed.
+
+| Seeds | Effect | Cause |
+|---|---|---|
+| Small 281, 622, 4779, 5739, 7227 | No block commits | A deposed `garbage` leader sends directives back to back and never hears an election. It takes 60% of the airtime, which amounts to continuous jamming. |
+| Small 1072, 5463, 5928, 7947 | One or two nodes do not catch up; the others commit | In a valley, a node that loses over 30% of its peers' frames misses blocks faster than it is served while spam keeps them full. |
+| Large 7, 8, 9, 25 | Up to eight nodes do not catch up; the others commit | In a valley, the leader keeps serving a laggard itself, although the laggard keeps failing to decode. |
+| Large 166, 193 | Up to five nodes do not catch up; the others commit | Under common loss and spam a block takes 13 to 16 s, which leaves almost no time for serving. |
+
+### Other liveness limits
+
+These come from directed scenarios. The ignored tests in `regressions.rs` reproduce the first.
+
+- **Valleys.** With 7 nodes, one of them spamming and two returning from a 90 s outage, 50 of 160 runs had an entry
+  uncommitted 240 s later (`9f395cb`). With 60 nodes and common loss, 2 of 8 had (`ee8cf87`).
+- **A stall can outlast its cause by minutes.** With f `garbage` nodes, and a quorum that needs a node that rebooted during
+  the stall, the next block came up to 380 s after that node's return (72 runs at 10 and 13 nodes, `c754036`).
+- **A backlog drains slowly under common loss.** Each new leader may underestimate that loss and miss its deadline with a
+  full block. After an outage of all nodes, the backlog was committed within 126 s in 12 of 12 runs at 150 nodes. In 1 of
+  32 runs at 40 and 80 nodes it was not within 200 s (`25698cd`).
+
+### Long runs
+
+These templates in `scenarios/long/` have 150 nodes and 30% loss. They ran with seed 1 and stand-in signatures, and pass
+`scenario check --level promise`. Every entry commits, and no operator acts.
+
+| Template | Commit | Result |
+|---|---|---|
+| `hour_partition`: two halves for an hour | `ee8cf87` | Every node is at the newest height 63 s after the partition ends. |
+| `hour_absence`: one node is off for an hour at 40 entries/s | `ee8cf87` | The node is at the newest height 23.3 minutes after its return; the peak load lasts for the first 10. The other depots' entries take at most 19 s. |
+| `day`: 24 hours, two bursts, 116 faults | `28cefb4` | 61,573 entries in 15,449 blocks. Latency outside a depot's own faults: p50 7.8 s, p99 15.7 s, maximum 21.2 s. The slowest recovery takes 744 s. |
+
+`day` takes 36 minutes on one core. The release build panics on any unintended integer overflow, and none occurred. The
+run passes 2^32 microseconds 20 times, and wraps the 16-bit start time of directives and the 8-bit collection number. It
+does not reach the wrap of the 24-bit reported height or the 32-bit slot number.
+
+### A node's memory
+
+```sh
+cargo run --release -p slotledger-sim --example node_memory -- scenarios/long/day.toml --stand-in-signatures
+```
+
+Every two hours this crashes a node that has run since the start, and counts the heap bytes that are freed. It leaves out
+SQLite and HTTP, which [operations.md](../docs/operations.md) covers. Measured on `e70a332` with the change in `c754036`:
+
+| Hours | 2 | 4 | 6 | 8 | 10 | 12 | 14 | 16 | 18 | 20 | 22 | 24 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Protocol core, KiB | 40 | 41 | 40 | 48 | 41 | 34 | 49 | 41 | 44 | 43 | 40 | 80 |
+| Ledger state, KiB | 116 | 148 | 181 | 222 | 983 | 1,008 | 1,033 | 1,058 | 1,645 | 1,669 | 1,693 | 1,720 |
+
+The core's heap shows no trend for 22 hours. The last sample is 80 KiB, for a reason that was not examined.
+The ledger state grows with the entries, above all in the bursts at 8 and 16 hours. The simulator's own
+resident memory reaches 877 MiB in `day`, since it holds 150 disks and the record of 8.5 million frames.

@@ -93,6 +93,10 @@ fn wiped_node_installs_a_checkpoint_across_committee_changes_and_fills_its_gap()
     }
     cluster.replace_node_disk(0, None).unwrap();
     [1, 2, 3].into_iter().for_each(|node| cluster.start_node(node).unwrap());
+    // An idle ledger commits no blocks.
+    for height in PREPARED_HEIGHT..CHECKPOINT_INTERVAL_BLOCKS {
+        cluster.commit_entry(1, &format!("filler-{height}"), &receipt);
+    }
     let has_checkpoint =
         |node| load_config(&cluster, node).data_dir.join(format!("checkpoint-{CHECKPOINT_INTERVAL_BLOCKS}")).exists();
     wait_until("the nodes write a checkpoint", || [1, 2, 3].into_iter().all(has_checkpoint).then_some(()));
