@@ -105,3 +105,33 @@ The limit is 45 s.
   certificate to one node only could then be obeyed past its deadline.
 - A condemnation lapses when a third of the nodes are heard in lent time, but those frames' senders are unauthenticated, so one
   node can supply them all.
+
+## Strategies for the enforced-lease core
+
+The sections above concern the first core. For the second, a strategy is a list of tactics, because the prototypes showed
+that combinations do the harm. The core's `LeaderPolicy` replaces the suspension of its timer: a hostile leader edits
+plans before they are signed, and pads them with heartbeats to delay. Spam is still written into the chunks.
+
+Figures are p99 / maximum seconds at 150 nodes, with the leader and 48 others hostile, on one seed.
+
+| Finding | Found by | First version of the core | After elections by bids |
+|---|---|---|---|
+| Unverified votes counted as support for a trial (`impersonate`) | Reading; fixed before it ran | 123 / 152 | 39 / 48 |
+| Hostile candidates ignore the backoff and have two draws (`usurp`) | Reading | Entries never commit | Backoff removed |
+| One plan with a later height stops all candidates (`false_height`) | Reading; fixed before it ran | 28 / 36 | |
+| A release after the lease's end makes a leader its own standby (`succeed_self`) | Reading | One node halts the ledger | 27 / 30 |
+| A bulletin with height 2^64 - 1 panics every receiver | `garbage` | Panic | Fixed |
+| Jamming the bid windows lets the coalition win every lottery (`jam_bids`) | Reading | | Halt, until grid time named a candidate |
+| `eclipse` | | 299 / never | 47 / 59 |
+| `covert` | | Entries never commit | 102 / 121 |
+| `flood` | | 90 / 106 | 120 / 172 |
+| `never_finalize` | | 147 / 170 | 57 / 68 |
+| `split` | | 115 / 133 | 52 / 62 |
+
+Wrong guesses:
+
+- `usurp` first did no harm, which looked like a strong protocol. Its members waited a random time to avoid colliding, and
+  so lost to the honest candidates. Hence the planted bugs that remove a defence: they also showed that `false_activity`
+  ignored vacancies after a silence.
+- 256 random cases and 8,900 fuzzed ones of `tampered_cluster` missed the overflow that one scripted extreme value found
+  at once. Its bulletins now start from heights around 0 and 2^64.

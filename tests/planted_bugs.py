@@ -90,7 +90,7 @@ def main() -> int:
         for bug in bugs:
             problem = check_bug(directory, bug)
             problem_count += problem is not None
-            print(f"{bug.name}: {problem or f'caught by {bug.test[-1]}'}", flush=True)
+            print(f"{bug.name}: {problem or 'caught by ' + ', '.join(bug.test[2:])}", flush=True)
     return int(problem_count > 0)
 
 

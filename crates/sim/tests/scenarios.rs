@@ -7,16 +7,11 @@ use slotledger_scenario::{Level, Template};
 use slotledger_sim::{Settings, simulate};
 
 const SEED: u64 = 1;
-/// The templates whose promise-level limits the default core does not meet.
+/// The templates whose promise-level limits are not met.
 const UNMET_NAMES: &[&str] = &[
-    "babble_periodic",
-    "churn",
-    "counter",
     "counter_capacity",
     "counter_mixed",
-    "counter_silent",
     "covert",
-    "eclipse",
     "proposer_hunt",
     "random",
     "slow_host",
@@ -56,12 +51,17 @@ macro_rules! define_tests {
 define_tests! {
     babble,
     babble_aimed,
+    babble_periodic,
     blackout,
     burst,
     burst_loss,
     burst_zipf,
     capacity,
+    churn,
     common_loss,
+    counter,
+    counter_silent,
+    eclipse,
     equivocate,
     fork_attempt,
     garbage,

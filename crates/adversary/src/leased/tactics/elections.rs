@@ -129,7 +129,10 @@ impl Tactic for BlockElection {
     fn handle_timer(&mut self, context: &mut Context) {
         let (slot, timing) = (context.time.slot(), context.node.timing());
         let has_leader = context.get_tenure().is_some_and(|tenure| tenure.leader != context.index);
-        if has_leader || slot < self.next_slot || context.coalition.get_rank() > 0 {
+        if has_leader && context.node.leadership().get_vacancy(slot + 1).is_none()
+            || slot < self.next_slot
+            || context.coalition.get_rank() > 0
+        {
             return;
         }
         match self.signal {

@@ -1,0 +1,128 @@
+//! Every honest entry commits in time under each hostile strategy.
+//!
+//! `tests/planted_bugs.py` removes one defence at a time, and requires the test of a strategy to fail without it.
+
+#[allow(dead_code, reason = "each test executable uses a part of it")]
+mod common;
+
+use common::{create_fault, create_scenario, create_settings};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use slotledger_scenario::*;
+use slotledger_sim::simulate;
+
+const NODE_COUNT: usize = 31;
+const FAULTY_COUNT: usize = 10;
+const FROM_S: i64 = 60;
+const DURATION_S: i64 = 540;
+/// The longest that an honest depot's entry may take under any attack.
+const MAX_LATENCY_S: f64 = 180.0;
+/// The same, under a strategy that cannot hold the channel without committing.
+const MILD_MAX_LATENCY_S: f64 = 45.0;
+/// The strategies under which entries take longer than [`MAX_LATENCY_S`]. `docs/adversaries.md` has the figures.
+const UNMET_STRATEGIES: &[Strategy] = &[Strategy::Flood];
+
+struct Attack {
+    scenario: Scenario,
+    record: RunRecord,
+}
+
+impl Attack {
+    /// Plays `faults` under counter traffic, and asserts that the record is valid and that no entry takes too long.
+    fn play(faults: Vec<Fault>, max_latency_s: f64) -> Self {
+        let faults = faults.into_iter().map(|fault| Fault { until_us: None, ..fault }).collect();
+        let mut scenario =
+            Scenario { node_count: NODE_COUNT, duration_us: DURATION_S * SECOND_US, ..create_scenario(faults) };
+        let load = LoadPhase { from_s: 40, until_s: 360, rate_per_s: 8.0 };
+        scenario.workload =
+            generate_workload(&scenario, &[load], TrafficShape::COUNTER, &mut ChaCha8Rng::seed_from_u64(1));
+        let settings = create_settings(1);
+        let run = simulate(&scenario, &settings).unwrap();
+        assert_eq!(run.violation, None);
+        let figures = Figures::compute(&scenario, &run.record, &Selection::default());
+        assert_eq!(check_record(&scenario, &run.record).first(), None);
+        assert!(figures.latency_s.max <= max_latency_s, "{figures:?}");
+        Self { scenario, record: run.record }
+    }
+
+    /// The leader and others, at most f in all, follow `strategy`.
+    fn play_strategy(strategy: Strategy) -> Self {
+        let is_mild = matches!(strategy, Strategy::Silent | Strategy::Spam | Strategy::TimeLie | Strategy::Repudiate);
+        let nodes: Vec<_> = (0..).step_by(3).take(FAULTY_COUNT - 1).collect();
+        let fault = create_fault(FaultKind::Byzantine(strategy), &nodes, FROM_S, DURATION_S);
+        Self::play(
+            vec![Fault { nodes: FaultNodes::Proposer, ..fault.clone() }, fault],
+            if is_mild { MILD_MAX_LATENCY_S } else { MAX_LATENCY_S },
+        )
+    }
+
+    fn play_babble(airtime_share: f64, victims: &[NodeIndex], period_us: Option<i64>) -> Self {
+        let kind = FaultKind::Babble { airtime_share, victims: victims.to_vec(), period_us };
+        Self::play(vec![create_fault(kind, &[0], FROM_S, DURATION_S)], MAX_LATENCY_S)
+    }
+
+    /// Returns the start and the end of each frame of `sender` during the attack.
+    fn list_frames(&self, sender: NodeIndex) -> Vec<(i64, i64)> {
+        let frames = self
+            .record
+            .frames
+            .iter()
+            .filter(|frame| frame.sender == sender && frame.start_us > (FROM_S + 1) * SECOND_US);
+        frames.map(|frame| (frame.start_us, frame.start_us + frame.get_airtime_us(&self.scenario.radio))).collect()
+    }
+}
+
+macro_rules! define_tests {
+    ($($name:ident: $strategy:ident,)*) => {
+        const STRATEGIES: &[Strategy] = &[$(Strategy::$strategy),*];
+        $(
+            #[test]
+            fn $name() {
+                Attack::play_strategy(Strategy::$strategy);
+            }
+        )*
+    };
+}
+
+define_tests! {
+    survives_silent: Silent,
+    survives_equivocate: Equivocate,
+    survives_censor: Censor,
+    survives_spam: Spam,
+    survives_garbage: Garbage,
+    survives_withhold: Withhold,
+    survives_time_lie: TimeLie,
+    survives_replay: Replay,
+    survives_eclipse: Eclipse,
+    survives_covert: Covert,
+    survives_conceal: Conceal,
+    survives_split: Split,
+    survives_repudiate: Repudiate,
+    survives_never_finalize: NeverFinalize,
+    survives_usurp: Usurp,
+    survives_impersonate: Impersonate,
+    survives_false_height: FalseHeight,
+    survives_false_activity: FalseActivity,
+    survives_succeed_self: SucceedSelf,
+    survives_jam_bids: JamBids,
+}
+
+#[test]
+fn every_strategy_has_a_test() {
+    let mut strategies = [&Strategy::BASIC[..], &Strategy::TARGETED].concat();
+    strategies.retain(|strategy| !UNMET_STRATEGIES.contains(strategy));
+    assert_eq!(STRATEGIES, strategies);
+}
+
+#[test]
+fn survives_random_babble() {
+    Attack::play_babble(0.05, &[], None);
+}
+
+#[test]
+fn survives_periodic_babble() {
+    let frames = Attack::play_babble(0.05, &[], Some(36_000)).list_frames(0);
+    assert!(
+        frames.windows(2).all(|pair| (pair[1].0 - pair[0].0 - 36_000).abs() < 10 && pair[0].1 - pair[0].0 == 1_760)
+    );
+}
