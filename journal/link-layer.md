@@ -62,3 +62,4 @@ The links' own network hid one fault, because it grants a lease within 10 s of a
 | 90 s once f + 1 are heard (chosen) | 34 to 41 |
 
 The rule for survivors and its test were withdrawn: liars used it to move every node several times in the first 20 s.
+The cost is in `measure_link`: a cold start under `Echo(2)` takes 92 s instead of 14, and one `valley` seed without liars 20 s instead of 9.

@@ -135,3 +135,27 @@ fn read_index(input: &mut &[u8]) -> Option<NodeIndex> {
 fn read_ring_size(input: &mut &[u8]) -> Option<u16> {
     Some(u16::from_be_bytes(read_array(input)?)).filter(|size| (1..=MAX_NODE_COUNT).contains(&usize::from(*size)))
 }
+
+#[cfg(test)]
+mod tests {
+    use slotledger_crypto::LinkKey;
+
+    use super::*;
+
+    #[test]
+    fn control_frames_decode_only_on_their_own_chain() {
+        let (chain_id, cipher) = ([1; 32], Cipher::new(&[1; 32], LinkKey([2; 16])));
+        let attestation = Attestation { epoch: 9, setting: Setting { key_id: cipher.key_id, ring_size: 151 } };
+        let beacon = Beacon { sender: 149, slot: 36_000, attestation };
+        let frame = BeaconFrame { beacon, signature: Signature([3; Signature::BYTES]), used_ring_size: 150 };
+        let grant =
+            KeyGrant { sender: 7, key_id: cipher.key_id, ciphertexts: vec![(8, [4; 16]); MAX_GRANT_RECIPIENT_COUNT] };
+        for (payload, expected) in [
+            (frame.encode(&chain_id, &cipher), ControlFrame::Beacon(frame)),
+            (grant.encode(&chain_id), ControlFrame::KeyGrant(grant)),
+        ] {
+            assert_eq!(ControlFrame::decode(&chain_id, &payload), Some(expected));
+            assert_eq!(ControlFrame::decode(&[2; 32], &payload), None);
+        }
+    }
+}
