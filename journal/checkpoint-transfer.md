@@ -8,6 +8,7 @@ stream of 5.2 MB, not the 2 MB of consecutive cards. Figures are from `measure_c
 |---|---|
 | The budget for blocks, 2.4 to 4.8 kB per round | 0.5 kB/s; 3.6 MB after two hours |
 | With the four changes below | 1.3 kB/s, 0.8 at peak load; recovered after 75 minutes |
+| The same after elections by bids | 1.1 kB/s; 84 minutes |
 
 The changes were measured only together. A log of the leader's choices showed each cause:
 

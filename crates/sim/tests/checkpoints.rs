@@ -170,14 +170,19 @@ fn one_transfer_serves_several_laggards() {
 
 #[test]
 fn download_continues_under_a_new_leader() {
-    let proposer_crash = Fault { nodes: FaultNodes::Proposer, ..create_fault(FaultKind::Crash, &[], 45, 3000) };
+    // The simulation is deterministic, so a run without the crash shows when the download is under way.
+    let scenario = create_history_scenario(vec![create_fault(FaultKind::Wipe, &[3], 20, 30)]);
+    let mut simulation =
+        Simulation::with_history(&scenario, &create_leased_settings(), generate_history_block).unwrap();
+    let crash_s = run_until_condition(&mut simulation, 31, |simulation| get_received_bytes(simulation, 3) > Some(0));
+    let proposer_crash = Fault { nodes: FaultNodes::Proposer, ..create_fault(FaultKind::Crash, &[], crash_s, 3000) };
     let scenario = create_history_scenario(vec![create_fault(FaultKind::Wipe, &[3], 20, 30), proposer_crash]);
     let mut simulation =
         Simulation::with_history(&scenario, &create_leased_settings(), generate_history_block).unwrap();
-    simulation.run_until(45 * SECOND_US);
+    simulation.run_until(crash_s * SECOND_US);
     let bytes_at_crash = get_received_bytes(&simulation, 3).unwrap();
     assert!(bytes_at_crash > 0);
-    run_until_condition(&mut simulation, 46, |simulation| {
+    run_until_condition(&mut simulation, crash_s + 1, |simulation| {
         assert!(get_received_bytes(simulation, 3).is_none_or(|bytes| bytes >= bytes_at_crash));
         is_ready(simulation, 3)
     });
