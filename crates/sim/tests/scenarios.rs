@@ -8,16 +8,7 @@ use slotledger_sim::{Settings, simulate};
 
 const SEED: u64 = 1;
 /// The templates whose promise-level limits are not met.
-const UNMET_NAMES: &[&str] = &[
-    "counter_capacity",
-    "counter_mixed",
-    "covert",
-    "proposer_hunt",
-    "random",
-    "slow_host",
-    "slow_radio",
-    "valley_blackout",
-];
+const UNMET_NAMES: &[&str] = &["counter_capacity", "counter_mixed", "covert", "proposer_hunt"];
 
 fn get_template_directory() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios")
@@ -71,13 +62,17 @@ define_tests! {
     partition,
     pause,
     quiet,
+    random,
     scale,
     silent,
+    slow_host,
+    slow_radio,
     small,
     spam,
     sudden_crash,
     time_lie,
     valley,
+    valley_blackout,
     withhold,
 }
 
