@@ -85,3 +85,22 @@ the same moment, and all verify the first block's 150 signatures. `demo` pinned 
 So `demo` reserves the time of 40 verifications per node and second, about four times the mean use. It times a verification
 on all cores at once: the scale that a single thread chose on one machine varied between 0.21 and 0.34. The last run above
 took 6.5 minutes of wall time.
+
+## Scheduler hints
+
+The leased core met the same problem on eight cores, although they were over 80% idle. All nodes check each plan at the same
+moment, and the timer threads wait behind those checks: 1% of the timers fired over 8 ms late, which is all their slack.
+
+The first 135 s of `counter`, with 150 processes at time scale 1 and ordinary priority, on four 8-core virtual machines.
+The hypervisor took 1 to 4% of the CPU time on A and C, and almost none on B and D.
+
+| Commit | Scheduling | Machine | p50 / p99 s | Late frames, of about 9,000 |
+|---|---|---|---|---|
+| 1c4703c | `sim` | | 7.6 / 12.1 | |
+| | Default | A | 9.5 / 14.1 | 113 |
+| | Worker at nice 10 | B | 8.1 / 10.8 | 2 |
+| | Hints: `SCHED_BATCH` for the worker, a 0.1 ms slice for the timer, the receiver and the medium | C | 8.1 / 11.0 | 2 |
+| | Both | D | 8.1 / 11.1 | 0 |
+
+The hints were chosen. A nice value would leave the worker a tenth of a core beside any other busy program, and votes wait
+for the worker. Neither hint was measured alone, nor on a kernel before 6.12, which ignores the slice.

@@ -11,7 +11,7 @@ use parking_lot::{Condvar, Mutex};
 use prometheus_client::metrics::histogram::Histogram;
 use slotledger_core_api::{JobQueue, Setup, Status, SubmitError, Ticket, WriteId};
 use slotledger_ledger::Date;
-use slotledger_radio::{Radio, RadioConnector, RadioError, RadioStatus};
+use slotledger_radio::{Radio, RadioConnector, RadioError, RadioStatus, ThreadClass, set_thread_class};
 use slotledger_replica::{Action, BatchingCore, Submission};
 
 use crate::cores::create_core;
@@ -92,6 +92,7 @@ impl Driver {
 
     /// Delivers frames until the node stops. Requires a successful [`Self::boot_core`].
     pub fn run_receiver(&self) -> Result<(), NodeError> {
+        set_thread_class(ThreadClass::LatencySensitive);
         let booted = self.booted.wait();
         while !self.is_stopping() {
             if let Some(frame) = booted.radio.receive(STOP_CHECK_INTERVAL)? {
@@ -108,6 +109,7 @@ impl Driver {
     ///
     /// A socket's receive timeout is rounded up to scheduler ticks of up to 10 ms, so the receiver cannot do this.
     pub fn run_timers(&self, lateness: &Histogram) -> Result<(), NodeError> {
+        set_thread_class(ThreadClass::LatencySensitive);
         let booted = self.booted.wait();
         let mut state = booted.state.lock();
         while !self.is_stopping() {
@@ -126,6 +128,7 @@ impl Driver {
 
     /// Runs the core's jobs, without its mutex, until the node stops. Requires a successful [`Self::boot_core`].
     pub fn run_jobs(&self) -> Result<(), NodeError> {
+        set_thread_class(ThreadClass::Batch);
         let booted = self.booted.wait();
         while !self.is_stopping() {
             let mut jobs = booted.jobs.lock();

@@ -5,9 +5,11 @@
 
 mod driver;
 mod parameters;
+mod scheduling;
 
 pub use driver::{Radio, RadioConnector, RadioError, RadioStatus, ReceivedFrame};
 pub use parameters::{RadioParameters, RangeError, check_range};
+pub use scheduling::{ThreadClass, set_thread_class};
 
 /// The largest payload of one frame.
 pub const MAX_PAYLOAD_BYTES: usize = 255;

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
-use slotledger_radio::{RadioParameters, check_range};
+use slotledger_radio::{RadioParameters, ThreadClass, check_range, set_thread_class};
 
 use super::is_transient;
 use super::sessions::{MediumStatistics, Sessions};
@@ -238,6 +238,7 @@ impl MediumServer {
     fn spawn_thread(&mut self, run: impl FnOnce(&Shared) -> Result<(), MediumError> + Send + 'static) {
         let shared = Arc::clone(&self.shared);
         self.threads.push(thread::spawn(move || {
+            set_thread_class(ThreadClass::LatencySensitive);
             let result = run(&shared);
             shared.is_stopping.store(true, Ordering::Relaxed);
             result
