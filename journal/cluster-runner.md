@@ -104,3 +104,21 @@ The hypervisor took 1 to 4% of the CPU time on A and C, and almost none on B and
 
 The hints were chosen. A nice value would leave the worker a tenth of a core beside any other busy program, and votes wait
 for the worker. Neither hint was measured alone, nor on a kernel before 6.12, which ignores the slice.
+
+That table overstates the gain in latency, because the machines differ. One run of each version on the same machine, at
+9b81fe0, where `sim` gives 7.2 / 9.8 s:
+
+| Machine | Default: p50 / p99 s, late frames | Hints |
+|---|---|---|
+| B | 8.0 / 11.2, 60 | 8.1 / 11.0, 0 |
+| C | 8.1 / 11.4, 90 | 7.9 / 10.5, 3 |
+| D | 8.1 / 11.2, 48 | 7.9 / 10.7, 1 |
+
+So the hints remove the late frames, and real processes stay 7 to 12% slower than the simulator, which charges no CPU time
+by default. Whole scenarios ran only without the hints, at 0c47331, one run each:
+
+| Scenario, seed | Real p50 / p99 / maximum s | `sim` | Late frames |
+|---|---|---|---|
+| `counter`, 9101 | 9.0 / 14.9 / 19.6 | 8.2 / 12.3 / 14.5 | 0.6% |
+| `churn`, 9102 | 12.4 / 30.4 / 39.1 | 9.7 / 19.3 / 30.1 | 1.0% |
+| `counter_mixed`, 9103 | 15.2 / 49.6 / 52.2, which misses the promise | 14.5 / 36.7 / 38.3 | 0.7% |
