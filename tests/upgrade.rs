@@ -80,11 +80,23 @@ impl UpgradedCluster {
 }
 
 #[test]
-fn archive_and_receipt_verify() {
+fn cluster_with_a_pending_entry_a_lagging_node_and_a_rotated_link_key_resumes() {
     let cluster = UpgradedCluster::start("cluster");
     for file_name in ["ledger.archive", "receipt.json"] {
         cluster.run_command(&format!("verify {file_name} --genesis genesis.json"));
     }
+    cluster.check_ids();
+    let client = cluster.get_ready_client(0);
+    let issue = json!({"kind": "issue", "item": "rice", "quantity": 1, "household": 17});
+    let height = commit_entry(&client, "after-upgrade", &issue).height.unwrap();
+    assert_eq!(get_stock(&client, 0, "rice"), 100_000 - 5 - 49 - 4 - 1);
+
+    cluster.run_command("export archive ledger.archive");
+    cluster.run_command("verify ledger.archive --genesis genesis.json --all-certificates");
+    let receipt = cluster
+        .run_command(&format!("export receipt --archive ledger.archive --height {height} --index 0 --disclose-block"));
+    fs::write(cluster.directory.path().join("new-receipt.json"), receipt).unwrap();
+    cluster.run_command("verify new-receipt.json --genesis genesis.json");
 }
 
 #[test]

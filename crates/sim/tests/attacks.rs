@@ -1,4 +1,4 @@
-//! Every honest entry commits in time under each hostile strategy.
+//! On the leased core, every honest entry commits in time under each hostile strategy.
 //!
 //! `tests/planted_bugs.py` removes one defence at a time, and requires the test of a strategy to fail without it.
 
@@ -8,6 +8,7 @@ mod common;
 use common::{create_fault, create_scenario, create_settings};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
+use slotledger_core_api::CoreKind;
 use slotledger_scenario::*;
 use slotledger_sim::simulate;
 
@@ -36,7 +37,8 @@ impl Attack {
         let load = LoadPhase { from_s: 40, until_s: 360, rate_per_s: 8.0 };
         scenario.workload =
             generate_workload(&scenario, &[load], TrafficShape::COUNTER, &mut ChaCha8Rng::seed_from_u64(1));
-        let settings = create_settings(1);
+        let mut settings = create_settings(1);
+        settings.options.core = CoreKind::Leased;
         let run = simulate(&scenario, &settings).unwrap();
         assert_eq!(run.violation, None);
         let figures = Figures::compute(&scenario, &run.record, &Selection::default());

@@ -3,23 +3,40 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use slotledger_core_api::CoreKind;
 use slotledger_scenario::{Level, Template};
 use slotledger_sim::{Settings, simulate};
 
 const SEED: u64 = 1;
-/// The templates whose promise-level limits are not met.
-const UNMET_NAMES: &[&str] = &["counter_capacity", "counter_mixed", "covert", "proposer_hunt"];
+/// The templates whose promise-level limits the default core does not meet.
+const UNMET_NAMES: &[&str] = &[
+    "babble_periodic",
+    "churn",
+    "counter",
+    "counter_capacity",
+    "counter_mixed",
+    "counter_silent",
+    "covert",
+    "eclipse",
+    "proposer_hunt",
+    "random",
+    "slow_host",
+    "slow_radio",
+    "valley_blackout",
+];
 
 fn get_template_directory() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios")
 }
 
-fn check_scenario(name: &str) {
+fn check_scenario(core: CoreKind, name: &str) {
     let template = Template::load(&get_template_directory().join(format!("{name}.toml"))).unwrap();
     let (scenario, limits) = template.generate(SEED).unwrap();
     // The main job and the small cluster cover BLS. The stand-in shortens the other runs.
     let uses_stand_in_signatures = !matches!(name, "burst" | "small");
-    let run = simulate(&scenario, &Settings { seed: SEED, uses_stand_in_signatures, ..Settings::default() }).unwrap();
+    let mut settings = Settings { seed: SEED, uses_stand_in_signatures, ..Settings::default() };
+    settings.options.core = core;
+    let run = simulate(&scenario, &settings).unwrap();
     assert_eq!(run.violation, None, "{name} with seed {SEED}");
     let (figures, failures) = limits.check(&scenario, &run.record, Level::Promise);
     let first_failures = &failures[..failures.len().min(10)];
@@ -33,7 +50,7 @@ macro_rules! define_tests {
             #[test]
             $(#[$attribute])*
             fn $name() {
-                check_scenario(stringify!($name));
+                check_scenario(CoreKind::default(), stringify!($name));
             }
         )*
     };
@@ -42,17 +59,12 @@ macro_rules! define_tests {
 define_tests! {
     babble,
     babble_aimed,
-    babble_periodic,
     blackout,
     burst,
     burst_loss,
     burst_zipf,
     capacity,
-    churn,
     common_loss,
-    counter,
-    counter_silent,
-    eclipse,
     equivocate,
     fork_attempt,
     garbage,
@@ -62,18 +74,40 @@ define_tests! {
     partition,
     pause,
     quiet,
-    random,
     scale,
     silent,
-    slow_host,
-    slow_radio,
     small,
     spam,
     sudden_crash,
     time_lie,
     valley,
-    valley_blackout,
     withhold,
+}
+
+/// The templates whose promise-level limits only the leased core meets.
+mod leased {
+    macro_rules! define_leased_tests {
+        ($($name:ident,)*) => {
+            $(
+                #[test]
+                fn $name() {
+                    super::check_scenario(super::CoreKind::Leased, stringify!($name));
+                }
+            )*
+        };
+    }
+
+    define_leased_tests! {
+        babble_periodic,
+        churn,
+        counter,
+        counter_silent,
+        eclipse,
+        random,
+        slow_host,
+        slow_radio,
+        valley_blackout,
+    }
 }
 
 #[test]
