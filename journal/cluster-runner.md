@@ -122,3 +122,14 @@ by default. Whole scenarios ran only without the hints, at 0c47331, one run each
 | `counter`, 9101 | 9.0 / 14.9 / 19.6 | 8.2 / 12.3 / 14.5 | 0.6% |
 | `churn`, 9102 | 12.4 / 30.4 / 39.1 | 9.7 / 19.3 / 30.1 | 1.0% |
 | `counter_mixed`, 9103 | 15.2 / 49.6 / 52.2, which misses the promise | 14.5 / 36.7 / 38.3 | 0.7% |
+| `counter`, 9101, at 1c4703c | 9.1 / 18.4 / 28.2 | 7.6 / 11.3 / 15.8 | 0.9% |
+
+With the hints on 9b81fe0, cut to 290 s with load until 240 s:
+
+| Scenario, seed | Real p50 / p99 / maximum s | `sim` | Late frames |
+|---|---|---|---|
+| `counter`, 9101 | 7.9 / 10.8 / 15.1 | 7.4 / 10.1 / 13.1 | 0.04% |
+| `churn`, 9102 | 9.3 / 17.1 / 21.1 | 8.6 / 15.1 / 20.3 | 0.02% |
+| `counter_mixed`, 9103 | 11.6 / 27.1 / 27.1 | 10.2 / 16.9 / 17.7 | 0.03% |
+
+In these, a node used 0.9% of a core on average, and at most 25 MiB.
