@@ -7,7 +7,7 @@ use rand::Rng;
 use slotledger_crypto::{NodeIndex, NodeSet};
 
 use crate::erasure::{Decoder, Encoder, ObjectId};
-use crate::wire::Symbol;
+use crate::wire::{ObjectKind, Symbol};
 
 const MAX_DECODER_COUNT: usize = 24;
 const MAX_OBJECTS_PER_KIND: usize = 3;
@@ -80,6 +80,11 @@ impl Dissemination {
         object
     }
 
+    /// Forgets the decoded segments, so that one which came too early is delivered again when it is repeated.
+    pub fn discard_segments(&mut self) {
+        self.objects.retain(|object| object.kind() != ObjectKind::Segment);
+    }
+
     pub fn find_object(&self, id: &ObjectId) -> Option<&Arc<Encoder>> {
         self.objects.iter().find(|object| object.id() == *id)
     }
@@ -96,7 +101,6 @@ mod tests {
     use rand_chacha::ChaCha8Rng;
 
     use super::*;
-    use crate::wire::ObjectKind;
 
     #[test]
     fn invented_objects_do_not_displace_a_transfer() {

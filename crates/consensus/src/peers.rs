@@ -312,7 +312,7 @@ impl Peers {
             if was_ready { Some(Position::Chain(peer.report_height.saturating_sub(2))) } else { peer.position };
         peer.position = match (report.progress, peer.position) {
             (Progress::Behind(detail), _) => {
-                Some(Position::Chain(expand_detail(detail, (height + 1).saturating_sub(DETAIL_COUNT.into()))))
+                Some(Position::Chain(expand_detail(detail, height.saturating_sub((DETAIL_COUNT - 1).into()))))
             }
             (Progress::FarBehind(detail), Some(Position::Chain(known_height))) => {
                 Some(Position::Chain(expand_detail(detail, known_height.saturating_sub(MAX_REGRESSION))))

@@ -45,6 +45,7 @@ impl Node {
     pub(super) fn follow_ledger(&mut self, is_committee_changed: bool) {
         self.voter = Voter::new(Default::default(), self.now);
         self.health.record_commit(self.now);
+        self.dissemination.discard_segments();
         self.link.follow_ledger(self.chain.ledger(), self.now);
 
         if is_committee_changed {

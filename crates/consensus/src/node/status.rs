@@ -95,6 +95,12 @@ impl Node {
 
     pub(super) fn update_confirmed_height(&mut self) {
         let committee = self.chain.ledger().committee();
+        // An insider can forge reports in the names of others. Their own later bulletins refute those.
+        if self.health.confirmed_height > self.chain.height() && self.count_peers_at_height() + 1 >= committee.quorum()
+        {
+            self.health.confirmed_height = self.chain.height();
+        }
+
         let min_position = Position::Chain(self.chain.height().max(self.health.confirmed_height));
         let positions = committee.members().iter().filter_map(|node| self.grid.peers[node].position);
         let mut positions: Vec<_> = positions.filter(|&position| position > min_position).collect();
@@ -125,6 +131,11 @@ impl Node {
 
     /// Returns whether an honest node has recently reported this node's height, which refutes a plan of a greater one.
     pub(super) fn is_height_shared(&self) -> bool {
+        self.count_peers_at_height() > self.chain.ledger().committee().max_faulty()
+    }
+
+    /// Returns how many members' recent bulletins have this node's height.
+    fn count_peers_at_height(&self) -> usize {
         let committee = self.chain.ledger().committee();
         let min_slot = self.get_slot().saturating_sub(self.timing.get_offline_slots());
         let position = Some(Position::Chain(self.chain.height()));
@@ -132,7 +143,7 @@ impl Node {
             .grid
             .peers
             .filter_nodes(committee.members(), |peer| peer.position == position && peer.bulletin_slot >= min_slot);
-        peers.len() > committee.max_faulty()
+        peers.len()
     }
 
     /// Returns whether the committee at this node's height has this node with its key.
