@@ -20,6 +20,8 @@ const DURATION_S: i64 = 540;
 const MAX_LATENCY_S: f64 = 180.0;
 /// The same, under a strategy that cannot hold the channel without committing.
 const MILD_MAX_LATENCY_S: f64 = 45.0;
+/// The same under spam, which the fair share must keep from filling the blocks.
+const SPAM_MAX_LATENCY_S: f64 = 25.0;
 /// The strategies under which entries take longer than [`MAX_LATENCY_S`]. `docs/adversaries.md` has the figures.
 const UNMET_STRATEGIES: &[Strategy] = &[Strategy::Flood];
 
@@ -49,13 +51,14 @@ impl Attack {
 
     /// The leader and others, at most f in all, follow `strategy`.
     fn play_strategy(strategy: Strategy) -> Self {
-        let is_mild = matches!(strategy, Strategy::Silent | Strategy::Spam | Strategy::TimeLie | Strategy::Repudiate);
+        let max_latency_s = match strategy {
+            Strategy::Spam => SPAM_MAX_LATENCY_S,
+            Strategy::Silent | Strategy::TimeLie | Strategy::Repudiate | Strategy::Impersonate => MILD_MAX_LATENCY_S,
+            _ => MAX_LATENCY_S,
+        };
         let nodes: Vec<_> = (0..).step_by(3).take(FAULTY_COUNT - 1).collect();
         let fault = create_fault(FaultKind::Byzantine(strategy), &nodes, FROM_S, DURATION_S);
-        Self::play(
-            vec![Fault { nodes: FaultNodes::Proposer, ..fault.clone() }, fault],
-            if is_mild { MILD_MAX_LATENCY_S } else { MAX_LATENCY_S },
-        )
+        Self::play(vec![Fault { nodes: FaultNodes::Proposer, ..fault.clone() }, fault], max_latency_s)
     }
 
     fn play_babble(airtime_share: f64, victims: &[NodeIndex], period_us: Option<i64>) -> Self {
