@@ -10,6 +10,7 @@ use crate::timing::Timing;
 use crate::wire::{Progress, Reception};
 
 const MAX_RELAY_RATIO: f32 = 1.5;
+const MAX_TERRAIN_RATIO: f32 = 0.9;
 
 /// The leader's estimate of how well its plans get through.
 #[derive(Clone, Copy, Debug)]
@@ -32,7 +33,18 @@ impl Reach {
         let weak_nodes = context.peers.filter_nodes(context.get_followers(), |peer| {
             peer.active_slot >= min_slot && peer.link_quality < WEAK_LINK_QUALITY
         });
-        let terrain_ratio = (weak_nodes.len() as f32 * 0.35 - 0.2).clamp(0.0, 0.9);
+        // A node with a dead link to the leader answers only relayed plans. Idle plans search for such nodes.
+        let is_idle = context.chain.view().tip().is_none() && context.ballot.is_none();
+        let hidden_nodes = context.peers.filter_nodes(context.get_followers(), |peer| {
+            peer.heard_slot < Some(min_slot)
+                && (is_idle
+                    || peer.active_slot >= min_slot
+                        && !matches!(peer.report.progress, Progress::Ready(Reception::Direct)))
+        });
+        let terrain_ratio = match hidden_nodes.is_empty() || !context.leadership.is_certified() {
+            true => (weak_nodes.len() as f32 * 0.35 - 0.2).clamp(0.0, MAX_TERRAIN_RATIO),
+            false => MAX_TERRAIN_RATIO,
+        };
         let fade_ratio = (9.0 * (context.peers.fade_rate() - 0.04)).clamp(0.0, 1.15);
         let miss_ratio =
             if context.peers.has_no_private_loss() { 0.0 } else { 4.0 * (0.93 - self.yield_rate).max(0.0) };
