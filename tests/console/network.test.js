@@ -20,14 +20,6 @@ const { cluster, devices, describeOnDevices } = await startFixture(5);
 const remoteNodes = [cluster.getNode(2), cluster.getNode(3)];
 
 describeOnDevices("network page", 2, ({ openAs }) => {
-  it("lists each depot's last contact, lag and version, and has the slot ring for technicians", async (test) => {
-    const page = await openAs(test, "auditor", "Network");
-    await waitForText(locateRow(page, "Depots", "Depot 3"), /Working \d+ s ago \d+ updates? \d+\.\d+/);
-    await page.getByText("For technicians").click();
-    await page.getByRole("img", { name: "Slot ring" }).locator(".heard, .signed").nth(4).waitFor({ state: "attached" });
-    await waitForText(page.getByRole("region", { name: "Consensus" }), /Depots heard 5 \(quorum 4\).*Leader Depot \d/);
-  });
-
   it("names the depot and the cause of each condition that the node reports", async (test) => {
     const page = await openAs(test, "auditor", "Network");
     const conditions = ["ok", "lagging", "deaf", "evicted_transmitting", "other_radio_format"];

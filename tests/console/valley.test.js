@@ -16,7 +16,8 @@ function getFutureDate(dayCount) {
   return new Date(Date.now() + dayCount * DAY_MS).toISOString().slice(0, 10);
 }
 
-const { cluster, devices, describeOnDevices } = await startFixture();
+// Only the leased core carries the dates of devices between depots.
+const { cluster, devices, describeOnDevices } = await startFixture(4, "leased");
 await Promise.all([
   cluster.getNode(2).commitEntry({ kind: "issue", item: "diesel", quantity: 20_000, recipient: "clinic-1" }),
   cluster
