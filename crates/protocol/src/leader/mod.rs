@@ -320,7 +320,8 @@ impl Leader {
             )));
             return None;
         }
-        if self.has_news && self.channel.is_resigning() {
+                // This must not depend on `has_news`: a remote leader has laggards, and serving them announces the commit.
+        if self.has_committed && self.channel.is_resigning() {
             tracing::debug!("resigning");
             self.stage = Stage::Resigned;
             // A collection without windows announces the last commit, and hands on the hint.
