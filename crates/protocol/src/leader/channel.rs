@@ -44,7 +44,9 @@ const CLEAN_WEIGHT: f64 = 0.04;
 const MIN_UNEVEN_CLEAN_FRACTION: f64 = 0.33;
 /// In a valley with the design loss, a leader in the middle misses about 19% of the frames and one at an end 35%.
 const REMOTE_LOSS: f64 = 0.27;
-/// The collections and links that it takes to tell them apart.
+/// The design loss plus three standard errors of the mean over [`MEMORY_WINDOWS`].
+const MAX_CHANCE_LOSS: f64 = 0.37;
+/// The collections and links that it takes to tell the middle from an end.
 const MIN_POSITION_COLLECTIONS: u64 = 3;
 const MAX_POSITION_COLLECTIONS: u64 = 30;
 const MIN_POSITION_LINKS: usize = 30;
@@ -211,18 +213,32 @@ impl Channel {
 
     /// A leader at the end of a valley reaches the other end badly, and most nodes would do better (rule L5).
     fn review_position(&mut self, sees_terrain: bool) {
-        if self.is_resigning || self.collection_count < MIN_POSITION_COLLECTIONS {
+                let is_remote = self.has_remote_loss();
+        if self.is_resigning || self.collection_count < MIN_POSITION_COLLECTIONS && !is_remote {
             return;
         }
         if self.mean_loss <= REMOTE_LOSS {
             self.resignation_count = 0;
-        } else if sees_terrain
+        } else if (sees_terrain || is_remote)
+
             && self.has_many_links()
             && self.resignation_count < MAX_RESIGNATIONS
             && self.collection_count <= MAX_POSITION_COLLECTIONS
         {
             (self.resignation_count, self.is_resigning) = (self.resignation_count + 1, true);
+            // Otherwise a successor in the middle would size its first transfers by its own low loss.
+            (self.has_poor_links, self.loss) = (true, MAX_LOSS);
         }
+    }
+
+        /// Returns whether the mean loss alone shows a remote position. Single links take about ten collections to judge.
+    fn has_remote_loss(&self) -> bool {
+        let is_loss_high = if self.resignation_count > 0 {
+            self.mean_loss > MAX_LOSS
+        } else {
+            !self.has_hint && self.collection_count >= MIN_POSITION_COLLECTIONS && self.mean_loss > MAX_CHANCE_LOSS
+        };
+        is_loss_high && self.common_loss < HIGH_COMMON_LOSS && !self.is_loss_independent()
     }
 
     /// Returns whether there are enough links to tell terrain from chance.
