@@ -110,8 +110,8 @@ impl Node {
         let weak_nodes = self.grid.peers.filter_nodes(members, |peer| {
             peer.link_quality < WEAK_LINK_QUALITY && peer.active_slot + self.timing.get_offline_slots() > slot
         });
-        let is_suitable = vacancy.standby == Some(self.signer.index)
-            || 100 * weak_nodes.len() <= MAX_WEAK_LINK_PERCENT * members.len() && self.now >= self.rest_end;
+        let is_suitable = 100 * weak_nodes.len() <= MAX_WEAK_LINK_PERCENT * members.len()
+            && (self.now >= self.rest_end || vacancy.standby == Some(self.signer.index));
         let is_current = !self.is_lagging() && !self.has_missed_plans() || vacancy.standby == Some(self.signer.index);
         (is_suitable && is_current || slot > vacancy.start + 2 * PERIOD_SLOTS)
             && self.is_member()

@@ -24,8 +24,13 @@ impl Node {
 
     /// Returns whether the lent time has been in use for a while without a plan that this node knows.
     pub(super) fn has_missed_plans(&self) -> bool {
+        self.count_unplanned_slots() > self.timing.get_appeal_slots() / 2
+    }
+
+    /// Returns for how long the lent time has been in use after the last plan that this node knows.
+    fn count_unplanned_slots(&self) -> Slot {
         let plan_end = self.schedule().map(|schedule| schedule.end).unwrap_or_default();
-        self.grid.leadership.last_frame_time().slot() > plan_end.slot() + self.timing.get_appeal_slots() / 2
+        self.grid.leadership.last_frame_time().slot().saturating_sub(plan_end.slot())
     }
 
     pub(super) fn get_position(&self) -> Position {
@@ -90,7 +95,9 @@ impl Node {
             return has_passed(self.health.commit_time.max(self.health.current_time), timeout_slots)
                 || self.mempool.is_recovered()
                     && self.mempool.get_oldest_time(committed, committed).is_some_and(|time| {
-                        has_passed(time.max(self.health.current_time), self.timing.get_complaint_slots())
+                        // Blocks that owners serve do not excuse a leader whose plans never arrive.
+                        has_passed(time, service_slots) && self.count_unplanned_slots() >= service_slots
+                            || has_passed(time.max(self.health.current_time), self.timing.get_complaint_slots())
                     });
         }
         let Some(oldest_time) =
@@ -105,9 +112,10 @@ impl Node {
                 || (time > oldest_time || self.ballot().is_none())
                     && !has_passed(time, self.timing.get_complaint_slots())
         };
+        // A new leader needs its trial to clear the backlog that it inherits.
         term_slots >= self.timing.get_max_lease_slots()
-            && has_passed(self.health.commit_time, service_slots + extension_slots / 2)
-            || !self.mempool.get_oldest_time(committed, latest).is_none_or(is_served)
+            && (has_passed(self.health.commit_time, service_slots + extension_slots / 2)
+                || !self.mempool.get_oldest_time(committed, latest).is_none_or(is_served))
     }
 
     pub(super) fn build_report(&mut self) -> Report {
