@@ -45,7 +45,7 @@ impl Reach {
             true => (weak_nodes.len() as f32 * 0.35 - 0.2).clamp(0.0, MAX_TERRAIN_RATIO),
             false => MAX_TERRAIN_RATIO,
         };
-        let fade_ratio = (9.0 * (context.peers.fade_rate() - 0.04)).clamp(0.0, 1.15);
+        let fade_ratio = (12.0 * (context.peers.fade_rate() - 0.04)).clamp(0.0, 1.15);
         let miss_ratio =
             if context.peers.has_no_private_loss() { 0.0 } else { 4.0 * (0.93 - self.yield_rate).max(0.0) };
         self.relay_ratio = (terrain_ratio.max(fade_ratio) + miss_ratio).min(MAX_RELAY_RATIO);

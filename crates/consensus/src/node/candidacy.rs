@@ -16,7 +16,7 @@ use crate::wire::{Bid, Frame};
 /// A node takes part only while it hears this share of the owners. A small side of a partition does not.
 const MIN_OWNER_PERCENT: usize = 24;
 /// A node at an end of a valley, with more than this share of weak links, makes a slow leader.
-const MAX_WEAK_LINK_PERCENT: usize = 20;
+const MAX_WEAK_LINK_PERCENT: usize = 7;
 /// After a term, a node rests until the airtime of that term is this share of the time.
 const MAX_DUTY_PERCENT: i64 = 1;
 

@@ -213,14 +213,13 @@ impl Channel {
 
     /// A leader at the end of a valley reaches the other end badly, and most nodes would do better (rule L5).
     fn review_position(&mut self, sees_terrain: bool) {
-                let is_remote = self.has_remote_loss();
+        let is_remote = self.has_remote_loss();
         if self.is_resigning || self.collection_count < MIN_POSITION_COLLECTIONS && !is_remote {
             return;
         }
         if self.mean_loss <= REMOTE_LOSS {
             self.resignation_count = 0;
         } else if (sees_terrain || is_remote)
-
             && self.has_many_links()
             && self.resignation_count < MAX_RESIGNATIONS
             && self.collection_count <= MAX_POSITION_COLLECTIONS
@@ -231,7 +230,7 @@ impl Channel {
         }
     }
 
-        /// Returns whether the mean loss alone shows a remote position. Single links take about ten collections to judge.
+    /// Returns whether the mean loss alone shows a remote position. Single links take about ten collections to judge.
     fn has_remote_loss(&self) -> bool {
         let is_loss_high = if self.resignation_count > 0 {
             self.mean_loss > MAX_LOSS

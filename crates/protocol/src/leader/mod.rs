@@ -320,7 +320,7 @@ impl Leader {
             )));
             return None;
         }
-                // This must not depend on `has_news`: a remote leader has laggards, and serving them announces the commit.
+        // This must not depend on `has_news`: a remote leader has laggards, and serving them announces the commit.
         if self.has_committed && self.channel.is_resigning() {
             tracing::debug!("resigning");
             self.stage = Stage::Resigned;
