@@ -54,3 +54,19 @@ leader costs the previous block (6 s), the deadline (16 s), an election (3 s) an
 22 s. To fit two in 45 s, the deadline would have to be about 9 s, and honest blocks under the same attacks take 10 to 16 s.
 An election in the owners' windows cannot be jammed, but 76 endorsements take 113 slots. Pausing the deadline while too few
 nodes are heard was rejected, since 49 silent nodes and a stalling leader produce exactly that.
+
+## Remote leaders
+
+New genesis keys changed the order of leaders, and `valley` seed 1 then started with two at the ends. Maximum latency in
+seconds; each row includes the one above it.
+
+| Change | Seed 1 | Seed 3 |
+|---|---|---|
+| None | 387 | 53 |
+| Resign even if serving a laggard has already announced the commit. A remote leader nearly always has laggards. | 85 | 53 |
+| After a resignation, one collection with over 34% loss suffices | 53 | 39 |
+| The first leader resigns after three collections with over 37% | 55 | 80 |
+| A leader that resigns reports poor links, so that its successor sizes for them | 23 | 46 |
+
+The other six of seeds 1 to 8 stay under 31 s. A threshold of 34% for the first leader made it resign under `burst_loss`
+(48 s). Correlating misses between collections was tried before the first row's bug was found, and was dropped.
