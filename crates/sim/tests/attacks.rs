@@ -22,7 +22,9 @@ const MAX_LATENCY_S: f64 = 180.0;
 const MILD_MAX_LATENCY_S: f64 = 45.0;
 /// The same under spam, which the fair share must keep from filling the blocks.
 const SPAM_MAX_LATENCY_S: f64 = 25.0;
-/// The strategies under which entries take longer than [`MAX_LATENCY_S`]. `docs/adversaries.md` has the figures.
+/// The same while bids are jammed, so that the grid's time must name an honest leader.
+const JAMMED_BIDS_MAX_LATENCY_S: f64 = 110.0;
+/// The strategies under which entries take longer than [`MAX_LATENCY_S`]. `docs/leased-adversaries.md` has the figures.
 const UNMET_STRATEGIES: &[Strategy] = &[Strategy::Flood];
 
 struct Attack {
@@ -32,38 +34,44 @@ struct Attack {
 
 impl Attack {
     /// Plays `faults` under counter traffic, and asserts that the record is valid and that no entry takes too long.
-    fn play(faults: Vec<Fault>, max_latency_s: f64) -> Self {
+    fn play(faults: Vec<Fault>, max_latency_s: f64, seed: u64) -> Self {
         let faults = faults.into_iter().map(|fault| Fault { until_us: None, ..fault }).collect();
         let mut scenario =
             Scenario { node_count: NODE_COUNT, duration_us: DURATION_S * SECOND_US, ..create_scenario(faults) };
         let load = LoadPhase { from_s: 40, until_s: 360, rate_per_s: 8.0 };
         scenario.workload =
             generate_workload(&scenario, &[load], TrafficShape::COUNTER, &mut ChaCha8Rng::seed_from_u64(1));
-        let mut settings = create_settings(1);
+        let mut settings = create_settings(seed);
         settings.options.core = CoreKind::Leased;
         let run = simulate(&scenario, &settings).unwrap();
         assert_eq!(run.violation, None);
         let figures = Figures::compute(&scenario, &run.record, &Selection::default());
         assert_eq!(check_record(&scenario, &run.record).first(), None);
-        assert!(figures.latency_s.max <= max_latency_s, "{figures:?}");
+        assert!(figures.latency_s.max <= max_latency_s, "seed {seed}: {figures:?}");
         Self { scenario, record: run.record }
     }
 
     /// The leader and others, at most f in all, follow `strategy`.
-    fn play_strategy(strategy: Strategy) -> Self {
+    fn play_strategy(strategy: Strategy) {
         let max_latency_s = match strategy {
             Strategy::Spam => SPAM_MAX_LATENCY_S,
+            Strategy::JamBids => JAMMED_BIDS_MAX_LATENCY_S,
             Strategy::Silent | Strategy::TimeLie | Strategy::Repudiate | Strategy::Impersonate => MILD_MAX_LATENCY_S,
             _ => MAX_LATENCY_S,
         };
         let nodes: Vec<_> = (0..).step_by(3).take(FAULTY_COUNT - 1).collect();
         let fault = create_fault(FaultKind::Byzantine(strategy), &nodes, FROM_S, DURATION_S);
-        Self::play(vec![Fault { nodes: FaultNodes::Proposer, ..fault.clone() }, fault], max_latency_s)
+        let faults = vec![Fault { nodes: FaultNodes::Proposer, ..fault.clone() }, fault];
+        // The harm of these depends on who wins the first lotteries.
+        let seed_count = if matches!(strategy, Strategy::FalseActivity | Strategy::JamBids) { 4 } else { 1 };
+        for seed in 1..=seed_count {
+            Self::play(faults.clone(), max_latency_s, seed);
+        }
     }
 
     fn play_babble(airtime_share: f64, victims: &[NodeIndex], period_us: Option<i64>) -> Self {
         let kind = FaultKind::Babble { airtime_share, victims: victims.to_vec(), period_us };
-        Self::play(vec![create_fault(kind, &[0], FROM_S, DURATION_S)], MAX_LATENCY_S)
+        Self::play(vec![create_fault(kind, &[0], FROM_S, DURATION_S)], MAX_LATENCY_S, 1)
     }
 
     /// Returns the start and the end of each frame of `sender` during the attack.
