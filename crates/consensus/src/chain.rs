@@ -1,5 +1,7 @@
 //! The committed ledger, the executed blocks above it, and the row models that they determine.
 
+use std::borrow::Cow;
+use std::cell::LazyCell;
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
@@ -7,7 +9,7 @@ use std::sync::Arc;
 use slotledger_core_api::{BlockStore, Options, SetupError};
 use slotledger_crypto::Digest;
 use slotledger_ledger::{Block, BlockError, Certificate, CertifiedBlock, Execution, Ledger};
-use slotledger_row_codec::{RowModel, RowStatistics};
+use slotledger_row_codec::RowModel;
 
 use crate::wire::{Attestation, HashPrefix};
 
@@ -178,8 +180,12 @@ impl Chain {
 
     /// Returns the committed block at `height`.
     pub fn get_block(&self, height: u64) -> Option<CertifiedBlock> {
+        self.borrow_block(height).map(Cow::into_owned)
+    }
+
+    fn borrow_block(&self, height: u64) -> Option<Cow<'_, CertifiedBlock>> {
         let age = usize::try_from(self.height().checked_sub(height)?).ok()?;
-        self.recent_blocks.get(age).cloned().or_else(|| self.store.get_block(height))
+        self.recent_blocks.get(age).map(Cow::Borrowed).or_else(|| self.store.get_block(height).map(Cow::Owned))
     }
 
     /// Keeps `candidate` for later votes and proposals that name it.
@@ -246,7 +252,7 @@ impl Chain {
     pub fn load_model(&self, height: u64) -> Arc<RowModel> {
         let heights = self.get_training_heights(height);
         let known = self.view.models.iter().find(|(known_heights, _)| *known_heights == heights);
-        known.map_or_else(|| Arc::new(self.train_model(heights)), |(_, model)| model.clone())
+        known.map_or_else(|| self.train_model(heights), |(_, model)| model.clone())
     }
 
     /// The heights stay above the last checkpoint, since a node that has downloaded it lacks the earlier blocks.
@@ -263,16 +269,17 @@ impl Chain {
         end.saturating_sub(MAX_TRAINING_BLOCKS).max(checkpoint_height.map_or(0, |height| height + 1)).min(end)..end
     }
 
-    fn train_model(&self, heights: Range<u64>) -> RowModel {
-        let (mut statistics, mut entry_count) = (RowStatistics::new(), 0);
-        for batch in heights.rev().filter_map(|height| self.get_block(height)).flat_map(|block| block.block.batches) {
+    fn train_model(&self, heights: Range<u64>) -> Arc<RowModel> {
+        let (mut batches, mut entry_count) = (Vec::new(), 0);
+        let blocks: Vec<_> = heights.map(|height| LazyCell::new(move || self.borrow_block(height))).collect();
+        for batch in blocks.iter().rev().filter_map(|block| block.as_ref()).flat_map(|block| &block.block.batches) {
             let entries = &batch.entries[..batch.entries.len().min(MAX_TRAINING_ENTRIES_PER_BATCH)];
-            statistics.record_batch(entries);
+            batches.push(entries);
             entry_count += entries.len();
             if entry_count >= MAX_TRAINING_ENTRIES {
                 break;
             }
         }
-        RowModel::from_statistics(&statistics)
+        RowModel::train(&batches)
     }
 }

@@ -1,5 +1,6 @@
 //! Turns a plan into windows. Every receiver of the plan computes the same ones (rule G3).
 
+use std::cell::Cell;
 use std::ops::Range;
 
 use slotledger_crypto::{NodeIndex, NodeSet};
@@ -82,6 +83,7 @@ pub struct Schedule {
     pub windows: Vec<Window>,
     /// The chunks of the plan's grants.
     pub chunks: Vec<ChunkSpec>,
+    search_cursor: Cell<usize>,
 }
 
 /// Returns the size of a segment's symbols in lent windows.
@@ -119,14 +121,27 @@ impl Schedule {
         let Layout { mut windows, end_us, .. } = layout;
         windows.sort_by_key(|window| window.start);
         let is_short = end_us - start.0 <= i64::from(2 * timing.get_max_lease_slots()) * SLOT_US;
-        is_short.then_some(Self { plan, start, end: GridTime(end_us), windows, chunks })
+        is_short.then_some(Self { plan, start, end: GridTime(end_us), windows, chunks, search_cursor: Cell::new(0) })
     }
 
     /// Returns the window that starts within `tolerance_us` of `time`.
     pub fn find_window(&self, time: GridTime, tolerance_us: i64) -> Option<&Window> {
-        let index = self.windows.partition_point(|window| window.start < time - tolerance_us);
+        let index = self.find_first_index(time - tolerance_us);
         let candidates = self.windows[index..].iter().take_while(|window| window.start <= time + tolerance_us);
         candidates.min_by_key(|window| (window.start - time).abs())
+    }
+
+    /// Returns the index of the first window that starts at or after `time`. Frames arrive in order, so the search
+    /// starts at the previous result, which saves the cache misses of a binary search.
+    fn find_first_index(&self, time: GridTime) -> usize {
+        let is_earlier = |window: &Window| window.start < time;
+        let mut index = self.search_cursor.get();
+        if index > 0 && !self.windows.get(index - 1).is_some_and(is_earlier) {
+            index = self.windows.partition_point(is_earlier);
+        }
+        index += self.windows[index..].iter().take_while(|window| is_earlier(window)).count();
+        self.search_cursor.set(index);
+        index
     }
 
     /// Returns the nodes that have a window whose duty satisfies `predicate`.

@@ -121,7 +121,7 @@ impl BatchState {
     fn get_transition(&self, row: &Row) -> Transition {
         let is_same_visit = self.position.visit_row_count > 0
             && (Shape::from_row(row), row.party) == (self.previous_shape, self.previous_row.party)
-            && row.submitter == self.previous_row.submitter;
+            && is_same_text(&row.submitter, &self.previous_row.submitter);
         if is_same_visit { Transition::SameVisit } else { Transition::NewVisit }
     }
 
@@ -131,7 +131,8 @@ impl BatchState {
         let shape = Shape::from_code(coder.code_value(Field::Shape, context, Shape::from_row(row).to_code().into()));
         (self.previous_shape, self.visit_items, self.position.visit_row_count) = (shape, None, 0);
 
-        if coder.code_flag(Field::RepeatsSubmitter, is_first.into(), row.submitter == self.previous_row.submitter) {
+        let is_repeated = is_same_text(&row.submitter, &self.previous_row.submitter);
+        if coder.code_flag(Field::RepeatsSubmitter, is_first.into(), is_repeated) {
             row.submitter = mem::take(&mut self.previous_row.submitter);
         } else {
             code_text(coder, Field::SubmitterLength, Field::SubmitterByte, &mut row.submitter);
@@ -171,13 +172,18 @@ impl BatchState {
             .filter(|&quantity| coder.code_flag(Field::RepeatsQuantity, 0, quantity == line.quantity))
             .unwrap_or_else(|| coder.code_value(quantity_field, item.into(), line.quantity));
         if has_lots {
-            match cached.filter(|cached| coder.code_flag(Field::RepeatsLot, 0, cached.lot == line.lot)) {
+            match cached.filter(|cached| coder.code_flag(Field::RepeatsLot, 0, is_same_text(&cached.lot, &line.lot))) {
                 Some(cached) => line.lot = cached.lot,
                 None => code_text(coder, Field::LotLength, Field::LotByte, &mut line.lot),
             }
         }
         *cache_entry = Some(line.clone());
     }
+}
+
+/// Equals `left == right`. That calls `memcmp`, whose AVX-512 version is slow on the dangling pointer of an empty vector.
+fn is_same_text(left: &[u8], right: &[u8]) -> bool {
+    left.len() == right.len() && (left.is_empty() || left == right)
 }
 
 fn code_optional_fields(coder: &mut impl FieldCoder, row: &mut Row) {

@@ -8,18 +8,22 @@ mod coder;
 mod field;
 mod layout;
 mod row;
+mod sharing;
 mod statistics;
 mod tables;
 
+use std::sync::Arc;
+
 use slotledger_ledger::EncodedEntry;
 
-pub use self::statistics::RowStatistics;
 use self::{
     coder::{Decoder, Encoder},
     layout::BatchState,
     row::Row,
+    sharing::{SharedResults, get_or_train_model},
     tables::{ModelCoder, Tables},
 };
+pub use self::{sharing::set_model_sharing, statistics::RowStatistics};
 
 /// The most entries that one encoded byte yields. The encoder pads a denser batch.
 pub const MAX_ENTRIES_PER_BYTE: usize = 2;
@@ -44,6 +48,8 @@ pub enum RowDecodeError {
 #[derive(Clone, Debug, Default)]
 pub struct RowModel {
     tables: Tables,
+    /// `None` unless the model is shared.
+    results: Option<Arc<SharedResults>>,
 }
 
 impl RowModel {
@@ -54,12 +60,22 @@ impl RowModel {
 
     /// Derives a model with integer arithmetic. Empty statistics give the untrained model.
     pub fn from_statistics(statistics: &RowStatistics) -> Self {
-        Self { tables: Tables::new(statistics) }
+        Self { tables: Tables::new(statistics), results: None }
+    }
+
+    /// Returns the model of the statistics of `batches`.
+    pub fn train(batches: &[&[EncodedEntry]]) -> Arc<Self> {
+        get_or_train_model(batches, || {
+            let mut statistics = RowStatistics::new();
+            batches.iter().for_each(|batch| statistics.record_batch(batch));
+            Self::from_statistics(&statistics)
+        })
     }
 
     /// Encodes `entries` and their count. The decoder must get exactly these bytes. No entries give no bytes.
     pub fn encode(&self, entries: &[EncodedEntry]) -> Vec<u8> {
-        self.encode_prefix(entries, usize::MAX).1
+        let encode_all = || self.encode_prefix(entries, usize::MAX).1;
+        self.results.as_ref().map_or_else(encode_all, |results| results.encodings.get_or_compute(entries, encode_all))
     }
 
     /// Returns the number of leading `entries` that fit in `max_bytes`, and what [`RowModel::encode`] gives for them.
@@ -89,6 +105,11 @@ impl RowModel {
 
     /// Decodes the output of [`RowModel::encode`]. For any `bytes`, time and output are linear in their length.
     pub fn decode(&self, bytes: &[u8]) -> Result<Vec<EncodedEntry>, RowDecodeError> {
+        let decode_all = || self.decode_rows(bytes);
+        self.results.as_ref().map_or_else(decode_all, |results| results.decodings.get_or_compute(bytes, decode_all))
+    }
+
+    fn decode_rows(&self, bytes: &[u8]) -> Result<Vec<EncodedEntry>, RowDecodeError> {
         if bytes.is_empty() {
             return Ok(Vec::new());
         }

@@ -1,10 +1,14 @@
 //! Round trips, size limits and compression of the row codec.
 
+use std::sync::Arc;
+
 use proptest::{collection::vec, prelude::*};
 use rand::{Rng as _, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use slotledger_ledger::{Beneficiary, EncodedEntry, Entry, Line, MAX_CARD_NUMBER, MAX_QUANTITY, REGISTER_INDEX_BASE};
-use slotledger_row_codec::{MAX_ENTRIES_PER_BYTE, MAX_EXPANSION_FACTOR, RowDecodeError, RowModel, RowStatistics};
+use slotledger_row_codec::{
+    MAX_ENTRIES_PER_BYTE, MAX_EXPANSION_FACTOR, RowDecodeError, RowModel, RowStatistics, set_model_sharing,
+};
 
 type Batch = Vec<EncodedEntry>;
 
@@ -172,4 +176,23 @@ fn arbitrary_bytes_decode_within_the_expansion_limits() {
             }
         }
     });
+}
+
+#[test]
+fn shared_model_is_reused_only_for_equal_batches_and_gives_the_same_results() {
+    let batches = generate_counter_batches(0, 0, 1 << 32);
+    let slices: Vec<_> = batches.iter().map(Vec::as_slice).collect();
+    let private_model = RowModel::train(&slices);
+    assert!(!Arc::ptr_eq(&private_model, &RowModel::train(&slices)));
+    set_model_sharing(true);
+    let shared_model = RowModel::train(&slices);
+    assert!(!Arc::ptr_eq(&shared_model, &RowModel::train(&slices[1..])));
+    assert!(Arc::ptr_eq(&shared_model, &RowModel::train(&slices)));
+    for batch in batches.iter().chain(&batches) {
+        let bytes = private_model.encode(batch);
+        assert_eq!(shared_model.encode(batch), bytes);
+        assert_eq!(shared_model.decode(&bytes).as_ref(), Ok(batch));
+        assert_eq!(shared_model.decode(&bytes[1..]), private_model.decode(&bytes[1..]));
+    }
+    set_model_sharing(false);
 }

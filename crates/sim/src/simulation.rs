@@ -27,7 +27,7 @@ pub struct Settings {
     pub seed: u64,
     /// Replaces BLS with a fast, forgeable scheme whose signatures have the same size.
     pub uses_stand_in_signatures: bool,
-    /// Makes every node execute each block itself and hold its own ledger state. The record is the same and the run
+    /// Makes every node decode and execute each block itself and hold its own ledger state. The record is the same and the run
     /// is slower; turn it on to measure a node's memory. See `journal/simulator.md`.
     pub isolates_ledgers: bool,
     /// Whether the genesis has an officer, whom [`Officers`](crate::officers::Officers) needs.
@@ -113,6 +113,7 @@ impl<'a> Simulation<'a> {
         })?;
         let ledger = Ledger::new(&genesis);
         let genesis_ledger = if settings.isolates_ledgers { ledger } else { ledger.with_shared_executions() };
+        slotledger_row_codec::set_model_sharing(!settings.isolates_ledgers);
         let entries = (scenario.workload.iter().enumerate())
             .map(|(index, row)| {
                 row.to_request().resolve(genesis_ledger.catalog()).map_err(|it| SetupError::Row(index, it))
