@@ -3,11 +3,13 @@
 use std::sync::Arc;
 
 use slotledger_crypto::Scheme;
-use slotledger_ledger::{Block, BlockError, Certificate, Ledger};
+use slotledger_ledger::{Block, Certificate, Ledger};
 use slotledger_row_codec::RowModel;
 
 use crate::chain::{AttestedBlock, Candidate, Chain};
-use crate::wire::{Rows, Segment, ServedBlock, Votes};
+use crate::divergence::Mismatch;
+use crate::statement::compute_content_hash;
+use crate::wire::{Rows, Segment, ServedBlock, Votes, get_hash_prefix};
 
 /// Returns the stored size of the entries of `block`.
 pub fn count_entry_bytes(block: &Block) -> usize {
@@ -36,8 +38,8 @@ pub struct VerifiedSegment {
     pub commits: Vec<(Arc<Candidate>, Certificate)>,
     /// The attested block after them.
     pub tip: Option<AttestedBlock>,
-    /// The height of a block that this node cannot execute, or whose certificate does not match the result.
-    pub failure: Option<(u64, Option<BlockError>)>,
+    /// The first block that this node cannot execute, or whose certificate does not match the result.
+    pub mismatch: Option<Mismatch>,
 }
 
 /// Executes the blocks of `segment` that follow `ledger`, and verifies their proofs.
@@ -50,25 +52,20 @@ pub fn verify_segment(segment: &Segment, mut ledger: Ledger, model: &RowModel, s
         if height > ledger.height() {
             let Some(block) = rows.decode_block(height, model) else { return verified };
             let certificate = Certificate { round: *round, aggregate: votes.0, child_hash: *child_hash };
-            let result = Candidate::execute(&ledger, block).map_err(Some).and_then(|candidate| {
+            let result = Candidate::execute(&ledger, block.clone()).ok();
+            let is_certified = |candidate: &&Arc<Candidate>| {
                 let (block_hash, state_root) = (candidate.hash(), candidate.ledger.state_root());
-                let result = certificate.verify(
-                    scheme,
-                    ledger.committee(),
-                    &ledger.chain_id(),
-                    height,
-                    &block_hash,
-                    &state_root,
-                );
-                result.map(|()| candidate).map_err(|_| None)
-            });
-            match result {
-                Ok(candidate) => {
-                    ledger = candidate.ledger.clone();
-                    verified.commits.push((candidate, certificate));
-                }
-                Err(error) => return VerifiedSegment { failure: Some((height, error)), ..verified },
-            }
+                certificate
+                    .verify(scheme, ledger.committee(), &ledger.chain_id(), height, &block_hash, &state_root)
+                    .is_ok()
+            };
+            let Some(candidate) = result.as_ref().filter(is_certified) else {
+                let hash_prefix = result.map(|candidate| get_hash_prefix(&candidate.hash()));
+                let mismatch = Mismatch { height, content_hash: compute_content_hash(&block), hash_prefix };
+                return VerifiedSegment { mismatch: Some(mismatch), ..verified };
+            };
+            ledger = candidate.ledger.clone();
+            verified.commits.push((candidate.clone(), certificate));
         }
     }
     verified.tip = tip.as_deref().and_then(|(rows, attestation)| {

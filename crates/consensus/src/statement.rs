@@ -4,11 +4,11 @@
 
 use serde::Serialize;
 use slotledger_crypto::{Digest, NodeSet};
-use slotledger_ledger::Batch;
+use slotledger_ledger::{Batch, Block};
 use slotledger_link::GridTime;
 use slotledger_voting::Round;
 
-use crate::wire::{Draw, Lease, Plan, encode};
+use crate::wire::{Draw, HashPrefix, Lease, Plan, encode};
 
 fn build_message(domain: &str, chain_id: &Digest, content: impl Serialize) -> Vec<u8> {
     [b"slotledger/", domain.as_bytes(), b"\0", chain_id, &encode(&content)].concat()
@@ -53,6 +53,18 @@ pub fn get_batch_message(
         None => build_message("1/batch", chain_id, (batch.depot, first_sequence, entries)),
         Some(parent_hash) => build_message("2/batch", chain_id, (batch.depot, first_sequence, entries, parent_hash)),
     }
+}
+
+/// Returns a hash of the height and the batches of `block`. Unlike the block hash, it depends on no execution.
+pub fn compute_content_hash(block: &Block) -> Digest {
+    let mut bytes = Vec::new();
+    block.write_to(&mut bytes);
+    blake3::derive_key("slotledger 2 block content", &bytes)
+}
+
+/// "I have committed the block with `content_hash`, and its block hash starts with `hash_prefix`."
+pub fn get_result_message(chain_id: &Digest, content_hash: &Digest, hash_prefix: HashPrefix) -> Vec<u8> {
+    build_message("2/result", chain_id, (content_hash, hash_prefix))
 }
 
 /// "The plan that starts at `start` is this."

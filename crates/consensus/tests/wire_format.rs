@@ -5,7 +5,7 @@
 use slotledger_consensus::statement::*;
 use slotledger_consensus::wire::*;
 use slotledger_crypto::{Aggregate, NodeIndex, NodeSet, Signature};
-use slotledger_ledger::{Batch, EncodedEntry};
+use slotledger_ledger::{Batch, Block, EncodedEntry};
 use slotledger_link::GridTime;
 
 const SIGNATURE: Signature = Signature([0x55; Signature::BYTES]);
@@ -45,6 +45,7 @@ fn list_frames() -> Vec<Sample> {
         ("nack", Frame::Nack(vec![5])),
         ("forward", Frame::Forward(vec![(200, vec![1, 2]), (3, vec![4])])),
         ("bid", Frame::Bid(Bid { candidate: 140, draw: Draw::Term(3), ticket: SIGNATURE })),
+        ("result", Frame::Result(SignedResult { content_prefix: [1; 4], hash_prefix: [2; 4], signature: SIGNATURE })),
         ("symbol", Frame::Symbol(symbol)),
         ("attributed", Frame::Attributed(140, Box::new(Frame::Status(report)))),
     ];
@@ -107,6 +108,7 @@ fn list_objects() -> Vec<Sample> {
 
 fn list_statements() -> Vec<Sample> {
     let batch = Batch { depot: 140, entries: vec![EncodedEntry::boot(1)] };
+    let block = Block { height: 813, batches: vec![batch.clone()] };
     let commitment = compute_commitment(Some(BLOCK_HASH), &create_set([4]), &create_lease());
     vec![
         ("notarize_message", get_notarize_message(&CHAIN_ID, 813, 1001, &commitment)),
@@ -114,6 +116,7 @@ fn list_statements() -> Vec<Sample> {
         ("renew_message", get_renew_message(&CHAIN_ID, &BLOCK_HASH, &create_lease())),
         ("batch_message", get_batch_message(&CHAIN_ID, &batch, 7, None)),
         ("bound_batch_message", get_batch_message(&CHAIN_ID, &batch, 7, Some(BLOCK_HASH))),
+        ("result_message", get_result_message(&CHAIN_ID, &compute_content_hash(&block), [2; 4])),
         ("plan_message", get_plan_message(&CHAIN_ID, &Plan::default(), GridTime(100_000_000))),
         ("ticket_message", get_ticket_message(&CHAIN_ID, Draw::Period(8))),
     ]

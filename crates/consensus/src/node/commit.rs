@@ -124,8 +124,8 @@ impl Node {
         // A child of the tip commits nothing yet, but an overheard proposal may build on it.
         segment.commits.iter().take(1).for_each(|(candidate, _)| self.chain.add_candidate(candidate));
         segment.tip.iter().for_each(|tip| self.apply_attestation(tip));
-        if segment.failure.is_some_and(|(height, _)| height == self.chain.height() + 1) {
-            self.health.divergence.record_mismatch(self.now);
+        if let Some(mismatch) = segment.mismatch.filter(|mismatch| mismatch.height == self.chain.height() + 1) {
+            self.health.divergence.record_mismatch(mismatch, self.now);
         }
         self.catch_up.finish_verification();
         self.request_segment_check();

@@ -6,13 +6,59 @@ use slotledger_ledger::RULE_VERSION;
 use slotledger_link::{ForeignCause, GridTime, LocalTime};
 
 use super::Node;
-use crate::wire::{Position, Profile};
+use super::outbox::Computed;
+use crate::divergence::Mismatch;
+use crate::statement::{compute_content_hash, get_result_message};
+use crate::timing::{SLOT_US, Slot};
+use crate::wire::{Bulletin, DivergenceState, Frame, Position, Profile, SignedResult, get_hash_prefix};
 
 impl Node {
-    pub(super) fn check_divergence(&mut self) {
-        let height = self.chain.height() + 1;
-        if height <= self.health.confirmed_height && self.health.divergence.record_lag(self.now) {
-            self.outbox.emit_event(Event::Diverged { height });
+    pub(super) fn get_divergence_state(&self) -> DivergenceState {
+        if self.chain.ledger().rule_version() > RULE_VERSION {
+            return DivergenceState::Confirmed;
+        }
+        self.health.divergence.get_state(self.now, self.health.confirmed_height > self.chain.height())
+    }
+
+    pub(super) fn record_result_request(&mut self, bulletin: &Bulletin) {
+        if let Position::Chain(height) = bulletin.position
+            && height < self.chain.height()
+            && bulletin.profile.is_some_and(|profile| profile.divergence == DivergenceState::Suspected)
+        {
+            self.health.result_requests.record_request(height + 1);
+        }
+    }
+
+    /// Returns the answer to a request, if one is due in the owner window of `slot`.
+    pub(super) fn build_result_frame(&mut self, slot: Slot) -> Option<Frame> {
+        let height = self.health.result_requests.take_height(slot, self.timing.node_count())?;
+        let certified = self.chain.get_block(height)?;
+        let (content_hash, hash_prefix) =
+            (compute_content_hash(&certified.block), get_hash_prefix(&certified.block_hash));
+        let signature =
+            self.signer.sign(&get_result_message(&self.chain.ledger().chain_id(), &content_hash, hash_prefix));
+        Some(Frame::Result(SignedResult { content_prefix: get_hash_prefix(&content_hash), hash_prefix, signature }))
+    }
+
+    pub(super) fn request_result_check(&mut self, owner: NodeIndex, result: SignedResult) {
+        let (chain_id, committee) = (self.chain.ledger().chain_id(), self.chain.ledger().committee());
+        if let Some(mismatch) = self.health.divergence.find_mismatch(owner, &result)
+            && committee.members().contains(owner)
+        {
+            let (signer, public_key) = (self.signer.clone(), committee.public_keys()[usize::from(owner)]);
+            self.outbox.request_job(self.now + 10 * SLOT_US, move || {
+                let message = get_result_message(&chain_id, &mismatch.content_hash, result.hash_prefix);
+                let is_valid = signer.scheme.verify(&public_key, &message, &result.signature);
+                Computed::OtherResult(is_valid.then_some((mismatch, owner)))
+            });
+        }
+    }
+
+    pub(super) fn apply_other_result(&mut self, result: Option<(Mismatch, NodeIndex)>) {
+        if let Some((mismatch, signer)) = result
+            && self.health.divergence.record_signer(&mismatch, signer, self.chain.ledger().committee().max_faulty())
+        {
+            self.outbox.emit_event(Event::Diverged { height: mismatch.height });
         }
     }
 
@@ -22,7 +68,7 @@ impl Node {
         Profile {
             software_version: version_parts.map(|part| part.parse().unwrap_or(u8::MAX)),
             date: self.health.date,
-            has_diverged: self.health.divergence.is_confirmed() || self.chain.ledger().rule_version() > RULE_VERSION,
+            divergence: self.get_divergence_state(),
             is_disk_lost: self.mempool.recovery().is_disk_lost(self.chain.ledger()),
             is_deaf: self.grid.peers.count_recent_owners(self.get_slot()) == 0,
         }
@@ -39,7 +85,7 @@ impl Node {
                 (Some(ForeignCause::OldLinkKey), _) => Some(PeerProblem::OldLinkKey),
                 (Some(ForeignCause::RadioFormat(version)), _) => Some(PeerProblem::RadioFormat(version)),
                 (_, Profile { is_deaf: true, .. }) => Some(PeerProblem::Deaf),
-                (_, Profile { has_diverged: true, .. }) => Some(PeerProblem::Diverged),
+                (_, Profile { divergence: DivergenceState::Confirmed, .. }) => Some(PeerProblem::Diverged),
                 (_, Profile { is_disk_lost: true, .. }) => Some(PeerProblem::DiskLost),
                 _ => peer.report.progress.is_lagging().then_some(PeerProblem::Lagging),
             };

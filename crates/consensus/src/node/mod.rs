@@ -349,6 +349,7 @@ impl Core for Node {
             Computed::Sum(plan_start, summation) => self.apply_sum(plan_start, &summation),
             Computed::Download(downloader, outcome) => self.apply_download(downloader, *outcome),
             Computed::Segment(segment) => self.apply_segment(*segment),
+            Computed::OtherResult(result) => self.apply_other_result(result),
             Computed::Bid(Some(bid)) => self.grid.leadership.add_bid(bid),
             Computed::OwnAppeal(sequence, appeal) => self.prepared.appeal = Some((sequence, appeal)),
             Computed::Offer(offer) => self.add_verified_offer(offer),

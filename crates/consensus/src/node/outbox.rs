@@ -12,6 +12,7 @@ use super::batches::BatchKey;
 
 use crate::ballot::{Ballot, ProposalError};
 use crate::batch::{OfferedBatch, PairKey};
+use crate::divergence::Mismatch;
 use crate::erasure::Encoder;
 use crate::segment::VerifiedSegment;
 use crate::tally::Summation;
@@ -30,6 +31,8 @@ pub enum Computed {
     Sum(GridTime, Summation),
     Segment(Box<VerifiedSegment>),
     Download(Box<Downloader>, Box<SegmentOutcome>),
+    /// A member that has signed another result for the mismatch.
+    OtherResult(Option<(Mismatch, NodeIndex)>),
     Bid(Option<Bid>),
     /// This depot's appeal, with its first sequence number.
     OwnAppeal(u64, Appeal),

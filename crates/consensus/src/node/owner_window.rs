@@ -5,7 +5,7 @@ use slotledger_link::{Demand, GridTime, SlotUse};
 
 use super::Node;
 use crate::timing::Slot;
-use crate::wire::{Bulletin, Frame, Position, Progress, Report, SizeClass};
+use crate::wire::{Bulletin, DivergenceState, Frame, Position, Progress, Report, SizeClass};
 
 impl Node {
     pub(super) fn fill_owner_window(&mut self, slot: Slot) {
@@ -40,7 +40,9 @@ impl Node {
         // In a long stall every depot has an appeal, which would leave no room for what ends a disagreement.
         let is_stalled = self.count_slots_since(self.health.quorum_time) > self.timing.get_max_lease_slots();
         let yields_window = is_stalled && !self.is_lagging() && self.rng.random_bool(0.5);
-        if let Some(appeal) = self.get_own_appeal().filter(|_| !yields_window) {
+        // Only a bulletin carries the state.
+        let reports_divergence = self.get_divergence_state() != DivergenceState::None && self.rng.random_bool(0.5);
+        if let Some(appeal) = self.get_own_appeal().filter(|_| !yields_window && !reports_divergence) {
             return Frame::Appeal(report, appeal.clone());
         }
         if !report.has_complaint && !report.progress.is_lagging() || yields_window {
@@ -51,6 +53,7 @@ impl Node {
             let frame = (window
                 .filter(|_| is_required || served_height.is_none())
                 .and_then(|window| self.build_frame(&window)))
+            .or_else(|| self.build_result_frame(slot))
             .or_else(|| {
                 self.build_segment_symbol(Position::Chain(served_height?), 1, start, self.timing.get_owner_body_bytes())
             })

@@ -47,7 +47,7 @@ impl Node {
                 self.record_report(owner, report, time);
                 self.grid.peers.record_bulletin(owner, &bulletin);
                 self.update_confirmed_height();
-                self.check_divergence();
+                self.record_result_request(&bulletin);
                 report
             }
             Frame::Appeal(report, appeal) => {
@@ -55,6 +55,7 @@ impl Node {
                 self.handle_appeal(owner, appeal);
                 report
             }
+            Frame::Result(result) => return self.request_result_check(owner, result),
             Frame::Aggregate(tag, votes) => return self.request_certificate_check(&[tag], votes),
             Frame::Symbol(symbol) if symbol.kind == ObjectKind::Segment => {
                 return self.handle_symbol(Some(owner), symbol);

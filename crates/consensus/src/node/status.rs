@@ -6,7 +6,7 @@ use slotledger_ledger::Date;
 use slotledger_link::LocalTime;
 
 use super::Node;
-use crate::divergence::Divergence;
+use crate::divergence::{Divergence, ResultRequests};
 use crate::timing::SLOT_US;
 use crate::wire::Position;
 
@@ -34,6 +34,7 @@ pub struct Health {
     /// The date that the node has witnessed.
     pub date: Option<Date>,
     pub divergence: Divergence,
+    pub result_requests: ResultRequests,
     plan_height: (u64, LocalTime),
     /// A leaky bucket of invalid frames, as the time at which it is empty.
     invalid_frames_end: LocalTime,
@@ -51,6 +52,7 @@ impl Health {
             confirmed_height: 0,
             date: None,
             divergence: Divergence::default(),
+            result_requests: ResultRequests::default(),
             plan_height: (0, now),
             invalid_frames_end: now,
         }
@@ -58,6 +60,7 @@ impl Health {
 
     pub fn record_new_grid(&mut self, now: LocalTime) {
         (self.quorum_time, self.current_time) = (now, now);
+        self.result_requests = ResultRequests::default();
     }
 
     pub fn record_quorum(&mut self, now: LocalTime) {

@@ -6,7 +6,7 @@ use slotledger_crypto::{Aggregate, NodeIndex, NodeSet, Signature};
 use slotledger_ledger::Date;
 
 use super::fields::{node_set, signature};
-use super::{Bid, Position, Report, SizeClass, Votes, WireError, decode, encode};
+use super::{Bid, HashPrefix, Position, Report, SizeClass, Votes, WireError, decode, encode};
 
 /// The size of a [`Frame::Status`].
 pub const STATUS_BYTES: usize = 3;
@@ -83,11 +83,35 @@ pub struct Profile {
     /// The date that the node has witnessed.
     pub date: Option<Date>,
     /// Whether the node cannot reproduce the next committed block.
-    pub has_diverged: bool,
+    pub divergence: DivergenceState,
     /// Whether the node has lost its disk and may not vote yet.
     pub is_disk_lost: bool,
     /// Whether the node has heard no owner lately.
     pub is_deaf: bool,
+}
+
+/// What a node knows about its execution of the block after its height (rule S9).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DivergenceState {
+    /// Nothing suggests that it differs from the others'.
+    #[default]
+    None,
+    /// It is proven to differ.
+    Confirmed,
+    /// It may differ, and the node asks the others for their [`SignedResult`].
+    Suspected,
+}
+
+/// An owner's statement on a block that it has committed: see [`get_result_message`](crate::statement::get_result_message).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignedResult {
+    /// The start of the block's content hash.
+    pub content_prefix: HashPrefix,
+    /// The start of the block hash.
+    pub hash_prefix: HashPrefix,
+    /// The owner's signature.
+    #[serde(with = "signature")]
+    pub signature: Signature,
 }
 
 /// A relay's unsigned copy of the reports that it heard.
@@ -125,6 +149,8 @@ pub enum Frame {
     Forward(Vec<(u16, Vec<u8>)>),
     /// The sender's bid, or the lowest that it has heard.
     Bid(Bid),
+    /// The owner's answer to a node that may have diverged.
+    Result(SignedResult),
     /// A symbol of an object.
     Symbol(Symbol),
     /// A vote, a status or an appeal of the named node, in a window that does not imply that node.
@@ -147,6 +173,7 @@ impl Frame {
             Self::Aggregate(tag, aggregate) => (4, encode(&(0_u8, tag, Votes(*aggregate)))),
             Self::Summary(summary) => (5, encode(&(0_u8, summary))),
             Self::Bid(bid) => (13, encode(&(0_u8, bid))),
+            Self::Result(result) => (15, encode(&(0_u8, result))),
             Self::Chunk(data) => (6, [&[0], &data[..]].concat()),
             Self::Nack(bitmap) => (7, [&[0], &bitmap[..]].concat()),
             Self::Forward(chunks) => (8, std::iter::once(0).chain(chunks.iter().flat_map(encode)).collect()),
@@ -198,6 +225,7 @@ impl Frame {
                 data: data.to_vec(),
             }),
             (13, _) => Self::Bid(decode(rest)?),
+            (15, _) => Self::Result(decode(rest)?),
             _ => return Err(WireError::Header),
         })
     }

@@ -6,7 +6,7 @@ use slotledger_consensus::Node;
 use slotledger_consensus::leader::{Context, LeaderPolicy};
 use slotledger_consensus::timing::{SLOT_US, Slot};
 use slotledger_consensus::wire::{Frame, Motion, Proposal};
-use slotledger_core_api::{BlockStore, Checkpoint, Core, Options, Output, Setup, Write, WriteId};
+use slotledger_core_api::{BlockStore, Checkpoint, Core, Event, Options, Output, Setup, Write, WriteId};
 use slotledger_crypto::{LinkKey, NodeIndex, Scheme, SecretKey};
 use slotledger_ledger::{CertifiedBlock, CommitteeChange, Genesis, Ledger};
 use slotledger_link::{Demand, GridTime, Link, LocalTime, SlotUse};
@@ -57,6 +57,7 @@ pub struct Host {
     pub is_disk_paused: bool,
     /// The frames that the target has transmitted.
     pub frames: Vec<Frame>,
+    pub events: Vec<Event>,
     pub genesis: Genesis,
     pub secret_keys: Vec<SecretKey>,
     pub scheme: Scheme,
@@ -112,6 +113,7 @@ impl Host {
             disk,
             is_disk_paused: false,
             frames: Vec::new(),
+            events: Vec::new(),
             genesis,
             secret_keys,
             scheme,
@@ -216,7 +218,7 @@ impl Host {
                 }
                 Output::Write { id, write } => self.unsynced_writes.push((id, write)),
                 Output::Compute(job) => self.node.handle_computed(self.now_us, (job.work)()),
-                Output::Event(_) => {}
+                Output::Event(event) => self.events.push(event),
             }
         }
         for (id, write) in self.unsynced_writes.extract_if(.., |_| !self.is_disk_paused) {
