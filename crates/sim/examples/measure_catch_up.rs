@@ -1,8 +1,8 @@
 //! Measures how long wiped nodes take to catch up with a long history, at 150 nodes and 30% loss.
 //!
-//! Usage: `measure_catch_up DAY_COUNT checkpoint|blocks [WIPED_COUNT] [ENTRIES_PER_S]`. Each day of the history has
-//! 11,000 blocks and 60,000 generated entries. The depots that are not wiped go on submitting, by default 0.7 entries/s,
-//! and 40 more for ten minutes.
+//! Usage: `measure_catch_up DAY_COUNT checkpoint|blocks [WIPED_COUNT] [ENTRIES_PER_S] [SEED]`. Each day of the
+//! history has 11,000 blocks and 60,000 generated entries. The depots that are not wiped go on submitting, by default
+//! 0.7 entries/s, and 40 more for ten minutes.
 
 use std::num::NonZeroU64;
 
@@ -52,7 +52,8 @@ fn main() {
     let mode = mode.expect("the second argument must be checkpoint or blocks");
     let wiped_nodes = Vec::from_iter(0..parse_argument::<NodeIndex>(3, "WIPED_COUNT").unwrap_or(1));
     let rate_per_s = parse_argument(4, "ENTRIES_PER_S").unwrap_or(0.7);
-    let rng = &mut ChaCha8Rng::seed_from_u64(1);
+    let seed = parse_argument(5, "SEED").unwrap_or(1);
+    let rng = &mut ChaCha8Rng::seed_from_u64(seed);
     let empty_scenario = Scenario {
         node_count: NODE_COUNT,
         duration_us: i64::from(MAX_DURATION_S) * SECOND_US,
@@ -70,7 +71,7 @@ fn main() {
     let nodes = FaultNodes::Listed(wiped_nodes.clone());
     let wipe = Fault { at_us: SECOND_US, until_us: Some(BOOT_S * SECOND_US), kind: FaultKind::Wipe, nodes };
     let scenario = Scenario { faults: vec![wipe], workload, ..empty_scenario.clone() };
-    let mut settings = Settings { seed: 1, uses_stand_in_signatures: true, ..Settings::default() };
+    let mut settings = Settings { seed, uses_stand_in_signatures: true, ..Settings::default() };
     settings.options.core = slotledger_core_api::CoreKind::Leased;
     settings.options.checkpoint_interval_blocks = (mode == "blocks").then_some(NonZeroU64::MAX);
 
