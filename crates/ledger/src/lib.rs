@@ -47,7 +47,9 @@ pub use catalog::{
 pub use certificate::{
     Certificate, CertificateError, CertifiedBlock, get_chained_finalize_message, get_finalize_message,
 };
-pub use checkpoint::{CheckpointError, CommitProof, CommitteeChain, CommitteeChange, StateDownload};
+pub use checkpoint::{
+    CheckpointError, CommitProof, CommitteeChain, CommitteeChange, StateDownload, upgrade_state_stream,
+};
 pub use committee::{Committee, CommitteeError, MAX_WEIGHT};
 pub use date::{Date, DateError};
 pub use entry::{

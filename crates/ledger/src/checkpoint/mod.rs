@@ -47,6 +47,17 @@ impl Ledger {
     }
 }
 
+/// Converts `stream`, the whole state stream of `header` in format version 1, to the current format. Returns `None` if
+/// it is invalid. The formats are equal under rule version 1.
+pub fn upgrade_state_stream(header: Header, stream: &[u8]) -> Option<Vec<u8>> {
+    let mut download =
+        StateDownload { decoder: StreamDecoder::for_version_1(header.state_root), ..StateDownload::new(header) };
+    download.append_bytes(stream, &mut Vec::new()).ok()?;
+    let mut output = Vec::new();
+    download.decoder.get_complete_trie()?.write_stream(&mut output).ok()?;
+    Some(output)
+}
+
 /// The verified prefix of a state stream, and the incomplete unit after it.
 pub struct StateDownload {
     header: Header,

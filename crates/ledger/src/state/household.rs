@@ -32,7 +32,7 @@ pub(crate) enum CardRecord {
     },
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Household {
     pub status: HouseholdStatus,
     /// In order of execution. The first rule version keeps at most one for each item.
@@ -42,7 +42,7 @@ pub(crate) struct Household {
     pub first_card: Option<CardNumber>,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum HouseholdStatus {
     /// The record counts against the quota of the depot that first served the card.
     Unregistered {
@@ -56,7 +56,7 @@ pub(crate) enum HouseholdStatus {
 }
 
 /// What a household collected of one item.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Usage {
     pub item: ItemIndex,
     pub quantity: u64,

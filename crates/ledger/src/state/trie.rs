@@ -5,6 +5,8 @@
 //! a leaf; the depth is still at most the number of digits. An update copies and rehashes only the paths it touches.
 
 mod coder;
+mod delta_model;
+mod household_model;
 mod stream;
 
 use std::{

@@ -1,10 +1,12 @@
 //! State streams, and the proofs of their headers.
 
 use proptest::prelude::*;
+use serde_json::json;
 use slotledger_crypto::{Aggregate, LinkKey, NodeIndex, NodeSet, Scheme};
 use slotledger_ledger::{
     Beneficiary, Certificate, CertificateError, CheckpointError, CommitProof, CommitteeChain, CommitteeChange, Entry,
     Header, Ledger, Line, LinkKeyRotation, Operation, ProvenKey, StateDownload, get_finalize_message,
+    upgrade_state_stream,
 };
 
 use crate::{
@@ -26,12 +28,44 @@ fn create_state() -> (Ledger, Vec<u8>) {
     (fixture.ledger, stream)
 }
 
+/// Returns a state with households of rule version 2 and its stream.
+fn create_household_state() -> (Ledger, Vec<u8>) {
+    let mut fixture = Fixture::new();
+    let rice = fixture.ledger.catalog().find_item("rice").unwrap();
+    fixture.apply_operation(json!({"register_households": [{"card": 0, "size": 3}, {"card": 7, "size": 250}]}));
+    for day in 0..3 {
+        fixture.commit_entries((0..400_u64).map(|index| {
+            let lines = vec![Line { item: rice, quantity: 1 + index % 2, lot: None }];
+            let beneficiary = Beneficiary::Household(index * 1_000_003);
+            ((index + day) as NodeIndex % DEPOT_COUNT, Entry::Issue { beneficiary, lines })
+        }));
+        fixture.advance_days(1);
+    }
+    let mut stream = Vec::new();
+    fixture.ledger.write_state_stream(&mut stream).unwrap();
+    (fixture.ledger, stream)
+}
+
 /// Nodes of different releases continue each other's streams, so these bytes are part of the wire format.
 #[test]
 fn stream_bytes_are_pinned() {
     let (ledger, stream) = create_state();
     assert_eq!((stream.len(), &blake3::hash(&stream).to_hex()[..16]), (6508, "b916e1a8cb9dca1d"));
     assert!(2 * stream.len() < ledger.to_snapshot().len());
+}
+
+#[test]
+fn stream_of_format_version_1_is_refused_until_it_is_upgraded() {
+    let (root, old_stream) = include_bytes!("../../testdata/state-stream-version-1.bin").split_first_chunk().unwrap();
+    let header = Header { state_root: *root, ..Header::default() };
+    let result = StateDownload::new(header).append_bytes(old_stream, &mut Vec::new());
+    assert_eq!(result, Err(CheckpointError::InvalidUnit));
+    assert_eq!(upgrade_state_stream(header, &old_stream[..old_stream.len() - 1]), None);
+
+    let (stream, mut download) = (upgrade_state_stream(header, old_stream).unwrap(), StateDownload::new(header));
+    download.append_bytes(&stream, &mut Vec::new()).unwrap();
+    assert!(download.build_ledger(&Fixture::new().ledger).is_some());
+    assert_eq!((stream.len(), &blake3::hash(&stream).to_hex()[..16]), (2264, "1df952aff2ce26d5"));
 }
 
 #[test]
@@ -53,8 +87,9 @@ proptest! {
         wrong_offset in any::<prop::sample::Index>(),
         wrong_bytes in prop::collection::vec(any::<u8>(), 1..3000),
         segment_bytes in 1..5000_usize,
+        has_households: bool,
     ) {
-        let (ledger, stream) = create_state();
+        let (ledger, stream) = if has_households { create_household_state() } else { create_state() };
         let (mut download, mut verified_units) = (StateDownload::new(*ledger.header()), Vec::new());
         download.append_bytes(&stream[..wrong_offset.index(stream.len())], &mut verified_units).unwrap();
         let _ = download.append_bytes(&wrong_bytes, &mut verified_units);

@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
 use slotledger_core_api::{CertifiedState, Checkpoint, RETAINED_CHECKPOINT_COUNT};
-use slotledger_ledger::{Ledger, StateDownload};
+use slotledger_ledger::{Ledger, StateDownload, upgrade_state_stream};
 use slotledger_replica::Store;
 
 use super::error::{StorageError, StorageFault, run_in_directory};
@@ -20,7 +20,8 @@ use super::reader::Reader;
 use super::rows::{append_checksum, strip_checksum};
 
 const FILE_PREFIX: &str = "checkpoint-";
-const FORMAT_VERSION: u8 = 1;
+/// A file of version 1 has an earlier code of the stream, and is converted when it is opened.
+const FORMAT_VERSION: u8 = 2;
 
 /// The checkpoints of one data directory. Threads share it, and none holds its lock during I/O.
 pub(crate) struct Checkpoints {
@@ -40,14 +41,17 @@ impl Checkpoints {
         let base_height = reader.get_gaps()?.last().map(|gap| gap.last_height);
         let mut by_height = BTreeMap::new();
         let database_height = reader.get_height()?;
+        let mut upgraded_streams = Vec::new();
         run_in_directory(directory, || {
             for file in fs::read_dir(directory)? {
                 let (path, name) = file.map(|file| (file.path(), file.file_name()))?;
                 let Some(suffix) = name.to_str().and_then(|name| name.strip_prefix(FILE_PREFIX)) else { continue };
                 let height = suffix.parse().ok().filter(|&height| height <= database_height);
                 let bytes = fs::read(&path)?;
-                if let Some((checkpoint, _)) = height.and_then(|height| parse_file(height, &bytes)) {
+                if let Some((checkpoint, _)) = height.and_then(|height| parse_file(height, &bytes, FORMAT_VERSION)) {
                     by_height.insert(checkpoint.height(), checkpoint);
+                } else if let Some(upgraded) = height.and_then(|height| upgrade_file(height, &bytes)) {
+                    upgraded_streams.push(upgraded);
                 } else if height.is_none() || height != base_height {
                     tracing::warn!(?name, "deleting an incomplete or damaged checkpoint");
                     fs::remove_file(path)?;
@@ -55,6 +59,10 @@ impl Checkpoints {
             }
             Ok(())
         })?;
+        for (checkpoint, stream) in upgraded_streams {
+            write_file(directory, &checkpoint, stream)?;
+            by_height.insert(checkpoint.height(), checkpoint);
+        }
         Ok(Self { directory: directory.into(), index: Mutex::new(Index { by_height, base_height }) })
     }
 
@@ -76,11 +84,7 @@ impl Checkpoints {
         let get_block = |height| Some(reader.get_block(height).map_err(|error| read_result = Err(error)).ok()??.block);
         let checkpoint = Checkpoint::new(state.proof, bytes.len(), get_block);
         read_result?;
-        let descriptor = postcard::to_stdvec(&(FORMAT_VERSION, checkpoint)).expect("a checkpoint is serializable");
-        bytes.extend(&descriptor);
-        bytes.extend((descriptor.len() as u16).to_le_bytes());
-        let bytes = append_checksum(&height.to_le_bytes(), bytes);
-        replace_file(&self.directory, &get_file_name(height), |output| output.write_all(&bytes))?;
+        write_file(&self.directory, &checkpoint, bytes)?;
         tracing::info!(height, checkpoint.stream_bytes, checkpoint.break_even_height, "checkpoint written");
         self.index.lock().by_height.insert(height, checkpoint);
         self.prune_files()
@@ -118,7 +122,7 @@ impl Checkpoints {
     /// Decodes the state at `height`, the end of the last gap. `genesis_ledger` identifies the chain.
     pub(super) fn load_base(&self, height: u64, genesis_ledger: &Ledger) -> Result<Ledger, StorageError> {
         let decode_state = |bytes: Vec<u8>| {
-            let (checkpoint, stream) = parse_file(height, &bytes)?;
+            let (checkpoint, stream) = parse_file(height, &bytes, FORMAT_VERSION)?;
             let mut download = StateDownload::new(checkpoint.proof.header);
             download.append_bytes(stream, &mut Vec::new()).ok()?;
             download.build_ledger(genesis_ledger)
@@ -140,10 +144,25 @@ fn get_file_name(height: u64) -> String {
     format!("{FILE_PREFIX}{height}")
 }
 
-/// Returns the descriptor and the stream, unless `bytes` are damaged or of another format version.
-fn parse_file(height: u64, bytes: &[u8]) -> Option<(Checkpoint, &[u8])> {
+fn write_file(directory: &Path, checkpoint: &Checkpoint, mut stream: Vec<u8>) -> Result<(), StorageError> {
+    let descriptor = postcard::to_stdvec(&(FORMAT_VERSION, checkpoint)).expect("a checkpoint is serializable");
+    stream.extend(&descriptor);
+    stream.extend((descriptor.len() as u16).to_le_bytes());
+    let bytes = append_checksum(&checkpoint.height().to_le_bytes(), stream);
+    replace_file(directory, &get_file_name(checkpoint.height()), |output| output.write_all(&bytes))
+}
+
+/// Returns the current descriptor and stream, if `bytes` are an intact file of version 1.
+fn upgrade_file(height: u64, bytes: &[u8]) -> Option<(Checkpoint, Vec<u8>)> {
+    let (checkpoint, old_stream) = parse_file(height, bytes, 1)?;
+    let stream = upgrade_state_stream(checkpoint.proof.header, old_stream)?;
+    Some((Checkpoint { stream_bytes: stream.len(), ..checkpoint }, stream))
+}
+
+/// Returns the descriptor and the stream, unless `bytes` are damaged or not of `expected_version`.
+fn parse_file(height: u64, bytes: &[u8], expected_version: u8) -> Option<(Checkpoint, &[u8])> {
     let (bytes, length) = strip_checksum(&height.to_le_bytes(), bytes)?.split_last_chunk()?;
     let (stream, descriptor) = bytes.split_at(bytes.len().checked_sub(u16::from_le_bytes(*length).into())?);
     let (version, checkpoint): (u8, Checkpoint) = postcard::from_bytes(descriptor).ok()?;
-    (version == FORMAT_VERSION).then_some((checkpoint, stream))
+    (version == expected_version).then_some((checkpoint, stream))
 }

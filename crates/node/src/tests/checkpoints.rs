@@ -2,8 +2,8 @@
 
 use std::fs;
 
-use slotledger_core_api::{CertifiedState, Installation, Write};
-use slotledger_ledger::{CommitProof, Ledger};
+use slotledger_core_api::{CertifiedState, Checkpoint, Installation, Write};
+use slotledger_ledger::{CommitProof, Ledger, upgrade_state_stream};
 use slotledger_replica::{Store, SubmissionState, WriteBatch};
 
 use super::fixture::{Depot, assert_error_contains, create_issue};
@@ -100,6 +100,26 @@ fn base_is_never_pruned_and_its_damage_is_reported() {
     bytes[50] ^= 1;
     fs::write(&path, bytes).unwrap();
     assert_error_contains(open_storage(&depot), "checkpoint-3 is missing or damaged");
+}
+
+#[test]
+fn file_of_version_1_is_converted_once_and_served_in_the_current_format() {
+    let depot = create_depot_with_gap();
+    let (root, old_stream) =
+        include_bytes!("../../../ledger/testdata/state-stream-version-1.bin").split_first_chunk().unwrap();
+    let mut proof = replay_state(&depot, 2).proof;
+    proof.header.state_root = *root;
+    let checkpoint = Checkpoint { proof, stream_bytes: old_stream.len(), break_even_height: 2 };
+    let descriptor = postcard::to_stdvec(&(1_u8, checkpoint)).unwrap();
+    let content = [old_stream, &descriptor, &(descriptor.len() as u16).to_le_bytes()].concat();
+    let checksum = crc32fast::hash(&[&2_u64.to_le_bytes()[..], &content].concat());
+    fs::write(depot.config.data_dir.join("checkpoint-2"), [&content[..], &checksum.to_le_bytes()].concat()).unwrap();
+    let expected_stream = upgrade_state_stream(proof.header, old_stream).unwrap();
+    for _ in 0..2 {
+        let checkpoints = open_storage(&depot).unwrap().checkpoints;
+        let stream = checkpoints.read_stream(2, 0..checkpoints.list_latest()[0].stream_bytes).unwrap();
+        assert_eq!(stream.as_ref(), Some(&expected_stream));
+    }
 }
 
 #[test]

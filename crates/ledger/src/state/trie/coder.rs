@@ -43,6 +43,11 @@ const fn to_probability(logit: i32) -> i32 {
     (LOGISTIC[index] * (128 - fraction) + LOGISTIC[index + 1] * fraction + 64) >> 7
 }
 
+/// Returns a hash of two contexts.
+pub fn combine_contexts(left: u32, right: u32) -> u32 {
+    (left.wrapping_mul(0x9e37_79b1).rotate_left(13) ^ right).wrapping_mul(0x85eb_ca6b)
+}
+
 /// What the coder has learned from the stream so far.
 #[derive(Clone)]
 pub struct Model {

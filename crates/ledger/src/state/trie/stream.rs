@@ -9,11 +9,14 @@ use std::io;
 use slotledger_crypto::Digest;
 
 use super::coder::{BitCoder, Decoder, Encoder, Model};
+use super::delta_model::DeltaModel;
+use super::household_model::{HouseholdCoder, is_card_key, parse_household, serialize_household};
 use super::{
     Body, CHILD_COUNT, DIGIT_BITS, Key, MAX_LEAF_RECORDS, Node, Records, Trie, Write, fits_in_leaf, hash_children,
     write_records,
 };
 use crate::CheckpointError;
+use crate::state::Household;
 
 /// The uncompressed bytes of leaves after which a unit ends. Larger units need fewer hashes, and lose more to one wrong
 /// byte.
@@ -41,6 +44,10 @@ enum Field {
 #[derive(Clone)]
 struct RecordModel {
     model: Model,
+    /// `None` in format version 1, which codes the record of a household like any other.
+    household_model: Option<Model>,
+    /// Codes the other values after the first household, which keeps the streams of rule version 1 as released.
+    delta_model: Option<DeltaModel>,
     next_key: Key,
     /// The last bytes of each field, the latest in the lowest bits.
     field_histories: [u32; 1 << u8::BITS],
@@ -48,7 +55,13 @@ struct RecordModel {
 
 impl RecordModel {
     fn new() -> Self {
-        Self { model: Model::new(), next_key: 0, field_histories: [0; _] }
+        Self {
+            model: Model::new(),
+            household_model: Some(Model::new()),
+            delta_model: None,
+            next_key: 0,
+            field_histories: [0; _],
+        }
     }
 
     /// `index` is the byte's index in its field, and `history` holds the preceding bytes.
@@ -73,13 +86,36 @@ impl RecordModel {
         (count_bytes(coded_value) == byte_count).then_some(coded_value)
     }
 
-    /// Codes a record, whose arguments a decoder ignores. Returns `None` if its key or its length is out of range.
+    /// Codes a record, whose arguments a decoder ignores. Returns `None` if its key or its length is out of range, or if
+    /// an encoder would have coded it otherwise.
     fn code_record(&mut self, coder: &mut impl BitCoder, key: Key, value: &[u8]) -> Option<(Key, Vec<u8>)> {
         let skipped_count = self.code_integer(coder, Field::SkippedKeys, key.wrapping_sub(self.next_key))?;
         let key = self.next_key.checked_add(skipped_count)?;
         self.next_key = key.checked_add(1)?;
-        let length = self.code_integer(coder, Field::ValueLength, value.len() as u128)?;
+        let may_be_household = self.household_model.is_some() && is_card_key(key);
+        let household = may_be_household.then(|| parse_household(value)).flatten();
+        // No card has an empty record, so length 0 announces a household.
+        let length = if household.is_some() { 0 } else { value.len() };
+        let length = self.code_integer(coder, Field::ValueLength, length as u128)?;
         let length = usize::try_from(length).ok().filter(|&length| length <= MAX_VALUE_BYTES)?;
+        let value = match self.household_model.as_mut().filter(|_| may_be_household && length == 0) {
+            Some(model) => {
+                self.delta_model.get_or_insert_with(DeltaModel::new);
+                let household = household.unwrap_or_else(|| Household::create_unregistered(0));
+                let household = HouseholdCoder { model, coder }.code_household(&household)?;
+                let value = serialize_household(household.clone()).filter(|value| value.len() <= MAX_VALUE_BYTES)?;
+                (parse_household(&value)? == household).then_some(value)?
+            }
+            None => Some(self.code_value(coder, length, value))
+                .filter(|value| !may_be_household || parse_household(value).is_none())?,
+        };
+        Some((key, value))
+    }
+
+    fn code_value(&mut self, coder: &mut impl BitCoder, length: usize, value: &[u8]) -> Vec<u8> {
+        if let Some(model) = &mut self.delta_model {
+            return model.code_value(coder, length, value);
+        }
         // Values consist mostly of varints, so a byte without the continuation bit ends a field.
         let (mut field, mut index, mut history) = (Field::Value as u8, 0_u8, length as u32);
         let code_value_byte = |offset| {
@@ -88,7 +124,7 @@ impl RecordModel {
             history = history << 8 | u32::from(byte);
             byte
         };
-        Some((key, (0..length).map(code_value_byte).collect()))
+        (0..length).map(code_value_byte).collect()
     }
 
     /// Codes the set of a branch's children, which is empty for a leaf.
@@ -172,6 +208,11 @@ pub(crate) struct StreamDecoder {
 impl StreamDecoder {
     pub fn new(root: Digest) -> Self {
         Self { trie: Trie::default(), model: RecordModel::new(), frontier: vec![root] }
+    }
+
+    /// Returns a decoder for streams of format version 1.
+    pub fn for_version_1(root: Digest) -> Self {
+        Self { model: RecordModel { household_model: None, ..RecordModel::new() }, ..Self::new(root) }
     }
 
     /// Returns the trie once all its units are verified.
