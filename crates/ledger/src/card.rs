@@ -4,6 +4,7 @@ use std::{fmt, str::FromStr};
 
 use arrayvec::ArrayString;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use unicode_normalization::UnicodeNormalization;
 use utoipa::openapi::{ObjectBuilder, OneOfBuilder, RefOr, Schema, Type};
 
 use crate::layout::Layout;
@@ -69,7 +70,15 @@ impl From<CardNumber> for Card {
 impl FromStr for Card {
     type Err = CardError;
 
+    /// Also reads a letter that is typed with a combining accent. Text that is a card as it stands keeps its meaning.
     fn from_str(input: &str) -> Result<Self, CardError> {
+        Self::parse_stored(input).or_else(|error| Self::parse_stored(&String::from_iter(input.nfc())).or(Err(error)))
+    }
+}
+
+impl Card {
+    /// Parses a card in an entry or an operation. All nodes must agree on which texts those may hold.
+    pub(crate) fn parse_stored(input: &str) -> Result<Self, CardError> {
         let text = input.split_whitespace().collect::<Vec<_>>().join(" ").to_uppercase();
         let is_digits = |text: &str| text.bytes().all(|byte| byte.is_ascii_digit());
         let card = if is_digits(&text) {
@@ -119,7 +128,7 @@ impl<'de> Deserialize<'de> for Card {
         }
         match Layout::<u64, String>::deserialize(PRINTED_CARD_MARKER, deserializer)? {
             Layout::Released(value) => Ok(Self::Number(value - u64::from(value > PRINTED_CARD_MARKER))),
-            Layout::Extended(text) => text.parse().map_err(de::Error::custom),
+            Layout::Extended(text) => Self::parse_stored(&text).map_err(de::Error::custom),
         }
     }
 }

@@ -10,7 +10,8 @@ export const MAX_LINE_COUNT = 8;
  * @returns {Card} The same value for every spelling of one card.
  */
 export function normalizeCard(text) {
-  const card = text.trim().replace(/\s+/g, " ").toUpperCase();
+  const composedText = /[\u0300-\u036f]/.test(text) ? text.normalize("NFC") : text;
+  const card = composedText.trim().replace(/\s+/g, " ").toUpperCase();
   return /^\d+$/.test(card) && Number.isSafeInteger(Number(card)) ? Number(card) : card;
 }
 

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use slotledger_crypto::NodeIndex;
+use unicode_normalization::UnicodeNormalization;
 
 use crate::{MAX_QUANTITY, MAX_STOCK, entry::is_valid_text};
 
@@ -254,6 +255,12 @@ impl Catalog {
 
     /// Returns the index of the item whose code, or else whose name, is `text`.
     pub fn find_item(&self, text: &str) -> Option<ItemIndex> {
+        let is_equivalent = |item: &Item| is_same_text(&item.code, text) || is_same_text(item.get_name(), text);
+        self.find_operation_item(text).or_else(|| Some(self.items.iter().position(is_equivalent)? as ItemIndex))
+    }
+
+    /// As [`Catalog::find_item`], without Unicode normalization. The results of stored operations depend on it.
+    pub(crate) fn find_operation_item(&self, text: &str) -> Option<ItemIndex> {
         let has_name = |item: &Item| item.name.as_ref().is_some_and(|name| is_same_name(name, text));
         let index = self.items.iter().position(|item| item.code.eq_ignore_ascii_case(text));
         index.or_else(|| self.items.iter().position(has_name)).map(|index| index as ItemIndex)
@@ -270,12 +277,20 @@ impl Catalog {
     /// Returns the depot that `text` names: by name, or by index as in "17" or "depot 17". An index may not exist.
     pub fn find_depot(&self, text: &str) -> Option<NodeIndex> {
         let index = self.depots.iter().position(|depot| !depot.name.is_empty() && is_same_name(&depot.name, text));
+        let index = index.or_else(|| self.depots.iter().position(|depot| is_same_text(&depot.name, text)));
         let parse_index = || text.trim().to_lowercase().trim_start_matches("depot").trim_start().parse().ok();
         index.map(|index| index as NodeIndex).or_else(parse_index)
     }
 
     /// Returns the index of the recipient with `code`.
     pub fn find_recipient(&self, code: &str) -> Option<RecipientIndex> {
+        let is_equivalent = |recipient: &Recipient| is_same_text(&recipient.code, code);
+        let find_equivalent = || Some(self.recipients.iter().position(is_equivalent)? as RecipientIndex);
+        self.find_operation_recipient(code).or_else(find_equivalent)
+    }
+
+    /// As [`Catalog::find_recipient`], without Unicode normalization. The results of stored operations depend on it.
+    pub(crate) fn find_operation_recipient(&self, code: &str) -> Option<RecipientIndex> {
         let index = self.recipients.iter().position(|recipient| recipient.code.eq_ignore_ascii_case(code));
         index.map(|index| index as RecipientIndex)
     }
@@ -302,6 +317,12 @@ fn is_same_name(left: &str, right: &str) -> bool {
     let [left, right] =
         [left, right].map(|name| name.chars().filter(|it| !it.is_whitespace()).flat_map(char::to_lowercase));
     left.eq(right)
+}
+
+/// As [`is_same_name`] for `text` outside ASCII, whose accents may be composed or combining. Lookups try this last, so it
+/// does not change which catalogs are valid.
+fn is_same_text(name: &str, text: &str) -> bool {
+    !text.is_ascii() && !name.is_empty() && is_same_name(&String::from_iter(name.nfc()), &String::from_iter(text.nfc()))
 }
 
 fn validate_name(name: &str, is_unique: bool) -> Result<(), CatalogError> {

@@ -322,7 +322,8 @@ fn read_extended_entry(reader: &mut FieldReader) -> Result<Entry, DecodeError> {
         },
         SUBTAG_REPLACE_CARD => Entry::ReplaceCard {
             old_card: read_card(reader)?,
-            new_card: reader.read_text("new_card")?.parse().map_err(|_| DecodeError::OutOfRange("new_card"))?,
+            new_card: Card::parse_stored(&reader.read_text("new_card")?)
+                .map_err(|_| DecodeError::OutOfRange("new_card"))?,
         },
         _ => return Err(DecodeError::OutOfRange("kind")),
     })

@@ -27,7 +27,7 @@ impl Executor<'_> {
             }
             Operation::SetRecipient(recipient) => {
                 let mut catalog = Catalog::clone(&self.catalog);
-                match catalog.find_recipient(&recipient.code) {
+                match catalog.find_operation_recipient(&recipient.code) {
                     Some(index) => catalog.recipients[usize::from(index)] = recipient.clone(),
                     None => catalog.recipients.push(recipient.clone()),
                 }
@@ -81,12 +81,14 @@ impl Executor<'_> {
     }
 
     fn find_item(&self, code: &str) -> Result<ItemIndex, AdminError> {
-        self.catalog.find_item(code).ok_or_else(|| AdminError::Invalid(format!("item {code:?} is not in the catalog")))
+        self.catalog
+            .find_operation_item(code)
+            .ok_or_else(|| AdminError::Invalid(format!("item {code:?} is not in the catalog")))
     }
 
     /// Returns `item` with the values that it omits taken from the catalog.
     fn complete_item(&self, item: &Item) -> Item {
-        let old_item = self.catalog.find_item(&item.code).and_then(|index| self.catalog.get_item(index));
+        let old_item = self.catalog.find_operation_item(&item.code).and_then(|index| self.catalog.get_item(index));
         let Some(old_item) = old_item.filter(|_| !self.has_released_rules()) else { return item.clone() };
         let period_source = if item.period_days.is_some() || item.period_months.is_some() { item } else { old_item };
         let mut packs = old_item.packs.clone();
@@ -140,7 +142,7 @@ impl Executor<'_> {
 
     fn set_item(&mut self, item: &Item) -> Result<(), AdminError> {
         let mut catalog = Catalog::clone(&self.catalog);
-        if let Some(index) = catalog.find_item(&item.code) {
+        if let Some(index) = catalog.find_operation_item(&item.code) {
             let old_item = &mut catalog.items[usize::from(index)];
             if (&old_item.unit, old_item.is_lot_tracked) != (&item.unit, item.is_lot_tracked)
                 && self.is_item_fixed(index)

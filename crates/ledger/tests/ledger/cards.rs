@@ -2,8 +2,8 @@
 
 use serde_json::{Value, json};
 use slotledger_ledger::{
-    Beneficiary, Card, CardStatus, Entry, EntryRequest, GenesisParameters, Ledger, Line, Operation, Registration,
-    RequestError,
+    Beneficiary, Card, CardStatus, Depot, Entry, EntryRequest, GenesisParameters, Ledger, Line, Operation,
+    Registration, RequestError,
 };
 
 use crate::fixture::{Fixture, count_applied, create_issue, create_parameters, create_reverse};
@@ -33,6 +33,19 @@ fn card_text_is_normalized_or_refused() {
     for card in ["0", "4294967295", "4294967296", "4294967297", "9007199254740991", "A/1"].map(parse_card) {
         assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&card).unwrap()), Ok(card));
     }
+}
+
+#[test]
+fn combining_accents_name_the_same_card_item_and_depot() {
+    let mut parameters = create_parameters();
+    parameters.households = vec![Registration { card: parse_card("CAÑA-É7"), size: 1, home_depot: None }].into();
+    parameters.catalog.items[0].name = Some("Riz étuvé".into());
+    parameters.catalog.depots = vec![Depot { name: "Sainte-The\u{301}re\u{300}se".into() }];
+    let mut fixture = Fixture::from_parameters(parameters);
+    let (card, item) = ("can\u{303}a-e\u{301}7", "riz e\u{301}tuve\u{301}");
+    fixture.assert_applied(0, json!({"kind": "issue", "item": item, "quantity": 50, "household": card}));
+    fixture.assert_rejected(0, create_issue("CAÑA-É7", 1), "household_limit");
+    assert_eq!(fixture.ledger.catalog().find_depot("sainte-thérèse"), Some(0));
 }
 
 #[test]
