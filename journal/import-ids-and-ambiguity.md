@@ -42,7 +42,27 @@ limit of 2,000 requests a second; their first import took 127 s.
 A node that lost its disk has no ids. `import` now claims that each row may have been tried at height 0, so an equal entry
 without an id gives `unknown`. The cost is that such a node asks about a later equal delivery too.
 
-Still undetected: a file without ids whose every row was changed, and a file whose id column was removed.
+## Edited files
+
+That design looked only for rows that were present twice. It booked a file again whose id column was removed, and after
+`--matching-rows skip` it booked a row whose quantity had been corrected beside the wrong one. The missing half of the rule:
+an earlier row that the file no longer has may have become one of its new rows. The import now pairs new lines with
+unclaimed earlier lines, like a diff. It pairs lines and not entries, because ids also group rows into baskets and convoys.
+
+| Evidence that the entry came from a version of this file | A new row is questioned if it |
+|---|---|
+| None, but one side has no id | Is equal |
+| None, but it is an imported issue to the same card on the same day | Differs in quantity |
+| The same file name, or the same submitter within two minutes of an equal row | Differs in one field |
+| The same submitter within two minutes of a row with a known id | Is equal under another id |
+| Its file shares a row with this one | Is any new row |
+
+A changed row has its own option, because the user who answers `skip` for 500 unchanged rows has not decided about it.
+Questioning every row that differs from any earlier one in quantity alone was rejected: it questions each second delivery
+of diesel, and users then pass `book` by habit. So a renamed file without ids that shares no row and no card with the
+original is a new file; nothing distinguishes it from one. Counts are questioned only in a file that shares rows, since a
+second count adds no goods. Beyond the newest 20,000 submissions, the import searches by card, or by item among the entries
+without a card, which needed a search key and database version 3.
 
 ## Unknown columns
 

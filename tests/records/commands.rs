@@ -57,6 +57,23 @@ fn a_large_import_applies_once_and_an_absent_node_is_restored() {
 }
 
 #[test]
+fn an_edited_file_is_refused_until_its_entry_is_reversed() {
+    let cluster = TestCluster::start(4);
+    cluster.write_file("receipts.csv", "id,kind,item,quantity\nG-1,receive,diesel,40\nG-2,receive,diesel,60\n");
+    let result: Value =
+        serde_json::from_str(&expect_success(cluster.run_command_line(0, "import receipts.csv --json"))).unwrap();
+    let sequence = &result["entries"][1]["sequence"];
+    cluster.write_file("receipts.csv", "kind,item,quantity\nreceive,diesel,40\nreceive,diesel,65\n");
+    expect_failure(cluster.run_command_line(0, "import receipts.csv"), "line 2: the row equals entry");
+    let import_file = || cluster.run_command_line(0, "import receipts.csv --matching-rows skip");
+    expect_failure(import_file(), &format!("line 3: the row may be an edited form of entry {sequence} "));
+    assert!(cluster.commit_entry(0, "undo", &json!({"kind": "reverse", "target_sequence": sequence})).is_applied());
+    assert!(expect_success(import_file()).starts_with("1 applied, 1 imported earlier"));
+    assert!(expect_success(import_file()).starts_with("0 applied, 2 imported earlier"));
+    assert_eq!(cluster.get_stock(0, 0, "diesel", 0), 20_105);
+}
+
+#[test]
 fn officers_schedule_cancel_remove_a_depot_and_hand_over() {
     let cluster = TestCluster::start(5);
     let get_status = || -> Value { cluster.get_client(0).read("/v1/admin", &[]).unwrap() };

@@ -51,9 +51,12 @@ pub struct Arguments {
     /// Prepended to each id, or to the entry's number in a file without ids
     #[arg(long, value_name = "TEXT")]
     id_prefix: Option<String>,
-    /// What rows are that match entries of another import [default: such a row is an error]
+    /// What rows are that equal earlier entries [default: such a row is an error]
     #[arg(long)]
     matching_rows: Option<MatchingRows>,
+    /// What rows are that may be edited forms of earlier rows [default: such a row is an error]
+    #[arg(long)]
+    changed_rows: Option<MatchingRows>,
     /// Submit the rows again that the ledger rejected in an earlier import
     #[arg(long)]
     retry_rejected: bool,
@@ -100,16 +103,25 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     file.options.depot = Some(depot);
     let content = file.read_content();
     match check_messages(&arguments.file, &unknown_cards).and(content)? {
-        Content::Entries(entries) => import_entries(&arguments, &node, &entries),
+        Content::Entries(entries) => import_entries(&arguments, &node, &entries, &file.options),
         Content::Register(households) => propose_register(&arguments, &client, &households),
     }
 }
 
-fn import_entries(arguments: &Arguments, node: &NodeReader, entries: &[ImportedEntry]) -> anyhow::Result<()> {
+fn import_entries(
+    arguments: &Arguments,
+    node: &NodeReader,
+    entries: &[ImportedEntry],
+    file_options: &ImportOptions,
+) -> anyhow::Result<()> {
     ensure!(arguments.proposal_path.is_none(), "--proposal applies to a register, and the file holds entries");
     let earlier_submissions = node.find_submissions(entries)?;
-    let options = PlanOptions { matching_rows: arguments.matching_rows, retry_rejected: arguments.retry_rejected };
-    let plan = plan_import(entries, &earlier_submissions, options);
+    let options = PlanOptions {
+        matching_rows: arguments.matching_rows,
+        changed_rows: arguments.changed_rows,
+        retry_rejected: arguments.retry_rejected,
+    };
+    let plan = plan_import(entries, &earlier_submissions, file_options, options);
     check_messages(&arguments.file, &plan.messages)?;
     let requests: Vec<_> = plan.submissions.iter().map(|(id, request)| (id.as_str(), *request)).collect();
     let role = node.read::<Session>("/v1/session", &[])?.role;

@@ -14,8 +14,13 @@ use crate::bulk_submission::TimeoutArguments;
 use crate::progress::create_progress_bar;
 
 const PAGE_LENGTH: usize = 1000;
-/// The number of newest submissions that are always read. Older ones are looked up by id.
+/// The number of newest submissions that are always read. Older ones are looked up by id, card and item.
 const RECENT_SUBMISSION_COUNT: usize = 20_000;
+/// The least number of submissions that are read on each side of an older one.
+const NEIGHBOUR_COUNT: u64 = 100;
+
+/// Submissions by ticket.
+type Submissions = BTreeMap<u64, Submission>;
 
 /// A client whose reads are retried.
 pub(super) struct NodeReader<'a> {
@@ -65,55 +70,92 @@ impl NodeReader<'_> {
         Ok(messages)
     }
 
-    /// Returns the newest submissions, and each older one that may be among `entries`.
+    /// Returns the newest submissions, and each older one that may be among `entries` or in another version of their file.
     pub fn find_submissions(&self, entries: &[ImportedEntry]) -> anyhow::Result<Vec<Submission>> {
-        let recent_submissions = self.list_submissions(None, RECENT_SUBMISSION_COUNT)?;
-        if recent_submissions.len() < RECENT_SUBMISSION_COUNT {
-            return Ok(recent_submissions);
-        }
-        let mut submissions: BTreeMap<_, _> =
-            recent_submissions.into_iter().map(|submission| (submission.id.clone(), submission)).collect();
-        let mut lookups: BTreeSet<_> = entries.iter().flat_map(ImportedEntry::list_lookups).collect();
-        let bar = create_progress_bar("comparing", lookups.len() as u64);
-        while let Some(lookup) = lookups.pop_first() {
-            let found_submissions = match &lookup {
-                Lookup::Id(id) => {
-                    let reply =
-                        self.client.retry_until(self.timeout.compute_deadline(), |client| client.get_entry(id, 0))?;
-                    let submission = reply.map(convert_reply);
-                    lookups.extend(submission.as_ref().and_then(Submission::get_retry_prefix).map(Lookup::Prefix));
-                    Vec::from_iter(submission)
-                }
-                Lookup::Prefix(prefix) => self.list_submissions(Some(prefix), usize::MAX)?,
-                Lookup::AnyWithPrefix(prefix) => self.list_submissions(Some(prefix), 1)?,
-            };
-            submissions.extend(found_submissions.into_iter().map(|submission| (submission.id.clone(), submission)));
-            bar.inc(1);
+        let mut submissions = Submissions::new();
+        if self.read_pages(&[], None, RECENT_SUBMISSION_COUNT, &mut submissions)? == RECENT_SUBMISSION_COUNT {
+            let first_recent_ticket = submissions.keys().next().copied();
+            let id_lookups = entries.iter().flat_map(ImportedEntry::list_id_lookups);
+            self.run_lookups(id_lookups.collect(), first_recent_ticket, &mut submissions)?;
+            let known_ids: HashSet<_> = submissions.values().map(|submission| submission.id.clone()).collect();
+            let new_entries: Vec<_> =
+                entries.iter().filter(|it| !known_ids.contains(&it.get_submission_id())).collect();
+            // The other rows of a file were submitted just before and after those that this version still has.
+            let tickets =
+                submissions.keys().filter(|&&ticket| Some(ticket) < first_recent_ticket && !new_entries.is_empty());
+            let page_indexes: BTreeSet<_> = tickets
+                .flat_map(|ticket| [ticket.saturating_sub(NEIGHBOUR_COUNT), ticket + NEIGHBOUR_COUNT])
+                .map(|ticket| ticket / PAGE_LENGTH as u64)
+                .collect();
+            for page_index in page_indexes {
+                self.read_pages(&[], Some((page_index + 1) * PAGE_LENGTH as u64), PAGE_LENGTH, &mut submissions)?;
+            }
+            let content_lookups = new_entries.into_iter().flat_map(ImportedEntry::list_content_lookups);
+            self.run_lookups(content_lookups.collect(), first_recent_ticket, &mut submissions)?;
         }
         Ok(submissions.into_values().collect())
     }
 
-    fn list_submissions(&self, id_prefix: Option<&str>, max_count: usize) -> anyhow::Result<Vec<Submission>> {
-        let (mut submissions, mut last_ticket) = (Vec::new(), None::<u64>);
-        while submissions.len() < max_count {
-            let mut query = vec![("limit", PAGE_LENGTH.min(max_count).to_string())];
-            query.extend(id_prefix.map(|prefix| ("id_prefix", prefix.to_owned())));
-            query.extend(last_ticket.map(|ticket| ("before", ticket.to_string())));
+    /// Adds the results of `lookups` below `end_ticket` to `submissions`.
+    fn run_lookups(
+        &self,
+        mut lookups: BTreeSet<Lookup>,
+        end_ticket: Option<u64>,
+        submissions: &mut Submissions,
+    ) -> anyhow::Result<()> {
+        let bar = create_progress_bar("comparing", lookups.len() as u64);
+        while let Some(lookup) = lookups.pop_first() {
+            bar.inc(1);
+            let (conditions, max_count) = match lookup {
+                Lookup::Id(id) => {
+                    let deadline = self.timeout.compute_deadline();
+                    if let Some(reply) = self.client.retry_until(deadline, |client| client.get_entry(&id, 0))? {
+                        let (ticket, submission) = convert_reply(reply);
+                        lookups.extend(submission.get_retry_prefix().map(Lookup::Prefix));
+                        submissions.insert(ticket, submission);
+                    }
+                    continue;
+                }
+                Lookup::Prefix(prefix) => (vec![("id_prefix", prefix)], usize::MAX),
+                Lookup::AnyWithPrefix(prefix) => (vec![("id_prefix", prefix)], 1),
+                Lookup::Card(card) => (vec![("card", card.to_string())], usize::MAX),
+                Lookup::ItemWithoutCard(item) => (vec![("item", item), ("without_card", true.to_string())], usize::MAX),
+            };
+            self.read_pages(&conditions, end_ticket, max_count, submissions)?;
+        }
+        Ok(())
+    }
+
+    /// Adds the newest `max_count` submissions below `end_ticket` that meet `conditions`, and returns their number.
+    fn read_pages(
+        &self,
+        conditions: &[(&str, String)],
+        mut end_ticket: Option<u64>,
+        max_count: usize,
+        submissions: &mut Submissions,
+    ) -> anyhow::Result<usize> {
+        let mut count = 0;
+        while count < max_count && count % PAGE_LENGTH == 0 {
+            let mut query = [conditions, &[("limit", PAGE_LENGTH.min(max_count).to_string())]].concat();
+            query.extend(end_ticket.map(|ticket| ("before", ticket.to_string())));
             let Entries { entries } = self.read("/v1/entries", &query)?;
             let Some(last_entry) = entries.last() else { break };
-            last_ticket = Some(last_entry.ticket);
+            (count, end_ticket) = (count + entries.len(), Some(last_entry.ticket));
             submissions.extend(entries.into_iter().map(convert_reply));
         }
-        Ok(submissions)
+        Ok(count)
     }
 }
 
-fn convert_reply(reply: EntryReply) -> Submission {
+/// Returns the ticket and the submission.
+fn convert_reply(reply: EntryReply) -> (u64, Submission) {
     let state = match reply.status {
         EntryStatus::Unknown => SubmissionState::Unknown,
         EntryStatus::Committed if !reply.is_applied() => SubmissionState::Rejected,
+        _ if reply.reversed_by.is_some() => SubmissionState::Reversed,
         _ => SubmissionState::Accepted,
     };
-    let date = reply.date.unwrap_or(Date::from_unix_seconds((reply.submitted_unix_ms / 1000) as i64));
-    Submission { id: reply.id, request: reply.entry, state, date }
+    let EntryReply { id, entry: request, date, sequence, submitted_by, submitted_unix_ms, ticket, .. } = reply;
+    let date = date.unwrap_or(Date::from_unix_seconds((submitted_unix_ms / 1000) as i64));
+    (ticket, Submission { id, request, state, date, sequence, submitted_by, submitted_unix_ms })
 }

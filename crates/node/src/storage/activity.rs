@@ -9,6 +9,9 @@ use slotledger_replica::{Submission, SubmissionState};
 use super::error::StorageFault;
 use super::rows::{decode_submission, decode_value, encode_value, select_submissions};
 
+/// The search key of an entry that has goods and no card.
+const NO_CARD_KEY: i64 = i64::MIN;
+
 /// What only the execution of a committed entry could tell.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Effects {
@@ -30,6 +33,7 @@ pub(crate) struct SubmissionFilter {
     pub is_pending_only: bool,
     /// The card as printed and by its register index. Entries have both forms.
     pub card: Option<[Card; 2]>,
+    pub is_without_card: bool,
     pub item: Option<ItemIndex>,
     pub sequence: Option<u64>,
     pub id_prefix: Option<String>,
@@ -63,9 +67,22 @@ pub(super) fn create_tables(connection: &Connection) -> Result<(), StorageFault>
     )?)
 }
 
+/// Adds the keys that format version 2 lacks.
+pub(super) fn index_entries_without_card(connection: &Connection) -> Result<(), StorageFault> {
+    let mut statement = connection.prepare("SELECT ticket, id, data FROM submissions")?;
+    let mut rows = statement.query([])?;
+    while let Some(row) = rows.next()? {
+        let submission = decode_submission(row.get(0)?, row.get(1)?, &row.get::<_, Vec<u8>>(2)?)?;
+        insert_no_card_key(connection, &submission.entry.decode(), submission.ticket)?;
+    }
+    Ok(())
+}
+
 /// Makes a new submission searchable.
 pub(super) fn index_submission(connection: &Connection, submission: &Submission) -> Result<(), StorageFault> {
-    insert_search_keys(connection, &submission.entry.decode(), submission.ticket)
+    let entry = submission.entry.decode();
+    insert_no_card_key(connection, &entry, submission.ticket)?;
+    insert_search_keys(connection, &entry, submission.ticket)
 }
 
 /// Records the effects and the reversals of this depot's entries in `commit`. A reversal or a flag gets the search
@@ -114,8 +131,9 @@ pub(super) fn search_submissions(
         // The index on `id` has the tickets, so limiting them here avoids reading the row of every match.
         SubmissionFilter { id_prefix: Some(_), .. } => {
             "(SELECT ticket FROM submissions WHERE id >= :prefix AND id < :prefix || x'ff' AND +ticket < :before
-              ORDER BY +ticket DESC LIMIT iif(:item IS NULL, :limit, -1))"
+              ORDER BY +ticket DESC LIMIT iif(:item IS NULL AND :no_card IS NULL, :limit, -1))"
         }
+        SubmissionFilter { is_without_card: true, .. } => "search_keys WHERE key = :no_card",
         SubmissionFilter { item: Some(_), .. } => "search_keys WHERE key = :item",
         _ => "submissions",
     };
@@ -128,6 +146,8 @@ pub(super) fn search_submissions(
                  AND (:card IS NULL OR EXISTS (
                      SELECT 1 FROM search_keys WHERE key IN (:card, :card_index) AND ticket = candidate.ticket))
                  AND (:item IS NULL OR EXISTS (SELECT 1 FROM search_keys WHERE key = :item AND ticket = candidate.ticket))
+                 AND (:no_card IS NULL OR EXISTS (
+                     SELECT 1 FROM search_keys WHERE key = :no_card AND ticket = candidate.ticket))
                  AND (:reversed_after IS NULL OR candidate.ticket IN (
                      SELECT ticket FROM reversals CROSS JOIN effects USING (sequence) WHERE height > :reversed_after))
              ORDER BY candidate.ticket DESC LIMIT :limit)
@@ -140,6 +160,7 @@ pub(super) fn search_submissions(
         ":prefix": filter.id_prefix,
         ":card": filter.card.map(|[card, _]| get_card_key(card)),
         ":card_index": filter.card.map(|[_, card]| get_card_key(card)),
+        ":no_card": filter.is_without_card.then_some(NO_CARD_KEY),
         ":item": filter.item.map(get_item_key),
         ":reversed_after": filter.reversed_after_height.map(to_key),
         ":limit": filter.limit,
@@ -186,6 +207,16 @@ fn list_search_keys(entry: &Entry) -> Vec<i64> {
 fn insert_search_keys(connection: &Connection, entry: &Entry, ticket: Ticket) -> Result<(), StorageFault> {
     let mut statement = connection.prepare_cached("INSERT OR IGNORE INTO search_keys VALUES (?1, ?2)")?;
     Ok(list_search_keys(entry).into_iter().try_for_each(|key| statement.execute((key, ticket)).map(drop))?)
+}
+
+fn insert_no_card_key(connection: &Connection, entry: &Entry, ticket: Ticket) -> Result<(), StorageFault> {
+    // The keys of items are negative, and those of cards are not.
+    if list_search_keys(entry).into_iter().max().is_some_and(|key| key < 0) {
+        connection
+            .prepare_cached("INSERT OR IGNORE INTO search_keys VALUES (?1, ?2)")?
+            .execute((NO_CARD_KEY, ticket))?;
+    }
+    Ok(())
 }
 
 fn insert_effects(

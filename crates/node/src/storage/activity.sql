@@ -1,7 +1,7 @@
 -- The tables that are derived from the blocks and the submissions, for search and for the overview.
 
 -- The cards and items of each submission. A card's key is its number, or a hash of its text with bit 62 set. An
--- item's key is -1 minus its index.
+-- item's key is -1 minus its index. An entry with items and no card also has the lowest integer as a key.
 CREATE TABLE search_keys (key INTEGER, ticket INTEGER, PRIMARY KEY (key, ticket)) STRICT, WITHOUT ROWID;
 
 -- The date and the stock movements of each committed submission. `data` is NULL if format version 1 stored it.

@@ -13,7 +13,7 @@ use super::transaction::{SqlTransaction, insert_committee};
 use super::{activity, wal};
 
 /// The version of the database's schema and row encodings.
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
 /// Marks the database file as this program's: "SLDG".
 const APPLICATION_ID: u32 = 0x534c_4447;
 const SCHEMA: &str = include_str!("schema.sql");
@@ -39,16 +39,19 @@ pub(super) fn open_database(directory: &Path, genesis: &Genesis, depot: NodeInde
     if get_pragma("application_id")? as u32 != APPLICATION_ID {
         return Err(StorageFault::Corrupt(format!("{DATABASE_FILE} is another program's database")));
     }
-    match get_pragma("user_version")? as u32 {
-        FORMAT_VERSION => {}
-        1 => {
-            tracing::info!("indexing the submissions");
+    let version = get_pragma("user_version")? as u32;
+    if !(1..=FORMAT_VERSION).contains(&version) {
+        return Err(StorageFault::UnsupportedVersion(version, FORMAT_VERSION));
+    }
+    if version < FORMAT_VERSION {
+        tracing::info!("indexing the submissions");
+        if version == 1 {
             activity::create_tables(&transaction)?;
             transaction.execute_batch(include_str!("version_2.sql"))?;
             SqlTransaction(&transaction).set_last_sender(true)?;
-            transaction.pragma_update(None, "user_version", FORMAT_VERSION)?;
         }
-        version => return Err(StorageFault::UnsupportedVersion(version, FORMAT_VERSION)),
+        activity::index_entries_without_card(&transaction)?;
+        transaction.pragma_update(None, "user_version", FORMAT_VERSION)?;
     }
     let (chain_id, stored_depot): ([u8; 32], NodeIndex) =
         transaction.query_row("SELECT chain_id, depot FROM identity", [], |row| row.try_into())?;

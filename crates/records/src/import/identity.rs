@@ -10,13 +10,17 @@ use super::{
     header::{Header, Layout},
     options::ImportOptions,
     row::Row,
+    submission::Lookup,
     units::normalize_unit,
+    words::is_among,
 };
 
 const KOBO_ID_PREFIX: &str = "kobo/";
 const KOBO_UUID_PREFIX: &str = "uuid:";
 /// Stands for the date in the id of a row that has none.
-pub(super) const NO_DATE: &str = "undated";
+const NO_DATE: &str = "undated";
+/// The words that people and programs add to the name of an edited copy of a file.
+const VERSION_WORDS: &str = "copy of corrected correction fixed fix final new edited edit updated update revised rev";
 
 /// An entry that was read from a file. It serializes as the body of `POST /v1/entries`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -35,6 +39,9 @@ pub struct ImportedEntry {
     /// The place of counted goods in the depot.
     #[serde(skip)]
     pub(super) bin: Option<String>,
+    /// Whether the file itself makes the entry a late issue, whenever and however it is imported.
+    #[serde(skip)]
+    pub(super) is_always_late: bool,
     #[serde(skip)]
     pub(super) identity: Identity,
 }
@@ -48,32 +55,61 @@ pub(super) struct Identity {
     pub incomparable_prefix: Option<&'static str>,
     /// If the id is derived from the content, as `row-HASH/DATE/OCCURRENCE`: the hash of the file, which is appended.
     pub file_hash: Option<String>,
-    /// If the file gives the id: the ending that its ids would have without their column, which depends on its name.
-    pub name_suffix: Option<String>,
+    /// Whether the id is the reference of a waybill, because the file has no ids.
+    pub is_reference: bool,
 }
 
-/// A query for a node's submissions.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Lookup {
-    /// The submission with this id.
-    Id(String),
-    /// The submissions whose ids start with this text.
-    Prefix(String),
-    /// Any one submission whose id starts with this text.
-    AnyWithPrefix(String),
+impl Identity {
+    /// Returns whether the file gives the entry no id.
+    pub fn is_derived(&self) -> bool {
+        self.file_hash.is_some() || self.is_reference
+    }
+}
+
+/// The parts of an id that an import gave to a row without one.
+#[derive(Clone, Copy)]
+pub(super) struct DerivedId<'a> {
+    /// See [`ImportedEntry::get_content_prefix`]. The ids of version 0.1.0 have none.
+    pub content_prefix: Option<&'a str>,
+    pub date: Option<Date>,
+    /// It ends with the hash of the file's name, except in version 0.1.0.
+    pub file_hash: &'a str,
+}
+
+impl<'a> DerivedId<'a> {
+    pub fn parse(id: &'a str) -> Option<Self> {
+        match id.trim_end_matches('~').split('/').collect::<Vec<_>>()[..] {
+            [content, date, _, file_hash] if content.starts_with("row-") => {
+                Some(Self { content_prefix: Some(&id[..=content.len()]), date: date.parse().ok(), file_hash })
+            }
+            [file_hash, _] if file_hash.starts_with("import-") => {
+                Some(Self { content_prefix: None, date: None, file_hash })
+            }
+            _ => None,
+        }
+    }
 }
 
 impl ImportedEntry {
     pub(super) fn new(line: u64, request: EntryRequest, date: Option<Date>, bin: Option<String>) -> Self {
-        Self { line, id: String::new(), request, date, bin, identity: Identity::default() }
+        Self { line, id: String::new(), request, date, bin, is_always_late: false, identity: Identity::default() }
     }
 
-    /// Returns the queries that find every earlier submission of this event.
-    pub fn list_lookups(&self) -> impl Iterator<Item = Lookup> {
+    /// Returns the queries that find the submissions under this entry's ids.
+    pub fn list_id_lookups(&self) -> impl Iterator<Item = Lookup> {
         let own_lookup =
             self.get_content_prefix().map_or(Lookup::Id(self.id.clone()), |prefix| Lookup::Prefix(prefix.to_owned()));
         let other_lookup = self.identity.incomparable_prefix.map(|prefix| Lookup::AnyWithPrefix(prefix.to_owned()));
         self.identity.aliases.iter().cloned().map(Lookup::Id).chain([own_lookup]).chain(other_lookup)
+    }
+
+    /// Returns the queries that find this event under another id.
+    pub fn list_content_lookups(&self) -> Vec<Lookup> {
+        let items = self.request.item.iter().chain(self.request.lines.iter().flatten().map(|line| &line.item));
+        match self.request.household {
+            Some(card) => vec![Lookup::Card(card)],
+            None => items.cloned().map(Lookup::ItemWithoutCard).collect(),
+        }
     }
 
     /// Returns the start of the ids of all rows with this content, if the id is derived from the content.
@@ -81,7 +117,8 @@ impl ImportedEntry {
         self.identity.file_hash.as_ref().and(self.id.split_inclusive('/').next())
     }
 
-    pub(super) fn get_submission_id(&self) -> String {
+    /// Returns the id under which the entry is submitted.
+    pub fn get_submission_id(&self) -> String {
         self.identity.file_hash.as_ref().map_or_else(|| self.id.clone(), |hash| format!("{}/{hash}", self.id))
     }
 }
@@ -90,25 +127,20 @@ impl ImportedEntry {
 pub(super) struct IdAssigner<'a> {
     header: &'a Header<'a>,
     file_hash: String,
-    name_suffix: String,
     occurrence_counts: HashMap<String, u32>,
 }
 
 impl<'a> IdAssigner<'a> {
     pub fn new(header: &'a Header, file_hash: blake3::Hash) -> Self {
-        let name_suffix = format!("-{}", &shorten_hash(blake3::hash(header.options.file_stem.as_bytes()))[..8]);
-        Self {
-            header,
-            file_hash: shorten_hash(file_hash) + &name_suffix,
-            name_suffix,
-            occurrence_counts: HashMap::new(),
-        }
+        let file_hash = shorten_hash(file_hash) + &hash_name(&header.options.file_stem);
+        Self { header, file_hash, occurrence_counts: HashMap::new() }
     }
 
     /// Sets the ids of the `entries` of `row`.
     pub fn assign_ids(&mut self, row: &Row, entries: &mut [ImportedEntry]) -> Result<(), String> {
         let (mut ids, incomparable_prefix) = self.read_ids(row)?;
-        if ids.is_empty() {
+        let is_reference = ids.is_empty();
+        if is_reference {
             let reference = entries.first().and_then(|entry| entry.request.reference.as_ref());
             ids.extend(reference.map(|reference| format!("waybill/{reference}")));
         }
@@ -119,15 +151,9 @@ impl<'a> IdAssigner<'a> {
             let item = entry.request.item.as_ref().filter(|_| self.header.layout == Layout::Tally);
             let mut ids = ids.iter().map(|id| item.map_or_else(|| id.clone(), |item| format!("{id}/{item}")));
             (entry.id, entry.identity) = match ids.next() {
-                Some(id) => (
-                    id,
-                    Identity {
-                        aliases: ids.collect(),
-                        incomparable_prefix,
-                        file_hash: None,
-                        name_suffix: self.header.options.id_prefix.is_none().then(|| self.name_suffix.clone()),
-                    },
-                ),
+                Some(id) => {
+                    (id, Identity { aliases: ids.collect(), incomparable_prefix, file_hash: None, is_reference })
+                }
                 None => {
                     (self.derive_id(entry), Identity { file_hash: Some(self.file_hash.clone()), ..Identity::default() })
                 }
@@ -240,6 +266,27 @@ pub(super) fn number_entries(entries: &mut [ImportedEntry], options: &ImportOpti
             None => entry.identity.aliases.push(format!("import-{hash}/{entry_number}")),
         }
     }
+}
+
+/// Returns the hashes of `file_stem` and of the name of the file that it may be an edited copy of, as `Receipts (2)`,
+/// `Receipts_v2` and `Copy of Receipts` are of `Receipts`.
+pub(super) fn list_name_hashes(file_stem: &str) -> [String; 2] {
+    let is_version = |word: &str| {
+        let number = word.strip_prefix(['v', 'V']).or(word.strip_prefix('(').and_then(|rest| rest.strip_suffix(')')));
+        word.is_empty() || is_among(word, VERSION_WORDS) || number.is_some_and(|number| number.parse::<u8>().is_ok())
+    };
+    let (mut name, separators) = (file_stem, [' ', '-', '_', '.']);
+    while let Some((rest, _)) = name.rsplit_once(separators).filter(|(_, word)| is_version(word)) {
+        name = rest;
+    }
+    while let Some((_, rest)) = name.split_once(separators).filter(|(word, _)| is_version(word)) {
+        name = rest;
+    }
+    [file_stem, name].map(hash_name)
+}
+
+fn hash_name(file_stem: &str) -> String {
+    format!("-{}", &shorten_hash(blake3::hash(file_stem.as_bytes()))[..8])
 }
 
 fn shorten_hash(hash: blake3::Hash) -> String {

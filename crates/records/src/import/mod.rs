@@ -12,6 +12,7 @@ mod file;
 mod header;
 mod identity;
 mod ignored;
+mod matching;
 mod messages;
 mod number;
 mod options;
@@ -19,6 +20,7 @@ mod plan;
 mod register;
 mod row;
 mod row_parser;
+mod submission;
 mod table;
 mod totals;
 mod units;
@@ -29,10 +31,11 @@ pub use self::{
     columns::Column,
     date::DateOrder,
     file::{Content, ParsedFile, parse_file},
-    identity::{ImportedEntry, Lookup},
+    identity::ImportedEntry,
     messages::{ImportError, LineMessage, MAX_FILE_BYTES, Messages},
     number::DecimalMark,
     options::{DepotState, ImportOptions},
-    plan::{MatchingRows, Plan, PlanOptions, Submission, SubmissionState, plan_import},
+    plan::{MatchingRows, Plan, PlanOptions, plan_import},
+    submission::{Lookup, Submission, SubmissionState},
     words::parse_kind,
 };

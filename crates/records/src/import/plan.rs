@@ -1,12 +1,15 @@
 //! Compares a file's entries with the node's submissions, and decides which to submit under which id.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::BTreeMap;
 
-use slotledger_ledger::{Date, EntryKind, EntryRequest};
+use slotledger_ledger::{Catalog, EntryKind, EntryRequest};
 
 use super::{
-    identity::{ImportedEntry, NO_DATE, remove_lateness},
+    identity::{ImportedEntry, remove_lateness},
+    matching::{Match, find_matches},
     messages::Messages,
+    options::ImportOptions,
+    submission::{Submission, SubmissionState},
 };
 
 /// The user's decision about rows that resemble entries of an earlier import.
@@ -23,32 +26,10 @@ pub enum MatchingRows {
 pub struct PlanOptions {
     /// Without it, a row that may or may not be booked already is an error.
     pub matching_rows: Option<MatchingRows>,
+    /// The decision about rows that may be edited forms of earlier ones. [`MatchingRows::Book`] for equal rows implies it.
+    pub changed_rows: Option<MatchingRows>,
     /// Submits rows again that the ledger rejected.
     pub retry_rejected: bool,
-}
-
-/// The progress of a [`Submission`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum SubmissionState {
-    /// The entry is pending or applied.
-    Accepted,
-    /// The entry changed nothing.
-    Rejected,
-    /// The node refused the entry, because it cannot tell whether an equal one in the ledger is the same.
-    Unknown,
-}
-
-/// An entry that the node received earlier.
-#[derive(Clone, Debug)]
-pub struct Submission {
-    /// Its id.
-    pub id: String,
-    /// Its content, in base units.
-    pub request: EntryRequest,
-    /// Its progress.
-    pub state: SubmissionState,
-    /// The date on which it was booked.
-    pub date: Date,
 }
 
 /// The result of [`plan_import`].
@@ -60,34 +41,30 @@ pub struct Plan<'a> {
     pub messages: Messages,
 }
 
-impl Submission {
-    /// Returns the start of the ids of later attempts, if this one booked nothing. A node keeps each id's first result.
-    pub fn get_retry_prefix(&self) -> Option<String> {
-        (self.state != SubmissionState::Accepted).then(|| format!("{}~", self.id))
-    }
-}
-
-/// Plans the import of `entries`. `submissions` must include the results of [`ImportedEntry::list_lookups`], and the
-/// submissions under their [`Submission::get_retry_prefix`].
-pub fn plan_import<'a>(entries: &'a [ImportedEntry], submissions: &'a [Submission], options: PlanOptions) -> Plan<'a> {
+/// Plans the import of `entries`, which were read with `file_options`. `submissions` must include the results of each
+/// entry's lookups, and the submissions under their [`Submission::get_retry_prefix`].
+pub fn plan_import<'a>(
+    entries: &'a [ImportedEntry],
+    submissions: &'a [Submission],
+    file_options: &'a ImportOptions,
+    options: PlanOptions,
+) -> Plan<'a> {
     let mut planner = Planner {
         options,
+        catalog: file_options.catalog.as_ref(),
         by_id: submissions.iter().map(|submission| (submission.id.as_str(), submission)).collect(),
-        by_normalized_id: HashMap::new(),
-        by_content: HashMap::new(),
-        claimed_ids: HashSet::new(),
         messages: Messages::default(),
     };
-    for submission in submissions {
-        planner.by_normalized_id.entry(normalize_id(&submission.id)).or_default().push(submission);
-        planner.by_content.entry(format_content(&submission.request)).or_default().push(submission);
-    }
-    let own_submissions: Vec<_> = entries.iter().map(|entry| planner.find_last_attempt(entry)).collect();
-    planner.claimed_ids.extend(own_submissions.iter().flatten().map(|submission| submission.id.as_str()));
-    let submissions = entries.iter().zip(own_submissions).filter_map(|(entry, own_submission)| {
-        let result = match own_submission {
-            Some(earlier) => planner.plan_known_entry(entry, earlier),
-            None => planner.plan_new_entry(entry),
+    let own_submissions = entries.iter().map(|entry| {
+        let earlier = planner.find_last_attempt(entry)?;
+        Some((earlier, entry.identity.file_hash.is_some() || is_same_event(entry, earlier)))
+    });
+    let own_submissions: Vec<_> = own_submissions.collect();
+    let matches = find_matches(entries, &own_submissions, submissions, file_options);
+    let submissions = entries.iter().zip(own_submissions).zip(matches).filter_map(|((entry, own), found_match)| {
+        let result = match own {
+            Some((earlier, is_same)) => planner.plan_known_entry(entry, earlier, is_same),
+            None => planner.plan_new_entry(entry, found_match),
         };
         planner.messages.record_result(entry.line, result)
     });
@@ -96,11 +73,8 @@ pub fn plan_import<'a>(entries: &'a [ImportedEntry], submissions: &'a [Submissio
 
 struct Planner<'a> {
     options: PlanOptions,
+    catalog: Option<&'a Catalog>,
     by_id: BTreeMap<&'a str, &'a Submission>,
-    by_normalized_id: HashMap<String, Vec<&'a Submission>>,
-    by_content: HashMap<String, Vec<&'a Submission>>,
-    /// The submissions that stand for a row of this file. Each stands for one row at most.
-    claimed_ids: HashSet<&'a str>,
     messages: Messages,
 }
 
@@ -115,82 +89,78 @@ impl<'a> Planner<'a> {
             .copied()
     }
 
-    fn plan_known_entry(&mut self, entry: &'a ImportedEntry, earlier: &'a Submission) -> Step<'a> {
+    fn plan_known_entry(&mut self, entry: &'a ImportedEntry, earlier: &'a Submission, is_same: bool) -> Step<'a> {
         let is_retried = match earlier.state {
             SubmissionState::Unknown => self.options.matching_rows == Some(MatchingRows::Book),
+            SubmissionState::Reversed => !is_same,
             _ => self.options.retry_rejected,
         };
         if let Some(id) = earlier.get_retry_prefix().filter(|_| is_retried) {
             return Ok((id, &entry.request));
         }
-        // One day allows for time zones.
-        let is_later = entry.date > Some(earlier.date.add_days(1));
-        if entry.identity.file_hash.is_none() && (is_later || !has_same_content(entry, earlier)) {
-            let Submission { id, date, request, .. } = earlier;
-            let content = format_content(request);
-            let conflict = format!("id {id:?} was used on {date} with other content or another date: {content}");
+        if !is_same {
+            let (id, description) = (&earlier.id, earlier.describe(self.catalog));
+            let conflict = format!("id {id:?} was used with other content or another date, for {description}");
             if earlier.state == SubmissionState::Rejected {
                 return Err(format!("{conflict}, which was rejected; pass --retry-rejected to book this row"));
             }
             if self.options.matching_rows != Some(MatchingRows::Skip) {
                 return Err(format!(
-                    "{conflict}; give a new event another id or pass --id-prefix, or pass --matching-rows skip to keep that entry"
+                    "{conflict}; to correct that entry, reverse it and import again; give a new event another id or \
+                     pass --id-prefix; or pass --matching-rows skip to keep the entry"
                 ));
             }
             self.messages.add_notice(entry.line, format!("ignored: {conflict}"));
         }
-        Ok((earlier.id.clone(), &earlier.request))
+        Ok(self.keep_submission(entry, earlier))
     }
 
-    fn plan_new_entry(&mut self, entry: &'a ImportedEntry) -> Step<'a> {
-        if self.options.matching_rows != Some(MatchingRows::Book) {
-            if let Some(earlier) = self.find_similar_submission(entry) {
-                self.claimed_ids.insert(&earlier.id);
-                return self.options.matching_rows.map(|_| (earlier.id.clone(), &earlier.request)).ok_or_else(|| {
-                    format!(
-                        "an equal row was imported on {} from another file, or another version of this one; pass \
-                         --matching-rows skip if it is the same event, or --matching-rows book if it is a new one",
-                        earlier.date
-                    )
-                });
+    fn plan_new_entry(&mut self, entry: &'a ImportedEntry, found_match: Option<Match<'a>>) -> Step<'a> {
+        use MatchingRows::{Book, Skip};
+        let matching_rows = self.options.matching_rows;
+        let changed_rows = self.options.changed_rows.or(matching_rows.filter(|&decision| decision == Book));
+        match (found_match, matching_rows, changed_rows) {
+            (Some(Match::Equal(earlier)), None, _) => {
+                return Err(format!(
+                    "the row equals {}, which may come from another version of this file; pass --matching-rows skip if \
+                     it is the same event, or --matching-rows book if it is a new one",
+                    earlier.describe(self.catalog)
+                ));
             }
-            if entry.identity.incomparable_prefix.is_some_and(|prefix| self.iter_prefix(prefix).next().is_some()) {
-                return Err(
-                    "an earlier KoboToolbox import used the other one of _id and rootUuid; export both columns, \
-                            or pass --matching-rows book if the submission is new"
-                        .to_owned(),
-                );
+            (Some(Match::Changed(earlier)), _, None) => {
+                return Err(format!(
+                    "the row may be an edited form of {}, which no row of the file stands for; to correct that entry, \
+                     reverse it and import again; pass --changed-rows skip to keep it, or --changed-rows book if the \
+                     row is a new event",
+                    earlier.describe(self.catalog)
+                ));
             }
+            (Some(Match::Equal(earlier)), Some(Skip), _) | (Some(Match::Changed(earlier)), _, Some(Skip)) => {
+                if !has_same_content(entry, earlier) {
+                    let description = earlier.describe(self.catalog);
+                    self.messages.add_notice(entry.line, format!("ignored: the row differs from {description}"));
+                }
+                return Ok(self.keep_submission(entry, earlier));
+            }
+            _ => {}
+        }
+        let incomparable_prefix = entry.identity.incomparable_prefix.filter(|_| matching_rows != Some(Book));
+        if incomparable_prefix.is_some_and(|prefix| self.iter_prefix(prefix).next().is_some()) {
+            return Err("an earlier KoboToolbox import used the other one of _id and rootUuid; export both columns, \
+                        or pass --matching-rows book if the submission is new"
+                .to_owned());
         }
         self.check_count_date(entry)?;
         Ok((entry.get_submission_id(), &entry.request))
     }
 
-    /// Finds an unclaimed submission with the same content: from a file without ids, or under an id that a spreadsheet
-    /// may have rewritten, as it turns `0041` into `41`.
-    fn find_similar_submission(&self, entry: &ImportedEntry) -> Option<&'a Submission> {
-        let is_available = |earlier: &Submission| {
-            let is_other_lot =
-                earlier.request.lot.as_ref().zip(entry.request.lot.as_ref()).is_some_and(|(left, right)| left != right);
-            earlier.state == SubmissionState::Accepted
-                && !is_other_lot
-                && !self.claimed_ids.contains(earlier.id.as_str())
-        };
-        let dates = entry.date.map_or(vec![String::new()], |date| vec![format!("{date}/"), format!("{NO_DATE}/")]);
-        if let Some(prefix) = entry.get_content_prefix() {
-            return dates
-                .iter()
-                .find_map(|date| self.iter_prefix(&format!("{prefix}{date}")).find(|earlier| is_available(earlier)));
+    /// Lets `earlier` stand for `entry`.
+    fn keep_submission(&mut self, entry: &ImportedEntry, earlier: &'a Submission) -> (String, &'a EntryRequest) {
+        if earlier.state == SubmissionState::Reversed {
+            let description = earlier.describe(self.catalog);
+            self.messages.add_notice(entry.line, format!("ignored: the row is {description}, which stays reversed"));
         }
-        let is_of_same_file = |earlier: &&&Submission| {
-            entry.identity.name_suffix.as_ref().is_some_and(|suffix| earlier.id.trim_end_matches('~').ends_with(suffix))
-                && dates.iter().any(|date| earlier.id.contains(date))
-        };
-        let rows_without_ids =
-            self.by_content.get(&format_content(&entry.request)).into_iter().flatten().filter(is_of_same_file);
-        let mut candidates =
-            self.by_normalized_id.get(&normalize_id(&entry.id)).into_iter().flatten().chain(rows_without_ids).copied();
-        candidates.find(|earlier| is_available(earlier) && has_same_content(entry, earlier))
+        (earlier.id.clone(), &earlier.request)
     }
 
     fn iter_prefix<'p>(&'p self, prefix: &'p str) -> impl Iterator<Item = &'a Submission> + 'p {
@@ -228,10 +198,7 @@ fn has_same_content(entry: &ImportedEntry, earlier: &Submission) -> bool {
     is_same_date && remove_lateness(&entry.request) == remove_lateness(&earlier.request)
 }
 
-fn format_content(request: &EntryRequest) -> String {
-    serde_json::to_string(&remove_lateness(request)).expect("a request is representable in JSON")
-}
-
-fn normalize_id(id: &str) -> String {
-    id.trim_end_matches('~').trim_end_matches(".0").trim_start_matches(['\'', '0']).to_lowercase()
+fn is_same_event(entry: &ImportedEntry, earlier: &Submission) -> bool {
+    // One day allows for time zones.
+    entry.date <= Some(earlier.date.add_days(1)) && has_same_content(entry, earlier)
 }

@@ -123,7 +123,8 @@ impl<'a> RowParser<'a> {
         }
         let date = self.parse_event_date(row, &request, messages)?;
         self.apply_date(row, &mut request, date, item)?;
-        Ok(ImportedEntry::new(row.line, request, date, bin))
+        let is_always_late = kind == EntryKind::LateIssue || (header.layout == Layout::Tally && date.is_some());
+        Ok(ImportedEntry { is_always_late, ..ImportedEntry::new(row.line, request, date, bin) })
     }
 
     fn ignore_cell(&self, row: &Row, column: Column, cause: &str, messages: &mut Messages) {

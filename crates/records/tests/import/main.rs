@@ -1,7 +1,9 @@
 //! Importing spreadsheets.
 
+mod edits;
 mod forms;
 mod meaning;
+mod node;
 mod repeats;
 mod sources;
 

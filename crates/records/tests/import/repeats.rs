@@ -1,64 +1,13 @@
 //! No event is booked twice, and none is taken for an earlier one.
 
-use slotledger_records::import::{ImportOptions, MatchingRows, PlanOptions, Submission, SubmissionState, plan_import};
+use slotledger_records::import::{PlanOptions, SubmissionState};
 
-use crate::{create_catalog_options, format_request, parse_date, parse_entries};
+use crate::{
+    node::{BOOK, Node, RETRY, SKIP},
+    parse_date,
+};
 
 const FIRST_FILE: &str = "kind,item,quantity\nreceive,diesel,40\nreceive,diesel,60\n";
-const SKIP: PlanOptions = PlanOptions { matching_rows: Some(MatchingRows::Skip), retry_rejected: false };
-const BOOK: PlanOptions = PlanOptions { matching_rows: Some(MatchingRows::Book), retry_rejected: false };
-const RETRY: PlanOptions = PlanOptions { matching_rows: None, retry_rejected: true };
-
-/// Accepts each id once, as a node does.
-struct Node {
-    options: ImportOptions,
-    submissions: Vec<Submission>,
-}
-
-impl Node {
-    fn with_file(file: &str) -> Self {
-        let mut node = Self { options: create_catalog_options(), submissions: Vec::new() };
-        assert!(!node.import_file(file, PlanOptions::default()).unwrap().is_empty());
-        node
-    }
-
-    /// Returns the entries that the import books, or its first error.
-    fn import_file(&mut self, file: &str, plan_options: PlanOptions) -> Result<Vec<String>, String> {
-        let (entries, earlier_submissions) = (parse_entries(file, &self.options), self.submissions.clone());
-        let plan = plan_import(&entries, &earlier_submissions, plan_options);
-        if let Some(error) = plan.messages.errors.first() {
-            return Err(error.to_string());
-        }
-        let date = self.options.depot.as_ref().unwrap().date;
-        for (id, request) in plan.submissions {
-            match self.submissions.iter().find(|submission| submission.id == id) {
-                Some(submission) => assert_eq!(submission.request, *request, "the node would answer 409 for {id}"),
-                None => self.submissions.push(Submission {
-                    id,
-                    request: request.clone(),
-                    state: SubmissionState::Accepted,
-                    date,
-                }),
-            }
-        }
-        Ok(self.submissions[earlier_submissions.len()..]
-            .iter()
-            .map(|submission| format_request(&submission.request))
-            .collect())
-    }
-
-    #[track_caller]
-    fn assert_booked(&mut self, file: &str, plan_options: PlanOptions, expected: &[&str]) {
-        assert_eq!(self.import_file(file, plan_options).unwrap(), expected);
-        assert_eq!(self.import_file(file, plan_options), Ok(Vec::new()), "a repeat must book nothing");
-    }
-
-    #[track_caller]
-    fn assert_refused(&mut self, file: &str, expected_cause: &str) {
-        let error = self.import_file(file, PlanOptions::default()).unwrap_err();
-        assert!(error.contains(expected_cause), "{error}");
-    }
-}
 
 #[test]
 fn an_edited_file_without_ids_needs_a_decision() {
@@ -69,12 +18,12 @@ fn an_edited_file_without_ids_needs_a_decision() {
         ("receive,diesel,60", &[]),
     ] {
         let (mut node, file) = (Node::with_file(FIRST_FILE), format!("kind,item,quantity\n{rows}\n"));
-        node.assert_refused(&file, "an equal row was imported on 2027-02-10");
+        node.assert_refused(&file, "the row equals entry ");
         node.assert_booked(&file, SKIP, expected);
     }
     let dated_file = "kind,item,quantity,date\nreceive,diesel,40,2027-02-01\n";
-    Node::with_file(FIRST_FILE).assert_refused(dated_file, "an equal row");
-    Node::with_file(dated_file).assert_refused(FIRST_FILE, "an equal row");
+    Node::with_file(FIRST_FILE).assert_refused(dated_file, "the row equals entry 0");
+    Node::with_file(dated_file).assert_refused(FIRST_FILE, "the row equals entry 0");
 }
 
 #[test]
@@ -97,7 +46,8 @@ fn an_equal_row_of_another_event_is_not_dropped() {
     node.assert_refused(&create_file("Month", "January"), "--matching-rows book");
 
     let file = "id,kind,item,qty,date\n1,receive,rice,5,2027-02-10\n";
-    Node::with_file(file).assert_refused(&file.replace("02-10", "02-20"), "id \"1\" was used on 2027-02-10");
+    Node::with_file(file)
+        .assert_refused(&file.replace("02-10", "02-20"), "id \"1\" was used with other content or another date");
 }
 
 #[test]
@@ -152,7 +102,7 @@ fn the_ids_of_the_first_release_are_recognized() {
 #[test]
 fn an_id_that_a_spreadsheet_rewrote_is_not_a_new_event() {
     let file = "id,kind,item,qty\n0041,receive,rice,5\n";
-    Node::with_file(file).assert_refused(&file.replace("0041", "41"), "an equal row");
+    Node::with_file(file).assert_refused(&file.replace("0041", "41"), "the row equals entry 0");
     Node::with_file(file).assert_booked(&file.replace("0041", "42"), PlanOptions::default(), &["receive rice 5"]);
 }
 
@@ -200,12 +150,11 @@ fn a_column_that_is_added_later_makes_no_new_events() {
     let file = "kind,item,qty,counterparty\ntransfer,amoxicillin,9,3\n";
     let add_column =
         |name: &str, value: &str| format!("kind,item,qty,counterparty,{name}\ntransfer,amoxicillin,9,3,{value}\n");
-    Node::with_file(file).assert_refused(&add_column("lot", "AMX1"), "an equal row");
-    Node::with_file(file).assert_refused(&add_column("id", "a"), "an equal row");
+    Node::with_file(file).assert_refused(&add_column("lot", "AMX1"), "the row equals entry 0");
+    Node::with_file(file).assert_refused(&add_column("id", "a"), "the row equals entry 0");
     let expected = ["transfer amoxicillin 9 counterparty=3 lot=AMX2"];
-    Node::with_file(&add_column("lot", "AMX1")).assert_booked(
-        &add_column("lot", "AMX2"),
-        PlanOptions::default(),
-        &expected,
-    );
+    let mut node = Node::with_file(&add_column("lot", "AMX1"));
+    node.assert_refused(&add_column("lot", "AMX2"), "an edited form of entry 0");
+    node.options.file_stem = "second-truck".to_owned();
+    node.assert_booked(&add_column("lot", "AMX2"), PlanOptions::default(), &expected);
 }

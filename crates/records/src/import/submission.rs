@@ -1,0 +1,77 @@
+//! What a node knows of the entries that it received earlier.
+
+use slotledger_ledger::{Card, Catalog, Date, EntryRequest};
+
+/// The progress of a [`Submission`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SubmissionState {
+    /// The entry is pending or applied.
+    Accepted,
+    /// The entry was applied, and a later one undid it.
+    Reversed,
+    /// The entry changed nothing.
+    Rejected,
+    /// The node refused the entry, because it cannot tell whether an equal one in the ledger is the same.
+    Unknown,
+}
+
+/// An entry that the node received earlier.
+#[derive(Clone, Debug)]
+pub struct Submission {
+    /// Its id.
+    pub id: String,
+    /// Its content, in base units.
+    pub request: EntryRequest,
+    /// Its progress.
+    pub state: SubmissionState,
+    /// The date on which it was booked.
+    pub date: Date,
+    /// Its number at the depot, once it is committed.
+    pub sequence: Option<u64>,
+    /// The name of the token that submitted it.
+    pub submitted_by: String,
+    /// The time of submission on the node's clock.
+    pub submitted_unix_ms: u64,
+}
+
+/// A query for a node's submissions.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Lookup {
+    /// The submission with this id.
+    Id(String),
+    /// The submissions whose ids start with this text.
+    Prefix(String),
+    /// Any one submission whose id starts with this text.
+    AnyWithPrefix(String),
+    /// The submissions that name this card.
+    Card(Card),
+    /// The submissions that name this item and no card.
+    ItemWithoutCard(String),
+}
+
+impl Submission {
+    /// Returns the start of the ids of later attempts, if this one is not in effect. A node keeps each id's first result.
+    pub fn get_retry_prefix(&self) -> Option<String> {
+        (self.state != SubmissionState::Accepted).then(|| format!("{}~", self.id))
+    }
+
+    /// Returns text such as `entry 12 of 2027-02-10 (issue, 5 kg of rice, card 17)`.
+    pub(super) fn describe(&self, catalog: Option<&Catalog>) -> String {
+        let Self { request, date, .. } = self;
+        let lines = request.lines.iter().flatten().map(|line| (&line.item, &line.quantity));
+        let goods = lines.chain(request.item.iter().zip(&request.quantity)).filter_map(|(code, quantity)| {
+            let item = catalog?.get_item(catalog?.find_item(code)?)?;
+            Some(format!("{} of {code}", item.format_quantity(quantity.to_base_units(item).ok()?)))
+        });
+        let parties = [
+            request.lot.as_ref().map(|lot| format!("lot {lot}")),
+            request.household.map(|card| format!("card {card}")),
+            request.recipient.clone(),
+            catalog.zip(request.counterparty).map(|(catalog, depot)| catalog.get_depot_name(depot)),
+        ];
+        let fields: Vec<_> =
+            [request.kind.to_string()].into_iter().chain(goods).chain(parties.into_iter().flatten()).collect();
+        let name = self.sequence.map_or("a pending entry".to_owned(), |sequence| format!("entry {sequence}"));
+        format!("{name} of {date} ({})", fields.join(", "))
+    }
+}
