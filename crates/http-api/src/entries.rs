@@ -115,12 +115,12 @@ pub struct EntryMovement {
     pub is_reversal: bool,
 }
 
-/// An applied `reverse` entry.
+/// An applied `reverse` entry, or the officers' undoing of a card replacement.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ReversedBy {
-    /// Its number at this depot.
-    pub sequence: u64,
-    /// The height of its block; null if the node lacks that block.
+    /// Its number at this depot; null if officers undid the entry.
+    pub sequence: Option<u64>,
+    /// The height of its block; null if the node lacks that block or officers undid the entry.
     pub height: Option<u64>,
     /// Its reason.
     pub reason_code: Option<ReasonCode>,

@@ -98,6 +98,6 @@ export function describeSubject(catalog, request) {
  */
 export function describeResult({ reason, reversed_by: reversal }) {
   return reversal
-    ? `Reversed by entry ${reversal.sequence}.`
+    ? `Reversed by ${reversal.sequence === null ? "the officers" : `entry ${reversal.sequence}`}.`
     : formatSentence(reason?.replace(REMAINDERS_CLAUSE, "") ?? "");
 }

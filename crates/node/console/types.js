@@ -69,7 +69,7 @@
  * @property {string | null} [date]
  * @property {Movement[] | null} [movements]
  * @property {Remainder[]} [remainders]
- * @property {{sequence: number} | null} [reversed_by]
+ * @property {{sequence: number | null} | null} [reversed_by]
  */
 
 /** @typedef {{depot: number, item: string, stock: number}} Balance */

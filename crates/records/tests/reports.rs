@@ -10,8 +10,8 @@ use serde_json::json;
 use slotledger_ledger::{Depot, Genesis, Ledger, Operation, Proposal, Registration};
 use slotledger_records::archive::{Archive, ArchiveError};
 use slotledger_records::report::{
-    EntryRow, Month, MonthlyRow, StockCardRow, build_distribution_report, build_exception_report, build_monthly_report,
-    build_recall_report, build_stock_card, for_each_entry_chunk, sum_exceptions,
+    EntryRow, ExceptionKind, Month, MonthlyRow, StockCardRow, build_distribution_report, build_exception_report,
+    build_monthly_report, build_recall_report, build_stock_card, for_each_entry_chunk, sum_exceptions,
 };
 use slotledger_records::spreadsheet::SpreadsheetWriter;
 
@@ -320,4 +320,32 @@ fn exceptions_name_their_card_reason_and_submitter() {
     );
     let totals = sum_exceptions(&rows, archive.get_catalog());
     assert_eq!(format_rows("reason,quantity,unit,row_count", &totals[..2]), ["damaged,3,kg,2", "stolen,7,kg,1"]);
+}
+
+#[test]
+fn an_exception_names_its_reversal_of_a_later_month_or_by_officers() {
+    let mut chain = create_named_chain();
+    let write_off = chain.apply_request(0, "bao", json!({"kind": "write_off", "item": "rice", "quantity": 7}));
+    let issue = issue_beans(&mut chain, 0, "A-1", 1500);
+    chain.apply_request(0, "bao", json!({"kind": "replace_card", "household": "A-1", "new_card": "N-1"}));
+    chain.apply_request(1, "bao", json!({"kind": "replace_card", "household": "B-2", "new_card": "N-2"}));
+    chain.append_date("2025-02-01".parse().unwrap());
+    let reversal = chain.ledger().get_next_sequence(0);
+    [write_off, issue].into_iter().for_each(|sequence| reverse_entry(&mut chain, 0, sequence));
+    let nonce = chain.ledger().get_admin_view().next_nonce;
+    chain.append_operation(Operation::UndoDepots { depots: vec![1], since: "2025-01-01".parse().unwrap() });
+    let archive = open_archive(chain);
+
+    let mut rows = build_exception_report(&archive, parse_month("2025-01"), None, get_operation_name).unwrap().rows;
+    rows.retain(|row| row.exception != ExceptionKind::Operation);
+    assert_eq!(
+        format_rows("exception,household,reversed_by,reversed_by_operation", &rows),
+        [format!("write_off,,{reversal},"), "card_replacement,A-1,,".into(), format!("card_replacement,B-2,,{nonce}")]
+    );
+    assert_eq!(
+        format_rows("exception,row_count", &sum_exceptions(&rows, archive.get_catalog())),
+        ["card_replacement,1"]
+    );
+    let card = build_stock_card(&archive, Some(parse_month("2025-02")), 0, "beans").unwrap();
+    assert_eq!(format_rows("household,change", &card.rows), ["A-1,1500"]);
 }

@@ -63,7 +63,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         (EntryStatus::Pending, ..) if !arguments.no_wait => bail!(retry_hint),
         (EntryStatus::Unknown, ..) => bail!("the node lost its disk and cannot tell whether entry {id:?} was recorded"),
         (_, Some(reason), _) => bail!("entry rejected: {reason}"),
-        (_, _, Some(reversal)) => bail!("entry {id:?} was applied, but entry {} reversed it", reversal.sequence),
+        (_, _, Some(reversal)) => match reversal.sequence {
+            Some(sequence) => bail!("entry {id:?} was applied, but entry {sequence} reversed it"),
+            None => bail!("entry {id:?} was applied, but officers undid it"),
+        },
         _ => Ok(()),
     }
 }

@@ -2,7 +2,7 @@
 
 use slotledger_crypto::NodeIndex;
 use slotledger_http_api::{EntryMovement, EntryReply, EntryStatus, ReversedBy, Verdict};
-use slotledger_ledger::{Ledger, Movement};
+use slotledger_ledger::{EntryRequest, Ledger, Movement};
 use slotledger_replica::{Submission, SubmissionState};
 
 use super::reading::Reading;
@@ -45,6 +45,9 @@ pub(super) fn describe_submission(
                 (reply.date, reply.movements) = (Some(effects.date), Some(movements.collect()));
             }
             reply.reversed_by = find_reversal(reader, ledger, depot, position.sequence)?;
+            if outcome.is_applied() && is_withdrawn_replacement(ledger, &reply.entry) {
+                reply.reversed_by.get_or_insert(ReversedBy { sequence: None, height: None, reason_code: None });
+            }
         }
         SubmissionState::Unknown => reply.status = EntryStatus::Unknown,
         _ => {}
@@ -60,17 +63,23 @@ fn find_reversal(
 ) -> Result<Option<ReversedBy>, StorageError> {
     Ok(match reader.get_reversal(target)?.filter(|reversal| reversal.height <= ledger.height()) {
         Some(reversal) => Some(ReversedBy {
-            sequence: reversal.sequence,
+            sequence: Some(reversal.sequence),
             height: Some(reversal.height),
             reason_code: reversal.reason,
         }),
         // The state also has the recent reversals in a gap of the history.
         None => ledger.get_reversing_sequence(depot, target).map(|sequence| ReversedBy {
-            sequence,
+            sequence: Some(sequence),
             height: None,
             reason_code: None,
         }),
     })
+}
+
+/// Returns whether `entry` replaced a card, and that replacement no longer stands.
+fn is_withdrawn_replacement(ledger: &Ledger, entry: &EntryRequest) -> bool {
+    let cards = entry.household.zip(entry.new_card);
+    cards.is_some_and(|(old_card, new_card)| ledger.get_household(old_card).replaced_by != Some(new_card))
 }
 
 fn describe_movement(movement: Movement, ledger: &Ledger) -> EntryMovement {

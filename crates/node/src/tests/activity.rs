@@ -5,7 +5,7 @@ use slotledger_http_api::{AtHeight, Overview};
 use slotledger_ledger::{Ledger, Operation, Registration};
 
 use super::cluster::{Cluster, get_today};
-use super::fixture::{AUDITOR, CLERK, Depot, RunningNode, SUPERVISOR, sign_operation};
+use super::fixture::{AUDITOR, CLERK, Depot, RunningNode, SUPERVISOR, sign_operation, sign_operation_with_nonce};
 
 fn commit_entry(node: &RunningNode, id: &str, mut entry: Value) -> Value {
     entry["id"] = id.into();
@@ -70,6 +70,8 @@ fn entries_name_their_lots_losses_differences_and_reversals_and_can_be_searched(
         ("card=17", &["undo-again", "undo", "basket", "issue"][..]),
         ("card=00017&item=OIL", &["basket"]),
         ("card=18", &[]),
+        ("without_card=true", &["count", "truck", "lot/EARLY", "lot/LATE"]),
+        ("without_card=true&item=rice", &["count"]),
         ("card=17&status=pending", &[]),
         ("item=rice&limit=3", &["undo-again", "undo", "basket"]),
         (&format!("item=amoxicillin&before={}", transfer["ticket"]), &["lot/EARLY", "lot/LATE"]),
@@ -101,6 +103,13 @@ fn entries_name_their_lots_losses_differences_and_reversals_and_can_be_searched(
     );
     assert_eq!(node.send_get("/v1/flags").json["flags"][0]["submitted_by"], "carl");
     assert_eq!(search_ids(node, "card=sv-9"), ["flag", "new-card", "lost-card"]);
+    assert_eq!(node.send_get("/v1/entries/lost-card").json["reversed_by"], Value::Null);
+    let undoing = Operation::UndoDepots { depots: vec![0], since: ledger.date() };
+    for (index, request) in sign_operation_with_nonce(&ledger, 1, undoing).iter().enumerate() {
+        commit_entry(node, &format!("undo-depots/{index}"), json!(request));
+    }
+    let expected = json!({"sequence": null, "height": null, "reason_code": null});
+    assert_eq!(node.send_get("/v1/entries/lost-card").json["reversed_by"], expected);
     node.send_get("/v1/entries?item=sugar").assert_problem(404, "\"sugar\" is not in the catalog");
 }
 

@@ -136,8 +136,12 @@ impl Depot {
 
 /// Returns the requests of `operation` as the next one after `ledger`, signed by the officer.
 pub fn sign_operation(ledger: &Ledger, operation: Operation) -> Vec<EntryRequest> {
+    sign_operation_with_nonce(ledger, ledger.get_admin_view().next_nonce, operation)
+}
+
+pub fn sign_operation_with_nonce(ledger: &Ledger, nonce: u64, operation: Operation) -> Vec<EntryRequest> {
     let (chain_id, admin) = (ledger.chain_id(), ledger.get_admin_view());
-    let proposal = Proposal { nonce: admin.next_nonce, effective_height: 0, operation };
+    let proposal = Proposal { nonce, effective_height: 0, operation };
     let officer = create_key(OFFICER_KEY_INDEX);
     let signatures = [(officer.public_key(), Scheme::bls().sign(&officer, &proposal.get_message(&chain_id)))];
     proposal.attach_signatures(&chain_id, &admin.officers, &signatures).unwrap().to_requests().unwrap()

@@ -72,11 +72,13 @@ impl Prefix {
     }
 
     pub fn read_body(self, input: &mut impl Read) -> Result<Frame, FrameError> {
-        Ok(self.check_body(self.read_unchecked_body(input)?))
+        Ok(self.check_body(self.read_unchecked_body(input, Vec::new())?))
     }
 
-    pub fn read_unchecked_body(self, input: &mut impl Read) -> io::Result<Vec<u8>> {
-        let mut body = Vec::with_capacity(self.get_body_bytes().min(MAX_RESERVED_BYTES) as usize);
+    /// Replaces the content of `body`, and returns it.
+    pub fn read_unchecked_body(self, input: &mut impl Read, mut body: Vec<u8>) -> io::Result<Vec<u8>> {
+        body.clear();
+        body.reserve(self.get_body_bytes().min(MAX_RESERVED_BYTES) as usize);
         input.take(self.get_body_bytes()).read_to_end(&mut body).map(|_| body)
     }
 

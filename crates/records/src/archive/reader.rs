@@ -110,16 +110,16 @@ impl<R: Read + Seek> Archive<R> {
     }
 
     pub(super) fn read_blocks_frame(&self, segment: &Segment) -> Result<Frame, ArchiveError> {
-        let frame = self.read_blocks_body(segment).map(|(prefix, body)| prefix.check_body(body));
+        let frame = self.read_blocks_body(segment, Vec::new()).map(|(prefix, body)| prefix.check_body(body));
         frame.map_err(|error| ArchiveError::at_height(segment.first_height, error))
     }
 
     /// Returns the prefix and the unchecked body of the frame with the blocks of `segment`.
-    pub(super) fn read_blocks_body(&self, segment: &Segment) -> Result<(Prefix, Vec<u8>), FrameError> {
+    pub(super) fn read_blocks_body(&self, segment: &Segment, buffer: Vec<u8>) -> Result<(Prefix, Vec<u8>), FrameError> {
         let input = &mut *self.input.borrow_mut();
         input.seek(SeekFrom::Start(segment.blocks_offset))?;
         let prefix = Prefix::read(input, &[FrameKind::Blocks])?;
-        Ok((prefix, prefix.read_unchecked_body(input)?))
+        Ok((prefix, prefix.read_unchecked_body(input, buffer)?))
     }
 
     /// Copies everything before the closing state.

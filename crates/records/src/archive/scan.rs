@@ -2,6 +2,7 @@
 
 use std::io::{Read, Seek};
 
+use serde::Deserialize;
 use slotledger_crypto::NodeIndex;
 use slotledger_ledger::{BlockSalt, CertifiedBlock, Entry, Movement};
 
@@ -25,40 +26,45 @@ pub(crate) struct EncodedBlock<'a> {
     bytes: &'a [u8],
 }
 
-/// A block with its applied flags and its movements.
-pub(crate) type ScannedBlock<'a> = (EncodedBlock<'a>, Vec<bool>, Vec<Movement>);
-
 impl<R: Read + Seek> Archive<R> {
-    pub(crate) fn read_encoded_segment<'a>(&self, segment: &'a Segment) -> Result<EncodedSegment<'a>, ArchiveError> {
-        let (prefix, body) =
-            self.read_blocks_body(segment).map_err(|error| ArchiveError::at_height(segment.first_height, error))?;
+    /// Reuses the memory of `buffer`.
+    pub(crate) fn read_encoded_segment<'a>(
+        &self,
+        segment: &'a Segment,
+        buffer: Vec<u8>,
+    ) -> Result<EncodedSegment<'a>, ArchiveError> {
+        let result = self.read_blocks_body(segment, buffer);
+        let (prefix, body) = result.map_err(|error| ArchiveError::at_height(segment.first_height, error))?;
         Ok(EncodedSegment { segment, prefix, body })
     }
 }
 
 impl EncodedSegment<'_> {
-    /// Verifies the checksum, and returns the input of [`Segment::iter_blocks`].
+    /// Verifies the checksum, and returns the input of [`EncodedBlock::take_from`].
     pub fn into_payload(self) -> Result<Vec<u8>, ArchiveError> {
         let payload = self.prefix.check_body(self.body).into_intact_payload();
         payload.map_err(|error| ArchiveError::at_height(self.segment.first_height, error))
     }
 }
 
-impl Segment {
-    pub(crate) fn iter_blocks<'a>(
-        &self,
-        mut payload: &'a [u8],
-    ) -> impl Iterator<Item = Result<ScannedBlock<'a>, ArchiveError>> {
-        (self.first_height..=self.get_last_height()).map(move |height| {
-            let (bytes, applied_flags, movements);
-            ((bytes, applied_flags, movements), payload) =
-                postcard::take_from_bytes(payload).map_err(|error| ArchiveError::at_height(height, error))?;
-            Ok((EncodedBlock { height, bytes }, applied_flags, movements))
-        })
+impl<'a> EncodedBlock<'a> {
+    /// Returns the block at the start of `payload` and advances past it. Its results replace the content of the vectors.
+    pub fn take_from(
+        payload: &mut &'a [u8],
+        height: u64,
+        applied_flags: &mut Vec<bool>,
+        movements: &mut Vec<Movement>,
+    ) -> Result<Self, ArchiveError> {
+        let mut deserializer = postcard::Deserializer::from_bytes(payload);
+        let result = <&[u8]>::deserialize(&mut deserializer).and_then(|bytes| {
+            Deserialize::deserialize_in_place(&mut deserializer, applied_flags)?;
+            Deserialize::deserialize_in_place(&mut deserializer, movements)?;
+            *payload = deserializer.finalize()?;
+            Ok(Self { height, bytes })
+        });
+        result.map_err(|error| ArchiveError::at_height(height, error))
     }
-}
 
-impl EncodedBlock<'_> {
     /// Calls `visit` with the depot, the fields and the bytes of each entry.
     pub fn visit_entries(self, visit: impl FnMut(NodeIndex, Entry, &[u8])) -> Result<(), ArchiveError> {
         CertifiedBlock::visit_entries(BlockSalt::split_prefix(self.bytes).1, visit)

@@ -1,11 +1,12 @@
 //! The households, persons and quantities that depots served in one month.
 
 use std::{
-    collections::{BTreeMap, HashSet},
+    collections::BTreeMap,
     io::{Read, Seek},
 };
 
 use rayon::prelude::*;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::Serialize;
 use serde_json::Number;
 use slotledger_crypto::NodeIndex;
@@ -77,7 +78,7 @@ pub fn build_distribution_report(
     // The sort is stable, so each sum takes a household's size from its first handover.
     handovers.par_sort_by_key(|handover| handover.household.map(|household| household.id));
     // The valley's row, with the depot `NodeIndex::MAX`, follows those of its item.
-    let mut sums = BTreeMap::<(ItemIndex, NodeIndex), Sums>::new();
+    let mut sums = FxHashMap::<(ItemIndex, NodeIndex), Sums>::default();
     for handover in &handovers {
         for row_depot in [handover.key.0, NodeIndex::MAX] {
             sums.entry((handover.item, row_depot)).or_default().add_handover(handover);
@@ -85,7 +86,7 @@ pub fn build_distribution_report(
     }
     sums.retain(|&(_, row_depot), _| depot.is_none_or(|depot| depot == row_depot));
     let catalog = archive.get_catalog();
-    let rows = sums.into_iter().map(|((item, depot), sums)| {
+    let rows = BTreeMap::from_iter(sums).into_iter().map(|((item, depot), sums)| {
         let depot = Some(depot).filter(|&depot| depot != NodeIndex::MAX);
         DistributionRow {
             month,
@@ -107,8 +108,7 @@ fn list_handovers(
     month: Month,
 ) -> Result<Vec<Handover>, ArchiveError> {
     let (ledger, segments) = (&scanner.ledger, scanner.archive.segments());
-    let register =
-        RegisterHistory::new(scanner.archive.genesis(), ledger, segments, &list_events(scanner, segments.len())?);
+    let register = RegisterHistory::new(scanner.archive.genesis(), ledger, segments, &list_events(scanner)?);
     let closing_height = period.get_closing_height();
     let read_records = |entry: &CommittedEntry, records: &mut Vec<Record>| {
         if entry.movements.is_empty() {
@@ -137,15 +137,19 @@ fn list_handovers(
         movements.iter().any(|movement| movement.is_reversal || movement.kind == MovementKind::LateIssue)
     };
     let segment_indexes = period.get_segment_indexes();
-    let later_records =
-        scanner.collect(segment_indexes.end..segments.len(), Some(&may_concern_earlier_month), read_records)?;
-    let (mut handovers, mut reversed_keys) = (Vec::new(), HashSet::new());
-    for record in scanner.collect(segment_indexes, None, read_records)?.into_iter().chain(later_records) {
-        match record {
-            Record::Handover(handover) => handovers.push(handover),
-            Record::Reversal(key) => reversed_keys.extend([key]),
+    let (mut handovers, mut reversed_keys) = (Vec::new(), FxHashSet::default());
+    let mut add_records = |records: Vec<Record>| {
+        for record in records {
+            match record {
+                Record::Handover(handover) => handovers.push(handover),
+                Record::Reversal(key) => reversed_keys.extend([key]),
+            }
         }
-    }
+        Ok::<_, ArchiveError>(())
+    };
+    let later_indexes = segment_indexes.end..segments.len();
+    scanner.for_each_chunk(segment_indexes, None, read_records, &mut add_records)?;
+    scanner.for_each_chunk(later_indexes, Some(&may_concern_earlier_month), read_records, add_records)?;
     handovers.retain(|handover| !reversed_keys.contains(&handover.key));
     Ok(handovers)
 }

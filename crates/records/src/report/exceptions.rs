@@ -5,6 +5,7 @@ use std::{
     io::{Read, Seek},
 };
 
+use rustc_hash::FxHashSet;
 use serde::Serialize;
 use slotledger_crypto::NodeIndex;
 use slotledger_ledger::{
@@ -14,10 +15,10 @@ use slotledger_ledger::{
 
 use super::{
     fields::{EntryPosition, Goods, Parties},
-    operations::{Action, Event, list_events},
+    operations::{Action, Event, list_events, may_have_event},
     period::{Month, MonthReport, Period},
     register::RegisterHistory,
-    scan::{CommittedEntry, Scanner},
+    scan::{CommittedEntry, EntryKey, Scanner},
 };
 use crate::archive::{Archive, ArchiveError};
 
@@ -58,6 +59,7 @@ pub struct ExceptionRow {
     pub submitted_by: Option<String>,
     pub target_sequence: Option<u64>,
     pub reversed_by: Option<u64>,
+    pub reversed_by_operation: Option<u64>,
     /// The item and the quantity in base units.
     #[serde(skip)]
     amount: Option<(ItemIndex, i128)>,
@@ -78,7 +80,7 @@ impl ExceptionRow {
     /// The CSV header.
     pub const COLUMNS: &str = "date,exception,depot,depot_name,household,recipient,item,item_name,lot,quantity,unit,reason,\
                                issued_on,counterparty,counterparty_name,detail,submitted_by,sequence,target_sequence,\
-                               reversed_by,height,index";
+                               reversed_by,height,index,reversed_by_operation";
 }
 
 impl ExceptionTotal {
@@ -95,7 +97,7 @@ pub fn build_exception_report(
 ) -> Result<MonthReport<ExceptionRow>, ArchiveError> {
     let (scanner, period) = (Scanner::new(archive)?, Period::select(archive, Some(month))?);
     period.check_depot(depot)?;
-    let events = list_events(&scanner, period.get_segment_indexes().end)?;
+    let events = list_events(&scanner)?;
     let register = RegisterHistory::new(archive.genesis(), &scanner.ledger, archive.segments(), &events);
     let classifier = Classifier { ledger: &scanner.ledger, events, register, describe_proposal };
     let mut rows = scanner.collect(period.get_segment_indexes(), None, |entry, rows| {
@@ -106,7 +108,8 @@ pub fn build_exception_report(
     let get_target_key = |row: &ExceptionRow| Some((row.parties.depot, row.target_sequence?));
     let targets = scanner.find_requests(rows.iter().filter_map(get_target_key))?;
     let reversals = rows.iter().filter(|row| row.exception == ExceptionKind::Reversal);
-    let reversals: HashMap<_, _> = reversals.filter_map(|row| Some((get_target_key(row)?, row.sequence))).collect();
+    let mut reversals: HashMap<_, _> = reversals.filter_map(|row| Some((get_target_key(row)?, row.sequence))).collect();
+    reversals.extend(find_later_reversals(&scanner, period.get_segment_indexes().end, &rows)?);
     for row in &mut rows {
         row.reversed_by = reversals.get(&(row.parties.depot, row.sequence)).copied();
         if let Some(target) = get_target_key(row).and_then(|key| targets.get(&key)) {
@@ -117,10 +120,34 @@ pub fn build_exception_report(
     Ok(MonthReport { is_complete: period.is_complete, rows })
 }
 
+/// Returns each of `rows` that a segment from `first_segment_index` on reverses, with the sequence of its reversal.
+fn find_later_reversals(
+    scanner: &Scanner<impl Read + Seek>,
+    first_segment_index: usize,
+    rows: &[ExceptionRow],
+) -> Result<Vec<(EntryKey, u64)>, ArchiveError> {
+    let keys = FxHashSet::from_iter(rows.iter().map(|row| (row.parties.depot, row.sequence)));
+    let may_have_reversal = |applied_flags: &[bool], movements: &[Movement]| {
+        movements.iter().any(|movement| movement.is_reversal) || may_have_event(applied_flags, movements)
+    };
+    scanner.collect(
+        first_segment_index..scanner.archive.segments().len(),
+        Some(&may_have_reversal),
+        |entry, reversals| {
+            if let Entry::Reverse { sequence, .. } = entry.entry
+                && entry.is_applied
+                && keys.contains(&(entry.depot, sequence))
+            {
+                reversals.push(((entry.depot, sequence), (entry.get_sequence)()));
+            }
+        },
+    )
+}
+
 /// Sums those of `rows` that were not reversed.
 pub fn sum_exceptions(rows: &[ExceptionRow], catalog: &Catalog) -> Vec<ExceptionTotal> {
     let mut sums = BTreeMap::<_, (i128, u64)>::new();
-    for row in rows.iter().filter(|row| row.reversed_by.is_none()) {
+    for row in rows.iter().filter(|row| row.reversed_by.or(row.reversed_by_operation).is_none()) {
         let (item, quantity) = row.amount.unzip();
         let sum = sums.entry((row.exception, row.reason.map(|reason| reason.to_string()), item)).or_default();
         *sum = (sum.0 + quantity.unwrap_or(0), sum.1 + 1);
@@ -195,6 +222,7 @@ impl Classifier<'_> {
                 submitted_by: submitter.clone(),
                 target_sequence: request.target_sequence,
                 reversed_by: None,
+                reversed_by_operation: self.register.find_undoing_nonce(entry.position),
                 amount,
             });
         }

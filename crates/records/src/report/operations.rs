@@ -28,20 +28,19 @@ pub(super) struct Event {
     pub action: Action,
 }
 
-/// Returns the events of the first `segment_count` segments, in ledger order.
-pub(super) fn list_events(
-    scanner: &Scanner<impl Read + Seek>,
-    segment_count: usize,
-) -> Result<Vec<Event>, ArchiveError> {
-    let entries = scanner.collect(0..segment_count, Some(&may_have_event), |committed, entries| {
-        let entry = &committed.entry;
-        let is_event = match entry {
-            Entry::Reverse { .. } => committed.movements.is_empty(),
-            _ => matches!(entry, Entry::Admin(_) | Entry::ReplaceCard { .. }),
-        };
-        entries
-            .extend((committed.is_applied && is_event).then(|| (committed.position, committed.depot, entry.clone())));
-    })?;
+/// Returns all events in ledger order.
+pub(super) fn list_events(scanner: &Scanner<impl Read + Seek>) -> Result<Vec<Event>, ArchiveError> {
+    let entries =
+        scanner.collect(0..scanner.archive.segments().len(), Some(&may_have_event), |committed, entries| {
+            let entry = &committed.entry;
+            let is_event = match entry {
+                Entry::Reverse { .. } => committed.movements.is_empty(),
+                _ => matches!(entry, Entry::Admin(_) | Entry::ReplaceCard { .. }),
+            };
+            entries.extend(
+                (committed.is_applied && is_event).then(|| (committed.position, committed.depot, entry.clone())),
+            );
+        })?;
     let targets = scanner.find_requests(entries.iter().filter_map(|(_, depot, entry)| match entry {
         Entry::Reverse { sequence, .. } => Some((*depot, *sequence)),
         _ => None,
@@ -70,7 +69,7 @@ pub(super) fn list_events(
 }
 
 /// Returns whether an applied entry moved no stock, or that of two depots as only officers can.
-fn may_have_event(applied_flags: &[bool], movements: &[Movement]) -> bool {
+pub(super) fn may_have_event(applied_flags: &[bool], movements: &[Movement]) -> bool {
     let entries = movements.chunk_by(|left, right| left.entry_index == right.entry_index);
     let ordinary_count = entries.filter(|entry| entry.iter().all(|movement| movement.depot == entry[0].depot)).count();
     ordinary_count < applied_flags.iter().filter(|&&is_applied| is_applied).count()

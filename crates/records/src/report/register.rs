@@ -3,7 +3,7 @@
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use slotledger_crypto::NodeIndex;
-use slotledger_ledger::{Card, CardNumber, Date, Genesis, Ledger, Operation, Proposal, Registration};
+use slotledger_ledger::{Card, CardNumber, Genesis, Ledger, Operation, Proposal, Registration};
 
 use super::{
     fields::EntryPosition,
@@ -25,7 +25,7 @@ pub(super) struct Household {
 struct Replacement {
     new_card: Card,
     depot: NodeIndex,
-    date: Date,
+    position: EntryPosition,
 }
 
 pub(super) struct RegisterHistory<'a> {
@@ -38,6 +38,8 @@ pub(super) struct RegisterHistory<'a> {
     holders: FxHashMap<Card, Vec<(Time, Option<usize>)>>,
     /// The standing replacement of each replaced card.
     replacements: FxHashMap<Card, Replacement>,
+    /// By the time of a replacement, the nonce of the operation that undid it.
+    undoing_nonces: FxHashMap<Time, u64>,
 }
 
 impl<'a> RegisterHistory<'a> {
@@ -48,6 +50,7 @@ impl<'a> RegisterHistory<'a> {
             households: Vec::new(),
             holders: FxHashMap::default(),
             replacements: FxHashMap::default(),
+            undoing_nonces: FxHashMap::default(),
         };
         history.holders.reserve(genesis.parameters().households.len());
         genesis
@@ -87,6 +90,11 @@ impl<'a> RegisterHistory<'a> {
         self.find_household(card, time).unwrap_or(Household { id: u64::MAX - number, size: 1, home_depot: None })
     }
 
+    /// Returns the nonce of the officers' operation that undid the card replacement at `position`.
+    pub fn find_undoing_nonce(&self, position: EntryPosition) -> Option<u64> {
+        self.undoing_nonces.get(&(position.height, position.index)).copied()
+    }
+
     fn find_household(&self, card: Card, time: Time) -> Option<Household> {
         get_value_at(&self.households[get_value_at(self.holders.get(&card)?, time)??], time)
     }
@@ -97,14 +105,14 @@ impl<'a> RegisterHistory<'a> {
                 let id = self.find_household(old_card, time).map(|household| household.id as usize);
                 self.holders.entry(new_card).or_default().push((time, id));
                 self.replacements
-                    .insert(old_card, Replacement { new_card, depot: event.depot, date: event.position.date });
+                    .insert(old_card, Replacement { new_card, depot: event.depot, position: event.position });
             }
-            Action::RestoreCard(card) => self.restore_card(time, *card),
-            Action::Proposal(proposal) => self.apply_operation(time, &proposal.operation),
+            Action::RestoreCard(card) => self.restore_card(time, *card, None),
+            Action::Proposal(proposal) => self.apply_proposal(time, proposal),
         }
     }
 
-    fn apply_operation(&mut self, time: Time, operation: &Operation) {
+    fn apply_proposal(&mut self, time: Time, Proposal { nonce, operation, .. }: &Proposal) {
         match operation {
             Operation::RegisterHouseholds(registrations) => {
                 registrations.iter().for_each(|registration| self.register_household(time, registration));
@@ -114,17 +122,17 @@ impl<'a> RegisterHistory<'a> {
                     self.households[household.id as usize].push((time, Household { home_depot: None, ..household }));
                 }
             }
-            Operation::RestoreCard { card } => self.restore_card(time, *card),
+            Operation::RestoreCard { card } => self.restore_card(time, *card, Some(*nonce)),
             Operation::UndoDepots { depots, since } => {
                 let is_undone = |card: &Card| {
                     std::iter::successors(self.replacements.get(card), |replacement| {
                         self.replacements.get(&replacement.new_card)
                     })
                     .take(self.replacements.len())
-                    .all(|replacement| depots.contains(&replacement.depot) && replacement.date >= *since)
+                    .all(|replacement| depots.contains(&replacement.depot) && replacement.position.date >= *since)
                 };
                 let cards: Vec<_> = self.replacements.keys().copied().filter(is_undone).collect();
-                cards.into_iter().for_each(|card| self.restore_card(time, card));
+                cards.into_iter().for_each(|card| self.restore_card(time, card, Some(*nonce)));
             }
             _ => {}
         }
@@ -142,8 +150,10 @@ impl<'a> RegisterHistory<'a> {
         self.households[household.id as usize].push((time, household));
     }
 
-    fn restore_card(&mut self, time: Time, mut card: Card) {
+    fn restore_card(&mut self, time: Time, mut card: Card, nonce: Option<u64>) {
         while let Some(replacement) = self.replacements.remove(&card) {
+            let EntryPosition { height, index, .. } = replacement.position;
+            self.undoing_nonces.extend(nonce.map(|nonce| ((height, index), nonce)));
             card = replacement.new_card;
             self.holders.entry(card).or_default().push((time, None));
         }

@@ -2,12 +2,12 @@
 
 use std::{
     cell::RefCell,
-    collections::{BTreeSet, HashMap},
+    collections::{BTreeSet, HashMap, VecDeque},
     io::{Read, Seek},
     ops::Range,
+    sync::mpsc,
 };
 
-use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 use slotledger_crypto::NodeIndex;
 use slotledger_ledger::{EncodedEntry, Entry, EntryRequest, Ledger, Movement};
@@ -16,8 +16,8 @@ use super::fields::EntryPosition;
 use crate::archive::{Archive, ArchiveError, EncodedBlock, EncodedSegment, Segment};
 
 /// The number of segments that are in memory at once, for each thread.
-const SEGMENTS_PER_THREAD: usize = 4;
-const MAX_CHUNK_SEGMENTS: usize = 32;
+const TASKS_PER_THREAD: usize = 4;
+const MAX_TASK_COUNT: usize = 64;
 
 /// A depot and the sequence number of one of its entries.
 pub(super) type EntryKey = (NodeIndex, u64);
@@ -74,17 +74,27 @@ impl<'a, R: Read + Seek> Scanner<'a, R> {
         map: impl Fn(&CommittedEntry, &mut Vec<T>) + Sync,
         mut consume: impl FnMut(Vec<T>) -> Result<(), E>,
     ) -> Result<(), E> {
-        let chunk_length = MAX_CHUNK_SEGMENTS.min(SEGMENTS_PER_THREAD * rayon::current_num_threads());
-        for indexes in Vec::from_iter(segment_indexes).chunks(chunk_length) {
-            let read_segment = |&index: &usize| {
-                Ok((self.archive.read_encoded_segment(&self.archive.segments()[index])?, &self.next_sequences[index]))
-            };
-            let segments = indexes.iter().map(read_segment).collect::<Result<Vec<_>, ArchiveError>>()?;
-            let results =
-                segments.into_par_iter().map(|(encoded, sequences)| map_segment(encoded, sequences, filter, &map));
-            results.collect::<Vec<_>>().into_iter().try_for_each(|result| consume(result?))?;
-        }
-        Ok(())
+        let max_task_count = MAX_TASK_COUNT.min(TASKS_PER_THREAD * rayon::current_num_threads());
+        let (mut segment_indexes, map) = (segment_indexes.into_iter(), &map);
+        // This thread reads ahead of the workers, into the buffers that they have finished with.
+        rayon::in_place_scope(|scope| {
+            let (mut receivers, mut free_buffer) = (VecDeque::new(), Vec::new());
+            loop {
+                while receivers.len() < max_task_count
+                    && let Some(index) = segment_indexes.next()
+                {
+                    let segment = &self.archive.segments()[index];
+                    let encoded = self.archive.read_encoded_segment(segment, std::mem::take(&mut free_buffer))?;
+                    let ((sender, receiver), sequences) = (mpsc::channel(), &self.next_sequences[index]);
+                    scope.spawn(move |_| drop(sender.send(map_segment(encoded, sequences, filter, map))));
+                    receivers.push_back(receiver);
+                }
+                let Some(receiver) = receivers.pop_front() else { return Ok(()) };
+                let results;
+                (results, free_buffer) = receiver.recv().expect("a worker sends its result")?;
+                consume(results)?;
+            }
+        })
     }
 
     /// As [`Scanner::for_each_chunk`], but returns all results.
@@ -155,20 +165,22 @@ impl SequenceCounter<'_> {
     }
 }
 
+/// Returns the results, and the buffer of `encoded`.
 fn map_segment<T>(
     encoded: EncodedSegment,
     first_sequences: &Sequences,
     filter: Option<BlockFilter>,
     map: impl Fn(&CommittedEntry, &mut Vec<T>),
-) -> Result<Vec<T>, ArchiveError> {
+) -> Result<(Vec<T>, Vec<u8>), ArchiveError> {
     let (segment, payload, mut results) = (encoded.segment, encoded.into_payload()?, Vec::new());
     let counter = RefCell::new(SequenceCounter {
         next_sequences: first_sequences.clone(),
         skipped_blocks: Vec::new(),
         result: Ok(()),
     });
-    for block in segment.iter_blocks(&payload) {
-        let (block, applied_flags, movements) = block?;
+    let (mut bytes, mut applied_flags, mut movements) = (&payload[..], Vec::new(), Vec::new());
+    for height in segment.first_height..=segment.get_last_height() {
+        let block = EncodedBlock::take_from(&mut bytes, height, &mut applied_flags, &mut movements)?;
         if filter.is_some_and(|filter| !filter(&applied_flags, &movements)) {
             counter.borrow_mut().skipped_blocks.push(block);
             continue;
@@ -186,5 +198,6 @@ fn map_segment<T>(
             index += 1;
         })?;
     }
-    counter.into_inner().result.map(|()| results)
+    counter.into_inner().result?;
+    Ok((results, payload))
 }

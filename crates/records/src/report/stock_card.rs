@@ -103,18 +103,21 @@ pub fn build_stock_card(
     })?;
     let opening = period.get_opening_stock(depot, item);
     let mut balance = opening;
+    let mut earlier_targets = Vec::new();
     for index in 0..rows.len() {
         balance = balance.saturating_add(rows[index].change.into());
         rows[index].balance = balance;
-        let find_target = |sequence| {
-            // Sequence numbers ascend, and a target is recent.
-            let target_index =
-                rows[..index].iter().rposition(|row| row.sequence.is_some_and(|other| other <= sequence))?;
-            (rows[target_index].sequence == Some(sequence)).then_some(target_index)
-        };
-        if let Some(target_index) = rows[index].reversed_sequence.and_then(find_target) {
-            rows[index].parties = rows[target_index].parties.clone();
+        let Some(sequence) = rows[index].reversed_sequence else { continue };
+        // Sequence numbers ascend, and a target is recent.
+        let target_index = rows[..index].iter().rposition(|row| row.sequence.is_some_and(|other| other <= sequence));
+        match target_index.filter(|&target_index| rows[target_index].sequence == Some(sequence)) {
+            Some(target_index) => rows[index].parties = rows[target_index].parties.clone(),
+            None => earlier_targets.push((index, (depot, sequence))),
         }
+    }
+    let targets = scanner.find_requests(earlier_targets.iter().map(|&(_, key)| key))?;
+    for (index, key) in earlier_targets {
+        targets.get(&key).inspect(|target| rows[index].parties.set_beneficiary(target));
     }
     let start_date = archive.genesis().parameters().start_date;
     Ok(StockCard {
