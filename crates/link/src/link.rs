@@ -147,14 +147,14 @@ impl Link {
         self.clock.generation()
     }
 
-    /// Returns the number of slots per rotation. At a node that lags, it can exceed the ledger's node count.
+    /// Returns the number of slots per rotation. It differs from the ledger's node count if this node or most peers lag.
     pub fn ring_size(&self) -> usize {
-        self.keys.setting().ring_size.into()
+        self.keys.ring_size().into()
     }
 
     /// Returns the owner of `slot`.
     pub fn get_owner(&self, slot: u32) -> NodeIndex {
-        self.ring.get_owner(slot, self.keys.setting().ring_size)
+        self.ring.get_owner(slot, self.keys.ring_size())
     }
 
     /// Returns the nodes that transmitted within the last ten minutes and cannot take part, by ascending index.
@@ -239,7 +239,7 @@ impl Link {
 
     /// Returns the payload of the owner frame of `slot`.
     pub fn seal_owner(&self, slot: u32, body: &[u8]) -> Vec<u8> {
-        self.keys.get_transmit_cipher().seal_owner(slot, self.keys.setting().ring_size, body)
+        self.keys.get_transmit_cipher().seal_owner(slot, self.keys.ring_size(), body)
     }
 
     /// Returns the payload of a lent frame. `start` is further than the tolerance from the start of any slot.
@@ -310,7 +310,7 @@ impl Link {
     }
 
     fn encode_beacon(&self, beacon: Beacon, signature: Signature) -> Vec<u8> {
-        let frame = BeaconFrame { beacon, signature, used_ring_size: self.keys.setting().ring_size };
+        let frame = BeaconFrame { beacon, signature, used_ring_size: self.keys.ring_size() };
         frame.encode(&self.chain_id, self.keys.get_transmit_cipher())
     }
 

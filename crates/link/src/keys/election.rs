@@ -76,6 +76,23 @@ impl PeerTable {
         }
     }
 
+    /// Returns the smaller ring of the members whose ledgers are before `own`, if they are more than f and at least
+    /// half of that ring's members that were heard lately, this node included (rule K7).
+    pub fn find_lagging_ring(&self, now: LocalTime, membership: &Membership, own: Attestation) -> Option<u16> {
+        let get_lagging_ring = |member| {
+            let peer = self.get_peer(member);
+            let (used, _) = peer.usage.filter(|(_, time)| now - *time < OBJECTION_PERIODS * membership.recent_us)?;
+            let is_lagging = peer.attestation.is_some_and(|attestation| attestation.epoch < own.epoch);
+            Some((member, (is_lagging && used.ring_size < own.setting.ring_size).then_some(used.ring_size)))
+        };
+        let mut laggard_counts = BTreeMap::<u16, usize>::new();
+        let recent_peers = Vec::from_iter(membership.members.iter().filter_map(get_lagging_ring));
+        recent_peers.iter().filter_map(|peer| peer.1).for_each(|size| *laggard_counts.entry(size).or_default() += 1);
+        let (ring_size, laggard_count) = laggard_counts.into_iter().max_by_key(|(_, count)| *count)?;
+        let recent_count = recent_peers.iter().filter(|(member, _)| *member < ring_size).count() + 1;
+        (laggard_count > membership.max_faulty && 2 * laggard_count >= recent_count).then_some(ring_size)
+    }
+
     /// Runs the election for a node whose ledger prescribes `own` and that uses `current`.
     pub fn elect_setting(
         &self,

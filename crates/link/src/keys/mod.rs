@@ -1,4 +1,4 @@
-//! Decides under which link key and in which ring the node transmits and receives (rules K1 to K5).
+//! Decides under which link key and in which ring the node transmits and receives (rules K1 to K5, and K7).
 
 mod election;
 mod keyring;
@@ -18,6 +18,8 @@ use keyring::Keyring;
 /// accepts that setting for twice as long.
 const SWITCH_DELAY_US: i64 = 5 * SECOND_US;
 const ELECTION_INTERVAL_US: i64 = SECOND_US;
+/// After an ordinary commit, the peers seem to lag for up to this many times `Membership::recent_us`.
+const RING_FALLBACK_PERIODS: i64 = 2;
 
 /// What nodes must share to read each other's frames. Every change of the ring size rotates the key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -52,6 +54,10 @@ pub struct LinkKeys {
     next_election_time: LocalTime,
     /// The settings under which any frame is accepted, the used one first.
     trusted_settings: Vec<Setting>,
+    /// Since when most peers have lagged in a smaller ring.
+    lag_start: Option<LocalTime>,
+    /// That ring, once the node uses it (K7).
+    fallback_ring_size: Option<u16>,
 }
 
 impl LinkKeys {
@@ -77,6 +83,8 @@ impl LinkKeys {
             election,
             next_election_time: now,
             trusted_settings: vec![setting],
+            lag_start: None,
+            fallback_ring_size: None,
         }
     }
 
@@ -84,9 +92,14 @@ impl LinkKeys {
         self.attestation
     }
 
-    /// Returns the setting in use. The node may lack its key.
+    /// Returns the elected setting. The node may lack its key.
     pub fn setting(&self) -> Setting {
         self.election.setting
+    }
+
+    /// Returns the size of the ring in use.
+    pub fn ring_size(&self) -> u16 {
+        self.fallback_ring_size.unwrap_or(self.setting().ring_size)
     }
 
     pub fn is_contested(&self) -> bool {
@@ -161,7 +174,14 @@ impl LinkKeys {
     pub fn iter_owner_settings(&self) -> impl Iterator<Item = (Setting, &Cipher)> {
         let peer_settings = self.election.later_settings.iter().chain(&self.election.earlier_settings);
         let settings = self.trusted_settings.iter().chain(peer_settings.filter(|setting| !self.is_trusted(**setting)));
-        settings.filter_map(|setting| Some((*setting, self.find_cipher(setting.key_id)?)))
+        // K7
+        let ring_size = self.ring_size();
+        let larger_settings = self.election.later_settings.iter().filter(move |setting| setting.ring_size > ring_size);
+        let fallback_settings = larger_settings.map(move |setting| Setting { ring_size, ..*setting });
+        settings
+            .copied()
+            .chain(fallback_settings)
+            .filter_map(|setting| Some((setting, self.find_cipher(setting.key_id)?)))
     }
 
     pub fn is_trusted(&self, setting: Setting) -> bool {
@@ -169,7 +189,7 @@ impl LinkKeys {
     }
 
     pub fn is_later(&self, setting: Setting) -> bool {
-        self.election.later_settings.contains(&setting)
+        self.election.later_settings.iter().any(|later| later.key_id == setting.key_id)
     }
 
     /// Forgets what was signed with the previous key of depot `index`.
@@ -238,6 +258,24 @@ impl LinkKeys {
         if let Some(transition) = self.transition {
             let settings = [self.attestation.setting, transition.previous];
             self.trusted_settings.extend(settings.into_iter().filter(|other| *other != setting));
+        }
+        self.update_fallback_ring(now);
+        self.trusted_settings.extend(self.fallback_ring_size.map(|ring_size| Setting { ring_size, ..setting }));
+    }
+
+    /// In two rings, most owner frames collide and no plan suits both, so the node could not pass on its block.
+    fn update_fallback_ring(&mut self, now: LocalTime) {
+        let lagging_ring_size = self.peers.find_lagging_ring(now, &self.membership, self.attestation);
+        self.lag_start = lagging_ring_size.and(self.lag_start.or(Some(now)));
+        let is_due =
+            self.lag_start.is_some_and(|start| now - start >= RING_FALLBACK_PERIODS * self.membership.recent_us);
+        let ring_size = lagging_ring_size.filter(|_| is_due);
+        if std::mem::replace(&mut self.fallback_ring_size, ring_size) != ring_size {
+            tracing::info!(
+                ring_size = self.ring_size(),
+                is_behind_ledger = ring_size.is_some(),
+                "switched to another ring"
+            );
         }
     }
 }

@@ -1,0 +1,72 @@
+//! A change of the committee that only one node has committed, while the others lack a quorum without it.
+
+#[allow(dead_code)]
+mod common;
+
+use common::{create_fault, create_scenario, create_settings};
+use slotledger_scenario::*;
+use slotledger_sim::officers::{Change, Officers};
+use slotledger_sim::{Settings, Simulation};
+
+const CHANGE_US: i64 = 40 * SECOND_US;
+const PARTITION_US: i64 = 20 * SECOND_US;
+const STEP_US: usize = 2_000;
+
+/// Plays `scenario` with `change`. Returns the first time at which `is_done` holds for the nodes that have committed it.
+fn play_until(
+    scenario: &Scenario,
+    change: Change,
+    seed: u64,
+    is_done: impl Fn(&[NodeIndex]) -> bool,
+) -> Option<(i64, Vec<NodeIndex>)> {
+    let outside_node_count = usize::from(change == Change::AddDepot);
+    let mut settings = Settings { has_officer: true, outside_node_count, ..create_settings(seed) };
+    settings.options.core = slotledger_core_api::CoreKind::Leased;
+    let mut simulation = Simulation::new(scenario, &settings).unwrap();
+    let mut officers = Officers::new(0, &[(CHANGE_US, change)]);
+    (CHANGE_US..scenario.duration_us).step_by(STEP_US).find_map(|time_us| {
+        simulation.run_until(time_us);
+        if time_us % SECOND_US == 0 {
+            officers.advance(&mut simulation).unwrap();
+        }
+        let has_committed = |&node: &NodeIndex| {
+            simulation.get_ledger(node).is_some_and(|ledger| ledger.get_link_key_envelope(0).is_some())
+        };
+        let nodes = Vec::from_iter((0..scenario.node_count as NodeIndex).filter(has_committed));
+        is_done(&nodes).then_some((time_us, nodes))
+    })
+}
+
+/// Returns the seconds from the end of the first committer's partition until all running members have `change`.
+fn measure_completion_s(member_count: usize, change: Change, seed: u64) -> Option<i64> {
+    let node_count = member_count + usize::from(change == Change::AddDepot);
+    let mut scenario = Scenario { node_count, workload: Vec::new(), ..create_scenario(Vec::new()) };
+    scenario.duration_us = 400 * SECOND_US;
+    let (commit_us, committers) = play_until(&scenario, change, seed, |nodes| !nodes.is_empty()).unwrap();
+    let others = (0..member_count as NodeIndex).rev().filter(|node| !committers.contains(node));
+    let crashed_nodes = Vec::from_iter(others.take((member_count - 1) / 3));
+    let end_us = commit_us + PARTITION_US;
+    scenario.faults = vec![
+        Fault { at_us: commit_us, until_us: Some(end_us), ..create_fault(FaultKind::Partition, &committers, 0, 0) },
+        Fault { at_us: commit_us, until_us: None, ..create_fault(FaultKind::Crash, &crashed_nodes, 0, 0) },
+    ];
+    let is_done = |nodes: &[NodeIndex]| {
+        (0..member_count as NodeIndex).all(|node| nodes.contains(&node) || crashed_nodes.contains(&node))
+    };
+    let (done_us, _) = play_until(&scenario, change, seed, is_done)?;
+    assert!(done_us > end_us, "the others committed during the partition with seed {seed}");
+    Some((done_us - end_us) / SECOND_US)
+}
+
+#[test]
+fn lone_committer_passes_on_a_rotation_or_a_new_depot() {
+    for change in [Change::RotateLinkKey, Change::AddDepot] {
+        for (member_count, seed) in [4, 7, 16].into_iter().flat_map(|count| (0..4).map(move |seed| (count, seed))) {
+            let duration_s = measure_completion_s(member_count, change, seed);
+            assert!(
+                duration_s.is_some_and(|duration_s| duration_s < 180),
+                "{change:?}, {member_count} members, seed {seed}: {duration_s:?} s"
+            );
+        }
+    }
+}
