@@ -20,3 +20,21 @@ The changes were measured only together. A log of the leader's choices showed ea
 
 The roofline is 2.5 kB/s: 48 symbols for a segment of 2,400 bytes, five per slot. A leader learns a new kind of position only
 from the laggard's own slot, which cost 35 s twice at the start. An offer has its sender's certificates, so one node sends all of its symbols.
+
+## A smaller stream
+
+Two new seeds took 85 minutes, which left no margin. The model of bytes could not predict households, whose records are packed bits,
+and it coded the card of a visit again in each of its undo records.
+
+| Code | Stream | Recovered after, seeds 11 to 14 |
+|---|---|---|
+| Three contexts per varint | 5.21 MB | 85.3 and 84.5 minutes (11 and 12 only) |
+| Households field by field | 3.64 MB | |
+| And each later record against the one before it | 3.24 MB | 54.3, 55.2, 55.0 and 57.7 minutes |
+
+A household now takes 10 bytes. The cards in undo records still take 0.7 MB; their rank among the households would save an estimated
+0.3 MB, and needs an index at both ends. Encoding and decoding each take 2 to 3 s, as before. A state of 400 very regular households grew by 7%, since three models have to learn.
+
+A decoder that accepted both codes would let a hostile server shift every later offset. So the radio accepts one, and a node
+converts its files when it opens them. The new code starts at the first household of rule version 2, so the streams of release 0.1.0
+keep their bytes.
