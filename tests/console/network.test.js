@@ -97,7 +97,7 @@ it("names the depots to call in an outage, and shows other devices' pending entr
   for (const page of stockPages) {
     await openPage(page, "Stock");
     await waitForText(locateRow(page, "Stock", "rice"), /99 945 kg Receive ?Transfer ?Supply ?Write off$/);
-    await page.getByText("Old data: this is what the node stored").waitFor();
+    await page.getByText("Old data: this is what the depot's computer stored").waitFor();
   }
 
   remoteNodes.forEach((node) => node.start());

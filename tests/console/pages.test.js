@@ -20,7 +20,7 @@ import { HOSTILE_TEXT, createCard, startFixture } from "./fixture.js";
 /** @import { Locator } from "playwright-core" */
 
 const PROTOCOL_TERMS =
-  /\b(blocks?|height|quorum|commit\w*|consensus|slots?|leader|votes?|state root|sequence|airtime)\b/i;
+  /\b(blocks?|height|quorum|commit\w*|consensus|slots?|leader|votes?|state root|sequence|airtime|nodes?)\b/i;
 
 const { browser, devices, describeOnDevices } = await startFixture();
 const [desktop] = devices;
@@ -169,6 +169,17 @@ describeOnDevices("pages", 3, ({ depot, node, openAs }) => {
     await node.commitEntry({ kind: "issue", item: "rice", quantity: 5, household: scannedCard });
     await clickButton(await fillDialog(otherPage, { "Card number": String(scannedCard) }), "Submit");
     await waitForText(otherDialog.getByRole("alert"), /Already entered by \w+: Card \d+, 5 kg rice/);
+  });
+
+  it("questions a sheet's row whose goods a later count has found missing", async (test) => {
+    const page = await openAs(test, "supervisor", "Tally");
+    const { sequence, date } = await node.commitEntry({ kind: "count", item: "kerosene", quantity: 19_990 });
+    const previousDate = new Date(Date.parse(String(date)) - 1).toISOString().slice(0, 10);
+    await clickButton(page, "Book a sheet");
+    const fields = { "Date on the sheet": previousDate, "Card number": String(createCard()), kerosene: "8" };
+    const dialog = await fillDialog(page, fields);
+    await clickButton(dialog, "Submit");
+    await waitForText(dialog.getByRole("alert"), new RegExp(`A later count, entry ${sequence}, found a shortage`));
   });
 
   it("lets a clerk flag a card, and a supervisor dismiss the flag", async (test) => {

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { it } from "node:test";
 import { DAY_MS } from "../../crates/node/console/format.js";
-import { clickButton, locateRow, waitForText } from "./browser.js";
+import { clickButton, locateRow, patchReplies, waitForText } from "./browser.js";
 import { waitUntil } from "./cluster.js";
 import { startFixture } from "./fixture.js";
 import { DEPOT_COUNT, mockLargeValley } from "./overview.js";
@@ -60,6 +60,14 @@ describeOnDevices("valley page", 3, ({ openAs }) => {
     await clickButton(panel, `Show ${DEPOT_COUNT - 8} more`);
     assert.equal(await panel.locator("tbody tr").count(), DEPOT_COUNT);
     assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), page.viewportSize()?.width);
+  });
+
+  it("does not count 0 depots as down while its node hears none", async (test) => {
+    const page = await openAs(test, "auditor", "Valley");
+    await patchReplies(page, "**/v1/status*", (/** @type {{depots: object[]}} */ { depots }) => ({
+      depots: depots.map((health) => ({ ...health, condition: "unknown" })),
+    }));
+    await waitForText(page.getByRole("button", { name: "Depots down" }), /^\? ?Depots down$/);
   });
 
   it("raises an alarm while the ledger's date is not the device's", async (test) => {

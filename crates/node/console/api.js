@@ -9,9 +9,9 @@ const REQUEST_TIMEOUT_MS = 12_000;
 export const INVALID_REQUEST_STATUSES = [400, 413, 415, 422];
 /** @type {Record<number, string>} These replace the node's messages, which are written for technicians. */
 const STATUS_MESSAGES = {
-  401: "The node no longer accepts your access token. Sign out and sign in again.",
+  401: "Your access token is no longer valid. Sign out and sign in again.",
   429: "The radio is busy.",
-  503: "The depot's node is not up to date yet.",
+  503: "The depot's computer is not up to date yet.",
 };
 
 /** A request failed. `status` is 0 if no complete reply arrived. */
@@ -59,7 +59,7 @@ async function sendRequest(token, path, body) {
     });
     reply = await response.json();
   } catch {
-    throw new ApiError(0, "The depot's node does not answer. Check its power and this device's connection.");
+    throw new ApiError(0, "The depot's computer does not answer. Check its power and this device's connection.");
   }
   if (!response.ok) {
     throw new ApiError(response.status, STATUS_MESSAGES[response.status] ?? reply.detail, response.headers);

@@ -130,7 +130,7 @@ export class Delivery extends EventTarget {
     if (isIssue(request) && this.#queue.classifyVisit(entry) === "earlier") {
       return {
         state: "refused",
-        reason: "Nothing was issued: the node could not be reached for hours after the scan.",
+        reason: "Nothing was issued: the depot's computer could not be reached for hours after the scan.",
       };
     }
     if (entry.isPerPerson) {

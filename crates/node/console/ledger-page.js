@@ -81,7 +81,7 @@ export function createLedgerPage(context, children, load, intervalMs = 2000) {
     updateText(alert, message === statusFeed.error ? "" : formatSentence(message));
     let notice = "";
     if (lastLoad?.isStale || (lastLoad && statusFeed.status?.state === "catching_up")) {
-      notice = `Old data: this is what the node stored up to ${formatDate(statusFeed.lastStatus.date)}. Later entries may be missing.`;
+      notice = `Old data: this is what the depot's computer stored up to ${formatDate(statusFeed.lastStatus.date)}. Later entries may be missing.`;
     } else if (lastLoad && message) {
       notice = `Old data: this page was last updated on ${formatTime(lastLoad.unixMs)}.`;
     }

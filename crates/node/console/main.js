@@ -57,7 +57,7 @@ function startSignIn() {
       await startShell(await Api.connect(token), signOut, scanAlert);
       signedIn.abort();
     } catch (error) {
-      alert.textContent = hasStatus(error, 401) ? "This node does not accept that token." : describeError(error);
+      alert.textContent = hasStatus(error, 401) ? "This depot does not accept that token." : describeError(error);
       if (!hasStatus(error, 401)) return;
       localStorage.removeItem(TOKEN_KEY);
       updateForm(false);

@@ -10,19 +10,22 @@ const DATE_TOLERANCE_MS = 3_600_000;
 
 const UNKNOWN_STATE_TEXT = {
   title: "Needs a technician",
-  advice: "This node cannot record entries. Call the technician.",
+  advice: "The depot's computer cannot record entries. Call the technician.",
 };
 /** @type {Record<string, {title: string, advice: string}>} */
 const STATE_TEXTS = {
   ready: { title: "Working", advice: "" },
   no_radio: { title: "No radio", advice: "The radio does not answer. Check its power and cable." },
-  not_a_member: { title: "Not active", advice: "This node is not an active depot's node. Call an officer." },
+  not_a_member: { title: "Not active", advice: "This computer belongs to no active depot. Call an officer." },
   synchronizing: {
     title: "Searching",
-    advice: "The node is searching for the other depots. If this lasts, check the antenna.",
+    advice: "The depot's computer is searching for the other depots. If this lasts, check the antenna.",
   },
-  catching_up: { title: "Catching up", advice: "The node is fetching the entries that it missed. Leave it on." },
-  recovering: { title: "Starting", advice: "The node is rejoining the other depots. Leave it on." },
+  catching_up: {
+    title: "Catching up",
+    advice: "The depot's computer is fetching the entries that it missed. Leave it on.",
+  },
+  recovering: { title: "Starting", advice: "The depot's computer is rejoining the other depots. Leave it on." },
   no_quorum: { title: "Too few depots", advice: "Too few depots answer, so entries wait. Check this antenna." },
   electing: { title: "Delayed", advice: "The depots are reconnecting, so entries wait. This should end by itself." },
   stalled: { title: "Delayed", advice: "Entries wait longer than usual." },

@@ -32,7 +32,7 @@ function getAppliedVerdict({ queue, revalidation }, entry) {
   const validity = revalidation.getValidity(entry);
   const entryText = `Entry ${submission?.sequence}`;
   if (validity === "reversing") return createVerdict("wait", "Wait", "A supervisor is reversing it.");
-  if (validity === "unchecked") return createVerdict("wait", "Wait", "Checking with the depot's node.");
+  if (validity === "unchecked") return createVerdict("wait", "Wait", "Checking with the depot's computer.");
   if (validity === "expired") {
     const detail = `${entryText} was recorded, but this device cannot see now whether a supervisor has reversed it.`;
     return createVerdict("check", isIssue(request) ? "Ask a supervisor" : "Not checked", detail);
@@ -76,8 +76,8 @@ export function getVerdict(context, entry) {
   switch (state) {
     case "queued":
       return author === context.api.session.name
-        ? createVerdict("wait", "Wait", "Saved on this device until the node accepts it.")
-        : createVerdict("wait", "Wait", `Saved on this device by ${author}; the node has not accepted it.`);
+        ? createVerdict("wait", "Wait", "Saved on this device until the depot's computer accepts it.")
+        : createVerdict("wait", "Wait", `Saved on this device by ${author}; the depot's computer has not accepted it.`);
     case "pending":
       return createVerdict(
         "wait",
@@ -94,7 +94,7 @@ export function getVerdict(context, entry) {
     case "unknown":
       return createRefusal(
         "Outcome unknown",
-        `It may have been recorded; ask a supervisor to check. ${formatSentence(reason || "the node lost its disk")}`,
+        `It may have been recorded; ask a supervisor to check. ${formatSentence(reason || "the depot's computer lost its disk")}`,
       );
   }
 }

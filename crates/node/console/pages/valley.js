@@ -123,14 +123,14 @@ function createStockPanels(catalog) {
 }
 
 /**
- * @param {number} count
+ * @param {number | null} count Null if it is unknown.
  * @param {string} label
  * @param {HTMLElement} [panel] The details.
  * @returns {HTMLElement}
  */
 function renderTile(count, label, panel) {
-  const tile = createButton(label, () => panel?.scrollIntoView(), count > 0 ? "tile raised" : "tile");
-  tile.prepend(createElement("strong", {}, formatDecimal(count)));
+  const tile = createButton(label, () => panel?.scrollIntoView(), count !== 0 ? "tile raised" : "tile");
+  tile.prepend(createElement("strong", {}, count === null ? "?" : formatDecimal(count)));
   return tile;
 }
 
@@ -181,9 +181,11 @@ export function createValleyPage(context) {
     const shortDepots = overview.depots.filter(
       ({ membership, items }) => membership === "member" && items.some(isShort),
     );
+    // A depot that hears no other cannot tell which are down.
+    const isDeaf = context.statusFeed.lastStatus.depots.some(({ condition }) => condition === "unknown");
     updateChildren(tiles, [
       renderTile(shortDepots.length, "Depots running out", stock.panels[0]),
-      renderTile(overview.depots_down.length, "Depots down", downPanel),
+      renderTile(isDeaf ? null : overview.depots_down.length, "Depots down", downPanel),
       renderTile(overview.expiring_lot_count, `Lots expiring in ${EXPIRY_DAYS} days`, lotPanel),
       renderTile(overview.old_waybill_count, `Waybills open ${WAYBILL_AGE_DAYS}+ days`, waybillPanel),
     ]);
