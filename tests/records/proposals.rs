@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use crate::fixture::{TestCluster, expect_failure};
+use crate::fixture::{TestCluster, expect_failure, expect_success};
 
 impl TestCluster {
     /// Proposes `change`, and returns its warnings.
@@ -40,6 +40,10 @@ fn update_changes_only_what_it_names() {
     cluster.commit_entry(2, "card", &json!({"kind": "replace_card", "household": "SV-1", "new_card": "SV-2"}));
     let household = cluster.apply_and_read("old", "set-household SV-1 0", "/v1/households/SV-2");
     assert_eq!(household["status"], "suspended");
+    cluster.write_file("register.csv", "household,size\nSV-1,6\nSV-3,2\n");
+    let output = cluster.run_command_line(0, "import register.csv --proposal register-update.json");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("household SV-1 stays suspended"), "{output:?}");
+    assert!(expect_success(output).contains(r#"register_households [{"card":"SV-3","#));
     assert!(cluster.collect_warnings("again", "set-household SV-1 3").contains("the change applies to card SV-2"));
 }
 

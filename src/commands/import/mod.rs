@@ -9,7 +9,7 @@ use std::path::PathBuf;
 use anyhow::{bail, ensure};
 use serde_json::json;
 use slotledger_ceremony::files::read_json;
-use slotledger_client::{Client, EntryStatus};
+use slotledger_client::EntryStatus;
 use slotledger_http_api::{Role, Session};
 use slotledger_ledger::{Date, EntryKind, Genesis, Operation, Registration};
 use slotledger_records::import::{
@@ -57,6 +57,9 @@ pub struct Arguments {
     /// What rows are that may be edited forms of earlier rows [default: such a row is an error]
     #[arg(long)]
     changed_rows: Option<MatchingRows>,
+    /// Book rows that are older than a count, although that count may include them
+    #[arg(long)]
+    ignore_later_counts: bool,
     /// Submit the rows again that the ledger rejected in an earlier import
     #[arg(long)]
     retry_rejected: bool,
@@ -104,7 +107,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let content = file.read_content();
     match check_messages(&arguments.file, &unknown_cards).and(content)? {
         Content::Entries(entries) => import_entries(&arguments, &node, &entries, &file.options),
-        Content::Register(households) => propose_register(&arguments, &client, &households),
+        Content::Register(households) => propose_register(&arguments, &node, &households),
     }
 }
 
@@ -119,6 +122,7 @@ fn import_entries(
     let options = PlanOptions {
         matching_rows: arguments.matching_rows,
         changed_rows: arguments.changed_rows,
+        ignore_later_counts: arguments.ignore_later_counts,
         retry_rejected: arguments.retry_rejected,
     };
     let plan = plan_import(entries, &earlier_submissions, file_options, options);
@@ -170,10 +174,16 @@ fn import_entries(
     Ok(())
 }
 
-fn propose_register(arguments: &Arguments, client: &Client, households: &[Registration]) -> anyhow::Result<()> {
+fn propose_register(arguments: &Arguments, node: &NodeReader, households: &[Registration]) -> anyhow::Result<()> {
     let Some(proposal_path) = &arguments.proposal_path else {
         bail!("the file is a household register, which officers must sign; pass --proposal FILE");
     };
-    ensure!(!households.is_empty(), "the register has no households");
-    write_proposals(client, Operation::split_registrations(households), 0, proposal_path, arguments.json)
+    let [suspended_households, households] = node.partition_suspended(households)?;
+    for Registration { card, size, .. } in suspended_households {
+        print_diagnostic(format!(
+            "ignored: household {card} stays suspended; `admin propose set-household {card} {size}` ends that"
+        ));
+    }
+    ensure!(!households.is_empty(), "the register has no household to add or change");
+    write_proposals(node.client, Operation::split_registrations(&households), 0, proposal_path, arguments.json)
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use serde::de::DeserializeOwned;
 use slotledger_client::{Client, encode_path_segment};
 use slotledger_http_api::{Entries, EntryReply, EntryStatus, Lots, Session, Waybills};
-use slotledger_ledger::{Card, CardStatus, Catalog, Date, HouseholdView, RequestError};
+use slotledger_ledger::{Card, CardStatus, Catalog, Date, EntryKind, HouseholdView, Registration, RequestError};
 use slotledger_records::import::{
     DepotState, ImportedEntry, LineMessage, Lookup, Messages, Submission, SubmissionState,
 };
@@ -45,6 +45,24 @@ impl NodeReader<'_> {
         Ok(DepotState { index, date, ration_periods, lots, waybills })
     }
 
+    fn read_household(&self, card: Card) -> anyhow::Result<HouseholdView> {
+        self.read(&format!("/v1/households/{}", encode_path_segment(&card.to_string())), &[])
+    }
+
+    /// Splits `households` into the suspended ones, also under a card that replaced theirs, and the others.
+    pub fn partition_suspended(&self, households: &[Registration]) -> anyhow::Result<[Vec<Registration>; 2]> {
+        let mut groups = [Vec::new(), Vec::new()];
+        for &registration in create_progress_bar("checking cards", households.len() as u64).wrap_iter(households.iter())
+        {
+            let mut household = self.read_household(registration.card)?;
+            while let Some(card) = household.replaced_by {
+                household = self.read_household(card)?;
+            }
+            groups[usize::from(household.status != CardStatus::Suspended)].push(registration);
+        }
+        Ok(groups)
+    }
+
     /// Sets the ration periods of `depot`, and returns an error for each of `entries` whose printed card is unknown.
     pub fn read_households(&self, entries: &[ImportedEntry], depot: &mut DepotState) -> anyhow::Result<Messages> {
         let (mut known_cards, mut has_periods, mut messages) = (HashSet::new(), false, Messages::default());
@@ -53,8 +71,7 @@ impl NodeReader<'_> {
             known_cards.extend(request.new_card);
             let is_needed = |card: &Card| !known_cards.contains(card) && (!has_periods || card.to_number().is_none());
             let Some(card) = request.household.filter(is_needed) else { continue };
-            let household: HouseholdView =
-                self.read(&format!("/v1/households/{}", encode_path_segment(&card.to_string())), &[])?;
+            let household = self.read_household(card)?;
             if household.status == CardStatus::Unknown && card.to_number().is_none() {
                 messages
                     .errors
@@ -155,7 +172,9 @@ fn convert_reply(reply: EntryReply) -> (u64, Submission) {
         _ if reply.reversed_by.is_some() => SubmissionState::Reversed,
         _ => SubmissionState::Accepted,
     };
+    let movements = reply.movements.as_ref().filter(|_| reply.entry.kind == EntryKind::Count);
+    let count_difference = movements.map(|movements| movements.iter().map(|movement| movement.quantity).sum());
     let EntryReply { id, entry: request, date, sequence, submitted_by, submitted_unix_ms, ticket, .. } = reply;
     let date = date.unwrap_or(Date::from_unix_seconds((submitted_unix_ms / 1000) as i64));
-    (ticket, Submission { id, request, state, date, sequence, submitted_by, submitted_unix_ms })
+    (ticket, Submission { id, request, state, date, count_difference, sequence, submitted_by, submitted_unix_ms })
 }

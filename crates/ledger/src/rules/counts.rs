@@ -11,8 +11,8 @@ const MAX_COUNTS_PER_ITEM: usize = 48;
 const MAX_LEVEL_RANGES: usize = 16;
 /// A book quantity is taken to be at most this old if it equals that of an earlier count.
 const MAX_SHARED_BOOK_AGE_DAYS: u16 = 35;
-/// Any other book quantity is taken to be at most this old.
-const MAX_BOOK_AGE_DAYS: u16 = 7;
+/// A book quantity that equals that of no earlier count is taken to be at most this old.
+pub const MAX_BOOK_AGE_DAYS: u16 = 7;
 
 impl CountRecord {
     /// Adds `level`, and joins the two closest ranges if there are too many.

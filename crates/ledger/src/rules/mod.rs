@@ -23,6 +23,7 @@ use std::sync::Arc;
 use slotledger_crypto::{Digest, NodeIndex, Scheme};
 
 pub(crate) use self::allowances::Allowance;
+pub use self::counts::MAX_BOOK_AGE_DAYS;
 use crate::{
     Block, Catalog, Committee, Date, EncodedEntry, Entry, FIRST_RULE_VERSION, Genesis, Item, ItemIndex, Movement,
     Outcome, Rejection,

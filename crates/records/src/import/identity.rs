@@ -106,10 +106,9 @@ impl ImportedEntry {
     /// Returns the queries that find this event under another id.
     pub fn list_content_lookups(&self) -> Vec<Lookup> {
         let items = self.request.item.iter().chain(self.request.lines.iter().flatten().map(|line| &line.item));
-        match self.request.household {
-            Some(card) => vec![Lookup::Card(card)],
-            None => items.cloned().map(Lookup::ItemWithoutCard).collect(),
-        }
+        // A count of the item may have included a dated issue.
+        let items = items.filter(|_| self.request.household.is_none() || self.date.is_some());
+        items.cloned().map(Lookup::ItemWithoutCard).chain(self.request.household.map(Lookup::Card)).collect()
     }
 
     /// Returns the start of the ids of all rows with this content, if the id is derived from the content.

@@ -9,7 +9,7 @@ use super::{
     messages::Messages,
     row::Row,
     table::{Table, VOID_STATUSES},
-    units::{is_base_unit, is_unit},
+    units::{is_base_unit, is_unit, normalize_unit},
     words::{is_among, normalize_key, parse_kind, split_words},
 };
 
@@ -23,13 +23,20 @@ const FIELD_WORDS: [(Column, &str); 6] = [
     (Column::BookQuantity, "book"),
 ];
 /// Words of columns that scale or reduce a quantity.
-const QUANTITY_WORDS: &str = "pack packs packsize packaging multiplier factor returned returns damaged lost";
+const QUANTITY_WORDS: &str = "pack packs packsize packaging multiplier factor conversion sign returned returns damaged lost short shortage \
+                              missing spoiled spoilt broken wasted accepted";
+/// Words that name a quantity, and words that make it another one than the row's, as in `Qty ordered`.
+const AMOUNT_WORDS: &str = "qty quantity";
+const REFERENCE_WORDS: &str = "ordered order requested planned entitled entitlement expected balance stock hand opening \
+                               closing remaining left available min max reorder";
 /// Words of columns that cancel a row.
-const VOID_WORDS: &str = "void voided cancelled canceled deleted reversed rejected duplicate suspended inactive";
+const VOID_WORDS: &str =
+    "void voided cancelled canceled deleted reversed rejected duplicate suspended inactive test training";
 /// Words of columns in which "no" cancels a row.
 const COMPLETION_WORDS: &str = "collected received delivered issued distributed served approved valid active confirmed";
 /// Words that make a column descriptive, as in `Unit price`.
 const DESCRIPTIVE_WORDS: &str = "price cost value by manager officer clerk phone note notes comment comments";
+const VOID_REMARKS: &str = "void voided cancelled canceled duplicate";
 const NEGATIVE_VALUES: &str = "no n false 0";
 /// The longest value that can be a unit, a kind or a status.
 const MAX_KEYWORD_BYTES: usize = 32;
@@ -118,6 +125,8 @@ fn find_suspicious_value(table: &Table, cell_index: usize) -> Option<(u64, Strin
         && !is_descriptive
         && (has_word(QUANTITY_WORDS)
             || (has_word("bag sack box carton tin drum unit") && (is_ratio || has_word("size weight"))));
+    let is_other_quantity =
+        has_goods && !is_descriptive && !is_ratio && has_word(AMOUNT_WORDS) && !has_word(REFERENCE_WORDS);
     let (is_void_flag, is_completion_flag) = (has_word(VOID_WORDS), has_word(COMPLETION_WORDS));
     let lots = options.depot.as_ref().map_or(&[][..], |depot| &depot.lots);
     let is_held_lot = |value: &str| value.parse::<LotCode>().is_ok_and(|code| lots.iter().any(|(_, lot)| *lot == code));
@@ -135,11 +144,27 @@ fn find_suspicious_value(table: &Table, cell_index: usize) -> Option<(u64, Strin
         let value = row.get_value(cell_index)?;
         let key = if value.len() <= MAX_KEYWORD_BYTES { normalize_key(value) } else { value.to_owned() };
         let is_negative = is_among(&key, NEGATIVE_VALUES);
+        let is_figure = |column| header.get_cell(row, column) == Some(value);
+        let is_read_figure = is_figure(Column::Quantity) || is_figure(Column::Counted);
         let effect = match suggested_field {
             _ if key.is_empty() => return None,
             Some(column) => format!("be the row's {column}"),
-            None if changes_quantity && !is_negative => "change the row's quantity".to_owned(),
-            None if is_among(&key, VOID_STATUSES) || if is_negative { is_completion_flag } else { is_void_flag } => {
+            None if changes_quantity && !is_negative && !(is_read_figure && has_word("accepted")) => {
+                "change the row's quantity".to_owned()
+            }
+            None if is_other_quantity
+                && !is_void_flag
+                && !is_negative
+                && !is_read_figure
+                && find_pack_total(header, row, &words, value).is_none() =>
+            {
+                "be the row's quantity".to_owned()
+            }
+            None if contradicts_pack_count(header, row, &words, value) => "change the row's quantity".to_owned(),
+            None if is_among(&key, VOID_STATUSES)
+                || has_void_remark(value)
+                || if is_negative { is_completion_flag } else { is_void_flag } =>
+            {
                 "cancel the row".to_owned()
             }
             None if lacks(Column::Lot) && is_held_lot(value) => "be the row's lot".to_owned(),
@@ -147,6 +172,29 @@ fn find_suspicious_value(table: &Table, cell_index: usize) -> Option<(u64, Strin
         };
         Some((row.line, format!("its value {value:?} may {effect}")))
     })
+}
+
+/// Returns the base units in `value` packs, if the column's `words` name a pack of the row's item, as `No. of bags` does.
+fn find_pack_total(header: &Header, row: &Row, words: &[String], value: &str) -> Option<u64> {
+    let item = header.options.find_item(header.get_cell(row, Column::Item)?)?;
+    let pack_size = words.iter().find_map(|word| item.packs.get(&normalize_unit(word)))?;
+    value.parse::<u64>().ok()?.checked_mul(*pack_size)
+}
+
+/// Returns whether the row's quantity has no unit, and its packs do not add up to it. It may then be that of one pack.
+fn contradicts_pack_count(header: &Header, row: &Row, words: &[String], value: &str) -> bool {
+    let cell_index = header.get_index(Column::Quantity).filter(|&index| header.cells[index].unit.is_none());
+    let quantity = cell_index.and_then(|index| row.get_value(index)?.parse::<u64>().ok());
+    let quantity = quantity.filter(|_| header.get_cell(row, Column::Unit).is_none());
+    quantity
+        .zip(find_pack_total(header, row, words, value))
+        .is_some_and(|(quantity, total)| total > 0 && quantity != total)
+}
+
+/// Returns whether `value` is a remark such as `CANCELLED - truck returned` or `order cancelled`.
+fn has_void_remark(value: &str) -> bool {
+    let mut words = value.split(|character: char| !character.is_alphanumeric()).filter(|word| !word.is_empty());
+    [words.next(), words.next_back()].into_iter().flatten().any(|word| is_among(word, VOID_REMARKS))
 }
 
 fn is_direction(value: &str) -> bool {

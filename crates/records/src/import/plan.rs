@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use slotledger_ledger::{Catalog, EntryKind, EntryRequest};
+use slotledger_ledger::{Catalog, EntryRequest};
 
 use super::{
+    chronology::check_order,
     identity::{ImportedEntry, remove_lateness},
     matching::{Match, find_matches},
     messages::Messages,
@@ -28,6 +29,8 @@ pub struct PlanOptions {
     pub matching_rows: Option<MatchingRows>,
     /// The decision about rows that may be edited forms of earlier ones. [`MatchingRows::Book`] for equal rows implies it.
     pub changed_rows: Option<MatchingRows>,
+    /// Books rows that a later count may include.
+    pub ignore_later_counts: bool,
     /// Submits rows again that the ledger rejected.
     pub retry_rejected: bool,
 }
@@ -61,14 +64,19 @@ pub fn plan_import<'a>(
     });
     let own_submissions: Vec<_> = own_submissions.collect();
     let matches = find_matches(entries, &own_submissions, submissions, file_options);
-    let submissions = entries.iter().zip(own_submissions).zip(matches).filter_map(|((entry, own), found_match)| {
+    let steps = entries.iter().zip(own_submissions).zip(matches).filter_map(|((entry, own), found_match)| {
         let result = match own {
             Some((earlier, is_same)) => planner.plan_known_entry(entry, earlier, is_same),
             None => planner.plan_new_entry(entry, found_match),
         };
-        planner.messages.record_result(entry.line, result)
+        Some((entry, planner.messages.record_result(entry.line, result)?))
     });
-    Plan { submissions: submissions.collect(), messages: planner.messages }
+    let steps: Vec<_> = steps.collect();
+    let Planner { by_id, mut messages, .. } = planner;
+    let new_entries = steps.iter().filter(|(_, (id, _))| !by_id.contains_key(id.as_str())).map(|(entry, _)| *entry);
+    check_order(&Vec::from_iter(new_entries), submissions, file_options, options.ignore_later_counts, &mut messages);
+    messages.sort_by_line();
+    Plan { submissions: steps.into_iter().map(|(_, step)| step).collect(), messages }
 }
 
 struct Planner<'a> {
@@ -150,7 +158,6 @@ impl<'a> Planner<'a> {
                         or pass --matching-rows book if the submission is new"
                 .to_owned());
         }
-        self.check_count_date(entry)?;
         Ok((entry.get_submission_id(), &entry.request))
     }
 
@@ -166,30 +173,6 @@ impl<'a> Planner<'a> {
     fn iter_prefix<'p>(&'p self, prefix: &'p str) -> impl Iterator<Item = &'a Submission> + 'p {
         let range = self.by_id.range::<str, _>((std::ops::Bound::Included(prefix), std::ops::Bound::Unbounded));
         range.take_while(move |(id, _)| id.starts_with(prefix)).map(|(_, submission)| *submission)
-    }
-
-    /// Fails if a count without `book_quantity` would overwrite the movements since its date.
-    fn check_count_date(&self, entry: &ImportedEntry) -> Result<(), String> {
-        let count = &entry.request;
-        let Some(date) = entry.date.filter(|_| count.kind == EntryKind::Count && count.book_quantity.is_none()) else {
-            return Ok(());
-        };
-        let mut submissions = self.by_id.values().filter(|submission| submission.state == SubmissionState::Accepted);
-        // A depot that enters its records from before the ledger books all of them after their dates.
-        let was_recording = submissions.clone().any(|submission| submission.date <= date);
-        let movement = submissions.find(|Submission { request, date: booking_date, .. }| {
-            let lines = request.lines.iter().flatten().map(|line| (Some(&line.item), &line.lot));
-            let mut goods = lines.chain([(request.item.as_ref(), &request.lot)]);
-            *booking_date > date
-                && (was_recording || !matches!(request.kind, EntryKind::Receive | EntryKind::Count))
-                && goods.any(|(item, lot)| item == count.item.as_ref() && (lot.is_none() || *lot == count.lot))
-        });
-        movement.map_or(Ok(()), |Submission { id, date: booking_date, .. }| {
-            Err(format!(
-                "the count of {date} would overwrite entry {id:?} of {booking_date}; add a column book_quantity with \
-                 the ledger's stock at the time of the count"
-            ))
-        })
     }
 }
 

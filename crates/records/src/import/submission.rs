@@ -26,6 +26,8 @@ pub struct Submission {
     pub state: SubmissionState,
     /// The date on which it was booked.
     pub date: Date,
+    /// If it is a committed count: the change of stock that it made.
+    pub count_difference: Option<i64>,
     /// Its number at the depot, once it is committed.
     pub sequence: Option<u64>,
     /// The name of the token that submitted it.

@@ -135,6 +135,12 @@ fn an_unknown_column_that_seems_to_matter_is_refused() {
         ("Void?", "yes", "cancel the row"),
         ("Delivered", "No", "cancel the row"),
         ("Remarks", "CANCELLED", "cancel the row"),
+        ("Remarks", "Cancelled - truck returned", "cancel the row"),
+        ("Test", "yes", "cancel the row"),
+        ("Qty short", "2", "change the row's quantity"),
+        ("Spoiled", "2", "change the row's quantity"),
+        ("Qty accepted", "6", "change the row's quantity"),
+        ("Actual quantity", "6", "be the row's quantity"),
     ] {
         let file = format!(
             "kind,item,quantity,counterparty,{name}\ntransfer,amoxicillin,9,3,\ntransfer,amoxicillin,8,3,{value}\n"
@@ -150,6 +156,9 @@ fn an_unknown_column_that_seems_to_matter_is_refused() {
         ["write_off amoxicillin 8 lot=X9"]
     );
     assert_refused("item,counted,Direction\nrice,5,OUT\n", 2, "be the row's kind");
+    assert_refused("kind,item,qty,Number of bags\nreceive,rice,25,40\n", 2, "change the row's quantity");
+    let file = "kind,item,qty,Number of bags,Qty ordered,Qty accepted,Qty short\nreceive,rice,1000,40,1200,1000,0\n";
+    assert_entries(file, &["receive rice 1000"]);
 }
 
 #[test]

@@ -4,7 +4,8 @@ use slotledger_records::import::{ImportOptions, MatchingRows, PlanOptions, Submi
 
 use crate::{create_catalog_options, format_request, parse_entries};
 
-const DEFAULT: PlanOptions = PlanOptions { matching_rows: None, changed_rows: None, retry_rejected: false };
+const DEFAULT: PlanOptions =
+    PlanOptions { matching_rows: None, changed_rows: None, ignore_later_counts: false, retry_rejected: false };
 pub const SKIP: PlanOptions = PlanOptions { matching_rows: Some(MatchingRows::Skip), ..DEFAULT };
 pub const BOOK: PlanOptions = PlanOptions { matching_rows: Some(MatchingRows::Book), ..DEFAULT };
 pub const RETRY: PlanOptions = PlanOptions { retry_rejected: true, ..DEFAULT };
@@ -42,6 +43,7 @@ impl Node {
                     request: request.clone(),
                     state: SubmissionState::Accepted,
                     date,
+                    count_difference: None,
                     sequence: Some(self.submissions.len() as u64),
                     submitted_by: "amina".to_owned(),
                     submitted_unix_ms: self.unix_ms,

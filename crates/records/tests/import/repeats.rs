@@ -132,6 +132,36 @@ fn an_old_count_does_not_overwrite_later_movements() {
 }
 
 #[test]
+fn goods_that_a_later_count_found_missing_are_not_booked_again() {
+    let ignore_counts = PlanOptions { ignore_later_counts: true, ..Default::default() };
+    let tally = "card,Rice (kg),date\n17,5,2027-02-08\n18,7,2027-02-08\n";
+    for (difference, is_refused) in [(-12, true), (-7, true), (-1, false), (12, false)] {
+        let mut node = Node::with_file("item,counted\nrice,88\n");
+        node.submissions[0].count_difference = Some(difference);
+        if is_refused {
+            node.assert_refused(tally, "line 2: the row is older than entry 0 of 2027-02-10 (count, 88 kg of rice)");
+        }
+        let plan_options = if is_refused { ignore_counts } else { PlanOptions::default() };
+        assert_eq!(node.import_file(tally, plan_options).unwrap().len(), 2);
+    }
+    let mut node = Node::with_file("item,counted\nrice,150\n");
+    node.submissions[0].count_difference = Some(50);
+    let receipt = "kind,item,qty,date\nreceive,rice,50,2027-02-09\n";
+    node.assert_refused(receipt, "reverse that count");
+    node.submissions[0].state = SubmissionState::Reversed;
+    node.assert_booked(receipt, PlanOptions::default(), &["receive rice 50"]);
+}
+
+#[test]
+fn an_old_count_does_not_replace_a_newer_one() {
+    let mut node = Node::with_file("item,counted,book,date\nrice,90,95,2027-02-09\n");
+    node.assert_refused(
+        "item,counted,book,date\nrice,99,100,2027-02-02\n",
+        "the count of 2027-02-02 is older than entry 0",
+    );
+}
+
+#[test]
 fn an_issue_is_not_booked_again_as_a_late_issue() {
     for file in [
         "id,kind,item,qty,card,date\na,issue,rice,5,17,2027-02-09\n",

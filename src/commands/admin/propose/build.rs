@@ -73,6 +73,7 @@ pub fn build_operation(change: Change, client: &Client) -> anyhow::Result<Operat
             let old_recipient = catalog.find_recipient(&code).map(|index| &catalog.recipients[usize::from(index)]);
             // With the same kind and no option, ending the suspension is the only change that can be meant.
             let stays_suspended = !active && old_recipient.is_some_and(|old| old.is_suspended && old.kind != kind);
+            let code = old_recipient.map_or(code, |old| old.code.clone());
             Operation::SetRecipient(Recipient { code, kind, is_suspended: suspended || stays_suspended })
         }
         Change::SetHousehold { card, size, home_depot } => {
@@ -195,6 +196,7 @@ fn read_item(path: &Path, catalog: &Catalog) -> anyhow::Result<Item> {
             "to remove the limit, propose `set-ration {}` without options",
             item.code
         );
+        fields.insert("code".to_owned(), json!(item.code));
         for name in ["category", "unit", "is_lot_tracked"] {
             fields.entry(name).or_insert(json!(item)[name].take());
         }

@@ -68,7 +68,7 @@ pub enum Change {
         #[arg(long, value_name = "COUNT")]
         max_monthly_count: Option<u32>,
         /// Whether only a household's home depot may book one
-        #[arg(long, value_name = "BOOL")]
+        #[arg(long, value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
         home_depot_only: Option<bool>,
     },
     /// Set how many households each depot may affect in a day; an omitted option keeps its value
