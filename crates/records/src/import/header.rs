@@ -339,6 +339,8 @@ fn read_cells(row: &Row, options: &ImportOptions) -> Vec<HeaderCell> {
     let read_cell = |&name: &&str| {
         let text = if is_hashtag(name) { name.strip_prefix("#x_").unwrap_or(&name[1..]) } else { name };
         let text = text.strip_prefix("meta+").unwrap_or(text);
+        // The console's tally sheet has the ration under each name, as in `10 kg per household`.
+        let text = text.split_once('\n').filter(|(_, note)| is_numeric(note)).map_or(text, |(text, _)| text.trim_end());
         let (stem, unit) = split_unit(text, options.catalog.as_ref());
         let key = normalize_key(name);
         let role = match options.column_overrides.iter().find(|(other_name, _)| normalize_key(other_name) == key) {

@@ -3,7 +3,7 @@
 use super::{
     columns::Column,
     csv_rows,
-    header::{Header, Layout},
+    header::{Header, Layout, find_labelled_value},
     messages::{ImportError, MAX_FILE_BYTES, Messages},
     number::split_quantity,
     options::ImportOptions,
@@ -82,7 +82,8 @@ fn check_titles(title_rows: &[Row], header: &Header, messages: &mut Messages) {
                 .parse_card(row, Column::Household)
                 .is_ok_and(|card| card.is_some_and(|card| card.to_string().contains(char::is_numeric))),
         };
-        if has_figure && has_key {
+        let has_date_label = find_labelled_value(std::slice::from_ref(row), Column::Date).is_some();
+        if has_figure && has_key && !has_date_label {
             messages.add_error(
                 row.line,
                 "the row holds data, but is above the header; keep one table, with its header first",

@@ -114,6 +114,16 @@ fn a_sparse_workbook_cannot_exhaust_memory() {
 }
 
 #[test]
+fn a_tally_sheet_is_read_as_the_console_prints_it() {
+    let file = "Tally sheet: Lakeside\nDate,9 February 2027,Sheet number,3,Clerk,Amina\n\
+                Row,Card number,\"rice (kg)\n10 kg per household\",\"Vegetable oil (L)\n1.5 L per household\",Signature\n\
+                1,901,10,1.5,x\n2,,,,\n3,,,,\n";
+    let expected =
+        ["rice 10", "oil 1500"].map(|goods| format!("late_issue {goods} household=901 issued_on=2027-02-09"));
+    assert_entries(file, &expected.each_ref().map(String::as_str));
+}
+
+#[test]
 fn a_dated_tally_sheet_holds_late_issues() {
     let expected = ["late_issue oil 750 household=SV-0412-00731 issued_on=2027-02-08"];
     assert_entries(
