@@ -102,8 +102,11 @@ fn main() {
             return println!("{mode}: {} wiped nodes recovered after {} s", wiped_nodes.len(), time_s - BOOT_S);
         }
         if (time_s - BOOT_S) % 300 == 0 {
-            let (status, height) = &statuses[0];
-            println!("after {} s: node 0 has height {height} and {:?}", time_s - BOOT_S, status.download);
+            let positions = statuses.iter().map(|(status, height)| match status.download {
+                Some(download) => format!("{} kB", download.received_bytes / 1000),
+                None => format!("{:?} at {height}", status.state),
+            });
+            println!("after {} s: {}", time_s - BOOT_S, Vec::from_iter(positions).join(", "));
         }
     }
     println!("{mode}: not recovered within {MAX_DURATION_S} s");
