@@ -1,11 +1,14 @@
 //! The segments that a laggard has received, and the block that owners serve without the leader (rules S1 and S2).
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 
 use crate::timing::Slot;
-use crate::wire::Segment;
+use crate::wire::{Segment, decode, encode};
 
-const MAX_WAITING_SEGMENT_COUNT: usize = 32;
+/// These hold the blocks between two checkpoints.
+const MAX_WAITING_SEGMENT_COUNT: usize = 1024;
+const MAX_WAITING_BYTES: usize = 2 << 20;
 /// Owners are too slow for a node that lags further.
 const MAX_OWNER_LAG_BLOCKS: u64 = 16;
 /// Owners serve for this long after a laggard's frame.
@@ -15,25 +18,42 @@ const SLOTS_PER_BLOCK: Slot = 18;
 
 #[derive(Default)]
 pub struct CatchUp {
-    waiting: VecDeque<Segment>,
+    /// Each segment, newest first, with the tip heights at which it is of use. Encoded, its size is bounded.
+    waiting: VecDeque<(RangeInclusive<u64>, Vec<u8>)>,
+    waiting_bytes: usize,
     is_verifying: bool,
     /// The slot and the height of the report that owners serve.
     request: Option<(Slot, u64)>,
 }
 
 impl CatchUp {
+    /// Keeps `segment` until the node reaches it. One transfer thus serves every laggard, whatever each has missed of it.
     pub fn add_segment(&mut self, segment: Segment) {
-        self.waiting.truncate(MAX_WAITING_SEGMENT_COUNT - 1);
-        self.waiting.push_front(segment);
+        let Segment::Chain { base_height, ref blocks, .. } = segment else { return };
+        let bytes = encode(&segment);
+        self.waiting_bytes += bytes.len();
+        self.waiting.push_front((base_height..=base_height.saturating_add(blocks.len() as u64 + 1), bytes));
+        while self.waiting.len() > MAX_WAITING_SEGMENT_COUNT || self.waiting_bytes > MAX_WAITING_BYTES {
+            self.remove_segment(self.waiting.len() - 1);
+        }
     }
 
-    /// Returns a segment that starts at or below the committed `height`. One is verified at a time.
+    fn remove_segment(&mut self, index: usize) -> Option<(RangeInclusive<u64>, Vec<u8>)> {
+        self.waiting.remove(index).inspect(|(_, bytes)| self.waiting_bytes -= bytes.len())
+    }
+
+    /// Returns a segment that starts at or below `height`, that of the tip, and may still be of use. One is verified at a time.
     pub fn start_verification(&mut self, height: u64) -> Option<Segment> {
-        let is_due =
-            |segment: &Segment| matches!(segment, Segment::Chain { base_height, .. } if *base_height <= height);
-        let index = self.waiting.iter().position(is_due).filter(|_| !self.is_verifying)?;
-        self.is_verifying = true;
-        self.waiting.remove(index)
+        while !self.is_verifying {
+            let index = self.waiting.iter().position(|(heights, _)| *heights.start() <= height)?;
+            let (heights, bytes) = self.remove_segment(index)?;
+            if heights.contains(&height) {
+                let segment = decode(&bytes).ok()?;
+                self.is_verifying = true;
+                return Some(segment);
+            }
+        }
+        None
     }
 
     pub fn finish_verification(&mut self) {
@@ -62,7 +82,40 @@ impl CatchUp {
 
 #[cfg(test)]
 mod tests {
+    use slotledger_crypto::{Aggregate, NodeSet, Signature};
+
     use super::*;
+    use crate::wire::{Rows, ServedBlock, Votes};
+
+    fn create_segment(base_height: u64, row_bytes: usize) -> Segment {
+        let rows = Rows { batches: vec![vec![0; row_bytes]], ..Rows::default() };
+        let votes = Votes(Aggregate { signers: NodeSet::new(), signature: Signature([0; Signature::BYTES]) });
+        let block = Box::new(ServedBlock { rows, round: 0, child_hash: None, votes });
+        Segment::Chain { base_height, blocks: vec![block; 10], tip: None }
+    }
+
+    #[test]
+    fn overheard_segments_wait_for_a_missing_one() {
+        let mut catch_up = CatchUp::default();
+        (1..400).for_each(|index| catch_up.add_segment(create_segment(10 * index, 100)));
+        assert_eq!(catch_up.start_verification(0), None);
+        // The node has reached the later heights in another way.
+        for index in (1..200).chain(300..400) {
+            assert_eq!(catch_up.start_verification(10 * index), Some(create_segment(10 * index, 100)));
+            catch_up.finish_verification();
+        }
+        assert_eq!((catch_up.start_verification(5000), catch_up.waiting_bytes), (None, 0));
+    }
+
+    #[test]
+    fn waiting_segments_are_bounded() {
+        for row_bytes in [0, 2000] {
+            let mut catch_up = CatchUp::default();
+            (0..2000).for_each(|index| catch_up.add_segment(create_segment(u64::MAX - index, row_bytes)));
+            let total_bytes: usize = catch_up.waiting.iter().map(|(_, bytes)| bytes.len()).sum();
+            assert!(catch_up.waiting.len() <= MAX_WAITING_SEGMENT_COUNT && total_bytes <= MAX_WAITING_BYTES);
+        }
+    }
 
     #[test]
     fn owners_serve_consecutive_blocks_up_to_their_own_height() {
