@@ -38,3 +38,16 @@ A household now takes 10 bytes. The cards in undo records still take 0.7 MB; the
 A decoder that accepted both codes would let a hostile server shift every later offset. So the radio accepts one, and a node
 converts its files when it opens them. The new code starts at the first household of rule version 2, so the streams of release 0.1.0
 keep their bytes.
+
+## Ten wiped nodes at once
+
+The leader serves the nearest laggard first. A node that lost one segment kept only the latest 32, so it fell out of the transfer, and
+the blocks after the checkpoint were sent once for each node.
+
+| Version | 30 days, seed 15 | 2 days, seeds 1 to 4 |
+|---|---|---|
+| Before | 135 minutes | Unfinished when stopped, at 30 to 35 minutes |
+| A laggard keeps 2 MB of overheard blocks | 96 minutes | 19.7, 20.0, 19.8 and 27.5 minutes |
+| And 2,048 segments of the stream instead of 64 | 96 minutes | The same, but 22.3 for seed 4, in which one node fell behind early |
+
+The download itself runs at 0.7 kB/s with ten nodes, and at 1.1 with one.

@@ -6,8 +6,9 @@ use slotledger_ledger::{CheckpointError, CommitProof, StateDownload};
 
 use crate::SEGMENT_BYTES;
 
-/// A laggard keeps a segment that is fewer than this many ahead of the first that it lacks.
-pub const REORDER_WINDOW_SEGMENTS: u32 = 64;
+/// A laggard keeps a segment that is fewer than this many ahead of the first that it lacks. That takes at most
+/// 5 MB, and lets it use the rest of a transfer that it has fallen behind.
+pub const REORDER_WINDOW_SEGMENTS: u32 = 2048;
 
 pub struct StreamReceiver {
     pub proof: CommitProof,
