@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::{ErrorKind, Write};
+use std::io::{self, BufWriter, ErrorKind, Write};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -17,7 +17,7 @@ use slotledger_replica::Store;
 use super::error::{StorageError, StorageFault, run_in_directory};
 use super::files::replace_file;
 use super::reader::Reader;
-use super::rows::{append_checksum, strip_checksum};
+use super::rows::strip_checksum;
 
 const FILE_PREFIX: &str = "checkpoint-";
 /// A file of version 1 has an earlier code of the stream, and is converted when it is opened.
@@ -60,7 +60,7 @@ impl Checkpoints {
             Ok(())
         })?;
         for (checkpoint, stream) in upgraded_streams {
-            write_file(directory, &checkpoint, stream)?;
+            write_file(directory, checkpoint.height(), |output| output.write_all(&stream).map(|()| checkpoint))?;
             by_height.insert(checkpoint.height(), checkpoint);
         }
         Ok(Self { directory: directory.into(), index: Mutex::new(Index { by_height, base_height }) })
@@ -75,16 +75,22 @@ impl Checkpoints {
     /// Encodes `state` and writes it durably, which takes seconds for a large state. A state that cannot be encoded is
     /// skipped; a downloaded one always can be.
     pub fn write_state(&self, state: &CertifiedState) -> Result<(), StorageError> {
-        let (height, mut bytes) = (state.ledger.height(), Vec::new());
-        if let Err(error) = state.ledger.write_state_stream(&mut bytes) {
-            tracing::warn!(%error, height, "no checkpoint is written; laggards get blocks or an older checkpoint");
-            return Ok(());
-        }
-        let (reader, mut read_result) = (Reader::open(&self.directory)?, Ok(()));
+        let height = state.ledger.height();
+        let (reader, mut read_result, mut is_oversized) = (Reader::open(&self.directory)?, Ok(()), false);
         let get_block = |height| Some(reader.get_block(height).map_err(|error| read_result = Err(error)).ok()??.block);
-        let checkpoint = Checkpoint::new(state.proof, bytes.len(), get_block);
+        let write_result = write_file(&self.directory, height, |output| {
+            let result = state.ledger.write_state_stream(output);
+            result.inspect_err(|error| is_oversized = error.kind() == ErrorKind::InvalidData)?;
+            Ok(Checkpoint::new(state.proof, output.byte_count, get_block))
+        });
         read_result?;
-        write_file(&self.directory, &checkpoint, bytes)?;
+        let checkpoint = match write_result {
+            Err(error) if is_oversized => {
+                tracing::warn!(%error, height, "no checkpoint is written; laggards get blocks or an older checkpoint");
+                return Ok(());
+            }
+            result => result?,
+        };
         tracing::info!(height, checkpoint.stream_bytes, checkpoint.break_even_height, "checkpoint written");
         self.index.lock().by_height.insert(height, checkpoint);
         self.prune_files()
@@ -144,12 +150,42 @@ fn get_file_name(height: u64) -> String {
     format!("{FILE_PREFIX}{height}")
 }
 
-fn write_file(directory: &Path, checkpoint: &Checkpoint, mut stream: Vec<u8>) -> Result<(), StorageError> {
-    let descriptor = postcard::to_stdvec(&(FORMAT_VERSION, checkpoint)).expect("a checkpoint is serializable");
-    stream.extend(&descriptor);
-    stream.extend((descriptor.len() as u16).to_le_bytes());
-    let bytes = append_checksum(&checkpoint.height().to_le_bytes(), stream);
-    replace_file(directory, &get_file_name(checkpoint.height()), |output| output.write_all(&bytes))
+/// Counts the bytes that pass through it, and computes the checksum that `strip_checksum` expects.
+struct ChecksumWriter<'a> {
+    output: &'a mut BufWriter<File>,
+    hasher: crc32fast::Hasher,
+    byte_count: usize,
+}
+
+impl Write for ChecksumWriter<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let length = self.output.write(bytes)?;
+        self.hasher.update(&bytes[..length]);
+        self.byte_count += length;
+        Ok(length)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.output.flush()
+    }
+}
+
+/// `write_stream` returns the descriptor. The stream is never in memory as a whole, since it would set the node's peak.
+fn write_file(
+    directory: &Path,
+    height: u64,
+    write_stream: impl FnOnce(&mut ChecksumWriter) -> io::Result<Checkpoint>,
+) -> Result<Checkpoint, StorageError> {
+    replace_file(directory, &get_file_name(height), |output| {
+        let mut writer = ChecksumWriter { output, hasher: crc32fast::Hasher::new(), byte_count: 0 };
+        writer.hasher.update(&height.to_le_bytes());
+        let checkpoint = write_stream(&mut writer)?;
+        let descriptor = postcard::to_stdvec(&(FORMAT_VERSION, checkpoint)).expect("a checkpoint is serializable");
+        writer.write_all(&descriptor)?;
+        writer.write_all(&(descriptor.len() as u16).to_le_bytes())?;
+        writer.output.write_all(&writer.hasher.finalize().to_le_bytes())?;
+        Ok(checkpoint)
+    })
 }
 
 /// Returns the current descriptor and stream, if `bytes` are an intact file of version 1.

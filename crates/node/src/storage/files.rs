@@ -12,19 +12,20 @@ pub(super) const WAL_FILE: &str = "ledger.db-wal";
 const BUFFER_BYTES: usize = 64 * 1024;
 
 /// Replaces the file `name` atomically and durably with the output of `write_content`.
-pub(super) fn replace_file(
+pub(super) fn replace_file<T>(
     directory: &Path,
     name: &str,
-    write_content: impl FnOnce(&mut BufWriter<File>) -> io::Result<()>,
-) -> Result<(), StorageError> {
+    write_content: impl FnOnce(&mut BufWriter<File>) -> io::Result<T>,
+) -> Result<T, StorageError> {
     run_in_directory(directory, || {
         let temporary_path = directory.join(format!("{name}.tmp"));
         let mut output = BufWriter::with_capacity(BUFFER_BYTES, File::create(&temporary_path)?);
-        write_content(&mut output)?;
+        let result = write_content(&mut output).inspect_err(|_| drop(fs::remove_file(&temporary_path)))?;
         output.flush()?;
         output.get_ref().sync_all()?;
         fs::rename(temporary_path, directory.join(name))?;
-        Ok(File::open(directory)?.sync_all()?)
+        File::open(directory)?.sync_all()?;
+        Ok(result)
     })
 }
 
