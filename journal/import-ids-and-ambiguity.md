@@ -97,3 +97,10 @@ A second run, with 257 variants of four samples, found one misread: `2.5E-01` be
 run without a catalog accepted. It also showed that a row of units under the header was refused. Both are read now.
 Reading a workbook by its values alone was a wrong first guess: the format `0 "kg"` holds the unit, `00000` a lot's leading
 zeros, and a typed `07/2027` is stored as 1 July.
+
+## Rows that cross a count
+
+A tally sheet of Monday, booked after Wednesday's count found its goods missing, took them from the stock twice. The ledger
+cannot know why a count differed, so the import refuses the rows if the count made more than half of the file's change, as
+the rule for reversals does, and the console questions such a row. A `late_issue` through `submit` or the API is not checked.
+Making the ledger reclassify the shortage would cover those too, but needs a new rule version.

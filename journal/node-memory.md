@@ -51,6 +51,22 @@ seconds with it and 5.9, 5.3 and 5.0 without, in the development profile.
 | Parsing the genesis file as a stream | 64 to 50 MiB at a first start, with mimalloc |
 | Reading the snapshot as a stream | 62 to 47 MiB on a year of history |
 
+## Printed cards under writes
+
+That year was measured with reads only. For writes, four nodes loaded 62 days of a 150-depot history with 200,000 printed
+cards, whose snapshot has 17 MB, and the other depots were suspended. Clients offered 140 issues a second, 90 of them at
+one node, which also served the overview and a page of 1,000 entries each second. Each run wrote a checkpoint.
+
+| Run | Issues accepted | Peak of the busy node | Of the others |
+|---|---|---|---|
+| Checkpoint buffered in memory, `sweep` profile, 30% loss | 27,097 | 66.8 MiB | 56.6 MiB |
+| Checkpoint streamed to its file, release build, 30% loss, with a snapshot | 42,875 | 59.9 MiB | 55.8 MiB |
+| The same without loss | 35,570 | 54.2 MiB | 49.8 MiB |
+
+The stream has 4.2 MB, and the first run's peak came with its checkpoint. The builds differ, so the change was not measured
+alone. About 16 MiB of each figure are the executable's pages. Loss probably costs memory through larger blocks, since the
+core keeps the state before and after each of several.
+
 ## Not chosen
 
 - Setting `MALLOC_ARENA_MAX` in the service unit: it would not cover nodes that are started any other way.

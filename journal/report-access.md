@@ -43,5 +43,20 @@ Wall seconds on the year, release build, at a load average of 25 to 40 on 32 cor
 
 The last one misses the limit in some runs, because its sequence numbers need every entry of the year decoded.
 
+I expected the decoder to need work, but its profile was flat: no function had more than 7%. The time went to waiting. The
+scan read 32 segments into new buffers, then processed them, then read again. It now reads ahead of the workers into the
+buffers that they return, and `distribution` sums in hash maps. These were measured only together. Wall seconds in three
+alternating runs at a load average of 7 to 11, the earlier version with the `sweep` profile:
+
+| Report | Before | After | After, four threads, one run |
+|---|---|---|---|
+| `stock-card`, the whole year | 2.9 to 3.1 | 1.5 to 1.7 | 3.3 |
+| The same with `--json`, which one thread formats | 4.1 to 4.7 | 2.5 to 2.8 | 4.7 |
+| `stock-card`, December | 0.9 to 1.2 | 1.1 to 1.3 | 1.3 |
+| `distribution`, January | 3.7 to 4.9 | 1.7 to 2.0 | 2.6 |
+| `exceptions`, December | 2.6 to 3.4 | 1.4 to 2.1 | 2.4 |
+| `exceptions`, January, which now scans the later months for reversals | 1.6 to 1.7 | 1.7 to 2.4 | 2.7 |
+| `recall` | 2.8 to 3.6 | 1.5 to 2.1 | 2.4 |
+
 A separate script recomputed January's 1,057 distribution rows and its 52,630 issues away from home from `export entries`
 and the genesis. All agreed, as did December's closing stock with the ledger's balances.
