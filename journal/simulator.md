@@ -146,3 +146,18 @@ SQLite and HTTP, which [operations.md](../docs/operations.md) covers. Measured o
 The core's heap shows no trend for 22 hours. The last sample is 80 KiB, for a reason that was not examined.
 The ledger state grows with the entries, above all in the bursts at 8 and 16 hours. The simulator's own
 resident memory reaches 877 MiB in `day`, since it holds 150 disks and the record of 8.5 million frames.
+
+## The fault search under leases
+
+| Size | Commit | Seeds | Safety failures | Liveness failures |
+|---|---|---|---|---|
+| 4 to 16 nodes | `b572ea3` | 0 to 19,999 | 0 | 4 |
+| 4 to 16 nodes | `337dde9` | 20,000 to 29,999 | 0 | 2 |
+| 150 nodes | `9ec3020` | 0 to 99 | 0 | 6 |
+
+| Seeds | Cause |
+|---|---|
+| Small 9085 | One node alone had committed a new depot. Fixed: see [ring-fallback.md](ring-fallback.md). |
+| Small 3365, 13474, 15189, 24386 | In a valley under spam, a node with weak links is served by senders that it does not hear, or not at all. Seed 28803 ends alike. |
+| Large 14 | Under spam a depot's share is 12 bytes per block, so an officers' operation of about 3 kB takes many minutes. Seeds 50, 66, 69 and 90 end alike. |
+| Large 16 | With f withholding nodes and common loss in a valley, a block takes 12 to 15 s, too long for three operations in a row. |
