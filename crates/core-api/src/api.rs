@@ -67,9 +67,9 @@ pub struct Setup {
 #[serde(rename_all = "snake_case")]
 pub enum CoreKind {
     /// The leader polls the nodes.
-    #[default]
     Polled,
     /// The leader holds a lease that the nodes enforce.
+    #[default]
     Leased,
 }
 
