@@ -19,8 +19,7 @@ use slotledger_node::Config;
 const SWITCH_DELAY: Duration = Duration::from_secs(7);
 
 fn start_cluster(node_count: usize) -> TestCluster {
-    let mut options = ClusterOptions { spare_radio_count: 1, ..ClusterOptions::new(PROGRAM.into(), 0.1, 1.0) };
-    options.core = slotledger_core_api::CoreKind::Leased;
+    let options = ClusterOptions { spare_radio_count: 1, ..ClusterOptions::new(PROGRAM.into(), 0.1, 1.0) };
     TestCluster::start_with(node_count, Catalog::create_sample(), &options)
 }
 
@@ -79,12 +78,6 @@ fn join_genesis(cluster: &TestCluster, link_keys_file: &str, secret_key_file: &s
 /// Starts the node in the directory `joined`, and waits until it is ready.
 fn start_joined_node(cluster: &TestCluster) -> BackgroundProcess {
     let directory = cluster.get_path("joined");
-    let config_text = std::fs::read_to_string(directory.join(NODE_CONFIG_FILE)).unwrap();
-    std::fs::write(
-        directory.join(NODE_CONFIG_FILE),
-        config_text.replacen("[[tokens]]", "[options]\ncore = 'leased'\n[[tokens]]", 1),
-    )
-    .unwrap();
     let process = BackgroundProcess::start(create_command(&directory).args(["node", "--config", NODE_CONFIG_FILE]));
     let config = Config::load(&directory.join(NODE_CONFIG_FILE)).unwrap();
     wait_until_ready(&Client::new(&format!("http://{}", config.listen_address), &config.tokens[0].token).unwrap());

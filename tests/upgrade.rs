@@ -38,15 +38,11 @@ fn copy_private_files(source: &Path, destination: &Path) {
 
 impl UpgradedCluster {
     fn start(name: &str) -> Self {
-        Self::start_with(name, &[])
-    }
-
-    fn start_with(name: &str, extra_arguments: &[&str]) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path();
         copy_private_files(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/data/release-0.1.0").join(name), path);
         let arguments = ["cluster", "up", "--data-dir", ".", "--base-port", "0"];
-        let process = BackgroundProcess::start(create_command(path).args(arguments).args(extra_arguments));
+        let process = BackgroundProcess::start(create_command(path).args(arguments));
         let manifest = wait_until("cluster.json exists", || read_json(&path.join("cluster.json")).ok());
         Self { _process: process, manifest, expected: read_json(&path.join("expected.json")).unwrap(), directory }
     }
@@ -92,8 +88,8 @@ fn archive_and_receipt_verify() {
 }
 
 #[test]
-fn leased_cluster_with_a_pending_entry_a_lagging_node_and_a_rotated_link_key_resumes() {
-    let cluster = UpgradedCluster::start_with("cluster", &["--core", "leased"]);
+fn cluster_with_a_pending_entry_a_lagging_node_and_a_rotated_link_key_resumes() {
+    let cluster = UpgradedCluster::start("cluster");
     for file_name in ["ledger.archive", "receipt.json"] {
         cluster.run_command(&format!("verify {file_name} --genesis genesis.json"));
     }

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, bail};
-use slotledger_core_api::{CoreKind, Options};
+use slotledger_core_api::Options;
 use slotledger_scenario::{Figures, Scenario, Selection};
 use slotledger_sim::{Settings, simulate};
 use tracing_subscriber::EnvFilter;
@@ -28,15 +28,12 @@ pub struct Arguments {
     /// Replace BLS with a fast, forgeable scheme whose signatures have the same size.
     #[arg(long)]
     stand_in_signatures: bool,
-    /// Set one of the protocol's design switches at every node, as in `always_sign_batches=true`.
+    /// Set one of the protocol's design switches at every node, as in `checkpoint_interval_blocks=64`.
     #[arg(long = "option", value_name = "NAME=VALUE")]
     options: Vec<String>,
     /// Print run.json instead of a summary.
     #[arg(long)]
     json: bool,
-    /// The protocol core
-    #[arg(long, value_enum, default_value_t)]
-    core: CoreKind,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
@@ -46,7 +43,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let settings = Settings {
         seed: arguments.seed,
         uses_stand_in_signatures: arguments.stand_in_signatures,
-        options: Options { core: arguments.core, ..options },
+        options,
         ..Settings::default()
     };
     let run = simulate(&scenario, &settings)?;

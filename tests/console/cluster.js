@@ -156,14 +156,12 @@ async function runAdminCommands(node, officerKeyPaths, cwd, operation) {
 /**
  * Runs `cluster up` with its default loss of 30%. The nodes may not be ready yet.
  * @param {number} nodeCount
- * @param {"polled" | "leased"} [core] Replaces the default core.
  * @returns {Promise<Cluster>}
  */
-export async function startCluster(nodeCount, core) {
+export async function startCluster(nodeCount) {
   const directory = await mkdtemp(join(tmpdir(), "slotledger-console-"));
   const dataDirectory = join(directory, "cluster");
   const parameters = ["cluster", "up", "--data-dir", dataDirectory, "--nodes", String(nodeCount), "--base-port", "0"];
-  if (core) parameters.push("--core", core);
   const launcher = spawn(getBinaryPath(), parameters, { stdio: ["ignore", "ignore", "inherit"] });
   const exit = once(launcher, "exit");
   /** @type {ClusterNode[]} */

@@ -1,10 +1,10 @@
-/** @file The lag and the version of other depots, which only the leased core reports. */
+/** @file The lag and the version of other depots. */
 
 import { it } from "node:test";
 import { locateRow, waitForText } from "./browser.js";
 import { startFixture } from "./fixture.js";
 
-const { describeOnDevices } = await startFixture(5, "leased");
+const { describeOnDevices } = await startFixture(5);
 
 describeOnDevices("network page", 2, ({ openAs }) => {
   it("lists each depot's last contact, lag and version, and has the slot ring for technicians", async (test) => {

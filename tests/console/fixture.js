@@ -55,10 +55,9 @@ export async function switchUser(page, user) {
 /**
  * Starts a cluster and Chromium, and stops them after the file's last test. Nodes 0 and 1 have a token for each user.
  * @param {number} [nodeCount]
- * @param {"polled" | "leased"} [core] Replaces the default core.
  */
-export async function startFixture(nodeCount = 4, core) {
-  const [cluster, browser] = await Promise.all([startCluster(nodeCount, core), launchBrowser()]);
+export async function startFixture(nodeCount = 4) {
+  const [cluster, browser] = await Promise.all([startCluster(nodeCount), launchBrowser()]);
   after(() => Promise.all([browser.close(), cluster.stop()]));
   /** @type {(Device & {name: string})[]} */
   const devices = DEVICES.map(({ name, decimalMark, options }, depot) => {

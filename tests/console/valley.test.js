@@ -16,8 +16,7 @@ function getFutureDate(dayCount) {
   return new Date(Date.now() + dayCount * DAY_MS).toISOString().slice(0, 10);
 }
 
-// Only the leased core carries the dates of devices between depots.
-const { cluster, devices, describeOnDevices } = await startFixture(4, "leased");
+const { cluster, devices, describeOnDevices } = await startFixture();
 await Promise.all([
   cluster.getNode(2).commitEntry({ kind: "issue", item: "diesel", quantity: 20_000, recipient: "clinic-1" }),
   cluster

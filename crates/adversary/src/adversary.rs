@@ -1,127 +1,208 @@
-//! The calls that a driver makes, and their dispatch to a strategy.
+//! Passes the core's inputs, frames and leader's choices through a strategy's tactics.
 
 use std::collections::VecDeque;
+use std::sync::{Arc, Weak};
 
+use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use slotledger_core_api::Core;
-use slotledger_crypto::NodeIndex;
-use slotledger_protocol::ring::{SLOT_US, get_owner_payload_bytes, get_slot};
-use slotledger_protocol::wire::{Frame, Step};
-use slotledger_protocol::{EARLY_DECISION_US, Node};
+use slotledger_consensus::Node;
+use slotledger_consensus::batch::OfferedBatch;
+use slotledger_consensus::leader::{Context as LeaderContext, LeaderPolicy};
+use slotledger_consensus::schedule::{Duty, Window};
+use slotledger_consensus::timing::{LEAD_US, MAX_BODY_BYTES};
+use slotledger_consensus::wire::{Frame, Plan, Proposal};
+use slotledger_core_api::{Core, JobResult};
+use slotledger_ledger::Ledger;
+use slotledger_link::{GridTime, LocalTime};
 use slotledger_scenario::FaultKind;
 
-use crate::context::{Context, Resources, Turn};
-use crate::strategies::{Strategy, create_strategy};
-use crate::{Adversary, Identity, Transmission};
+use crate::coalition::Coalition;
+use crate::context::Context;
+use crate::strategies::create_tactics;
+use crate::tactics::Tactic;
+use crate::turn::{Content, Turn};
+use crate::{Identity, Transmission};
 
-/// Covers the rounding between the grid and the node's clock.
-const TIMER_MARGIN_US: i64 = 100;
-const WRONG_CORE: &str = "the adversary was created for CoreKind::Polled";
+/// A window that the core has not filled this long before its start is offered to the tactics.
+const UNUSED_WINDOW_LEAD_US: i64 = LEAD_US - 3_000;
 
-/// The [`Adversary`] around a [`Node`].
-pub struct PolledAdversary {
-    strategy: Box<dyn Strategy>,
-    resources: Resources,
-    /// The start on the grid of the last plan that the strategy was told of.
-    plan_start_us: Option<i64>,
+/// The state that the core's leader policy shares. It is never locked during a call to the core.
+struct Strategy {
+    tactics: Vec<Box<dyn Tactic>>,
+    coalition: Coalition,
 }
 
-impl PolledAdversary {
-    /// Returns the adversary for the node at `position` in the node list of a fault of `kind`, or `None` if that kind is
-    /// not hostile.
+/// One hostile node. A driver calls these methods instead of the core's methods of the same names, passes the core's
+/// frames to [`Adversary::handle_transmit`], and then drains [`Adversary::poll_transmission`]. The core's disk writes
+/// are handled as for an honest node. All times are on the node's clock.
+pub struct Adversary {
+    strategy: Arc<Mutex<Strategy>>,
+    is_attached: bool,
+    /// The start of the plan that `unused_windows` belong to.
+    plan_start: Option<GridTime>,
+    unused_windows: VecDeque<Window>,
+    outbox: VecDeque<Transmission>,
+}
+
+impl Adversary {
+    /// Returns the adversary of the node at `position` in the node list of a fault of `kind`, or `None` if that kind
+    /// is not hostile.
     pub fn new(kind: &FaultKind, position: usize, identity: Identity, seed: u64) -> Option<Self> {
-        let rng = ChaCha8Rng::seed_from_u64(seed);
-        let resources = Resources { identity, rng, outbox: VecDeque::new(), own_plan_end_us: None };
-        Some(Self { strategy: create_strategy(kind, position)?, resources, plan_start_us: None })
+        let (tactics, coalition) =
+            (create_tactics(kind, position)?, Coalition::new(identity, ChaCha8Rng::seed_from_u64(seed)));
+        let strategy = Arc::new(Mutex::new(Strategy { tactics, coalition }));
+        Some(Self {
+            strategy,
+            is_attached: false,
+            plan_start: None,
+            unused_windows: VecDeque::new(),
+            outbox: VecDeque::new(),
+        })
     }
 
-    fn report_new_plan(&mut self, node: &Node, now_us: i64) {
-        if let Some(plan) = node.plan()
-            && self.plan_start_us.replace(plan.start_us) != Some(plan.start_us)
-        {
-            self.resources.own_plan_end_us.take_if(|_| plan.signed.directive.leader != self.resources.identity.index);
-            self.strategy.handle_plan(&mut Context::new(node, now_us, &mut self.resources), plan);
+    fn attach_to(&mut self, node: &mut Node) {
+        if !std::mem::replace(&mut self.is_attached, true) {
+            self.strategy.lock().coalition.select_targets(node.ledger());
+            node.set_policy(Box::new(HostilePolicy(Arc::downgrade(&self.strategy))));
         }
     }
-}
 
-impl Adversary for PolledAdversary {
-    fn handle_frame(&mut self, core: &mut dyn Core, now_us: i64, frame_start_us: i64, payload: &[u8]) {
-        let node: &mut Node = core.downcast_mut().expect(WRONG_CORE);
-        let grid_us = node.clock().to_grid_us(frame_start_us).unwrap_or(0);
-        let (link_key, slot) = (self.resources.identity.link_key.clone(), get_slot(grid_us));
-        let Ok((sender, frame)) = Frame::open(&link_key, slot, payload) else {
-            return node.handle_frame(now_us, frame_start_us, payload);
-        };
-        let context = &mut Context::new(node, now_us, &mut self.resources);
-        if let Some(frame) = self.strategy.filter_frame(context, sender, grid_us, frame) {
-            node.handle_frame(now_us, frame_start_us, &frame.seal(&link_key, sender, slot));
+    fn call_tactics(&mut self, node: &Node, now_us: i64, action: impl FnOnce(&mut [Box<dyn Tactic>], &mut Context)) {
+        let Strategy { tactics, coalition } = &mut *self.strategy.lock();
+        let (index, now) = (coalition.identity.index, LocalTime(now_us));
+        let time = node.link().to_grid(now).unwrap_or_default();
+        if let Some(schedule) = node.schedule().filter(|schedule| self.plan_start != Some(schedule.start)) {
+            let is_own =
+                |window: &&Window| window.sender == index && window.duty != Duty::Open && !window.is_owner_window();
+            self.unused_windows = schedule.windows.iter().filter(is_own).copied().collect();
+            self.plan_start = Some(schedule.start);
         }
-        self.report_new_plan(node, now_us);
+        action(tactics, &mut Context { node, index, now, time, coalition, outbox: &mut self.outbox });
     }
 
-    fn next_timer_us(&self, core: &dyn Core) -> i64 {
-        let node: &Node = core.downcast_ref().expect(WRONG_CORE);
-        let timer_us =
-            self.resources.own_plan_end_us.unwrap_or_else(|| get_core_timer_us(node, self.resources.identity.index));
-        timer_us.min(self.strategy.next_timer_us().unwrap_or(i64::MAX))
+    fn use_turn(&mut self, node: &Node, now_us: i64, mut turn: Turn) {
+        let start = turn.start;
+        self.call_tactics(node, now_us, |tactics, context| {
+            tactics.iter_mut().for_each(|tactic| tactic.rewrite_turn(context, &mut turn));
+            context.send_turn(turn);
+        });
+        self.unused_windows.retain(|window| window.start != start);
     }
 
-    /// The core's timer is suspended while a plan of the strategy runs.
-    fn handle_timer(&mut self, core: &mut dyn Core, now_us: i64) {
-        let node: &mut Node = core.downcast_mut().expect(WRONG_CORE);
-        let is_own_plan_over = self.resources.own_plan_end_us.take_if(|end_us| now_us >= *end_us).is_some();
-        let context = &mut Context::new(node, now_us, &mut self.resources);
-        self.strategy.handle_timer(context);
-        if context.resources.own_plan_end_us.is_none() && is_directive_due(context, is_own_plan_over) {
-            self.strategy.lead_step(context);
-        }
-        if self.resources.own_plan_end_us.is_none() && now_us >= get_core_timer_us(node, self.resources.identity.index)
-        {
+    fn get_unused_window_us(&self, node: &Node) -> Option<i64> {
+        Some(node.link().to_local(self.unused_windows.front()?.start - UNUSED_WINDOW_LEAD_US)?.0)
+    }
+
+    /// Handles a received frame.
+    pub fn handle_frame(&mut self, node: &mut Node, now_us: i64, frame_start_us: i64, payload: &[u8]) {
+        self.attach_to(node);
+        self.call_tactics(node, now_us, |tactics, context| {
+            let node = context.node;
+            let decode = || decode_turn(node, LocalTime(frame_start_us), payload);
+            tactics.iter_mut().for_each(|tactic| tactic.observe_frame(context, &decode));
+        });
+        node.handle_frame(now_us, frame_start_us, payload);
+    }
+
+    /// Returns the time at which [`Adversary::handle_timer`] is next due.
+    pub fn next_timer_us(&self, node: &Node) -> i64 {
+        let tactic_time = self.strategy.lock().tactics.iter().filter_map(|tactic| tactic.get_next_time()).min();
+        let times_us = [tactic_time.map(|time| time.0), self.get_unused_window_us(node)];
+        times_us.into_iter().flatten().fold(node.next_timer_us(), i64::min)
+    }
+
+    /// Does the work that is due at `now_us`.
+    pub fn handle_timer(&mut self, node: &mut Node, now_us: i64) {
+        self.attach_to(node);
+        let is_core_due = now_us >= node.next_timer_us();
+        if is_core_due {
             node.handle_timer(now_us);
-            self.report_new_plan(node, now_us);
+        }
+        self.call_tactics(node, now_us, |tactics, context| {
+            tactics.iter_mut().for_each(|tactic| tactic.handle_timer(context))
+        });
+        // After the core's timer, its frames for these windows are still to be passed to `handle_transmit`.
+        while !is_core_due
+            && self.get_unused_window_us(node).is_some_and(|time_us| time_us <= now_us)
+            && let Some(window) = self.unused_windows.pop_front()
+        {
+            let leader = node.leadership().get_tenure_at(window.start).map(|tenure| tenure.leader);
+            if node.schedule().is_some_and(|schedule| Some(schedule.plan.leader) == leader) {
+                self.use_turn(node, now_us, Turn::new(window.start, Some(window.duty), window.body_bytes));
+            }
         }
     }
 
-    fn handle_transmit(&mut self, core: &dyn Core, now_us: i64, start_us: i64, payload: &[u8]) {
-        let node: &Node = core.downcast_ref().expect(WRONG_CORE);
-        let Some(grid_us) = node.clock().to_grid_us(start_us) else { return };
-        let Ok((index, frame)) = Frame::open(&self.resources.identity.link_key, get_slot(grid_us), payload) else {
-            return;
-        };
-        let window = node.plan().and_then(|plan| plan.find_window(index, grid_us));
-        // An appeal, a complaint or a term displaces a window of the plan at the start of the node's own slot.
-        let window = window.filter(|window| window.accepts(&frame));
-        let owner_payload_bytes = get_owner_payload_bytes(node.ledger().committee().node_count());
-        let turn = Turn {
-            start_us: window.map_or(grid_us, |window| window.start_us),
-            window,
-            payload_bytes: window.map_or(owner_payload_bytes, |window| window.payload_bytes),
-        };
-        self.strategy.use_turn(&mut Context::new(node, now_us, &mut self.resources), &turn, frame);
+    /// Delivers the result of one of the core's jobs.
+    pub fn handle_computed(&mut self, node: &mut Node, now_us: i64, result: JobResult) {
+        self.attach_to(node);
+        node.handle_computed(now_us, result);
+        // The result may be a plan, which changes the tactics' timers.
+        self.call_tactics(node, now_us, |tactics, context| {
+            tactics.iter_mut().for_each(|tactic| tactic.handle_timer(context))
+        });
     }
 
-    fn poll_transmission(&mut self) -> Option<Transmission> {
-        self.resources.outbox.pop_front()
+    /// Handles a frame that the core emitted for `start_us`.
+    pub fn handle_transmit(&mut self, node: &Node, now_us: i64, start_us: i64, payload: &[u8]) {
+        if let Some(turn) = decode_turn(node, LocalTime(start_us), payload) {
+            self.use_turn(node, now_us, turn);
+        }
+    }
+
+    /// Returns the next frame for the radio.
+    pub fn poll_transmission(&mut self) -> Option<Transmission> {
+        self.outbox.pop_front()
     }
 }
 
-/// Returns the core's next timer. As leader it is kept from deciding before its plan ends, when the strategy has its turn.
-fn get_core_timer_us(node: &Node, index: NodeIndex) -> i64 {
-    let timer_us = node.next_timer_us();
-    let own_plan =
-        node.plan().filter(|plan| plan.signed.directive.leader == index && matches!(plan.step(), Step::Vote { .. }));
-    let end_us = own_plan.and_then(|plan| node.clock().to_local_us(plan.end_us + TIMER_MARGIN_US));
-    end_us
-        .filter(|end_us| timer_us >= end_us - EARLY_DECISION_US - 2 * TIMER_MARGIN_US)
-        .map_or(timer_us, |end_us| end_us.max(timer_us))
+/// Returns the turn that starts at about `start`, with `payload` as its content.
+fn decode_turn(node: &Node, start: LocalTime, payload: &[u8]) -> Option<Turn> {
+    let (time, tolerance_us) = (node.link().to_grid(start)?, node.timing().get_tolerance_us());
+    let window = node.schedule().and_then(|schedule| schedule.find_window(time, tolerance_us));
+    let slot_start = GridTime::of_slot((time + tolerance_us).slot());
+    let (start, body_bytes) = match window {
+        _ if (time - slot_start).abs() <= tolerance_us => (slot_start, node.timing().get_owner_body_bytes()),
+        Some(window) => (window.start, window.body_bytes),
+        None => (time, MAX_BODY_BYTES),
+    };
+    let mut turn = Turn::new(start, window.map(|window| window.duty), body_bytes);
+    turn.set_content(match node.link().peek_body(start, payload) {
+        Some(body) => Frame::from_bytes(&body).map_or(Content::Body(body), Content::Frame),
+        None => Content::Payload(payload.to_vec()),
+    });
+    Some(turn)
 }
 
-/// Returns whether the node is the elected leader and its last plan, the core's or the strategy's, has just ended.
-fn is_directive_due(context: &Context, is_own_plan_over: bool) -> bool {
-    let (Some(plan), Some(grid_us)) = (context.node.plan(), context.get_grid_us()) else { return false };
-    let is_over = is_own_plan_over || (plan.end_us..plan.end_us + SLOT_US).contains(&grid_us);
-    let is_obeyed = context.now_us < context.node.leader_deadline_us();
-    is_over && is_obeyed && context.is_leading() && !matches!(plan.step(), Step::Elect { .. })
+/// Acts like an honest policy once the adversary is dropped.
+struct HostilePolicy(Weak<Mutex<Strategy>>);
+
+impl HostilePolicy {
+    fn call_tactics(&self, mut action: impl FnMut(&mut dyn Tactic, &mut Coalition)) {
+        if let Some(strategy) = self.0.upgrade() {
+            let Strategy { tactics, coalition } = &mut *strategy.lock();
+            tactics.iter_mut().for_each(|tactic| action(&mut **tactic, coalition));
+        }
+    }
+}
+
+impl LeaderPolicy for HostilePolicy {
+    fn edit_batches(&mut self, context: &LeaderContext, parent: &Ledger, batches: &mut Vec<OfferedBatch>) {
+        self.call_tactics(|tactic, coalition| tactic.edit_batches(context, coalition, parent, batches));
+    }
+
+    fn edit_proposal(&mut self, context: &LeaderContext, proposal: &mut Proposal) {
+        self.call_tactics(|tactic, coalition| tactic.edit_proposal(context, coalition, proposal));
+    }
+
+    fn edit_plan(&mut self, context: &LeaderContext, plan: &mut Plan) {
+        self.call_tactics(|tactic, coalition| tactic.edit_plan(context, coalition, plan));
+    }
+
+    fn allows_release(&mut self, context: &LeaderContext) -> bool {
+        let mut is_allowed = true;
+        self.call_tactics(|tactic, _| is_allowed &= tactic.allows_release(context));
+        is_allowed
+    }
 }

@@ -1,61 +1,88 @@
-//! Valid entries and chunks that no client submitted.
+//! Valid batches that no client submitted.
 
-use slotledger_crypto::Signature;
+use rand::Rng;
+use slotledger_consensus::batch::{Envelope, PAIR_KEY_DOMAIN, PairKey};
+use slotledger_consensus::schedule::Duty;
+use slotledger_consensus::statement::get_batch_message;
+use slotledger_consensus::wire::{APPEAL_HEADER_BYTES, Appeal, Frame, HashPrefix, Report, SizeClass};
+use slotledger_crypto::NodeIndex;
 use slotledger_ledger::{Batch, EncodedEntry, Entry, Line};
-use slotledger_protocol::statement::get_batch_message;
-use slotledger_protocol::wire::{CHUNK_OVERHEAD_BYTES, Chunk, EntryChunk, MAX_CHUNK_BYTES, SizeClass, Step};
+use slotledger_row_codec::RowModel;
 
-use crate::context::{Context, Turn};
+use crate::context::Context;
+use crate::turn::Turn;
 
-/// Returns a receipt of `quantity` of the first item. Quantities 1 and 2 have encodings of equal length.
+/// Returns a receipt of `quantity` of the first item.
 pub fn create_receipt(quantity: u64) -> EncodedEntry {
     let entry = Entry::Receive { line: Line { item: 0, quantity, lot: None }, expires_on: None };
     entry.encode().expect("quantity is within the ledger's range")
 }
 
-/// Returns whether the leader accepts this depot's batch in `turn` only with a signature.
-pub fn is_signature_required(context: &Context, turn: &Turn) -> bool {
-    let is_listed =
-        |step: &Step| matches!(step, Step::Collect(collect) if collect.signing_depots.contains(context.index));
-    turn.window.is_some_and(|window| window.sender.is_none())
-        || context.get_directive().is_some_and(|directive| is_listed(&directive.step))
+/// Returns enough receipts to fill `row_bytes`. No row model can compress their quantities.
+pub fn create_random_receipts(row_bytes: usize, rng: &mut impl Rng) -> Vec<EncodedEntry> {
+    (0..row_bytes.div_ceil(2)).map(|_| create_receipt(rng.random_range(1..1 << 17))).collect()
 }
 
-/// Returns a chunk at `offset` with as many copies of `entry` as fit in `turn`, up to `max_count`.
-pub fn fill_chunk(
-    context: &Context,
-    turn: &Turn,
-    entry: &EncodedEntry,
-    max_count: usize,
-    offset: u16,
-    is_signed: bool,
-) -> EntryChunk {
-    let offset = if is_signed { 0 } else { offset };
-    let header_bytes = CHUNK_OVERHEAD_BYTES + if offset > 0 { Chunk::OFFSET_BYTES } else { 0 };
-    let room_bytes = turn.payload_bytes.saturating_sub(header_bytes).min(MAX_CHUNK_BYTES);
-    let entry_bytes = room_bytes.saturating_sub(if is_signed { Signature::BYTES } else { 0 });
-    let entries = vec![entry.clone(); (entry_bytes / entry.as_bytes().len()).min(max_count)];
-    let signature = (is_signed && !entries.is_empty()).then(|| sign_entries(context, &entries));
-    EntryChunk { offset, entries, signature, ..Default::default() }
+/// Returns an appeal with this depot's signature on a receipt of `quantity`.
+pub fn create_appeal(context: &Context, report: Report, quantity: u64) -> Frame {
+    let (ledger, batch) =
+        (context.node.chain().ledger(), Batch { depot: context.index, entries: vec![create_receipt(quantity)] });
+    let max_bytes = context.node.timing().get_owner_body_bytes() - APPEAL_HEADER_BYTES;
+    let (first_sequence, (_, rows)) =
+        (ledger.get_next_sequence(context.index), RowModel::new().encode_prefix(&batch.entries, max_bytes));
+    let signature = context.coalition.sign(&get_batch_message(&ledger.chain_id(), &batch, first_sequence, None));
+    Frame::Appeal(report, Appeal { sequence: first_sequence as u8, signature, rows })
 }
 
-/// Signs `entries` as this depot's next batch.
-pub fn sign_entries(context: &Context, entries: &[EncodedEntry]) -> Signature {
-    let (ledger, batch) = (context.node.ledger(), Batch { depot: context.index, entries: entries.to_vec() });
-    context.sign(&get_batch_message(&ledger.chain_id(), &batch, ledger.get_next_sequence(context.index)))
+/// A grant's leader, parent and size, and whether it needs a signature.
+type GrantKey = (NodeIndex, HashPrefix, SizeClass, bool);
+
+/// Answers this depot's grants. A repeated grant gets the same bytes, so that its chunks add up.
+#[derive(Default)]
+pub struct BatchSource {
+    pair_key: Option<(NodeIndex, PairKey)>,
+    sealed_batch: Option<(GrantKey, Vec<u8>)>,
 }
 
-/// Returns an unsigned entry if it is this depot's turn in the coalition, and otherwise no entries. The core does not
-/// know the entry, so it does not acknowledge it, and the block needs a second round.
-pub fn build_unacknowledged_chunk(context: &Context, turn: &Turn, period_blocks: u64) -> Chunk {
-    let is_due = context.get_next_height() % period_blocks == context.get_rank() % period_blocks;
-    if !is_due || is_signature_required(context, turn) {
-        return Chunk::Entries(EntryChunk::default());
+impl BatchSource {
+    /// Returns the chunk for `turn`, if that is for one. `create_entries` gets the granted row bytes.
+    pub fn build_chunk(
+        &mut self,
+        context: &mut Context,
+        turn: &Turn,
+        create_entries: impl FnOnce(&mut Context, usize) -> Vec<EncodedEntry>,
+    ) -> Option<Frame> {
+        let (Some(Duty::Chunk(chunk_index)), Some(schedule)) = (turn.duty, context.node.schedule()) else {
+            return None;
+        };
+        let (grants, leader, depot) = (schedule.plan.find_grants()?, schedule.plan.leader, context.index);
+        let size = grants.sizes[grants.depots.iter().position(|granted| granted == depot)?];
+        let key @ (.., is_signed) = (leader, grants.parent, size, grants.signers.contains(depot));
+        if self.sealed_batch.as_ref().is_none_or(|(known_key, _)| *known_key != key) {
+            let view = context.node.chain().view();
+            let parent = view.find_ledger(&grants.parent)?;
+            let mut batch = Batch { depot, entries: create_entries(context, size.to_bytes()) };
+            let (entry_count, rows) =
+                view.get_model(parent.height() + 1)?.encode_prefix(&batch.entries, size.to_bytes());
+            batch.entries.truncate(entry_count);
+            let first_sequence = parent.get_next_sequence(depot);
+            let message = get_batch_message(&parent.chain_id(), &batch, first_sequence, Some(parent.block_hash()));
+            let envelope =
+                Envelope { signature: is_signed.then(|| context.coalition.sign(&message)), follows_parent: true, rows };
+            self.pair_key.take_if(|(peer, _)| *peer != leader);
+            let (_, pair_key) = self.pair_key.get_or_insert_with(|| {
+                let leader_key = &parent.committee().public_keys()[usize::from(leader)];
+                (
+                    leader,
+                    context.coalition.identity.secret_keys[&depot].derive_shared_secret(leader_key, PAIR_KEY_DOMAIN),
+                )
+            });
+            self.sealed_batch = Some((key, envelope.seal(pair_key, first_sequence)));
+        }
+        let ((_, bytes), range) = (self.sealed_batch.as_ref()?, &schedule.chunks[usize::from(chunk_index)].range);
+        bytes
+            .get(range.start..range.end.min(bytes.len()))
+            .filter(|data| !data.is_empty())
+            .map(|data| Frame::Chunk(data.to_vec()))
     }
-    let entry = create_receipt(1);
-    let mut chunk = fill_chunk(context, turn, &entry, 1, 0, false);
-    if chunk.entries.is_empty() {
-        chunk.backlog = SizeClass::covering(entry.as_bytes().len());
-    }
-    Chunk::Entries(chunk)
 }

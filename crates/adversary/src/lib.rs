@@ -1,17 +1,18 @@
 //! Hostile strategies for fault injection. `docs/adversaries.md` describes each one.
 //!
-//! An [`Adversary`] sits between an unmodified [`Core`](slotledger_core_api::Core) and its radio. The core keeps the
+//! An [`Adversary`] sits between an unmodified [`Node`](slotledger_consensus::Node) and its radio. The core keeps the
 //! clock, the ledger and the schedule; the strategy decides what the core receives and what goes on air in its turns.
 
 mod adversary;
-mod ballot;
+mod coalition;
 mod context;
 mod entries;
 mod identity;
-mod interface;
-mod leading;
-mod leased;
+mod plans;
 mod strategies;
+mod tactics;
+mod turn;
 
+pub use adversary::Adversary;
+pub use context::Transmission;
 pub use identity::{Identity, find_hostile_fault, select_coalition};
-pub use interface::{Adversary, Transmission, create_adversary};

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use slotledger_client::Client;
-use slotledger_core_api::{CoreKind, Options};
+use slotledger_core_api::Options;
 use slotledger_crypto::NodeIndex;
 use slotledger_medium::{ChannelConfig, MAX_NODE_COUNT, MediumConfig, MediumServer};
 use slotledger_node::{Config, Role};
@@ -49,8 +49,6 @@ pub struct ClusterOptions {
     pub spare_radio_count: usize,
     /// Whether the medium logs every frame and the nodes log every commit.
     pub is_recorded: bool,
-    /// The nodes' protocol core.
-    pub core: CoreKind,
 }
 
 impl ClusterOptions {
@@ -65,7 +63,6 @@ impl ClusterOptions {
             time_scale,
             spare_radio_count: 8,
             is_recorded: false,
-            core: CoreKind::default(),
         }
     }
 }
@@ -115,7 +112,7 @@ impl Cluster {
                 medium_address: manifest.medium_address.to_string(),
                 radio: options.radio,
                 commit_log_file: options.is_recorded.then(|| COMMIT_LOG_FILE.into()),
-                options: Options { core: options.core, ..Options::default() },
+                options: Options::default(),
                 ..read_toml(&config_path)?
             };
             replace_file(&config_path, &toml::to_string(&config)?, Access::Secret)?;

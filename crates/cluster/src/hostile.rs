@@ -8,7 +8,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
-use slotledger_adversary::{Adversary, Identity, Transmission, create_adversary};
+use slotledger_adversary::{Adversary, Identity, Transmission};
+use slotledger_consensus::Node;
 use slotledger_core_api::{Core, JobResult};
 use slotledger_crypto::Scheme;
 use slotledger_medium::UdpConnector;
@@ -43,7 +44,7 @@ pub struct HostileLink {
     connector: UdpConnector,
     assignment_path: PathBuf,
     assignment: Option<Assignment>,
-    adversary: Option<Box<dyn Adversary>>,
+    adversary: Option<Adversary>,
     next_reload_us: i64,
 }
 
@@ -65,7 +66,7 @@ impl HostileLink {
         Ok(())
     }
 
-    fn create_adversary(&self, assignment: &Assignment) -> anyhow::Result<Box<dyn Adversary>> {
+    fn create_adversary(&self, assignment: &Assignment) -> anyhow::Result<Adversary> {
         let mut secret_keys = BTreeMap::from([(self.config.index, self.config.load_secret_key()?)]);
         for path in &assignment.coalition_configs {
             let config = Config::load(path)?;
@@ -73,20 +74,20 @@ impl HostileLink {
         }
         let (index, link_key) = (self.config.index, self.config.load_link_key()?);
         let identity = Identity { index, secret_keys, link_key, scheme: Scheme::bls(), radio: self.config.radio };
-        create_adversary(self.config.options.core, &assignment.kind, assignment.position, identity, rand::random())
+        Adversary::new(&assignment.kind, assignment.position, identity, rand::random())
             .with_context(|| format!("fault kind {:?} is not hostile", assignment.kind))
     }
 }
 
 impl Link for HostileLink {
-    fn deliver_frame(&mut self, core: &mut dyn Core, now_us: i64, frame_start_us: i64, payload: &[u8]) {
+    fn deliver_frame(&mut self, core: &mut Node, now_us: i64, frame_start_us: i64, payload: &[u8]) {
         match &mut self.adversary {
             Some(adversary) => adversary.handle_frame(core, now_us, frame_start_us, payload),
             None => DirectLink.deliver_frame(core, now_us, frame_start_us, payload),
         }
     }
 
-    fn fire_timer(&mut self, core: &mut dyn Core, now_us: i64) {
+    fn fire_timer(&mut self, core: &mut Node, now_us: i64) {
         if now_us >= self.next_reload_us {
             self.next_reload_us = now_us + RELOAD_INTERVAL_US;
             // A node that ignored its fault would falsify the run, so the runner must see it exit.
@@ -101,24 +102,18 @@ impl Link for HostileLink {
         }
     }
 
-    fn deliver_result(&mut self, core: &mut dyn Core, now_us: i64, result: JobResult) {
+    fn deliver_result(&mut self, core: &mut Node, now_us: i64, result: JobResult) {
         match &mut self.adversary {
             Some(adversary) => adversary.handle_computed(core, now_us, result),
             None => DirectLink.deliver_result(core, now_us, result),
         }
     }
 
-    fn next_timer_us(&self, core: &dyn Core) -> i64 {
+    fn next_timer_us(&self, core: &Node) -> i64 {
         self.adversary.as_ref().map_or_else(|| core.next_timer_us(), |adversary| adversary.next_timer_us(core))
     }
 
-    fn send_frame(
-        &mut self,
-        core: &dyn Core,
-        radio: &dyn Radio,
-        start_us: i64,
-        payload: &[u8],
-    ) -> Result<(), RadioError> {
+    fn send_frame(&mut self, core: &Node, radio: &dyn Radio, start_us: i64, payload: &[u8]) -> Result<(), RadioError> {
         let Some(adversary) = &mut self.adversary else { return DirectLink.send_frame(core, radio, start_us, payload) };
         adversary.handle_transmit(core, radio.read_clock_us(), start_us, payload);
         Ok(())
@@ -127,7 +122,7 @@ impl Link for HostileLink {
     fn flush_frames(&mut self, _radio: &dyn Radio) -> Result<(), RadioError> {
         let radio = self.connector.get_radio().ok_or(RadioError::Detached)?;
         while let Some(Transmission { start_us, variants }) =
-            self.adversary.as_deref_mut().and_then(Adversary::poll_transmission)
+            self.adversary.as_mut().and_then(Adversary::poll_transmission)
         {
             radio.transmit_variants(start_us, variants)?;
         }

@@ -52,7 +52,7 @@ pub fn play_scenario(
         seed: options.seed,
         node_count: scenario.node_count,
         quorum: directory.quorum(),
-        slot_us: slotledger_clock::SLOT_US,
+        slot_us: slotledger_consensus::timing::SLOT_US,
         fault_nodes: schedule.into_fault_nodes(),
         extra: extra.into_iter().map(|(key, value)| (key.to_owned(), value)).collect(),
     };

@@ -62,27 +62,10 @@ pub struct Setup {
     pub options: Options,
 }
 
-/// A protocol core. All nodes of a cluster must run the same one.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
-#[serde(rename_all = "snake_case")]
-pub enum CoreKind {
-    /// The leader polls the nodes.
-    Polled,
-    /// The leader holds a lease that the nodes enforce.
-    #[default]
-    Leased,
-}
-
-/// Design switches. Nodes with the same `core` and otherwise different options work together.
+/// Design switches. Nodes with different options work together.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Options {
-    /// The protocol core.
-    pub core: CoreKind,
-    /// Signs every batch instead of authenticating it by the depot's notarize vote. A block then never waits for a
-    /// particular depot's vote. It is off because it costs 48 bytes per batch and so lengthens every block; turn it
-    /// on at a depot whose votes are often lost. See `journal/batch-authentication.md`.
-    pub always_sign_batches: bool,
     /// Replaces [`CHECKPOINT_INTERVAL_BLOCKS`](crate::CHECKPOINT_INTERVAL_BLOCKS), so that a short simulation has
     /// checkpoints. A node accepts only those at multiples of its own interval. See `journal/snapshots.md`.
     pub checkpoint_interval_blocks: Option<NonZeroU64>,

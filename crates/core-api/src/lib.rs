@@ -1,4 +1,4 @@
-//! The interface between a protocol core and its driver.
+//! The interface between the protocol core and its driver.
 //!
 //! A [`Core`] is a deterministic state machine with no I/O, clock or threads. The node process and the simulator are
 //! its drivers.
@@ -9,8 +9,6 @@ mod job;
 mod pending_queue;
 mod recovery;
 mod status;
-
-use std::any::Any;
 
 use slotledger_ledger::{Date, EncodedEntry, Ledger};
 
@@ -25,7 +23,7 @@ pub use status::*;
 ///
 /// Any call that takes `&mut self` may change [`Core::next_timer_us`] and produce outputs, so the driver drains
 /// [`Core::poll_output`] after each.
-pub trait Core: Any + Send {
+pub trait Core: Send {
     /// Handles a frame whose transmission started at `frame_start_us`. The bytes may be hostile.
     fn handle_frame(&mut self, now_us: i64, frame_start_us: i64, payload: &[u8]);
 
@@ -45,7 +43,7 @@ pub trait Core: Any + Send {
     fn handle_computed(&mut self, now_us: i64, result: JobResult);
 
     /// Sets the date that this node tells its peers, who show it as [`PeerStatus::date`].
-    fn set_witnessed_date(&mut self, _date: Option<Date>) {}
+    fn set_witnessed_date(&mut self, date: Option<Date>);
 
     /// Returns the next request to the driver.
     fn poll_output(&mut self) -> Option<Output>;
@@ -55,16 +53,4 @@ pub trait Core: Any + Send {
 
     /// Returns a snapshot of the core.
     fn get_status(&self, now_us: i64) -> Status;
-}
-
-impl dyn Core {
-    /// Returns the concrete core, if it is a `T`.
-    pub fn downcast_ref<T: Core>(&self) -> Option<&T> {
-        (self as &dyn Any).downcast_ref()
-    }
-
-    /// Returns the concrete core, if it is a `T`.
-    pub fn downcast_mut<T: Core>(&mut self) -> Option<&mut T> {
-        (self as &mut dyn Any).downcast_mut()
-    }
 }

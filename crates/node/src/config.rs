@@ -8,7 +8,7 @@ use std::{fs, io};
 
 use serde::de::DeserializeOwned;
 use serde::de::value::{Error as ValueError, StrDeserializer};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use slotledger_core_api::Options;
 use slotledger_crypto::{LinkKey, NodeIndex, SecretKey};
 use slotledger_http_api::Role;
@@ -16,6 +16,8 @@ use slotledger_ledger::Genesis;
 use slotledger_radio::RadioParameters;
 
 const MIN_TOKEN_LENGTH: usize = 16;
+/// The keys of `[options]` that earlier releases read. They are accepted and have no effect.
+const OBSOLETE_OPTION_KEYS: [&str; 2] = ["core", "always_sign_batches"];
 
 /// The content of a node's TOML configuration file. Relative paths start at the file's directory.
 #[derive(Clone, Serialize, Deserialize)]
@@ -44,7 +46,7 @@ pub struct Config {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub commit_log_file: Option<PathBuf>,
     /// The protocol's design switches.
-    #[serde(default, skip_serializing_if = "is_default")]
+    #[serde(default, skip_serializing_if = "is_default", deserialize_with = "deserialize_options")]
     pub options: Options,
     /// The limits on HTTP requests.
     #[serde(default)]
@@ -197,6 +199,12 @@ fn read_secret_file(path: &Path) -> Result<String, ConfigError> {
         return Err(ConfigError::Permissions { path: path.into(), mode });
     }
     fs::read_to_string(path).map_err(to_read_error)
+}
+
+fn deserialize_options<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Options, D::Error> {
+    let mut table = toml::Table::deserialize(deserializer)?;
+    table.retain(|key, _| !OBSOLETE_OPTION_KEYS.contains(&key));
+    table.try_into().map_err(serde::de::Error::custom)
 }
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {

@@ -9,12 +9,12 @@ use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
 use prometheus_client::metrics::histogram::Histogram;
-use slotledger_core_api::{JobQueue, Setup, Status, SubmitError, Ticket, WriteId};
+use slotledger_consensus::Node;
+use slotledger_core_api::{Core, JobQueue, Setup, Status, SubmitError, Ticket, WriteId};
 use slotledger_ledger::Date;
 use slotledger_radio::{Radio, RadioConnector, RadioError, RadioStatus, ThreadClass, set_thread_class};
 use slotledger_replica::{Action, BatchingCore, Submission};
 
-use crate::cores::create_core;
 use crate::error::{FailureSender, NodeError};
 use crate::link::Link;
 use crate::write_queue::WriteQueue;
@@ -40,7 +40,7 @@ struct BootedCore {
 }
 
 struct CoreState {
-    node: BatchingCore,
+    node: BatchingCore<Node>,
     link: Box<dyn Link>,
     /// The time of the next timer.
     deadline_us: i64,
@@ -62,7 +62,7 @@ impl Driver {
         let Some(radio) = self.connect_radio(connector)? else { return Ok(false) };
         let now_us = radio.read_clock_us();
         let state = Mutex::new(CoreState {
-            node: BatchingCore::new(create_core(setup, now_us)?, abandoned_tickets),
+            node: BatchingCore::new(Node::new(setup, now_us)?, abandoned_tickets),
             link,
             deadline_us: now_us,
         });
@@ -98,7 +98,7 @@ impl Driver {
             if let Some(frame) = booted.radio.receive(STOP_CHECK_INTERVAL)? {
                 let state = &mut *booted.state.lock();
                 let now_us = booted.radio.read_clock_us();
-                state.link.deliver_frame(&mut *state.node.core, now_us, frame.start_us, &frame.payload);
+                state.link.deliver_frame(&mut state.node.core, now_us, frame.start_us, &frame.payload);
                 self.try_drain_outputs(booted, state)?;
             }
         }
@@ -117,7 +117,7 @@ impl Driver {
             if now_us >= state.deadline_us {
                 lateness.observe((now_us - state.deadline_us) as f64 / 1e6);
                 let CoreState { node, link, .. } = &mut *state;
-                link.fire_timer(&mut *node.core, now_us);
+                link.fire_timer(&mut node.core, now_us);
                 self.try_drain_outputs(booted, &mut state)?;
             }
             let timeout = booted.radio.get_wall_time_until(state.deadline_us).min(STOP_CHECK_INTERVAL);
@@ -139,7 +139,7 @@ impl Driver {
             drop(jobs);
             let result = (job.work)();
             let state = &mut *booted.state.lock();
-            state.link.deliver_result(&mut *state.node.core, booted.radio.read_clock_us(), result);
+            state.link.deliver_result(&mut state.node.core, booted.radio.read_clock_us(), result);
             self.try_drain_outputs(booted, state)?;
         }
         Ok(())
@@ -203,7 +203,7 @@ impl Driver {
         while let Some(action) = node.poll_action() {
             match action {
                 Action::Transmit(start_us, payload) => {
-                    link.send_frame(&*node.core, &*booted.radio, start_us, &payload)?
+                    link.send_frame(&node.core, &*booted.radio, start_us, &payload)?
                 }
                 Action::Compute(job) => {
                     booted.jobs.lock().push(job);
@@ -216,7 +216,7 @@ impl Driver {
         if let Some(batch) = node.take_batch() {
             self.write_queue.push_batch(batch);
         }
-        let next_deadline_us = link.next_timer_us(&*node.core);
+        let next_deadline_us = link.next_timer_us(&node.core);
         if next_deadline_us < std::mem::replace(deadline_us, next_deadline_us) {
             booted.deadline_advanced.notify_one();
         }

@@ -10,7 +10,6 @@
 mod block_store;
 mod commit_log;
 mod config;
-mod cores;
 mod diagnosis;
 mod driver;
 mod error;

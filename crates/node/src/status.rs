@@ -41,7 +41,7 @@ pub(crate) fn collect_status(shared: &Shared, min_height: u64) -> NodeStatus {
         history_gaps: (view.gaps.iter())
             .map(|gap| HistoryGap { first_height: gap.first_height, last_height: gap.last_height })
             .collect(),
-        slot_us: slotledger_clock::SLOT_US,
+        slot_us: slotledger_consensus::timing::SLOT_US,
         depot: shared.config.index,
         chain_id: hex::encode(ledger.chain_id()),
         date: ledger.date(),

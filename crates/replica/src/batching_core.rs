@@ -17,17 +17,17 @@ pub enum Action {
 }
 
 /// Wraps a core. After each call into it, drain [`BatchingCore::poll_action`], then [`BatchingCore::take_batch`].
-pub struct BatchingCore {
+pub struct BatchingCore<C> {
     /// The core.
-    pub core: Box<dyn Core>,
+    pub core: C,
     /// The committee after the last write.
     committee: Committee,
     batch: WriteBatch,
 }
 
-impl BatchingCore {
+impl<C: Core> BatchingCore<C> {
     /// Wraps a `core` that has just booted. `abandoned_tickets` is from [`BootState`](crate::BootState).
-    pub fn new(core: Box<dyn Core>, abandoned_tickets: Vec<Ticket>) -> Self {
+    pub fn new(core: C, abandoned_tickets: Vec<Ticket>) -> Self {
         let committee = core.ledger().committee().clone();
         Self { core, committee, batch: WriteBatch { abandoned_tickets, ..WriteBatch::default() } }
     }

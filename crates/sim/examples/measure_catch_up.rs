@@ -72,7 +72,6 @@ fn main() {
     let wipe = Fault { at_us: SECOND_US, until_us: Some(BOOT_S * SECOND_US), kind: FaultKind::Wipe, nodes };
     let scenario = Scenario { faults: vec![wipe], workload, ..empty_scenario.clone() };
     let mut settings = Settings { seed, uses_stand_in_signatures: true, ..Settings::default() };
-    settings.options.core = slotledger_core_api::CoreKind::Leased;
     settings.options.checkpoint_interval_blocks = (mode == "blocks").then_some(NonZeroU64::MAX);
 
     let (mut rows, mut block_bytes) = (Vec::new(), 0);

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use rand::Rng;
-use slotledger_adversary::{Identity, create_adversary, find_hostile_fault, select_coalition};
+use slotledger_adversary::{Adversary, Identity, find_hostile_fault, select_coalition};
 use slotledger_crypto::NodeIndex;
 use slotledger_scenario::{Fault, FaultKind, FaultNodes, to_seconds};
 
@@ -130,7 +130,7 @@ impl Simulation<'_> {
             radio: self.scenario.radio,
         };
         let adversary = find_hostile_fault(node, self.get_active_faults())
-            .and_then(|(kind, position)| create_adversary(self.world.options.core, kind, position, identity, seed));
+            .and_then(|(kind, position)| Adversary::new(kind, position, identity, seed));
         self.hosts[usize::from(node)].set_adversary(&mut self.world, adversary);
     }
 }

@@ -6,7 +6,6 @@ use slotledger_core_api::{CertifiedState, RETAINED_CHECKPOINT_COUNT};
 use slotledger_crypto::{Aggregate, NodeSet};
 use slotledger_ledger::{Block, BlockError, Certificate, CertifiedBlock, CommitProof, Ledger, get_finalize_message};
 
-use crate::cores::encode_idle_voting_state;
 use crate::host::Host;
 use crate::world::World;
 
@@ -43,7 +42,7 @@ pub fn store_history(
     for host in hosts {
         host.disk.chain.lock().history = Arc::clone(&history);
         host.disk.base_ledger = Some(ledger.clone());
-        host.disk.voting_state = (!history.is_empty()).then(|| encode_idle_voting_state(world.options.core));
+        host.disk.voting_state = (!history.is_empty()).then(slotledger_consensus::encode_idle_voting_state);
         states.iter().for_each(|state| host.store_checkpoint(world, state));
     }
     Ok(())

@@ -2,11 +2,11 @@
 //!
 //! The same scenario and [`Settings`] give the same record, byte for byte. [`search`] draws random scenarios.
 
-mod cores;
 mod disk;
 mod faults;
 mod history;
 mod host;
+mod link_probe;
 pub mod officers;
 mod profile;
 mod queue;

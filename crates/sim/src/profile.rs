@@ -3,10 +3,9 @@
 use std::collections::BTreeMap;
 
 use serde::Serialize;
-use slotledger_clock::SLOT_US;
 use slotledger_core_api::{Event, StepKind, Ticket};
 use slotledger_crypto::NodeIndex;
-use slotledger_protocol::wire::FrameKind;
+use slotledger_link::SLOT_US;
 use slotledger_radio::RadioParameters;
 use slotledger_scenario::{Distribution, EntryRow, Scenario, to_seconds};
 
@@ -61,7 +60,7 @@ struct Sending {
 #[derive(Default)]
 pub struct Profile {
     /// The frames of nodes that follow the protocol.
-    pub frames: BTreeMap<FrameKind, Total>,
+    pub frames: BTreeMap<&'static str, Total>,
     /// The channel time that the leaders' directives planned.
     pub steps: BTreeMap<StepKind, Total>,
     /// How often a directive came from another node than the one before.
@@ -86,10 +85,8 @@ pub fn to_usage<Key: Copy + Ord>(totals: &BTreeMap<Key, Total>, duration_us: i64
 }
 
 impl Profile {
-    pub fn record_frame(&mut self, payload: &[u8]) {
-        if let Some(kind) = FrameKind::of(payload) {
-            self.frames.entry(kind).or_default().add(RadioParameters::DEFAULT.get_airtime_us(payload.len()));
-        }
+    pub fn record_frame(&mut self, kind: &'static str, payload_bytes: usize) {
+        self.frames.entry(kind).or_default().add(RadioParameters::DEFAULT.get_airtime_us(payload_bytes));
     }
 
     /// Records `event` of `node`, whose queue holds `queued_rows`.

@@ -3,8 +3,8 @@
 use std::cmp::Reverse;
 
 use serde_json::json;
-use slotledger_clock::SLOT_US;
 use slotledger_ledger::EntryRequest;
+use slotledger_link::SLOT_US;
 use slotledger_scenario::{BalanceRow, EntryRow, Figures, LedgerRow, Mode, RunMetadata, RunRecord, Selection};
 
 use crate::Simulation;

@@ -17,7 +17,6 @@ use std::{iter, thread};
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use slotledger_core_api::{CoreKind, Options};
 use slotledger_crypto::NodeIndex;
 use slotledger_scenario::{
     LoadPhase, SECOND_US, Scenario, Skew, WorkloadRow, check_ledger, create_catalog, generate_workload,
@@ -59,7 +58,7 @@ pub struct Case {
 
 impl Case {
     /// Draws the case of `seed`.
-    pub fn draw(core: CoreKind, size: Size, seed: u64) -> Self {
+    pub fn draw(size: Size, seed: u64) -> Self {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
         let node_count = if size == Size::Small { rng.random_range(4..=16) } else { 150 };
         let mut scenario = Scenario {
@@ -89,7 +88,7 @@ impl Case {
         }
         let mut all_nodes: Vec<NodeIndex> = (0..node_count as NodeIndex).collect();
         all_nodes.shuffle(rng);
-        let has_changes = core == CoreKind::Leased && rng.random();
+        let has_changes = rng.random();
         // With 3f + 3 nodes, the genesis has the same f and the same quorum without the last one.
         let has_outside_node = has_changes && node_count % 3 == 0 && rng.random();
         if has_outside_node {
@@ -112,11 +111,9 @@ impl Case {
         let is_degraded = rng.random();
         let max_loss = if is_degraded { MAX_SAFETY_LOSS } else { scenario.medium.loss };
         let safety_phase_loss = rng.random_range(scenario.medium.loss..=max_loss);
-        let options = Options { core, ..Options::default() };
         let settings = Settings {
             seed,
             uses_stand_in_signatures: size == Size::Small,
-            options,
             has_officer: has_changes,
             outside_node_count: has_outside_node.into(),
             ..Settings::default()
@@ -221,20 +218,12 @@ fn get_panic_message(panic: &(dyn Any + Send)) -> &str {
 }
 
 /// Plays the cases of `seeds` on `thread_count` threads, and passes each one's seed and failures to `report`.
-pub fn search(
-    core: CoreKind,
-    size: Size,
-    seeds: Range<u64>,
-    thread_count: usize,
-    report: impl Fn(u64, Vec<String>) + Sync,
-) {
+pub fn search(size: Size, seeds: Range<u64>, thread_count: usize, report: impl Fn(u64, Vec<String>) + Sync) {
     let seeds = Mutex::new(seeds);
     let take_seed = || seeds.lock().ok()?.next();
     thread::scope(|scope| {
         for _ in 0..thread_count {
-            scope.spawn(|| {
-                iter::from_fn(take_seed).for_each(|seed| report(seed, Case::draw(core, size, seed).play().1))
-            });
+            scope.spawn(|| iter::from_fn(take_seed).for_each(|seed| report(seed, Case::draw(size, seed).play().1)));
         }
     });
 }

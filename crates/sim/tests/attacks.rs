@@ -1,4 +1,4 @@
-//! On the leased core, every honest entry commits in time under each hostile strategy.
+//! Every honest entry commits in time under each hostile strategy.
 //!
 //! `tests/planted_bugs.py` removes one defence at a time, and requires the test of a strategy to fail without it.
 
@@ -8,7 +8,6 @@ mod common;
 use common::{create_fault, create_scenario, create_settings};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use slotledger_core_api::CoreKind;
 use slotledger_scenario::*;
 use slotledger_sim::simulate;
 
@@ -24,8 +23,6 @@ const MILD_MAX_LATENCY_S: f64 = 45.0;
 const SPAM_MAX_LATENCY_S: f64 = 25.0;
 /// The same while bids are jammed, so that the grid's time must name an honest leader.
 const JAMMED_BIDS_MAX_LATENCY_S: f64 = 110.0;
-/// The strategies under which entries take longer than [`MAX_LATENCY_S`]. `docs/leased-adversaries.md` has the figures.
-const UNMET_STRATEGIES: &[Strategy] = &[Strategy::Flood];
 
 struct Attack {
     scenario: Scenario,
@@ -41,9 +38,7 @@ impl Attack {
         let load = LoadPhase { from_s: 40, until_s: 360, rate_per_s: 8.0 };
         scenario.workload =
             generate_workload(&scenario, &[load], TrafficShape::COUNTER, &mut ChaCha8Rng::seed_from_u64(1));
-        let mut settings = create_settings(seed);
-        settings.options.core = CoreKind::Leased;
-        let run = simulate(&scenario, &settings).unwrap();
+        let run = simulate(&scenario, &create_settings(seed)).unwrap();
         assert_eq!(run.violation, None);
         let figures = Figures::compute(&scenario, &run.record, &Selection::default());
         assert_eq!(check_record(&scenario, &run.record).first(), None);
@@ -108,6 +103,7 @@ define_tests! {
     survives_replay: Replay,
     survives_eclipse: Eclipse,
     survives_covert: Covert,
+    survives_flood: Flood,
     survives_conceal: Conceal,
     survives_split: Split,
     survives_repudiate: Repudiate,
@@ -122,9 +118,7 @@ define_tests! {
 
 #[test]
 fn every_strategy_has_a_test() {
-    let mut strategies = [&Strategy::BASIC[..], &Strategy::TARGETED].concat();
-    strategies.retain(|strategy| !UNMET_STRATEGIES.contains(strategy));
-    assert_eq!(STRATEGIES, strategies);
+    assert_eq!(STRATEGIES, [&Strategy::BASIC[..], &Strategy::TARGETED].concat());
 }
 
 #[test]

@@ -24,14 +24,8 @@ fn create_long_scenario(faults: Vec<Fault>, duration_s: i64) -> Scenario {
     scenario
 }
 
-fn create_leased_settings() -> Settings {
-    let mut settings = create_settings(1);
-    settings.options.core = slotledger_core_api::CoreKind::Leased;
-    settings
-}
-
 fn create_short_interval_settings() -> Settings {
-    let mut settings = create_leased_settings();
+    let mut settings = create_settings(1);
     settings.options.checkpoint_interval_blocks = NonZeroU64::new(INTERVAL_BLOCKS);
     settings
 }
@@ -159,8 +153,7 @@ fn one_transfer_serves_several_laggards() {
     let measure_recovery_s = |nodes: &[NodeIndex], seed| {
         let scenario = create_history_scenario(vec![create_fault(FaultKind::Wipe, nodes, 20, 30)]);
         let mut simulation =
-            Simulation::with_history(&scenario, &Settings { seed, ..create_leased_settings() }, generate_history_block)
-                .unwrap();
+            Simulation::with_history(&scenario, &create_settings(seed), generate_history_block).unwrap();
         run_until_condition(&mut simulation, 31, |simulation| nodes.iter().all(|&node| is_ready(simulation, node))) - 30
     };
     let [single_s, shared_s] =
@@ -172,13 +165,11 @@ fn one_transfer_serves_several_laggards() {
 fn download_continues_under_a_new_leader() {
     // The simulation is deterministic, so a run without the crash shows when the download is under way.
     let scenario = create_history_scenario(vec![create_fault(FaultKind::Wipe, &[3], 20, 30)]);
-    let mut simulation =
-        Simulation::with_history(&scenario, &create_leased_settings(), generate_history_block).unwrap();
+    let mut simulation = Simulation::with_history(&scenario, &create_settings(1), generate_history_block).unwrap();
     let crash_s = run_until_condition(&mut simulation, 31, |simulation| get_received_bytes(simulation, 3) > Some(0));
     let proposer_crash = Fault { nodes: FaultNodes::Proposer, ..create_fault(FaultKind::Crash, &[], crash_s, 3000) };
     let scenario = create_history_scenario(vec![create_fault(FaultKind::Wipe, &[3], 20, 30), proposer_crash]);
-    let mut simulation =
-        Simulation::with_history(&scenario, &create_leased_settings(), generate_history_block).unwrap();
+    let mut simulation = Simulation::with_history(&scenario, &create_settings(1), generate_history_block).unwrap();
     simulation.run_until(crash_s * SECOND_US);
     let bytes_at_crash = get_received_bytes(&simulation, 3).unwrap();
     assert!(bytes_at_crash > 0);
@@ -199,7 +190,7 @@ fn encode_history_state(scenario: &Scenario, alter_block: impl Fn(&mut Block)) -
         alter_block(&mut block);
         Some(block)
     };
-    Simulation::with_history(scenario, &create_leased_settings(), generate_block).unwrap();
+    Simulation::with_history(scenario, &create_settings(1), generate_block).unwrap();
     stream
 }
 
@@ -216,8 +207,7 @@ fn corrupt_or_forged_stream_is_refused_and_the_genuine_one_completes_the_downloa
         }
     });
     for stream in [corrupt_stream, forged_stream] {
-        let mut simulation =
-            Simulation::with_history(&scenario, &create_leased_settings(), generate_history_block).unwrap();
+        let mut simulation = Simulation::with_history(&scenario, &create_settings(1), generate_history_block).unwrap();
         simulation.replace_state_streams(&stream);
         simulation.run_until(400 * SECOND_US);
         let (status, height) = simulation.get_status(3).unwrap();

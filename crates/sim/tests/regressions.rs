@@ -5,21 +5,13 @@ mod common;
 use common::{create_fault, create_scenario, create_settings, play_checked};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use slotledger_core_api::CoreKind;
 use slotledger_scenario::*;
 use slotledger_sim::simulate;
 
 /// Asserts for each of `seeds` that every row of an honest depot commits.
 fn check_liveness(scenario: &Scenario, seeds: impl IntoIterator<Item = u64>) {
-    check_core_liveness(CoreKind::default(), scenario, seeds);
-}
-
-/// The same as [`check_liveness`], on `core`.
-fn check_core_liveness(core: CoreKind, scenario: &Scenario, seeds: impl IntoIterator<Item = u64>) {
     for seed in seeds {
-        let mut settings = create_settings(seed);
-        settings.options.core = core;
-        let run = simulate(scenario, &settings).unwrap();
+        let run = simulate(scenario, &create_settings(seed)).unwrap();
         assert_eq!(run.violation, None, "seed {seed}");
         let hostile_nodes = run.record.get_fault_nodes(scenario, |fault| fault.kind.is_hostile());
         let mut rows = scenario.workload.iter().zip(&run.record.entries);
@@ -61,7 +53,6 @@ fn node_with_lossy_links_catches_up() {
 
 /// Node 6 loses over 98% of the frames of four of its six peers.
 #[test]
-#[ignore = "a known limit; see docs/simulation.md"]
 fn node_with_mostly_dead_links_catches_up() {
     check_liveness(&create_valley_scenario(), [39]);
 }
@@ -95,9 +86,7 @@ fn depot_with_a_dead_link_to_the_leader_commits_under_common_loss() {
     check_liveness(&create_common_loss_valley_scenario(), [0, 1, 2, 4, 6]);
 }
 
-/// With these seeds, some entries are not committed 240 s after the load ends.
 #[test]
-#[ignore = "a known limit; see docs/simulation.md"]
 fn every_depot_of_a_valley_commits_under_common_loss() {
     check_liveness(&create_common_loss_valley_scenario(), [3, 5]);
 }
@@ -122,19 +111,9 @@ fn notarization_signer_that_rebooted_receives_the_body_again() {
 
 /// Seven and six of 13 nodes found two grids, and elect without end. Only their beacons can reach the other side.
 #[test]
-fn leased_core_merges_two_grids_without_a_quorum() {
+fn two_grids_without_a_quorum_merge() {
     let partition = create_fault(FaultKind::Partition, &[7, 8, 9, 10, 11, 12], 0, 120);
     let mut scenario = Scenario { node_count: 13, ..create_scenario(vec![partition]) };
     (scenario.medium.loss, scenario.medium.clock_offset_ms) = (0.05, 36e6);
-    check_core_liveness(CoreKind::Leased, &scenario, 0..5);
-}
-
-#[test]
-fn leased_core_serves_a_node_with_mostly_dead_links() {
-    check_core_liveness(CoreKind::Leased, &create_valley_scenario(), [39]);
-}
-
-#[test]
-fn leased_core_commits_for_every_depot_of_a_valley_under_common_loss() {
-    check_core_liveness(CoreKind::Leased, &create_common_loss_valley_scenario(), [3, 5]);
+    check_liveness(&scenario, 0..5);
 }

@@ -3,15 +3,14 @@
 mod common;
 
 use common::{create_fault, create_scenario, create_settings, play_checked};
-use slotledger_core_api::{CoreKind, Options, State};
+use slotledger_core_api::{Options, State};
 use slotledger_replica::{Refusal, StaleReason};
 use slotledger_scenario::{FaultKind, Figures, SECOND_US, Scenario, Selection};
 use slotledger_sim::officers::{Change, Officers};
 use slotledger_sim::{Settings, Simulation};
 
 fn start_simulation(scenario: &Scenario) -> Simulation<'_> {
-    let options = Options { core: CoreKind::Leased, ..Options::default() };
-    Simulation::new(scenario, &Settings { options, has_officer: true, ..create_settings(1) }).unwrap()
+    Simulation::new(scenario, &Settings { has_officer: true, ..create_settings(1) }).unwrap()
 }
 
 fn get_state(simulation: &Simulation, node: u16) -> State {
@@ -40,7 +39,7 @@ fn more_than_f_lost_disks_are_named_and_resume_height_ends_the_stall() {
     simulation.run_until(240 * SECOND_US);
     assert_eq!(Vec::from_iter((0..7).map(|node| get_state(&simulation, node))), [State::DisksLost; 7]);
     let resume_height = (0..7).map(|node| simulation.get_ledger(node).unwrap().height()).max();
-    simulation.set_options(Options { core: CoreKind::Leased, resume_height, ..Options::default() });
+    simulation.set_options(Options { resume_height, ..Options::default() });
     simulation.restart_node(0);
     simulation.run_until(400 * SECOND_US);
     assert_eq!(Vec::from_iter((0..7).map(|node| get_state(&simulation, node))), [State::Ready; 7]);

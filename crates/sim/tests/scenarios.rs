@@ -3,39 +3,21 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use slotledger_core_api::CoreKind;
 use slotledger_scenario::{Level, Template};
 use slotledger_sim::{Settings, simulate};
 
 const SEED: u64 = 1;
-/// The templates whose promise-level limits the default core does not meet.
-const UNMET_NAMES: &[&str] = &[
-    "babble_periodic",
-    "churn",
-    "counter",
-    "counter_capacity",
-    "counter_mixed",
-    "counter_silent",
-    "covert",
-    "eclipse",
-    "proposer_hunt",
-    "random",
-    "slow_host",
-    "slow_radio",
-    "valley_blackout",
-];
 
 fn get_template_directory() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios")
 }
 
-fn check_scenario(core: CoreKind, name: &str) {
+fn check_scenario(name: &str) {
     let template = Template::load(&get_template_directory().join(format!("{name}.toml"))).unwrap();
     let (scenario, limits) = template.generate(SEED).unwrap();
     // The main job and the small cluster cover BLS. The stand-in shortens the other runs.
     let uses_stand_in_signatures = !matches!(name, "burst" | "small");
-    let mut settings = Settings { seed: SEED, uses_stand_in_signatures, ..Settings::default() };
-    settings.options.core = core;
+    let settings = Settings { seed: SEED, uses_stand_in_signatures, ..Settings::default() };
     let run = simulate(&scenario, &settings).unwrap();
     assert_eq!(run.violation, None, "{name} with seed {SEED}");
     let (figures, failures) = limits.check(&scenario, &run.record, Level::Promise);
@@ -44,13 +26,12 @@ fn check_scenario(core: CoreKind, name: &str) {
 }
 
 macro_rules! define_tests {
-    ($($(#[$attribute:meta])* $name:ident,)*) => {
+    ($($name:ident,)*) => {
         const NAMES: &[&str] = &[$(stringify!($name)),*];
         $(
             #[test]
-            $(#[$attribute])*
             fn $name() {
-                check_scenario(CoreKind::default(), stringify!($name));
+                check_scenario(stringify!($name));
             }
         )*
     };
@@ -59,12 +40,20 @@ macro_rules! define_tests {
 define_tests! {
     babble,
     babble_aimed,
+    babble_periodic,
     blackout,
     burst,
     burst_loss,
     burst_zipf,
     capacity,
+    churn,
     common_loss,
+    counter,
+    counter_capacity,
+    counter_mixed,
+    counter_silent,
+    covert,
+    eclipse,
     equivocate,
     fork_attempt,
     garbage,
@@ -73,41 +62,20 @@ define_tests! {
     mixed,
     partition,
     pause,
+    proposer_hunt,
     quiet,
+    random,
     scale,
     silent,
+    slow_host,
+    slow_radio,
     small,
     spam,
     sudden_crash,
     time_lie,
     valley,
+    valley_blackout,
     withhold,
-}
-
-/// The templates whose promise-level limits only the leased core meets.
-mod leased {
-    macro_rules! define_leased_tests {
-        ($($name:ident,)*) => {
-            $(
-                #[test]
-                fn $name() {
-                    super::check_scenario(super::CoreKind::Leased, stringify!($name));
-                }
-            )*
-        };
-    }
-
-    define_leased_tests! {
-        babble_periodic,
-        churn,
-        counter,
-        counter_silent,
-        eclipse,
-        random,
-        slow_host,
-        slow_radio,
-        valley_blackout,
-    }
 }
 
 #[test]
@@ -115,7 +83,6 @@ fn every_template_has_a_test() {
     let file_names = fs::read_dir(get_template_directory()).unwrap().map(|entry| entry.unwrap().file_name());
     let mut names: Vec<_> =
         file_names.filter_map(|name| Some(name.to_str()?.strip_suffix(".toml")?.to_owned())).collect();
-    names.retain(|name| !UNMET_NAMES.contains(&name.as_str()));
     names.sort();
     assert_eq!(names, NAMES);
 }

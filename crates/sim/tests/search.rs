@@ -1,31 +1,24 @@
 //! A slice of the random fault search. `slotledger search` runs any number of seeds.
 
-use slotledger_core_api::CoreKind;
 use slotledger_sim::search::{Case, Size};
 
-fn check_seeds(core: CoreKind, size: Size, seeds: impl IntoIterator<Item = u64>) {
+fn check_seeds(size: Size, seeds: impl IntoIterator<Item = u64>) {
     let failures: Vec<_> = (seeds.into_iter())
-        .filter_map(|seed| Some(format!("seed {seed}: {}", Case::draw(core, size, seed).play().1.first()?)))
+        .filter_map(|seed| Some(format!("seed {seed}: {}", Case::draw(size, seed).play().1.first()?)))
         .collect();
-    let core_argument = format!("{core:?}").to_lowercase();
     let size_argument = format!("{size:?}").to_lowercase();
     assert!(
         failures.is_empty(),
-        "replay with `slotledger search --core {core_argument} --size {size_argument} --seed N --output DIR`: {failures:#?}"
+        "replay with `slotledger search --size {size_argument} --seed N --output DIR`: {failures:#?}"
     );
 }
 
 #[test]
 fn small_clusters_survive_random_faults() {
-    check_seeds(CoreKind::default(), Size::Small, 0..100);
+    check_seeds(Size::Small, 0..100);
 }
 
 #[test]
 fn large_cluster_survives_random_faults() {
-    check_seeds(CoreKind::default(), Size::Large, [0]);
-}
-
-#[test]
-fn small_leased_clusters_survive_random_faults() {
-    check_seeds(CoreKind::Leased, Size::Small, 0..100);
+    check_seeds(Size::Large, [0]);
 }

@@ -6,7 +6,6 @@ use std::path::PathBuf;
 use anyhow::{Context, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use slotledger_cluster::{ClusterDirectory, ClusterOptions, play_scenario};
-use slotledger_core_api::CoreKind;
 use slotledger_scenario::{Figures, Limits, SECOND_US, Scenario};
 
 use crate::commands::scenario::print_figures;
@@ -36,9 +35,6 @@ pub struct Arguments {
     /// Print the content of run.json
     #[arg(long)]
     json: bool,
-    /// The protocol core
-    #[arg(long, value_enum, default_value_t)]
-    core: CoreKind,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
@@ -64,7 +60,6 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         time_scale: arguments.time_scale,
         spare_radio_count: 0,
         is_recorded: true,
-        core: arguments.core,
     };
     let style = ProgressStyle::with_template("{bar:30} {pos}/{len} s of channel time, {msg}")?;
     let progress_bar = ProgressBar::new((scenario.duration_us / SECOND_US) as u64).with_style(style);

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use slotledger_cluster::{Cluster, ClusterDirectory, ClusterOptions};
-use slotledger_core_api::CoreKind;
 use slotledger_ledger::Catalog;
 
 use crate::output::{print_diagnostic, print_line};
@@ -36,9 +35,6 @@ pub struct Arguments {
     /// Channel time per wall time; lower it on a machine with few cores
     #[arg(long, value_name = "SCALE", default_value_t = 1.0)]
     time_scale: f64,
-    /// The protocol core
-    #[arg(long, value_enum, default_value_t)]
-    core: CoreKind,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
@@ -60,7 +56,6 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     );
     let mut options = ClusterOptions::new(std::env::current_exe()?, arguments.loss, arguments.time_scale);
     options.base_port = arguments.base_port;
-    options.core = arguments.core;
     let mut cluster = shutdown.attribute_error(Cluster::start(directory, &options))?;
     print_line(format!("{node_count} nodes are listening. Ctrl-C stops them."))?;
     super::print_addresses(&cluster)?;

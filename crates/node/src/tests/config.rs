@@ -22,6 +22,21 @@ fn invalid_configuration_names_the_cause() {
 }
 
 #[test]
+fn obsolete_options_are_ignored_and_unknown_options_are_refused() {
+    let depot = Depot::new();
+    let path = depot.directory.path().join("node.toml");
+    let text = fs::read_to_string(&path).unwrap();
+    let load_with_option = |option: &str| {
+        write_secret_file(&path, &format!("{text}\n[options]\n{option}\nresume_height = 7\n"));
+        Config::load(&path)
+    };
+    for option in ["core = 'polled'", "core = 'leased'", "always_sign_batches = true"] {
+        assert_eq!(load_with_option(option).unwrap().options.resume_height, Some(7), "{option}");
+    }
+    assert_error_contains(load_with_option("resume_heigth = 7"), "unknown field `resume_heigth`");
+}
+
+#[test]
 fn secret_that_others_can_read_is_refused() {
     let depot = Depot::new();
     fs::set_permissions(&depot.config.secret_key_file, fs::Permissions::from_mode(0o644)).unwrap();

@@ -8,16 +8,18 @@ use std::collections::{BTreeMap, VecDeque};
 
 use rand::Rng;
 use slotledger_adversary::{Adversary, Transmission};
-use slotledger_core_api::{Event as ProtocolEvent, JobResult, Setup, Status, Ticket};
+use slotledger_consensus::Node;
+use slotledger_core_api::{Core, Event as ProtocolEvent, JobResult, Setup, Status, Ticket};
 use slotledger_crypto::{NodeIndex, SecretKey};
 use slotledger_ledger::{Committee, Ledger};
+use slotledger_link::LocalTime;
 use slotledger_medium::TransmitError;
 use slotledger_replica::{Action, BatchingCore, BootState, REVIEW_INTERVAL_US, Replica, StaleReason, View};
 use slotledger_scenario::{DepotClient, Reply, to_seconds};
 use tracing::span::EnteredSpan;
 
-use crate::cores::{create_core, uses_link_key};
 use crate::disk::{Disk, WriteBuffer};
+use crate::link_probe::{get_frame_kind, uses_link_key};
 use crate::queue::Event;
 use crate::world::World;
 use processor::Processor;
@@ -34,7 +36,7 @@ enum Input<'a> {
 
 /// What a power cut destroys.
 struct Process {
-    node: BatchingCore,
+    node: BatchingCore<Node>,
     replica: Replica,
     view: View,
     processor: Processor,
@@ -70,7 +72,7 @@ pub struct Host {
     pub clock_error_days: i64,
     process: Option<Process>,
     is_paused: bool,
-    adversary: Option<Box<dyn Adversary>>,
+    adversary: Option<Adversary>,
     /// Whether the node has never been hostile.
     pub is_honest: bool,
 }
@@ -137,7 +139,7 @@ impl Host {
             options: world.options,
         };
         tracing::info!(height = written_height, "boot");
-        let node = match create_core(setup, world.get_local_us(self.index)) {
+        let node = match Node::new(setup, world.get_local_us(self.index)) {
             Ok(core) => BatchingCore::new(core, abandoned_tickets),
             Err(error) => return world.report_violation(self.index, format!("cannot start: {error}")),
         };
@@ -166,7 +168,7 @@ impl Host {
         if let Some(Process { node, view, .. }) = self.process.as_ref().filter(|_| self.is_honest)
             && view.ledger.get_link_key_envelope(self.index).is_some()
             && view.get_stale_reason() != Some(StaleReason::NotAMember)
-            && uses_link_key(&*node.core, &world.link_key, &world.genesis_ledger, world.radio)
+            && uses_link_key(node.core.link(), &world.link_key, &world.genesis_ledger, world.radio)
         {
             world.report_violation(self.index, "uses the revoked link key of the genesis".into());
         }
@@ -186,7 +188,7 @@ impl Host {
     }
 
     /// Makes the node hostile, or with `None` lets it follow the protocol again.
-    pub fn set_adversary(&mut self, world: &mut World, adversary: Option<Box<dyn Adversary>>) {
+    pub fn set_adversary(&mut self, world: &mut World, adversary: Option<Adversary>) {
         self.is_honest &= adversary.is_none();
         self.adversary = adversary;
         self.run_process(world);
@@ -238,7 +240,7 @@ impl Host {
 
     fn deliver_input(&mut self, world: &World, input: Input) {
         let Some(Process { node, processor, .. }) = &mut self.process else { return };
-        let (core, now_us) = (&mut *node.core, world.get_local_us(self.index));
+        let (core, now_us) = (&mut node.core, world.get_local_us(self.index));
         // An attacker's computer is arbitrarily fast.
         processor.verify_us = if self.adversary.is_some() { 0 } else { world.verify_us };
         processor.run_inline(world.now_us, || match (input, &mut self.adversary) {
@@ -267,10 +269,11 @@ impl Host {
         {
             match (process.node.poll_action(), &mut self.adversary) {
                 (Some(Action::Transmit(start_us, payload)), Some(adversary)) => {
-                    adversary.handle_transmit(&*process.node.core, world.get_local_us(self.index), start_us, &payload);
+                    adversary.handle_transmit(&process.node.core, world.get_local_us(self.index), start_us, &payload);
                 }
                 (Some(Action::Transmit(start_us, payload)), None) => {
-                    world.profile.record_frame(&payload);
+                    let kind = get_frame_kind(process.node.core.link(), LocalTime(start_us), &payload);
+                    world.profile.record_frame(kind, payload.len());
                     match world.channel.transmit(world.now_us, self.index, start_us, payload) {
                         Ok(_) => {}
                         Err(error @ TransmitError::Late(_)) => tracing::warn!(%error, "frame dropped"),
@@ -280,7 +283,7 @@ impl Host {
                 (Some(Action::Event(event)), _) => self.handle_event(world, &event),
                 (Some(Action::Compute(job)), _) => process.processor.push_job(job),
                 (None, adversary) => {
-                    let transmission = adversary.as_deref_mut().and_then(Adversary::poll_transmission);
+                    let transmission = adversary.as_mut().and_then(Adversary::poll_transmission);
                     let Some(Transmission { start_us, variants }) = transmission else {
                         self.queue_writes(world);
                         return true;
@@ -299,8 +302,7 @@ impl Host {
         let Some(process) = self.process.as_mut().filter(|_| !self.is_paused) else { return };
         let mut wake_us = process.processor.busy_until_us;
         if wake_us <= world.now_us {
-            let hostile_timer_us =
-                self.adversary.as_ref().map(|adversary| adversary.next_timer_us(&*process.node.core));
+            let hostile_timer_us = self.adversary.as_ref().map(|adversary| adversary.next_timer_us(&process.node.core));
             let timer_us = world
                 .channel
                 .to_true_us(self.index, hostile_timer_us.unwrap_or_else(|| process.node.core.next_timer_us()));

@@ -1,6 +1,6 @@
 //! The depot's client and the node's answers to it: what the HTTP API does on a real node.
 
-use slotledger_core_api::{SubmitError, Ticket};
+use slotledger_core_api::{Core, SubmitError, Ticket};
 use slotledger_ledger::EncodedEntry;
 use slotledger_replica::{
     AdmissionError, HostClock, NewSubmission, REVIEW_INTERVAL_US, Refusal, StaleReason, Store, Submission,

@@ -1,6 +1,6 @@
 //! The path of the core's writes to the disk, and back at boot.
 
-use slotledger_core_api::{CertifiedState, Commit, Ticket};
+use slotledger_core_api::{CertifiedState, Commit, Core, Ticket};
 use slotledger_ledger::Ledger;
 use slotledger_replica::{ChainStep, SubmissionState, WriteBatch};
 use slotledger_scenario::CommitRow;

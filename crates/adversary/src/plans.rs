@@ -9,8 +9,8 @@ use slotledger_consensus::wire::{Frame, ObjectKind, Plan, Report, Section, Short
 use slotledger_crypto::Signature;
 use slotledger_link::GridTime;
 
-use super::context::Context;
-use super::turn::Turn;
+use crate::context::Context;
+use crate::turn::Turn;
 
 /// A wait that stays below the silence timeout even if a node loses some of its frames.
 const WAIT_SECTIONS: [Section; 2] = [Section::Pause(400), Section::Heartbeat(3)];

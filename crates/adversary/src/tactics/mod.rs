@@ -18,10 +18,10 @@ use slotledger_consensus::wire::{Plan, Proposal};
 use slotledger_ledger::Ledger;
 use slotledger_link::LocalTime;
 
-use super::coalition::Coalition;
-use super::context::Context;
-use super::turn::{Content, Turn};
-use super::{entries, plans};
+use crate::coalition::Coalition;
+use crate::context::Context;
+use crate::turn::{Content, Turn};
+use crate::{entries, plans};
 
 pub use babble::{AimedBabble, Babble, Silence};
 pub use batches::{EquivocateBatches, Flood, Repudiate, Spam};

@@ -2,7 +2,7 @@
 
 use slotledger_scenario::{FaultKind, Strategy};
 
-use super::tactics::*;
+use crate::tactics::*;
 
 /// `censor` has ten victims among 150 nodes.
 const NODES_PER_CENSORED_DEPOT: usize = 15;
