@@ -1,4 +1,4 @@
-//! Cluster directories that release 0.1.0 wrote resume under `cluster up` with no manual step.
+//! Cluster directories that earlier releases wrote resume under `cluster up` with no manual step.
 
 mod fixture;
 
@@ -15,7 +15,7 @@ use slotledger_client::Client;
 use slotledger_cluster::Manifest;
 use tempfile::TempDir;
 
-/// A running copy of a directory in `tests/data/release-0.1.0`.
+/// A running copy of a directory in `tests/data`.
 struct UpgradedCluster {
     _process: BackgroundProcess,
     directory: TempDir,
@@ -40,7 +40,7 @@ impl UpgradedCluster {
     fn start(name: &str) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path();
-        copy_private_files(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/data/release-0.1.0").join(name), path);
+        copy_private_files(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/data").join(name), path);
         let arguments = ["cluster", "up", "--data-dir", ".", "--base-port", "0"];
         let process = BackgroundProcess::start(create_command(path).args(arguments));
         let manifest = wait_until("cluster.json exists", || read_json(&path.join("cluster.json")).ok());
@@ -81,7 +81,7 @@ impl UpgradedCluster {
 
 #[test]
 fn archive_and_receipt_verify() {
-    let cluster = UpgradedCluster::start("cluster");
+    let cluster = UpgradedCluster::start("release-0.1.0/cluster");
     for file_name in ["ledger.archive", "receipt.json"] {
         cluster.run_command(&format!("verify {file_name} --genesis genesis.json"));
     }
@@ -89,7 +89,7 @@ fn archive_and_receipt_verify() {
 
 #[test]
 fn cluster_with_a_pending_entry_a_lagging_node_and_a_rotated_link_key_resumes() {
-    let cluster = UpgradedCluster::start("cluster");
+    let cluster = UpgradedCluster::start("release-0.1.0/cluster");
     for file_name in ["ledger.archive", "receipt.json"] {
         cluster.run_command(&format!("verify {file_name} --genesis genesis.json"));
     }
@@ -107,19 +107,34 @@ fn cluster_with_a_pending_entry_a_lagging_node_and_a_rotated_link_key_resumes() 
     cluster.run_command("verify new-receipt.json --genesis genesis.json");
 }
 
-#[test]
-fn locked_block_is_the_one_that_commits() {
-    let cluster = UpgradedCluster::start("lock");
+/// Asserts that the locked block of the directory `name` commits, and that depot 0 then has `expected_rice_stock`.
+fn check_locked_block(name: &str, expected_rice_stock: u64) {
+    let cluster = UpgradedCluster::start(name);
     cluster.check_ids();
     let (lock, client) = (&cluster.expected["lock"], cluster.get_ready_client(0));
     let block: Value = client.get_block(lock["height"].as_u64().unwrap()).unwrap();
     assert_eq!(block["block_hash"], lock["block_hash"]);
-    assert_eq!(get_stock(&client, 0, "rice"), 100_000 - 1 - 2 - 3);
+    assert_eq!(get_stock(&client, 0, "rice"), expected_rice_stock);
+}
+
+#[test]
+fn locked_block_is_the_one_that_commits() {
+    check_locked_block("release-0.1.0/lock", 100_000 - 1 - 2 - 3);
+}
+
+#[test]
+fn block_that_the_polled_core_locked_under_rule_version_2_commits() {
+    check_locked_block("commit-218feb5/polled", 100_000 - 1 - 3);
+}
+
+#[test]
+fn block_that_the_optional_leased_core_locked_commits() {
+    check_locked_block("commit-218feb5/leased", 100_000 - 1 - 3);
 }
 
 #[test]
 fn partial_download_of_a_checkpoint_completes() {
-    let cluster = UpgradedCluster::start("checkpoint");
+    let cluster = UpgradedCluster::start("release-0.1.0/checkpoint");
     cluster.check_ids();
     assert_eq!(get_stock(&cluster.get_ready_client(0), 2, "rice"), cluster.expected["rice_stock_of_depot_2"]);
 }
