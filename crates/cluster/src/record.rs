@@ -7,21 +7,16 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
-use serde_json::Value;
 use slotledger_client::{AtHeight, Balances, Client};
 use slotledger_crypto::NodeIndex;
-use slotledger_scenario::{BalanceRow, CommitRow, EntryKind, FrameRow, LedgerRow};
+use slotledger_http_api::{BlockEntry, BlockReply};
+use slotledger_scenario::{BalanceRow, CommitRow, FrameRow, LedgerRow, Outcome};
 
 use crate::clock::ChannelClock;
 use crate::cluster::{COMMIT_LOG_FILE, FRAME_LOG_FILE};
 use crate::{Cluster, ClusterDirectory};
 
 const READ_TIMEOUT: Duration = Duration::from_secs(60);
-
-#[derive(Deserialize)]
-struct BlockReply {
-    entries: Vec<Value>,
-}
 
 /// Returns the ledger and the balances of the running node outside `excluded_nodes` that got furthest with no
 /// gap in its history.
@@ -51,12 +46,9 @@ fn read_ledger(client: &Client) -> anyhow::Result<(Vec<LedgerRow>, Vec<BalanceRo
         let read_block = |client: &Client| client.read_raw(&format!("/v1/blocks/{height}"), &query);
         let response = client.retry_until(Instant::now() + READ_TIMEOUT, read_block)?;
         let block: BlockReply = serde_json::from_reader(std::io::BufReader::new(response.into_body().into_reader()))?;
-        for (index, mut entry) in block.entries.into_iter().enumerate() {
-            // The record lists stock entries only, and no boot entries.
-            if EntryKind::deserialize(&entry["kind"]).is_ok() {
-                (entry["height"], entry["index"]) = (height.into(), index.into());
-                ledger.push(LedgerRow::deserialize(&entry).with_context(|| format!("unexpected entry {entry}"))?);
-            }
+        for BlockEntry { index, depot, entry, verdict, .. } in block.entries {
+            let outcome = if verdict.is_applied() { Outcome::Applied } else { Outcome::Rejected };
+            ledger.extend(LedgerRow::from_request(height, index as u32, depot, entry, outcome));
         }
     }
     let balances =
