@@ -12,17 +12,21 @@ import subprocess
 import sys
 import tempfile
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
+from queue import SimpleQueue
 
 REPOSITORY = Path(__file__).resolve().parent.parent
 # Little optimization and incremental builds, so that each bug takes seconds to build.
 CARGO_ENVIRONMENT = {
-    "CARGO_TARGET_DIR": str(REPOSITORY / "target/planted-bugs"),
+    "CARGO_TARGET_DIR": "target",
     "CARGO_INCREMENTAL": "1",
     "CARGO_PROFILE_DEV_OPT_LEVEL": "1",
     "CARGO_PROFILE_DEV_DEBUG": "false",
 }
+# An incremental build and a few tests keep about this many cores busy.
+CORES_PER_WORKER = 2
 
 
 @dataclass(frozen=True)
@@ -40,7 +44,8 @@ BUGS = [Bug(name, **table) for name, table in tomllib.loads(Path(__file__).with_
 
 
 def copy_repository(destination: Path) -> None:
-    """Copies what cargo needs. The copies get new modification times, so that no earlier build is reused."""
+    """Copies what cargo needs to the new directory `destination`."""
+    destination.mkdir()
     for name in ("Cargo.toml", "Cargo.lock"):
         shutil.copy(REPOSITORY / name, destination)
     for name in ("crates", "src", "scenarios", "tests/data"):
@@ -72,26 +77,47 @@ def check_bug(directory: Path, bug: Bug) -> str | None:
     return problem
 
 
+def check_bugs(work_directory: Path, bugs: list[Bug], worker_count: int) -> int:
+    """Checks `bugs` in `worker_count` copies of one build under `work_directory`. Returns the number of problems."""
+    original = work_directory / "original"
+    copy_repository(original)
+    free_directories: SimpleQueue[Path] = SimpleQueue()
+
+    def check_in_free_directory(bug: Bug) -> bool:
+        directory = free_directories.get()
+        try:
+            problem = check_bug(directory, bug)
+        finally:
+            free_directories.put(directory)
+        print(f"{bug.name}: {problem or 'caught by ' + ', '.join(bug.test[2:])}", flush=True)
+        return problem is not None
+
+    with ThreadPoolExecutor(worker_count) as executor:
+        controls = {tuple(bug.test): bug for bug in bugs}.values()
+        problems = list(filter(None, executor.map(lambda bug: run_test(original, bug, "ok"), controls)))
+        if problems:
+            sys.exit("\n".join(f"without a planted bug, {problem}" for problem in problems))
+        # The copies keep the modification times, so cargo rebuilds only what a bug changes.
+        copies = [work_directory / f"copy-{index}" for index in range(1, worker_count)]
+        for directory in [*executor.map(lambda copy: shutil.copytree(original, copy), copies), original]:
+            free_directories.put(directory)
+        # The simulator's tests take longest, and come last in planted_bugs.toml.
+        return sum(executor.map(check_in_free_directory, reversed(bugs)))
+
+
 def main() -> int:
     """Checks the selected bugs and returns the exit code."""
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help="bugs to plant (default: all)")
-    names = set(parser.parse_args().names)
+    default_job_count = max(1, len(os.sched_getaffinity(0)) // CORES_PER_WORKER)
+    parser.add_argument("--jobs", type=int, default=default_job_count, help="bugs at once (default: %(default)s)")
+    arguments = parser.parse_args()
+    names = set(arguments.names)
     if unknown_names := names - {bug.name for bug in BUGS}:
         parser.error(f"unknown bugs {sorted(unknown_names)}; choose from {[bug.name for bug in BUGS]}")
+    bugs = [bug for bug in BUGS if not names or bug.name in names]
     with tempfile.TemporaryDirectory() as directory_name:
-        directory = Path(directory_name)
-        copy_repository(directory)
-        bugs = [bug for bug in BUGS if not names or bug.name in names]
-        for bug in {tuple(bug.test): bug for bug in bugs}.values():
-            if problem := run_test(directory, bug, "ok"):
-                sys.exit(f"without a planted bug, {problem}")
-        problem_count = 0
-        for bug in bugs:
-            problem = check_bug(directory, bug)
-            problem_count += problem is not None
-            print(f"{bug.name}: {problem or 'caught by ' + ', '.join(bug.test[2:])}", flush=True)
-    return int(problem_count > 0)
+        return int(check_bugs(Path(directory_name), bugs, min(arguments.jobs, len(bugs))) > 0)
 
 
 if __name__ == "__main__":
