@@ -5,10 +5,10 @@ from typing import Any
 
 from simulations import Case
 
-MAIN_SCENARIOS = ("quiet", "burst", "silent", "sudden_crash")
-PEAK_SCENARIOS = {"burst": "no faults", "silent": "49 silent"}
+MAIN_SCENARIOS = ("quiet", "counter", "counter_silent", "sudden_crash")
+PEAK_SCENARIOS = {"counter": "no faults", "counter_silent": "49 silent"}
 LOSSES = (0.0, 0.15, 0.3, 0.4, 0.5)
-RATES_PER_S = (10, 40, 70, 100, 120, 150)
+RATES_PER_S = (10, 40, 100, 200, 300, 400)
 
 CURRENT = {name: Case(name, has_real_signatures=True) for name in MAIN_SCENARIOS}
 BASELINE = {name: Case(name, version="baseline", has_real_signatures=True) for name in MAIN_SCENARIOS}
@@ -17,7 +17,7 @@ STAND_IN = {name: Case(name) for name in PEAK_SCENARIOS}
 LOSS_SWEEPS = {
     name: {loss: Case(name, loss=None if loss == 0.3 else loss) for loss in LOSSES} for name in PEAK_SCENARIOS
 }
-LOAD_SWEEP = {rate: Case("burst", rate_per_s=None if rate == 40 else rate) for rate in RATES_PER_S}
+LOAD_SWEEP = {rate: Case("counter", rate_per_s=None if rate == 40 else rate) for rate in RATES_PER_S}
 
 
 def list_cases() -> list[Case]:

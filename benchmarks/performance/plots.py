@@ -25,7 +25,7 @@ def create_figure() -> tuple[Figure, Axes, Axes]:
 
 def plot_distribution(results: Results) -> Figure:
     figure, cumulative_axes, tail_axes = create_figure()
-    for name in ("quiet", "burst", "silent"):
+    for name in ("quiet", *cases.PEAK_SCENARIOS):
         latencies_s = [latency_s for run in results[cases.CURRENT[name]] for latency_s in run.latencies_s]
         cumulative_axes.ecdf(latencies_s, label=name)
         tail_axes.ecdf(latencies_s, complementary=True)

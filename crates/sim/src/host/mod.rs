@@ -272,7 +272,9 @@ impl Host {
                     adversary.handle_transmit(&process.node.core, world.get_local_us(self.index), start_us, &payload);
                 }
                 (Some(Action::Transmit(start_us, payload)), None) => {
-                    let kind = get_frame_kind(process.node.core.link(), LocalTime(start_us), &payload);
+                    let (link, start) = (process.node.core.link(), LocalTime(start_us));
+                    let kind = get_frame_kind(link, start, &payload);
+                    tracing::trace!(target: "frames", kind, grid_us = link.to_grid(start).map(|time| time.0), bytes = payload.len());
                     world.profile.record_frame(kind, payload.len());
                     match world.channel.transmit(world.now_us, self.index, start_us, payload) {
                         Ok(_) => {}
