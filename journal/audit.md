@@ -1,7 +1,7 @@
 # Auditing the promises from clients' records
 
 The auditors were models that had not written the protocol. They listed the promises, wrote `tests/audit`, and ran it.
-[guarantees.md](../docs/guarantees.md) has the method and the latest run.
+[development.md](../docs/development.md#the-audit) has the method.
 
 ## Decisions
 
@@ -49,7 +49,7 @@ Runs 1 to 3 counted only 429 as a refusal, and runs 4 and 5 also 503.
 | 5 | An honest leader was replaced after the pause, and another after the power cut of all | Not isolated; nodes lagged both times. | Open |
 | 1, 2, 4, 5 | 15 wiped or rolled-back nodes needed 309, 140, 312 and 336 s | Serving sends one segment between two blocks. Even without load that was about 1 kB/s in run 4. | Open |
 | 2 | A stall of 49 s after a 10 s outage of the medium | Not isolated | Elections and deadlines have changed since. |
-| 1 to 3 | A node's clock stayed on a neighbouring line for 15 to 85 s | Nothing made it discard its old samples. | Rule T10 in [clock.md](../docs/clock.md) |
+| 1 to 3 | A node's clock stayed on a neighbouring line for 15 to 85 s | Nothing made it discard its old samples. | Rule T10 of the polled core's clock |
 
 ## When to refuse an entry
 
@@ -67,3 +67,35 @@ accepted after 180 s and took over 45 s, summed over seeds 1 to 10. The leader's
 A refusal does not make an entry commit sooner after its first try. The chosen rule left p50, p99 and the maximum of
 `sudden_crash`, `pause`, `garbage` and `partition` unchanged at seeds 1 to 3. In ten seeds of `mixed` it moved the maximum by
 at most 1.1 s in either direction, and the same three seeds exceeded 45 s with and without it.
+
+## Run 5 in detail
+
+This run, and all above, used the polled core. It violated no safety check in 274,822 requests.
+
+One run of commit `ee8cf87`: 150 nodes on ten virtual machines with two AMD EPYC cores each, and the medium and the
+clients on two more, over a tunnelled network with a round trip of about 2 ms. The load was 40 entries/s for 600 s at 30%
+independent loss: 24,217 entries, 85 blocks and 274,822 requests. A power cut drops unsynced writes.
+
+| At (s) | Fault | Nodes | Lasted (s) | From its end until `ready`: median / maximum (s) |
+|---|---|---|---|---|
+| 33 | Wall clocks step by +3 days, -1 hour and +400 days | 45 | to the end | within one poll |
+| 53 | Power cut, of the first leader too | 45 | 31 | 41 / 42 |
+| 159 | Pause | 30 | 25 | 51 / 51 |
+| 234 | Cut off from the medium | 45 | 30 | 16 / 98 |
+| 324 | Disks limited to 20 operations/s | 30 | 35 | within one poll |
+| 369 | Machine replaced, with an empty disk | 15 | 40 | 336 / 336 |
+| 524 | Power cut of all nodes and the medium | 150 | 12 | 22 / 209 |
+
+- The 37 late entries were at 18 of the 30 depots that had been paused for 25 s. Each was accepted within 2 s of the
+  resume, before its node had learned that it lagged. Those nodes needed 51 s to catch up.
+- The 19 refusals were 503s at two depots without a fault. They had missed one block, waited 20 s for it, and refused
+  entries for the last 10 s of that.
+- The figures exclude 2,419 entries that were pending during their own depot's fault or the power cut of all. Those took
+  39 s at the median and up to 396 s. Refusals and downtime delayed an entry's acceptance by up to 375 s.
+- Catching up is slow under load. One node needed 98 s after a cut-off of 30 s. Fifteen nodes with empty disks needed
+  336 s for seven minutes of history, and finished only after the load had ended.
+- An honest leader was replaced twice while nodes lagged, with 26 s and 31 s between two commits. The cause is not known.
+
+A run of minutes does not reach height 4,096. So the run with checkpoints used a build with `CHECKPOINT_INTERVAL_BLOCKS = 16`, and
+`tests/audit/run local --nodes 7 --rate-per-s 4 --duration-s 260` on one machine. It was otherwise the same commit.
+Three nodes installed a checkpoint, and all 17 checks passed. The record has 82 replies with 410 and 132 `unknown` entries.

@@ -51,7 +51,7 @@ as p50 / p99 / maximum; the promise is a maximum of 45 s.
 | | `sudden_crash` | 9.9 / 17.3 / 24.7 | 9.2 / 17.4 / 29.2 |
 
 At 30ddf8d the 49 restarted nodes needed 208 s to catch up at peak load, and their own entries waited for that.
-[docs/performance.md](../docs/performance.md#real-processes) has the current runs.
+[polled-core.md](polled-core.md#real-processes) has the current runs.
 
 ## Eight cores
 

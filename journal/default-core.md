@@ -2,14 +2,39 @@
 
 ## Problem
 
-The leased core was made the only one before it had passed the polled core's scenario tests. It then failed six of them:
+The leased core was first made the only one before it had passed the polled core's scenario tests. It then failed six of them:
 `equivocate`, `fork_attempt`, `garbage`, `mixed`, `valley` and `withhold`. The wrong guess was that one passing seed of each
 scenario meant parity.
 
+## Options
+
+| Option | Result |
+|---|---|
+| The polled core as the default, and the leased one behind `--core leased` (commit `218feb5`) | The released tests passed. But the default kept [its halts and its faults with link keys](polled-core.md#limits), one of which leaks frames to a removed depot, and had no peer heights or dates. It passed 20 of 24 reproductions of known faults. Each fix and each adversary was needed twice, and the planted bugs and fuzz targets did not cover the default. |
+| Repair the polled core | Not tried. Its halts follow from leaders that only a deadline removes, so the repair is a lease. |
+| The leased core alone (chosen) | It passes all 24 reproductions, and is faster on counter traffic. |
+
+| 150 nodes, new seeds, commit `a61bdd0` | Polled | Leased |
+|---|---|---|
+| `counter`, BLS: median p50; p99; maximum, in s | 11.4; 18.2, 17.1, 17.2; 22.8, 23.3, 26.6 | 7.3; 10.8, 9.9, 10.5; 15.4, 13.3, 16.2 |
+| `counter_silent`, the same | 11.7; 18.3, 18.1, 17.1; 25.2, 22.1, 27.0 | 7.7; 11.3, 10.4, 10.7; 13.8, 14.1, 13.9 |
+| Runs of `random` that keep the promise | 47 of 100 | 15 of 20 |
+
 ## Decision
 
-The polled core is the default again, and the leased core is behind `--core leased`. The cost is that the default keeps the
-polled core's faults with link keys and its halts ([protocol.md](../docs/protocol.md#limits)), and has no peer heights or dates.
+The polled core is deleted. This time every test that ran on it moved to the leased core first, with its seed and limits, and no
+template or strategy is excluded. On the unchanged leased core of `218feb5`, 11 of those tests failed:
+
+| Test | Result |
+|---|---|
+| Released templates | Maximum: `common_loss` 108 s, `equivocate` 191 s, `garbage` 53 s, `mixed` 74 s, `valley` 130 s |
+| Templates that neither core had met | `counter_capacity`: accepted p99 58 s; `covert`: p99 80 s; `proposer_hunt`: maximum 87 s |
+| `survives_flood` | 195 s, against a limit of 180 s |
+| `aimed_babbler_hits_its_victim_within_its_airtime_share` | The babbler jams 55% of its victim's frames, and the test expects 70% |
+| `nodes_without_a_quorum_keep_sending_beacons` | Beacons take 8% of the owner windows, and the test expects a third |
+
+The two regression tests that were ignored for the polled core pass. The simulator had classified the leased core's ciphertext as
+frames of radio format 1, so `airtime_by_frame_kind` in its earlier run records is meaningless.
 
 ## The leased core on new seeds
 

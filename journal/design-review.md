@@ -1,7 +1,7 @@
 # Design review
 
 A model that had not written the code followed one entry from `POST /v1/entries` to its commit, and one frame from the radio to SQLite.
-[docs/architecture.md](../docs/architecture.md) lists both paths. The leader's policy and the ledger's rules were not reviewed.
+[docs/development.md](../docs/development.md) lists both paths. The leader's policy and the ledger's rules were not reviewed.
 
 ## Fixed
 

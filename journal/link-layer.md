@@ -63,3 +63,32 @@ The links' own network hid one fault, because it grants a lease within 10 s of a
 
 The rule for survivors and its test were withdrawn: liars used it to move every node several times in the first 20 s.
 The cost is in `measure_link`: a cold start under `Echo(2)` takes 92 s instead of 14, and one `valley` seed without liars 20 s instead of 9.
+
+## Final measurements
+
+`cargo run -p slotledger-link --example measure_link -- 5 2000` runs links on the medium model, with ±100 ppm, clocks up to ten hours apart and
+no commits. Under an attack f nodes lie (`crates/link/tests/link/network/liar.rs`). Cells are the median / maximum of 5 seeds.
+
+*Spread* is the largest difference between two honest nodes over five minutes. The others are seconds until all honest nodes agree within
+360 µs plus twice the jitter: after a cold start, one node's reboot, its pause of two minutes, and ten minutes of partition into halves. *Missed key* is
+the time from a node's boot until it reads frames under a key that was rotated while it was off.
+
+| Nodes | Conditions | Cold start | Spread (µs) | Reboot | Pause | Merge | Missed key |
+|---|---|---|---|---|---|---|---|
+| 150 | full | 3.9 / 7.6 | 42 / 43 | 1.5 / 2.7 | 1.4 / 1.6 | 8.3 / 39.6 | 6.6 / 11.7 |
+| 150 | valley | 5.3 / 20.1 | 52 / 56 | 1.1 / 1.4 | 1.7 / 2.4 | 10.6 / 42.5 | 14.7 / 17.9 |
+| 150 | valley, urgent | 5.8 / 22.2 | 52 / 59 | 1.9 / 6 | 1.5 / 2.4 | 9.7 / 22.7 | 9.3 / 30.3 |
+| 150 | valley, jitter 300 | 8.3 / 9.5 | 235 / 240 | 3 / 4.4 | 1.7 / 1.9 | 0 / 12.4 | 16.5 / 24.5 |
+| 150 | valley, jitter 300, `Shift(400)` | 8.1 / 9.2 | 280 / 337 | 1.8 / 3.9 | 1.8 / 2.1 | 23.4 / 25.2 | 14.7 / 16.1 |
+| 150 | full, loss 0.6 | 6.4 / 8.8 | 42 / 44 | 2.5 / 4.7 | 1.9 / 2.9 | 0 / 48.9 | 9.3 / 23 |
+| 4 | full | 4.3 / 4.5 | 20 / 35 | 1.4 / 8.8 | 1 / 2.1 | 1.6 / 15.7 | 10.7 / 11.6 |
+| 7 | full, `FalseGrids(2)` | 45 / 96 | 33 / 60 | 2.5 / 19.2 | 1 / 2.4 | 4.9 / 30.3 | 8.2 / 8.8 |
+| 300 | full | 4.6 / 5.4 | 43 / 45 | 1.2 / 2.5 | 1.4 / 1.8 | 14.1 / 37.1 | 11.8 / 21.7 |
+| 150 | valley, idle, `Silent` | 5.6 / 36.2 | 56 / 62 | 1.2 / 1.7 | 2.3 / 3.3 | 0 / 27 | 12.5 / 25.7 |
+| 150 | valley, idle, `Shift(400)` | 5.1 / 7.6 | 130 / 156 | 1.1 / 1.8 | 1.7 / 13.2 | 19.8 / 58.7 | 8 / 11.8 |
+| 150 | valley, idle, `Oscillate(300)` | 6 / 8.2 | 85 / 95 | 1 / 1.6 | 1.4 / 1.8 | 15 / 35.5 | 7.1 / 19.5 |
+| 150 | valley, idle, `FalseGrids(2)` | 98.8 / 142.2 | 78 / 89 | 5.5 / 6 | 2.9 / 3 | 0 / 0 | 24.3 / 28 |
+| 150 | valley, idle, `EscalatingGrid` | 26.6 / 61.4 | 66 / 117 | 2 / 6.5 | 2.6 / 3.2 | 0 / 11.6 | 12 / 22.8 |
+| 150 | valley, idle, `Replay` | 5.6 / 36 | 58 / 68 | 1.3 / 6.1 | 2.7 / 3.1 | 60.3 / 109.4 | 13.7 / 16.1 |
+| 150 | valley, idle, `Echo(2)` | 92.3 / 93.5 | 66 / 71 | 5.1 / 7.1 | 2.5 / 20.3 | 0 / 4.5 | 16.4 / 30.6 |
+| 150 | valley, idle, `Lure` | 7.6 / 33.9 | 72 / 96 | 1.4 / 2.3 | 2.1 / 2.5 | 0 / 51.9 | 20.1 / 46 |

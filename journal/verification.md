@@ -1,6 +1,6 @@
 # Verifying the voting rules and the core
 
-The voting rules and the core were checked independently of their implementation's author. `docs/testing.md` describes the resulting tests.
+The voting rules and the core were checked independently of their implementation's author. `docs/development.md` describes the resulting tests.
 
 ## Bugs found
 
@@ -63,3 +63,19 @@ successive versions of the core. None found a failure.
 | `assembler` | 6,885 | 5,186 | 2,084 |
 | `scripted_node` | 45,666 | 55,766 | 36,561 |
 | `tampered_cluster` | 9,852 | 13,786 | 8,754 |
+
+## Sizes of the models
+
+| Nodes | Rounds at each height | Wipes | States | In CI |
+|---|---|---|---|---|
+| 4 | 3 | 0 | 674,498 | yes |
+| 6 | 2 | 0 | 608,959 | yes |
+| 4 | 2, 1 | 0 | 1,102,601 | yes |
+| 4 | 1, 1 | 3 | 522,182 | yes |
+| 4 | 4 | 0 | 34,603,369 | no |
+| 6 | 3 | 0 | 470,894,599 | no; 26 minutes and over 5 GB |
+| 4 | 1, 2 | 2 | 16,822,374 | no |
+| 4 | 2, 1 | 1 | 7,696,222 | no |
+| 6 | 1, 1 | 1 | 15,685,566 | no |
+
+The chained model has 0.9 million states, or 10.3 million with `large-models`.

@@ -25,7 +25,7 @@ def create_parser() -> argparse.ArgumentParser:
     cluster.add_argument("--program", type=Path, required=True, help="the slotledger executable")
     cluster.add_argument("--output", type=Path, required=True, help="a new directory")
 
-    parser = argparse.ArgumentParser(prog="tests/audit/run", description="See docs/guarantees.md.")
+    parser = argparse.ArgumentParser(prog="tests/audit/run", description="See docs/development.md.")
     commands = parser.add_subparsers(dest="command", required=True)
     provision = commands.add_parser("provision", parents=[cluster], help="create keys, genesis and configurations")
     provision.add_argument("--medium-address", required=True, metavar="IP:PORT")

@@ -1,7 +1,7 @@
 //! The node core: a deterministic state machine with no I/O, clock or threads.
 //!
 //! [`Node`] connects components with private state, and implements [`Core`](slotledger_core_api::Core) for the node
-//! process and the simulator. Rule numbers in comments refer to `docs/leased-protocol.md`.
+//! process and the simulator. Rule numbers in comments refer to `docs/protocol.md`.
 
 pub mod ballot;
 pub mod batch;

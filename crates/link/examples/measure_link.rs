@@ -1,4 +1,4 @@
-//! Prints the table of `docs/link.md`. Usage: `measure_link [SEED_COUNT [FIRST_SEED [ROW...]]]`.
+//! Prints the table of `docs/performance.md`. Usage: `measure_link [SEED_COUNT [FIRST_SEED [ROW...]]]`.
 
 // The tests use the rest of the module.
 #[allow(dead_code, unused_imports)]

@@ -1,6 +1,6 @@
 //! The link layer: frame encryption, link keys, the grid clock and the slot ring. Deterministic, without I/O.
 //!
-//! [`Link`] documents the calling order. `docs/link.md` numbers the rules (T for time, K for keys).
+//! [`Link`] documents the calling order. `docs/protocol.md` numbers the rules (T for time, K for keys).
 
 mod cipher;
 mod clock;

@@ -1,6 +1,6 @@
 //! What a node needs from its radio. Times are microseconds on the radio's own clock.
 //!
-//! A driver implements [`RadioConnector`] and [`Radio`]; [`RadioParameters`] describe its hardware. `docs/medium.md`
+//! A driver implements [`RadioConnector`] and [`Radio`]; [`RadioParameters`] describe its hardware. `docs/development.md`
 //! lists the tolerances.
 
 mod driver;

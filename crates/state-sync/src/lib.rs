@@ -1,7 +1,7 @@
 //! Transfers a checkpoint as opaque *segments*, which the transport may lose, repeat, reorder or forge.
 //!
 //! A server calls [`choose_checkpoint`] and [`get_segment`]. A laggard keeps one [`Downloader`].
-//! `docs/leased-protocol.md` numbers the rules (S3 to S8).
+//! `docs/protocol.md` numbers the rules (S3 to S8).
 
 mod downloader;
 mod serving;

@@ -1,7 +1,7 @@
 //! The voting rules for one height. They decide what a node may sign, and they alone keep the ledger from forking.
 //!
 //! The rules see rounds and values. They know nothing of leaders, signatures, time or the radio, so safety cannot
-//! depend on any of these. Rule numbers refer to `docs/protocol.md` and `docs/leased-protocol.md`.
+//! depend on any of these. Rule numbers refer to `docs/protocol.md`.
 
 mod chained;
 
