@@ -204,13 +204,13 @@ pub enum Event {
         /// The number of entries, counted from the head of the queue.
         entry_count: usize,
     },
-    /// As leader, the node issued a directive.
+    /// As leader, the node issued a plan.
     StepStarted {
         /// The height of the block in progress.
         height: u64,
-        /// The directive's purpose.
+        /// The plan's purpose.
         step: StepKind,
-        /// The channel time that the directive plans.
+        /// The channel time that the plan assigns.
         duration_us: i64,
         /// The number of windows in which one node may send one signature.
         window_count: usize,
@@ -233,7 +233,7 @@ pub enum LeaderChangeReason {
     Misconduct,
 }
 
-/// The purpose of a leader's directive.
+/// The purpose of a leader's plan.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum StepKind {

@@ -46,9 +46,9 @@ pub struct Status {
     pub slot: Option<(u32, NodeIndex)>,
     /// The leader that the node follows.
     pub leader: Option<NodeIndex>,
-    /// The purpose of the directive in force.
+    /// The purpose of the plan in force.
     pub step: Option<StepKind>,
-    /// The nodes whose vote in the current phase this node has heard, directly or in a token; not all are verified.
+    /// The nodes whose vote in the current phase this node has heard, directly or in an aggregate; not all are verified.
     pub voters: NodeSet,
     /// The nodes heard during the last two rotations, this one included.
     pub heard_nodes: NodeSet,
@@ -58,7 +58,7 @@ pub struct Status {
     pub pending_count: usize,
     /// Whether frames arrive that no member sent on schedule, at a rate that suggests jamming.
     pub is_jamming_suspected: bool,
-    /// The nodes that signed two conflicting directives.
+    /// The nodes that signed two conflicting plans.
     pub offenders: NodeSet,
     /// The nodes in whose windows invalid signatures or repair data arrived recently. This is no proof.
     pub suspects: NodeSet,

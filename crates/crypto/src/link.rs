@@ -8,9 +8,9 @@ use crate::{PublicKey, SecretKey};
 
 /// The secret that all depots share. It serializes as hexadecimal text, and `Debug` does not print it.
 ///
-/// Frames use the SIV construction over keyed BLAKE3: the tag is a MAC of the context and the plaintext, and the
-/// keystream depends on the context and the tag. A repeated context, as after a clock reset, reveals only whether
-/// two plaintexts are equal, unless their truncated tags collide as well.
+/// `slotledger-link` derives its ciphers from it, and calls [`LinkKey::open`] to name a node of radio format 1. That
+/// format uses the SIV construction over keyed BLAKE3: the tag is a MAC of the context and the plaintext, and the
+/// keystream depends on the context and the tag.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LinkKey(#[serde(with = "hex")] pub [u8; 16]);
 

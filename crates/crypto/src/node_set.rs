@@ -6,7 +6,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::NodeIndex;
 
-/// The largest supported committee. A signer bitmap of this size still fits in one radio frame with a directive.
+/// The largest supported committee. A signer bitmap of this size still fits in one radio frame with a plan.
 pub const MAX_NODE_COUNT: usize = 320;
 
 /// A set of node indexes below [`MAX_NODE_COUNT`]. It serializes as an ascending list of indexes.

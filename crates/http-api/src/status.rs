@@ -119,7 +119,7 @@ pub struct CoreStatus {
     /// The leader that the node follows.
     #[schema(value_type = Option<u16>)]
     pub leader: Option<NodeIndex>,
-    /// The purpose of the leader's current directive.
+    /// The purpose of the leader's current plan.
     pub step: Option<String>,
     /// The nodes whose vote in the current phase was heard. Not all are verified.
     #[schema(value_type = Vec<u16>)]
@@ -133,7 +133,7 @@ pub struct CoreStatus {
     pub pending_count: usize,
     /// Whether frames arrive out of schedule at a rate that suggests jamming.
     pub is_jamming_suspected: bool,
-    /// The nodes that signed two conflicting directives.
+    /// The nodes that signed two conflicting plans.
     #[schema(value_type = Vec<u16>)]
     pub offenders: Vec<NodeIndex>,
     /// The nodes in whose windows invalid data arrived recently. This is no proof.

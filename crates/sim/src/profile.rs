@@ -61,9 +61,9 @@ struct Sending {
 pub struct Profile {
     /// The frames of nodes that follow the protocol.
     pub frames: BTreeMap<&'static str, Total>,
-    /// The channel time that the leaders' directives planned.
+    /// The channel time that the leaders' plans assigned.
     pub steps: BTreeMap<StepKind, Total>,
-    /// How often a directive came from another node than the one before.
+    /// How often a plan came from another node than the one before.
     pub leader_change_count: u64,
     last_leader: Option<NodeIndex>,
     /// The number of checkpoints that nodes have installed.
@@ -72,7 +72,7 @@ pub struct Profile {
     pub unknown_rows: Vec<usize>,
     sendings: BTreeMap<usize, Sending>,
     first_step_times_us: BTreeMap<(u64, StepKind), i64>,
-    /// The planned vote windows, used or not, spread evenly over their directive's duration.
+    /// The planned vote windows, used or not, spread evenly over their plan's duration.
     vote_window_times_us: Vec<i64>,
     first_commit_times_us: BTreeMap<u64, i64>,
 }

@@ -54,7 +54,7 @@ fn every_strategy_transmits_in_its_own_turns_while_blocks_commit() {
         let record = play_fault(FaultKind::Byzantine(strategy), hostile_nodes);
         let hostile_frames = list_frames(&record, hostile_nodes);
         assert!(hostile_frames.len() > 100, "{strategy:?} sent {} frames", hostile_frames.len());
-        // Honest nodes overlap too, in open windows and after a missed directive.
+        // Honest nodes overlap too, in open windows and after a missed plan.
         let overlap_fraction = compute_overlap_fraction(&hostile_frames, &list_frames(&record, honest_nodes));
         assert!(overlap_fraction < 0.05, "{strategy:?} overlaps honest frames with {overlap_fraction} of its own");
         assert!(count_blocks(&record, honest_nodes[1]) > 0, "{strategy:?} stopped the ledger");

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use slotledger_crypto::SecretKey;
 
 /// The CPU time to reserve for a node in each second of channel time, in signature verifications. A node uses about a
-/// quarter of it on average, but all nodes verify each directive at the same moment, and some must answer within 10 ms.
+/// quarter of it on average, but all nodes verify each plan at the same moment, and some must answer within 10 ms.
 const VERIFICATIONS_PER_NODE_S: f64 = 40.0;
 const SAMPLE_COUNT: usize = 100;
 
