@@ -75,7 +75,8 @@ def plot_frames(frames: list[Frame]) -> Figure:
     origin_ms = frames[0].start_ms // SLOT_MS * SLOT_MS
     for frame in frames:
         row, offset_ms = divmod(round(frame.start_ms - origin_ms, 1), ROW_MS)
-        axes.barh(row, frame.airtime_ms, left=offset_ms, height=0.7, color=COLORS_BY_LABEL[frame.get_label()])
+        color = COLORS_BY_LABEL[frame.get_label()]
+        axes.barh(row, frame.airtime_ms, left=offset_ms, height=0.7, color=color, edgecolor="white", linewidth=0.6)
     axes.set(xlim=(0, ROW_MS), xticks=range(0, ROW_MS + 1, SLOT_MS), yticks=range(int(row) + 1))
     axes.set(xlabel=f"Milliseconds; a slot starts every {SLOT_MS}", ylabel="Second")
     axes.invert_yaxis()
