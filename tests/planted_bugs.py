@@ -52,12 +52,17 @@ def copy_repository(destination: Path) -> None:
         shutil.copytree(REPOSITORY / name, destination / name, copy_function=shutil.copy)
 
 
+def run_cargo_test(directory: Path, arguments: list[str]) -> subprocess.CompletedProcess[str]:
+    """Runs `cargo test` in `directory`. Selecting the same packages for each bug lets all share one set of features."""
+    command = ["cargo", "test", *sorted({f"--package=slotledger-{bug.test[0]}" for bug in BUGS}), *arguments]
+    environment = os.environ | CARGO_ENVIRONMENT
+    return subprocess.run(command, cwd=directory, env=environment, capture_output=True, text=True, check=False)
+
+
 def run_test(directory: Path, bug: Bug, expected_result: str) -> str | None:
     """Runs the tests of `bug` in `directory`. Returns the problem, or None if cargo reports `expected_result`."""
-    crate, executable, *test_names = bug.test
-    command = ["cargo", "test", "--package", f"slotledger-{crate}", "--test", executable, "--", *test_names]
-    environment = os.environ | CARGO_ENVIRONMENT
-    result = subprocess.run(command, cwd=directory, env=environment, capture_output=True, text=True, check=False)
+    _, executable, *test_names = bug.test
+    result = run_cargo_test(directory, [f"--test={executable}", "--", *test_names])
     other_names = [name for name in test_names if f"{name} ... {expected_result}" not in result.stdout]
     if not other_names:
         return None
@@ -81,6 +86,9 @@ def check_bugs(work_directory: Path, bugs: list[Bug], worker_count: int) -> int:
     """Checks `bugs` in `worker_count` copies of one build under `work_directory`. Returns the number of problems."""
     original = work_directory / "original"
     copy_repository(original)
+    build = run_cargo_test(original, ["--no-run", *{f"--test={bug.test[1]}" for bug in bugs}])
+    if build.returncode != 0:
+        sys.exit(f"without a planted bug, the build fails\n{build.stderr}")
     free_directories: SimpleQueue[Path] = SimpleQueue()
 
     def check_in_free_directory(bug: Bug) -> bool:
