@@ -20,8 +20,7 @@ fn play_until(
     is_done: impl Fn(&[NodeIndex]) -> bool,
 ) -> Option<(i64, Vec<NodeIndex>)> {
     let outside_node_count = usize::from(change == Change::AddDepot);
-    let mut settings = Settings { has_officer: true, outside_node_count, ..create_settings(seed) };
-    settings.options.core = slotledger_core_api::CoreKind::Leased;
+    let settings = Settings { has_officer: true, outside_node_count, ..create_settings(seed) };
     let mut simulation = Simulation::new(scenario, &settings).unwrap();
     let mut officers = Officers::new(0, &[(CHANGE_US, change)]);
     (CHANGE_US..scenario.duration_us).step_by(STEP_US).find_map(|time_us| {
