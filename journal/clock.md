@@ -4,7 +4,7 @@
 
 Honest nodes must agree within ±100 µs at 100 ppm, with 49 of 150 lying, from one timestamp per node every 15 s. They must also
 find one grid from arbitrary clocks. All figures come from `measure_clock` (150 nodes, 30% loss, median / maximum over 8 or 16
-seeds); `docs/clock.md` has the final ones.
+seeds); `docs/clock.md` at `218feb5` has the final ones.
 
 ## Options rejected on paper
 

@@ -13,7 +13,7 @@ Where the requirements allow two readings, the model takes the harsher: jitter i
 ## Real time
 
 - **Clock reads.** Asking the medium for each read would put a round trip in every timer, and sharing the wall clock fails across
-  machines. The radio extrapolates from its best round trip instead. The target was 1 ms; the measured maximum is in `docs/medium.md`.
+  machines. The radio extrapolates from its best round trip instead. The target was 1 ms; the measured maximum is in `docs/medium.md` at `760bd8c`.
 - **Control.** A control socket would be a second protocol, and a way for a node to read true time. The scenario player embeds the server.
 - **Delivery.** One thread sends a frame's datagrams outside the lock, so clock requests never wait behind them. Most of the
   2 ms delay is presumably those 149 sends; multicast would remove them but would not carry a timestamp per receiver.

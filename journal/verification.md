@@ -79,3 +79,16 @@ successive versions of the core. None found a failure.
 | 6 | 1, 1 | 1 | 15,685,566 | no |
 
 The chained model has 0.9 million states, or 10.3 million with `large-models`.
+
+## The duration of CI
+
+`.ci/run` took 41 minutes on 32 cores, because its stages, test executables and planted bugs all ran one after another. The tests on real
+processes add up to 20 minutes, nearly all of it sleep. These times are from `taskset` on a machine with other load, one run each.
+
+| Change | Result |
+|---|---|
+| nextest, with 12 real-time tests beside one CPU-bound test per core; templates and searches in another profile | 131 s on 4 cores and 146 s on 2. The longest test alone takes 131 s. |
+| Stages in parallel, the CPU-bound ones at niceness 19; planted bugs in copies of one build | 764 s on 8 cores from a fresh clone, and 87 CPU minutes |
+| One set of cargo features for all planted bugs | That stage alone: 195 s on 8 cores, and 17 CPU minutes |
+
+Test executables were not merged: nextest removes the reason.
