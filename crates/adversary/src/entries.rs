@@ -42,6 +42,8 @@ type GrantKey = (NodeIndex, HashPrefix, SizeClass, bool);
 pub struct BatchSource {
     pair_key: Option<(NodeIndex, PairKey)>,
     sealed_batch: Option<(GrantKey, Vec<u8>)>,
+    /// The sealed signatures on the last batches, the newest first, each with its parent.
+    confirmations: Vec<(HashPrefix, Vec<u8>)>,
 }
 
 impl BatchSource {
@@ -56,6 +58,14 @@ impl BatchSource {
             return None;
         };
         let (grants, leader, depot) = (schedule.plan.find_grants()?, schedule.plan.leader, context.index);
+        if schedule.chunks[usize::from(chunk_index)].is_confirmation {
+            let parent = grants.confirmations?.parent;
+            return self
+                .confirmations
+                .iter()
+                .find(|(known, _)| *known == parent)
+                .map(|(_, bytes)| Frame::Chunk(bytes.clone()));
+        }
         let size = grants.sizes[grants.depots.iter().position(|granted| granted == depot)?];
         let key @ (.., is_signed) = (leader, grants.parent, size, grants.signers.contains(depot));
         if self.sealed_batch.as_ref().is_none_or(|(known_key, _)| *known_key != key) {
@@ -77,6 +87,10 @@ impl BatchSource {
                     context.coalition.identity.secret_keys[&depot].derive_shared_secret(leader_key, PAIR_KEY_DOMAIN),
                 )
             });
+            let confirmation =
+                Envelope { signature: Some(context.coalition.sign(&message)), follows_parent: true, rows: Vec::new() };
+            self.confirmations.truncate(1);
+            self.confirmations.insert(0, (grants.parent, confirmation.seal(pair_key, first_sequence)));
             self.sealed_batch = Some((key, envelope.seal(pair_key, first_sequence)));
         }
         let ((_, bytes), range) = (self.sealed_batch.as_ref()?, &schedule.chunks[usize::from(chunk_index)].range);

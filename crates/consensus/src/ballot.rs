@@ -160,7 +160,10 @@ impl AttestedBlock {
                 get_released_notarize_message(&chain_id, block.height, round, &self.candidate.hash(), needs_owners)
             }
         };
-        let is_valid = verify_quorum(scheme, parent, &message, &self.attestation.votes);
+        let confirmations = self.attestation.confirmations;
+        let confirmers = confirmations.map(|votes| votes.0.signers).unwrap_or_default();
+        let is_valid = verify_quorum(scheme, parent, &message, &self.attestation.votes)
+            && verify_batches(scheme, &self.candidate, confirmations, &confirmers).is_ok();
         is_valid.then_some(self).ok_or(ProposalError::Attestation)
     }
 
@@ -337,7 +340,8 @@ impl Ballot {
             Subject::Notarize { round, .. } => Origin::Notarize(*round),
             Subject::Finalize { block, .. } => Origin::Chained(block.attestation.get_round()),
         };
-        let attestation = Attestation { origin, required: self.required, lease: self.lease, votes };
+        let attestation =
+            Attestation { origin, required: self.required, lease: self.lease, votes, confirmations: None };
         Some(AttestedBlock { candidate: self.get_new_block()?.clone(), attestation })
     }
 }

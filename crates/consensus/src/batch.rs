@@ -28,6 +28,8 @@ pub struct ChunkSpec {
     pub depot: NodeIndex,
     /// The part of the batch's bytes.
     pub range: Range<usize>,
+    /// Whether the chunk is a signature on the depot's previous batch instead.
+    pub is_confirmation: bool,
 }
 
 /// Returns the size of a sealed batch with `row_bytes`.
@@ -40,9 +42,19 @@ pub fn list_chunks(grants: &Grants) -> Option<Vec<ChunkSpec>> {
     let chunks = grants.depots.iter().zip(&grants.sizes).flat_map(|(depot, size)| {
         let total_bytes = count_sealed_bytes(size.to_bytes(), grants.signers.contains(depot));
         let starts = (0..total_bytes).step_by(MAX_CHUNK_BYTES);
-        starts.map(move |start| ChunkSpec { depot, range: start..total_bytes.min(start + MAX_CHUNK_BYTES) })
+        starts.map(move |start| ChunkSpec {
+            depot,
+            range: start..total_bytes.min(start + MAX_CHUNK_BYTES),
+            is_confirmation: false,
+        })
     });
-    (grants.depots.len() == grants.sizes.len()).then(|| chunks.collect())
+    let confirmers = grants.confirmations.map(|request| request.depots).unwrap_or_default();
+    let confirmations = confirmers.iter().map(|depot| ChunkSpec {
+        depot,
+        range: 0..count_sealed_bytes(0, true),
+        is_confirmation: true,
+    });
+    (grants.depots.len() == grants.sizes.len()).then(|| chunks.chain(confirmations).collect())
 }
 
 /// A depot's signature on its batch.

@@ -21,6 +21,8 @@ pub struct Delivery {
     pub object: Option<Arc<Encoder>>,
     /// The senders of symbols that proved wrong.
     pub polluters: NodeSet,
+    /// Whether almost none of the object's first transmission has arrived.
+    pub has_faded: bool,
 }
 
 #[derive(Default)]
@@ -42,7 +44,7 @@ impl Dissemination {
         self.symbol_count += 1;
         if let Some(object) = self.objects.iter().find(|object| object.is_named_by(&symbol)) {
             let polluter = sender.filter(|_| !object.verify_symbol(&symbol));
-            return Delivery { object: None, polluters: polluter.into_iter().collect() };
+            return Delivery { object: None, polluters: polluter.into_iter().collect(), has_faded: false };
         }
         let index = self.decoders.iter().position(|(decoder, _)| decoder.accepts_symbol(&symbol));
         let index = index.unwrap_or_else(|| self.add_decoder());
@@ -50,8 +52,8 @@ impl Dissemination {
         let Some((object, polluters)) = self.decoders[index].0.add_symbol(sender, symbol, suspects, rng) else {
             return Delivery::default();
         };
-        self.decoders.swap_remove(index);
-        Delivery { object: Some(self.insert_object(object)), polluters }
+        let has_faded = 3 * self.decoders.swap_remove(index).0.count_first_symbols() < object.get_source_count();
+        Delivery { object: Some(self.insert_object(object)), polluters, has_faded }
     }
 
     /// Returns the new decoder's index. Single symbols of invented objects displace each other, not a real transfer.

@@ -143,6 +143,11 @@ impl Decoder {
         Some(usize::from(first.symbol.source_count).saturating_sub(self.equations.len()).max(1))
     }
 
+    /// Returns the number of symbols received from the object's first transmission.
+    pub fn count_first_symbols(&self) -> usize {
+        self.equations.iter().filter(|equation| equation.symbol.index < FIRST_REPAIR_INDEX).count()
+    }
+
     /// Returns the number of symbols received.
     pub fn get_symbol_count(&self) -> usize {
         self.equations.len()

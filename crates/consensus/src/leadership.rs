@@ -1,18 +1,20 @@
 //! Who may schedule the lent time: leases, complaints, and the succession after a vacancy (rules L1 to L7).
 
-use slotledger_crypto::NodeIndex;
+use slotledger_crypto::{Digest, NodeIndex};
 use slotledger_link::GridTime;
 
 use crate::election::{Bids, LOTTERY_SLOTS, Lottery, PERIOD_SLOTS, select_by_period};
+use crate::pace::Pace;
+use crate::standby::{Ending, is_choice_plausible, is_promotion_due, select_standby};
 use crate::timing::{SLOT_US, Slot, Timing};
 use crate::wire::{Bid, Claim, Draw, Lease, Standby};
 
-/// The head start of the standby, in which its first plan arrives.
-const RECALL_SLOTS: Slot = 4;
-/// A standby is recalled at most this often without an uncontested term, since it may be hostile itself.
-const MAX_RECALL_COUNT: u8 = 16;
-/// A complaint takes effect after this long, in which it spreads to the leader.
-const WARNING_SLOTS: Slot = 25;
+/// The time in which a candidate's first plan arrives.
+const FIRST_PLAN_SLOTS: Slot = 4;
+/// The head start of the standby, in which it can repeat a lost plan.
+const HEAD_START_SLOTS: Slot = 2 * PERIOD_SLOTS;
+/// A voter allows this many steps of the pace at once, since it may have missed a certificate.
+const MAX_PACE_STEP_COUNT: Slot = 2;
 /// Traffic is dense if its received frames fill one part in this many of the time.
 const DENSE_TRAFFIC_DIVISOR: i64 = 5;
 /// Dense traffic counts as going on for at most this long after it has ended.
@@ -29,6 +31,8 @@ pub enum VacancyCause {
     Silence,
     /// The lease or the trial ended, or this node knows of none.
     Expiry,
+    /// The notice after a complaint ended.
+    Complaint,
 }
 
 /// A time without a leader.
@@ -45,36 +49,57 @@ pub struct Vacancy {
 }
 
 impl Vacancy {
+    /// Returns when the standby starts. The last leader may have heard a complaint a period later than this node.
+    pub fn get_recall_slot(&self) -> Slot {
+        self.start + if self.cause == VacancyCause::Complaint { PERIOD_SLOTS } else { 0 }
+    }
+
     /// Returns the latest lottery that has started by `slot`. The tickets of the first depend on the term's number, which
     /// a leader cannot influence by the time at which it stops. The later ones follow from the grid's time alone.
     pub fn get_lottery(&self, slot: Slot) -> Option<Lottery> {
-        let first_start = self.start + self.standby.map_or(0, |_| RECALL_SLOTS);
+        let first_start = self.get_recall_slot() + self.standby.map_or(0, |_| HEAD_START_SLOTS);
         let period = slot / PERIOD_SLOTS;
-        if period * PERIOD_SLOTS >= first_start + LOTTERY_SLOTS + RECALL_SLOTS {
+        // After a complaint, nodes may disagree on the start by a whole period.
+        let has_term_draw = self.cause != VacancyCause::Complaint && self.standby.is_none();
+        if period * PERIOD_SLOTS >= first_start + if has_term_draw { LOTTERY_SLOTS + FIRST_PLAN_SLOTS } else { 0 } {
             return Some(Lottery { draw: Draw::Period(period), start: period * PERIOD_SLOTS });
         }
-        Some(Lottery { draw: Draw::Term(self.term?), start: first_start }).filter(|_| slot >= first_start)
+        Some(Lottery { draw: Draw::Term(self.term?), start: first_start })
+            .filter(|_| has_term_draw && slot >= first_start)
     }
 }
 
-/// Returns whether the holder of `lease` becomes the standby even after a contested term.
-fn is_replacement_due(lease: &Lease) -> bool {
-    lease.standby.is_none_or(|standby| standby.recall_count >= MAX_RECALL_COUNT && standby.node != lease.leader)
+/// What a node has seen of the term that it follows or last followed.
+#[derive(Clone, Copy, Debug)]
+struct Term {
+    /// The lease or trial.
+    tenure: Lease,
+    /// The pace at the term's start. The leader cannot lengthen its notice by a later one.
+    first_pace: Pace,
+    release_slot: Option<Slot>,
+    /// When the notice after the first complaint ends.
+    notice_end: Option<Slot>,
+    /// A recent slot, and the time that an honest leader needs for the rounds that were certified since.
+    work: (Slot, Slot),
+    /// Whether the node joined the term without a verified bid or vote.
+    is_joined_on_trust: bool,
 }
 
 /// One node's view of who leads.
 #[derive(Clone, Debug)]
 pub struct Leadership {
     timing: Timing,
-    /// The latest lease with a certificate.
-    lease: Option<Lease>,
-    /// The lease or trial that this node follows or last followed.
-    tenure: Option<Lease>,
-    release_slot: Option<Slot>,
-    /// The slot of the first complaint in the current term.
-    complaint_slot: Option<Slot>,
-    /// The standby of the next lease, and whether this node has seen how the term of `lease` ended.
-    next_standby: (Option<Standby>, bool),
+    /// The latest lease with a certificate, and how its term ended.
+    lease: Option<(Lease, Ending)>,
+    term: Option<Term>,
+    /// The standby of the next term.
+    next_standby: Option<Standby>,
+    /// The length of a small round.
+    round_slots: Slot,
+    /// The extension for the size of the latest proposal.
+    extension_slots: Slot,
+    /// Keys the order of rule L6.
+    order_key: Digest,
     vacancy: Option<Vacancy>,
     /// The cause of the vacancy before the current term.
     previous_cause: Option<VacancyCause>,
@@ -89,8 +114,6 @@ pub struct Leadership {
     joined_start: Slot,
     /// The end of the last plan that this node obeyed.
     plan_end: GridTime,
-    /// Whether this node joined the current term without a verified bid or vote.
-    is_joined_on_trust: bool,
 }
 
 impl Leadership {
@@ -99,10 +122,11 @@ impl Leadership {
         Self {
             timing,
             lease: None,
-            tenure: None,
-            release_slot: None,
-            complaint_slot: None,
-            next_standby: (None, false),
+            term: None,
+            next_standby: None,
+            round_slots: Pace::get_initial(&timing).to_slots(),
+            extension_slots: 0,
+            order_key: Digest::default(),
             vacancy: Some(Vacancy { start: now.slot(), cause: VacancyCause::Expiry, term: None, standby: None }),
             previous_cause: None,
             bids: Bids::default(),
@@ -111,7 +135,6 @@ impl Leadership {
             dense_time: GridTime::default(),
             joined_start: 0,
             plan_end: now,
-            is_joined_on_trust: false,
         }
     }
 
@@ -120,14 +143,38 @@ impl Leadership {
         self.timing = timing;
     }
 
-    /// Returns the lease or trial that this node follows or last followed.
-    pub fn tenure(&self) -> Option<Lease> {
-        self.tenure
+    /// Sets the key of the order that names candidates without bids (rule L6).
+    pub fn set_order_key(&mut self, key: Digest) {
+        self.order_key = key;
     }
 
-    /// Returns the lease or trial that is in force at `time`.
+    /// Returns the lease or trial that this node follows or last followed.
+    pub fn tenure(&self) -> Option<Lease> {
+        self.term.map(|term| term.tenure)
+    }
+
+    /// Returns the lease or trial that is in force at `time`, cut off at the end of its term.
     pub fn get_tenure_at(&self, time: GridTime) -> Option<Lease> {
-        self.tenure.filter(|tenure| time.slot() < self.release_slot.unwrap_or(Slot::MAX).min(tenure.end))
+        let term = self.term?;
+        let end = term.tenure.end.min(self.get_term_end());
+        (time.slot() < term.release_slot.unwrap_or(Slot::MAX).min(end)).then_some(Lease { end, ..term.tenure })
+    }
+
+    /// Returns the pace in `slot`: that of the latest lease, which rises once the lease has ended.
+    pub fn get_pace(&self, slot: Slot) -> Pace {
+        let Some((lease, _)) = self.lease else { return Pace::get_initial(&self.timing) };
+        Pace::new(lease.pace, &self.timing).add_stall(slot.saturating_sub(lease.end), &self.timing)
+    }
+
+    /// Returns the pace closest to `pace` that this node accepts in `slot`.
+    pub fn limit_pace(&self, pace: u16, slot: Slot) -> Pace {
+        let pace = Pace::new(pace, &self.timing);
+        let Some((lease, _)) = self.lease else { return pace };
+        let min_pace =
+            Pace::new(lease.pace, &self.timing).approach(Pace::new(0_u16, &self.timing), MAX_PACE_STEP_COUNT);
+        // A node that has missed whole terms cannot tell how far the pace has fallen.
+        let min_pace = if slot > lease.end + self.timing.get_short_term_slots() { pace } else { min_pace };
+        pace.min(self.get_pace(slot).approach(pace, MAX_PACE_STEP_COUNT)).max(min_pace.min(self.get_pace(slot)))
     }
 
     /// Returns the time of the latest frame in lent time, other than a bid.
@@ -136,17 +183,21 @@ impl Leadership {
     }
 
     /// Returns whether the lent time is so busy at `now` that some leader's plan must be running.
+    pub fn is_busy(&self, now: GridTime) -> bool {
+        self.traffic_end - now > TRAFFIC_MEMORY_US / 2
+    }
+
+    /// Returns whether a lottery at `now` might disturb a leader or the standby.
     pub fn is_traffic_dense(&self, now: GridTime) -> bool {
         // A node that has missed a whole election also stays out of the next, on whose start it would disagree.
         let has_missed_term =
             self.vacancy.is_some_and(|vacancy| self.dense_time.slot() > vacancy.start + 2 * PERIOD_SLOTS);
-        self.traffic_end - now > TRAFFIC_MEMORY_US / 2
-            || has_missed_term && now.slot() < self.dense_time.slot() + 3 * PERIOD_SLOTS
+        self.is_busy(now) || has_missed_term && now.slot() < self.dense_time.slot() + 3 * PERIOD_SLOTS
     }
 
     /// Returns whether a certificate confirms the current term.
     pub fn is_certified(&self) -> bool {
-        self.lease.zip(self.tenure).is_some_and(|(lease, tenure)| lease.is_same_term(&tenure))
+        self.lease.zip(self.tenure()).is_some_and(|((lease, _), tenure)| lease.is_same_term(&tenure))
     }
 
     /// Returns why the channel was vacant before the current term.
@@ -164,88 +215,144 @@ impl Leadership {
         self.bids.add_bid(bid);
     }
 
-    /// Records a complaint in `slot`. Early in a term, it can only be about the previous leader.
-    pub fn record_complaint(&mut self, slot: Slot) {
-        if self.tenure.is_some_and(|tenure| slot >= tenure.start + self.timing.get_service_slots()) {
-            self.complaint_slot.get_or_insert(slot);
-            self.apply_probation();
-        }
-    }
-
-    /// Ends a term that drew an early complaint at a time on which all nodes agree, whatever its lease says (rule C3).
-    fn apply_probation(&mut self) {
-        if let Some((tenure, complaint_slot)) = self.tenure.as_mut().zip(self.complaint_slot) {
-            let probation_end = tenure.start + self.timing.get_short_term_slots();
-            if complaint_slot + 2 * WARNING_SLOTS <= probation_end {
-                tenure.end = tenure.end.min(probation_end);
-            }
+    /// Records a complaint in `slot`, which ends the term after a notice (rule C3). Early in a term, it can only be
+    /// about the previous leader. Anybody can complain, so unless this node `is_witness`, the term keeps a least length.
+    pub fn record_complaint(&mut self, slot: Slot, is_witness: bool) {
+        let Some(term) = &mut self.term else { return };
+        if slot >= term.tenure.start + term.first_pace.get_grace_slots().min(self.timing.get_service_slots()) {
+            let term_count = if is_witness {
+                0
+            } else if is_recall(&term.tenure) {
+                crate::tune("RT", 1.0) as Slot
+            } else {
+                1
+            };
+            let min_end = term.tenure.start + term_count * self.timing.get_contested_term_slots();
+            let notice_slots = Pace::new(term.tenure.pace, &self.timing).get_notice_slots() + self.extension_slots / 2;
+            let end = (slot + notice_slots).max(min_end).next_multiple_of(PERIOD_SLOTS);
+            term.notice_end =
+                Some(term.notice_end.map_or(end, |known| if is_witness { known.min(end) } else { known }));
         }
     }
 
     /// Returns whether a node has complained in the current term.
     pub fn is_contested(&self) -> bool {
-        self.complaint_slot.is_some()
+        self.term.is_some_and(|term| term.notice_end.is_some())
     }
 
-    /// Returns until when the current term may last, judged in `slot` (rules L2 and C2).
-    pub fn get_term_end(&self, slot: Slot) -> Slot {
-        let term_slots = match self.complaint_slot {
-            Some(complaint_slot) if slot >= complaint_slot + WARNING_SLOTS => self.timing.get_short_term_slots(),
-            _ => self.timing.get_max_term_slots(),
+    /// Returns until when the current term may last, whatever its leases say (rules L2 and C3).
+    pub fn get_term_end(&self) -> Slot {
+        self.term.map_or(0, |term| {
+            (term.tenure.start + self.timing.get_max_term_slots()).min(term.notice_end.unwrap_or(Slot::MAX))
+        })
+    }
+
+    /// Returns whether the current leader has an established term.
+    fn is_established(&self, slot: Slot) -> bool {
+        self.tenure().is_some_and(|tenure| slot > tenure.start + self.timing.get_short_term_slots())
+    }
+
+    /// Returns the highest pace that the current leader may state in `slot`. A new one can add only one step.
+    pub fn get_max_pace(&self, slot: Slot) -> Pace {
+        let max_pace = Pace::new(u16::MAX, &self.timing);
+        self.term.filter(|_| !self.is_established(slot)).map_or(max_pace, |term| term.first_pace.approach(max_pace, 1))
+    }
+
+    /// Returns the latest end of a lease with `pace` that a proposal in `slot` may ask for (rule L1).
+    pub fn get_max_lease_end(&self, slot: Slot, pace: Pace, proposal_bytes: usize) -> Slot {
+        let Some(tenure) = self.tenure() else { return 0 };
+        let extension_slots = self.timing.get_extension_slots(proposal_bytes);
+        let lease_slots = match self.is_established(slot) || is_recall(&tenure) {
+            true => pace.get_long_lease_slots(&self.timing) + extension_slots,
+            false => pace.get_short_lease_slots() + (extension_slots as f32 * crate::tune("GE", 0.67)) as Slot,
         };
-        self.tenure.map_or(0, |tenure| tenure.end.max(tenure.start + term_slots))
+        tenure.end.max(slot + lease_slots)
     }
 
-    /// Returns the latest end of a lease that a proposal of `proposal_bytes` in `slot` may ask for in a term of any length.
-    pub fn get_max_lease_end(&self, slot: Slot, proposal_bytes: usize) -> Slot {
-        let end = slot + self.timing.get_max_lease_slots() + self.timing.get_extension_slots(proposal_bytes);
-        self.tenure.map_or(0, |tenure| tenure.end.max(end))
+    /// Returns whether this node grants `lease` with a vote in `slot`.
+    pub fn allows_lease(&self, lease: &Lease, slot: Slot, proposal_bytes: usize) -> bool {
+        let pace = self.limit_pace(lease.pace, slot).min(self.get_max_pace(slot + 1));
+        self.tenure().is_some_and(|tenure| lease.is_same_term(&tenure))
+            && pace.to_wire() == lease.pace
+            && lease.end <= self.get_max_lease_end(slot + 1, pace, proposal_bytes)
+            && self.is_standby_valid(lease.standby)
     }
 
     /// Adopts a lease that a quorum granted. Returns whether it is new.
     pub fn adopt_lease(&mut self, lease: Lease, now: GridTime) -> bool {
         // A lease from an earlier grid may lie in the future of this one.
-        let is_plausible = lease.start <= now.slot() && lease.end <= now.slot() + 2 * self.timing.get_max_lease_slots();
-        if !is_plausible || self.lease.is_some_and(|known| (known.start, known.end) >= (lease.start, lease.end)) {
+        let max_slots =
+            Pace::new(lease.pace, &self.timing).get_long_lease_slots(&self.timing) + self.timing.get_max_lease_slots();
+        let is_plausible = lease.start <= now.slot() && lease.end <= now.slot() + max_slots;
+        if !is_plausible || self.lease.is_some_and(|(known, _)| (known.start, known.end) >= (lease.start, lease.end)) {
             return false;
         }
-        if self.release_slot.is_none()
-            || !self.is_certified()
-            || self.lease.is_none_or(|known| !known.is_same_term(&lease))
-        {
-            // A recalled standby stays the standby if it has worked until the end of a short term.
-            let short_term_slots = self.timing.get_short_term_slots();
-            let has_served = (short_term_slots + WARNING_SLOTS..2 * short_term_slots)
-                .contains(&lease.end.saturating_sub(lease.start));
-            self.next_standby = (lease.standby.filter(|standby| standby.node != lease.leader || has_served), false);
-        }
-        self.lease = Some(lease);
-        match self.tenure {
-            Some(tenure) if tenure.is_same_term(&lease) => {
-                self.tenure = Some(Lease { end: lease.end.max(tenure.end), ..lease });
-                self.apply_probation();
+        let ending = self.lease.filter(|(known, _)| known.is_same_term(&lease)).map(|(_, ending)| ending);
+        self.lease = Some((lease, ending.unwrap_or(Ending::Doubtful)));
+        match &mut self.term {
+            Some(term) if term.tenure.is_same_term(&lease) => {
+                term.tenure = Lease { end: lease.end.max(term.tenure.end), ..lease };
+                term.work.1 += self.round_slots + self.extension_slots * 3 / 4;
+                if term.notice_end.is_none() && now.slot() > term.work.0 + self.timing.get_short_term_slots() {
+                    term.work = (now.slot(), PERIOD_SLOTS);
+                }
                 if self.get_tenure_at(now).is_some() {
                     self.resume_term(now);
                 }
             }
+            // Only an expiry can have been an error. After any other end, the lease's holder is gone.
+            Some(term)
+                if term.tenure.start > lease.start
+                    && self.previous_cause.is_some_and(|cause| cause != VacancyCause::Expiry) => {}
             _ if lease.end > now.slot() => self.start_term(lease, now),
             _ => {}
         }
         true
     }
 
+    /// Records the size of the leader's latest proposal, and the `round_slots` that an honest leader needs for a small one.
+    pub fn record_proposal(&mut self, proposal_bytes: usize, round_slots: Slot) {
+        self.round_slots = round_slots;
+        self.extension_slots = self.timing.get_extension_slots(proposal_bytes);
+    }
+
+    /// Records that the leader waits until `slot` because no entry does.
+    pub fn record_idle_time(&mut self, slot: Slot) {
+        self.term.iter_mut().for_each(|term| term.work = (slot, PERIOD_SLOTS));
+    }
+
+    /// Returns by how much a block like the last lengthens a round.
+    pub fn extension_slots(&self) -> Slot {
+        self.extension_slots
+    }
+
     /// Starts to follow `tenure`.
     pub fn start_term(&mut self, tenure: Lease, now: GridTime) {
-        let vacancy = self.get_vacancy(now.slot() + 1);
-        self.previous_cause = vacancy.map(|vacancy| vacancy.cause);
-        self.next_standby.1 |= self.is_certified() && self.is_contested();
-        (self.tenure, self.release_slot, self.complaint_slot, self.is_joined_on_trust) =
-            (Some(tenure), None, None, false);
+        self.previous_cause = self.get_vacancy(now.slot() + 1).map(|vacancy| vacancy.cause);
+        self.term = Some(Term {
+            tenure,
+            first_pace: Pace::new(tenure.pace, &self.timing),
+            release_slot: None,
+            notice_end: None,
+            work: (tenure.start, PERIOD_SLOTS),
+            is_joined_on_trust: false,
+        });
         self.resume_term(now);
     }
 
     fn resume_term(&mut self, now: GridTime) {
         (self.vacancy, self.frame_time) = (None, self.frame_time.max(now));
+        self.record_ending(Ending::Doubtful);
+    }
+
+    /// Records how the current term has ended, or will have if nothing else is heard, and chooses the next standby.
+    fn record_ending(&mut self, ending: Ending) {
+        let Some(term) = self.term else { return };
+        let ending = if self.is_certified() { ending } else { ending.min(Ending::Doubtful) };
+        self.next_standby = select_standby(&term.tenure, ending);
+        if let Some((_, known)) = self.lease.as_mut().filter(|(lease, _)| lease.is_same_term(&term.tenure)) {
+            *known = ending;
+        }
     }
 
     /// Returns whether this node follows the plan of `leader` that starts at `start`.
@@ -256,50 +363,49 @@ impl Leadership {
             self.resume_term(now);
             return true;
         }
-        let claim =
-            claim.filter(|claim| claim.start <= start.slot() && self.find_claim(leader, claim.start) == Some(**claim));
+        let is_entitled =
+            |claim: &&Claim| self.find_claim(leader, claim.start).is_some_and(|own| own.term == claim.term);
+        let claim = claim.filter(|claim| claim.start <= start.slot()).filter(is_entitled);
         claim.inspect(|claim| self.start_term(self.get_trial(leader, claim), now)).is_some()
     }
 
     /// Returns the claim by which `candidate` may start a trial in `slot`: as the standby, or as a lottery's winner.
     pub fn find_claim(&self, candidate: NodeIndex, slot: Slot) -> Option<Claim> {
-        // Nodes may disagree by one quantum on when a silence began.
-        let recall = self.get_vacancy(slot + SILENCE_QUANTUM_SLOTS).filter(|vacancy| {
-            let tolerance_slots = if vacancy.cause == VacancyCause::Silence { SILENCE_QUANTUM_SLOTS } else { 0 };
-            vacancy.standby == Some(candidate)
-                && vacancy.start.abs_diff(slot) <= tolerance_slots
-                && self.vacancy.is_some()
-        });
+        let create_claim = |term| Claim { term, start: slot, pace: self.get_pace(slot).to_wire() };
+        // The standby waits until the last leader's traffic has ended, so it may start at any time.
+        let recall =
+            self.vacancy.filter(|vacancy| vacancy.standby == Some(candidate) && slot + PERIOD_SLOTS >= vacancy.start);
         if let Some(vacancy) = recall {
-            return Some(Claim { term: vacancy.term?, start: slot });
+            return vacancy.term.map(create_claim);
         }
         let lottery = self.vacancy?.get_lottery(slot).filter(|lottery| slot == lottery.start + LOTTERY_SLOTS)?;
         let (Draw::Term(term) | Draw::Period(term)) = lottery.draw;
         // A jammer can destroy every bid at little cost, so in a long vacancy the grid's time alone names a candidate.
         let is_long = term % 2 == 0
             && (slot > self.vacancy?.start + self.timing.get_appeal_slots()
-                || self.lease.is_some_and(|lease| slot > lease.end + self.timing.get_short_term_slots()));
+                || self.lease.is_some_and(|(lease, _)| slot > lease.end + self.timing.get_short_term_slots()));
         let winner = if is_long {
-            select_by_period(slot / PERIOD_SLOTS, self.timing.node_count())
+            select_by_period(&self.order_key, slot / PERIOD_SLOTS, self.timing.node_count())
         } else {
             self.bids.find_lowest(lottery.draw)?.candidate
         };
-        (winner == candidate).then_some(Claim { term, start: slot })
+        (winner == candidate).then(|| create_claim(term))
     }
 
-    /// Returns whether a lease of the current term may name `standby`. A node that does not know how the last term ended
-    /// also accepts that term's leader.
-    pub fn is_standby_valid(&self, standby: Option<Standby>) -> bool {
-        let Some((lease, tenure)) = self.lease.zip(self.tenure) else { return true };
+    /// Returns whether a lease of the current term may name `standby`.
+    fn is_standby_valid(&self, standby: Option<Standby>) -> bool {
+        let Some(((lease, ending), tenure)) = self.lease.zip(self.tenure()) else { return true };
+        let short_term_slots = self.timing.get_short_term_slots();
         standby == tenure.standby
             || !self.is_certified()
-                && standby.map_or(tenure.term > lease.term.saturating_add(1), |standby| {
-                    lease
-                        .standby
-                        .is_some_and(|known| known.node == standby.node && known.recall_count <= standby.recall_count)
-                        || standby.node == lease.leader && (!self.next_standby.1 || is_replacement_due(&lease))
-                        || tenure.start > lease.end + self.timing.get_short_term_slots()
-                })
+                && (tenure.start > lease.end + short_term_slots
+                    || is_choice_plausible(
+                        &lease,
+                        ending,
+                        lease.end > lease.start + short_term_slots,
+                        &tenure,
+                        standby,
+                    ))
     }
 
     /// Returns the trial that `claim` gives `candidate`.
@@ -308,42 +414,50 @@ impl Leadership {
             recall_count: standby.recall_count.saturating_add((standby.node == candidate).into()),
             ..standby
         };
-        let has_failed = |standby: &Standby| {
-            !self.is_certified()
-                && self.tenure.is_some_and(|tenure| tenure.leader == standby.node && tenure.start != claim.start)
-        };
-        Lease {
-            standby: self.next_standby.0.filter(|standby| !has_failed(standby)).map(count_recall),
+        let own_pace = self.get_pace(claim.start);
+        let pace = self.limit_pace(claim.pace, claim.start);
+        let pace = pace.min(own_pace.approach(pace, 1));
+        let trial = Lease {
+            standby: self.next_standby.map(count_recall),
             term: claim.term,
             leader: candidate,
             start: claim.start,
-            end: claim.start.saturating_add(self.timing.get_max_lease_slots()),
-        }
+            end: 0,
+            pace: pace.to_wire(),
+        };
+        // All nodes must agree on the end, so it does not depend on the standby that each would choose.
+        Lease { end: claim.start.saturating_add(pace.get_trial_slots()), ..trial }
     }
 
     /// Records that the leader gives up the channel in `slot`.
-    pub fn record_release(&mut self, slot: Slot, is_contested: bool) {
-        let Some(tenure) = self.tenure.filter(|tenure| slot <= tenure.end && self.release_slot.is_none()) else {
-            return;
+    /// `has_neglected` tells whether it has ignored depots' requests.
+    pub fn record_release(&mut self, slot: Slot, is_contested: bool, has_neglected: bool) {
+        let is_in_time = self.get_tenure_at(GridTime::of_slot(slot.saturating_sub(1))).is_some();
+        let Some(term) = self.term.as_mut().filter(|term| is_in_time && term.release_slot.is_none()) else { return };
+        (term.release_slot, self.traffic_end) = (Some(slot), GridTime::default());
+        let term_slots = slot.saturating_sub(term.tenure.start);
+        let ending = match 100 * term.work.1 / slot.saturating_sub(term.work.0).max(1) {
+            _ if has_neglected => Ending::Neglect,
+            _ if term_slots > self.timing.get_short_term_slots() && !is_contested && term.notice_end.is_none() => {
+                Ending::Proven
+            }
+            85.. => Ending::Good,
+            55.. => Ending::Adequate,
+            _ => Ending::Doubtful,
         };
-        (self.release_slot, self.traffic_end) = (Some(slot), GridTime::default());
-        let Some(lease) = self.lease.filter(|lease| lease.is_same_term(&tenure)) else { return };
-        let is_proven =
-            slot > lease.start + self.timing.get_short_term_slots() && !is_contested && !self.is_contested();
-        let leader = Standby { node: lease.leader, recall_count: 0 };
-        self.next_standby = (if is_proven || is_replacement_due(&lease) { Some(leader) } else { lease.standby }, true);
+        self.record_ending(ending);
     }
 
     /// Ends this node's own trial, which too few nodes follow.
     pub fn resign(&mut self, now: GridTime) {
-        self.release_slot = Some(now.slot());
+        self.term.iter_mut().for_each(|term| term.release_slot = Some(now.slot()));
         self.vacancy = Some(Vacancy { start: now.slot(), cause: VacancyCause::Silence, term: None, standby: None });
     }
 
     /// Records a frame of `airtime_us` in lent time, other than a bid.
     pub fn record_frame(&mut self, time: GridTime, airtime_us: i64) {
         self.frame_time = time;
-        if self.release_slot.is_none_or(|slot| time.slot() >= slot) {
+        if self.term.and_then(|term| term.release_slot).is_none_or(|slot| time.slot() >= slot) {
             self.traffic_end =
                 (self.traffic_end.max(time) + DENSE_TRAFFIC_DIVISOR * airtime_us).min(time + TRAFFIC_MEMORY_US * 3 / 2);
         }
@@ -355,8 +469,8 @@ impl Leadership {
     /// Follows a term in which an honest node has voted, for at most a lease's length (rule L7). It does so once per
     /// term, so that votes without a certificate never extend a lease.
     pub fn join_term(&mut self, tenure: Lease, now: GridTime) {
-        let min_start = (self.joined_start + 1).max(self.lease.map_or(0, |lease| lease.start));
-        let is_known = self.tenure.is_some_and(|own| own.is_same_term(&tenure));
+        let min_start = (self.joined_start + 1).max(self.lease.map_or(0, |(lease, _)| lease.start));
+        let is_known = self.tenure().is_some_and(|own| own.is_same_term(&tenure));
         if !is_known && tenure.start >= min_start && (tenure.start..tenure.end).contains(&now.slot()) {
             self.start_term(
                 Lease { end: tenure.end.min(now.slot() + self.timing.get_max_lease_slots()), ..tenure },
@@ -375,39 +489,56 @@ impl Leadership {
     /// never does so for two terms in a row.
     pub fn join_trial(&mut self, candidate: NodeIndex, claim: &Claim, now: GridTime) {
         let trial = self.get_trial(candidate, claim);
-        let is_leader_gone = now.slot() > self.plan_end.slot() + self.timing.get_silence_slots() + RECALL_SLOTS;
-        if is_leader_gone && !self.is_joined_on_trust && self.tenure.is_none_or(|tenure| tenure.leader != candidate) {
+        let is_leader_gone = now.slot() > self.plan_end.slot() + self.timing.get_silence_slots() + FIRST_PLAN_SLOTS;
+        if is_leader_gone && self.term.is_none_or(|term| !term.is_joined_on_trust && term.tenure.leader != candidate) {
             self.join_term(trial, now);
-            self.is_joined_on_trust = self.tenure.is_some_and(|tenure| tenure.is_same_term(&trial));
+            self.term.iter_mut().for_each(|term| term.is_joined_on_trust = term.tenure.is_same_term(&trial));
         }
     }
 
     /// Opens a vacancy if one is due in `slot`.
     pub fn update(&mut self, slot: Slot) {
-        if self.vacancy.is_none() {
-            self.vacancy = self.get_vacancy(slot);
-            if self.vacancy.is_some() {
-                self.traffic_end = GridTime::default();
-            }
+        let Some(vacancy) = self.get_vacancy(slot).filter(|_| self.vacancy.is_none()) else { return };
+        self.vacancy = Some(vacancy);
+        if matches!(vacancy.cause, VacancyCause::Expiry | VacancyCause::Complaint) {
+            self.record_ending(Ending::Overrun);
+        }
+        // Otherwise the leader may have a later lease, or may have heard a complaint later than this node.
+        if vacancy.cause == VacancyCause::Release {
+            self.traffic_end = GridTime::default();
         }
     }
 
     /// Returns the vacancy that has opened by `slot`, or will unless the leader acts.
     pub fn get_vacancy(&self, slot: Slot) -> Option<Vacancy> {
         let predict_vacancy = || {
-            let tenure = self.tenure?;
+            let Term { tenure, release_slot, .. } = self.term?;
             let timeout_slot = self.frame_time.slot() + self.timing.get_silence_slots();
             let ends = [
-                (self.release_slot.unwrap_or(Slot::MAX), VacancyCause::Release),
+                (release_slot.unwrap_or(Slot::MAX), VacancyCause::Release),
                 (tenure.end, VacancyCause::Expiry),
+                (self.get_term_end(), VacancyCause::Complaint),
                 (timeout_slot.next_multiple_of(SILENCE_QUANTUM_SLOTS), VacancyCause::Silence),
             ];
             let (start, cause) = ends.into_iter().min_by_key(|(slot, _)| *slot)?;
-            let standby = self.next_standby.0.map(|standby| standby.node).filter(|&standby| standby != tenure.leader);
+            // Nodes may judge the rounds' pace differently, so only the length of a released term counts here.
+            let is_replaced = release_slot.is_some()
+                && self.lease.is_some_and(|(lease, ending)| {
+                    lease.is_same_term(&tenure)
+                        && ending >= Ending::Adequate
+                        && is_promotion_due(&lease, ending.max(Ending::Good))
+                });
+            let standby =
+                tenure.standby.map(|standby| standby.node).filter(|&node| node != tenure.leader && !is_replaced);
             Some(Vacancy { start, cause, term: Some(tenure.term.wrapping_add(1)), standby })
         };
         self.vacancy.or_else(predict_vacancy).filter(|vacancy| vacancy.start <= slot)
     }
+}
+
+/// Returns whether the holder of `tenure` is the standby.
+pub fn is_recall(tenure: &Lease) -> bool {
+    tenure.standby.is_some_and(|standby| standby.node == tenure.leader)
 }
 
 #[cfg(test)]
@@ -417,7 +548,7 @@ mod tests {
 
     use super::*;
 
-    const LEASE: Lease = Lease { term: 7, leader: 1, start: 100, end: 500, standby: None };
+    const LEASE: Lease = Lease { term: 7, leader: 1, start: 100, end: 500, pace: 24, standby: None };
 
     fn create_follower() -> Leadership {
         let mut leadership = Leadership::new(Timing::new(RadioParameters::DEFAULT, 4), GridTime::of_slot(400));
@@ -433,7 +564,7 @@ mod tests {
         leadership.update(slot);
         leadership.accept_plan(
             candidate,
-            Some(&Claim { term, start: slot }),
+            Some(&Claim { term, start: slot, pace: LEASE.pace }),
             GridTime::of_slot(slot),
             GridTime::of_slot(slot),
         )
@@ -459,21 +590,33 @@ mod tests {
     #[test]
     fn uncontested_leader_is_recalled_after_its_successor_but_never_succeeds_itself() {
         let mut leadership = create_follower();
-        leadership.record_release(402, false);
+        leadership.record_release(402, false, false);
         assert!(!offer_claim(&mut leadership, 1, 8, 402));
         add_bid(&mut leadership, 2, 8);
         assert!(offer_claim(&mut leadership, 2, 8, 402 + LOTTERY_SLOTS));
-        leadership.record_release(412, false);
+        leadership.record_release(412, false, false);
         assert!(offer_claim(&mut leadership, 1, 9, 412));
         assert_eq!(leadership.get_vacancy(Slot::MAX).unwrap().standby, None);
     }
 
     #[test]
-    fn complaint_stops_renewals_after_a_warning() {
+    fn complaint_ends_the_term_after_a_notice_whatever_its_lease() {
         let mut leadership = create_follower();
-        leadership.record_complaint(410);
-        assert!(leadership.get_term_end(410) > LEASE.end);
-        assert_eq!(leadership.get_term_end(410 + WARNING_SLOTS), LEASE.end);
+        leadership.record_complaint(410, false);
+        assert!(leadership.adopt_lease(Lease { end: 530, ..LEASE }, GridTime::of_slot(420)));
+        assert_eq!(leadership.get_tenure_at(GridTime::of_slot(420)).map(|tenure| tenure.end), Some(468));
+    }
+
+    #[test]
+    fn new_leader_gets_short_leases_and_cannot_raise_the_pace_at_once() {
+        let mut leadership = create_follower();
+        leadership.record_release(402, true, false);
+        add_bid(&mut leadership, 2, 8);
+        assert!(offer_claim(&mut leadership, 2, 8, 408));
+        let trial = leadership.tenure().unwrap();
+        assert!(leadership.allows_lease(&Lease { end: 507, ..trial }, 420, 0));
+        assert!(!leadership.allows_lease(&Lease { end: 520, ..trial }, 420, 0));
+        assert!(!leadership.allows_lease(&Lease { pace: 27, ..trial }, 420, 0));
     }
 
     #[test]

@@ -28,6 +28,8 @@ pub struct Mempool {
     recovery: Recovery,
     boot_time: LocalTime,
     fair_share: Option<SizeClass>,
+    /// The leader that has stated it.
+    share_leader: Option<NodeIndex>,
     recent_batch_count: usize,
     /// A leaky bucket of the entries within the guaranteed rate, as the time at which it is empty.
     guarantee_end: LocalTime,
@@ -35,7 +37,16 @@ pub struct Mempool {
 
 impl Mempool {
     pub(crate) fn new(depot: NodeIndex, queue: PendingQueue, recovery: Recovery, boot_time: LocalTime) -> Self {
-        Self { depot, queue, recovery, boot_time, fair_share: None, recent_batch_count: 0, guarantee_end: boot_time }
+        Self {
+            depot,
+            queue,
+            recovery,
+            boot_time,
+            fair_share: None,
+            share_leader: None,
+            recent_batch_count: 0,
+            guarantee_end: boot_time,
+        }
     }
 
     pub(crate) fn count_pending(&self) -> usize {
@@ -56,7 +67,13 @@ impl Mempool {
     }
 
     /// Follows the share that a plan states. It at most doubles per round, so that refused entries do not all return at once.
-    pub(crate) fn update_fair_share(&mut self, fair_share: Option<SizeClass>, is_new_round: bool) {
+    pub(crate) fn update_fair_share(&mut self, leader: NodeIndex, fair_share: Option<SizeClass>, is_new_round: bool) {
+        // The last leader may have lied. The new one's first grants come with its own share.
+        if fair_share.is_some() && self.share_leader.replace(leader) != Some(leader)
+            || is_new_round && self.share_leader != Some(leader)
+        {
+            self.fair_share = None;
+        }
         let grown_share = self
             .fair_share
             .map(|share| SizeClass::round_up(share.to_bytes().max(MIN_GROWTH_BYTES) << u8::from(is_new_round)));

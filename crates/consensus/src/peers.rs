@@ -19,18 +19,29 @@ pub const MAX_NEAR_LAG_BLOCKS: u64 = DETAIL_COUNT as u64 - 32;
 pub const WEAK_LINK_QUALITY: f32 = 0.35;
 /// The guaranteed 0.5 entries/s, at five bytes each.
 const GUARANTEED_BYTES_PER_S: f32 = 2.5;
+/// The row bytes of peak load, and for how long they add up.
+const SPARE_BYTES_PER_S: i64 = 200;
+const MAX_SPARE_US: i64 = 15_000_000;
 const MAX_CREDIT_BYTES: f32 = 100.0;
 const DOUBT_DECAY_PER_ROUND: f32 = 0.96;
-/// Too many relays cost less than too few, so a node assumes fading links until it has seen otherwise.
-const INITIAL_FADE_RATE: f32 = 0.17;
-const FADE_RATE_GAIN: f32 = 0.03;
-const JAM_MEMORY_US: i64 = 180_000_000;
+/// A link fades if it loses a greater share of the plans as a whole.
+const MAX_FADE_RATE: f32 = 0.035;
+const FADE_RATE_GAIN: f32 = 0.02;
+/// A depot that has asked in vain in this many rounds of a term is neglected.
+const MAX_NEGLECT_COUNT: u8 = 3;
+/// A hostile leader can look like a jammer, so only repeated evidence counts for long.
+const JAM_MEMORY_US: [i64; 2] = [20_000_000, 180_000_000];
+const INITIAL_LINK_QUALITY: f32 = 0.67;
+const RESTART_SLOTS: Slot = 100;
+const ABSENCE_SLOTS: Slot = 200;
 const VOTE_RATE_GAIN: f32 = 0.15;
 const LINK_QUALITY_GAIN: f32 = 0.07;
 /// A relay may lie, so a request that only a summary reports is limited to this, or to the depot's recent demand.
 const MAX_RELAYED_BYTES: usize = 48;
 /// A relayed report can be this many blocks or segments older than the known position.
 const MAX_REGRESSION: u64 = 64;
+/// A depot that has caused an amendment signs for this long.
+const REPUDIATION_SLOTS: Slot = 6000;
 
 /// What is known of one node.
 #[derive(Clone, Copy, Debug, Default)]
@@ -43,6 +54,12 @@ pub struct Peer {
     pub report: Report,
     /// When the latest report arrived.
     pub report_time: GridTime,
+    /// When a proposal last had a batch of the node.
+    batch_time: GridTime,
+    /// The height of that block.
+    batch_height: u64,
+    /// The number of its weak links, by its own word.
+    pub weak_link_count: Option<u8>,
     /// The committed height at that time.
     pub report_height: u64,
     /// Whether the report came from the node itself.
@@ -55,10 +72,16 @@ pub struct Peer {
     pub relay: Option<NodeIndex>,
     /// The moving average of the polls in which its vote was counted.
     pub vote_rate: f32,
-    /// The number of consecutive polls in which it was not.
+    /// The last slot in which a certificate had its vote.
+    pub vote_slot: Slot,
+    /// The number of consecutive polls in which its vote was not counted.
     pub miss_count: u32,
     /// The moving average of its scheduled frames that this node received.
     pub link_quality: f32,
+    /// The number of frames in that average.
+    frame_count: u8,
+    /// Whether it has last said that its link from the leader fades.
+    is_fading: bool,
     /// The moving average of its request per round, in bytes.
     pub demand_bytes: f32,
     /// The moving average, over many rounds, of whether it had a request.
@@ -67,10 +90,20 @@ pub struct Peer {
     pub credit_bytes: f32,
     /// Rises with each request for repair that an honest node rarely makes, and decays.
     pub doubt: f32,
+    /// Rises with each report of a lag that its votes contradict, and decays.
+    lag_doubt: f32,
     /// The number of consecutive rounds in which it had a grant and sent less than half of it.
     pub unused_grant_count: usize,
-    /// The last slot in which a block failed for lack of its vote.
-    pub repudiation_slot: Option<Slot>,
+    /// Until when it must sign its batches, because a block failed for lack of its vote.
+    pub signing_end: Slot,
+    /// The number of rounds of this term in which it asked, since its last grant.
+    neglect_count: u8,
+    /// When it first asked in this term, since its last grant.
+    request_time: Option<GridTime>,
+    /// When it first appealed in this term while it lagged.
+    appeal_time: Option<GridTime>,
+    /// The last slot in which it voted or said that it was ready, with the committed height at that time.
+    readiness: (Slot, u64),
     /// The last relay that passed on its report. Links are about symmetric, so it may receive that relay.
     pub witness: Option<NodeIndex>,
     /// The last slot in which an invalid signature, symbol or summary arrived in its window.
@@ -80,9 +113,26 @@ pub struct Peer {
 }
 
 impl Peer {
+    /// Returns whether an honest leader answers each of the node's requests in `slot`.
+    fn is_entitled(&self, slot: Slot) -> bool {
+        self.unused_grant_count == 0 && self.signing_end <= slot && self.is_credible()
+    }
+
+    /// Records evidence that the node runs. The frames that were missing before an absence say nothing about its link.
+    fn record_activity(&mut self, slot: Slot) {
+        if slot > std::mem::replace(&mut self.active_slot, slot) + ABSENCE_SLOTS {
+            self.link_quality = self.link_quality.max(INITIAL_LINK_QUALITY);
+        }
+    }
+
     /// Returns whether the node's requests for repair are probably true.
     pub fn is_credible(&self) -> bool {
         self.doubt < 2.5
+    }
+
+    /// Returns whether the node's reports of a lag are probably true.
+    pub fn is_lag_credible(&self) -> bool {
+        self.lag_doubt < 1.5
     }
 }
 
@@ -92,20 +142,31 @@ pub struct Peers {
     peers: Vec<Peer>,
     /// The starts of the latest plans with a proposal, the newest first. Requests are relative to the newest.
     round_starts: [GridTime; 3],
-    /// The depots whose credit this round's grants have been charged to.
-    charged_depots: NodeSet,
-
+    /// The depots with a grant in this round.
+    granted_depots: NodeSet,
+    /// A token bucket of row bytes, as the time at which it was empty.
+    spare_time: GridTime,
     suspects: NodeSet,
     /// The moving average of the share of the counted votes, over good links, that this node did not receive itself.
     private_loss: f32,
-    /// The moving average of the share of the plans that this node could not decode from the leader's symbols alone.
-    fade_rate: f32,
+    /// The moving average of the share of the plans of which the leader's own symbols were lost, and their number.
+    fade_rate: (f32, u8),
+    /// Whether most nodes say that their links fade.
+    is_fading: bool,
+    /// Whether most nodes say that some of their links are weak.
+    has_terrain: bool,
     /// The moving average of the share of the reliable voters whose votes arrive in a poll's first pass.
     yield_rate: f32,
-    /// The last time at which more than a third of the nodes lacked symbols of a proposal.
-    jam_time: Option<GridTime>,
+    /// Until when a jammer is assumed, because most nodes lacked symbols of a proposal.
+    jam_end: Option<GridTime>,
     /// One bit for each of the latest slots, set if its owner was heard, and the latest such slot.
     owner_history: (u64, Slot),
+}
+
+/// Adds `sample` to a moving average. The first samples weigh more, and the initial value counts as three of them.
+fn update_average(average: &mut f32, sample_count: &mut u8, sample: bool, gain: f32) {
+    *sample_count = sample_count.saturating_add(1);
+    *average += (f32::from(sample) - *average) * gain.max(1.0 / (f32::from(*sample_count) + 3.0));
 }
 
 impl Index<NodeIndex> for Peers {
@@ -122,19 +183,21 @@ impl Peers {
         let peer = Peer {
             active_slot: now.slot(),
             vote_rate: 0.85,
-            link_quality: 0.67,
+            link_quality: INITIAL_LINK_QUALITY,
             credit_bytes: MAX_CREDIT_BYTES,
             ..Peer::default()
         };
         Self {
             peers: vec![peer; MAX_NODE_COUNT],
             round_starts: [now + 1; 3],
-            charged_depots: NodeSet::new(),
-
+            granted_depots: NodeSet::new(),
+            spare_time: now,
             suspects: NodeSet::new(),
-            private_loss: 0.1,
-            fade_rate: INITIAL_FADE_RATE,
-            jam_time: None,
+            private_loss: 0.04,
+            fade_rate: (0.0, 0),
+            is_fading: true,
+            has_terrain: false,
+            jam_end: None,
             yield_rate: 0.95,
             owner_history: (0, now.slot()),
         }
@@ -154,6 +217,28 @@ impl Peers {
         (self[node].report_time >= self.round_starts[0]).then_some(self[node].report)
     }
 
+    /// Returns the row bytes that `node` probably has for the next block. If its report was lost, they are what the last
+    /// block has left of its previous request, or its usual demand.
+    pub fn estimate_request_bytes(&self, node: NodeIndex) -> usize {
+        let peer = &self[node];
+        match self.get_current_report(node) {
+            // It does not know that its next entries are in a block already.
+            _ if peer.report.progress.is_lagging()
+                && peer.position < Some(Position::Chain(peer.batch_height))
+                && peer.batch_height + 1 < peer.report_height =>
+            {
+                0
+            }
+            Some(report) => report.request.to_bytes(),
+            None if peer.report_time < self.round_starts[2] => 0,
+            None if peer.report_time > peer.batch_time && peer.report.request > SizeClass::default() => {
+                peer.report.request.to_bytes() + peer.demand_bytes as usize / 2
+            }
+            None if peer.request_rate > crate::tune("SP", 0.4) => (peer.demand_bytes / peer.request_rate) as usize + 4,
+            None => 0,
+        }
+    }
+
     /// Returns how many rounds, up to three, have started since `time`.
     pub fn count_rounds_since(&self, time: GridTime) -> usize {
         self.round_starts.iter().filter(|&&start| start > time).count()
@@ -169,9 +254,24 @@ impl Peers {
         self.private_loss < 0.03
     }
 
-    /// Returns the share of the plans that this node could not decode from the leader's symbols alone.
-    pub fn fade_rate(&self) -> f32 {
-        self.fade_rate
+    /// Returns whether this node often receives nothing of a plan from the leader itself.
+    pub fn is_own_link_fading(&self) -> bool {
+        self.fade_rate.0 > MAX_FADE_RATE || self.fade_rate.1 < 2
+    }
+
+    /// Returns whether most nodes say so, which liars cannot change.
+    pub fn is_fading(&self) -> bool {
+        self.is_fading
+    }
+
+    /// Returns whether most nodes say that some of their links are weak.
+    pub fn has_terrain(&self) -> bool {
+        self.has_terrain
+    }
+
+    /// Returns whether anything but independent loss slows an honest leader down.
+    pub fn is_channel_degraded(&self, now: GridTime) -> bool {
+        self.is_fading || self.has_terrain || self.yield_rate < 0.87 || self.was_jammed(now)
     }
 
     /// Returns the share of the reliable voters whose votes arrive in a poll's first pass.
@@ -179,34 +279,25 @@ impl Peers {
         self.yield_rate
     }
 
-    /// Records that the votes of `signers` arrived in a first pass for `polled`. A leader receives no plans, so it takes a
-    /// good yield as evidence that links do not fade.
-    pub fn record_first_pass(&mut self, polled: NodeSet, signers: NodeSet, is_leader: bool) {
+    /// Records that the votes of `signers` arrived in a first pass for `polled`.
+    pub fn record_first_pass(&mut self, polled: NodeSet, signers: NodeSet) {
         let reliable = self.filter_nodes(polled.difference(&self.suspects), |peer| {
             peer.miss_count == 0 && matches!(peer.report.progress, Progress::Ready(_) | Progress::Incomplete(_))
         });
         if 2 * signers.len() > polled.len() && !reliable.is_empty() {
             let yield_rate = reliable.intersection(&signers).len() as f32 / reliable.len() as f32;
-            self.yield_rate += ((yield_rate - self.yield_rate) / 3.0).max(-0.06);
-            let sample_count = if !is_leader {
-                0
-            } else if yield_rate > 0.975 {
-                6
-            } else {
-                usize::from(yield_rate < 0.95 && !self.has_no_private_loss())
-            };
-            (0..sample_count).for_each(|_| self.record_fade(yield_rate < 0.95));
+            self.yield_rate += ((yield_rate - self.yield_rate) / 3.0).max(-0.1);
         }
     }
 
     /// Records whether this node needed relays for a plan, or missed it.
     pub fn record_fade(&mut self, has_faded: bool) {
-        self.fade_rate += FADE_RATE_GAIN * (f32::from(has_faded) - self.fade_rate);
+        update_average(&mut self.fade_rate.0, &mut self.fade_rate.1, has_faded, FADE_RATE_GAIN);
     }
 
     /// Returns whether a recent proposal failed at so many nodes that a jammer is likely.
     pub fn was_jammed(&self, now: GridTime) -> bool {
-        self.jam_time.is_some_and(|time| now - time < JAM_MEMORY_US)
+        self.jam_end.is_some_and(|end| now < end)
     }
 
     /// Returns how many owners of the 64 slots before `slot` were heard.
@@ -225,7 +316,8 @@ impl Peers {
     /// Records a frame in a window of `node`.
     pub fn record_frame(&mut self, node: NodeIndex, slot: Slot) {
         let peer = self.get_peer_mut(node);
-        (peer.heard_slot, peer.active_slot) = (Some(slot), slot);
+        peer.record_activity(slot);
+        peer.heard_slot = Some(slot);
     }
 
     /// Records invalid data in windows of `nodes`, and forgets offences before `min_slot`.
@@ -234,27 +326,45 @@ impl Peers {
         self.suspects = self.filter_nodes(self.suspects.union(&nodes), |peer| peer.offence_slot >= Some(min_slot));
     }
 
+    /// Returns how much a request for repair counts against a node.
+    fn get_doubt_weight(&self) -> f32 {
+        if self.is_fading || self.has_terrain { crate::tune("DW", 0.2) } else { 1.0 }
+    }
+
     /// Starts the round of a plan with a proposal.
     pub fn start_round(&mut self, start: GridTime, members: NodeSet) {
+        let min_slot = self.round_starts[2].slot();
+        let heard_nodes = self.filter_nodes(members, |peer| peer.heard_slot >= Some(min_slot));
+        let is_common =
+            |predicate: fn(&Peer) -> bool| 5 * self.filter_nodes(heard_nodes, predicate).len() > 2 * heard_nodes.len();
+        let (is_fading, has_terrain) =
+            (is_common(|peer| peer.is_fading), is_common(|peer| peer.weak_link_count > Some(2)));
+        if 4 * heard_nodes.len() > members.len() && self.round_starts[0] > self.round_starts[2] {
+            (self.is_fading, self.has_terrain) = (is_fading, has_terrain);
+        }
+        let (doubt_weight, has_grants) = (self.get_doubt_weight(), !self.granted_depots.is_empty());
         for node in members.iter() {
+            let is_granted = self.granted_depots.contains(node);
             let request_bytes = self.get_current_report(node).map_or(0, |report| report.request.to_bytes());
             let (report, round_s) = (self.get_current_report(node), (start - self.round_starts[0]) as f32 / 1e6);
             let peer = self.get_peer_mut(node);
-            let is_near = peer.position >= Some(Position::Chain(peer.report_height.saturating_sub(3)));
             let is_costly = report.is_some_and(|report| {
                 matches!(
                     report.progress,
                     Progress::Incomplete(4..)
                         | Progress::Ahead(_)
                         | Progress::Refusing(Objection::Lease | Objection::OtherChild | Objection::StaleRound(_))
-                ) || report.progress.is_lagging()
-                    && peer.miss_count == 0
-                    && peer.position.is_none()
-                    && peer.request_rate > 0.5
-                    || report.progress.is_lagging() && is_near
+                )
             });
+            peer.lag_doubt = peer.lag_doubt.min(8.0) * DOUBT_DECAY_PER_ROUND;
             peer.doubt = peer.doubt.min(8.0) * DOUBT_DECAY_PER_ROUND
-                + if is_costly && peer.is_report_direct { peer.link_quality } else { 0.0 };
+                + if is_costly && peer.is_report_direct { doubt_weight * peer.link_quality } else { 0.0 };
+            let is_ignored = has_grants
+                && request_bytes > 0
+                && peer.is_report_direct
+                && peer.is_entitled(start.slot())
+                && !peer.report.progress.is_lagging();
+            peer.neglect_count = if is_granted { 0 } else { peer.neglect_count.saturating_add(is_ignored.into()) };
             peer.credit_bytes = (peer.credit_bytes + GUARANTEED_BYTES_PER_S * round_s).clamp(0.0, MAX_CREDIT_BYTES);
             // A node that is no longer polled has no other way to regain its reputation.
             if peer.vote_rate < 0.8
@@ -267,16 +377,56 @@ impl Peers {
             peer.demand_bytes += (request_bytes as f32 - peer.demand_bytes) / 3.0;
         }
         self.round_starts.rotate_right(1);
-        (self.round_starts[0], self.charged_depots) = (start, NodeSet::new());
+        (self.round_starts[0], self.granted_depots) = (start, NodeSet::new());
     }
 
-    /// Records that a block was amended in `slot` because `depots` did not vote for their batches.
+    /// Records that a block was amended in `slot` because `depots` did not authenticate their batches (rule B4).
     pub fn record_repudiations(&mut self, depots: NodeSet, slot: Slot) {
-        depots.iter().for_each(|depot| self.get_peer_mut(depot).repudiation_slot = Some(slot));
+        depots.iter().for_each(|depot| self.get_peer_mut(depot).signing_end = slot + REPUDIATION_SLOTS);
+    }
+
+    /// Starts to judge a new leader.
+    pub fn start_term(&mut self) {
+        self.peers
+            .iter_mut()
+            .for_each(|peer| (peer.neglect_count, peer.request_time, peer.appeal_time) = (0, None, None));
+    }
+
+    /// Returns the number of depots that have asked the current leader before `time`, and have had no grant since.
+    pub fn count_waiting_depots(&self, time: GridTime) -> usize {
+        self.peers.iter().filter(|peer| peer.request_time.is_some_and(|request_time| request_time < time)).count()
+    }
+
+    /// Records an appeal of `depot`, which lags.
+    pub fn record_lagging_appeal(&mut self, depot: NodeIndex, time: GridTime) {
+        self.get_peer_mut(depot).appeal_time.get_or_insert(time);
+    }
+
+    /// Returns how many more laggards have appealed to the current leader in vain than with success. This is no proof.
+    pub fn count_stranded_depots(&self) -> usize {
+        let appeals = self
+            .peers
+            .iter()
+            .filter_map(|peer| Some((peer.appeal_time.filter(|&time| time < self.round_starts[1])?, peer.batch_time)));
+        let (served, stranded): (Vec<_>, Vec<_>) =
+            appeals.partition(|(appeal_time, batch_time)| batch_time > appeal_time);
+        stranded.len().saturating_sub(served.len())
+    }
+
+    /// Returns the number of depots whose requests the current leader has ignored. This is no proof.
+    pub fn count_neglected_depots(&self) -> usize {
+        self.peers.iter().filter(|peer| peer.neglect_count >= MAX_NEGLECT_COUNT).count()
     }
 
     /// Records how much of its grant each depot has filled in the block with `rows`.
     pub fn record_grant_use(&mut self, grants: &Grants, rows: &Rows) {
+        // A grant without a request was a guess, and a block without most batches is the leader's fault.
+        let requesters = self.filter_nodes(grants.depots, |peer| {
+            peer.report.request > SizeClass::default()
+                && peer.report_time > self.round_starts[1]
+                && matches!(peer.report.progress, Progress::Ready(_))
+        });
+        let is_credible = 2 * rows.depots.len() > requesters.len();
         for (depot, size) in grants.depots.iter().zip(&grants.sizes) {
             let batch = rows.depots.iter().zip(&rows.batches).find(|(sender, _)| *sender == depot);
             let peer = self.get_peer_mut(depot);
@@ -284,15 +434,32 @@ impl Peers {
                 if batch.is_some_and(|(_, batch)| 2 * batch.len() + MAX_RELAYED_BYTES >= size.to_bytes()) {
                     0
                 } else {
-                    peer.unused_grant_count + 1
+                    peer.unused_grant_count + usize::from(is_credible && requesters.contains(depot))
                 };
         }
     }
 
-    /// Charges `grants` to the depots' credits, once per round.
-    pub fn record_grants(&mut self, grants: &Grants) {
+    /// Returns the row bytes that the depots above the fair share may send together at `time`. The credit grows during a
+    /// stall, so that the busiest depots' backlog does not count as spam.
+    pub fn get_spare_bytes(&self, time: GridTime) -> usize {
+        ((time - self.spare_time).clamp(0, MAX_SPARE_US) * SPARE_BYTES_PER_S / 1_000_000) as usize
+    }
+
+    /// Records the `rows` of a proposed block, and charges them to that credit.
+    pub fn record_block(&mut self, rows: &Rows, height: u64, time: GridTime) {
+        for depot in rows.depots.iter() {
+            let peer = self.get_peer_mut(depot);
+            (peer.batch_time, peer.batch_height, peer.request_time) = (time, height, None);
+        }
+        let cost_us = rows.batches.iter().map(Vec::len).sum::<usize>() as i64 * 1_000_000 / SPARE_BYTES_PER_S;
+        self.spare_time = (self.spare_time.max(time - MAX_SPARE_US) + cost_us).min(time);
+    }
+
+    /// Records `grants`. If the block `is_full`, it charges them to the depots' credits, once per round.
+    pub fn record_grants(&mut self, grants: &Grants, is_full: bool) {
         for (depot, size) in grants.depots.iter().zip(&grants.sizes) {
-            if self.charged_depots.insert(depot) {
+            self.get_peer_mut(depot).request_time = None;
+            if self.granted_depots.insert(depot) && is_full {
                 let peer = self.get_peer_mut(depot);
                 peer.credit_bytes = (peer.credit_bytes - size.to_bytes() as f32).max(0.0);
             }
@@ -301,15 +468,36 @@ impl Peers {
 
     /// Records the `report` of `node`, whose details are relative to the committed `height`.
     pub fn record_report(&mut self, node: NodeIndex, report: Report, height: u64, time: GridTime, is_direct: bool) {
+        let doubt_weight = self.get_doubt_weight();
         let peer = self.get_peer_mut(node);
+        peer.record_activity(time.slot());
+        if is_direct {
+            let is_asking = report.request > SizeClass::default()
+                && report.progress == Progress::READY
+                && peer.is_entitled(time.slot());
+            peer.request_time = peer.request_time.or(Some(time)).filter(|_| is_asking);
+        }
+        peer.is_fading = if is_direct { report.is_fading } else { peer.is_fading };
+        // A height falls only with a lost disk, and a restart takes time.
+        let (ready_slot, ready_height) = peer.readiness;
+        let is_contradicted = time.slot() < ready_slot + RESTART_SLOTS
+            && match report.progress {
+                Progress::Behind(detail) => {
+                    expand_detail(detail, height.saturating_sub((DETAIL_COUNT - 1).into())) + 1 < ready_height
+                }
+                progress => progress.is_lagging(),
+            };
+        if is_direct && matches!(report.progress, Progress::Ready(_)) {
+            peer.readiness = (time.slot(), height);
+        }
+        peer.lag_doubt += doubt_weight * f32::from(is_contradicted);
+        let report = if is_contradicted { Report { progress: Progress::READY, ..report } } else { report };
         let is_ready = matches!(report.progress, Progress::Ready(_));
         let was_ready = matches!(peer.report.progress, Progress::Ready(_));
         // A node that had a reason for its missing votes gets another chance. One that only claims to be ready does not.
         if is_ready && (!was_ready || peer.vote_rate > 0.7) {
             peer.miss_count = peer.miss_count.min(u32::from(peer.vote_rate <= 0.7));
         }
-        let known_position =
-            if was_ready { Some(Position::Chain(peer.report_height.saturating_sub(2))) } else { peer.position };
         peer.position = match (report.progress, peer.position) {
             (Progress::Behind(detail), _) => {
                 Some(Position::Chain(expand_detail(detail, height.saturating_sub((DETAIL_COUNT - 1).into()))))
@@ -327,24 +515,19 @@ impl Peers {
             (Progress::FarBehind(_) | Progress::Downloading(_), _) => None,
             (_, position) => position,
         };
-        // An honest node's height falls only with its disk.
-        peer.doubt += f32::from(
-            is_direct && report.progress.is_lagging() && peer.position.is_some() && peer.position < known_position,
-        );
         peer.report_height = height;
         if let Progress::Ready(Reception::Weak(relay)) = report.progress {
             peer.relay = Some(relay);
         }
-        (peer.report, peer.report_time, peer.is_report_direct, peer.active_slot) =
-            (report, time, is_direct, time.slot());
+        (peer.report, peer.report_time, peer.is_report_direct) = (report, time, is_direct);
     }
 
     /// Records the `bulletin` of `node`.
     pub fn record_bulletin(&mut self, node: NodeIndex, bulletin: &Bulletin) {
         let peer = self.get_peer_mut(node);
-        peer.doubt += f32::from(peer.report.progress.is_lagging() && peer.miss_count == 0) / 2.0;
         (peer.position, peer.bulletin_slot) = (Some(bulletin.position), peer.report_time.slot());
         peer.relay = bulletin.relay.filter(|&relay| usize::from(relay) < MAX_NODE_COUNT).or(peer.relay);
+        peer.weak_link_count = Some(bulletin.weak_link_count);
         peer.profile = bulletin.profile.or(peer.profile);
     }
 
@@ -381,6 +564,13 @@ impl Peers {
             self.record_report(node, report, height, time, false);
             self.get_peer_mut(node).witness = Some(relay);
         }
+        let is_known = |node: &NodeIndex| usize::from(*node) < MAX_NODE_COUNT;
+        for &(node, neighbor) in
+            summary.neighbors.iter().filter(|(node, neighbor)| is_known(node) && is_known(neighbor))
+        {
+            let peer = self.get_peer_mut(node);
+            peer.relay = peer.relay.filter(|_| peer.link_quality > WEAK_LINK_QUALITY).or(Some(neighbor));
+        }
         true
     }
 
@@ -399,6 +589,14 @@ impl Peers {
         let is_plain = |node: NodeIndex| self[node].report.progress == Progress::READY;
         let has_request = |node: NodeIndex| self[node].report.request > SizeClass::default();
         let mut nodes: Vec<_> = nodes.iter().filter(|&node| self.has_direct_report(node, plan_start)).collect();
+        // A node that misses the plans reports only in its own slot, where the leader may not hear it.
+        let is_stranded = |peer: &Peer| {
+            peer.report.progress.is_lagging()
+                && !peer.is_report_direct
+                && peer.heard_slot == Some(peer.report_time.slot())
+                && peer.report_time > self.round_starts[1]
+        };
+        nodes.extend(self.filter_nodes(NodeSet::full(MAX_NODE_COUNT), is_stranded).iter());
         nodes.retain(|&node| has_request(node) || !is_plain(node));
         nodes.shuffle(rng);
         // A few reports of missing data go first.
@@ -406,9 +604,9 @@ impl Peers {
         nodes.sort_by_cached_key(|&node| {
             let lacks_data = self[node].report.progress.is_lagging()
                 || matches!(self[node].report.progress, Progress::Incomplete(_));
-            urgent_count += usize::from(lacks_data && self[node].is_credible());
+            urgent_count += usize::from(lacks_data && self[node].is_lag_credible());
             let is_deferred = !lacks_data || urgent_count > body_bytes / 20;
-            (is_deferred || !self[node].is_credible(), !has_request(node), !is_plain(node))
+            (is_deferred || !self[node].is_lag_credible(), !has_request(node), !is_plain(node))
         });
         loop {
             let depots: NodeSet = nodes.iter().copied().filter(|&node| is_plain(node)).collect();
@@ -416,6 +614,9 @@ impl Peers {
                 depots,
                 requests: depots.iter().map(|depot| self[depot].report.request).collect(),
                 reports: nodes.iter().filter(|&&node| !is_plain(node)).map(|&node| (node, self[node].report)).collect(),
+                neighbors: (nodes.iter().filter(|&&node| self.has_terrain && self[node].report.progress.is_lagging()))
+                    .filter_map(|&node| Some((node, self[node].relay?)))
+                    .collect(),
             };
             if KIND_BYTES + encode(&summary).len() <= body_bytes || nodes.pop().is_none() {
                 return summary;
@@ -427,11 +628,13 @@ impl Peers {
     pub fn record_receptions(&mut self, expected: NodeSet, heard: NodeSet) {
         let incomplete_nodes = self.filter_nodes(heard, |peer| matches!(peer.report.progress, Progress::Incomplete(_)));
         if incomplete_nodes.len() > (heard.len() / 2).max(16) {
-            self.jam_time = Some(self.round_starts[0]);
+            let start = self.round_starts[0];
+            let is_repeated = self.jam_end.is_some_and(|end| (0..JAM_MEMORY_US[0]).contains(&(start - end)));
+            self.jam_end = self.jam_end.max(Some(start + JAM_MEMORY_US[usize::from(is_repeated)]));
         }
         for node in expected.iter() {
             let peer = self.get_peer_mut(node);
-            peer.link_quality += LINK_QUALITY_GAIN * (f32::from(heard.contains(node)) - peer.link_quality);
+            update_average(&mut peer.link_quality, &mut peer.frame_count, heard.contains(node), LINK_QUALITY_GAIN);
         }
     }
 
@@ -444,17 +647,23 @@ impl Peers {
         }
         for node in signers.iter() {
             let peer = self.get_peer_mut(node);
-            (peer.miss_count, peer.active_slot) = (0, slot);
+            (peer.miss_count, peer.active_slot, peer.vote_slot) = (0, slot, slot);
+            peer.readiness = (slot, peer.report_height.max(peer.readiness.1));
             let is_far = peer.position < Some(Position::Chain(peer.report_height.saturating_sub(4)));
             if peer.report.progress.is_lagging() {
-                (peer.doubt, peer.report.progress) = (peer.doubt + f32::from(is_far), Progress::READY);
+                (peer.lag_doubt, peer.report.progress) = (peer.lag_doubt + f32::from(is_far), Progress::READY);
             }
         }
         let neighbors = self.filter_nodes(signers.intersection(&polled), |peer| peer.link_quality > WEAK_LINK_QUALITY);
         let neighbors =
             self.filter_nodes(neighbors, |peer| peer.heard_slot.is_some_and(|heard_slot| heard_slot + 100 > slot));
         let lost_share = neighbors.difference(&heard).len() as f32 / neighbors.len().max(1) as f32;
-        self.private_loss += (lost_share.min(0.15) - self.private_loss) / 4.0;
+        self.private_loss += (lost_share.min(0.15) - self.private_loss) / 3.0;
+    }
+
+    /// Returns those of `nodes` that have been active since `min_slot`, and that this node receives badly.
+    pub fn get_weak_nodes(&self, nodes: NodeSet, min_slot: Slot) -> NodeSet {
+        self.filter_nodes(nodes, |peer| peer.active_slot >= min_slot && peer.link_quality < WEAK_LINK_QUALITY)
     }
 
     /// Returns one of the reliable voters among `nodes` that this node receives best.

@@ -21,8 +21,8 @@ const MAX_BALLOT_COUNT: usize = 3;
 /// A ballot with this node's part in it.
 pub struct OpenBallot {
     pub ballot: Arc<Ballot>,
-    /// When the evaluation started.
-    pub start: LocalTime,
+    /// When the evaluation started, if the vote has waited for nothing else since.
+    pub start: Option<LocalTime>,
     /// This node's signature. It must stay private unless `decision` allows it.
     pub signature: Signature,
     /// The write that must be synced before the vote is sent, or the reason not to vote.
@@ -137,11 +137,6 @@ impl Proposals {
                     Motion::Finalize(_, Attestation { origin: Origin::Chained(_), .. }, _)
                 )
         })
-    }
-
-    /// Returns the size of the largest recent proposal.
-    pub fn get_largest_bytes(&self) -> usize {
-        self.ballots.iter().map(|open| open.ballot.proposal_bytes).max().unwrap_or(0)
     }
 
     /// Returns the newest certificate with its proposal's identifier.

@@ -226,11 +226,17 @@ impl Layout<'_> {
                 self.wait_until(self.end_us);
                 self.add_relay_windows(summary_count.into(), Duty::Summary, summary_bytes.into())
             }
-            Section::Batches(ref grants) => (0..grants.copy_count).try_for_each(|_| {
-                (0..).zip(chunks).try_for_each(|(index, chunk)| {
-                    self.add_window(chunk.depot, Duty::Chunk(index), KIND_BYTES + chunk.range.len())
+            Section::Batches(ref grants) => {
+                let confirmation_count = grants.confirmations.map_or(0, |request| request.copy_count);
+                (0..grants.copy_count.max(confirmation_count)).try_for_each(|copy_index| {
+                    let is_due = |(_, chunk): &(u16, &ChunkSpec)| {
+                        copy_index < if chunk.is_confirmation { confirmation_count } else { grants.copy_count }
+                    };
+                    (0..).zip(chunks).filter(is_due).try_for_each(|(index, chunk)| {
+                        self.add_window(chunk.depot, Duty::Chunk(index), KIND_BYTES + chunk.range.len())
+                    })
                 })
-            }),
+            }
             Section::Nack(count) => {
                 (0..count).try_for_each(|_| self.add_window(leader, Duty::Nack, KIND_BYTES + chunks.len().div_ceil(8)))
             }

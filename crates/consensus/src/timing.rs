@@ -1,5 +1,7 @@
 //! Every window length and timeout, derived from the radio's parameters and the ring's size.
 
+use std::ops::RangeInclusive;
+
 use slotledger_crypto::Signature;
 use slotledger_link::{LENT_OVERHEAD_BYTES, OWNER_OVERHEAD_BYTES, get_guard_us, get_tolerance_us};
 use slotledger_radio::{MAX_PAYLOAD_BYTES, MIN_LEAD_US, RadioParameters};
@@ -89,14 +91,19 @@ impl Timing {
         ((body_us * i64::from(self.radio.bit_rate) / 8_000_000) as usize).min(MAX_BODY_BYTES)
     }
 
-    /// Returns the length of a trial (rule L5), and the longest lease for a small proposal (rule L1).
+    /// Returns the lease of an established leader at an ordinary pace (rule L1).
     pub fn get_max_lease_slots(&self) -> Slot {
         11 * self.poll_slots
     }
 
-    /// Returns by how much a proposal of `proposal_bytes` may lengthen its lease, since large blocks make long rounds.
+    /// Returns by how much a proposal of `proposal_bytes` lengthens a round.
     pub fn get_extension_slots(&self, proposal_bytes: usize) -> Slot {
         ((16 * self.radio.get_airtime_us(proposal_bytes) / SLOT_US) as Slot).min(5 * self.poll_slots)
+    }
+
+    /// Returns the values that a lease's pace may have.
+    pub fn get_pace_range(&self) -> RangeInclusive<Slot> {
+        2 * self.poll_slots..=4 * self.poll_slots
     }
 
     /// Returns the silence in lent time after which the leader counts as failed (rule L3).
@@ -109,19 +116,19 @@ impl Timing {
         5 * self.poll_slots
     }
 
-    /// Returns how long a node goes without any service in one term before it complains (rule C2).
+    /// Returns the time after which a node that has seen no progress, or a peer that was not heard, counts as stalled.
     pub fn get_service_slots(&self) -> Slot {
         8 * self.poll_slots
     }
 
-    /// Returns how long an entry of a depot that gets some service waits before the depot complains (rule C2).
-    pub fn get_complaint_slots(&self) -> Slot {
-        15 * self.poll_slots
-    }
-
-    /// Returns the length of a term that drew a complaint (rule C2).
+    /// Returns the age from which a term is established (rule L1).
     pub fn get_short_term_slots(&self) -> Slot {
         18 * self.poll_slots
+    }
+
+    /// Returns the length of a term whose complaints nobody else can confirm (rule C3).
+    pub fn get_contested_term_slots(&self) -> Slot {
+        (crate::tune("CT", 30.0) as Slot) * self.poll_slots
     }
 
     /// Returns the longest term (rule L2).

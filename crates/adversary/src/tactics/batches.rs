@@ -1,6 +1,7 @@
 //! Abuses of a depot's right to submit entries.
 
 use slotledger_consensus::batch::{BatchSignature, OfferedBatch};
+use slotledger_consensus::schedule::Duty;
 use slotledger_consensus::statement::get_batch_message;
 use slotledger_consensus::wire::{Report, SizeClass};
 use slotledger_crypto::NodeIndex;
@@ -114,7 +115,7 @@ impl Tactic for EquivocateBatches {
     }
 }
 
-/// Sends a batch for every block. The nodes take turns to withhold the vote that authenticates an unsigned one.
+/// Sends a batch for every block. The nodes take turns to withhold the vote and the confirmation of an unsigned one.
 #[derive(Default)]
 pub struct Repudiate(BatchSource);
 
@@ -130,6 +131,10 @@ impl Tactic for Repudiate {
                 && (ballot.base.height() as usize + context.coalition.get_rank()).is_multiple_of(period_blocks)
         });
         if is_due {
+            let chunks = context.node.schedule().map(|schedule| &schedule.chunks[..]).unwrap_or_default();
+            if matches!(turn.duty, Some(Duty::Chunk(index)) if chunks[usize::from(index)].is_confirmation) {
+                turn.variants.clear();
+            }
             { Abstain::ALWAYS }.rewrite_turn(context, turn);
         }
     }

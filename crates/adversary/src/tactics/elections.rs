@@ -50,7 +50,7 @@ impl Tactic for Usurp {
         let (_, start) = create_plan(context);
         let own_term = leadership.find_claim(context.index, start.slot()).map(|claim| claim.term);
         for term in own_term.into_iter().chain([0, 1, 2].map(|offset| tenure.term.wrapping_add(offset))) {
-            let claim = Claim { term, start: start.slot() };
+            let claim = Claim { term, start: start.slot(), pace: u16::MAX };
             if leadership.clone().accept_plan(context.index, Some(&claim), start, start) {
                 send_trial(context, claim, Vec::new(), trial_slots);
                 self.next_slot = slot + trial_slots;
@@ -82,7 +82,7 @@ impl Tactic for Impersonate {
             return;
         }
         let term = term.max(tenure.term).wrapping_add(1);
-        let claim = Claim { term, start: context.time.slot() };
+        let claim = Claim { term, start: context.time.slot(), pace: u16::MAX };
         let signature = sign_ticket(context, Draw::Term(term));
         let mut voters = context.node.chain().ledger().committee().members();
         voters.remove(context.index);
@@ -185,7 +185,7 @@ impl Tactic for JamBids {
         if slot == start + LOTTERY_SLOTS + 1 && own_bid.is_some() {
             let (Draw::Term(term) | Draw::Period(term)) = draw;
             let slot_count = context.node.timing().get_max_lease_slots() - LOTTERY_SLOTS;
-            send_trial(context, Claim { term, start: slot - 1 }, Vec::new(), slot_count);
+            send_trial(context, Claim { term, start: slot - 1, pace: u16::MAX }, Vec::new(), slot_count);
             self.last_slot += slot_count;
         } else if slot < start + LOTTERY_SLOTS {
             let content = match slot < start + BID_SLOTS {

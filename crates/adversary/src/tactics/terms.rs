@@ -20,8 +20,11 @@ pub struct Overstay;
 impl Tactic for Overstay {
     fn edit_proposal(&mut self, context: &LeaderContext, _: &mut Coalition, proposal: &mut Proposal) {
         let (leadership, slot) = (context.leadership, context.start.slot());
-        let max_end = leadership.get_max_lease_end(slot, slotledger_consensus::wire::encode(proposal).len());
-        proposal.lease.end = proposal.lease.end.max(max_end.min(leadership.get_term_end(slot + 2 * PUBLICATION_SLOTS)));
+        let pace = leadership.limit_pace(u16::MAX, slot).min(leadership.get_max_pace(slot));
+        (proposal.lease.pace, proposal.lease.end) = (
+            pace.to_wire(),
+            leadership.get_max_lease_end(slot, pace, slotledger_consensus::wire::encode(&proposal.motion).len()),
+        );
     }
 
     fn allows_release(&self, context: &LeaderContext) -> bool {

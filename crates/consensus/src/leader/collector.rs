@@ -11,32 +11,37 @@ use super::Context;
 use super::budget::{MIN_SHARE_BYTES, compute_fair_share};
 use crate::batch::{BatchSignature, ChunkSpec, Envelope, OfferedBatch, PairKey};
 use crate::peers::Peers;
-use crate::timing::Slot;
 use crate::wire::{Grants, Progress, SizeClass, get_hash_prefix};
 
 /// A depot whose grants yielded nothing in this many rounds in a row gets only small ones, and not in every round.
-const MAX_FAILURE_COUNT: usize = 2;
+const MAX_FAILURE_COUNT: usize = 3;
 /// The row bytes that take as long as an unsigned and a signed batch's other bytes.
-const OVERHEAD_BYTES: usize = 6;
-const SIGNED_OVERHEAD_BYTES: usize = 30;
+const OVERHEAD_BYTES: usize = 10;
+const SIGNED_OVERHEAD_BYTES: usize = 44;
 /// A larger block would not fit in a lease.
 const MAX_BUDGET_BYTES: usize = 7500;
+/// What the depots whose backlog has no end may always take together.
+const MIN_SURPLUS_BYTES: usize = 500;
 const PROBE_BYTES: usize = 40;
 /// The size of a grant in which any single entry fits.
 const LARGE_GRANT_BYTES: usize = MAX_ENTRY_BYTES + 48;
 /// The most combinations of differing copies of its chunks that are tried for one batch.
 const MAX_COMBINATION_COUNT: usize = 16;
-/// If two blocks within this time lack a required vote, every depot signs for a while.
-const AMENDMENT_INTERVAL_SLOTS: Slot = 160;
-const SIGNING_ROUND_COUNT: usize = 6;
 
 /// A grant of the current round with the chunks that have arrived.
 struct Reception {
     size: SizeClass,
     is_signed: bool,
+    /// Whether the depot has asked for the grant in this round, and can use it.
+    is_requested: bool,
     /// By offset, the distinct copies of each chunk, and whether the first came from the depot itself.
     chunks: BTreeMap<usize, (Vec<Vec<u8>>, bool)>,
     is_complete: bool,
+}
+
+/// Returns whether `depot` keeps asking for more than the queue of an honest node holds.
+fn is_insatiable(context: &Context, depot: NodeIndex) -> bool {
+    context.peers.estimate_request_bytes(depot) >= SizeClass::MAX.to_bytes()
 }
 
 pub struct Collector {
@@ -48,15 +53,15 @@ pub struct Collector {
     appeals: BTreeMap<NodeIndex, OfferedBatch>,
     /// The bytes per unit of weight in this round, if the requests exceed the budget.
     share_bytes: Option<usize>,
+    /// The same for the depots whose backlog has no end.
+    surplus_share_bytes: usize,
     /// The same, if the rest of the lease is too short for them.
     cap_bytes: Option<usize>,
-    round_count: usize,
+    /// Whether the previous round had such a limit. A single short lease is no reason to refuse entries.
+    was_capped: bool,
     failure_counts: Vec<usize>,
     /// The depots whose first entry did not fit in their grant.
     blocked_depots: NodeSet,
-    /// By depot, the round until which it must sign.
-    signing_ends: Vec<usize>,
-    amendment_slot: Option<Slot>,
 }
 
 impl Collector {
@@ -67,40 +72,18 @@ impl Collector {
             batches: BTreeMap::new(),
             appeals: BTreeMap::new(),
             share_bytes: None,
+            surplus_share_bytes: 0,
             cap_bytes: None,
-            round_count: 0,
-            failure_counts: (0..MAX_NODE_COUNT as NodeIndex)
-                .map(|depot| peers[depot].unused_grant_count.min(MAX_FAILURE_COUNT))
-                .collect(),
+            was_capped: false,
+            failure_counts: (0..MAX_NODE_COUNT as NodeIndex).map(|depot| peers[depot].unused_grant_count).collect(),
             blocked_depots: NodeSet::new(),
-            signing_ends: vec![0; MAX_NODE_COUNT],
-            amendment_slot: None,
         }
-    }
-
-    /// Records that `depots` did not vote on a block with their unsigned batches.
-    pub fn record_amendment(&mut self, depots: NodeSet, slot: Slot) {
-        let is_repeated = self
-            .amendment_slot
-            .replace(slot)
-            .is_some_and(|previous_slot| slot < previous_slot + AMENDMENT_INTERVAL_SLOTS);
-        for depot in if is_repeated { NodeSet::full(MAX_NODE_COUNT) } else { depots }.iter() {
-            let end = &mut self.signing_ends[usize::from(depot)];
-            *end = self.round_count + if *end == 0 { SIGNING_ROUND_COUNT } else { 4 * SIGNING_ROUND_COUNT };
-        }
-    }
-
-    fn must_sign(&self, depot: NodeIndex) -> bool {
-        self.round_count < self.signing_ends[usize::from(depot)]
     }
 
     fn needs_signature(&self, context: &Context, depot: NodeIndex) -> bool {
         let (peer, is_loss_common) = (&context.peers[depot], context.peers.yield_rate() < 0.9);
-        self.must_sign(depot)
+        context.start.slot() < peer.signing_end
             || context.peers.suspects().contains(depot)
-            || peer
-                .repudiation_slot
-                .is_some_and(|slot| context.start.slot() < slot + context.timing.get_max_term_slots() / 2)
             || peer.miss_count > u32::from(is_loss_common)
             || peer.vote_rate < context.peers.yield_rate() * if is_loss_common { 0.55 } else { 0.8 }
             || peer.link_quality < 0.15
@@ -108,13 +91,14 @@ impl Collector {
     }
 
     fn get_request_bytes(&self, context: &Context, depot: NodeIndex) -> usize {
-        let request_bytes = context.peers.get_current_report(depot).map_or(0, |report| report.request.to_bytes());
+        let request_bytes = context.peers.estimate_request_bytes(depot);
         let is_suspect = context.peers.suspects().contains(depot) && !context.peers[depot].is_credible();
-        match self.failure_counts[usize::from(depot)].max(if is_suspect { 2 * MAX_FAILURE_COUNT } else { 0 }) {
+        let is_turn = |period: usize| (usize::from(depot) + context.chain.height() as usize).is_multiple_of(period);
+        let failure_count =
+            self.failure_counts[usize::from(depot)].max(if is_suspect { 2 * MAX_FAILURE_COUNT } else { 0 });
+        match failure_count {
             count if count < MAX_FAILURE_COUNT => request_bytes,
-            count if (usize::from(depot) + self.round_count).is_multiple_of((count / 2).min(4)) => {
-                request_bytes.min(PROBE_BYTES)
-            }
+            count if is_turn((count + 1 - MAX_FAILURE_COUNT).min(4)) => request_bytes.min(PROBE_BYTES),
             _ => 0,
         }
     }
@@ -129,7 +113,9 @@ impl Collector {
         } else {
             credit_bytes
         };
-        self.share_bytes.map_or(usize::MAX, |share_bytes| credit_bytes.max(share_bytes * usize::from(weight)))
+        let share_bytes =
+            self.share_bytes.into_iter().chain(is_insatiable(context, depot).then_some(self.surplus_share_bytes)).min();
+        share_bytes.map_or(usize::MAX, |share_bytes| credit_bytes.max(share_bytes * usize::from(weight)))
     }
 
     fn list_new_requests(&self, context: &Context, parent: &Ledger) -> Vec<(NodeIndex, usize)> {
@@ -168,7 +154,9 @@ impl Collector {
     /// Returns the grants of the next pass for a child of `parent`. The block's budget is at most `max_bytes`.
     pub fn select_grants(&mut self, context: &Context, parent: &Ledger, max_bytes: usize, tail_ratio: f32) -> Grants {
         if self.parent.as_ref().is_none_or(|(known, _)| known.block_hash() != parent.block_hash()) {
-            self.receptions.clear();
+            // After an amendment, most unsigned batches still follow the parent.
+            self.batches.retain(|_, offer| offer.continues(parent));
+            self.receptions.retain(|depot, _| self.batches.contains_key(depot));
             self.parent =
                 context.chain.view().get_model(parent.height() + 1).map(|model| (parent.clone(), model.clone()));
         }
@@ -190,20 +178,35 @@ impl Collector {
         let get_weight = |depot| usize::from(parent.committee().get_weight(depot));
         if self.receptions.is_empty() {
             let max_bytes = max_bytes.min(MAX_BUDGET_BYTES).saturating_sub(overhead_bytes);
+            let depots = context.get_followers().intersection(&parent.committee().members());
+            let insatiable_depots: NodeSet = depots.iter().filter(|&depot| is_insatiable(context, depot)).collect();
+            let spare_bytes = context.peers.get_spare_bytes(context.start);
+            self.surplus_share_bytes = (spare_bytes.max(MIN_SURPLUS_BYTES)
+                / insatiable_depots.iter().map(get_weight).sum::<usize>().max(1))
+            .max(MIN_SHARE_BYTES);
             let get_demand = |depot| {
                 let is_failing = self.failure_counts[usize::from(depot)] > 0;
                 (if is_failing { 0 } else { 2 * context.peers[depot].demand_bytes as usize }
                     + self.get_request_bytes(context, depot))
                 .div_ceil(3)
             };
-            let depots = context.get_followers().intersection(&parent.committee().members());
-            let demands: Vec<_> = depots.iter().map(|depot| (get_demand(depot), get_weight(depot))).collect();
-            self.share_bytes = compute_fair_share(&demands, MAX_BUDGET_BYTES, tail_ratio);
+            let demands: Vec<_> = depots
+                .difference(&insatiable_depots)
+                .iter()
+                .map(|depot| (get_demand(depot), get_weight(depot)))
+                .collect();
+            self.share_bytes = compute_fair_share(
+                &demands,
+                MAX_BUDGET_BYTES,
+                tail_ratio,
+                context.peers.get_spare_bytes(context.start),
+            );
             let limited: Vec<_> = requests
                 .iter()
                 .map(|&(depot, bytes)| (bytes.min(self.get_limit_bytes(context, depot)), get_weight(depot)))
                 .collect();
-            self.cap_bytes = compute_fair_share(&limited, max_bytes, f32::MAX);
+            self.was_capped = self.cap_bytes.is_some();
+            self.cap_bytes = compute_fair_share(&limited, max_bytes, f32::MAX, 0);
         }
         for (depot, request_bytes) in requests {
             let cap_bytes = self.cap_bytes.map_or(usize::MAX, |cap_bytes| cap_bytes * get_weight(depot));
@@ -211,14 +214,26 @@ impl Collector {
                 self.get_limit_bytes(context, depot).min(cap_bytes.max(context.peers[depot].credit_bytes as usize / 3));
             // A large entry goes out at the depot's fair rate, as one large grant in several rounds.
             if self.blocked_depots.contains(depot) && limit_bytes < LARGE_GRANT_BYTES {
-                if !(usize::from(depot) + self.round_count).is_multiple_of(LARGE_GRANT_BYTES / limit_bytes) {
+                if !(usize::from(depot) + parent.height() as usize).is_multiple_of(LARGE_GRANT_BYTES / limit_bytes) {
                     continue;
                 }
                 limit_bytes = LARGE_GRANT_BYTES;
             }
             let (size, is_signed) =
                 (SizeClass::round_up(request_bytes.min(limit_bytes)), self.needs_signature(context, depot));
-            self.receptions.insert(depot, Reception { size, is_signed, chunks: BTreeMap::new(), is_complete: false });
+            self.receptions.insert(
+                depot,
+                Reception {
+                    size,
+                    is_signed,
+                    is_requested: context
+                        .peers
+                        .get_current_report(depot)
+                        .is_some_and(|report| !report.progress.is_lagging() || !context.peers[depot].is_lag_credible()),
+                    chunks: BTreeMap::new(),
+                    is_complete: false,
+                },
+            );
             depots.insert(depot);
         }
         Grants {
@@ -227,6 +242,7 @@ impl Collector {
             sizes: depots.iter().map(|depot| self.receptions[&depot].size).collect(),
             signers: depots.iter().filter(|depot| self.receptions[depot].is_signed).collect(),
             copy_count: 1,
+            confirmations: None,
         }
     }
 
@@ -279,7 +295,8 @@ impl Collector {
         reception.is_complete = true;
         self.blocked_depots.remove(depot);
         if entries.is_empty() {
-            self.blocked_depots.insert(depot);
+            self.blocked_depots =
+                self.blocked_depots.union(&reception.is_requested.then_some(depot).into_iter().collect());
             return None;
         }
         let parent_hash = envelope.follows_parent.then(|| parent.block_hash());
@@ -302,7 +319,8 @@ impl Collector {
     pub fn select_batches(&self, context: &Context, parent: &Ledger) -> Vec<OfferedBatch> {
         let appeals = self.appeals.values().filter(|offer| offer.continues(parent));
         let is_usable = |offer: &&OfferedBatch| {
-            offer.continues(parent) && (offer.signature.is_some() || !self.must_sign(offer.batch.depot))
+            offer.continues(parent)
+                && (offer.signature.is_some() || context.start.slot() >= context.peers[offer.batch.depot].signing_end)
         };
         let own_bytes = self.share_bytes.unwrap_or(SizeClass::MAX.to_bytes()).max(LARGE_GRANT_BYTES);
         let own_offer = context
@@ -317,17 +335,19 @@ impl Collector {
 
     /// Returns this round's bytes per unit of weight, if the requests exceed the budget.
     pub fn get_fair_share(&self) -> Option<SizeClass> {
-        self.share_bytes.into_iter().chain(self.cap_bytes).min().map(SizeClass::round_up)
+        self.share_bytes.into_iter().chain(self.cap_bytes.filter(|_| self.was_capped)).min().map(SizeClass::round_up)
     }
 
     pub fn finish_round(&mut self) {
         for (depot, reception) in std::mem::take(&mut self.receptions) {
             let is_answered = self.batches.contains_key(&depot)
-                || reception.is_complete && (self.blocked_depots.contains(depot) || self.appeals.contains_key(&depot));
+                || reception.is_complete
+                    && (!reception.is_requested
+                        || self.blocked_depots.contains(depot)
+                        || self.appeals.contains_key(&depot));
             let failure_count = &mut self.failure_counts[usize::from(depot)];
-            *failure_count = if is_answered { 0 } else { *failure_count + 1 };
+            *failure_count = if is_answered { 0 } else { *failure_count + usize::from(reception.is_requested) };
         }
         self.batches.clear();
-        self.round_count += 1;
     }
 }

@@ -5,6 +5,7 @@
 
 mod budget;
 mod collector;
+mod confirmer;
 mod context;
 mod planner;
 mod policy;
@@ -21,14 +22,17 @@ use slotledger_core_api::StepKind;
 use slotledger_crypto::{Aggregate, Digest, NodeIndex, NodeSet, Signature};
 use slotledger_ledger::Ledger;
 
-use crate::batch::OfferedBatch;
+use crate::batch::{ChunkSpec, OfferedBatch, PairKey};
+use crate::chain::AttestedBlock;
+use crate::election::PERIOD_SLOTS;
 use crate::erasure::Encoder;
 use crate::leadership::VacancyCause;
 use crate::peers::Peers;
 use crate::schedule::{Duty, Schedule};
 use crate::timing::{SLOT_US, Slot};
 use crate::wire::{
-    Claim, Motion, ObjectKind, Objection, Plan, Progress, Proposal, STATUS_BYTES, ShortTime, VOTE_BYTES, Votes, encode,
+    Claim, ConfirmationRequest, Grants, Motion, ObjectKind, Objection, Plan, Progress, Proposal, STATUS_BYTES,
+    ShortTime, VOTE_BYTES, Votes, encode,
 };
 pub(crate) use collector::Collector;
 pub use context::Context;
@@ -43,8 +47,10 @@ use serving::{Server, ServiceLimits};
 
 /// A leader releases the channel once it has transmitted for this long, which limits its duty cycle (rule L2).
 const MAX_AIRTIME_US: i64 = 30_000_000;
-/// The most passes of a poll that only wait for depots with unsigned batches.
-const MAX_REQUIRED_PASS_COUNT: usize = 4;
+/// The most plans that ask for confirmations once a poll has its quorum.
+const MAX_CONFIRMATION_PASS_COUNT: usize = 3;
+/// The time that the last plan of a term needs.
+const RELEASE_SLOTS: Slot = 8;
 /// How much more the depots that ask for more than they get may take than the others.
 const TAIL_RATIO: f32 = 1.8;
 const DEGRADED_TAIL_RATIO: f32 = 1.1;
@@ -87,8 +93,13 @@ pub(crate) struct Leader {
 
     /// The plans without a proposal since the last one with a proposal or a wait.
     pass_count: usize,
-    proposal_slot: Slot,
+    /// Those of them that only lacked confirmations.
+    confirmation_count: usize,
+    proposal_slot: Option<Slot>,
+    /// The recent duration of a round, or 0 after an idle wait.
     round_slots: Slot,
+    /// The end of the lease before the current poll.
+    previous_lease_end: Slot,
     airtime_us: i64,
     is_lease_refused: bool,
     /// The last slot in which an open window brought an appeal or a vote that was needed.
@@ -114,8 +125,10 @@ impl Leader {
             reach: Reach::new(peers.yield_rate()),
 
             pass_count: 0,
-            proposal_slot: claim.start,
-            round_slots: 0,
+            confirmation_count: 0,
+            proposal_slot: None,
+            round_slots: claim.pace.into(),
+            previous_lease_end: 0,
             airtime_us: 0,
             is_lease_refused: false,
             open_slot: None,
@@ -128,6 +141,49 @@ impl Leader {
     pub fn record_open_frame(&mut self, node: NodeIndex, is_appeal: bool, slot: Slot) {
         self.open_senders.insert(node);
         self.open_slot = self.open_slot.max(is_appeal.then_some(slot));
+    }
+
+    /// Records that nobody has answered the last plan, so that the next repeats its certificate.
+    pub fn record_unanswered_plan(&mut self) {
+        self.published_count = 0;
+    }
+
+    /// Returns whether relays should send `chunk`.
+    pub fn is_missing(&self, chunk: &ChunkSpec) -> bool {
+        match chunk.is_confirmation {
+            true => self.poll.as_ref().is_some_and(|poll| poll.confirmer.is_missing(chunk.depot)),
+            false => self.collector.is_missing(chunk),
+        }
+    }
+
+    /// Adds a copy of `chunk`. Returns the batch that it completes or confirms. Its signature is not verified yet.
+    pub fn add_chunk(
+        &mut self,
+        chunk: &ChunkSpec,
+        data: &[u8],
+        is_direct: bool,
+        key: &PairKey,
+    ) -> Option<OfferedBatch> {
+        match chunk.is_confirmation {
+            true => self.poll.as_mut()?.confirmer.add_chunk(chunk.depot, data, key),
+            false => self.collector.add_chunk(chunk, data, is_direct, key),
+        }
+    }
+
+    /// Adds a batch whose signature is valid.
+    pub fn add_verified_offer(&mut self, offer: OfferedBatch) {
+        if !self.poll.as_mut().is_some_and(|poll| poll.confirmer.add_offer(&offer)) {
+            self.collector.add_batch(offer);
+        }
+    }
+
+    /// Returns the polled block with its certificate and the confirmations so far.
+    pub fn attest_new_block(&self, context: &Context) -> Option<AttestedBlock> {
+        let poll = self.poll.as_ref()?;
+        let mut block =
+            context.ballot.filter(|ballot| ballot.id == poll.id)?.attest_new_block(poll.get_certificate()?)?;
+        block.attestation.confirmations = poll.confirmer.sum_signatures(&poll.get_signers(), context.scheme);
+        Some(block)
     }
 
     /// Returns how long the leader has transmitted.
@@ -145,7 +201,8 @@ impl Leader {
         let own_windows =
             schedule.windows.iter().filter(|window| window.sender == context.index && window.duty != Duty::Open);
         self.airtime_us += own_windows.map(|window| context.timing.get_window_us(window.body_bytes)).sum::<i64>();
-        let (poll, sum) = self.poll.as_mut().filter(|_| self.is_polling).zip(sum)?;
+        let poll = self.poll.as_mut().filter(|_| self.is_polling)?;
+        let Some(sum) = sum else { return poll.get_certificate() };
         poll.add_votes(sum, context.scheme);
         self.server.record_votes(sum.signers);
         let open_voters = sum
@@ -174,7 +231,12 @@ impl Leader {
         self.reach.update_ratio(context);
         self.review_poll(context);
         let mut step = self.select_step(context, policy);
-        let certificate = self.find_unpublished_certificate();
+        // A node without the certificate opens a vacancy when the previous lease ends.
+        let is_expiry_near = context.start.slot().abs_diff(self.previous_lease_end) < 3 * PERIOD_SLOTS;
+        let certificate = match step.plan.is_last || is_expiry_near {
+            true => self.poll.as_ref().and_then(Poll::get_certificate),
+            false => self.find_unpublished_certificate(),
+        };
         self.published_count = certificate.map_or(self.published_count, |votes| votes.signers.len());
         step.plan = Plan {
             leader: context.index,
@@ -195,8 +257,11 @@ impl Leader {
                     .filter(|_| self.is_polling && !context.leadership.is_certified())
                     .and_then(|poll| poll.votes))
                 .map(Votes),
+            confirmations: self
+                .attest_new_block(context)
+                .filter(|_| step.plan.is_last)
+                .and_then(|block| block.attestation.confirmations),
             fair_share: self.collector.get_fair_share(),
-
             ..step.plan
         };
         policy.edit_plan(context, &mut step.plan);
@@ -210,9 +275,9 @@ impl Leader {
                 * if is_crucial {
                     2.0
                 } else if step.plan.has_proposal() {
-                    1.4
+                    crate::tune("P1", 1.4)
                 } else {
-                    1.1
+                    crate::tune("P2", 1.1)
                 },
             context.timing,
         );
@@ -220,27 +285,18 @@ impl Leader {
     }
 
     fn find_unpublished_certificate(&self) -> Option<Aggregate> {
-        self.poll.as_ref()?.get_certificate().filter(|votes| votes.signers.len() > self.published_count)
+        self.poll.as_ref()?.get_certificate().filter(|_| self.published_count == 0)
     }
 
     /// Ends the poll if it is complete or cannot become so.
     fn review_poll(&mut self, context: &Context) {
         let Some(poll) = self.poll.as_ref().filter(|_| self.is_polling) else { return };
-        if let Some(votes) = poll.get_certificate() {
-            let missing_depots = poll.get_missing_depots();
-            let max_pass_count = MAX_REQUIRED_PASS_COUNT - usize::from(!self.reach.is_degraded());
-            // A depot that answers without a vote will not change its mind.
-            let refusers =
-                context.filter_by_progress(|progress| matches!(progress, Progress::Refusing(_) | Progress::Ahead(_)));
-            let max_pass_count = if missing_depots.intersection(&refusers).is_empty() || missing_depots.len() > 4 {
-                max_pass_count
-            } else {
-                0
-            };
-            self.is_polling = !missing_depots.is_empty() && poll.pass_count < max_pass_count;
-            if !missing_depots.is_empty() && !self.is_polling {
-                self.collector.record_amendment(missing_depots, context.start.slot());
-                self.proposer.set_amendment(context.ballot.and_then(|ballot| ballot.attest_new_block(votes)));
+        if poll.get_certificate().is_some() {
+            let is_complete = poll.get_missing_depots().is_empty();
+            self.is_polling = !is_complete
+                && self.confirmation_count < MAX_CONFIRMATION_PASS_COUNT + 2 * usize::from(self.reach.is_degraded());
+            if !is_complete && !self.is_polling {
+                self.proposer.set_amendment(self.attest_new_block(context));
             }
             return;
         }
@@ -248,13 +304,10 @@ impl Leader {
             (self.poll, self.is_polling) = (None, false);
             return;
         }
-        let objectors = context.filter_by_progress(|progress| match (progress, context.ballot) {
-            (Progress::Refusing(Objection::Lease), Some(ballot)) => {
-                ballot.lease.end > context.leadership.get_term_end(Slot::MAX)
-                    || !context.leadership.is_certified() && poll.pass_count > 3
-            }
+        let objectors = context.filter_by_progress(|progress| match progress {
+            Progress::Refusing(Objection::Lease) => !context.leadership.is_certified(),
             // Only a predecessor can have made a voter name another child or enter a later round.
-            (Progress::Refusing(objection), _) => {
+            Progress::Refusing(objection) => {
                 objection != Objection::Ineligible && context.chain.height() == self.first_height
             }
             _ => false,
@@ -267,6 +320,11 @@ impl Leader {
             4..7 => context.peers.filter_nodes(objectors, |peer| peer.miss_count == 0),
             _ => objectors,
         };
+        // Giving up the channel helps only if the honest nodes object.
+        let is_decisive = objectors.len() > context.ledger().committee().max_faulty();
+        let credible_objectors = context.peers.filter_nodes(credible_objectors, |peer| {
+            is_decisive || peer.report.progress != Progress::Refusing(Objection::Lease)
+        });
         let objector = credible_objectors.iter().choose(&mut self.rng);
         if let Some(Progress::Refusing(objection)) = objector.map(|node| context.peers[node].report.progress) {
             self.is_lease_refused |= objection == Objection::Lease;
@@ -279,24 +337,29 @@ impl Leader {
         self.poll.as_ref().map_or(0, |poll| poll.source_count * usize::from(poll.transfer.symbol_bytes))
     }
 
+    /// Returns whether this node should start no further round. Others may have heard a complaint a period earlier.
     fn should_release(&self, context: &Context) -> bool {
-        let term_end = context.leadership.get_term_end(Slot::MAX);
-        let needed_slots = (1.2 * self.reach.estimate_poll_slots(context.timing)
-            + 1.4 * self.count_proposal_bytes() as f32 * self.reach.estimate_byte_slots(context.timing))
-            as Slot;
-        let is_overdue = context.leadership.is_contested()
-            && context.start.slot() + needed_slots > context.tenure.start + context.timing.get_short_term_slots();
+        let needed_slots = self.round_slots.min(Slot::from(context.tenure.pace) + context.leadership.extension_slots())
+            + 2 * PERIOD_SLOTS;
         self.is_lease_refused
             || !context.ledger().committee().members().contains(context.index)
             || context.leadership.is_certified()
                 && !self.collector.has_grants()
-                && (self.airtime_us > MAX_AIRTIME_US || is_overdue || term_end < context.start.slot() + needed_slots)
+                && (self.airtime_us > MAX_AIRTIME_US
+                    || context.leadership.get_term_end() < context.start.slot() + needed_slots)
     }
 
     fn select_step(&mut self, context: &Context, policy: &mut dyn LeaderPolicy) -> Step {
         let mut planner = Planner::new(context, self.reach);
-        let is_ending = self.should_release(context) && policy.allows_release(context);
-        if is_ending && !self.is_polling {
+        let is_out_of_time = context.get_remaining_slots()
+            < RELEASE_SLOTS
+                + if self.is_polling && context.tenure.end < context.leadership.get_term_end() {
+                    0
+                } else {
+                    PERIOD_SLOTS / 2
+                };
+        let is_ending = (is_out_of_time || self.should_release(context)) && policy.allows_release(context);
+        if is_ending && (is_out_of_time || !self.is_polling) {
             let plan = Plan {
                 is_last: true,
                 is_contested: context.leadership.is_contested(),
@@ -310,16 +373,20 @@ impl Leader {
         if self.is_polling || is_settled && self.pass_count == 0 {
             self.add_service(context, &mut planner);
         }
-        let poll = self.poll.as_mut().filter(|_| self.is_polling);
-        let voters = poll.and_then(|poll| {
-            let voters = poll.select_voters(context, self.reach.yield_rate, NodeSet::new(), &mut self.rng);
-            (poll.pass_count > 3 || !planner.add_direct_votes(voters)).then_some(voters)
-        });
-        if let Some(parent) = self.find_collection_parent(context, intent).filter(|_| is_settled && !is_ending) {
-            self.add_collection(context, parent, &mut planner);
-        }
+        let poll = self.poll.as_mut().filter(|poll| self.is_polling && poll.count_missing_votes() > 0);
+        let polled = poll.map(|poll| poll.select_voters(context, self.reach.yield_rate, NodeSet::new(), &mut self.rng));
+        let is_first_retry = self.pass_count == 0;
+        let voters = polled.filter(|&voters| self.pass_count > 2 || !planner.add_direct_votes(voters));
+        let parent = self.find_collection_parent(context, intent).filter(|_| is_settled && !is_ending);
+        let grants = parent.and_then(|parent| self.select_grants(context, parent, &planner));
+        let confirmations = self.request_confirmations(context, polled.filter(|_| is_first_retry).unwrap_or_default());
+        planner.add_batches(Grants { confirmations, copy_count: 1, ..grants.unwrap_or_default() }, self.pass_count > 0);
         if let Some(voters) = voters {
             self.add_retry(context, voters, &mut planner);
+        }
+        let asks_again = self.pass_count == 0 && parent.is_some() && self.reach.is_degraded();
+        if voters.is_some() || asks_again {
+            self.add_missing_reports(context, voters.unwrap_or_default(), &mut planner);
         }
         let (parent, has_tip) = (context.chain.view().get_tip_ledger(), context.chain.view().tip().is_some());
         let mut batches = Vec::new();
@@ -329,7 +396,8 @@ impl Leader {
             policy.edit_batches(context, parent, &mut batches);
         }
         let needs_lease = !context.leadership.is_certified()
-            || context.get_remaining_slots() < 2 * context.timing.get_max_lease_slots() / 5;
+            || context.get_remaining_slots() < 2 * context.timing.get_max_lease_slots() / 5
+                && context.tenure.end < context.leadership.get_term_end();
         let has_motion = has_tip || intent == Intent::Amend || !batches.is_empty() || needs_lease;
         // Only a proposal that finalizes the tip carries the last certificate itself.
         let must_publish = self.find_unpublished_certificate().is_some() && (!has_tip || intent == Intent::Amend);
@@ -360,11 +428,14 @@ impl Leader {
 
     /// Returns how many row bytes this round can still collect and spread after `planner`'s sections, within the lease.
     fn get_spare_bytes(&self, context: &Context, planner: &Planner) -> usize {
-        let reserve_slots = 1.2 * self.reach.estimate_poll_slots(context.timing) + planner.count_served_slots() as f32;
+        let reserve_slots = 1.4 * self.reach.estimate_poll_slots(context.timing) + planner.count_served_slots() as f32;
         // Collecting a byte takes about as long as spreading it without relays.
         let byte_slots =
             self.reach.estimate_byte_slots(context.timing) + Reach::new(1.0).estimate_byte_slots(context.timing);
-        ((context.get_remaining_slots() as f32 - reserve_slots).max(4.0) / byte_slots) as usize
+        // The next block is polled under the lease that the current poll grants.
+        let polled_end = context.ballot.filter(|_| self.is_polling).map_or(0, |ballot| ballot.lease.end);
+        let end = polled_end.min(context.leadership.get_term_end()).max(context.tenure.end);
+        ((end.saturating_sub(context.start.slot()) as f32 - reserve_slots).max(4.0) / byte_slots) as usize
     }
 
     /// Adds symbols of the proposal and segments for the nodes that report a lack.
@@ -372,7 +443,7 @@ impl Leader {
         let poll = self.poll.as_ref().filter(|_| self.is_polling);
         let lacks_quorum = poll.is_some_and(|poll| poll.count_missing_votes() > 0);
         let nodes = match poll {
-            Some(poll) if self.pass_count > 0 && !lacks_quorum => poll.get_missing_depots(),
+            Some(_) if self.pass_count > 0 && !lacks_quorum => return,
             Some(poll) if self.pass_count > 0 && poll.pass_count < 4 => {
                 context.get_followers().iter().filter(|&node| serving::is_near(context, node)).collect()
             }
@@ -404,7 +475,11 @@ impl Leader {
             self.server.select_segments(context, &limits, get_reliable_nodes(context), &mut self.rng);
         planner.add_segments(sections, receivers);
         let Some(last_poll) = &self.poll else { return };
-        if lacks_quorum
+        // Spare voters and lost frames explain the first retry.
+        let is_persistent = lacks_quorum
+            && (last_poll.pass_count > 1
+                || 4 * last_poll.count_missing_votes() > context.ledger().committee().quorum());
+        if is_persistent
             && context.chain.height() == self.first_height
             && let Some(section) = self.server.select_fetch(context, &mut self.rng)
         {
@@ -417,7 +492,7 @@ impl Leader {
             {
                 Some(usize::from(count).min(2))
             }
-            Progress::Incomplete(count) if self.reach.relay_ratio == 0.0 && !lacks_quorum => {
+            Progress::Incomplete(count) if self.reach.relay_ratio == 0.0 && !is_persistent => {
                 Some(usize::from(count).min(2 + last_poll.source_count / 5))
             }
             Progress::Incomplete(count) => Some(usize::from(count)),
@@ -426,13 +501,13 @@ impl Leader {
         let reported_count =
             nodes.difference(&last_poll.get_signers()).iter().filter_map(get_deficit).max().unwrap_or(0);
         // A node that has missed a plan has sent no report.
-        let assumed_count = poll.map_or(0, |poll| {
+        let assumed_count = poll.filter(|_| lacks_quorum).map_or(0, |poll| {
             (poll.source_count.isqrt() * poll.pass_count.min(4)).div_ceil(3)
                 + (poll.source_count as f32 * self.reach.relay_ratio / 8.0) as usize
         });
         let is_unreported = |node| context.peers.get_current_report(node).is_none();
         let may_have_faded = self.reach.relay_ratio > 0.3
-            && poll.is_some_and(|poll| poll.get_missing_depots().iter().any(is_unreported));
+            && poll.is_some_and(|poll| lacks_quorum && poll.get_missing_depots().iter().any(is_unreported));
         let assumed_count = assumed_count.max(if may_have_faded {
             last_poll.source_count * last_poll.pass_count.min(2) / 4
         } else {
@@ -452,11 +527,22 @@ impl Leader {
         let ballot = context.ballot.filter(|ballot| ballot.get_new_block().is_none_or(|block| block.allows_child()))?;
         // Without a certificate, the rest of the lease must go to the missing votes.
         let (vote_count, quorum) = (self.get_signers().len(), context.ledger().committee().quorum());
-        let has_time = context.get_remaining_slots() > self.round_slots + context.timing.get_max_lease_slots() / 4;
+        let has_time =
+            context.get_remaining_slots() > self.round_slots.min(context.timing.get_appeal_slots()) + PERIOD_SLOTS;
         (vote_count >= quorum || has_time && 4 * vote_count > 3 * quorum).then(|| ballot.get_latest_ledger())
     }
 
-    fn add_collection(&mut self, context: &Context, parent: &Ledger, planner: &mut Planner) {
+    /// Asks the required depots without a vote, other than this plan's `voters`, to sign their batches.
+    fn request_confirmations(&mut self, context: &Context, voters: NodeSet) -> Option<ConfirmationRequest> {
+        let poll = self.poll.as_mut().filter(|_| self.is_polling)?;
+        let quorum = context.ledger().committee().quorum();
+        let depots = Some(poll.get_missing_depots().difference(&voters)).filter(|depots| !depots.is_empty())?;
+        let block = context.ballot?.get_new_block().filter(|_| 4 * poll.count_missing_votes() < quorum)?;
+        self.confirmation_count += usize::from(poll.count_missing_votes() == 0);
+        Some(poll.confirmer.create_request(block, depots))
+    }
+
+    fn select_grants(&mut self, context: &Context, parent: &Ledger, planner: &Planner) -> Option<Grants> {
         // A further pass delays every entry, and saves a round for the missing ones.
         let (missing_bytes, collected_bytes) =
             (self.collector.count_missing_bytes(context, parent), self.collector.count_collected_bytes());
@@ -464,26 +550,13 @@ impl Leader {
             0 => true,
             _ if self.is_polling => self.pass_count < 4 || collected_bytes == 0,
             1 => 25 * missing_bytes > collected_bytes,
-            2 => 6 * missing_bytes > collected_bytes,
+            2 => (if self.reach.is_lossy() { 25 } else { 6 }) * missing_bytes > collected_bytes,
             _ => !self.collector.has_grants(),
         };
-        let mut max_bytes = self.get_spare_bytes(context, planner);
-        if !is_worthwhile || 2 * collected_bytes > 3 * max_bytes {
-            return;
-        }
-        // The block that follows a failure is smaller, in case its predecessor failed by size.
-        if !is_handover(context) && context.start.slot() < context.tenure.start + context.timing.get_service_slots() {
-            max_bytes = max_bytes * 3 / 4;
-        }
-        planner.add_batches(
-            self.collector.select_grants(
-                context,
-                parent,
-                max_bytes,
-                if self.reach.is_degraded() { DEGRADED_TAIL_RATIO } else { TAIL_RATIO },
-            ),
-            self.pass_count > 0,
-        );
+        let max_bytes = self.get_spare_bytes(context, planner);
+        let tail_ratio = if self.reach.is_degraded() { crate::tune("TD", 1.5) } else { crate::tune("TL", 3.5) };
+        (is_worthwhile && 2 * collected_bytes <= 3 * max_bytes)
+            .then(|| self.collector.select_grants(context, parent, max_bytes, tail_ratio))
     }
 
     fn are_open_windows_used(&self, context: &Context) -> bool {
@@ -496,7 +569,7 @@ impl Leader {
         let Some(poll) = &self.poll else { return };
         let likely_voters = poll.filter_likely(context, voters);
         let is_scarce = (likely_voters.len() as f32 * self.reach.yield_rate) < 1.2 * poll.count_missing_votes() as f32;
-        let scarce_voters = if is_scarce { likely_voters } else { poll.get_missing_depots().intersection(&voters) };
+        let scarce_voters = if is_scarce { likely_voters } else { NodeSet::new() };
         planner.add_retried_votes(voters, scarce_voters);
         if voters.len() > likely_voters.len() + 16 {
             planner.add_wait(0);
@@ -505,20 +578,29 @@ impl Leader {
             let invitees = if poll.pass_count > 3 { context.get_followers() } else { unheard_nodes };
             planner.add_open_windows(invitees.difference(&poll.get_signers()), OPEN_WINDOW_COUNT);
         }
+    }
+
+    /// Adds the aggregates for `voters` and, over bad links, statuses of the nodes whose reports were lost.
+    fn add_missing_reports(&self, context: &Context, voters: NodeSet, planner: &mut Planner) {
         let is_unreported = |&node: &_| self.reach.is_degraded() && context.peers.get_current_report(node).is_none();
         let min_slot = context.start.slot().saturating_sub(context.timing.get_max_lease_slots());
         let recent_nodes = context.peers.filter_nodes(context.get_followers(), |peer| peer.active_slot >= min_slot);
         let reporters: NodeSet = recent_nodes.difference(&voters).iter().filter(is_unreported).collect();
-        let request_count =
-            (self.reach.relay_ratio > 0.3 || poll.pass_count > 2).then_some((reporters.len() + voters.len()) / 3);
-        planner.add_reports(reporters, voters.len().max(1), request_count);
+        let needs_summaries = self.reach.relay_ratio > 0.3 || self.pass_count > 1;
+        if !voters.is_empty() || reporters.len() > crate::tune("RR", 3.0) as usize {
+            planner.add_reports(
+                reporters,
+                voters.len(),
+                needs_summaries.then_some((reporters.len() + voters.len()) / 3),
+            );
+        }
     }
 
     /// Asks for statuses a few times. Nodes that need nothing stay silent, so this takes little airtime (rule E4).
     fn add_idle_wait(&mut self, context: &Context, planner: &mut Planner) {
         self.pass_count = 0;
         self.collector.finish_round();
-        (self.proposal_slot, self.round_slots) = (context.start.slot(), 0);
+        (self.proposal_slot, self.round_slots) = (None, 0);
         let pass_us =
             context.timing.node_count() as i64 * SLOT_US / context.timing.count_lent_windows(STATUS_BYTES) as i64;
         planner.add_wait((2 * pass_us).min(IDLE_INTERVAL_US));
@@ -527,15 +609,18 @@ impl Leader {
 
     fn propose(&mut self, context: &Context, batches: Vec<OfferedBatch>, policy: &mut dyn LeaderPolicy) -> Step {
         let (slot, timing) = (context.start.slot(), context.timing);
-        let last_round_slots = (slot - std::mem::replace(&mut self.proposal_slot, slot)).min(timing.get_appeal_slots());
-        self.round_slots = last_round_slots.max((self.round_slots + last_round_slots) / 2);
+        if let Some(previous_slot) = self.proposal_slot.replace(slot) {
+            let last_round_slots = slot - previous_slot;
+            self.round_slots = last_round_slots.max((self.round_slots + last_round_slots) / 2);
+        }
+        (self.previous_lease_end, self.confirmation_count) = (context.tenure.end, 0);
         let depot_count = batches.len();
         let extends_chain = self.proposer.get_intent(context) == Intent::Extend;
         let (motion, required) = self.proposer.create_motion(context, batches);
         if extends_chain {
             self.collector.finish_round();
         }
-        let lease = select_lease(context, &motion);
+        let lease = select_lease(context, &motion, self.reach.estimate_round_slots(timing).max(self.round_slots / 2));
         let kind = match motion {
             Motion::Renew => StepKind::Elect,
             Motion::Notarize(..) | Motion::Amend(..) => StepKind::Notarize,

@@ -8,7 +8,9 @@ use super::redundancy::{DESIGN_LOSS, count_symbols};
 use super::relays::{Reach, select_relays};
 use crate::batch::{MAX_CHUNK_BYTES, list_chunks};
 use crate::timing::{LEAD_US, MAX_BODY_BYTES};
-use crate::wire::{FORWARD_ITEM_BYTES, Grants, KIND_BYTES, Plan, SYMBOL_HEADER_BYTES, Section, Transfer, VOTE_BYTES};
+use crate::wire::{
+    FORWARD_ITEM_BYTES, Grants, KIND_BYTES, Plan, Progress, SYMBOL_HEADER_BYTES, Section, Transfer, VOTE_BYTES,
+};
 
 /// Each relay hears a frame and is heard by the leader with probability one half, so this many lose one in sixty.
 const RELAY_COUNT: usize = 6;
@@ -76,13 +78,19 @@ impl<'a> Planner<'a> {
         let relay_share = self.reach.relay_ratio.min(1.0);
         let transfer = Transfer {
             leader_count: (count * (1.0 - 0.6 * relay_share)).ceil() as u16,
-            relay_count: (count * 1.1 * self.reach.relay_ratio) as u16,
+            // In terrain, a node that hears the leader badly also hears only half of the relays.
+            relay_count: (count
+                * if self.context.peers.has_terrain() { crate::tune("RP", 1.7) } else { 1.1 * self.reach.relay_ratio })
+                as u16,
             ..*proposal
         };
         let window_us = self.context.timing.get_window_us(SYMBOL_HEADER_BYTES + usize::from(transfer.symbol_bytes));
         let vote_us = if is_vote_due { LEAD_US / 2 + self.context.host_speed.vote_us } else { 0 };
         self.pending_delay_us = (self.pending_delay_us - count as i64 * window_us).max(vote_us);
         self.sections.push(Section::Repair(transfer));
+        self.targets = self
+            .targets
+            .union(&self.context.filter_by_progress(|progress| matches!(progress, Progress::Incomplete(_))));
     }
 
     pub fn add_segments(&mut self, sections: impl IntoIterator<Item = Section>, receivers: NodeSet) {
@@ -108,6 +116,10 @@ impl<'a> Planner<'a> {
         if self.reach.is_lossy() || is_direct {
             let max_count = if airtime_bytes < 130 { 4 } else { 3 };
             grants.copy_count = (2000 / airtime_bytes).clamp(1, max_count) as u8;
+        }
+        if let Some(request) = &mut grants.confirmations {
+            request.copy_count = if is_direct { (48 / (request.depots.len() + 8)).clamp(2, 4) as u8 } else { 1 };
+            self.targets = self.targets.union(&request.depots);
         }
         if is_retry {
             self.targets = self.targets.union(&grants.depots);
@@ -190,7 +202,7 @@ impl<'a> Planner<'a> {
             let report_count = if self.reach.is_degraded() { 6 } else { 2 };
             // A relay hears about 70% of the requests, and their number varies.
             let count = (count * 4 / 5 + 6).min(node_count);
-            KIND_BYTES + 3 + count.min(node_count.div_ceil(8)) + count + 4 * report_count
+            KIND_BYTES + 4 + count.min(node_count.div_ceil(8)) + count + 4 * report_count
         });
         self.add_pause();
         self.sections.push(Section::Reports {

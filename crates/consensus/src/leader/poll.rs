@@ -5,6 +5,7 @@ use rand::seq::SliceRandom;
 use slotledger_crypto::{Aggregate, MAX_NODE_COUNT, NodeIndex, NodeSet, Scheme};
 
 use super::Context;
+use super::confirmer::Confirmer;
 use crate::erasure::ObjectId;
 use crate::wire::{Progress, Transfer};
 
@@ -24,6 +25,7 @@ pub struct Poll {
     pub votes: Option<Aggregate>,
     /// The number of plans that have asked for votes.
     pub pass_count: usize,
+    pub confirmer: Confirmer,
     quorum: usize,
     /// Whether honest nodes often miss a poll.
     is_lossy: bool,
@@ -39,6 +41,7 @@ impl Poll {
             required,
             votes: None,
             pass_count: 0,
+            confirmer: Confirmer::default(),
             quorum,
             is_lossy: false,
             attempt_counts: vec![0; MAX_NODE_COUNT],
@@ -67,7 +70,7 @@ impl Poll {
     }
 
     pub fn get_missing_depots(&self) -> NodeSet {
-        self.required.difference(&self.get_signers())
+        self.required.difference(&self.get_signers()).difference(&self.confirmer.get_confirmers())
     }
 
     /// Returns the probability that `node` sends a valid vote if it receives the plan and the proposal.
@@ -119,7 +122,7 @@ impl Poll {
         nodes.sort_by_key(|&(node, is_likely, probability)| {
             let class = -(probability * 3.0 / yield_rate).round() as i32;
             (
-                !required.contains(node),
+                !required.contains(node) || self.pass_count > 0,
                 !is_likely,
                 class,
                 !online.contains(node),
@@ -131,9 +134,9 @@ impl Poll {
         let (mut voters, mut mean, mut variance) = (NodeSet::new(), 0.0, 0.0_f32);
         let (mut likely_count, mut probe_count) = (0.0, 0);
         for (node, is_likely, probability) in nodes {
-            let is_short = target_count > (mean - MARGIN_DEVIATIONS * variance.sqrt()).max(0.0);
+            let is_short = target_count > (mean - crate::tune("MD", 1.8) * variance.sqrt()).max(0.0);
             let is_selected = match self.pass_count {
-                _ if required.contains(node) => true,
+                0 if required.contains(node) => true,
                 _ if is_likely => is_short,
                 // A few doubtful nodes that answer are tried in each poll, so that they can regain their reputation.
                 0 => probe_count < 2 && !is_silent(node) || likely_count < missing_count && online.contains(node),

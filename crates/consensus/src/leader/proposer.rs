@@ -9,6 +9,7 @@ use super::{Context, is_handover};
 use crate::batch::OfferedBatch;
 use crate::block_size::BlockCapacity;
 use crate::chain::AttestedBlock;
+use crate::pace::Pace;
 use crate::timing::Slot;
 use crate::voter::compose_round;
 use crate::wire::{Body, Lease, Motion, Objection, Rows, Votes, encode, get_hash_prefix};
@@ -119,8 +120,11 @@ fn build_body(context: &Context, mut batches: Vec<OfferedBatch>, model: &RowMode
     (!batches.is_empty()).then_some(body)
 }
 
-/// Returns the longest lease that the voters are likely to grant with `motion`. They judge later than the leader.
-pub fn select_lease(context: &Context, motion: &Motion) -> Lease {
-    let max_end = context.leadership.get_max_lease_end(context.start.slot(), encode(motion).len());
-    Lease { end: max_end.min(context.leadership.get_term_end(Slot::MAX)), ..context.tenure }
+/// Returns the longest lease that the voters are likely to grant after rounds of `round_slots`. They judge later than the leader.
+pub fn select_lease(context: &Context, motion: &Motion, round_slots: Slot) -> Lease {
+    let (leadership, slot) = (context.leadership, context.start.slot());
+    let target = Pace::new(round_slots, context.timing).min(leadership.get_max_pace(slot));
+    let pace = Pace::new(context.tenure.pace, context.timing).approach(target, 1);
+    let end = leadership.get_max_lease_end(slot, pace, encode(motion).len());
+    Lease { end, pace: pace.to_wire(), ..context.tenure }
 }

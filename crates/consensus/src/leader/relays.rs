@@ -5,11 +5,12 @@ use rand::seq::SliceRandom;
 use slotledger_crypto::{NodeIndex, NodeSet};
 
 use super::Context;
-use crate::peers::WEAK_LINK_QUALITY;
-use crate::timing::Timing;
+use super::redundancy::DESIGN_LOSS;
+use crate::timing::{Slot, Timing};
 use crate::wire::{Progress, Reception};
 
-const MAX_RELAY_RATIO: f32 = 1.5;
+const MAX_RELAY_RATIO: f32 = 1.6;
+const FADE_RATIO: f32 = 0.72;
 const MAX_TERRAIN_RATIO: f32 = 0.9;
 
 /// The leader's estimate of how well its plans get through.
@@ -30,9 +31,7 @@ impl Reach {
     /// Sets the relay ratio from what this node has measured itself, so that neither a predecessor nor liars decide it.
     pub fn update_ratio(&mut self, context: &Context) {
         let min_slot = context.start.slot().saturating_sub(context.timing.get_offline_slots());
-        let weak_nodes = context.peers.filter_nodes(context.get_followers(), |peer| {
-            peer.active_slot >= min_slot && peer.link_quality < WEAK_LINK_QUALITY
-        });
+        let weak_nodes = context.peers.get_weak_nodes(context.get_followers(), min_slot);
         // A node with a dead link to the leader answers only relayed plans. Idle plans search for such nodes.
         let is_idle = context.chain.view().tip().is_none() && context.ballot.is_none();
         let hidden_nodes = context.peers.filter_nodes(context.get_followers(), |peer| {
@@ -41,14 +40,24 @@ impl Reach {
                     || peer.active_slot >= min_slot
                         && !matches!(peer.report.progress, Progress::Ready(Reception::Direct)))
         });
-        let terrain_ratio = match hidden_nodes.is_empty() || !context.leadership.is_certified() {
-            true => (weak_nodes.len() as f32 * 0.35 - 0.2).clamp(0.0, MAX_TERRAIN_RATIO),
-            false => MAX_TERRAIN_RATIO,
+        // A single weak link is more likely bad luck, unless other nodes have such links too.
+        let needs_relays = weak_nodes.len() > usize::from(!context.peers.has_terrain())
+            || !hidden_nodes.is_empty() && context.leadership.is_certified();
+        let terrain_ratio = match needs_relays {
+            true if weak_nodes.iter().any(|node| context.peers[node].link_quality < 0.15) => crate::tune("TZ", 1.25),
+            true => crate::tune("TR", MAX_TERRAIN_RATIO),
+            false if context.peers.has_terrain() => crate::tune("TB", 0.45),
+            false => 0.0,
         };
-        let fade_ratio = (12.0 * (context.peers.fade_rate() - 0.04)).clamp(0.0, 1.15);
+        // A relay's symbol arrives if neither its own link from the leader nor the link to the receiver has faded.
+        let fade_ratio = if context.peers.is_fading() {
+            crate::tune("FR", FADE_RATIO) / estimate_link_quality(context).max(0.7).powi(2)
+        } else {
+            0.0
+        };
         let miss_ratio =
             if context.peers.has_no_private_loss() { 0.0 } else { 4.0 * (0.93 - self.yield_rate).max(0.0) };
-        self.relay_ratio = (terrain_ratio.max(fade_ratio) + miss_ratio).min(MAX_RELAY_RATIO);
+        self.relay_ratio = (terrain_ratio.max(fade_ratio) + miss_ratio).min(crate::tune("MR", MAX_RELAY_RATIO));
         self.yield_rate = self.yield_rate.min(1.0 - self.relay_ratio / 25.0);
     }
 
@@ -65,6 +74,12 @@ impl Reach {
     /// Returns the slots that a poll with its retries takes, without the block's entries.
     pub fn estimate_poll_slots(&self, timing: &Timing) -> f32 {
         timing.get_appeal_slots() as f32 * (0.48 + 0.25 * self.relay_ratio + 1.0 - self.yield_rate)
+    }
+
+    /// Returns the slots of a round with a small block.
+    pub fn estimate_round_slots(&self, timing: &Timing) -> Slot {
+        (*timing.get_pace_range().start() as f32 * (1.0 + 0.7 * self.relay_ratio + 2.5 * (1.0 - self.yield_rate)))
+            as Slot
     }
 
     /// Returns the slots that spreading one row byte takes.
@@ -91,16 +106,21 @@ impl Reach {
     }
 }
 
-/// Returns the factor by which the typical link delivers less than transfers are sized for, as under a jammer, or 1.
-pub fn estimate_excess_loss(context: &Context) -> f32 {
+/// Returns the share of the frames that the typical link delivers.
+fn estimate_link_quality(context: &Context) -> f32 {
     let mut qualities: Vec<_> =
         get_reliable_nodes(context).iter().map(|node| context.peers[node].link_quality).collect();
     qualities.sort_by(f32::total_cmp);
-    let min_factor = if context.peers.was_jammed(context.start) { 1.3 } else { 1.0 };
-    qualities
-        .get(qualities.len() / 2)
-        .filter(|&&quality| quality < 0.58)
-        .map_or(min_factor, |quality| 0.78 / quality.max(0.4))
+    qualities.get(qualities.len() / 2).copied().unwrap_or(1.0 - DESIGN_LOSS)
+}
+
+/// Returns the factor by which the typical link delivers less than transfers are sized for, as under a jammer, or 1.
+pub fn estimate_excess_loss(context: &Context) -> f32 {
+    match estimate_link_quality(context) {
+        quality if quality < 0.58 => 0.78 / quality.max(0.4),
+        _ if context.peers.was_jammed(context.start) => 1.3,
+        _ => 1.0,
+    }
 }
 
 /// Returns the followers that vote reliably, have the chain and have sent no invalid data.
@@ -121,13 +141,22 @@ pub fn select_relays(context: &Context, count: usize, targets: NodeSet, rng: &mu
     let (peers, reliable) = (context.peers, get_reliable_nodes(context));
     let mut relays: Vec<_> = context.get_followers().iter().collect();
     relays.shuffle(rng);
+    let last_vote_slot = relays.iter().map(|&node| peers[node].vote_slot).max().unwrap_or(0);
     relays.sort_by_key(|&node| {
         let is_recent =
             peers[node].heard_slot >= Some(context.start.slot().saturating_sub(context.timing.get_appeal_slots()));
-        (!reliable.contains(node), !is_recent, peers[node].link_quality < 0.5)
+        // A node that is never polled keeps its reputation, so the signers of the latest certificate go first.
+        (!reliable.contains(node), peers[node].vote_slot < last_vote_slot, !is_recent, peers[node].link_quality < 0.5)
     });
     relays.truncate(count.min(reliable.len().max(3)));
     let weak_nodes = context.filter_by_progress(|progress| matches!(progress, Progress::Ready(Reception::Weak(_))));
+    // A node without a report has probably missed the last plan.
+    let min_slot = context.start.slot().saturating_sub(context.timing.get_offline_slots());
+    let needy_nodes = peers.filter_nodes(context.get_followers(), |peer| {
+        peer.active_slot >= min_slot
+            && (peers.count_rounds_since(peer.report_time) > 1 || peer.report.progress.is_lagging())
+    });
+    let targets = targets.union(&needy_nodes);
     let mut nodes: Vec<_> = targets.union(&weak_nodes).iter().filter(|&node| peers[node].link_quality < 0.55).collect();
     nodes.shuffle(rng);
     nodes.sort_by_key(|&node| (!targets.contains(node), peers[node].vote_rate > 0.8));

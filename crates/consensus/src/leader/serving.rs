@@ -49,12 +49,13 @@ struct Account {
     has_advanced: bool,
     /// The position after the last service, and the start of its plan.
     service_end: Option<(Position, GridTime)>,
+    /// The start of the last plan that served the node.
+    service_time: GridTime,
     fetch_count: u32,
 }
 
 pub struct Server {
     accounts: Vec<Account>,
-    round_count: u32,
 }
 
 /// The limits of one plan's service.
@@ -73,7 +74,7 @@ pub struct ServiceLimits {
 
 impl Server {
     pub fn new() -> Self {
-        Self { accounts: vec![Account::default(); MAX_NODE_COUNT], round_count: 0 }
+        Self { accounts: vec![Account::default(); MAX_NODE_COUNT] }
     }
 
     /// Records that `voters` have the chain.
@@ -92,11 +93,18 @@ impl Server {
         helpers: NodeSet,
         rng: &mut impl Rng,
     ) -> (Vec<Section>, NodeSet) {
-        self.round_count += 1;
         let mut laggards = Vec::new();
-        for node in context.filter_by_progress(Progress::is_lagging).intersection(&limits.nodes).iter() {
+        // A laggard may miss every second plan, and with it its turn to report.
+        let is_due = |peer: &Peer| {
+            peer.report.progress.is_lagging()
+                && context.peers.count_rounds_since(peer.report_time) <= usize::from(context.peers.has_terrain())
+        };
+        for node in context.peers.filter_nodes(limits.nodes, is_due).iter() {
             let Some(position) = context.peers[node].position else { continue };
             let account = &mut self.accounts[usize::from(node)];
+            if account.service_time > context.peers[node].report_time {
+                continue;
+            }
             account.has_advanced = account
                 .position
                 .filter(|&served| served != position)
@@ -108,12 +116,42 @@ impl Server {
                 None => {}
             }
             let strike_count =
-                account.strike_count + if context.peers[node].is_credible() { 0 } else { MAX_STRIKE_COUNT };
-            if strike_count < MAX_STRIKE_COUNT || limits.is_urgent || self.round_count.is_multiple_of(4) {
+                account.strike_count + if context.peers[node].is_lag_credible() { 0 } else { MAX_STRIKE_COUNT };
+            if strike_count < MAX_STRIKE_COUNT
+                || limits.is_urgent
+                || context.chain.height().is_multiple_of(if is_near(context, node) { 2 } else { 3 })
+            {
                 laggards.push((strike_count / 2, std::cmp::Reverse(position), node));
             }
         }
         laggards.sort_unstable();
+        // In every second round, the far laggard with the most to receive goes first. Its segments may also serve the others.
+        if context.chain.height().is_multiple_of(2) {
+            laggards.sort_by_key(|&(tier, position, node)| (tier, (!is_near(context, node)).then_some(position.0)));
+        }
+        let lagging = context.filter_by_progress(Progress::is_lagging);
+        if !lagging.is_empty() {
+            let list: Vec<_> = lagging
+                .iter()
+                .take(8)
+                .map(|n| {
+                    let p = &context.peers[n];
+                    format!(
+                        "{n}@{:?}/s{}/d{:.0}/q{:.0}/r{:?}",
+                        p.position,
+                        self.accounts[usize::from(n)].strike_count,
+                        p.doubt,
+                        p.link_quality * 10.0,
+                        p.relay
+                    )
+                })
+                .collect();
+            tracing::debug!(
+                "LAG b={} {}",
+                limits.budget_bytes,
+                list.join(" ").replace("Some(", "").replace("Chain(", "").replace(")", "")
+            );
+        }
         let (mut sections, mut served_nodes, mut used_bytes) = (Vec::new(), NodeSet::new(), 0);
         while let Some(&(tier, std::cmp::Reverse(first_position), _)) =
             laggards.first().filter(|_| used_bytes < limits.budget_bytes)
@@ -134,13 +172,17 @@ impl Server {
                 && start < Position::Chain(context.chain.height().saturating_sub(BULK_LAG_BLOCKS));
             let budget_bytes = budget_bytes.max(if is_bulk { limits.bulk_budget_bytes } else { 0 });
             let (node, mut position) = (laggards[0].2, start);
+            let budget_bytes =
+                budget_bytes * if tier == 0 && context.peers.has_terrain() && is_near(context, node) { 2 } else { 1 };
             let frontier = self.find_frontier(context, node).filter(|_| is_bulk && start == first_position);
             if let Some((frontier, false)) = frontier {
                 position = frontier;
             }
+            // A node that hears the leader badly has probably missed the latest proposal too.
+            let needs_tip = is_near(context, node) && context.peers[node].link_quality < WEAK_LINK_QUALITY;
             while used_bytes < budget_bytes
                 && let Some((block_count, size_bytes, end)) =
-                    measure_segment(context, position, budget_bytes - used_bytes, position == start)
+                    measure_segment(context, position, budget_bytes - used_bytes, position == start || needs_tip)
             {
                 let receivers = laggards
                     .iter()
@@ -172,6 +214,7 @@ impl Server {
         for node in served_nodes.iter() {
             let account = &mut self.accounts[usize::from(node)];
             (account.position, account.strike_count) = (context.peers[node].position, account.strike_count + 1);
+            account.service_time = context.start;
         }
         (sections, served_nodes)
     }
@@ -195,28 +238,33 @@ impl Server {
     ) -> (Vec<NodeIndex>, f32) {
         let strike_count =
             receivers.iter().map(|node| self.accounts[usize::from(node)].strike_count).min().unwrap_or(0);
-        let weak_nodes = context.peers.filter_nodes(receivers, |peer| peer.link_quality < 1.5 * WEAK_LINK_QUALITY);
+        let weak_nodes = context.peers.filter_nodes(receivers, |peer| {
+            peer.link_quality < 1.5 * WEAK_LINK_QUALITY || context.peers.has_terrain() && peer.link_quality < 0.85
+        });
         let surplus = 1.0 + 0.25 * (strike_count % MAX_STRIKE_COUNT) as f32;
-        // Helpers may be hostile, so after two failures the leader sends alone.
-        if relay_ratio < 0.3 && strike_count % 2 == 0 || strike_count % MAX_STRIKE_COUNT == 2 && weak_nodes != receivers
+        // Helpers may be hostile, so the leader also tries alone.
+        if weak_nodes.is_empty() && (relay_ratio < 0.3 && strike_count % 2 == 0 || strike_count % MAX_STRIKE_COUNT == 2)
         {
             return (vec![context.index], surplus);
         }
-        let list_senders = |get_sender: fn(&Peer) -> Option<NodeIndex>| {
-            receivers
-                .iter()
-                .filter_map(|node| get_sender(&context.peers[node]))
-                .collect::<NodeSet>()
-                .intersection(&helpers)
+        let list_senders = |nodes: NodeSet, get_sender: fn(&Peer) -> Option<NodeIndex>| {
+            nodes.iter().filter_map(|node| get_sender(&context.peers[node])).collect::<NodeSet>().intersection(&helpers)
         };
-        let mut senders = list_senders(|peer| peer.relay).iter().choose_multiple(rng, 3);
-        if senders.len() == 1 && weak_nodes == receivers && strike_count == 0 {
-            return (senders, 1.0);
+        let named_senders = list_senders(weak_nodes, |peer| peer.relay);
+        let mut senders = named_senders.iter().choose_multiple(rng, 3);
+        let are_all_named =
+            weak_nodes.iter().all(|node| context.peers[node].relay.is_some_and(|relay| helpers.contains(relay)));
+        if !weak_nodes.is_empty() && are_all_named && strike_count % 3 < 2 {
+            senders.extend((weak_nodes != receivers).then_some(context.index));
+            let surplus = surplus + 0.3 * senders.len().saturating_sub(1) as f32;
+            return (senders, surplus);
         }
-        senders.extend(list_senders(|peer| peer.witness).iter().choose_multiple(rng, 4 - senders.len()));
-        senders.extend(helpers.iter().choose_multiple(rng, 3_usize.saturating_sub(senders.len())));
+        let witnesses = list_senders(receivers, |peer| peer.witness).difference(&named_senders);
+        senders.extend(witnesses.iter().choose_multiple(rng, 4 - senders.len()));
+        let others = helpers.difference(&senders.iter().copied().collect());
+        senders.extend(others.iter().choose_multiple(rng, 4_usize.saturating_sub(senders.len())));
         senders.extend((weak_nodes != receivers || senders.is_empty()).then_some(context.index));
-        (senders, surplus + if weak_nodes.is_empty() { 0.15 } else { 0.35 })
+        (senders, surplus + if weak_nodes.is_empty() { 0.15 } else { 0.45 })
     }
 
     /// Returns the section in which one of the nodes that claim to be ahead sends what the leader lacks.

@@ -1,6 +1,6 @@
 //! Prepares this depot's batches and appeals, and receives those of others (rules E1, B1 and C1).
 
-use slotledger_crypto::NodeIndex;
+use slotledger_crypto::{Digest, NodeIndex};
 use slotledger_ledger::Batch;
 use slotledger_row_codec::RowModel;
 
@@ -71,27 +71,72 @@ impl Node {
         if self.prepared.batch.as_ref().is_some_and(|(prepared_key, _)| *prepared_key == key) {
             return;
         }
-        let (chain_id, first_sequence) = (base.chain_id(), base.get_next_sequence(index));
-        let parent_hash = follows_parent.then(|| base.block_hash());
-        let (entries, rows) = offer.map(|(offer, rows)| (offer.batch.entries, rows)).unwrap_or_default();
-        let leader_key = committed.committee().public_keys()[usize::from(key.leader)];
-        let (signer, pair_key) = (self.signer.clone(), self.prepared.pair_keys.get(&key.leader).copied().flatten());
+        let (first_sequence, parent_hash) = (base.get_next_sequence(index), follows_parent.then(|| base.block_hash()));
+        let empty_offer = || {
+            (
+                OfferedBatch { batch: Batch { depot: index, entries: Vec::new() }, first_sequence, signature: None },
+                Vec::new(),
+            )
+        };
+        let (offer, rows) = offer.unwrap_or_else(empty_offer);
+        if let Some(parent_hash) = parent_hash.filter(|_| !is_signed) {
+            self.prepared.unsigned_offers.truncate(1);
+            self.prepared.unsigned_offers.push_front((parent_hash, offer.clone()));
+        }
         self.prepared.batch = Some((key, None));
-        self.outbox.request_job(self.now, move || {
-            let batch = Batch { depot: index, entries };
-            let signature =
-                is_signed.then(|| signer.sign(&get_batch_message(&chain_id, &batch, first_sequence, parent_hash)));
+        let seal = self.create_sealer(key.leader, offer, is_signed, parent_hash, rows);
+        self.outbox.request_job(self.now, move || Computed::OwnBatch(key, seal()));
+    }
+
+    /// Starts to sign the unsigned batch for which the current plan asks this depot for a confirmation (rule B3).
+    pub(super) fn prepare_confirmation(&mut self) {
+        let Some(plan) = self.schedule().map(|schedule| &schedule.plan) else { return };
+        let request = plan.find_grants().and_then(|grants| grants.confirmations);
+        let Some(request) = request.filter(|request| request.depots.contains(self.signer.index)) else { return };
+        // After an amendment, the batch follows another block than the one for which it was sent.
+        let parent = self.chain.view().find_ledger(&request.parent);
+        let sent = self.prepared.unsigned_offers.iter().find_map(|(parent_hash, offer)| match parent {
+            Some(parent) => (offer.continues(parent) && self.mempool.is_own_batch(parent, &offer.batch.entries))
+                .then(|| (parent.block_hash(), offer.clone())),
+            None => parent_hash.starts_with(&request.parent).then(|| (*parent_hash, offer.clone())),
+        });
+        if let Some((parent_hash, offer)) = sent {
+            let seal = self.create_sealer(plan.leader, offer, true, Some(parent_hash), Vec::new());
+            self.outbox.request_job(self.now, move || Computed::OwnConfirmation(request.parent, seal()));
+        }
+    }
+
+    /// Returns the job that seals `rows` for `leader`, with a signature on `offer` if `is_signed`.
+    fn create_sealer(
+        &self,
+        leader: NodeIndex,
+        offer: OfferedBatch,
+        is_signed: bool,
+        parent_hash: Option<Digest>,
+        rows: Vec<u8>,
+    ) -> impl FnOnce() -> Vec<u8> + use<> {
+        let ledger = self.chain.ledger();
+        let (chain_id, leader_key) = (ledger.chain_id(), ledger.committee().public_keys()[usize::from(leader)]);
+        let (signer, pair_key) = (self.signer.clone(), self.prepared.pair_keys.get(&leader).copied().flatten());
+        move || {
+            let signature = is_signed
+                .then(|| signer.sign(&get_batch_message(&chain_id, &offer.batch, offer.first_sequence, parent_hash)));
             let pair_key =
                 pair_key.unwrap_or_else(|| signer.secret_key.derive_shared_secret(&leader_key, PAIR_KEY_DOMAIN));
-            Computed::OwnBatch(key, Envelope { signature, follows_parent, rows }.seal(&pair_key, first_sequence))
-        });
+            Envelope { signature, follows_parent: parent_hash.is_some(), rows }.seal(&pair_key, offer.first_sequence)
+        }
     }
 
     /// Returns this depot's chunk with `chunk_index` in the current plan.
     pub(super) fn get_own_chunk(&self, chunk_index: u16) -> Option<Vec<u8>> {
         let schedule = self.schedule()?;
+        let chunk = &schedule.chunks[usize::from(chunk_index)];
+        if chunk.is_confirmation {
+            let (parent, bytes) = self.prepared.confirmation.as_ref()?;
+            return (*parent == schedule.plan.find_grants()?.confirmations?.parent).then(|| bytes.clone());
+        }
         let (key, bytes) = self.prepared.batch.as_ref()?;
-        let (bytes, range) = (bytes.as_ref()?, &schedule.chunks[usize::from(chunk_index)].range);
+        let (bytes, range) = (bytes.as_ref()?, &chunk.range);
         let is_current = (key.leader, key.parent) == (schedule.plan.leader, schedule.plan.find_grants()?.parent);
         bytes
             .get(range.start..range.end.min(bytes.len()))
@@ -112,7 +157,7 @@ impl Node {
             return;
         };
         let Some(Some(key)) = self.prepared.pair_keys.get(&chunk.depot) else { return };
-        match term.leader.collector.add_chunk(chunk, data, is_direct, key) {
+        match term.leader.add_chunk(chunk, data, is_direct, key) {
             Some(offer) if offer.signature.is_some() => {
                 term.unverified_count += 1;
                 self.request_offer_check(offer);
@@ -125,7 +170,7 @@ impl Node {
     pub(super) fn add_verified_offer(&mut self, offer: Option<OfferedBatch>) {
         if let Some(term) = &mut self.grid.own_term {
             term.unverified_count = term.unverified_count.saturating_sub(1);
-            offer.into_iter().for_each(|offer| term.leader.collector.add_batch(offer));
+            offer.into_iter().for_each(|offer| term.leader.add_verified_offer(offer));
         }
     }
 
@@ -137,7 +182,7 @@ impl Node {
         let is_overdue = |time| {
             let is_skipped = self.count_rounds_since(time) > 1 || self.is_lagging() || self.has_missed_plans();
             self.count_slots_since(time)
-                >= if is_skipped { self.timing.get_appeal_slots() } else { self.timing.get_complaint_slots() }
+                >= if is_skipped { self.timing.get_appeal_slots() } else { self.timing.get_short_term_slots() }
         };
         oldest_time.is_some_and(is_overdue)
             && latest.get_next_sequence(self.signer.index) == committed.get_next_sequence(self.signer.index)

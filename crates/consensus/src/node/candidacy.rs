@@ -8,15 +8,14 @@ use super::Node;
 use super::outbox::Computed;
 use crate::election::{BID_SLOTS, LOTTERY_SLOTS, Lottery, PERIOD_SLOTS, is_ticket_low, list_bid_windows};
 use crate::leadership::Vacancy;
-use crate::peers::WEAK_LINK_QUALITY;
 use crate::statement::get_ticket_message;
 use crate::timing::{SLOT_US, Slot};
 use crate::wire::{Bid, Frame};
 
 /// A node takes part only while it hears this share of the owners. A small side of a partition does not.
 const MIN_OWNER_PERCENT: usize = 24;
-/// A node at an end of a valley, with more than this share of weak links, makes a slow leader.
-const MAX_WEAK_LINK_PERCENT: usize = 7;
+/// A node at an end of a valley makes a slow leader, so only this share of the nodes stands: those with the fewest weak links.
+const ELIGIBLE_PERCENT: usize = 35;
 /// After a term, a node rests until the airtime of that term is this share of the time.
 const MAX_DUTY_PERCENT: i64 = 1;
 
@@ -24,17 +23,19 @@ impl Node {
     /// Does this node's part in the succession in `slot`, which is about to start.
     pub(super) fn run_election(&mut self, slot: Slot) {
         self.grid.leadership.update(slot);
+        self.grid.leadership.set_order_key(self.chain.ledger().block_hash());
         self.prepare_ticket(slot + 2);
         let leadership = &self.grid.leadership;
         let Some(vacancy) = leadership.get_vacancy(slot) else { return };
-        if leadership.is_traffic_dense(GridTime::of_slot(slot))
+        let (time, is_standby) = (GridTime::of_slot(slot), vacancy.standby == Some(self.signer.index));
+        if if is_standby { leadership.is_busy(time) } else { leadership.is_traffic_dense(time) }
             || !self.link.is_synchronized()
             || !self.hears_owners(slot)
         {
             return;
         }
         let claim = leadership.find_claim(self.signer.index, slot);
-        if let Some(claim) = claim.filter(|_| self.may_stand(&vacancy, slot)) {
+        if let Some(claim) = claim.filter(|_| slot >= vacancy.get_recall_slot() && self.may_stand(&vacancy, slot)) {
             self.start_trial(claim);
         } else if let Some(lottery) = vacancy.get_lottery(slot) {
             self.transmit_bids(&vacancy, lottery, slot);
@@ -101,16 +102,28 @@ impl Node {
 
     /// Returns whether this node has heard no owner for longer than a silence timeout.
     pub(super) fn is_deaf(&self, slot: Slot) -> bool {
-        self.grid.peers.count_recent_owners(slot + u64::BITS - self.timing.get_silence_slots()) == 0
+        // Suspended depots leave their slots empty.
+        let member_count = self.chain.ledger().committee().members().len();
+        let window_slots =
+            self.timing.get_silence_slots() * (self.timing.node_count() / member_count.max(1)).max(1) as Slot;
+        window_slots <= u64::BITS && self.grid.peers.count_recent_owners(slot + u64::BITS - window_slots) == 0
+    }
+
+    pub(super) fn count_weak_links(&self, slot: Slot) -> u8 {
+        let min_slot = slot.saturating_sub(self.timing.get_offline_slots());
+        u8::try_from(self.grid.peers.get_weak_nodes(self.chain.ledger().committee().members(), min_slot).len())
+            .unwrap_or(u8::MAX)
     }
 
     /// Returns whether this node may lead. One that would do so badly waits for a few lotteries.
     fn may_stand(&self, vacancy: &Vacancy, slot: Slot) -> bool {
         let members = self.chain.ledger().committee().members();
-        let weak_nodes = self.grid.peers.filter_nodes(members, |peer| {
-            peer.link_quality < WEAK_LINK_QUALITY && peer.active_slot + self.timing.get_offline_slots() > slot
-        });
-        let is_suitable = 100 * weak_nodes.len() <= MAX_WEAK_LINK_PERCENT * members.len()
+        let mut counts: Vec<_> = members.iter().filter_map(|node| self.grid.peers[node].weak_link_count).collect();
+        counts.sort_unstable();
+        let max_count = counts
+            .get(counts.len() * crate::tune("WP", ELIGIBLE_PERCENT as f32) as usize / 100)
+            .map_or(u8::MAX, |count| count.saturating_add(1));
+        let is_suitable = (self.count_weak_links(slot) <= max_count || vacancy.standby == Some(self.signer.index))
             && (self.now >= self.rest_end || vacancy.standby == Some(self.signer.index));
         let is_current = !self.is_lagging() && !self.has_missed_plans() || vacancy.standby == Some(self.signer.index);
         (is_suitable && is_current || slot > vacancy.start + 2 * PERIOD_SLOTS)

@@ -59,7 +59,7 @@ impl ActivePlan {
 }
 
 impl Node {
-    pub(super) fn request_plan_check(&mut self, object: Arc<Encoder>, is_relayed: bool) {
+    pub(super) fn request_plan_check(&mut self, object: Arc<Encoder>, has_faded: bool) {
         let Ok(SignedPlan { plan, signature }) = decode(object.object()) else { return };
         let (time, ledger) = (self.get_grid_time(), self.chain.ledger());
         let start = plan.start.expand_near(time);
@@ -78,7 +78,7 @@ impl Node {
             if start > previous.end + 3 * SLOT_US / 2 {
                 self.grid.peers.record_fade(true);
             }
-            self.grid.peers.record_fade(is_relayed);
+            self.grid.peers.record_fade(has_faded);
         }
         let (signer, chain_id, now) = (self.signer.clone(), ledger.chain_id(), self.now);
         self.outbox.request_job(now, move || {
@@ -125,14 +125,13 @@ impl Node {
                 && schedule.start < previous.schedule.end + 20 * SLOT_US
         });
         let mut poll = self.finish_plan(&schedule);
-        if let Some(grants) = plan
-            .find_grants()
-            .filter(|grants| self.grid.grants.as_ref().is_none_or(|known| known.parent != grants.parent))
-        {
+        if let Some(grants) = plan.find_grants().filter(|grants| {
+            !grants.depots.is_empty() && self.grid.grants.as_ref().is_none_or(|known| known.parent != grants.parent)
+        }) {
             self.grid.grants = Some(grants.clone());
         }
-        if let Some(grants) = plan.find_grants().filter(|_| is_obeyed && plan.fair_share.is_some()) {
-            self.grid.peers.record_grants(grants);
+        if let Some(grants) = plan.find_grants().filter(|_| is_obeyed) {
+            self.grid.peers.record_grants(grants, plan.fair_share.is_some());
         }
         if plan.has_proposal() {
             self.grid.peers.start_round(schedule.start, self.chain.ledger().committee().members());
@@ -174,6 +173,38 @@ impl Node {
             own_windows: own_windows.into_iter().filter(|window| self.is_in_time(window.start)).collect(),
             schedule,
         });
+        if self.mempool.is_recovered()
+            && self
+                .mempool
+                .get_oldest_time(self.chain.ledger(), self.chain.ledger())
+                .is_some_and(|t| self.count_slots_since(t) > 200)
+            && self.schedule().is_some_and(|s| !s.chunks.is_empty() || s.plan.has_proposal())
+        {
+            let r = self.build_report();
+            let p = self.grid.peers[index];
+            let plan = &self.schedule().unwrap().plan;
+            tracing::debug!(
+                "OLD L{} h{}/{} {} {:?} rq{} un{} se{} d{:.0} fl{} q{:.1}",
+                plan.leader,
+                self.chain.height(),
+                plan.height,
+                if plan.has_proposal() {
+                    "P"
+                } else if plan.find_grants().is_some_and(|g| g.depots.contains(index)) {
+                    "G"
+                } else {
+                    "-"
+                },
+                r.progress,
+                r.request.to_bytes(),
+                p.unused_grant_count,
+                p.signing_end > 0,
+                p.doubt,
+                self.get_latest_ledger().get_next_sequence(index) - self.chain.ledger().get_next_sequence(index),
+                self.grid.peers[plan.leader].link_quality
+            );
+        }
+        self.prepare_confirmation();
         self.prepare_batch();
         self.check_planned_certificate();
         self.request_evaluation();
@@ -183,27 +214,55 @@ impl Node {
     }
 
     fn obey_plan(&mut self) {
+        let leader = self.schedule().map(|schedule| schedule.plan.leader);
+        if self.health.leader != leader {
+            self.grid.peers.start_term();
+        }
+        let (has_neglected, is_quiet) =
+            (self.has_leader_neglected(), self.grid.peers.count_waiting_depots(self.get_grid_time()) == 0);
+        if has_neglected {
+            if self.signer.index < 4 {
+                tracing::debug!(
+                    "NEGLECT {} {}",
+                    self.grid.peers.count_neglected_depots(),
+                    self.grid.peers.count_stranded_depots()
+                );
+            }
+            self.grid.leadership.record_complaint(self.get_slot(), true);
+        }
         let Some(plan) = &mut self.grid.plan else { return };
         plan.is_obeyed = true;
         self.grid.leadership.record_plan_end(plan.schedule.end);
         let Plan { leader, fair_share, is_last, .. } = plan.schedule.plan;
-        if is_last {
-            self.grid
-                .leadership
-                .record_release((plan.schedule.end + 2 * LEAD_US).slot() + 1, plan.schedule.plan.is_contested);
+        if is_quiet
+            && plan.schedule.plan.proposal.is_none()
+            && plan.schedule.chunks.is_empty()
+            && self.chain.view().tip().is_none()
+        {
+            self.grid.leadership.record_idle_time(plan.schedule.end.slot());
         }
-        self.mempool.update_fair_share(fair_share, plan.schedule.plan.has_proposal());
+        if is_last {
+            let slot = (plan.schedule.end + 2 * LEAD_US).slot() + 1;
+            self.grid.leadership.record_release(slot, plan.schedule.plan.is_contested, has_neglected);
+        }
+        self.mempool.update_fair_share(leader, fair_share, plan.schedule.plan.has_proposal());
         let previous_leader = self.health.leader.replace(leader);
         if previous_leader != Some(leader) {
             let reason = match self.grid.leadership.get_vacancy_cause() {
                 _ if previous_leader.is_none() => LeaderChangeReason::First,
                 Some(VacancyCause::Release) | None => LeaderChangeReason::TermEnded,
                 Some(VacancyCause::Silence) => LeaderChangeReason::Silent,
-                Some(VacancyCause::Expiry) => LeaderChangeReason::NoProgress,
+                Some(VacancyCause::Expiry | VacancyCause::Complaint) => LeaderChangeReason::NoProgress,
             };
             self.outbox.emit_event(Event::LeaderChanged(leader, reason));
         }
         self.prepare_pair_key(leader);
+        // The time until now says nothing about this host's speed.
+        let undecided = self
+            .schedule()
+            .and_then(|schedule| schedule.plan.proposal)
+            .and_then(|id| self.proposals.find_ballot_mut(&id));
+        undecided.into_iter().for_each(|open| open.start = open.start.filter(|_| open.decision.is_ok()));
         self.decide_vote();
     }
 
@@ -222,7 +281,6 @@ impl Node {
             self.grid.peers.record_first_pass(
                 plan.schedule.get_senders(|duty| duty == Duty::Vote),
                 plan.tally.get_claimed_signers(),
-                plan.schedule.plan.leader == self.signer.index,
             );
         }
         let (polled, heard) = plan.poll.filter(|_| plan.schedule.plan.proposal == next.plan.proposal)?;

@@ -10,6 +10,7 @@ use super::Node;
 use crate::erasure::Encoder;
 use crate::leader::{Context, HonestPolicy, Leader, Step};
 
+use crate::leadership::is_recall;
 use crate::schedule::{Duty, Schedule};
 use crate::statement::get_plan_message;
 use crate::timing::{LEAD_US, SLOT_US, Slot};
@@ -125,6 +126,9 @@ impl Node {
         let is_aborted = time < end;
         term.unanswered_count =
             if answering_nodes.is_empty() { term.unanswered_count + usize::from(is_aborted) } else { 0 };
+        if answering_nodes.is_empty() && (is_aborted || !plan.schedule.chunks.is_empty()) {
+            term.leader.record_unanswered_plan();
+        }
         let is_deaf =
             answering_nodes.is_empty() && self.is_deaf(time.slot().saturating_sub(self.timing.get_silence_slots()));
         let known_count = answering_nodes.union(&plan.tally.get_signers()).len();
@@ -135,7 +139,7 @@ impl Node {
         let is_outvoted = term.has_rival
             && plan.schedule.plan.proposal.is_some()
             && 2 * vote_count < self.chain.ledger().committee().members().len();
-        let has_collided = is_aborted && plan.schedule.start.slot() == tenure.start
+        let has_collided = is_aborted && plan.schedule.start.slot() == tenure.start && !is_recall(&tenure)
             || (is_ignored || is_outvoted) && !self.grid.leadership.is_certified();
         tracing::debug!(
             answer_count = answering_nodes.len(),
@@ -155,6 +159,8 @@ impl Node {
             .with_context(start, tenure, |context| term.leader.finish_plan(context, &plan.schedule, plan.tally.sum()));
         if let Some((ballot, votes)) = self.ballot().cloned().zip(certificate) {
             self.apply_certificate(&ballot, votes);
+            let block = self.with_context(start, tenure, |context| term.leader.attest_new_block(context));
+            block.iter().for_each(|block| self.apply_attestation(block));
         }
         Some(term)
     }
@@ -192,8 +198,7 @@ impl Node {
         let (height, duration_us, window_count) = (self.chain.height() + 1, schedule.end - start, vote_windows.count());
         self.outbox.emit_event(Event::StepStarted { height, step: kind, duration_us, window_count });
         term.timer = find_abort_time(&schedule).unwrap_or(schedule.end) + RECEPTION_DELAY_US;
-        let granted_depots = schedule.plan.find_grants().map(|grants| grants.depots).unwrap_or_default();
-        granted_depots.iter().for_each(|depot| self.request_pair_key(depot, 0));
+        schedule.chunks.iter().for_each(|chunk| self.request_pair_key(chunk.depot, 0));
         self.chain.ledger().committee().members().iter().for_each(|depot| self.prepare_pair_key(depot));
         if schedule.plan.is_last {
             self.start_rest(term.leader.airtime_us());

@@ -15,7 +15,7 @@ mod status;
 mod transmit;
 mod voting;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use rand::{Rng, SeedableRng};
@@ -24,13 +24,13 @@ use slotledger_core_api::{
     Core, Counters, JobResult, Options, Output, PendingQueue, Recovery, Setup, SetupError, Status, SubmitError, Ticket,
     Write, WriteId,
 };
-use slotledger_crypto::{NodeIndex, Scheme, SecretKey, Signature};
+use slotledger_crypto::{Digest, NodeIndex, Scheme, SecretKey, Signature};
 use slotledger_ledger::{Date, EncodedEntry, Ledger};
 use slotledger_link::{GridTime, Link, LocalTime};
 use slotledger_state_sync::Downloader;
 
 use crate::ballot::Ballot;
-use crate::batch::PairKey;
+use crate::batch::{OfferedBatch, PairKey};
 use crate::catch_up::CatchUp;
 use crate::chain::{AttestedBlock, Candidate, Chain};
 use crate::dissemination::Dissemination;
@@ -45,7 +45,7 @@ use crate::state_sync::StateSync;
 use crate::timing::{HostSpeed, LEAD_US, SLOT_US, Slot, Timing};
 use crate::voter::Voter;
 use crate::voting_state::VotingState;
-use crate::wire::{Appeal, Draw, Grants, Position};
+use crate::wire::{Appeal, Draw, Grants, HashPrefix, Position};
 use batches::BatchKey;
 use following::ActivePlan;
 use leading::OwnTerm;
@@ -102,6 +102,10 @@ impl GridState {
 struct Prepared {
     pair_keys: BTreeMap<NodeIndex, Option<PairKey>>,
     batch: Option<(BatchKey, Option<Vec<u8>>)>,
+    /// The last unsigned batches, the newest first, each with its parent's hash.
+    unsigned_offers: VecDeque<(Digest, OfferedBatch)>,
+    /// The sealed signature on one of them, with its parent.
+    confirmation: Option<(HashPrefix, Vec<u8>)>,
     appeal: Option<(u64, Appeal)>,
     ticket: Option<(Draw, Option<Signature>)>,
     /// The last served segment, with its position and block count.
@@ -352,6 +356,8 @@ impl Core for Node {
             Computed::OtherResult(result) => self.apply_other_result(result),
             Computed::Bid(Some(bid)) => self.grid.leadership.add_bid(bid),
             Computed::OwnAppeal(sequence, appeal) => self.prepared.appeal = Some((sequence, appeal)),
+            Computed::Attestation(block) => block.iter().for_each(|block| self.apply_attestation(block)),
+            Computed::OwnConfirmation(parent, bytes) => self.prepared.confirmation = Some((parent, bytes)),
             Computed::Offer(offer) => self.add_verified_offer(offer),
             Computed::OwnBatch(key, bytes) => {
                 if let Some((_, prepared)) = self.prepared.batch.as_mut().filter(|(expected, _)| *expected == key) {

@@ -37,6 +37,8 @@ pub enum Computed {
     /// This depot's appeal, with its first sequence number.
     OwnAppeal(u64, Appeal),
     Offer(Option<OfferedBatch>),
+    Attestation(Option<Box<crate::chain::AttestedBlock>>),
+    OwnConfirmation(crate::wire::HashPrefix, Vec<u8>),
     OwnBatch(BatchKey, Vec<u8>),
     Ticket(Draw, Signature),
     PairKey(NodeIndex, PairKey),

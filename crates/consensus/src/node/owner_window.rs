@@ -65,7 +65,15 @@ impl Node {
                 return frame;
             }
         }
-        let relay = if report.progress.is_lagging() { self.sample_neighbor() } else { None };
-        Frame::Bulletin(report, Bulletin { position: self.get_position(), relay, profile: Some(self.get_profile()) })
+        let relay = self.sample_neighbor();
+        Frame::Bulletin(
+            report,
+            Bulletin {
+                position: self.get_position(),
+                relay,
+                weak_link_count: self.count_weak_links(slot),
+                profile: Some(self.get_profile()),
+            },
+        )
     }
 }

@@ -44,14 +44,17 @@ impl Node {
         let time = GridTime::of_slot(slot);
         let report = match frame {
             Frame::Bulletin(report, bulletin) => {
-                self.record_report(owner, report, time);
+                let report = self.record_report(owner, report, time);
                 self.grid.peers.record_bulletin(owner, &bulletin);
                 self.update_confirmed_height();
                 self.record_result_request(&bulletin);
                 report
             }
             Frame::Appeal(report, appeal) => {
-                self.record_report(owner, report, time);
+                let report = self.record_report(owner, report, time);
+                if report.progress.is_lagging() {
+                    self.grid.peers.record_lagging_appeal(owner, time);
+                }
                 self.handle_appeal(owner, appeal);
                 report
             }
@@ -70,7 +73,7 @@ impl Node {
         // A node that has missed only the latest certificate usually gets it from the next plan.
         let is_commit_old = self.count_slots_since(self.health.commit_time) > self.timing.get_appeal_slots();
         if let Some(Position::Chain(height)) = self.grid.peers[owner].position
-            && self.grid.peers[owner].is_credible()
+            && self.grid.peers[owner].is_lag_credible()
             && (report.progress.is_lagging() || is_commit_old || height < self.chain.height().saturating_sub(1))
             && (report.progress.is_lagging() || self.grid.peers[owner].bulletin_slot == slot)
         {
@@ -159,18 +162,20 @@ impl Node {
         }
     }
 
-    fn record_report(&mut self, node: NodeIndex, report: Report, time: GridTime) {
+    /// Returns the report as far as it is believed.
+    fn record_report(&mut self, node: NodeIndex, report: Report, time: GridTime) -> Report {
         let height = self.chain.height().max(self.health.confirmed_height);
         // A bulletin may predate the node's reply to the current plan, so it yields to a summary.
         let is_reply = self.find_window(time).is_some();
         self.grid.peers.record_report(node, report, height, time, is_reply);
         if report.has_complaint {
             let was_contested = self.grid.leadership.is_contested();
-            self.grid.leadership.record_complaint(time.slot());
+            self.grid.leadership.record_complaint(time.slot(), false);
             if self.grid.leadership.is_contested() && !was_contested && self.grid.own_term.is_some() {
                 tracing::debug!(node, ?report, "reviewed a complaint");
             }
         }
+        self.grid.peers[node].report
     }
 
     pub(super) fn record_offences(&mut self, nodes: NodeSet) {
@@ -185,14 +190,13 @@ impl Node {
         // The leader's symbols define its object, so only relays can be wrong.
         let relay = sender.filter(|&sender| self.schedule().is_some_and(|schedule| schedule.plan.leader != sender));
         let sender = if symbol.index < crate::erasure::FIRST_REPAIR_INDEX { relay } else { sender };
-        let is_relayed = symbol.index >= crate::erasure::FIRST_REPAIR_INDEX;
         let delivery = self.dissemination.handle_symbol(sender, symbol, &self.grid.peers.suspects(), &mut self.rng);
         if !delivery.polluters.is_empty() {
             self.record_offences(delivery.polluters);
         }
         let Some(object) = delivery.object else { return };
         match object.kind() {
-            ObjectKind::Plan => self.request_plan_check(object, is_relayed),
+            ObjectKind::Plan => self.request_plan_check(object, delivery.has_faded),
             ObjectKind::Proposal => self.handle_proposal(&object),
             ObjectKind::Segment => decode(object.object()).into_iter().for_each(|segment| self.handle_segment(segment)),
         }

@@ -7,7 +7,7 @@ use super::Node;
 use crate::erasure::OBJECT_HEADER_BYTES;
 use crate::peers::{MAX_NEAR_LAG_BLOCKS, WEAK_LINK_QUALITY};
 use crate::segment::build_segment;
-use crate::timing::Slot;
+use crate::timing::{SLOT_US, Slot};
 use crate::wire::{
     AHEAD_UNIT_BYTES, DETAIL_COUNT, Objection, Position, Progress, Reception, Report, SizeClass, encode,
     truncate_detail,
@@ -87,35 +87,45 @@ impl Node {
     /// Returns whether this node has gone without service for too long within the current term (rule C2).
     fn has_complaint(&self, progress: Progress, slot: Slot) -> bool {
         let term_slots = self.grid.leadership.tenure().map_or(Slot::MAX, |tenure| slot.saturating_sub(tenure.start));
-        let has_passed = |time, slots| self.count_slots_since(time).min(term_slots) >= slots;
-        let (committed, service_slots) = (self.chain.ledger(), self.timing.get_service_slots());
+        let (pace_slots, min_pace_slots) = (self.get_pace_slots(), *self.timing.get_pace_range().start());
+        // At a slow pace, a depot cannot afford to wait for as many rounds.
+        let round_slots = (pace_slots + min_pace_slots) / 2;
+        let has_passed = |time, round_count| self.count_slots_since(time).min(term_slots) >= round_count * round_slots;
+        let committed = self.chain.ledger();
+        let oldest_time = self.mempool.get_oldest_time(committed, committed);
         if progress.is_lagging() {
+            let progress_time = self.health.commit_time.max(self.health.current_time);
             // After a restart, a node may have to wait for other laggards.
-            let timeout_slots = if self.mempool.is_recovered() { service_slots } else { 5 * service_slots };
-            return has_passed(self.health.commit_time.max(self.health.current_time), timeout_slots)
+            return has_passed(progress_time, if self.mempool.is_recovered() { 8 } else { 24 })
                 || self.mempool.is_recovered()
-                    && self.mempool.get_oldest_time(committed, committed).is_some_and(|time| {
+                    && oldest_time.is_some_and(|time| {
                         // Blocks that owners serve do not excuse a leader whose plans never arrive.
-                        has_passed(time, service_slots) && self.count_unplanned_slots() >= service_slots
-                            || has_passed(time.max(self.health.current_time), self.timing.get_complaint_slots())
+                        self.count_unplanned_slots() >= 5 * round_slots / 2
+                            || has_passed(time.max(self.health.current_time), 9)
                     });
         }
-        let Some(oldest_time) =
-            self.mempool.get_oldest_time(committed, committed).filter(|&time| has_passed(time, service_slots))
-        else {
-            return false;
-        };
-        let latest = self.get_latest_ledger();
-        let extension_slots = self.timing.get_extension_slots(self.proposals.get_largest_bytes());
-        let is_served = |time| {
-            time > self.health.earlier_commit_times[1]
-                || (time > oldest_time || self.ballot().is_none())
-                    && !has_passed(time, self.timing.get_complaint_slots())
-        };
-        // A new leader needs its trial to clear the backlog that it inherits.
-        term_slots >= self.timing.get_max_lease_slots()
-            && (has_passed(self.health.commit_time, service_slots + extension_slots / 2)
-                || !self.mempool.get_oldest_time(committed, latest).is_none_or(is_served))
+        let Some(oldest_time) = oldest_time.filter(|&time| has_passed(time, 6)) else { return false };
+        let expected_slots = pace_slots + self.grid.leadership.extension_slots();
+        let is_skipped = self.mempool.get_oldest_time(committed, self.get_latest_ledger()) == Some(oldest_time)
+            && oldest_time <= self.health.earlier_commit_times[1 + usize::from(pace_slots > min_pace_slots)]
+            && self.ballot().is_some();
+        is_skipped || self.count_slots_since(oldest_time).min(term_slots) > 4 * expected_slots + 2 * min_pace_slots
+    }
+
+    /// Returns the leader's pace, as far as this node's own view of the channel explains it.
+    pub(super) fn get_pace_slots(&self) -> Slot {
+        match self.grid.peers.is_channel_degraded(self.get_grid_time()) {
+            true => self.grid.leadership.get_pace(0).to_slots(),
+            false => *self.timing.get_pace_range().start(),
+        }
+    }
+
+    /// Returns whether the leader has ignored more depots than lost frames explain (rule C4).
+    pub(super) fn has_leader_neglected(&self) -> bool {
+        let (peers, node_count) = (&self.grid.peers, self.timing.node_count());
+        let min_time = self.get_grid_time() - i64::from(4 * self.get_pace_slots()) * SLOT_US;
+        50 * peers.count_neglected_depots().max(peers.count_stranded_depots()) >= node_count
+            || 10 * peers.count_waiting_depots(min_time) >= node_count.max(20)
     }
 
     pub(super) fn build_report(&mut self) -> Report {
@@ -145,13 +155,22 @@ impl Node {
             (_, Some(model)) => self.mempool.create_offer(latest, model, max_bytes),
         };
 
+        let has_complaint = self.has_complaint(progress, slot);
+        if has_complaint && !self.has_missed_plans() {
+            if !self.grid.leadership.is_contested() {
+                tracing::debug!(?progress, "complained");
+            }
+            self.grid.leadership.record_complaint(slot, false);
+        }
         Report {
             request: SizeClass::round_up(offer.filter(|_| self.is_member()).map_or(0, |(_, rows)| rows.len())),
             progress,
-            has_complaint: self.has_complaint(progress, slot)
+            is_fading: self.grid.peers.is_own_link_fading(),
+            has_complaint: has_complaint
                 || self.grid.leadership.is_contested()
                     && !self.has_missed_plans()
-                    && self.grid.plan.as_ref().is_some_and(|plan| plan.is_obeyed),
+                    && self.schedule().map(|schedule| schedule.plan.leader)
+                        == self.grid.leadership.tenure().map(|tenure| tenure.leader),
         }
     }
 

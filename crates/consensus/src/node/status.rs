@@ -23,8 +23,8 @@ pub struct Health {
     pub leader: Option<NodeIndex>,
     /// The time of the last commit, or of the boot.
     pub commit_time: LocalTime,
-    /// The times of the two commits before it, the newer first.
-    pub earlier_commit_times: [LocalTime; 2],
+    /// The times of the three commits before it, the newest first.
+    pub earlier_commit_times: [LocalTime; 3],
     /// The time of the last current certificate, or at which the node joined its grid.
     pub quorum_time: LocalTime,
     /// The last time at which the node either did not lag or heard nobody.
@@ -46,7 +46,7 @@ impl Health {
             public_key,
             leader: None,
             commit_time: now,
-            earlier_commit_times: [now; 2],
+            earlier_commit_times: [now; 3],
             quorum_time: now,
             current_time: now,
             confirmed_height: 0,
@@ -68,7 +68,7 @@ impl Health {
     }
 
     pub fn record_commit(&mut self, now: LocalTime) {
-        self.earlier_commit_times = [self.commit_time, self.earlier_commit_times[0]];
+        self.earlier_commit_times = [self.commit_time, self.earlier_commit_times[0], self.earlier_commit_times[1]];
         (self.commit_time, self.divergence) = (now, Divergence::default());
     }
 

@@ -60,7 +60,9 @@ impl Node {
         self.grid.plan.as_ref().is_some_and(|plan| {
             let is_question = matches!(window.duty, Duty::Vote | Duty::Status { .. } | Duty::Chunk(_));
             let is_lagging = self.health.confirmed_height > self.chain.height();
-            let may_have_missed = last_leader != Some(plan.schedule.plan.leader) || self.is_lagging();
+            let may_have_missed = last_leader != Some(plan.schedule.plan.leader)
+                || self.is_lagging()
+                || self.grid.leadership.is_contested();
             leader == Some(plan.schedule.plan.leader)
                 || is_question
                     && (may_have_missed && plan.is_followed()
@@ -99,9 +101,9 @@ impl Node {
             }
             Duty::Chunk(chunk_index) => self.get_own_chunk(chunk_index).map(Frame::Chunk),
             Duty::Nack => {
-                let collector = &self.grid.own_term.as_ref()?.leader.collector;
+                let leader = &self.grid.own_term.as_ref()?.leader;
                 let encode_byte = |chunks: &[_]| {
-                    (0..).zip(chunks).map(|(bit, chunk)| u8::from(collector.is_missing(chunk)) << bit).sum()
+                    (0..).zip(chunks).map(|(bit, chunk)| u8::from(leader.is_missing(chunk)) << bit).sum()
                 };
                 Some(Frame::Nack(plan.schedule.chunks.chunks(8).map(encode_byte).collect()))
             }

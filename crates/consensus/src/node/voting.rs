@@ -28,6 +28,11 @@ impl Node {
                 && let Some(grants) = self.grid.grants.take()
             {
                 self.grid.peers.record_grant_use(&grants, &body.rows);
+                self.grid.peers.record_block(
+                    &body.rows,
+                    proposal.height + u64::from(matches!(proposal.motion, Motion::Finalize(..))),
+                    self.link.to_grid(self.now).unwrap_or_default(),
+                );
             }
             self.proposals.add_proposal(object.id(), proposal, object.object().len());
             self.request_evaluation();
@@ -63,10 +68,15 @@ impl Node {
             if let Subject::Finalize { block, .. } | Subject::Notarize { original: Some(block), .. } = &ballot.subject {
                 self.apply_attestation(block);
             }
+            if self.get_planned_proposal() == Some(ballot.id)
+                && !matches!(ballot.subject, Subject::Notarize { original: Some(_), .. })
+            {
+                self.grid.leadership.record_proposal(ballot.proposal_bytes, self.get_pace_slots());
+            }
             ballot.get_new_block().into_iter().for_each(|block| self.chain.add_candidate(block));
             OpenBallot {
                 ballot,
-                start,
+                start: Some(start),
                 signature,
                 decision: Err(Progress::Refusing(Objection::Ineligible)),
                 certificate: None,
@@ -104,16 +114,11 @@ impl Node {
                 batch.is_some_and(|batch| self.mempool.is_own_batch(&candidate.parent, &batch.entries))
             });
         let is_eligible = is_obeyed && is_batch_own && self.is_member() && self.mempool.recovery().may_vote(ledger);
-        let tenure = self.grid.leadership.get_tenure_at(time).filter(|_| is_eligible);
-        let tenure = tenure.ok_or(Progress::Refusing(Objection::Ineligible))?;
+        if !is_eligible || self.grid.leadership.get_tenure_at(time).is_none() {
+            return Err(Progress::Refusing(Objection::Ineligible));
+        }
         let slot = time.slot();
-        let leadership = &self.grid.leadership;
-        let max_end = leadership.get_max_lease_end(slot + 1, ballot.proposal_bytes).min(leadership.get_term_end(slot));
-        if ballot.grants_lease()
-            && !(ballot.lease.is_same_term(&tenure)
-                && ballot.lease.end <= max_end
-                && leadership.is_standby_valid(ballot.lease.standby))
-        {
+        if ballot.grants_lease() && !self.grid.leadership.allows_lease(&ballot.lease, slot, ballot.proposal_bytes) {
             return Err(Progress::Refusing(Objection::Lease));
         }
         if let Subject::Finalize { block, .. } = &ballot.subject {
@@ -151,18 +156,31 @@ impl Node {
     /// Handles the moment at which this node's vote may be sent. A leader needs no window for its own.
     pub(super) fn release_vote(&mut self) {
         let Some(&OpenBallot { signature, start, ref ballot, .. }) = self.get_vote() else { return };
-        if !matches!(ballot.subject, Subject::Renew) {
+        if let Some(start) = start.filter(|_| !matches!(ballot.subject, Subject::Renew)) {
             self.host_speed.record_vote(self.now - start);
         }
         self.add_leader_vote(signature);
     }
 
     pub(super) fn check_planned_certificate(&mut self) {
+        self.request_confirmation_check();
         let planned = self.schedule().and_then(|schedule| schedule.plan.proposal.zip(schedule.plan.certificate));
         if let Some((id, Votes(votes))) = planned {
             self.request_certificate_check(&id, votes);
             self.request_support_check(votes);
         }
+    }
+
+    /// Verifies the notarization that the current plan's certificate and confirmations make together.
+    fn request_confirmation_check(&mut self) {
+        let Some((plan, ballot)) = self.schedule().map(|schedule| &schedule.plan).zip(self.ballot()) else { return };
+        let block = plan.confirmations.and(plan.certificate).and_then(|votes| ballot.attest_new_block(votes.0));
+        let Some(mut block) = block else { return };
+        block.attestation.confirmations = plan.confirmations;
+        let signer = self.signer.clone();
+        self.outbox.request_job(self.now + SLOT_US, move || {
+            Computed::Attestation(block.verify(&signer.scheme).ok().map(Box::new))
+        });
     }
 
     /// Verifies `votes` on the ballot whose identifier starts with `prefix`, if they would prove something new.

@@ -50,6 +50,7 @@ impl NotarizedBody<'_> {
             required: if needs_owners { self.depots.difference(&authentic_depots) } else { NodeSet::new() },
             lease: Lease::default(),
             votes: self.votes.0,
+            confirmations: None,
         }
     }
 }

@@ -69,8 +69,10 @@ pub struct Appeal {
 pub struct Bulletin {
     /// What it needs next.
     pub position: Position,
-    /// A node that it receives well, if it lags.
+    /// A node that it receives well.
     pub relay: Option<NodeIndex>,
+    /// The number of nodes that it receives badly. Those with the fewest stand for election.
+    pub weak_link_count: u8,
     /// Facts for operators, in some bulletins.
     pub profile: Option<Profile>,
 }
@@ -124,6 +126,8 @@ pub struct Summary {
     pub requests: Vec<SizeClass>,
     /// The reports of nodes that are not ready or name a relay.
     pub reports: Vec<(NodeIndex, Report)>,
+    /// Laggards, each with the node that it has named as one that it receives well.
+    pub neighbors: Vec<(NodeIndex, NodeIndex)>,
 }
 
 /// The body of one transmission.

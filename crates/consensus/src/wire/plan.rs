@@ -59,6 +59,8 @@ pub struct Claim {
     pub term: u32,
     /// The slot of the candidate's first plan.
     pub start: Slot,
+    /// The candidate's pace, from which the trial's length follows.
+    pub pace: u16,
 }
 
 /// The symbols of one object in one plan.
@@ -86,6 +88,20 @@ pub struct Grants {
     #[serde(with = "node_set")]
     pub signers: NodeSet,
     /// How often each chunk is sent.
+    pub copy_count: u8,
+    /// Windows for signatures on the previous block's batches.
+    pub confirmations: Option<ConfirmationRequest>,
+}
+
+/// Asks depots whose votes are missing to sign the unsigned batches that they have sent (rule B3).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ConfirmationRequest {
+    /// The block that those batches follow.
+    pub parent: HashPrefix,
+    /// The depots.
+    #[serde(with = "node_set")]
+    pub depots: NodeSet,
+    /// How often each signature is sent.
     pub copy_count: u8,
 }
 
@@ -173,6 +189,8 @@ pub struct Plan {
     pub proposal: Option<ObjectId>,
     /// A quorum's votes on `proposal` or, during a trial, the votes so far.
     pub certificate: Option<Votes>,
+    /// In a term's last plan, the confirmations that complete `certificate`.
+    pub confirmations: Option<Votes>,
     /// If the block budget is used up, the row bytes per block that a depot of weight 1 can count on.
     pub fair_share: Option<SizeClass>,
     /// Whether the leader gives up the channel at the end of this plan.

@@ -29,11 +29,13 @@ pub struct Lease {
     pub start: Slot,
     /// The first slot after the lease.
     pub end: Slot,
+    /// The holder's recent duration of a round, in slots. The timeouts of this term and the next follow from it.
+    pub pace: u16,
     /// The node that succeeds the holder after a failure or a complaint.
     pub standby: Option<Standby>,
 }
 
-/// The last leader whose term nobody contested.
+/// A former leader that has served well.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Standby {
     /// The node.
@@ -45,7 +47,7 @@ pub struct Standby {
 impl Lease {
     /// Returns whether both leases belong to one term of one leader.
     pub fn is_same_term(&self, other: &Self) -> bool {
-        *self == Self { end: self.end, standby: self.standby, ..*other }
+        *self == Self { end: self.end, pace: self.pace, standby: self.standby, ..*other }
     }
 }
 
@@ -105,7 +107,7 @@ pub enum Origin {
     },
 }
 
-/// A quorum's statement that a block is valid. It is a notarization if `required` is among the signers.
+/// A quorum's statement that a block is valid. It is a notarization if it authenticates every batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Attestation {
     /// The statement's kind.
@@ -118,6 +120,8 @@ pub struct Attestation {
     /// The votes.
     #[serde(with = "CompactAggregate")]
     pub votes: Aggregate,
+    /// The sum of the batch signatures of required depots that have not voted (rule B3). Each covers the parent's hash.
+    pub confirmations: Option<Votes>,
 }
 
 impl Attestation {
@@ -129,9 +133,10 @@ impl Attestation {
         }
     }
 
-    /// Returns the depots whose batches the votes do not authenticate.
+    /// Returns the depots whose batches neither a vote nor a confirmation authenticates.
     pub fn get_missing_depots(&self) -> NodeSet {
-        self.required.difference(&self.votes.signers)
+        let confirmers = self.confirmations.map(|votes| votes.0.signers).unwrap_or_default();
+        self.required.difference(&self.votes.signers).difference(&confirmers)
     }
 }
 

@@ -89,11 +89,13 @@ pub struct Report {
     pub progress: Progress,
     /// The node goes without service, or has heard a complaint in this term.
     pub has_complaint: bool,
+    /// The node often receives nothing of a plan from the leader itself.
+    pub is_fading: bool,
 }
 
 impl Default for Report {
     fn default() -> Self {
-        Self { request: SizeClass(0), progress: Progress::READY, has_complaint: false }
+        Self { request: SizeClass(0), progress: Progress::READY, has_complaint: false, is_fading: false }
     }
 }
 
@@ -127,6 +129,7 @@ impl From<Report> for [u8; 3] {
         };
         let bits = u32::from(detail.min(DETAIL_COUNT - 1))
             | variant << 9
+            | u32::from(report.is_fading) << 12
             | u32::from(report.has_complaint) << 13
             | u32::from(report.request.min(SizeClass::MAX).0) << 14;
         let [_, bytes @ ..] = bits.to_be_bytes();
@@ -152,7 +155,12 @@ impl From<[u8; 3]> for Report {
             (_, 2) => Progress::Refusing(Objection::OtherChild),
             _ => Progress::Refusing(Objection::StaleRound(detail - 3)),
         };
-        Self { request: SizeClass((bits >> 14) as u8), progress, has_complaint: bits >> 13 & 1 == 1 }
+        Self {
+            request: SizeClass((bits >> 14) as u8),
+            progress,
+            has_complaint: bits >> 13 & 1 == 1,
+            is_fading: bits >> 12 & 1 == 1,
+        }
     }
 }
 
