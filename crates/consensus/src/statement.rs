@@ -14,10 +14,19 @@ fn build_message(domain: &str, chain_id: &Digest, content: impl Serialize) -> Ve
     [b"slotledger/", domain.as_bytes(), b"\0", chain_id, &encode(&content)].concat()
 }
 
+/// Omits a pace of 0, which only the leases in a voting state of version 2 have, since their votes covered no pace.
+/// No lease with a pace has the same bytes: its tail after `end` differs in length or has an invalid option tag.
+fn encode_lease(lease: &Lease) -> Vec<u8> {
+    match *lease {
+        Lease { term, leader, start, end, pace: 0, standby } => encode(&(term, leader, start, end, standby)),
+        _ => encode(lease),
+    }
+}
+
 /// Returns the hash by which a vote says: "The block with `block_hash` is valid. Its batches are authentic, except
 /// those of `required`, and mine is too. I grant `lease`." A finalize vote signs it as the certificate's `child_hash`.
 pub fn compute_commitment(block_hash: Option<Digest>, required: &NodeSet, lease: &Lease) -> Digest {
-    blake3::derive_key("slotledger 2 commitment", &encode(&(block_hash, required, lease)))
+    blake3::derive_key("slotledger 2 commitment", &[encode(&(block_hash, required)), encode_lease(lease)].concat())
 }
 
 /// "I notarize the block of `commitment` in `round`."
@@ -38,7 +47,7 @@ pub fn get_released_notarize_message(
 
 /// "I know of no block after the one with `block_hash`, and I grant `lease`."
 pub fn get_renew_message(chain_id: &Digest, block_hash: &Digest, lease: &Lease) -> Vec<u8> {
-    build_message("2/renew", chain_id, (block_hash, lease))
+    [build_message("2/renew", chain_id, block_hash), encode_lease(lease)].concat()
 }
 
 /// "These are my entries, from `first_sequence` on." With `parent_hash`, only for a child of that block.

@@ -10,8 +10,9 @@ use crate::timing::Slot;
 use crate::wire::{Attestation, encode};
 
 mod version_1;
+mod version_2;
 
-const FORMAT_VERSION: u8 = 2;
+const FORMAT_VERSION: u8 = 3;
 
 /// What must be on disk before a vote is sent.
 #[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,6 +42,7 @@ impl VotingState {
     pub fn from_bytes(bytes: &[u8], ledger_height: u64) -> Result<Self, SetupError> {
         let state = match bytes {
             [1, content @ ..] => version_1::decode_state(content),
+            [2, content @ ..] => version_2::decode_state(content),
             [FORMAT_VERSION, content @ ..] => decode_state(content),
             [version, ..] => return Err(SetupError::UnknownVersion(*version)),
             [] => Err("the state is empty".into()),
@@ -54,14 +56,19 @@ impl VotingState {
             }
         }
     }
+
+    /// Returns the state with the block at the start of `bytes`, if it has an attestation.
+    fn decode_block(self, bytes: &[u8]) -> DecodeResult<Self> {
+        let block = self.attestation.map(|_| Block::split_first(bytes)).transpose()?.map(|(block, _)| block);
+        Ok(Self { block, ..self })
+    }
 }
 
 type DecodeResult<T> = Result<T, Box<dyn std::error::Error + Send + Sync>>;
 
 fn decode_state(bytes: &[u8]) -> DecodeResult<VotingState> {
     let (state, rest): (VotingState, _) = postcard::take_from_bytes(bytes)?;
-    let block = state.attestation.map(|_| Block::split_first(rest)).transpose()?.map(|(block, _)| block);
-    Ok(VotingState { block, ..state })
+    state.decode_block(rest)
 }
 
 /// Returns the stored voting state of a disk that is not new (rule R3) and has no votes. It is for a simulation that
