@@ -23,20 +23,42 @@ fn create_votes(signers: impl IntoIterator<Item = NodeIndex>) -> Votes {
 }
 
 fn create_lease() -> Lease {
-    Lease { term: 3, leader: 140, start: 1000, end: 1200, standby: Some(Standby { node: 9, recall_count: 1 }) }
+    Lease {
+        term: 3,
+        leader: 140,
+        start: 1000,
+        end: 1200,
+        pace: 30,
+        standby: Some(Standby { node: 9, recall_count: 1 }),
+    }
 }
 
 fn list_frames() -> Vec<Sample> {
-    let report = Report { request: SizeClass::round_up(30), progress: Progress::Behind(300), has_complaint: true };
+    let report = Report {
+        request: SizeClass::round_up(30),
+        progress: Progress::Behind(300),
+        has_complaint: true,
+        is_fading: true,
+    };
     let profile = Some(Profile { software_version: [0, 2, 0], is_deaf: true, ..Profile::default() });
-    let summary =
-        Summary { depots: create_set([4]), requests: vec![SizeClass::round_up(9)], reports: vec![(7, report)] };
+    let summary = Summary {
+        depots: create_set([4]),
+        requests: vec![SizeClass::round_up(9)],
+        reports: vec![(7, report)],
+        neighbors: vec![(7, 140)],
+    };
     let symbol = Symbol { kind: ObjectKind::Proposal, object_tag: [1, 2], source_count: 3, index: 600, data: vec![9] };
     let frames = [
         ("status", Frame::Status(report)),
         ("vote", Frame::Vote(Report::default(), SIGNATURE)),
         ("appeal", Frame::Appeal(report, Appeal { sequence: 7, signature: SIGNATURE, rows: vec![1, 2] })),
-        ("bulletin", Frame::Bulletin(report, Bulletin { position: Position::Chain(812), relay: Some(5), profile })),
+        (
+            "bulletin",
+            Frame::Bulletin(
+                report,
+                Bulletin { position: Position::Chain(812), relay: Some(5), weak_link_count: 3, profile },
+            ),
+        ),
         ("aggregate_gaps", Frame::Aggregate(1, create_votes([3, 140]).0)),
         ("aggregate_complement", Frame::Aggregate(1, create_votes(2..150).0)),
         ("aggregate_bitmap", Frame::Aggregate(1, create_votes((0..40).step_by(3)).0)),
@@ -56,6 +78,7 @@ fn list_frames() -> Vec<Sample> {
 fn create_plan() -> Plan {
     let (nodes, transfer) = (create_set([4]), Transfer { symbol_bytes: 60, leader_count: 5, relay_count: 2 });
     let sizes = vec![SizeClass::round_up(9)];
+    let confirmations = Some(ConfirmationRequest { parent: [0xb2; 4], depots: create_set([140]), copy_count: 3 });
     let sections = vec![
         Section::Pause(300),
         Section::Proposal(transfer),
@@ -63,7 +86,14 @@ fn create_plan() -> Plan {
         Section::Serve { position: Position::Checkpoint(4096, 2), block_count: 1, senders: vec![8], symbol_count: 20 },
         Section::Votes { voters: nodes, uses_owner_windows: true },
         Section::Reports { reporters: nodes, aggregate_count: 1, spacing_ms: 2, summary_count: 3, summary_bytes: 40 },
-        Section::Batches(Grants { parent: [0xb1; 4], depots: nodes, sizes, signers: nodes, copy_count: 2 }),
+        Section::Batches(Grants {
+            parent: [0xb1; 4],
+            depots: nodes,
+            sizes,
+            signers: nodes,
+            copy_count: 2,
+            confirmations,
+        }),
         Section::Nack(2),
         Section::Forward { window_count: 3, body_bytes: 90 },
         Section::Open { invitees: nodes, window_count: 16 },
@@ -75,9 +105,10 @@ fn create_plan() -> Plan {
         node_count: 150,
         start: ShortTime::round_up(GridTime(100_000_000)),
         height: 812,
-        claim: Some(Claim { term: 3, start: 1000 }),
+        claim: Some(Claim { term: 3, start: 1000, pace: 30 }),
         proposal: Some([0x1d; 8]),
         certificate: Some(create_votes(0..100)),
+        confirmations: Some(create_votes([140])),
         relays: vec![5, 6],
         transfer,
         sections,
@@ -89,7 +120,13 @@ fn list_objects() -> Vec<Sample> {
     let (lease, votes, depots, prefix) = (create_lease(), create_votes(0..100), create_set([4]), [0xb1; 4]);
     let rows = Rows { depots, batches: vec![vec![1, 2]] };
     let body = Body { rows: rows.clone(), signatures: Some(create_votes([4])), bound_signers: depots };
-    let create_attestation = |origin| Attestation { origin, required: depots, lease, votes: votes.0 };
+    let create_attestation = |origin| Attestation {
+        origin,
+        required: depots,
+        lease,
+        votes: votes.0,
+        confirmations: Some(create_votes([140])),
+    };
     let encode_motion = |motion| encode(&Proposal { height: 813, lease, motion });
     let blocks = vec![Box::new(ServedBlock { rows: rows.clone(), round: 0, child_hash: Some(BLOCK_HASH), votes })];
     let tip =
@@ -110,7 +147,11 @@ fn list_statements() -> Vec<Sample> {
     let batch = Batch { depot: 140, entries: vec![EncodedEntry::boot(1)] };
     let block = Block { height: 813, batches: vec![batch.clone()] };
     let commitment = compute_commitment(Some(BLOCK_HASH), &create_set([4]), &create_lease());
+    let stored_lease = Lease { pace: 0, ..create_lease() };
+    let stored_commitment = compute_commitment(Some(BLOCK_HASH), &create_set([4]), &stored_lease);
     vec![
+        ("stored_notarize_message", get_notarize_message(&CHAIN_ID, 813, 1001, &stored_commitment)),
+        ("stored_renew_message", get_renew_message(&CHAIN_ID, &BLOCK_HASH, &stored_lease)),
         ("notarize_message", get_notarize_message(&CHAIN_ID, 813, 1001, &commitment)),
         ("released_notarize_message", get_released_notarize_message(&CHAIN_ID, 813, 1, &BLOCK_HASH, true)),
         ("renew_message", get_renew_message(&CHAIN_ID, &BLOCK_HASH, &create_lease())),

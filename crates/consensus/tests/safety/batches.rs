@@ -99,7 +99,14 @@ fn a_signature_after_uncommitted_entries_covers_the_parent() {
     let parent = create_own_block(&script.get_ledger(), &[1]);
     assert_eq!(script.poll_notarize(&parent, 1), Ok(()));
     let (depots, sizes) = ([TARGET].into_iter().collect(), vec![SizeClass::round_up(16)]);
-    let grants = Grants { parent: get_hash_prefix(&parent.hash()), depots, sizes, signers: depots, copy_count: 1 };
+    let grants = Grants {
+        parent: get_hash_prefix(&parent.hash()),
+        depots,
+        sizes,
+        signers: depots,
+        copy_count: 1,
+        confirmations: None,
+    };
     script.run_plan(Plan { sections: vec![Section::Batches(grants)], ..Plan::default() });
 
     let chunk =

@@ -14,7 +14,7 @@ const ECLIPSE_US: i64 = 60_000_000;
 
 fn send_bulletin(script: &mut Script, peer: NodeIndex, height: u64, divergence: DivergenceState) {
     let profile = Some(Profile { divergence, ..Profile::default() });
-    let bulletin = Bulletin { position: Position::Chain(height), relay: None, profile };
+    let bulletin = Bulletin { position: Position::Chain(height), relay: None, weak_link_count: 0, profile };
     script.host.deliver_as_owner(peer, &Frame::Bulletin(Report::default(), bulletin));
 }
 

@@ -3,6 +3,7 @@
 
 mod batches;
 mod blocks;
+mod confirmations;
 mod divergence;
 mod harness;
 mod persistence;

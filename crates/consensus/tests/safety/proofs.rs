@@ -53,7 +53,7 @@ fn joining_an_unknown_term_needs_a_valid_vote_of_an_honest_node() {
         let mut script = Script::new();
         script.host.restart_node();
         let (start, ledger) = (script.host.get_time().slot(), script.get_ledger());
-        let lease = Lease { standby: None, term: 5, leader: LEADER, start, end: start + 40 };
+        let lease = Lease { standby: None, term: 5, leader: LEADER, start, end: start + 40, pace: script.get_pace() };
         let id =
             script.send_object(ObjectKind::Proposal, &encode(&Proposal { height: 2, lease, motion: Motion::Renew }));
         let sections = vec![create_aggregate_section(1)];

@@ -61,8 +61,13 @@ fn a_notarization_of_the_first_release_cannot_hide_a_missing_depot_or_grant_a_le
     let message = get_released_notarize_message(&block.ledger.chain_id(), 2, 1, &block.hash(), true);
     let origin = Origin::Released { round: 1, needs_owners: true, signatures: None };
     let required = [block.block.batches[0].depot].into_iter().collect();
-    let valid =
-        Attestation { origin, required, lease: Lease::default(), votes: script.sign_aggregate(&PEERS, &message) };
+    let valid = Attestation {
+        origin,
+        required,
+        lease: Lease::default(),
+        votes: script.sign_aggregate(&PEERS, &message),
+        confirmations: None,
+    };
     let without_depot =
         Attestation { required: NodeSet::new(), votes: script.sign_aggregate(&[0, 2, 3], &message), ..valid };
     let signatures = Some(Votes(script.sign_aggregate(&[1], b"other")));

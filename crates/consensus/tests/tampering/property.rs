@@ -136,7 +136,12 @@ fn rewrite_payload(cluster: &Cluster, original: &Transmission, kind: u8, rewrite
         Rewrite::Edit(edits) => edits.edit_bytes(body),
         Rewrite::Status(report) => Frame::Status(report.into()).to_bytes(),
         Rewrite::Bulletin(report, height, edits) => {
-            let bulletin = Bulletin { position: Position::Chain((height >> 4) as u64), relay: Some(0), profile: None };
+            let bulletin = Bulletin {
+                position: Position::Chain((height >> 4) as u64),
+                relay: Some(0),
+                weak_link_count: 0,
+                profile: None,
+            };
             Frame::Bulletin(report.into(), edits.edit_value(bulletin)).to_bytes()
         }
     };

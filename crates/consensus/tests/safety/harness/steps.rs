@@ -46,6 +46,11 @@ impl Script {
         self.host.node.ledger().clone()
     }
 
+    /// Returns the pace that the target expects in a new lease or claim.
+    pub fn get_pace(&self) -> u16 {
+        self.host.node.leadership().get_pace(self.host.get_time().slot()).to_wire()
+    }
+
     pub fn sign_message(&self, signer: NodeIndex, message: &[u8]) -> Signature {
         self.host.scheme.sign(&self.host.secret_keys[usize::from(signer)], message)
     }
@@ -95,7 +100,10 @@ impl Script {
             }
             Origin::Released { .. } => panic!("origin {origin:?} signs no commitment"),
         };
-        (Attestation { origin, required, lease, votes: self.sign_aggregate(&PEERS, &message) }, message)
+        (
+            Attestation { origin, required, lease, votes: self.sign_aggregate(&PEERS, &message), confirmations: None },
+            message,
+        )
     }
 
     pub fn get_commit_message(candidate: &Candidate) -> Vec<u8> {
@@ -200,6 +208,7 @@ impl Script {
             leader: LEADER,
             start,
             end: start + self.host.node.timing().get_max_lease_slots(),
+            pace: self.get_pace(),
         };
         let votes = create_votes(self, &get_renew_message(&ledger.chain_id(), &ledger.block_hash(), &lease));
         let proposal = Proposal { height: ledger.height() + 1, lease, motion: Motion::Renew };
@@ -228,7 +237,7 @@ impl Script {
         self.host.deliver_frame(&Frame::Bid(Bid { candidate: LEADER, draw, ticket }));
         let start = lottery.start + LOTTERY_SLOTS;
         self.host.wait_until(|host| host.get_time().slot() >= start);
-        self.send_plan(Plan { claim: Some(Claim { term, start }), ..Plan::default() }, LEADER);
+        self.send_plan(Plan { claim: Some(Claim { term, start, pace: self.get_pace() }), ..Plan::default() }, LEADER);
     }
 
     /// Returns a lease of [`LEADER`] that the target obeys, and that outlasts a poll.
