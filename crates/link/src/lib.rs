@@ -22,4 +22,4 @@ pub use owner_window::Demand;
 pub use time::{GridTime, LocalTime, SLOT_US, get_guard_us, get_tolerance_us};
 
 /// The version of the radio format. It is authenticated in every frame, and not transmitted.
-pub const RADIO_FORMAT_VERSION: u8 = 2;
+pub const RADIO_FORMAT_VERSION: u8 = 3;
