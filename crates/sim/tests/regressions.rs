@@ -6,7 +6,7 @@ use common::{create_fault, create_scenario, create_settings, play_checked};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use slotledger_scenario::*;
-use slotledger_sim::simulate;
+use slotledger_sim::{Simulation, simulate};
 
 /// Asserts for each of `seeds` that every row of an honest depot commits.
 fn check_liveness(scenario: &Scenario, seeds: impl IntoIterator<Item = u64>) {
@@ -27,16 +27,36 @@ fn node_that_missed_the_first_height_completes_a_quorum() {
     assert!(run.record.ledger.iter().any(|row| row.depot == 6));
 }
 
-/// Seven of 13 nodes elect a leader, whose polls never end. Nodes on another grid could read only their beacons.
+/// Returns whether the first `node_count` nodes agree on the slot from `time_s` on. They may differ at a slot's boundary.
+fn has_one_grid(simulation: &mut Simulation, node_count: NodeIndex, time_s: i64) -> bool {
+    let has_one_slot = |offset_ms: &i64| {
+        simulation.run_until(time_s * SECOND_US + offset_ms * 1000);
+        let slots = Vec::from_iter((0..node_count).map(|node| simulation.get_status(node).unwrap().0.slot));
+        slots.iter().all(|slot| slot.is_some() && *slot == slots[0])
+    };
+    (0..100).filter(has_one_slot).count() >= 98
+}
+
+/// The sides of a partition boot apart, so each founds a grid and can read only the other's beacons. Neither has the
+/// quorum of 9, and endless polls must not displace those beacons. A side of 7 is a majority, which sends the fewest.
 #[test]
-fn nodes_without_a_quorum_keep_sending_beacons() {
-    let crash = Fault { until_us: None, ..create_fault(FaultKind::Crash, &[7, 8, 9, 10, 11, 12], 0, 0) };
-    let mut scenario = Scenario { node_count: 13, ..create_scenario(vec![crash]) };
-    scenario.medium.loss = 0.05;
-    let record = simulate(&scenario, &create_settings(1)).unwrap().record;
-    let beacon_count = record.metadata.extra["airtime_by_frame_kind"]["beacon"]["count"].as_i64().unwrap();
-    let owned_slot_count = scenario.duration_us / record.metadata.slot_us * 7 / 13;
-    assert!(3 * beacon_count > owned_slot_count, "{beacon_count} beacons in {owned_slot_count} slots");
+fn nodes_without_a_quorum_send_enough_beacons_to_merge_grids() {
+    const PARTITION_END_S: i64 = 150;
+    const MERGE_TIMEOUT_S: i64 = 15;
+    for (first_side_count, live_count) in [(7, 13), (7, 9), (5, 9)] {
+        let (second_side, crashed_nodes) = (Vec::from_iter(first_side_count..13), Vec::from_iter(live_count..13));
+        let crash = Fault { until_us: None, ..create_fault(FaultKind::Crash, &crashed_nodes, 0, 0) };
+        let mut faults = vec![create_fault(FaultKind::Partition, &second_side, 0, PARTITION_END_S)];
+        faults.extend((!crashed_nodes.is_empty()).then_some(crash));
+        let mut scenario = Scenario { node_count: 13, ..create_scenario(faults) };
+        scenario.medium.loss = 0.05;
+        for seed in 0..10 {
+            let case = format!("{first_side_count} of {live_count} nodes, seed {seed}");
+            let mut simulation = Simulation::new(&scenario, &create_settings(seed)).unwrap();
+            assert!(!has_one_grid(&mut simulation, live_count, PARTITION_END_S - 1), "{case}");
+            assert!(has_one_grid(&mut simulation, live_count, PARTITION_END_S + MERGE_TIMEOUT_S), "{case}");
+        }
+    }
 }
 
 fn create_valley_scenario() -> Scenario {
