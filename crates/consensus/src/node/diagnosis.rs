@@ -76,9 +76,12 @@ impl Node {
 
     pub(super) fn list_peer_statuses(&self, now: LocalTime) -> Vec<PeerStatus> {
         let (time, foreign_senders) = (self.link.to_grid(now), self.link.list_foreign_senders(now));
+        let network_height = self.chain.height().max(self.health.confirmed_height);
         let describe_peer = |depot: NodeIndex| {
             let peer = &self.grid.peers[depot];
             let foreign_cause = foreign_senders.iter().find(|(sender, _)| *sender == depot).map(|(_, cause)| *cause);
+            // A node also reports a lag when it only misses the plans, as in a stall.
+            let is_behind = peer.report.progress.is_lagging() && peer.position < Some(Position::Chain(network_height));
             let problem = match (foreign_cause, peer.profile.unwrap_or_default()) {
                 (Some(ForeignCause::NotMember), _) => Some(PeerProblem::NotMember),
                 (Some(ForeignCause::UnknownSigningKey), _) => Some(PeerProblem::UnknownSigningKey),
@@ -87,7 +90,7 @@ impl Node {
                 (_, Profile { is_deaf: true, .. }) => Some(PeerProblem::Deaf),
                 (_, Profile { divergence: DivergenceState::Confirmed, .. }) => Some(PeerProblem::Diverged),
                 (_, Profile { is_disk_lost: true, .. }) => Some(PeerProblem::DiskLost),
-                _ => peer.report.progress.is_lagging().then_some(PeerProblem::Lagging),
+                _ => is_behind.then_some(PeerProblem::Lagging),
             };
             let height = match peer.position {
                 // A node that follows the plans has their height, which its last bulletin may predate.

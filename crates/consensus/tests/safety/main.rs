@@ -4,6 +4,7 @@
 mod batches;
 mod blocks;
 mod confirmations;
+mod diagnosis;
 mod divergence;
 mod harness;
 mod persistence;
