@@ -3,6 +3,7 @@
 
 mod batches;
 mod blocks;
+mod bounds;
 mod confirmations;
 mod diagnosis;
 mod divergence;

@@ -1,0 +1,101 @@
+//! Hostile frames cost bounded memory. Each test sends more than the node may keep. `--nocapture` prints the figures.
+
+use allocation_counter::measure;
+use proptest::{collection::vec, prelude::*};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use slotledger_consensus::erasure::MAX_SOURCE_COUNT;
+use slotledger_consensus::wire::*;
+use slotledger_crypto::NodeSet;
+
+use crate::harness::{LEADER, PEERS, Script, create_issue};
+
+/// The batches of the largest object that the script can send, at one byte for each empty batch.
+const MAX_EMPTY_BATCH_COUNT: usize = 50_000;
+
+/// Runs `step_count` steps of `attack`, and on another node twice as many. Asserts that the second half adds almost
+/// nothing to the node's heap, and that the heap stays below `max_bytes`.
+#[track_caller]
+fn assert_bounded(step_count: u64, max_bytes: i64, attack: impl Fn(&mut Script, u64)) {
+    let [early_bytes, late_bytes] = [step_count, 2 * step_count].map(|step_count| {
+        let mut script = Script::new();
+        (0..step_count).for_each(|step| attack(&mut script, step));
+        let node = script.host.node;
+        -measure(|| drop(node)).bytes_current
+    });
+    println!("held after {step_count} steps: {early_bytes} B; after twice as many: {late_bytes} B");
+    assert!(late_bytes < max_bytes, "the node holds {late_bytes} B");
+    assert!(late_bytes < early_bytes + early_bytes / 10, "the node grew from {early_bytes} B to {late_bytes} B");
+}
+
+proptest! {
+    /// The bytes 0xfe and 0xff make huge length prefixes.
+    #[test]
+    fn decoders_allocate_in_proportion_to_their_input(
+        bytes in vec(prop_oneof![any::<u8>(), 0..4_u8, 0xfe..=0xff_u8], 0..300),
+    ) {
+        let allocations = measure(|| {
+            drop(Frame::from_bytes(&bytes));
+            drop(decode::<SignedPlan>(&bytes));
+            drop(decode::<Proposal>(&bytes));
+            drop(decode::<Segment>(&bytes));
+        });
+        prop_assert!(allocations.bytes_max <= 2_000 + 200 * bytes.len() as u64, "{allocations:?}");
+    }
+}
+
+/// Sends a random symbol of an object of the largest size, under one of `tag_count` tags.
+fn send_random_symbol(script: &mut Script, step: u64, tag_count: u16) {
+    let mut rng = ChaCha8Rng::seed_from_u64(step);
+    script.host.deliver_frame(&Frame::Symbol(Symbol {
+        kind: ObjectKind::Proposal,
+        object_tag: rng.random_range(0..tag_count).to_le_bytes(),
+        source_count: MAX_SOURCE_COUNT as u8,
+        index: rng.random_range(0..1024),
+        data: (0..200).map(|_| rng.random()).collect(),
+    }));
+}
+
+#[test]
+fn symbols_of_invented_objects_cost_bounded_memory() {
+    assert_bounded(1500, 1_000_000, |script, step| send_random_symbol(script, step, u16::MAX));
+}
+
+#[test]
+fn endless_pollution_of_one_object_costs_bounded_memory() {
+    assert_bounded(1500, 1_000_000, |script, step| send_random_symbol(script, step, 1));
+}
+
+/// Empty batches are the content that grows most when it is decoded.
+fn create_empty_rows() -> Rows {
+    Rows { depots: NodeSet::new(), batches: vec![Vec::new(); MAX_EMPTY_BATCH_COUNT] }
+}
+
+/// The node keeps 256 KiB of proposals, decoded. An empty batch then takes 24 bytes, in a vector that may be half empty.
+#[test]
+fn overheard_proposals_cost_bounded_memory() {
+    assert_bounded(10, 256 * 1024 * 24 * 2, |script, step| {
+        let motion = Motion::Notarize(1, Body { rows: create_empty_rows(), ..Body::default() });
+        script.send_object(
+            ObjectKind::Proposal,
+            &encode(&Proposal { height: 10 + step, lease: Lease::default(), motion }),
+        );
+    });
+}
+
+#[test]
+fn overheard_segments_cost_bounded_memory() {
+    assert_bounded(50, 4_000_000, |script, step| {
+        let votes = Votes(script.sign_aggregate(&PEERS, b"other"));
+        let blocks = vec![Box::new(ServedBlock { rows: create_empty_rows(), round: 1, child_hash: None, votes })];
+        script.send_object(ObjectKind::Segment, &encode(&Segment::Chain { base_height: 10 + step, blocks, tip: None }));
+    });
+}
+
+#[test]
+fn valid_blocks_that_never_commit_cost_bounded_memory() {
+    assert_bounded(40, 4_000_000, |script, step| {
+        let entries = (0..100).map(|index| create_issue(100 * step + index)).collect();
+        script.introduce_block(&Script::execute_batch(&script.get_ledger(), LEADER, entries));
+    });
+}
