@@ -3,8 +3,10 @@
 mod common;
 
 use common::{create_fault, create_scenario, create_settings, play_checked};
+use slotledger_consensus::wire::BID_BYTES;
 use slotledger_core_api::CHECKPOINT_INTERVAL_BLOCKS;
 use slotledger_ledger::{Batch, Beneficiary, Block, Entry, Ledger, Line};
+use slotledger_link::LENT_OVERHEAD_BYTES;
 use slotledger_radio::RadioParameters;
 use slotledger_scenario::*;
 use slotledger_sim::{Settings, Simulation, simulate};
@@ -12,6 +14,7 @@ use slotledger_sim::{Settings, Simulation, simulate};
 const FROM_S: i64 = 40;
 const UNTIL_S: i64 = 120;
 const DURATION_US: i64 = (UNTIL_S - FROM_S) * SECOND_US;
+const SAMPLE_US: i64 = 10_000;
 
 /// Returns the node that leads just before `FROM_S`, and then the other nodes.
 fn list_leader_first() -> Vec<NodeIndex> {
@@ -95,21 +98,52 @@ fn censoring_leader_is_replaced() {
     assert!(record.metadata.extra["leader_change_count"].as_u64().unwrap() >= 1);
 }
 
+/// Plays `scenario`. Returns its record, and the indexes of the intervals of [`SAMPLE_US`] in which `babbler` knew a
+/// running plan of another leader than `victim`. No insider can predict the windows of a plan that it has not received.
+fn play_with_plan_samples(
+    scenario: &Scenario,
+    seed: u64,
+    babbler: NodeIndex,
+    victim: NodeIndex,
+) -> (RunRecord, Vec<i64>) {
+    let mut simulation = Simulation::new(scenario, &create_settings(seed)).unwrap();
+    let has_plan = |sample_index: &i64| {
+        simulation.run_until(sample_index * SAMPLE_US);
+        let statuses = [babbler, victim].map(|node| simulation.get_status(node).unwrap().0);
+        statuses.iter().all(|status| status.step.is_some() && status.leader != Some(victim))
+    };
+    let sample_indexes = (FROM_S * SECOND_US / SAMPLE_US..UNTIL_S * SECOND_US / SAMPLE_US).filter(has_plan).collect();
+    let run = simulation.finish();
+    assert_eq!(run.violation, None);
+    assert_eq!(check_record(scenario, &run.record), [""; 0]);
+    (run.record, sample_indexes)
+}
+
 #[test]
 fn aimed_babbler_hits_its_victim_within_its_airtime_share() {
-    let nodes = list_leader_first();
-    let (babbler, victim) = ([nodes[1]], [nodes[2]]);
-    for (airtime_share, min_jammed_fraction) in [(0.005, 0.05), (0.1, 0.7)] {
-        let record =
-            play_fault(FaultKind::Babble { airtime_share, victims: victim.to_vec(), period_us: None }, &babbler);
-        let (noise_frames, victim_frames) = (list_frames(&record, &babbler), list_frames(&record, &victim));
-        assert!(noise_frames.iter().all(|frame| frame.payload_bytes == 16));
-        assert!(
-            (noise_frames.len() as i64 * RadioParameters::DEFAULT.get_airtime_us(16)) as f64
-                <= airtime_share * DURATION_US as f64
-        );
-        let jammed_fraction = compute_overlap_fraction(&victim_frames, &noise_frames);
-        assert!(jammed_fraction >= min_jammed_fraction, "share {airtime_share} jammed {jammed_fraction} of the frames");
+    let (babbler, victim) = (0, 3);
+    for (airtime_share, min_jammed_fraction) in [(0.005, 0.1), (0.1, 0.8)] {
+        let babble = FaultKind::Babble { airtime_share, victims: vec![victim], period_us: None };
+        let scenario = create_scenario(vec![create_fault(babble, &[babbler], FROM_S, UNTIL_S)]);
+        for seed in 1..=3 {
+            let (record, sample_indexes) = play_with_plan_samples(&scenario, seed, babbler, victim);
+            let (noise_frames, mut victim_frames) = (list_frames(&record, &[babbler]), list_frames(&record, &[victim]));
+            assert!(noise_frames.iter().all(|frame| frame.payload_bytes == 16));
+            assert!(
+                (noise_frames.len() as i64 * RadioParameters::DEFAULT.get_airtime_us(16)) as f64
+                    <= airtime_share * DURATION_US as f64
+            );
+            victim_frames.retain(|frame| sample_indexes.binary_search(&(frame.start_us / SAMPLE_US)).is_ok());
+            // A bidder chooses its window in secret. The size of a bid depends on the number of its draw.
+            let max_bid_bytes = BID_BYTES + LENT_OVERHEAD_BYTES;
+            victim_frames.retain(|frame| !(max_bid_bytes - 4..=max_bid_bytes).contains(&frame.payload_bytes));
+            let (frame_count, jammed_fraction) =
+                (victim_frames.len(), compute_overlap_fraction(&victim_frames, &noise_frames));
+            assert!(
+                frame_count >= 50 && jammed_fraction >= min_jammed_fraction,
+                "share {airtime_share} jammed {jammed_fraction} of {frame_count} frames with seed {seed}"
+            );
+        }
     }
 }
 
