@@ -15,6 +15,9 @@ const FIRST_PLAN_SLOTS: Slot = 4;
 const HEAD_START_SLOTS: Slot = 2 * PERIOD_SLOTS;
 /// A voter allows this many steps of the pace at once, since it may have missed a certificate.
 const MAX_PACE_STEP_COUNT: Slot = 2;
+/// An honest leader's rounds take about as long as expected, and one that stretches each lease does 60 to 80% of that work.
+const GOOD_WORK_PERCENT: Slot = 90;
+const ADEQUATE_WORK_PERCENT: Slot = 65;
 /// Traffic is dense if its received frames fill one part in this many of the time.
 const DENSE_TRAFFIC_DIVISOR: i64 = 5;
 /// Dense traffic counts as going on for at most this long after it has ended.
@@ -79,6 +82,10 @@ struct Term {
     release_slot: Option<Slot>,
     /// When the notice after the first complaint ends.
     notice_end: Option<Slot>,
+    /// Whether this node has seen the leader ignore depots.
+    has_neglected: bool,
+    /// Whether several laggards still waited when the leader released the channel.
+    has_appeals: bool,
     /// A recent slot, and the time that an honest leader needs for the rounds that were certified since.
     work: (Slot, Slot),
     /// Whether the node joined the term without a verified bid or vote.
@@ -98,6 +105,8 @@ pub struct Leadership {
     round_slots: Slot,
     /// The extension for the size of the latest proposal.
     extension_slots: Slot,
+    /// The last term in which this node, as the standby, has started a second trial.
+    retried_term: Option<u32>,
     /// Keys the order of rule L6.
     order_key: Digest,
     vacancy: Option<Vacancy>,
@@ -126,6 +135,7 @@ impl Leadership {
             next_standby: None,
             round_slots: Pace::get_initial(&timing).to_slots(),
             extension_slots: 0,
+            retried_term: None,
             order_key: Digest::default(),
             vacancy: Some(Vacancy { start: now.slot(), cause: VacancyCause::Expiry, term: None, standby: None }),
             previous_cause: None,
@@ -220,16 +230,16 @@ impl Leadership {
     pub fn record_complaint(&mut self, slot: Slot, is_witness: bool) {
         let Some(term) = &mut self.term else { return };
         if slot >= term.tenure.start + term.first_pace.get_grace_slots().min(self.timing.get_service_slots()) {
-            let term_count = if is_witness {
-                0
-            } else if is_recall(&term.tenure) {
-                crate::tune("RT", 1.0) as Slot
-            } else {
-                1
+            let pace = Pace::new(term.tenure.pace, &self.timing);
+            let (min_end, notice_slots) = match is_witness {
+                true => (0, pace.to_slots()),
+                false => (
+                    term.tenure.start + self.timing.get_contested_term_slots(),
+                    pace.get_notice_slots() + self.extension_slots / 2,
+                ),
             };
-            let min_end = term.tenure.start + term_count * self.timing.get_contested_term_slots();
-            let notice_slots = Pace::new(term.tenure.pace, &self.timing).get_notice_slots() + self.extension_slots / 2;
             let end = (slot + notice_slots).max(min_end).next_multiple_of(PERIOD_SLOTS);
+            term.has_neglected |= is_witness;
             term.notice_end =
                 Some(term.notice_end.map_or(end, |known| if is_witness { known.min(end) } else { known }));
         }
@@ -264,7 +274,7 @@ impl Leadership {
         let extension_slots = self.timing.get_extension_slots(proposal_bytes);
         let lease_slots = match self.is_established(slot) || is_recall(&tenure) {
             true => pace.get_long_lease_slots(&self.timing) + extension_slots,
-            false => pace.get_short_lease_slots() + (extension_slots as f32 * crate::tune("GE", 0.67)) as Slot,
+            false => pace.get_short_lease_slots() + 2 * extension_slots / 3,
         };
         tenure.end.max(slot + lease_slots)
     }
@@ -334,6 +344,8 @@ impl Leadership {
             first_pace: Pace::new(tenure.pace, &self.timing),
             release_slot: None,
             notice_end: None,
+            has_neglected: false,
+            has_appeals: false,
             work: (tenure.start, PERIOD_SLOTS),
             is_joined_on_trust: false,
         });
@@ -342,13 +354,17 @@ impl Leadership {
 
     fn resume_term(&mut self, now: GridTime) {
         (self.vacancy, self.frame_time) = (None, self.frame_time.max(now));
-        self.record_ending(Ending::Doubtful);
+        self.record_ending(self.judge_term());
     }
 
     /// Records how the current term has ended, or will have if nothing else is heard, and chooses the next standby.
     fn record_ending(&mut self, ending: Ending) {
         let Some(term) = self.term else { return };
-        let ending = if self.is_certified() { ending } else { ending.min(Ending::Doubtful) };
+        let ending = match ending {
+            _ if term.has_neglected => Ending::Neglect,
+            ending if self.is_certified() => ending,
+            ending => ending.min(Ending::Doubtful),
+        };
         self.next_standby = select_standby(&term.tenure, ending);
         if let Some((_, known)) = self.lease.as_mut().filter(|(lease, _)| lease.is_same_term(&term.tenure)) {
             *known = ending;
@@ -430,28 +446,44 @@ impl Leadership {
     }
 
     /// Records that the leader gives up the channel in `slot`.
-    /// `has_neglected` tells whether it has ignored depots' requests.
-    pub fn record_release(&mut self, slot: Slot, is_contested: bool, has_neglected: bool) {
+    /// `has_appeals` tells whether several laggards still wait for it.
+    pub fn record_release(&mut self, slot: Slot, is_contested: bool, has_appeals: bool) {
         let is_in_time = self.get_tenure_at(GridTime::of_slot(slot.saturating_sub(1))).is_some();
         let Some(term) = self.term.as_mut().filter(|term| is_in_time && term.release_slot.is_none()) else { return };
         (term.release_slot, self.traffic_end) = (Some(slot), GridTime::default());
-        let term_slots = slot.saturating_sub(term.tenure.start);
-        let ending = match 100 * term.work.1 / slot.saturating_sub(term.work.0).max(1) {
-            _ if has_neglected => Ending::Neglect,
-            _ if term_slots > self.timing.get_short_term_slots() && !is_contested && term.notice_end.is_none() => {
-                Ending::Proven
-            }
-            85.. => Ending::Good,
-            55.. => Ending::Adequate,
-            _ => Ending::Doubtful,
-        };
-        self.record_ending(ending);
+        term.has_appeals = has_appeals;
+        term.notice_end = term.notice_end.or(is_contested.then_some(slot));
+        self.record_ending(self.judge_term());
     }
 
-    /// Ends this node's own trial, which too few nodes follow.
+    /// Returns how the current term ends if nothing more is heard of it.
+    fn judge_term(&self) -> Ending {
+        let Some((term, slot)) = self.term.and_then(|term| Some((term, term.release_slot?))) else {
+            return Ending::Doubtful;
+        };
+        let is_long = slot > term.tenure.start + self.timing.get_short_term_slots();
+        match 100 * term.work.1 / slot.saturating_sub(term.work.0).max(1) {
+            _ if is_long && term.notice_end.is_none() => Ending::Proven,
+            GOOD_WORK_PERCENT.. if !term.has_appeals => Ending::Good,
+            ADEQUATE_WORK_PERCENT.. => Ending::Adequate,
+            _ => Ending::Doubtful,
+        }
+    }
+
+    /// Ends this node's own trial, which too few nodes follow. The standby may have been too early, so it tries once more.
     pub fn resign(&mut self, now: GridTime) {
-        self.term.iter_mut().for_each(|term| term.release_slot = Some(now.slot()));
-        self.vacancy = Some(Vacancy { start: now.slot(), cause: VacancyCause::Silence, term: None, standby: None });
+        let Some(term) = &mut self.term else { return };
+        term.release_slot = Some(now.slot());
+        let retry = Some(term.tenure)
+            .filter(|tenure| is_recall(tenure) && self.retried_term.replace(tenure.term) != Some(tenure.term));
+        self.next_standby = retry.map_or(self.next_standby, |tenure| tenure.standby);
+        let (term, standby) = retry.map(|tenure| (tenure.term, tenure.leader)).unzip();
+        self.vacancy = Some(Vacancy {
+            start: now.slot() + retry.map_or(0, |_| FIRST_PLAN_SLOTS),
+            cause: VacancyCause::Silence,
+            term,
+            standby,
+        });
     }
 
     /// Records a frame of `airtime_us` in lent time, other than a bid.

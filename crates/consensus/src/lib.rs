@@ -34,12 +34,3 @@ pub mod wire;
 pub use node::Node;
 pub use voter::compose_round;
 pub use voting_state::encode_idle_voting_state;
-
-pub(crate) fn tune(name: &'static str, default: f32) -> f32 {
-    static VALUES: std::sync::LazyLock<std::collections::BTreeMap<String, f32>> = std::sync::LazyLock::new(|| {
-        std::env::vars()
-            .filter_map(|(name, value)| Some((name.strip_prefix("T_")?.to_owned(), value.parse().ok()?)))
-            .collect()
-    });
-    VALUES.get(name).copied().unwrap_or(default)
-}

@@ -46,12 +46,12 @@ impl Pace {
 
     /// Returns the length of a trial (rule L5).
     pub fn get_trial_slots(self) -> Slot {
-        (crate::tune("TT", 2.5) * self.0 as f32) as Slot + MARGIN_SLOTS
+        5 * self.0 / 2 + MARGIN_SLOTS
     }
 
     /// Returns the lease of a new leader for a small proposal (rule L1). It covers that poll and one more round.
     pub fn get_short_lease_slots(self) -> Slot {
-        (crate::tune("SL", 2.75) * self.0 as f32) as Slot + MARGIN_SLOTS
+        11 * self.0 / 4 + MARGIN_SLOTS
     }
 
     /// Returns the lease of the standby and of an established leader (rule L1).

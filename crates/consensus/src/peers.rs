@@ -17,6 +17,8 @@ use crate::wire::{
 pub const MAX_NEAR_LAG_BLOCKS: u64 = DETAIL_COUNT as u64 - 32;
 /// A link below this quality needs relays.
 pub const WEAK_LINK_QUALITY: f32 = 0.35;
+/// A link below this quality delivers almost nothing.
+pub const DEAD_LINK_QUALITY: f32 = 0.15;
 /// The guaranteed 0.5 entries/s, at five bytes each.
 const GUARANTEED_BYTES_PER_S: f32 = 2.5;
 /// The row bytes of peak load, and for how long they add up.
@@ -32,6 +34,7 @@ const MAX_NEGLECT_COUNT: u8 = 3;
 /// A hostile leader can look like a jammer, so only repeated evidence counts for long.
 const JAM_MEMORY_US: [i64; 2] = [20_000_000, 180_000_000];
 const INITIAL_LINK_QUALITY: f32 = 0.67;
+const MAX_REPUDIATOR_COUNT: usize = 6;
 const RESTART_SLOTS: Slot = 100;
 const ABSENCE_SLOTS: Slot = 200;
 const VOTE_RATE_GAIN: f32 = 0.15;
@@ -96,12 +99,14 @@ pub struct Peer {
     pub unused_grant_count: usize,
     /// Until when it must sign its batches, because a block failed for lack of its vote.
     pub signing_end: Slot,
+    /// Whether it was answering polls at that time.
+    has_refused: bool,
     /// The number of rounds of this term in which it asked, since its last grant.
     neglect_count: u8,
-    /// When it first asked in this term, since its last grant.
+    /// When it first asked in this term, since its last batch.
     request_time: Option<GridTime>,
-    /// When it first appealed in this term while it lagged.
-    appeal_time: Option<GridTime>,
+    /// When it first appealed in this term, and whether it lagged.
+    appeal: Option<(GridTime, bool)>,
     /// The last slot in which it voted or said that it was ready, with the committed height at that time.
     readiness: (Slot, u64),
     /// The last relay that passed on its report. Links are about symmetric, so it may receive that relay.
@@ -234,7 +239,7 @@ impl Peers {
             None if peer.report_time > peer.batch_time && peer.report.request > SizeClass::default() => {
                 peer.report.request.to_bytes() + peer.demand_bytes as usize / 2
             }
-            None if peer.request_rate > crate::tune("SP", 0.4) => (peer.demand_bytes / peer.request_rate) as usize + 4,
+            None if peer.request_rate > 0.4 => (peer.demand_bytes / peer.request_rate) as usize + 4,
             None => 0,
         }
     }
@@ -261,7 +266,8 @@ impl Peers {
 
     /// Returns whether most nodes say so, which liars cannot change.
     pub fn is_fading(&self) -> bool {
-        self.is_fading
+        // Otherwise they have lost the same plans.
+        self.is_fading && !self.has_no_private_loss()
     }
 
     /// Returns whether most nodes say that some of their links are weak.
@@ -328,7 +334,7 @@ impl Peers {
 
     /// Returns how much a request for repair counts against a node.
     fn get_doubt_weight(&self) -> f32 {
-        if self.is_fading || self.has_terrain { crate::tune("DW", 0.2) } else { 1.0 }
+        if self.is_fading || self.has_terrain { 0.2 } else { 1.0 }
     }
 
     /// Starts the round of a plan with a proposal.
@@ -381,36 +387,58 @@ impl Peers {
     }
 
     /// Records that a block was amended in `slot` because `depots` did not authenticate their batches (rule B4).
-    pub fn record_repudiations(&mut self, depots: NodeSet, slot: Slot) {
-        depots.iter().for_each(|depot| self.get_peer_mut(depot).signing_end = slot + REPUDIATION_SLOTS);
+    /// `were_asked` tells whether the amending leader had polled that block itself.
+    pub fn record_repudiations(&mut self, depots: NodeSet, slot: Slot, were_asked: bool) {
+        // If many depots are missing, the leader is more likely at fault than they are.
+        let is_at_fault = depots.len() <= MAX_REPUDIATOR_COUNT;
+        for depot in depots.iter() {
+            let has_answered = self.count_rounds_since(self[depot].report_time) < 2;
+            let peer = self.get_peer_mut(depot);
+            peer.signing_end = peer.signing_end.max(slot + if is_at_fault { REPUDIATION_SLOTS } else { RESTART_SLOTS });
+            peer.has_refused = is_at_fault && were_asked && has_answered && !peer.report.progress.is_lagging();
+        }
     }
 
-    /// Starts to judge a new leader.
+    /// Returns whether `depot` must wait in `slot`. One that has refused to authenticate a batch gets into every third block.
+    pub fn is_throttled(&self, depot: NodeIndex, slot: Slot) -> bool {
+        let peer = &self[depot];
+        peer.has_refused && slot < peer.signing_end && self.count_rounds_since(peer.batch_time) < 2
+    }
+
+    /// Starts to judge a new leader. The last one may have made honest nodes believe in a lag.
     pub fn start_term(&mut self) {
-        self.peers
-            .iter_mut()
-            .for_each(|peer| (peer.neglect_count, peer.request_time, peer.appeal_time) = (0, None, None));
+        self.peers.iter_mut().for_each(|peer| {
+            (peer.neglect_count, peer.request_time, peer.appeal, peer.lag_doubt) = (0, None, None, 0.0)
+        });
     }
 
-    /// Returns the number of depots that have asked the current leader before `time`, and have had no grant since.
+    /// Returns the number of depots that have asked the current leader before `time`, and have been in no block since.
     pub fn count_waiting_depots(&self, time: GridTime) -> usize {
-        self.peers.iter().filter(|peer| peer.request_time.is_some_and(|request_time| request_time < time)).count()
-    }
-
-    /// Records an appeal of `depot`, which lags.
-    pub fn record_lagging_appeal(&mut self, depot: NodeIndex, time: GridTime) {
-        self.get_peer_mut(depot).appeal_time.get_or_insert(time);
-    }
-
-    /// Returns how many more laggards have appealed to the current leader in vain than with success. This is no proof.
-    pub fn count_stranded_depots(&self) -> usize {
-        let appeals = self
-            .peers
+        self.peers
             .iter()
-            .filter_map(|peer| Some((peer.appeal_time.filter(|&time| time < self.round_starts[1])?, peer.batch_time)));
-        let (served, stranded): (Vec<_>, Vec<_>) =
-            appeals.partition(|(appeal_time, batch_time)| batch_time > appeal_time);
-        stranded.len().saturating_sub(served.len())
+            .filter(|peer| {
+                peer.unused_grant_count == 0 && peer.request_time.is_some_and(|request_time| request_time < time)
+            })
+            .count()
+    }
+
+    /// Records an appeal of `depot`, with whether it lags.
+    pub fn record_appeal(&mut self, depot: NodeIndex, time: GridTime, is_lagging: bool) {
+        self.get_peer_mut(depot).appeal.get_or_insert((time, false)).1 |= is_lagging;
+    }
+
+    /// Returns how many more depots have appealed to the current leader in vain than with success, and the same for the
+    /// laggards among them. It counts the appeals after which at least `round_count` rounds have started.
+    pub fn count_vain_appeals(&self, round_count: usize) -> (usize, usize) {
+        let count_appeals = |needs_lag: bool| {
+            let appeals = self.peers.iter().filter_map(|peer| Some((peer.appeal?, peer.batch_time)));
+            let appeals = appeals.filter(|&((time, is_lagging), _)| {
+                self.count_rounds_since(time) >= round_count && (is_lagging || !needs_lag)
+            });
+            let (served, vain): (Vec<_>, Vec<_>) = appeals.partition(|&((time, _), batch_time)| batch_time > time);
+            vain.len().saturating_sub(served.len())
+        };
+        (count_appeals(false), count_appeals(true))
     }
 
     /// Returns the number of depots whose requests the current leader has ignored. This is no proof.
@@ -424,9 +452,9 @@ impl Peers {
         let requesters = self.filter_nodes(grants.depots, |peer| {
             peer.report.request > SizeClass::default()
                 && peer.report_time > self.round_starts[1]
-                && matches!(peer.report.progress, Progress::Ready(_))
+                && !matches!(peer.report.progress, Progress::Behind(_) | Progress::Incomplete(_))
         });
-        let is_credible = 2 * rows.depots.len() > requesters.len();
+        let is_credible = 3 * rows.depots.len() > requesters.len();
         for (depot, size) in grants.depots.iter().zip(&grants.sizes) {
             let batch = rows.depots.iter().zip(&rows.batches).find(|(sender, _)| *sender == depot);
             let peer = self.get_peer_mut(depot);
@@ -458,7 +486,6 @@ impl Peers {
     /// Records `grants`. If the block `is_full`, it charges them to the depots' credits, once per round.
     pub fn record_grants(&mut self, grants: &Grants, is_full: bool) {
         for (depot, size) in grants.depots.iter().zip(&grants.sizes) {
-            self.get_peer_mut(depot).request_time = None;
             if self.granted_depots.insert(depot) && is_full {
                 let peer = self.get_peer_mut(depot);
                 peer.credit_bytes = (peer.credit_bytes - size.to_bytes() as f32).max(0.0);

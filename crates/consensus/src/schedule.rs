@@ -105,6 +105,13 @@ impl Schedule {
         get_owner: &mut dyn FnMut(Slot) -> NodeIndex,
     ) -> Option<Self> {
         let chunks = plan.find_grants().map_or(Some(Vec::new()), list_chunks)?;
+        // Each copy of the batches must add a window, since their number bounds the work.
+        let is_request_empty =
+            plan.find_grants().and_then(|grants| grants.confirmations).is_some_and(|request| request.depots.is_empty());
+        if is_request_empty || plan.sections.iter().filter(|section| matches!(section, Section::Batches(_))).count() > 1
+        {
+            return None;
+        }
         let mut layout = Layout {
             plan: &plan,
             timing,

@@ -128,7 +128,7 @@ impl Timing {
 
     /// Returns the length of a term whose complaints nobody else can confirm (rule C3).
     pub fn get_contested_term_slots(&self) -> Slot {
-        (crate::tune("CT", 30.0) as Slot) * self.poll_slots
+        36 * self.poll_slots
     }
 
     /// Returns the longest term (rule L2).

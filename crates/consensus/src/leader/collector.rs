@@ -10,7 +10,7 @@ use slotledger_row_codec::RowModel;
 use super::Context;
 use super::budget::{MIN_SHARE_BYTES, compute_fair_share};
 use crate::batch::{BatchSignature, ChunkSpec, Envelope, OfferedBatch, PairKey};
-use crate::peers::Peers;
+use crate::peers::{DEAD_LINK_QUALITY, Peers};
 use crate::wire::{Grants, Progress, SizeClass, get_hash_prefix};
 
 /// A depot whose grants yielded nothing in this many rounds in a row gets only small ones, and not in every round.
@@ -86,7 +86,7 @@ impl Collector {
             || context.peers.suspects().contains(depot)
             || peer.miss_count > u32::from(is_loss_common)
             || peer.vote_rate < context.peers.yield_rate() * if is_loss_common { 0.55 } else { 0.8 }
-            || peer.link_quality < 0.15
+            || peer.link_quality < DEAD_LINK_QUALITY
             || !matches!(peer.report.progress, Progress::Ready(_))
     }
 
@@ -96,7 +96,14 @@ impl Collector {
         let is_turn = |period: usize| (usize::from(depot) + context.chain.height() as usize).is_multiple_of(period);
         let failure_count =
             self.failure_counts[usize::from(depot)].max(if is_suspect { 2 * MAX_FAILURE_COUNT } else { 0 });
+        let peer = &context.peers[depot];
+        // A large request is believed only from a depot that can answer it, and has used its grants.
+        let is_believed =
+            matches!(peer.report.progress, Progress::Ready(_)) && (peer.is_credible() || failure_count == 0);
+        let request_bytes = if is_believed { request_bytes } else { request_bytes.min(2 * PROBE_BYTES) };
         match failure_count {
+            // A signed batch costs much airtime, which a depot must not gain by its own fault.
+            _ if context.peers.is_throttled(depot, context.start.slot()) => 0,
             count if count < MAX_FAILURE_COUNT => request_bytes,
             count if is_turn((count + 1 - MAX_FAILURE_COUNT).min(4)) => request_bytes.min(PROBE_BYTES),
             _ => 0,
@@ -195,12 +202,7 @@ impl Collector {
                 .iter()
                 .map(|depot| (get_demand(depot), get_weight(depot)))
                 .collect();
-            self.share_bytes = compute_fair_share(
-                &demands,
-                MAX_BUDGET_BYTES,
-                tail_ratio,
-                context.peers.get_spare_bytes(context.start),
-            );
+            self.share_bytes = compute_fair_share(&demands, MAX_BUDGET_BYTES, tail_ratio, spare_bytes);
             let limited: Vec<_> = requests
                 .iter()
                 .map(|&(depot, bytes)| (bytes.min(self.get_limit_bytes(context, depot)), get_weight(depot)))

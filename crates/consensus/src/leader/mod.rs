@@ -15,8 +15,8 @@ mod redundancy;
 mod relays;
 mod serving;
 
-use rand::SeedableRng;
 use rand::seq::IteratorRandom;
+use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use slotledger_core_api::StepKind;
 use slotledger_crypto::{Aggregate, Digest, NodeIndex, NodeSet, Signature};
@@ -52,8 +52,8 @@ const MAX_CONFIRMATION_PASS_COUNT: usize = 3;
 /// The time that the last plan of a term needs.
 const RELEASE_SLOTS: Slot = 8;
 /// How much more the depots that ask for more than they get may take than the others.
-const TAIL_RATIO: f32 = 1.8;
-const DEGRADED_TAIL_RATIO: f32 = 1.1;
+const TAIL_RATIO: f32 = 3.5;
+const DEGRADED_TAIL_RATIO: f32 = 1.5;
 /// The least segment bytes per round for nodes that lag far.
 const MIN_SERVICE_BYTES: usize = 2400;
 /// The segment bytes per round for a long transfer that makes progress.
@@ -275,9 +275,9 @@ impl Leader {
                 * if is_crucial {
                     2.0
                 } else if step.plan.has_proposal() {
-                    crate::tune("P1", 1.4)
+                    1.4
                 } else {
-                    crate::tune("P2", 1.1)
+                    1.1
                 },
             context.timing,
         );
@@ -384,7 +384,8 @@ impl Leader {
         if let Some(voters) = voters {
             self.add_retry(context, voters, &mut planner);
         }
-        let asks_again = self.pass_count == 0 && parent.is_some() && self.reach.is_degraded();
+        let asks_again =
+            self.pass_count == 0 && self.proposal_slot.is_some() && parent.is_some() && self.reach.is_degraded();
         if voters.is_some() || asks_again {
             self.add_missing_reports(context, voters.unwrap_or_default(), &mut planner);
         }
@@ -396,7 +397,7 @@ impl Leader {
             policy.edit_batches(context, parent, &mut batches);
         }
         let needs_lease = !context.leadership.is_certified()
-            || context.get_remaining_slots() < 2 * context.timing.get_max_lease_slots() / 5
+            || context.get_remaining_slots() < 2 * Slot::from(context.tenure.pace) + PERIOD_SLOTS
                 && context.tenure.end < context.leadership.get_term_end();
         let has_motion = has_tip || intent == Intent::Amend || !batches.is_empty() || needs_lease;
         // Only a proposal that finalizes the tip carries the last certificate itself.
@@ -554,7 +555,7 @@ impl Leader {
             _ => !self.collector.has_grants(),
         };
         let max_bytes = self.get_spare_bytes(context, planner);
-        let tail_ratio = if self.reach.is_degraded() { crate::tune("TD", 1.5) } else { crate::tune("TL", 3.5) };
+        let tail_ratio = if self.reach.is_degraded() { DEGRADED_TAIL_RATIO } else { TAIL_RATIO };
         (is_worthwhile && 2 * collected_bytes <= 3 * max_bytes)
             .then(|| self.collector.select_grants(context, parent, max_bytes, tail_ratio))
     }
@@ -587,7 +588,7 @@ impl Leader {
         let recent_nodes = context.peers.filter_nodes(context.get_followers(), |peer| peer.active_slot >= min_slot);
         let reporters: NodeSet = recent_nodes.difference(&voters).iter().filter(is_unreported).collect();
         let needs_summaries = self.reach.relay_ratio > 0.3 || self.pass_count > 1;
-        if !voters.is_empty() || reporters.len() > crate::tune("RR", 3.0) as usize {
+        if !voters.is_empty() || reporters.len() > 3 {
             planner.add_reports(
                 reporters,
                 voters.len(),
@@ -604,6 +605,9 @@ impl Leader {
         let pass_us =
             context.timing.node_count() as i64 * SLOT_US / context.timing.count_lent_windows(STATUS_BYTES) as i64;
         planner.add_wait((2 * pass_us).min(IDLE_INTERVAL_US));
+        if self.are_open_windows_used(context) {
+            planner.add_open_windows(context.get_unheard_followers(), OPEN_WINDOW_COUNT / 2);
+        }
         planner.add_reports(context.get_followers(), 0, Some(6));
     }
 
@@ -664,7 +668,8 @@ impl Leader {
         let busy_voters = context.peers.filter_nodes(voters, |peer| peer.request_rate > busy_rate);
         planner.add_votes(voters.difference(&busy_voters), uses_owner_windows);
         planner.add_votes(busy_voters, uses_owner_windows);
-        let probes_open_window = u8::from(context.chain.height().is_multiple_of(2));
+        // Without a new block the poll has time to spare.
+        let probes_open_window = if depot_count == 0 { OPEN_WINDOW_COUNT / 4 } else { self.rng.random_range(0..2) };
         let window_count = if self.are_open_windows_used(context) { OPEN_WINDOW_COUNT } else { probes_open_window };
         planner.add_open_windows(context.get_unheard_followers(), window_count);
         let online = context.get_online_followers();

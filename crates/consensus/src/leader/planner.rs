@@ -79,8 +79,7 @@ impl<'a> Planner<'a> {
         let transfer = Transfer {
             leader_count: (count * (1.0 - 0.6 * relay_share)).ceil() as u16,
             // In terrain, a node that hears the leader badly also hears only half of the relays.
-            relay_count: (count
-                * if self.context.peers.has_terrain() { crate::tune("RP", 1.7) } else { 1.1 * self.reach.relay_ratio })
+            relay_count: (count * if self.context.peers.has_terrain() { 1.7 } else { 1.1 * self.reach.relay_ratio })
                 as u16,
             ..*proposal
         };

@@ -12,7 +12,7 @@ use crate::wire::{Progress, Transfer};
 /// A node with a lower estimate is polled only as a probe or when the others do not suffice.
 const MIN_LIKELY_PROBABILITY: f32 = 0.1;
 /// The standard deviations by which the expected votes exceed the missing ones.
-const MARGIN_DEVIATIONS: f32 = 1.2;
+const MARGIN_DEVIATIONS: f32 = 2.0;
 
 /// The votes so far on the leader's proposal.
 pub struct Poll {
@@ -134,7 +134,7 @@ impl Poll {
         let (mut voters, mut mean, mut variance) = (NodeSet::new(), 0.0, 0.0_f32);
         let (mut likely_count, mut probe_count) = (0.0, 0);
         for (node, is_likely, probability) in nodes {
-            let is_short = target_count > (mean - crate::tune("MD", 1.8) * variance.sqrt()).max(0.0);
+            let is_short = target_count > (mean - MARGIN_DEVIATIONS * variance.sqrt()).max(0.0);
             let is_selected = match self.pass_count {
                 0 if required.contains(node) => true,
                 _ if is_likely => is_short,

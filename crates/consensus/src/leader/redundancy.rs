@@ -53,8 +53,7 @@ pub fn select_transfer_with(excess_loss: f32, object_bytes: usize, relay_ratio: 
     let (symbol_bytes, count) = shapes.min_by_key(get_cost).expect("every supported radio fits five symbols in a slot");
     Transfer {
         symbol_bytes: symbol_bytes as u8,
-        leader_count: (count as f32 * excess_loss * (1.0 - crate::tune("LR", 0.22) * relay_ratio.min(1.0))).ceil()
-            as u16,
+        leader_count: (count as f32 * excess_loss * (1.0 - 0.2 * relay_ratio.min(1.0))).ceil() as u16,
         relay_count: (count as f32 * relay_ratio / excess_loss).round() as u16,
     }
 }

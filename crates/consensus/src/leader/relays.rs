@@ -6,12 +6,16 @@ use slotledger_crypto::{NodeIndex, NodeSet};
 
 use super::Context;
 use super::redundancy::DESIGN_LOSS;
+use crate::peers::DEAD_LINK_QUALITY;
 use crate::timing::{Slot, Timing};
 use crate::wire::{Progress, Reception};
 
 const MAX_RELAY_RATIO: f32 = 1.6;
+/// The relay ratio if links fade, for relays whose symbols all arrive.
 const FADE_RATIO: f32 = 0.72;
-const MAX_TERRAIN_RATIO: f32 = 0.9;
+/// The relay ratios for a node that hears little of the leader, and for one that hears nothing.
+const WEAK_LINK_RATIO: f32 = 0.9;
+const DEAD_LINK_RATIO: f32 = 1.25;
 
 /// The leader's estimate of how well its plans get through.
 #[derive(Clone, Copy, Debug)]
@@ -44,20 +48,19 @@ impl Reach {
         let needs_relays = weak_nodes.len() > usize::from(!context.peers.has_terrain())
             || !hidden_nodes.is_empty() && context.leadership.is_certified();
         let terrain_ratio = match needs_relays {
-            true if weak_nodes.iter().any(|node| context.peers[node].link_quality < 0.15) => crate::tune("TZ", 1.25),
-            true => crate::tune("TR", MAX_TERRAIN_RATIO),
-            false if context.peers.has_terrain() => crate::tune("TB", 0.45),
+            true if weak_nodes.iter().any(|node| context.peers[node].link_quality < DEAD_LINK_QUALITY) => {
+                DEAD_LINK_RATIO
+            }
+            true => WEAK_LINK_RATIO,
+            false if context.peers.has_terrain() => WEAK_LINK_RATIO / 2.0,
             false => 0.0,
         };
         // A relay's symbol arrives if neither its own link from the leader nor the link to the receiver has faded.
-        let fade_ratio = if context.peers.is_fading() {
-            crate::tune("FR", FADE_RATIO) / estimate_link_quality(context).max(0.7).powi(2)
-        } else {
-            0.0
-        };
+        let fade_ratio =
+            if context.peers.is_fading() { FADE_RATIO / estimate_link_quality(context).max(0.7).powi(2) } else { 0.0 };
         let miss_ratio =
             if context.peers.has_no_private_loss() { 0.0 } else { 4.0 * (0.93 - self.yield_rate).max(0.0) };
-        self.relay_ratio = (terrain_ratio.max(fade_ratio) + miss_ratio).min(crate::tune("MR", MAX_RELAY_RATIO));
+        self.relay_ratio = (terrain_ratio.max(fade_ratio) + miss_ratio).min(MAX_RELAY_RATIO);
         self.yield_rate = self.yield_rate.min(1.0 - self.relay_ratio / 25.0);
     }
 

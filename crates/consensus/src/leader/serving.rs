@@ -112,14 +112,25 @@ impl Server {
             match account.position.take_if(|served| *served != position) {
                 Some(served) if served < position => account.strike_count = account.strike_count.saturating_sub(2),
                 Some(Position::Chain(_)) if matches!(position, Position::Checkpoint(..)) => {}
+                // It has first counted a notarized block.
+                Some(Position::Chain(height)) if position == Position::Chain(height.saturating_sub(1)) => {}
                 Some(_) => account.strike_count += MAX_STRIKE_COUNT,
                 None => {}
             }
+            // The report may count a notarized block, whose certificate the node has turned out to lack.
+            let position = match position {
+                Position::Chain(height)
+                    if account.strike_count % 2 == 1 && is_near(context, node) && !context.peers.has_terrain() =>
+                {
+                    Position::Chain(height.saturating_sub(1))
+                }
+                position => position,
+            };
             let strike_count =
                 account.strike_count + if context.peers[node].is_lag_credible() { 0 } else { MAX_STRIKE_COUNT };
             if strike_count < MAX_STRIKE_COUNT
                 || limits.is_urgent
-                || context.chain.height().is_multiple_of(if is_near(context, node) { 2 } else { 3 })
+                || rng.random_ratio(1, if is_near(context, node) { 2 } else { 3 })
             {
                 laggards.push((strike_count / 2, std::cmp::Reverse(position), node));
             }
@@ -128,29 +139,6 @@ impl Server {
         // In every second round, the far laggard with the most to receive goes first. Its segments may also serve the others.
         if context.chain.height().is_multiple_of(2) {
             laggards.sort_by_key(|&(tier, position, node)| (tier, (!is_near(context, node)).then_some(position.0)));
-        }
-        let lagging = context.filter_by_progress(Progress::is_lagging);
-        if !lagging.is_empty() {
-            let list: Vec<_> = lagging
-                .iter()
-                .take(8)
-                .map(|n| {
-                    let p = &context.peers[n];
-                    format!(
-                        "{n}@{:?}/s{}/d{:.0}/q{:.0}/r{:?}",
-                        p.position,
-                        self.accounts[usize::from(n)].strike_count,
-                        p.doubt,
-                        p.link_quality * 10.0,
-                        p.relay
-                    )
-                })
-                .collect();
-            tracing::debug!(
-                "LAG b={} {}",
-                limits.budget_bytes,
-                list.join(" ").replace("Some(", "").replace("Chain(", "").replace(")", "")
-            );
         }
         let (mut sections, mut served_nodes, mut used_bytes) = (Vec::new(), NodeSet::new(), 0);
         while let Some(&(tier, std::cmp::Reverse(first_position), _)) =
@@ -170,6 +158,10 @@ impl Server {
             let is_bulk = tier == 0
                 && self.accounts[usize::from(laggards[0].2)].has_advanced
                 && start < Position::Chain(context.chain.height().saturating_sub(BULK_LAG_BLOCKS));
+            let is_crowd = tier == 0
+                && 10 * laggards.iter().filter(|laggard| laggard.0 == 0 && !is_near(context, laggard.2)).count()
+                    >= context.timing.node_count().max(30);
+            let budget_bytes = budget_bytes.max(if is_crowd { limits.bulk_budget_bytes * 2 / 3 } else { 0 });
             let budget_bytes = budget_bytes.max(if is_bulk { limits.bulk_budget_bytes } else { 0 });
             let (node, mut position) = (laggards[0].2, start);
             let budget_bytes =

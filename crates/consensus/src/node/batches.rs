@@ -100,9 +100,18 @@ impl Node {
                 .then(|| (parent.block_hash(), offer.clone())),
             None => parent_hash.starts_with(&request.parent).then(|| (*parent_hash, offer.clone())),
         });
-        if let Some((parent_hash, offer)) = sent {
+        // The block may have an earlier batch than the last.
+        let proposed = self.ballot().and_then(|ballot| ballot.get_new_block()).and_then(|candidate| {
+            let (parent, batch) = (&candidate.parent, candidate.block.find_batch(self.signer.index)?.clone());
+            let is_own =
+                parent.block_hash().starts_with(&request.parent) && self.mempool.is_own_batch(parent, &batch.entries);
+            let offer = OfferedBatch { first_sequence: parent.get_next_sequence(batch.depot), batch, signature: None };
+            is_own.then(|| (parent.block_hash(), offer))
+        });
+        if let Some((parent_hash, offer)) = proposed.or(sent) {
+            let key = (plan.leader, request.parent);
             let seal = self.create_sealer(plan.leader, offer, true, Some(parent_hash), Vec::new());
-            self.outbox.request_job(self.now, move || Computed::OwnConfirmation(request.parent, seal()));
+            self.outbox.request_job(self.now, move || Computed::OwnConfirmation(key, seal()));
         }
     }
 
@@ -132,8 +141,9 @@ impl Node {
         let schedule = self.schedule()?;
         let chunk = &schedule.chunks[usize::from(chunk_index)];
         if chunk.is_confirmation {
-            let (parent, bytes) = self.prepared.confirmation.as_ref()?;
-            return (*parent == schedule.plan.find_grants()?.confirmations?.parent).then(|| bytes.clone());
+            let (key, bytes) = self.prepared.confirmation.as_ref()?;
+            return (*key == (schedule.plan.leader, schedule.plan.find_grants()?.confirmations?.parent))
+                .then(|| bytes.clone());
         }
         let (key, bytes) = self.prepared.batch.as_ref()?;
         let (bytes, range) = (bytes.as_ref()?, &chunk.range);

@@ -120,9 +120,8 @@ impl Node {
         let members = self.chain.ledger().committee().members();
         let mut counts: Vec<_> = members.iter().filter_map(|node| self.grid.peers[node].weak_link_count).collect();
         counts.sort_unstable();
-        let max_count = counts
-            .get(counts.len() * crate::tune("WP", ELIGIBLE_PERCENT as f32) as usize / 100)
-            .map_or(u8::MAX, |count| count.saturating_add(1));
+        let max_count =
+            counts.get(counts.len() * ELIGIBLE_PERCENT / 100).map_or(u8::MAX, |count| count.saturating_add(1));
         let is_suitable = (self.count_weak_links(slot) <= max_count || vacancy.standby == Some(self.signer.index))
             && (self.now >= self.rest_end || vacancy.standby == Some(self.signer.index));
         let is_current = !self.is_lagging() && !self.has_missed_plans() || vacancy.standby == Some(self.signer.index);
@@ -130,7 +129,7 @@ impl Node {
             && self.is_member()
             && self.health.confirmed_height <= self.chain.height()
             && self.mempool.recovery().may_vote(self.chain.ledger())
-            && 2 * self.get_heard_nodes(self.now).len() > members.len()
+            && 3 * self.get_heard_nodes(self.now).len() > members.len()
     }
 
     /// Makes this node rest after a term with `airtime_us`, as long as enough others are left to lead meanwhile.

@@ -173,37 +173,6 @@ impl Node {
             own_windows: own_windows.into_iter().filter(|window| self.is_in_time(window.start)).collect(),
             schedule,
         });
-        if self.mempool.is_recovered()
-            && self
-                .mempool
-                .get_oldest_time(self.chain.ledger(), self.chain.ledger())
-                .is_some_and(|t| self.count_slots_since(t) > 200)
-            && self.schedule().is_some_and(|s| !s.chunks.is_empty() || s.plan.has_proposal())
-        {
-            let r = self.build_report();
-            let p = self.grid.peers[index];
-            let plan = &self.schedule().unwrap().plan;
-            tracing::debug!(
-                "OLD L{} h{}/{} {} {:?} rq{} un{} se{} d{:.0} fl{} q{:.1}",
-                plan.leader,
-                self.chain.height(),
-                plan.height,
-                if plan.has_proposal() {
-                    "P"
-                } else if plan.find_grants().is_some_and(|g| g.depots.contains(index)) {
-                    "G"
-                } else {
-                    "-"
-                },
-                r.progress,
-                r.request.to_bytes(),
-                p.unused_grant_count,
-                p.signing_end > 0,
-                p.doubt,
-                self.get_latest_ledger().get_next_sequence(index) - self.chain.ledger().get_next_sequence(index),
-                self.grid.peers[plan.leader].link_quality
-            );
-        }
         self.prepare_confirmation();
         self.prepare_batch();
         self.check_planned_certificate();
@@ -220,14 +189,8 @@ impl Node {
         }
         let (has_neglected, is_quiet) =
             (self.has_leader_neglected(), self.grid.peers.count_waiting_depots(self.get_grid_time()) == 0);
+        let has_appeals = 50 * self.grid.peers.count_vain_appeals(0).1 >= self.timing.node_count();
         if has_neglected {
-            if self.signer.index < 4 {
-                tracing::debug!(
-                    "NEGLECT {} {}",
-                    self.grid.peers.count_neglected_depots(),
-                    self.grid.peers.count_stranded_depots()
-                );
-            }
             self.grid.leadership.record_complaint(self.get_slot(), true);
         }
         let Some(plan) = &mut self.grid.plan else { return };
@@ -243,7 +206,7 @@ impl Node {
         }
         if is_last {
             let slot = (plan.schedule.end + 2 * LEAD_US).slot() + 1;
-            self.grid.leadership.record_release(slot, plan.schedule.plan.is_contested, has_neglected);
+            self.grid.leadership.record_release(slot, plan.schedule.plan.is_contested, has_appeals);
         }
         self.mempool.update_fair_share(leader, fair_share, plan.schedule.plan.has_proposal());
         let previous_leader = self.health.leader.replace(leader);

@@ -104,8 +104,8 @@ struct Prepared {
     batch: Option<(BatchKey, Option<Vec<u8>>)>,
     /// The last unsigned batches, the newest first, each with its parent's hash.
     unsigned_offers: VecDeque<(Digest, OfferedBatch)>,
-    /// The sealed signature on one of them, with its parent.
-    confirmation: Option<(HashPrefix, Vec<u8>)>,
+    /// The sealed signature on one of them, with the leader that asked and the parent.
+    confirmation: Option<((NodeIndex, HashPrefix), Vec<u8>)>,
     appeal: Option<(u64, Appeal)>,
     ticket: Option<(Draw, Option<Signature>)>,
     /// The last served segment, with its position and block count.
@@ -357,7 +357,7 @@ impl Core for Node {
             Computed::Bid(Some(bid)) => self.grid.leadership.add_bid(bid),
             Computed::OwnAppeal(sequence, appeal) => self.prepared.appeal = Some((sequence, appeal)),
             Computed::Attestation(block) => block.iter().for_each(|block| self.apply_attestation(block)),
-            Computed::OwnConfirmation(parent, bytes) => self.prepared.confirmation = Some((parent, bytes)),
+            Computed::OwnConfirmation(key, bytes) => self.prepared.confirmation = Some((key, bytes)),
             Computed::Offer(offer) => self.add_verified_offer(offer),
             Computed::OwnBatch(key, bytes) => {
                 if let Some((_, prepared)) = self.prepared.batch.as_mut().filter(|(expected, _)| *expected == key) {

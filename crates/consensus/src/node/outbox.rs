@@ -38,7 +38,7 @@ pub enum Computed {
     OwnAppeal(u64, Appeal),
     Offer(Option<OfferedBatch>),
     Attestation(Option<Box<crate::chain::AttestedBlock>>),
-    OwnConfirmation(crate::wire::HashPrefix, Vec<u8>),
+    OwnConfirmation((NodeIndex, crate::wire::HashPrefix), Vec<u8>),
     OwnBatch(BatchKey, Vec<u8>),
     Ticket(Draw, Signature),
     PairKey(NodeIndex, PairKey),

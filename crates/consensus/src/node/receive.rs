@@ -52,8 +52,9 @@ impl Node {
             }
             Frame::Appeal(report, appeal) => {
                 let report = self.record_report(owner, report, time);
-                if report.progress.is_lagging() {
-                    self.grid.peers.record_lagging_appeal(owner, time);
+                // No leader can use the appeal of a laggard whose entries are in a block already.
+                if appeal.sequence == self.get_latest_ledger().get_next_sequence(owner) as u8 {
+                    self.grid.peers.record_appeal(owner, time, report.progress.is_lagging());
                 }
                 self.handle_appeal(owner, appeal);
                 report

@@ -10,6 +10,7 @@ use super::Node;
 use super::outbox::Computed;
 use crate::ballot::{Ballot, ProposalError, Subject};
 use crate::block_size::BlockCapacity;
+use crate::chain::AttestedBlock;
 use crate::erasure::{Encoder, ObjectId};
 use crate::proposals::OpenBallot;
 use crate::timing::{LEAD_US, SLOT_US};
@@ -72,6 +73,10 @@ impl Node {
                 && !matches!(ballot.subject, Subject::Notarize { original: Some(_), .. })
             {
                 self.grid.leadership.record_proposal(ballot.proposal_bytes, self.get_pace_slots());
+            }
+            if let Subject::Notarize { original: Some(AttestedBlock { attestation, .. }), .. } = &ballot.subject {
+                let (slot, were_asked) = (self.get_slot(), attestation.lease.is_same_term(&ballot.lease));
+                self.grid.peers.record_repudiations(attestation.get_missing_depots(), slot, were_asked);
             }
             ballot.get_new_block().into_iter().for_each(|block| self.chain.add_candidate(block));
             OpenBallot {
@@ -203,9 +208,6 @@ impl Node {
         self.proposals.find_ballot_mut(&ballot.id).into_iter().for_each(|open| open.certificate = Some(votes));
         self.grid.repetition_end = self.grid.repetition_end.max(slot + REPETITION_SLOTS);
         self.health.record_quorum(self.now);
-        if let Subject::Notarize { original: Some(original), .. } = &ballot.subject {
-            self.grid.peers.record_repudiations(original.attestation.get_missing_depots(), slot);
-        }
         if let Some(plan) = self.grid.plan.as_mut().filter(|plan| plan.schedule.plan.proposal == Some(ballot.id))
             && let Some((polled, heard)) = plan.poll.take()
         {
