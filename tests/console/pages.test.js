@@ -15,6 +15,7 @@ import {
   submitDialog,
   waitForText,
 } from "./browser.js";
+import { waitUntil } from "./cluster.js";
 import { HOSTILE_TEXT, createCard, startFixture } from "./fixture.js";
 
 /** @import { Locator } from "playwright-core" */
@@ -171,7 +172,7 @@ describeOnDevices("pages", 3, ({ depot, node, openAs }) => {
     await waitForText(otherDialog.getByRole("alert"), /Already entered by \w+: Card \d+, 5 kg rice/);
   });
 
-  it("questions a sheet's row whose goods a later count has found missing", async (test) => {
+  it("refuses a sheet's row whose goods a later count has found missing", async (test) => {
     const page = await openAs(test, "supervisor", "Tally");
     const { sequence, date } = await node.commitEntry({ kind: "count", item: "kerosene", quantity: 19_990 });
     const previousDate = new Date(Date.parse(String(date)) - 1).toISOString().slice(0, 10);
@@ -179,7 +180,14 @@ describeOnDevices("pages", 3, ({ depot, node, openAs }) => {
     const fields = { "Date on the sheet": previousDate, "Card number": String(createCard()), kerosene: "8" };
     const dialog = await fillDialog(page, fields);
     await clickButton(dialog, "Submit");
-    await waitForText(dialog.getByRole("alert"), new RegExp(`A later count, entry ${sequence}, found a shortage`));
+    await waitForText(dialog.getByRole("alert"), new RegExp(`entry ${sequence}, may already have taken these goods`));
+    assert.equal(await dialog.getByLabel("Submit it anyway").isVisible(), false);
+
+    await clickButton(await fillDialog(page, { "Ignore later counts": true }), "Submit");
+    await waitUntil(async () => {
+      const { entries } = await node.sendRequest(`entries?card=${fields["Card number"]}`);
+      assert.equal(entries[0]?.outcome, "applied");
+    });
   });
 
   it("lets a clerk flag a card, and a supervisor dismiss the flag", async (test) => {

@@ -102,3 +102,64 @@ fn officers_schedule_cancel_remove_a_depot_and_hand_over() {
     expect_success(cluster.run_command_line(0, "admin propose rotate-link-key --output late.json"));
     expect_failure(sign_and_submit("late"), "is not an officer's key");
 }
+
+#[test]
+fn no_interface_takes_counted_goods_from_the_stock_again() {
+    let mut cluster = TestCluster::start(4);
+    let date = cluster.get_client(0).get_status().unwrap().date.to_string();
+    let late_issue =
+        |card: u64| json!({"kind": "late_issue", "item": "rice", "quantity": 8, "household": card, "issued_on": date});
+    let submit = format!("submit late_issue rice 8 --household 17 --issued-on {date}");
+    let count = json!({"kind": "count", "item": "rice", "quantity": 99_984});
+    let first_reply = cluster.commit_entry(0, "before", &late_issue(16));
+    cluster.write_file("late.csv", &format!("kind,item,quantity,household,date\nlate_issue,rice,8,18,{date}\n"));
+    let assert_refused = |cluster: &TestCluster| {
+        let expected = "may already have taken these goods";
+        let error = cluster.get_client(0).submit_entry("late", &late_issue(17), 0).unwrap_err();
+        assert!(error.to_string().contains(expected), "{error}");
+        expect_failure(cluster.run_command_line(0, &submit), expected);
+        expect_failure(cluster.run_command_line(0, "import late.csv"), expected);
+    };
+
+    // Without a quorum, the count stays pending.
+    (2..4).for_each(|index| cluster.kill_node(index).unwrap());
+    cluster.get_client(0).submit_entry("count", &count, 0).unwrap();
+    assert_refused(&cluster);
+    (2..4).for_each(|index| cluster.start_node(index).unwrap());
+    let sequence = cluster.commit_entry(0, "count", &count).sequence;
+    assert_refused(&cluster);
+    assert_eq!(cluster.commit_entry(0, "before", &late_issue(16)).sequence, first_reply.sequence);
+    assert_eq!(cluster.get_stock(0, 0, "rice", 0), 99_984);
+
+    assert!(cluster.commit_entry(0, "undo", &json!({"kind": "reverse", "target_sequence": sequence})).is_applied());
+    expect_success(cluster.run_command_line(0, &submit));
+    let household: Value = cluster.get_client(0).read("/v1/households/17", &[]).unwrap();
+    assert_eq!((cluster.get_stock(0, 0, "rice", 0), &household["allowances"][0]["used"]), (99_984, &json!(8)));
+
+    expect_success(cluster.run_command_line(0, "submit count rice 99900"));
+    expect_success(cluster.run_command_line(0, &format!("{submit} --ignore-later-counts")));
+    expect_success(cluster.run_command_line(0, "import late.csv --ignore-later-counts"));
+    assert_eq!(cluster.get_stock(0, 0, "rice", 0), 99_884);
+    let output = cluster.run_command_line(0, "submit receive rice 1 --ignore-later-counts");
+    expect_failure(output, "does not take field ignore_later_counts");
+}
+
+#[test]
+fn a_recount_applies_once_and_an_equal_count_of_another_month_applies_again() {
+    let cluster = TestCluster::start(4);
+    let import_file = |file_name: &str, content: &str| {
+        cluster.write_file(file_name, content);
+        expect_success(cluster.run_command_line(0, &format!("import {file_name}")));
+        cluster.get_stock(0, 0, "diesel", 0)
+    };
+    for id in ["first", "second"] {
+        let content = format!("id,item,counted,book_quantity\n{id},diesel,18000,20000\n");
+        assert_eq!(import_file(&format!("{id}.csv"), &content), 18_000);
+    }
+    let date = cluster.get_client(0).get_status().unwrap().date;
+    let create_count = |date| format!("item,counted,date\nkerosene,0,{date}\n");
+    import_file("earlier.csv", &create_count(date.subtract_days(28)));
+    cluster.commit_entry(0, "delivery", &json!({"kind": "receive", "item": "kerosene", "quantity": 480}));
+    import_file("later.csv", &create_count(date));
+    assert_eq!(cluster.get_stock(0, 0, "kerosene", 0), 0);
+}

@@ -138,6 +138,8 @@ fn entry_is_not_repeated_at_another_depot() {
     let error = client.submit_entry("a", &entry, 0).unwrap_err();
     assert!(matches!(error, ClientError::OtherDepot { first_depot: 0, depot: 1, .. }), "{error}");
     assert_eq!(error.get_retry_delay(), None);
+    let overriding_entry = json!({"kind": "receive", "quantity": 1, "ignore_later_counts": true});
+    assert!(matches!(client.submit_entry("a", &overriding_entry, 0), Err(ClientError::OtherDepot { .. })));
     // Ids are unique only within a depot, so another entry may have the same one.
     assert!(client.submit_entry("a", &json!({"kind": "receive", "quantity": 2}), 0).unwrap().is_applied());
     assert_eq!(second_server.join().unwrap()[1].body["quantity"], 2);

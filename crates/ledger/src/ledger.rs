@@ -8,8 +8,8 @@ use std::{
 use slotledger_crypto::{Digest, LinkKeyEnvelope, NodeIndex, Scheme};
 
 use crate::{
-    Block, BlockError, BlockSalt, Catalog, Committee, Date, EncodedEntry, Entry, Execution, Genesis, Header, Outcome,
-    RULE_VERSION, apply_salt, hash_effects,
+    Block, BlockError, BlockSalt, Catalog, Committee, CountConflict, Date, EncodedEntry, Entry, Execution, Genesis,
+    Header, Outcome, RULE_VERSION, apply_salt, hash_effects,
     rules::{self, Executor},
     state::{CalendarRecord, DepotRecord, State},
 };
@@ -156,6 +156,17 @@ impl Ledger {
     /// commit first, so only a committed outcome is final.
     pub fn predict_outcome(&self, depot: NodeIndex, entry: &EncodedEntry) -> Outcome {
         self.create_executor().predict_outcome(depot, entry)
+    }
+
+    /// Checks that no count has already made the change that `entry` would make after `depot`'s `pending_entries`.
+    /// A node calls this before it admits an entry; the result of a block does not depend on it.
+    pub fn check_later_counts(
+        &self,
+        depot: NodeIndex,
+        pending_entries: &[EncodedEntry],
+        entry: &EncodedEntry,
+    ) -> Result<(), CountConflict> {
+        self.create_executor().check_later_counts(depot, pending_entries, entry)
     }
 
     fn validate_block(&self, block: &Block) -> Result<(), BlockError> {

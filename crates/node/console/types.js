@@ -44,6 +44,7 @@
  * @property {string} [loss_reason]
  * @property {string} [reason_code]
  * @property {Quantity} [book_quantity]
+ * @property {boolean} [ignore_later_counts]
  * @property {number} [target_sequence]
  * @property {Card} [new_card]
  * @property {string} [issued_on]

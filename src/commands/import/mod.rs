@@ -11,7 +11,7 @@ use serde_json::json;
 use slotledger_ceremony::files::read_json;
 use slotledger_client::EntryStatus;
 use slotledger_http_api::{Role, Session};
-use slotledger_ledger::{Date, EntryKind, Genesis, Operation, Registration};
+use slotledger_ledger::{Date, EntryKind, EntryRequest, Genesis, Operation, Registration};
 use slotledger_records::import::{
     Content, ImportOptions, ImportedEntry, MatchingRows, Messages, PlanOptions, parse_kind, plan_import,
 };
@@ -127,7 +127,11 @@ fn import_entries(
     };
     let plan = plan_import(entries, &earlier_submissions, file_options, options);
     check_messages(&arguments.file, &plan.messages)?;
-    let requests: Vec<_> = plan.submissions.iter().map(|(id, request)| (id.as_str(), *request)).collect();
+    let owned_requests = Vec::from_iter(plan.submissions.iter().map(|&(_, request)| EntryRequest {
+        ignore_later_counts: arguments.ignore_later_counts && request.is_backdated(),
+        ..request.clone()
+    }));
+    let requests: Vec<_> = plan.submissions.iter().map(|(id, _)| id.as_str()).zip(&owned_requests).collect();
     let role = node.read::<Session>("/v1/session", &[])?.role;
     let known_ids: HashSet<_> = earlier_submissions.iter().map(|submission| submission.id.as_str()).collect();
     if let Some(index) = requests.iter().position(|(id, request)| request.needs_supervisor() && !known_ids.contains(id))

@@ -54,6 +54,9 @@ pub struct EntryArguments {
     /// The ledger's stock at the time of the count
     #[arg(long, value_name = "QUANTITY")]
     book_quantity: Option<String>,
+    /// Submit a late issue, or a count with --book-quantity, although a later count may have made its change
+    #[arg(long)]
+    ignore_later_counts: bool,
     /// The number of this depot's entry to reverse or flag
     #[arg(long, value_name = "NUMBER")]
     target_sequence: Option<u64>,
@@ -92,6 +95,7 @@ impl EntryArguments {
             new_card: self.new_card,
             fragment: self.fragment,
             date: None,
+            ignore_later_counts: self.ignore_later_counts,
         };
         Ok(request.normalize(catalog)?)
     }

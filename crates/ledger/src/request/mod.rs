@@ -142,6 +142,9 @@ pub struct EntryRequest {
     /// The sender's own name for a waybill.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reference: Option<String>,
+    /// Admits a late issue or a count although a later count may have made its change. It is not part of the entry.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub ignore_later_counts: bool,
 }
 
 impl EntryRequest {
@@ -167,6 +170,7 @@ impl EntryRequest {
             date: None,
             issued_on: None,
             reference: None,
+            ignore_later_counts: false,
         }
     }
 
@@ -178,6 +182,11 @@ impl EntryRequest {
             Return => self.counterparty.is_none(),
             _ => true,
         }
+    }
+
+    /// Returns whether the request describes the stock of an earlier time, so that `ignore_later_counts` applies.
+    pub fn is_backdated(&self) -> bool {
+        self.kind == EntryKind::LateIssue || self.book_quantity.is_some()
     }
 
     /// Returns a request of `kind` with `item` and `quantity`.

@@ -64,12 +64,14 @@ impl EntryRequest {
     /// Checks everything but the register, and returns the request with `catalog`'s codes and in base units.
     pub fn normalize(&self, catalog: &Catalog) -> Result<Self, RequestError> {
         let entry = self.resolve_with(catalog, &|_| Some(0))?;
-        Ok(Self { household: self.household, ..Self::from_entry(&entry, catalog) })
+        let Self { household, ignore_later_counts, .. } = *self;
+        Ok(Self { household, ignore_later_counts, ..Self::from_entry(&entry, catalog) })
     }
 
     fn resolve_with(&self, catalog: &Catalog, find_card: FindCard) -> Result<EncodedEntry, RequestError> {
         // Each field that the kind uses is taken out of the copy, so that any field left in it is unexpected.
         let mut remainder = self.clone();
+        remainder.ignore_later_counts &= !self.is_backdated();
         let entry = remainder.take_entry(catalog, find_card)?;
         if remainder != Self::new(self.kind) {
             let fields = serde_json::to_value(&remainder).expect("a request is representable in JSON");

@@ -6,8 +6,8 @@ use crate::{
     state::{CountLog, CountRecord, Parcel, Stock, UndoRecord, sum_quantities},
 };
 
-const MAX_COUNTS_PER_LOT: usize = 8;
-const MAX_COUNTS_PER_ITEM: usize = 48;
+pub(super) const MAX_COUNTS_PER_LOT: usize = 8;
+pub(super) const MAX_COUNTS_PER_ITEM: usize = 48;
 const MAX_LEVEL_RANGES: usize = 16;
 /// A book quantity is taken to be at most this old if it equals that of an earlier count.
 const MAX_SHARED_BOOK_AGE_DAYS: u16 = 35;
@@ -27,6 +27,13 @@ impl CountRecord {
         {
             ranges[index - 1].1 = ranges.remove(index).1;
         }
+    }
+
+    /// Returns whether a count from `book_quantity` on `date` may replace this one.
+    fn is_replaceable(&self, book_quantity: u64, date: Date) -> bool {
+        let max_age_days =
+            if self.book_quantity == book_quantity { MAX_SHARED_BOOK_AGE_DAYS } else { MAX_BOOK_AGE_DAYS };
+        date.count_days_since(self.date) <= max_age_days
     }
 
     /// Returns whether the ledger has shown `book_quantity` since this count. Within a joined range that is uncertain,
@@ -153,13 +160,31 @@ impl Executor<'_> {
         let (mut sum, mut accepted_sum) = (0, 0);
         for count in self.get_counts(item, lot).rev().take_while(|count| !count.has_level(book_quantity)) {
             sum += count.difference;
-            let max_age_days =
-                if count.book_quantity == book_quantity { MAX_SHARED_BOOK_AGE_DAYS } else { MAX_BOOK_AGE_DAYS };
-            if self.globals.date.count_days_since(count.date) <= max_age_days {
+            if count.is_replaceable(book_quantity, self.globals.date) {
                 accepted_sum = sum;
             }
         }
         accepted_sum
+    }
+
+    /// Returns a count that is later than `book_quantity`, and whose difference [`Self::sum_differences_since`] omits.
+    pub(super) fn find_unreplaceable_count(&self, line: &Line, book_quantity: u64) -> Option<CountRecord> {
+        let (date, lot) = (self.globals.date, line.lot.as_ref());
+        if book_quantity == self.get_stock(line.item).get_lot_quantity(lot) {
+            return None;
+        }
+        let mut counts =
+            Vec::from_iter(self.get_counts(line.item, lot).rev().take_while(|count| !count.has_level(book_quantity)));
+        // The levels of an older count are incomplete, so only its own book quantity is known to precede it.
+        let is_known_to_be_later = |count: &CountRecord| {
+            date.count_days_since(count.date) <= MAX_SHARED_BOOK_AGE_DAYS || count.book_quantity == book_quantity
+        };
+        counts.truncate(counts.iter().rposition(is_known_to_be_later)? + 1);
+        let replaced_count =
+            counts.iter().rposition(|it| it.is_replaceable(book_quantity, date)).map_or(0, |it| it + 1);
+        let omitted_counts = counts.split_off(replaced_count);
+        let omitted_difference: i64 = omitted_counts.iter().map(|count| count.difference).sum();
+        omitted_counts.into_iter().next().filter(|_| omitted_difference != 0)
     }
 
     fn get_counts(&self, item: ItemIndex, lot: Option<&LotCode>) -> impl DoubleEndedIterator<Item = CountRecord> {

@@ -4,6 +4,7 @@ mod allowances;
 mod authorization;
 mod calendar;
 mod cards;
+mod count_conflicts;
 mod counts;
 mod flags;
 mod issues;
@@ -23,7 +24,7 @@ use std::sync::Arc;
 use slotledger_crypto::{Digest, NodeIndex, Scheme};
 
 pub(crate) use self::allowances::Allowance;
-pub use self::counts::MAX_BOOK_AGE_DAYS;
+pub use self::{count_conflicts::CountConflict, counts::MAX_BOOK_AGE_DAYS};
 use crate::{
     Block, Catalog, Committee, Date, EncodedEntry, Entry, FIRST_RULE_VERSION, Genesis, Item, ItemIndex, Movement,
     Outcome, Rejection,

@@ -31,21 +31,6 @@ function isPossibleDuplicate(earlier, later) {
 }
 
 /**
- * @param {Submission} submission
- * @param {EntryRequest} lateIssue
- * @returns {boolean} Whether `submission` is a later count whose shortage may be the goods of `lateIssue`.
- */
-function isLaterShortage(submission, lateIssue) {
-  const { entry, date, movements } = submission;
-  if (entry.kind !== "count" || getSubmissionState(submission) !== "applied") return false;
-  const shortage = -(movements ?? []).reduce((sum, { quantity }) => sum + quantity, 0);
-  return (
-    (date ?? "") > (lateIssue.issued_on ?? "") &&
-    getLines(lateIssue).some(({ item, quantity }) => item === entry.item && shortage >= Number(quantity))
-  );
-}
-
-/**
  * @param {Context} context
  * @param {EntryRequest} request
  * @param {number} openedHeight The user cannot have seen the effect of later blocks.
@@ -56,18 +41,14 @@ async function findWarning({ api, catalog, queue }, request, openedHeight) {
     .filter((entry) => !isFinal(entry))
     .map((entry) => ({ entry: entry.request, submitted_by: entry.author }));
   let rejection = null;
-  /** @type {Submission | undefined} */
-  let laterCount;
   try {
     // A row of a tally sheet may have been booked or scanned at any time since its date.
     const card = request.kind === "late_issue" ? request.household : undefined;
-    const [prediction, { entries }, { entries: stockEntries }] = await Promise.all([
+    const [prediction, { entries }] = await Promise.all([
       api.predictOutcome(request),
       api.read("entries", { limit: 200, card }),
-      card === undefined ? { entries: [] } : api.read("entries", { limit: 1000, without_card: true }),
     ]);
     rejection = prediction.reason;
-    laterCount = /** @type {Submission[]} */ (stockEntries).find((entry) => isLaterShortage(entry, request));
     for (const submission of /** @type {Submission[]} */ (entries)) {
       const state = getSubmissionState(submission);
       const isUnseen = request.issued_on
@@ -80,12 +61,7 @@ async function findWarning({ api, catalog, queue }, request, openedHeight) {
     if (hasStatus(error, ...INVALID_REQUEST_STATUSES)) throw error;
   }
   const duplicate = candidates.find(({ entry }) => isPossibleDuplicate(entry, request));
-  if (!duplicate && rejection) return `This will be refused. ${formatSentence(rejection)}`;
-  if (!duplicate) {
-    return laterCount
-      ? `A later count, entry ${laterCount.sequence}, found a shortage that may be these goods. If so, reverse it, book the sheet, and count again.`
-      : "";
-  }
+  if (!duplicate) return rejection ? `This will be refused. ${formatSentence(rejection)}` : "";
   const description = [describeSubject(catalog, duplicate.entry), ...describeGoods(catalog, duplicate)].join(", ");
   return `Already entered by ${duplicate.submitted_by}: ${description}. This would be recorded as well.`;
 }

@@ -82,7 +82,7 @@ function createSheet(context) {
 /**
  * Opens the dialog for one row, and again for the next row after each Submit.
  * @param {Context} context
- * @param {{card: string, date: string}} [previousRow]
+ * @param {{card: string, date: string, ignoresLaterCounts: boolean}} [previousRow]
  */
 function openRowDialog(context, previousRow) {
   const { catalog, statusFeed } = context;
@@ -94,20 +94,29 @@ function openRowDialog(context, previousRow) {
   });
   const card = Object.assign(createScannableInput(), { autofocus: previousRow !== undefined });
   const goods = createBasketInput(catalog, [...new Set([...listSheetItems(context), ...catalog.items])]);
+  const ignoreInput = createElement("input", { type: "checkbox", checked: previousRow?.ignoresLaterCounts ?? false });
+  const ignoreField = createElement("label", { className: "checkbox" }, ignoreInput, "Ignore later counts");
   const hint = previousRow
     ? `Card ${previousRow.card} of ${formatDate(previousRow.date)} is saved. Enter the next row, or cancel to see the results.`
     : "Enter what the household took. It is recorded even if it is over the allowance.";
   openEntryDialog(
     context,
     "Book a row",
-    [createHint(hint), createField("Date on the sheet", date), createField("Card number", card), goods.element],
+    [
+      createHint(hint),
+      createField("Date on the sheet", date),
+      createField("Card number", card),
+      goods.element,
+      ignoreField,
+    ],
     () => ({
       kind: "late_issue",
       household: normalizeCard(card.value),
       issued_on: date.value,
       lines: getBasketLines(catalog, { lines: goods.getLines() }),
+      ignore_later_counts: ignoreInput.checked || undefined,
     }),
-    () => openRowDialog(context, { card: card.value, date: date.value }),
+    () => openRowDialog(context, { card: card.value, date: date.value, ignoresLaterCounts: ignoreInput.checked }),
   );
 }
 

@@ -10,7 +10,7 @@ use serde::Deserialize;
 use serde_json::json;
 use slotledger_core_api::SubmitError;
 use slotledger_http_api::{AtHeight, EntryReply, EntryStatus, Role, Verdict};
-use slotledger_ledger::EntryRequest;
+use slotledger_ledger::{EncodedEntry, EntryRequest};
 use slotledger_replica::{AdmissionError, NewSubmission, Refusal, Store, Submission};
 use tokio::time::Instant;
 use utoipa::openapi::{RefOr, Schema};
@@ -98,6 +98,7 @@ fn check_permission(holder: &Holder, request: &EntryRequest) -> Result<(), Probl
     (status = 202, description = "The entry is on this node's disk", body = EntryReply),
     (status = 403, description = "The token's role may not submit this kind"),
     (status = 409, description = "The id was used with other content"),
+    (status = 422, description = "The entry is invalid, or a later count may already have made its change"),
     (status = 428, description = "The node lost a disk, and needs `first_tried_height` to tell whether this is a retry"),
 ))]
 pub(super) async fn submit_entry(
@@ -125,6 +126,9 @@ pub(super) async fn submit_entry(
         let entry = reading.ledger.resolve_request(&request).map_err(Problem::unprocessable)?;
         reading.ledger.attribute_entry(shared.config.index, &entry, &holder.name)
     };
+    if request.is_backdated() && is_first_try(&shared, &id, &entry, first_tried_height)? {
+        check_later_counts(&shared, &request, &entry).await?;
+    }
     let submitted_unix_ms = get_unix_time().as_millis() as u64;
     let new_submission = NewSubmission {
         id: Some(id.clone()),
@@ -144,6 +148,38 @@ pub(super) async fn submit_entry(
     let (reading, reply) = wait_for_commit(&shared, &id, deadline).await?;
     let status = if reply.status == EntryStatus::Pending { StatusCode::ACCEPTED } else { StatusCode::OK };
     Ok((status, reading.get_height_header(), Json(reply)))
+}
+
+/// Returns whether `entry` cannot have been recorded before, so that a refusal of its content is true.
+fn is_first_try(
+    shared: &Shared,
+    id: &str,
+    entry: &EncodedEntry,
+    first_tried_height: Option<u64>,
+) -> Result<bool, Problem> {
+    query_storage(shared, |reader| {
+        Ok(reader.find_submission(id)?.is_none() && reader.get_orphan_height(entry)? <= first_tried_height)
+    })
+}
+
+/// Refuses `entry`, which encodes `request`, if a committed or pending count may already have made its change.
+async fn check_later_counts(shared: &Shared, request: &EntryRequest, entry: &EncodedEntry) -> Result<(), Problem> {
+    if !request.is_backdated() || request.ignore_later_counts {
+        return Ok(());
+    }
+    let mut views = shared.view.subscribe();
+    // The view may lag the store. A count that committed in between would be neither pending nor in `ledger`.
+    let (ledger, submissions) = loop {
+        let ledger = views.borrow().ledger.clone();
+        let (submissions, height) =
+            query_storage(shared, |reader| Ok((reader.get_pending_submissions()?, reader.get_height()?)))?;
+        if height <= ledger.height() {
+            break (ledger, submissions);
+        }
+        let _ = views.wait_for(|view| view.ledger.height() >= height).await;
+    };
+    let pending_entries = Vec::from_iter(submissions.into_iter().map(|submission| submission.entry));
+    ledger.check_later_counts(shared.config.index, &pending_entries, entry).map_err(Problem::unprocessable)
 }
 
 fn describe_refusal(shared: &Shared, refusal: Refusal) -> Problem {
@@ -207,7 +243,9 @@ pub(super) async fn predict_outcome(
     reading: Reading,
     body: JsonObject,
 ) -> Result<ReadReply<Verdict>, Problem> {
-    let entry = reading.ledger.resolve_request(&body.parse_fields()?).map_err(Problem::unprocessable)?;
+    let request = body.parse_fields()?;
+    let entry = reading.ledger.resolve_request(&request).map_err(Problem::unprocessable)?;
+    check_later_counts(&shared, &request, &entry).await?;
     let outcome = reading.ledger.predict_outcome(shared.config.index, &entry);
     Ok(reading.create_reply(Verdict::new(&outcome, reading.ledger.catalog())))
 }
