@@ -119,3 +119,23 @@ fn failed_write_stops_the_node_and_loses_no_accepted_entry() {
     let height = commit_entry(&client, &accepted_count.to_string(), &create_receipt(1)).height.unwrap();
     assert_eq!(cluster.get_stock(1, 0, "rice", height), OPENING_RICE + accepted_count + 1);
 }
+
+#[test]
+fn pending_entry_of_an_old_disk_does_not_claim_an_equal_entry_of_another_id() {
+    let mut cluster = TestCluster::start(4);
+    let backup_directory = cluster.get_path("backup");
+    (1..4).for_each(|node| cluster.kill_node(node).unwrap());
+    submit_receipts(&cluster, &[0], "first", 7);
+    cluster.kill_node(0).unwrap();
+    std::fs::rename(&cluster.manifest().nodes[0].data_dir, &backup_directory).unwrap();
+    (0..4).for_each(|node| cluster.start_node(node).unwrap());
+    assert!(cluster.commit_entry(0, "second", &create_receipt(7)).is_applied());
+
+    cluster.replace_node_disk(0, Some(&backup_directory)).unwrap();
+    cluster.start_node(0).unwrap();
+    assert!(cluster.commit_entry(0, "last", &create_receipt(1000)).is_applied());
+    let reply = cluster.get_client(0).get_entry("first", 60).unwrap().unwrap();
+    assert_ne!(reply.status, EntryStatus::Pending);
+    let receipt_count = 1 + u64::from(reply.is_applied());
+    assert_eq!(cluster.get_stock(0, 0, "rice", 0), OPENING_RICE + 7 * receipt_count + 1000, "{reply:?}");
+}

@@ -97,6 +97,8 @@ fn half_of_the_nodes_restart_during_a_second_rotation() {
 fn removed_node_reads_nothing_after_a_power_cut_and_is_named() {
     let mut cluster = start_cluster(5);
     complete_operation(&cluster, "removal", "remove-depot 4", 0..4);
+    let log = std::fs::read_to_string(cluster.directory().get_node_directory(0).join("node.log")).unwrap();
+    assert_eq!(log.matches(r#""evicted_depots":"[4]""#).count(), 1, "{log}");
     let first_private_height = commit_receipt(&cluster, "private", 0..4);
     commit_operation(&cluster, "rotation", "rotate-link-key");
     let frame_count = get_status(&cluster, 4)["counters"]["received_frames"].as_u64().unwrap();
@@ -140,6 +142,10 @@ fn suspended_node_reads_nothing_until_it_is_resumed() {
     let height = commit_receipt(&cluster, "private", 0..4);
     let status = get_status(&cluster, 4);
     assert!(status["height"].as_u64().unwrap() < height && status["state"] == "not_a_member", "{status}");
+    let client = cluster.get_client(4);
+    let error = client.submit_entry("refused", &json!({"kind": "receive", "item": "rice", "quantity": 1}), 0);
+    assert!(error.unwrap_err().to_string().contains("not in the committee"));
+    assert_eq!(client.read::<Value>("/v1/balances", &[("allow_stale", "true".into())]).unwrap()["stale"], true);
     commit_operation(&cluster, "resumption", "resume-depots 4");
     cluster.wait_until_ready(4);
     commit_receipt(&cluster, "after", 0..5);

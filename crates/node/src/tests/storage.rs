@@ -2,7 +2,7 @@ use std::fs;
 
 use rusqlite::Connection;
 use slotledger_ledger::Genesis;
-use slotledger_replica::{Store, WriteBatch};
+use slotledger_replica::{Store, View, WriteBatch};
 
 use super::fixture::{Depot, RunningNode, assert_error_contains, copy_directory, create_issue, create_parameters};
 use super::restore::store_pending_submission;
@@ -211,4 +211,26 @@ fn write_to_a_removed_directory_fails_and_an_idle_node_stops() {
     assert_error_contains(writer.write_batch(&WriteBatch::default()), "deleted, moved or replaced");
     fs::remove_dir_all(&depot.config.data_dir).unwrap();
     assert!(node.wait_for_failure().to_string().contains("deleted, moved or replaced"));
+}
+
+#[test]
+fn bundled_sqlite_has_the_fix_for_the_wal_reset_corruption() {
+    assert!(rusqlite::version_number() >= 3_051_003, "{}", rusqlite::version());
+}
+
+#[test]
+fn state_root_mismatch_makes_the_view_stale_and_names_its_height() {
+    let depot = create_depot_with_history();
+    let reader = Reader::open(&depot.config.data_dir).unwrap();
+    let public_key = depot.ledger.committee().public_keys()[usize::from(depot.config.index)];
+    let mut view = View::load(&reader, depot.ledger.clone(), depot.config.index, public_key).unwrap();
+    view.apply_batch(WriteBatch { is_recovered: true, ..WriteBatch::default() });
+    assert_eq!(view.get_stale_reason(), None);
+
+    let mut batch = WriteBatch::default();
+    batch.append_batch(WriteBatch { diverged_height: Some(4), ..WriteBatch::default() });
+    assert!(!batch.is_empty() && View::is_changed_by(&batch));
+    view.apply_batch(batch);
+    view.apply_batch(WriteBatch::default());
+    assert!(view.get_stale_reason().unwrap().to_string().contains("another state root for block 4"));
 }
