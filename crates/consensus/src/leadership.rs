@@ -84,6 +84,8 @@ struct Term {
     notice_end: Option<Slot>,
     /// Whether this node has seen the leader ignore depots.
     has_neglected: bool,
+    /// Whether it has withdrawn that once, because the term went on.
+    was_resumed: bool,
     /// Whether several laggards still waited when the leader released the channel.
     has_appeals: bool,
     /// A recent slot, and the time that an honest leader needs for the rounds that were certified since.
@@ -250,6 +252,11 @@ impl Leadership {
         self.term.is_some_and(|term| term.notice_end.is_some())
     }
 
+    /// Returns whether this node may have ended the current term alone, for a complaint that nobody else has heard.
+    pub fn may_have_left_early(&self) -> bool {
+        self.term.is_some_and(|term| term.notice_end.is_some() && !term.has_neglected)
+    }
+
     /// Returns until when the current term may last, whatever its leases say (rules L2 and C3).
     pub fn get_term_end(&self) -> Slot {
         self.term.map_or(0, |term| {
@@ -306,6 +313,13 @@ impl Leadership {
                 if term.notice_end.is_none() && now.slot() > term.work.0 + self.timing.get_short_term_slots() {
                     term.work = (now.slot(), PERIOD_SLOTS);
                 }
+                // A quorum has not seen what this node has. The leader may only have held a certificate back, so once is enough.
+                if term.has_neglected
+                    && !term.was_resumed
+                    && term.notice_end.is_some_and(|end| now.slot() > end + 2 * PERIOD_SLOTS)
+                {
+                    (term.has_neglected, term.was_resumed, term.notice_end) = (false, true, None);
+                }
                 if self.get_tenure_at(now).is_some() {
                     self.resume_term(now);
                 }
@@ -345,6 +359,7 @@ impl Leadership {
             release_slot: None,
             notice_end: None,
             has_neglected: false,
+            was_resumed: false,
             has_appeals: false,
             work: (tenure.start, PERIOD_SLOTS),
             is_joined_on_trust: false,

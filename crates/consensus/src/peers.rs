@@ -29,8 +29,8 @@ const DOUBT_DECAY_PER_ROUND: f32 = 0.96;
 /// A link fades if it loses a greater share of the plans as a whole.
 const MAX_FADE_RATE: f32 = 0.035;
 const FADE_RATE_GAIN: f32 = 0.02;
-/// A depot that has asked in vain in this many rounds of a term is neglected.
-const MAX_NEGLECT_COUNT: u8 = 3;
+/// A depot that has asked in vain in this many rounds of a term is neglected. Over bad links it takes one more.
+const MAX_NEGLECT_COUNT: u8 = 2;
 /// A hostile leader can look like a jammer, so only repeated evidence counts for long.
 const JAM_MEMORY_US: [i64; 2] = [20_000_000, 180_000_000];
 const INITIAL_LINK_QUALITY: f32 = 0.67;
@@ -443,7 +443,8 @@ impl Peers {
 
     /// Returns the number of depots whose requests the current leader has ignored. This is no proof.
     pub fn count_neglected_depots(&self) -> usize {
-        self.peers.iter().filter(|peer| peer.neglect_count >= MAX_NEGLECT_COUNT).count()
+        let max_count = MAX_NEGLECT_COUNT + u8::from(self.is_fading || self.has_terrain);
+        self.peers.iter().filter(|peer| peer.neglect_count >= max_count).count()
     }
 
     /// Records how much of its grant each depot has filled in the block with `rows`.

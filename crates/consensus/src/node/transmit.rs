@@ -62,7 +62,7 @@ impl Node {
             let is_lagging = self.health.confirmed_height > self.chain.height();
             let may_have_missed = last_leader != Some(plan.schedule.plan.leader)
                 || self.is_lagging()
-                || self.grid.leadership.is_contested();
+                || self.grid.leadership.may_have_left_early();
             leader == Some(plan.schedule.plan.leader)
                 || is_question
                     && (may_have_missed && plan.is_followed()
