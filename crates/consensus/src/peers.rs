@@ -149,6 +149,7 @@ pub struct Peers {
     round_starts: [GridTime; 3],
     /// The depots with a grant in this round.
     granted_depots: NodeSet,
+    amendment_slot: Option<Slot>,
     /// A token bucket of row bytes, as the time at which it was empty.
     spare_time: GridTime,
     suspects: NodeSet,
@@ -196,6 +197,7 @@ impl Peers {
             peers: vec![peer; MAX_NODE_COUNT],
             round_starts: [now + 1; 3],
             granted_depots: NodeSet::new(),
+            amendment_slot: None,
             spare_time: now,
             suspects: NodeSet::new(),
             private_loss: 0.04,
@@ -390,6 +392,7 @@ impl Peers {
     /// `were_asked` tells whether the amending leader had polled that block itself.
     pub fn record_repudiations(&mut self, depots: NodeSet, slot: Slot, were_asked: bool) {
         // If many depots are missing, the leader is more likely at fault than they are.
+        self.amendment_slot = self.amendment_slot.max((!depots.is_empty()).then_some(slot));
         let is_at_fault = depots.len() <= MAX_REPUDIATOR_COUNT;
         for depot in depots.iter() {
             let has_answered = self.count_rounds_since(self[depot].report_time) < 2;
@@ -397,6 +400,11 @@ impl Peers {
             peer.signing_end = peer.signing_end.max(slot + if is_at_fault { REPUDIATION_SLOTS } else { RESTART_SLOTS });
             peer.has_refused = is_at_fault && were_asked && has_answered && !peer.report.progress.is_lagging();
         }
+    }
+
+    /// Returns whether a block was amended shortly before `slot`, so that more amendments are likely.
+    pub fn has_recent_amendment(&self, slot: Slot) -> bool {
+        self.amendment_slot.is_some_and(|amendment_slot| slot < amendment_slot + 2 * ABSENCE_SLOTS)
     }
 
     /// Returns whether `depot` must wait in `slot`. One that has refused to authenticate a batch gets into every third block.

@@ -292,9 +292,10 @@ impl Leader {
     fn review_poll(&mut self, context: &Context) {
         let Some(poll) = self.poll.as_ref().filter(|_| self.is_polling) else { return };
         if poll.get_certificate().is_some() {
+            let max_pass_count = MAX_CONFIRMATION_PASS_COUNT + 2 * usize::from(self.reach.is_degraded())
+                - usize::from(context.peers.has_recent_amendment(context.start.slot()));
             let is_complete = poll.get_missing_depots().is_empty();
-            self.is_polling = !is_complete
-                && self.confirmation_count < MAX_CONFIRMATION_PASS_COUNT + 2 * usize::from(self.reach.is_degraded());
+            self.is_polling = !is_complete && self.confirmation_count < max_pass_count;
             if !is_complete && !self.is_polling {
                 self.proposer.set_amendment(self.attest_new_block(context));
             }
@@ -525,6 +526,11 @@ impl Leader {
         if !self.is_polling {
             return (intent == Intent::Extend).then(|| context.chain.view().get_tip_ledger());
         }
+        // Batches that are collected before an amendment are stale after it.
+        let lacks_depots = self.poll.as_ref().is_some_and(|poll| !poll.get_missing_depots().is_empty());
+        if lacks_depots && context.peers.has_recent_amendment(context.start.slot()) {
+            return None;
+        }
         let ballot = context.ballot.filter(|ballot| ballot.get_new_block().is_none_or(|block| block.allows_child()))?;
         // Without a certificate, the rest of the lease must go to the missing votes.
         let (vote_count, quorum) = (self.get_signers().len(), context.ledger().committee().quorum());
@@ -548,11 +554,12 @@ impl Leader {
         let (missing_bytes, collected_bytes) =
             (self.collector.count_missing_bytes(context, parent), self.collector.count_collected_bytes());
         let is_worthwhile = match self.pass_count {
+            _ if !self.collector.has_grants() => true,
             0 => true,
             _ if self.is_polling => self.pass_count < 4 || collected_bytes == 0,
             1 => 25 * missing_bytes > collected_bytes,
             2 => (if self.reach.is_lossy() { 25 } else { 6 }) * missing_bytes > collected_bytes,
-            _ => !self.collector.has_grants(),
+            _ => false,
         };
         let max_bytes = self.get_spare_bytes(context, planner);
         let tail_ratio = if self.reach.is_degraded() { DEGRADED_TAIL_RATIO } else { TAIL_RATIO };
@@ -674,7 +681,7 @@ impl Leader {
         planner.add_open_windows(context.get_unheard_followers(), window_count);
         let online = context.get_online_followers();
         let is_asked =
-            |&node: &u16| online.contains(node) || (u64::from(node) + context.chain.height()).is_multiple_of(2);
+            |&node: &u16| online.contains(node) || (Slot::from(node) + context.start.slot()).is_multiple_of(2);
         let reporters = context.get_followers().iter().filter(is_asked).collect();
         let request_count =
             if context.leadership.is_certified() { depot_count.max(20) } else { timing.node_count() / 2 };

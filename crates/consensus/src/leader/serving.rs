@@ -136,8 +136,8 @@ impl Server {
             }
         }
         laggards.sort_unstable();
-        // In every second round, the far laggard with the most to receive goes first. Its segments may also serve the others.
-        if context.chain.height().is_multiple_of(2) {
+        // In half of the rounds, the far laggard with the most to receive goes first. Its segments may also serve the others.
+        if rng.random() {
             laggards.sort_by_key(|&(tier, position, node)| (tier, (!is_near(context, node)).then_some(position.0)));
         }
         let (mut sections, mut served_nodes, mut used_bytes) = (Vec::new(), NodeSet::new(), 0);

@@ -24,6 +24,12 @@ const REPETITION_SLOTS: u32 = 4;
 impl Node {
     pub(super) fn handle_proposal(&mut self, object: &Encoder) {
         if let Ok(proposal) = decode::<Proposal>(object.object()) {
+            // Such a body is invalid, and would wait with far more memory than its size suggests.
+            if let Motion::Notarize(_, body) | Motion::Finalize(_, _, Some(body)) = &proposal.motion
+                && body.rows.batches.len() != body.rows.depots.len()
+            {
+                return;
+            }
             if let Motion::Notarize(_, body) | Motion::Finalize(_, _, Some(body)) = &proposal.motion
                 && self.get_planned_proposal() == Some(object.id())
                 && let Some(grants) = self.grid.grants.take()
