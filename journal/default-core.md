@@ -33,6 +33,11 @@ template or strategy is excluded. On the unchanged leased core of `218feb5`, 11 
 | `aimed_babbler_hits_its_victim_within_its_airtime_share` | The babbler jams 55% of its victim's frames, and the test expects 70% |
 | `nodes_without_a_quorum_keep_sending_beacons` | Beacons take 8% of the owner windows, and the test expects a third |
 
+The last two asserted details of the polled core. A minority's beacons now merge two grids, in 1 to 7 s over 20 runs of 13 nodes, so
+the test asserts the merge. The babbler's misses were bids in secret windows and the plans of a victim that led. Letting it also guess
+those plans and jam repeated bids did not help: it hit 45% to 99% of the frames over 24 runs, against 62% to 99% before.
+That change was dropped, and the test counts only predictable frames.
+
 The two regression tests that were ignored for the polled core pass. The simulator had classified the leased core's ciphertext as
 frames of radio format 1, so `airtime_by_frame_kind` in its earlier run records is meaningless.
 

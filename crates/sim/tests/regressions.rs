@@ -146,7 +146,7 @@ fn node_that_restarts_at_once_with_a_wiped_disk_catches_up_with_an_idle_ledger()
     for (node_count, seed) in [4, 7].into_iter().flat_map(|node_count| (0..10).map(move |seed| (node_count, seed))) {
         let wipe = create_fault(FaultKind::Wipe, &[1], WIPE_S, WIPE_S + 1);
         let mut scenario = Scenario { node_count, ..create_scenario(vec![wipe]) };
-        let load = LoadPhase { from_s: 20, until_s: WIPE_S as _, rate_per_s: 2.0 };
+        let load = LoadPhase { from_s: 20, until_s: WIPE_S as u32, rate_per_s: 2.0 };
         scenario.workload = generate_workload(&scenario, &[load], Skew::Zipf, &mut ChaCha8Rng::seed_from_u64(seed));
         let mut simulation = Simulation::new(&scenario, &create_settings(seed)).unwrap();
         simulation.run_until((WIPE_S + CATCH_UP_TIMEOUT_S) * SECOND_US);
