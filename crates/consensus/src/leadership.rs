@@ -648,10 +648,12 @@ mod tests {
 
     #[test]
     fn complaint_ends_the_term_after_a_notice_whatever_its_lease() {
-        let mut leadership = create_follower();
-        leadership.record_complaint(410, false);
-        assert!(leadership.adopt_lease(Lease { end: 530, ..LEASE }, GridTime::of_slot(420)));
-        assert_eq!(leadership.get_tenure_at(GridTime::of_slot(420)).map(|tenure| tenure.end), Some(468));
+        for (is_witness, expected_end) in [(false, 540), (true, 444)] {
+            let mut leadership = create_follower();
+            leadership.record_complaint(410, is_witness);
+            assert!(leadership.adopt_lease(Lease { end: 600, ..LEASE }, GridTime::of_slot(420)));
+            assert_eq!(leadership.get_tenure_at(GridTime::of_slot(420)).map(|tenure| tenure.end), Some(expected_end));
+        }
     }
 
     #[test]

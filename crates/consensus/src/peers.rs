@@ -350,7 +350,12 @@ impl Peers {
         if 4 * heard_nodes.len() > members.len() && self.round_starts[0] > self.round_starts[2] {
             (self.is_fading, self.has_terrain) = (is_fading, has_terrain);
         }
-        let (doubt_weight, has_grants) = (self.get_doubt_weight(), !self.granted_depots.is_empty());
+        // An honest leader may skip a collection, or have time for only some of the depots.
+        let request_count = members
+            .iter()
+            .filter(|&node| self.estimate_request_bytes(node) > 0 && self[node].is_entitled(start.slot()))
+            .count();
+        let (doubt_weight, has_grants) = (self.get_doubt_weight(), 3 * self.granted_depots.len() > 2 * request_count);
         for node in members.iter() {
             let is_granted = self.granted_depots.contains(node);
             let request_bytes = self.get_current_report(node).map_or(0, |report| report.request.to_bytes());
@@ -420,8 +425,10 @@ impl Peers {
         });
     }
 
-    /// Returns the number of depots that have asked the current leader before `time`, and have been in no block since.
-    pub fn count_waiting_depots(&self, time: GridTime) -> usize {
+    /// Returns the number of depots that have asked the current leader before `time` and at least `round_count`
+    /// rounds ago, and have been in no block since.
+    pub fn count_waiting_depots(&self, time: GridTime, round_count: usize) -> usize {
+        let time = round_count.checked_sub(1).map_or(time, |index| time.min(self.round_starts[index]));
         self.peers
             .iter()
             .filter(|peer| {

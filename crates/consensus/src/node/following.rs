@@ -188,7 +188,7 @@ impl Node {
             self.grid.peers.start_term();
         }
         let (has_neglected, is_quiet) =
-            (self.has_leader_neglected(), self.grid.peers.count_waiting_depots(self.get_grid_time()) == 0);
+            (self.has_leader_neglected(), self.grid.peers.count_waiting_depots(self.get_grid_time(), 0) == 0);
         let has_appeals = 50 * self.grid.peers.count_vain_appeals(0).1 >= self.timing.node_count();
         if has_neglected {
             self.grid.leadership.record_complaint(self.get_slot(), true);

@@ -124,12 +124,14 @@ impl Node {
     pub(super) fn has_leader_neglected(&self) -> bool {
         let (peers, node_count) = (&self.grid.peers, self.timing.node_count());
         let wait_us = i64::from(4 * self.get_pace_slots() + 2 * self.grid.leadership.extension_slots()) * SLOT_US;
-        let count_waiting = |wait_us: i64| peers.count_waiting_depots(self.get_grid_time() - wait_us);
+        let count_waiting =
+            |wait_us: i64, round_count| peers.count_waiting_depots(self.get_grid_time() - wait_us, round_count);
+        let waiting_count = count_waiting(wait_us, 3).max(count_waiting(2 * wait_us, 0));
         // A new leader's first two rounds may only finish the blocks of its predecessor.
         let ((appeal_count, _), (_, laggard_count)) = (peers.count_vain_appeals(3), peers.count_vain_appeals(1));
         // The fewer depots are affected, the longer it takes to be sure.
-        count_waiting(2 * wait_us) > 0
-            || 50 * peers.count_neglected_depots().max(laggard_count).max(count_waiting(wait_us)) >= node_count.max(100)
+        count_waiting(2 * wait_us, 3) > 0
+            || 50 * peers.count_neglected_depots().max(laggard_count).max(waiting_count) >= node_count.max(100)
             || 10 * appeal_count >= node_count.max(30)
     }
 
