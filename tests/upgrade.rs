@@ -38,9 +38,14 @@ fn copy_private_files(source: &Path, destination: &Path) {
 
 impl UpgradedCluster {
     fn start(name: &str) -> Self {
+        Self::start_without(name, &[])
+    }
+
+    fn start_without(name: &str, omitted_files: &[&str]) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path();
         copy_private_files(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/data").join(name), path);
+        omitted_files.iter().for_each(|file| fs::remove_file(path.join(file)).unwrap());
         let arguments = ["cluster", "up", "--data-dir", ".", "--base-port", "0"];
         let process = BackgroundProcess::start(create_command(path).args(arguments));
         let manifest = wait_until("cluster.json exists", || read_json(&path.join("cluster.json")).ok());
@@ -81,9 +86,11 @@ impl UpgradedCluster {
 
 #[test]
 fn archive_and_receipt_verify() {
-    let cluster = UpgradedCluster::start("release-0.1.0/cluster");
-    for file_name in ["ledger.archive", "receipt.json"] {
-        cluster.run_command(&format!("verify {file_name} --genesis genesis.json"));
+    for name in ["release-0.1.0/cluster", "commit-b405ee9/lock"] {
+        let cluster = UpgradedCluster::start(name);
+        for file_name in ["ledger.archive", "receipt.json"] {
+            cluster.run_command(&format!("verify {file_name} --genesis genesis.json"));
+        }
     }
 }
 
@@ -130,6 +137,18 @@ fn block_that_the_polled_core_locked_under_rule_version_2_commits() {
 #[test]
 fn block_that_the_optional_leased_core_locked_commits() {
     check_locked_block("commit-218feb5/leased", 100_000 - 1 - 3);
+}
+
+#[test]
+fn block_that_voting_state_version_3_locked_commits() {
+    check_locked_block("commit-b405ee9/lock", 100_000 - 1 - 3 - 4);
+}
+
+#[test]
+fn checkpoint_file_version_2_restores_the_state() {
+    let cluster = UpgradedCluster::start_without("commit-b405ee9/checkpoint", &["node-0/data/state.snapshot"]);
+    cluster.check_ids();
+    assert_eq!(get_stock(&cluster.get_ready_client(0), 2, "rice"), cluster.expected["rice_stock_of_depot_2"]);
 }
 
 #[test]
