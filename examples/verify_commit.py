@@ -14,7 +14,7 @@ import urllib.error
 import urllib.request
 import uuid
 from collections.abc import Iterable
-from functools import reduce
+from functools import cache, reduce
 from pathlib import Path
 from typing import Any
 
@@ -22,7 +22,7 @@ from blake3 import blake3
 from py_ecc.bls.g2_primitives import subgroup_check
 from py_ecc.bls.hash_to_curve import hash_to_G1
 from py_ecc.bls.point_compression import decompress_G1, decompress_G2
-from py_ecc.bls.typing import G1Compressed, G2Compressed
+from py_ecc.bls.typing import G1Compressed, G2Compressed, G2Uncompressed
 from py_ecc.optimized_bls12_381.optimized_curve import G2, add
 from py_ecc.optimized_bls12_381.optimized_pairing import pairing
 
@@ -63,6 +63,11 @@ def compute_hash(domain: str, parts: Iterable[bytes]) -> bytes:
     return blake3(f"slotledger/1/{domain}".encode() + b"".join(parts)).digest()
 
 
+@cache
+def decompress_public_key(key: bytes) -> G2Uncompressed:
+    return decompress_G2(G2Compressed((int.from_bytes(key[:48]), int.from_bytes(key[48:]))))
+
+
 def verify_certificate(block: Json, chain_id: bytes, committee: Committee) -> None:
     """Check that a quorum of `committee` signed `block["header"]`."""
     header, aggregate = block["header"], block["certificate"]["aggregate"]
@@ -78,9 +83,7 @@ def verify_certificate(block: Json, chain_id: bytes, committee: Committee) -> No
     domain = b"slotledger/2/finalize" if child_hash else b"slotledger/1/finalize"
     message = domain + chain_id + height + voting_round + block_hash + state_root + child_hash
 
-    public_keys = (committee[signer][0] for signer in signers)
-    key_halves = (G2Compressed((int.from_bytes(key[:48]), int.from_bytes(key[48:]))) for key in public_keys)
-    key_sum = reduce(add, map(decompress_G2, key_halves))
+    key_sum = reduce(add, (decompress_public_key(committee[signer][0]) for signer in signers))
     signature = decompress_G1(G1Compressed(int(aggregate["signature"], 16)))
     # py_ecc annotates the hash constructor as a hash object.
     message_point = hash_to_G1(message, SIGNATURE_DOMAIN, hashlib.sha256)  # type: ignore[arg-type]

@@ -7,7 +7,7 @@ import sys
 from pathlib import Path
 
 from .checker import check_history
-from .formats import read_endpoints, read_exchanges, read_faults
+from .formats import read_exchanges, read_faults
 from .history import History
 from .local_run import FAULT_LOG_FILE, RECORD_FILE, LocalCluster
 from .mutations import check_mutations
@@ -31,7 +31,8 @@ def create_parser() -> argparse.ArgumentParser:
     provision.add_argument("--medium-address", required=True, metavar="IP:PORT")
     provision.add_argument("node_addresses", nargs="+", metavar="IP:PORT", help="each node's HTTP address")
     record = commands.add_parser("record", parents=[load], help="run clients against a new ledger and record them")
-    record.add_argument("--manifest", type=Path, required=True, help="a cluster.json")
+    record.add_argument("--program", type=Path, required=True, help="the executable for the officers' operations")
+    record.add_argument("--manifest", type=Path, required=True, help="the cluster.json that `provision` wrote")
     record.add_argument("--output", type=Path, required=True, help="the record, as gzipped JSON lines")
     check = commands.add_parser("check", help="check a record against each promise")
     check.add_argument("--genesis", type=Path, required=True)
@@ -63,7 +64,8 @@ def run_command(arguments: argparse.Namespace) -> bool:
         medium_addresses = [arguments.medium_address] * len(arguments.node_addresses)
         provision_cluster(arguments.program, output, arguments.node_addresses, medium_addresses)
     else:
-        asyncio.run(record_cluster(read_endpoints(arguments.manifest), get_load(arguments), output))
+        program, manifest = arguments.program.resolve(), arguments.manifest.resolve()
+        asyncio.run(record_cluster(program, manifest, get_load(arguments), output))
     return True
 
 

@@ -26,7 +26,9 @@ CHECKS: list[Check] = [
     timing_checks.check_deadline,
     timing_checks.check_admission,
     timing_checks.check_outage_recovery,
+    timing_checks.check_catch_up,
     timing_checks.check_stall_reports,
+    timing_checks.check_lost_disk_reports,
 ]
 
 
@@ -36,6 +38,12 @@ def check_history(history: History) -> bool:
     print(f"{history.node_count} nodes, {len(history.blocks)} blocks, {len(history.submissions)} entries")
     print(f"{len(history.exchanges)} exchanges by HTTP status: {dict(statuses)}")
     print(f"{sum(map(bool, history.gaps.values()))} nodes installed a checkpoint")
+    outcomes = Counter(
+        (each["kind"], each["outcome"]) for block in history.blocks.values() for each in block["entries"]
+    )
+    kinds = sorted({kind for kind, _ in outcomes})
+    counts = (f"{kind} {outcomes[kind, 'applied']}/{outcomes[kind, 'rejected']}" for kind in kinds)
+    print(f"applied/rejected: {', '.join(counts)}")
     is_passing = True
     for check in CHECKS:
         observations = list(check(history))

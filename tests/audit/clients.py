@@ -10,6 +10,8 @@ import aiohttp
 from .formats import ENTRIES_PATH, Endpoint, Exchange, Json
 
 RECORDED_HEADERS = ("content-type", "retry-after", "slotledger-height")
+# These fields of a status list every depot, and no check reads them.
+OMITTED_STATUS_FIELDS = ("depots", "heard_nodes", "voters")
 REPLY_TIMEOUT_S = 10
 COMMIT_WAIT_S = 10
 RETRY_DELAY_S = 1
@@ -48,6 +50,8 @@ class Transport:
         except (aiohttp.ClientError, TimeoutError) as error:
             exchange.reply = {"error": type(error).__name__}
         exchange.received_s = self.get_time_s()
+        if path == "/v1/status":
+            exchange.reply = {name: each for name, each in exchange.reply.items() if name not in OMITTED_STATUS_FIELDS}
         self.highest_height = max(self.highest_height, exchange.get_node_height() or 0)
         self.record_file.write(json.dumps(vars(exchange)) + "\n")
         return exchange
@@ -101,11 +105,13 @@ class DepotClient(Client):
                 first_tried_height = self.first_tried_heights.setdefault(request["id"], self.height)
                 body = request | {"first_tried_height": first_tried_height} if is_retry else request
                 exchange = await self.call_node(self.node, ENTRIES_PATH, {}, body)
-                if not await wait_after_refusal(exchange):
+                if exchange.status == 428 and not is_retry:
+                    self.first_tried_heights[request["id"]] = int(exchange.headers["slotledger-height"])
+                elif not await wait_after_refusal(exchange):
                     return exchange
 
-    async def commit_entry(self, request: Json) -> None:
-        """Return once `request` is committed, unknown or refused for good."""
+    async def commit_entry(self, request: Json) -> Json:
+        """Return the last reply once `request` is committed, unknown or refused for good."""
         exchange = await self.submit_entry(request)
         while exchange.is_success() and exchange.reply["status"] == "pending":
             async with self.wait_semaphore:
@@ -113,3 +119,4 @@ class DepotClient(Client):
                 exchange = await self.call_until_answered(self.node, f"{ENTRIES_PATH}/{request['id']}", query)
             if exchange.status == 404:
                 exchange = await self.submit_entry(request)
+        return exchange.reply

@@ -8,10 +8,15 @@ from pathlib import Path
 from typing import Any, Literal
 
 Json = dict[str, Any]
-Content = tuple[str, str | None, int | None, int | None, int | None]
-FaultKind = Literal["crash", "wipe", "rollback", "pause", "cut_off", "slow_disk", "clock_step"]
+Content = str
+FaultKind = Literal["crash", "wipe", "rollback", "pause", "cut_off", "slow_disk", "clock_step", "hostile"]
 
 ENTRIES_PATH = "/v1/entries"
+COMMITTEE_CHANGES_PATH = "/v1/committee/changes"
+CONTENT_FIELDS = (
+    *("kind", "item", "quantity", "lines", "lot", "expires_on", "household", "recipient", "new_card", "issued_on"),
+    *("counterparty", "waybill", "reference", "loss_reason", "target_sequence"),
+)
 
 
 @dataclass(frozen=True)
@@ -54,12 +59,16 @@ class Exchange:
 
 @dataclass(frozen=True)
 class Fault:
-    """A fault of `nodes`. `start_s` is taken just before it is injected, and `end_s` just before it is undone."""
+    """A fault of `nodes`. `start_s` is taken just before it is injected, and `end_s` just before it is undone.
+
+    A lost disk lacks the history from `disk_time_s` on: the time of its copy or archive, or else the whole history.
+    """
 
     kind: FaultKind
     nodes: list[int]
     start_s: float
     end_s: float
+    disk_time_s: float = 0
 
     def is_disk_lost(self) -> bool:
         return self.kind in ("wipe", "rollback")
@@ -70,7 +79,7 @@ class Fault:
 
 def get_content(entry: Json) -> Content:
     """Return the fields that identify a request or a block's entry, apart from its id."""
-    return entry["kind"], entry.get("item"), entry.get("quantity"), entry.get("household"), entry.get("counterparty")
+    return json.dumps({name: entry[name] for name in CONTENT_FIELDS if name in entry}, sort_keys=True)
 
 
 def read_endpoints(manifest_path: Path) -> list[Endpoint]:

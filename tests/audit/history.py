@@ -6,12 +6,13 @@ from dataclasses import dataclass, field
 from functools import cached_property
 from math import inf
 
-from .formats import ENTRIES_PATH, Content, Exchange, Fault, Json, get_content
+from .formats import COMMITTEE_CHANGES_PATH, ENTRIES_PATH, Content, Exchange, Fault, Json, get_content
 
 # Whether the promise held in one case, and the message to print if it did not.
 Observations = Iterator[tuple[bool, str]]
 
-SYSTEM_KINDS = ("boot", "calendar")
+# Nodes and the `admin submit` command create these kinds, so the record has no request for them.
+SYSTEM_KINDS = ("boot", "calendar", "admin")
 
 
 @dataclass
@@ -33,11 +34,24 @@ class Submission:
 
 @dataclass
 class History:
-    """`exchanges` are in order of arrival."""
+    """`exchanges` are in order of arrival. Those about a depot's entries end when its node turns hostile."""
 
     genesis: Json
     exchanges: list[Exchange]
     faults: list[Fault]
+
+    def __post_init__(self) -> None:
+        self.exchanges = [
+            each
+            for each in self.exchanges
+            if not each.path.startswith(ENTRIES_PATH) or each.received_s < self.hostile_starts_s.get(each.node, inf)
+        ]
+
+    @cached_property
+    def hostile_starts_s(self) -> dict[int, float]:
+        """When each hostile node first turned hostile."""
+        faults = sorted((fault for fault in self.faults if fault.kind == "hostile"), key=lambda fault: -fault.start_s)
+        return {node: fault.start_s for fault in faults for node in fault.nodes}
 
     def get_successes(self, path_prefix: str) -> list[Exchange]:
         return [each for each in self.exchanges if each.is_success() and each.path.startswith(path_prefix)]
@@ -56,8 +70,12 @@ class History:
         return dict(sorted({each.reply["height"]: each.reply for each in self.get_successes("/v1/blocks/")}.items()))
 
     @cached_property
+    def committee_changes(self) -> list[Json]:
+        return [change for each in self.get_successes(COMMITTEE_CHANGES_PATH)[-1:] for change in each.reply["changes"]]
+
+    @cached_property
     def entry_heights(self) -> dict[tuple[int, Content], list[int]]:
-        """The height of each occurrence of a depot's content in the ledger, without the nodes' own entries."""
+        """The height of each occurrence of a depot's content in the ledger, without `SYSTEM_KINDS`."""
         heights = defaultdict(list)
         for height, block in self.blocks.items():
             for entry in block["entries"]:
@@ -117,4 +135,4 @@ class History:
 
 
 def is_valid_post(exchange: Exchange) -> bool:
-    return exchange.is_authorized and exchange.body is not None and exchange.body["quantity"] > 0
+    return exchange.is_authorized and exchange.body is not None and exchange.body.get("quantity", 0) >= 0

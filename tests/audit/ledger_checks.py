@@ -5,7 +5,7 @@ from collections import defaultdict
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
-from verify_commit import HEADER_HASHES, compute_hash, verify_certificate, verify_entries
+from verify_commit import HEADER_HASHES, Committee, compute_hash, verify_certificate, verify_entries
 
 from .formats import Exchange, Json
 from .history import History, Observations
@@ -14,8 +14,17 @@ from .model import ModelLedger
 READ_PATHS = ("/v1/balances", "/v1/households/")
 
 
-def find_certificate_error(genesis: Json, block: Json) -> str | None:
-    committee = [(bytes.fromhex(node["public_key"]), node["weight"]) for node in genesis["nodes"]]
+def get_committee(history: History, height: int) -> Committee:
+    """Return the signers of `height` according to the genesis and the changes that a node listed."""
+    keys_and_weights = [(node["public_key"], node["weight"]) for node in history.genesis["nodes"]]
+    for change in history.committee_changes:
+        if change["height"] < height:
+            committee = change["committee"]
+            keys_and_weights = list(zip(committee["public_keys"], committee["weights"], strict=True))
+    return [(bytes.fromhex(key), weight) for key, weight in keys_and_weights]
+
+
+def find_certificate_error(genesis: Json, block: Json, committee: Committee) -> str | None:
     try:
         verify_certificate(block, bytes.fromhex(genesis["chain_id"]), committee)
     except ValueError as error:
@@ -27,14 +36,15 @@ def check_certificates(history: History) -> Observations:
     """A quorum signed each block's state root, and the genesis file suffices to verify that."""
     replies = (exchange.reply for exchange in history.get_successes("/v1/blocks/"))
     blocks = {json.dumps([block["header"], block["certificate"]]): block for block in replies}.values()
+    committees = [get_committee(history, block["height"]) for block in blocks]
     with ProcessPoolExecutor() as executor:
-        errors = list(executor.map(partial(find_certificate_error, history.genesis), blocks))
+        errors = list(executor.map(partial(find_certificate_error, history.genesis), blocks, committees))
     for block, error in zip(blocks, errors, strict=True):
         yield error is None, f"block {block['height']}: {error}"
 
 
 def check_hash_chain(history: History) -> Observations:
-    """The blocks form one chain without gaps, whose hashes cover the entries and outcomes."""
+    """The blocks form one chain without gaps, whose hashes cover the entries, outcomes and next signers."""
     chain_id = bytes.fromhex(history.genesis["chain_id"])
     for height, block in history.blocks.items():
         header, parent = block["header"], history.blocks.get(height - 1, {})
@@ -42,6 +52,8 @@ def check_hash_chain(history: History) -> Observations:
         block_hash = compute_hash("header", [chain_id, height.to_bytes(8), *hashes]).hex()
         is_linked = height == 1 or header["parent_hash"] == parent.get("block_hash")
         is_covered = (block_hash, header["state_root"]) == (block["block_hash"], block["state_root"])
+        signers = (key + weight.to_bytes(2) for key, weight in get_committee(history, height + 1))
+        is_covered &= compute_hash("committee", signers).hex() == header["next_committee_hash"]
         try:
             verify_entries(block)
         except ValueError as error:
@@ -82,7 +94,10 @@ def is_read_correct(exchange: Exchange, model: ModelLedger) -> bool:
         expected_stock = {key: stock for key, stock in model.stock.items() if depot in (None, key[0])}
         return {(row["depot"], row["item"]): row["stock"] for row in exchange.reply["balances"]} == expected_stock
     card = int(exchange.path.rpartition("/")[2])
-    expected_usage = {item: model.usage[card, item] for item, limit in model.limits.items() if limit is not None}
+    if card in model.replaced_cards:
+        return (exchange.reply["status"], exchange.reply["allowances"]) == ("replaced", [])
+    household = model.get_household(card)
+    expected_usage = {item: model.usage[household, item] for item, limit in model.limits.items() if limit is not None}
     return {row["item"]: row["used"] for row in exchange.reply["allowances"]} == expected_usage
 
 
@@ -96,7 +111,7 @@ def check_ledger_rules(history: History) -> Observations:
     for height in sorted({*reads, *history.blocks}):
         for entry in history.blocks.get(height, {}).get("entries", []):
             expected = model.apply_entry(entry)
-            yield entry["outcome"] == expected, f"block {height}, index {entry['index']}: expected {expected}"
+            yield entry["outcome"] == expected, f"block {height}: expected {expected} for {entry}"
         for exchange in reads[height]:
             yield is_read_correct(exchange, model), f"{exchange.describe_request()}: wrong for height {height}"
 

@@ -54,6 +54,7 @@ class LocalCluster:
             recorder = subprocess.Popen(
                 [
                     *(sys.executable, "-m", "audit", "record", f"--output={self.output_directory / RECORD_FILE}"),
+                    f"--program={self.program}",
                     f"--manifest={self.output_directory / 'cluster.json'}",
                     *(f"--{name.replace('_', '-')}={value}" for name, value in vars(self.load).items()),
                 ],

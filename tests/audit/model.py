@@ -1,36 +1,193 @@
-"""The five basic entry kinds of docs/ledger.md within the first ration period, written apart from the product."""
+"""The rules of docs/ledger.md that the workload reaches within the first ration period, written apart from the product.
+
+It relies on the workload's restrictions: no counted or lot-tracked item is reversed, no lot expires, and late issues
+and card replacements follow the officers' operations.
+"""
 
 from collections import Counter
+from dataclasses import dataclass, field
+from typing import TypeVar
 
 from .formats import Json
 from .history import SYSTEM_KINDS
+from .workload import REGISTERED_CARDS
+
+Key = TypeVar("Key")
+
+MAX_CARD_REPLACEMENTS = 5
+
+
+@dataclass
+class Waybill:
+    receiver: int
+    remainder: Counter[str]
+
+
+@dataclass
+class Effect:
+    """What an entry adds to its depot's stock by item, and to the usage by household and item."""
+
+    stock: Counter[str] = field(default_factory=Counter)
+    usage: Counter[tuple[int, str]] = field(default_factory=Counter)
+
+
+def get_goods(entry: Json) -> Counter[str]:
+    return Counter({line["item"]: line["quantity"] for line in entry.get("lines", [entry])})
+
+
+def negate_counts(counts: Counter[Key]) -> Counter[Key]:
+    return Counter({key: -count for key, count in counts.items()})
 
 
 class ModelLedger:
+    """Each `execute_*` method returns the effect of its entry, or None and changes nothing if that is rejected."""
+
     def __init__(self, genesis: Json) -> None:
         self.limits = {item["code"]: item.get("household_limit") for item in genesis["items"]}
         depots = range(len(genesis["nodes"]))
-        self.stock = {(depot, item["code"]): item["opening_stock"] for depot in depots for item in genesis["items"]}
+        self.stock = {
+            (depot, item["code"]): item.get("opening_stock", 0) for depot in depots for item in genesis["items"]
+        }
         self.usage: Counter[tuple[int, str]] = Counter()
-        self.in_transit: Counter[tuple[int, int, str]] = Counter()
+        self.next_sequences: Counter[int] = Counter()
+        # The workload has only one lot, so this is indexed by depot.
+        self.expiry_dates: dict[int, str] = {}
+        # These two are indexed by depot and sequence number.
+        self.waybills: dict[tuple[int, int], Waybill] = {}
+        self.reversible_effects: dict[tuple[int, int], Effect] = {}
+        # A household is named by its first card.
+        self.households = {card: card for card in REGISTERED_CARDS}
+        self.replaced_cards: set[int] = set()
+        # The position of the flag of each depot and card. The workload reverses no flag.
+        self.flags: dict[tuple[int, int], tuple[int, int]] = {}
+
+    def get_household(self, card: int) -> int:
+        return self.households.get(card, card)
 
     def apply_entry(self, entry: Json) -> str:
         """Apply one of a block's entries and return its outcome."""
-        if entry["kind"] in SYSTEM_KINDS:
-            return "applied"
-        kind, depot, item, quantity = entry["kind"], entry["depot"], entry["item"], entry["quantity"]
-        is_outgoing = kind in ("issue", "transfer", "write_off")
-        if is_outgoing and self.stock[depot, item] < quantity:
+        depot = entry["depot"]
+        position = (depot, self.next_sequences[depot])
+        self.next_sequences[depot] += 1
+        if (effect := self.execute_entry(entry, position)) is None:
             return "rejected"
-        if kind == "issue" and self.limits[item] is not None:
-            if self.usage[entry["household"], item] + quantity > self.limits[item]:
-                return "rejected"
-            self.usage[entry["household"], item] += quantity
-        elif kind == "transfer":
-            self.in_transit[depot, entry["counterparty"], item] += quantity
-        elif kind == "confirm":
-            if self.in_transit[entry["counterparty"], depot, item] < quantity:
-                return "rejected"
-            self.in_transit[entry["counterparty"], depot, item] -= quantity
-        self.stock[depot, item] += -quantity if is_outgoing else quantity
+        for item, change in effect.stock.items():
+            self.stock[depot, item] += change
+        self.usage.update(effect.usage)
+        self.reversible_effects[position] = effect
         return "applied"
+
+    def execute_entry(self, entry: Json, position: tuple[int, int]) -> Effect | None:
+        depot = entry["depot"]
+        match entry["kind"]:
+            case kind if kind in SYSTEM_KINDS:
+                return Effect()
+            case "flag":
+                is_first = self.flags.setdefault((depot, entry["household"]), position) == position
+                return Effect() if is_first else None
+            case "receive":
+                return self.execute_receive(entry)
+            case "count":
+                return Effect(Counter({entry["item"]: entry["quantity"] - self.stock[depot, entry["item"]]}))
+            case "correct_expiry":
+                return self.execute_correct_expiry(entry)
+            case "issue" | "basket" | "late_issue" | "transfer" | "write_off":
+                return self.execute_withdrawal(entry, position)
+            case "confirm":
+                return self.execute_confirm(entry)
+            case "return":
+                return self.execute_return(entry, position)
+            case "reverse":
+                return self.execute_reverse(entry)
+            case "replace_card":
+                return self.execute_replace_card(entry)
+        raise ValueError(f"the model has no rule for {entry}")
+
+    def has_stock_for(self, depot: int, effect: Effect) -> bool:
+        return all(self.stock[depot, item] + change >= 0 for item, change in effect.stock.items())
+
+    def execute_withdrawal(self, entry: Json, position: tuple[int, int]) -> Effect | None:
+        goods = get_goods(entry)
+        effect = Effect(negate_counts(goods))
+        if "household" in entry:
+            household = self.get_household(entry["household"])
+            effect.usage.update({(household, item): goods[item] for item in goods if self.limits[item] is not None})
+            is_over_limit = any(self.usage[key] + used > self.limits[key[1]] for key, used in effect.usage.items())
+            if entry["kind"] != "late_issue" and (is_over_limit or entry["household"] in self.replaced_cards):
+                return None
+        if not self.has_stock_for(entry["depot"], effect):
+            return None
+        if entry["kind"] == "transfer":
+            self.waybills[position] = Waybill(entry["counterparty"], goods)
+        return effect
+
+    def get_expiry_date(self, entry: Json) -> str | None:
+        """Return the date of the entry's lot, or None if its depot has no stock of it."""
+        return self.expiry_dates[entry["depot"]] if self.stock[entry["depot"], entry["item"]] else None
+
+    def execute_receive(self, entry: Json) -> Effect | None:
+        if "lot" in entry:
+            if self.get_expiry_date(entry) not in (None, entry["expires_on"]):
+                return None
+            self.expiry_dates[entry["depot"]] = entry["expires_on"]
+        return Effect(get_goods(entry))
+
+    def execute_correct_expiry(self, entry: Json) -> Effect | None:
+        if self.get_expiry_date(entry) in (None, entry["expires_on"]):
+            return None
+        self.expiry_dates[entry["depot"]] = entry["expires_on"]
+        return Effect()
+
+    def execute_confirm(self, entry: Json) -> Effect | None:
+        goods = get_goods(entry)
+        waybills = [
+            waybill
+            for (sender, sequence), waybill in self.waybills.items()
+            if (sender, waybill.receiver) == (entry["counterparty"], entry["depot"])
+            and entry.get("waybill", sequence) == sequence
+        ]
+        if not goods <= sum((waybill.remainder for waybill in waybills), Counter[str]()):
+            return None
+        unconfirmed = goods.copy()
+        for waybill in waybills:
+            confirmed = waybill.remainder & unconfirmed
+            waybill.remainder -= confirmed
+            unconfirmed -= confirmed
+            if "loss_reason" in entry:
+                del waybill.remainder[entry["item"]]
+        return Effect(goods)
+
+    def execute_return(self, entry: Json, position: tuple[int, int]) -> Effect | None:
+        sender = entry["counterparty" if "counterparty" in entry else "depot"]
+        waybill = self.waybills.get((sender, entry["waybill"]))
+        if waybill is None or not waybill.remainder:
+            return None
+        remainder, waybill.remainder = waybill.remainder, Counter()
+        if sender == entry["depot"]:
+            return Effect(remainder)
+        self.waybills[position] = Waybill(sender, remainder)
+        return Effect()
+
+    def execute_reverse(self, entry: Json) -> Effect | None:
+        target = (entry["depot"], entry["target_sequence"])
+        if (original := self.reversible_effects.get(target)) is None:
+            return None
+        effect = Effect(negate_counts(original.stock), negate_counts(original.usage))
+        is_waybill_used = target in self.waybills and self.waybills[target].remainder != effect.stock
+        if is_waybill_used or not self.has_stock_for(entry["depot"], effect):
+            return None
+        self.waybills.pop(target, None)
+        del self.reversible_effects[target]
+        return effect
+
+    def execute_replace_card(self, entry: Json) -> Effect | None:
+        card, new_card = entry["household"], entry["new_card"]
+        if card not in self.households or card in self.replaced_cards or new_card in self.households:
+            return None
+        household = self.households[card]
+        is_new_card_used = any(self.usage[new_card, item] for item in self.limits)
+        if is_new_card_used or list(self.households.values()).count(household) > MAX_CARD_REPLACEMENTS:
+            return None
+        self.households[new_card] = household
+        self.replaced_cards.add(card)
+        return Effect()

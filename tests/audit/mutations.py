@@ -6,7 +6,7 @@ from dataclasses import replace
 
 from . import ledger_checks, submission_checks, timing_checks
 from .checker import CHECKS, Check
-from .formats import Exchange, Fault, Json
+from .formats import COMMITTEE_CHANGES_PATH, Exchange, Fault, Json
 from .history import History, Submission
 
 Mutation = Callable[[History], None]
@@ -23,6 +23,7 @@ def find_committed_submission(history: History) -> Submission:
         submission
         for submission in history.submissions.values()
         if submission.get_replies("pending")
+        and "quantity" in submission.content
         and len(submission.get_replies("committed")) > 1
         and not history.is_disk_lost_between(submission.depot, 0, history.exchanges[-1].received_s)
     )
@@ -64,6 +65,13 @@ def remove_entry_from_block(history: History) -> None:
 @register_mutation(ledger_checks.check_hash_chain)
 def remove_block(history: History) -> None:
     history.exchanges[:] = [each for each in history.exchanges if each.path != "/v1/blocks/2"]
+
+
+@register_mutation(ledger_checks.check_hash_chain)
+def list_uncertified_committee(history: History) -> None:
+    keys = [node["public_key"] for node in history.genesis["nodes"]]
+    change = {"height": 1, "committee": {"public_keys": keys[::-1], "weights": [1] * len(keys)}}
+    history.get_successes(COMMITTEE_CHANGES_PATH)[-1].reply["changes"].append(change)
 
 
 @register_mutation(ledger_checks.check_agreement)
@@ -186,9 +194,20 @@ def never_resume_after_blackout(history: History) -> None:
     history.faults.append(Fault("crash", list(range(history.node_count)), end_s, end_s))
 
 
+@register_mutation(timing_checks.check_catch_up)
+def never_catch_up(history: History) -> None:
+    end_s = history.exchanges[-1].received_s
+    history.faults[:] = [Fault("pause", [0], end_s, end_s)]
+
+
 @register_mutation(timing_checks.check_stall_reports)
 def hide_stall(history: History) -> None:
     history.get_successes("/v1/status")[-1].reply |= {"state": "ready", "commit_age_us": 60_000_000}
+
+
+@register_mutation(timing_checks.check_lost_disk_reports)
+def report_lost_disks_with_a_quorum(history: History) -> None:
+    history.get_successes("/v1/status")[-1].reply["state"] = "disks_lost"
 
 
 def count_violations(check: Check, history: History) -> int:

@@ -12,8 +12,9 @@ from typing import Any
 import aiohttp
 
 from .clients import Client, DepotClient, Transport
-from .formats import ENTRIES_PATH, Endpoint, Json
-from .workload import SHARED_CARD_COUNT, generate_entries
+from .formats import COMMITTEE_CHANGES_PATH, ENTRIES_PATH, Endpoint, Json, read_endpoints
+from .officers import run_operations
+from .workload import SHARED_CARDS, Workload, generate_arrivals
 
 READER_COUNT = 8
 READ_INTERVAL_S = 0.2
@@ -35,6 +36,7 @@ class Load:
 
 class Recorder:
     def __init__(self, nodes: list[Endpoint], transport: Transport, load: Load) -> None:
+        self.workload = Workload(len(nodes), random.Random(load.seed))
         self.nodes = nodes
         self.transport = transport
         self.load = load
@@ -42,10 +44,13 @@ class Recorder:
         self.depots = [DepotClient(node, transport) for node in nodes]
         self.requests: list[tuple[DepotClient, Json]] = []
 
-    async def record_run(self) -> None:
+    async def record_run(self, program: Path, officer_key: Path) -> None:
         await self.run_phase("start", map(self.wait_until_ready, self.nodes))
         readers = [self.read_randomly(Client(f"reader-{index}", self.transport)) for index in range(READER_COUNT)]
         background_tasks = [asyncio.create_task(job) for job in [*readers, *map(self.monitor_node, self.nodes)]]
+        background_tasks.append(asyncio.create_task(self.enable_all_kinds(program, officer_key)))
+        if await self.has_rule_version_2():
+            await self.wait_for_tasks("operations", background_tasks[-1:])
         print(LOAD_STARTED_LINE, flush=True)
         await self.wait_for_tasks("drain", await self.generate_load())
         await self.run_phase("retry", (depot.commit_entry(request) for depot, request in self.requests))
@@ -56,7 +61,7 @@ class Recorder:
                 task.result()
         await self.run_phase("history", [self.read_history()])
 
-    async def run_phase(self, name: str, jobs: Iterable[Coroutine[Any, Any, None]]) -> None:
+    async def run_phase(self, name: str, jobs: Iterable[Coroutine[Any, Any, Any]]) -> None:
         await self.wait_for_tasks(name, [asyncio.create_task(job) for job in jobs])
 
     async def wait_for_tasks(self, phase_name: str, tasks: list[asyncio.Task[None]]) -> None:
@@ -71,24 +76,43 @@ class Recorder:
     async def wait_until_ready(self, node: Endpoint) -> None:
         await self.depots[node.index].call_until_answered(node, "/v1/balances", {"depot": node.index})
 
+    async def has_rule_version_2(self) -> bool:
+        """Return whether every node reports rule version 2 or later. Release 0.1.0 reports none."""
+        client = Client("officers", self.transport)
+        for node in self.nodes:
+            if (await client.call_node(node, "/v1/status", {})).reply.get("rule_version", 1) < 2:
+                return False
+        return True
+
+    async def enable_all_kinds(self, program: Path, officer_key: Path) -> None:
+        """Wait for the end of an upgrade, and run the operations that the later entry kinds need."""
+        while not await self.has_rule_version_2():
+            await asyncio.sleep(MONITOR_INTERVAL_S)
+        await run_operations(program, officer_key, self.nodes[0])
+        status = await Client("officers", self.transport).call_until_answered(self.nodes[0], "/v1/status", {})
+        self.workload.ledger_date = status.reply["date"]
+
     async def generate_load(self) -> list[asyncio.Task[None]]:
         start_s, tasks = self.transport.get_time_s(), []
-        # The workload has its own generator, so that it does not depend on the order in which replies arrive.
-        entries = generate_entries(
+        # The arrivals have their own generator, so that they do not depend on the order in which replies arrive.
+        arrivals = generate_arrivals(
             len(self.nodes), self.load.rate_per_s, self.load.duration_s, random.Random(self.load.seed)
         )
-        for number, (time_s, depot, entry) in enumerate(entries):
+        for time_s, depot, kind, entry_count in arrivals:
             await asyncio.sleep(start_s + time_s - self.transport.get_time_s())
-            request = entry | {"id": f"audit-{number}"}
-            self.requests.append((self.depots[depot], request))
-            tasks.append(asyncio.create_task(self.run_submission(self.depots[depot], request)))
+            for entry in self.workload.create_entries(depot, kind, entry_count):
+                request = entry | {"id": f"audit-{len(self.requests)}"}
+                self.requests.append((self.depots[depot], request))
+                tasks.append(asyncio.create_task(self.run_submission(self.depots[depot], request)))
         return tasks
 
     async def run_submission(self, depot: DepotClient, request: Json) -> None:
         """Commit `request`, sometimes with a concurrent repetition, and sometimes followed by invalid variants."""
         repetition_count = 2 if self.generator.random() < REPEAT_PROBABILITY else 1
-        await asyncio.gather(*(depot.commit_entry(request) for _ in range(repetition_count)))
-        if self.generator.random() < INVALID_REQUEST_PROBABILITY:
+        replies = await asyncio.gather(*(depot.commit_entry(request) for _ in range(repetition_count)))
+        if replies[0].get("status") == "committed":
+            self.workload.record_commit(depot.node.index, request, replies[0]["sequence"])
+        if "quantity" in request and self.generator.random() < INVALID_REQUEST_PROBABILITY:
             other_content = request | {"quantity": request["quantity"] + 1000}
             await depot.call_node(depot.node, ENTRIES_PATH, {}, other_content)
             await depot.call_node(depot.node, ENTRIES_PATH, {}, request | {"id": "malformed", "quantity": -1})
@@ -103,7 +127,7 @@ class Recorder:
             if self.generator.random() < 0.5:
                 path, query["depot"] = "/v1/balances", self.generator.randrange(len(self.nodes))
             else:
-                path = f"/v1/households/{self.generator.randrange(SHARED_CARD_COUNT)}"
+                path = f"/v1/households/{self.generator.choice(SHARED_CARDS)}"
             await client.call_node(self.generator.choice(self.nodes), path, query)
             await asyncio.sleep(READ_INTERVAL_S)
 
@@ -133,10 +157,12 @@ class Recorder:
             path, query = f"/v1/blocks/{height}", {"min_height": client.height or last_height}
             while not (await client.call_node(self.generator.choice(self.nodes), path, query)).is_success():
                 await asyncio.sleep(READ_INTERVAL_S)
+        await client.call_until_answered(self.nodes[0], COMMITTEE_CHANGES_PATH, {"min_height": last_height})
 
 
-async def record_cluster(nodes: list[Endpoint], load: Load, record_path: Path) -> None:
+async def record_cluster(program: Path, manifest_path: Path, load: Load, record_path: Path) -> None:
     """Write the exchanges of one run to `record_path`, as compressed JSON lines. The ledger must be new."""
+    nodes, officer_key = read_endpoints(manifest_path), manifest_path.with_name("officer.key")
     async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as session:
         with gzip.open(record_path, "wt", compresslevel=3) as record_file:
-            await Recorder(nodes, Transport(session, record_file), load).record_run()
+            await Recorder(nodes, Transport(session, record_file), load).record_run(program, officer_key)

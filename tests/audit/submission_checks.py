@@ -32,7 +32,8 @@ def check_single_application(history: History) -> Observations:
         if post.body is not None and is_valid_post(post) and (post.status is None or post.is_success()):
             possible_ids[post.node, get_content(post.body)].add(post.body["id"])
     for key, heights in history.entry_heights.items():
-        yield len(heights) <= len(possible_ids[key]), f"{key} is at heights {heights} for ids {possible_ids[key]}"
+        if key[0] not in history.hostile_starts_s:
+            yield len(heights) <= len(possible_ids[key]), f"{key} is at heights {heights} for ids {possible_ids[key]}"
     owners: dict[tuple[int, int], str] = {}
     for submission in history.submissions.values():
         positions = {(each.reply["height"], each.reply["index"]) for each in submission.get_replies("committed")}
@@ -86,7 +87,8 @@ def check_completion(history: History) -> Observations:
     highest_height = 0
     for submission in history.submissions.values():
         last_reply = submission.exchanges[-1].reply
-        yield last_reply.get("status") in FINAL_STATUSES, f"{submission} ended with {last_reply}"
+        if submission.depot not in history.hostile_starts_s:
+            yield last_reply.get("status") in FINAL_STATUSES, f"{submission} ended with {last_reply}"
         highest_height = max([highest_height, *(each.reply["height"] for each in submission.get_replies("committed"))])
     final_heights = {each.node: each.reply["height"] for each in history.get_successes("/v1/balances")}
     for node in range(history.node_count):
@@ -108,9 +110,13 @@ def get_allowed_post_statuses(history: History, post: Exchange) -> set[int]:
         return {400, 422, 503}
     submission = history.submissions[post.node, post.body["id"]]
     is_disk_lost = history.is_disk_lost_between(post.node, submission.exchanges[0].sent_s, post.received_s)
+    may_need_height = "first_tried_height" not in post.body and (
+        history.is_disk_lost_between(post.node, 0, post.received_s) or history.gaps[post.node]
+    )
+    statuses = {200, 202, 429, 503} | ({428} if may_need_height else set())
     if is_disk_lost:
-        return {200, 202, 409, 429, 503}
-    return {200, 202, 429, 503} if submission.content == get_content(post.body) else {409, 503}
+        return statuses | {409}
+    return statuses if submission.content == get_content(post.body) else {409, 503}
 
 
 def check_refusals(history: History) -> Observations:

@@ -9,6 +9,7 @@ from .history import History, Observations, Submission
 
 DEADLINE_S = 45
 OUTAGE_RECOVERY_S = 60
+CATCH_UP_MARGIN_S = 30
 GUARANTEED_RATE_PER_S = 0.5
 
 
@@ -92,12 +93,43 @@ def check_outage_recovery(history: History) -> Observations:
         yield recovery_s <= OUTAGE_RECOVERY_S, f"the first commit came {recovery_s:.1f} s after the fault's end"
 
 
+def get_missing_history_start_s(history: History, node: int, time_s: float) -> float:
+    """Return since when `node` lacks history, through the faults from which it has not recovered at `time_s`."""
+    return min(
+        max(fault.disk_time_s, history.exchanges[0].sent_s) if fault.is_disk_lost() else fault.start_s
+        for fault in history.faults
+        if fault.kind != "clock_step"
+        and node in fault.nodes
+        and fault.start_s <= time_s < history.get_ready_time_s(node, fault.end_s)
+    )
+
+
+def check_catch_up(history: History) -> Observations:
+    """With at most f faulty nodes, a returning node is ready within the span of its missing history plus 30 s."""
+    assumptions = Assumptions(history)
+    for fault in (fault for fault in assumptions.faults if fault.kind != "hostile"):
+        for node in fault.nodes:
+            limit_s = fault.end_s - get_missing_history_start_s(history, node, fault.start_s) + CATCH_UP_MARGIN_S
+            duration_s = history.get_ready_time_s(node, fault.end_s) - fault.end_s
+            if assumptions.hold_between(node, fault.end_s, fault.end_s + min(duration_s, limit_s)):
+                description = f"node {node} after the {fault.kind} that ended at {fault.end_s:.1f}"
+                yield duration_s <= limit_s, f"{description}: ready in {duration_s:.1f} s, expected <= {limit_s:.1f}"
+
+
 def check_stall_reports(history: History) -> Observations:
     """A node that has seen no commit for 45 s does not report `ready`, and each status has an explanation."""
     for exchange in history.get_successes("/v1/status"):
         status = exchange.reply
         is_truthful = status["state"] != "ready" or status["commit_age_us"] < DEADLINE_S * 1e6
         yield is_truthful and bool(status["explanation"]), f"{exchange.describe_request()}: {status['explanation']}"
+
+
+def check_lost_disk_reports(history: History) -> Observations:
+    """No node reports `disks_lost`, whose remedy can fork the ledger, while at most f nodes are faulty."""
+    outage_intervals = Assumptions(history).outage_intervals
+    for exchange in history.get_successes("/v1/status"):
+        if not any(start_s <= exchange.received_s and exchange.sent_s < end_s for start_s, end_s in outage_intervals):
+            yield exchange.reply["state"] != "disks_lost", f"{exchange.describe_request()}: disks_lost"
 
 
 def summarize_seconds(values: list[float]) -> Json:

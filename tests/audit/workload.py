@@ -1,46 +1,147 @@
-"""Generates uneven traffic in which depots compete for the same households' allowances."""
+"""Generates counter traffic with every entry kind, in which depots compete for the same households' allowances."""
 
 import random
+from collections import defaultdict, deque
 from collections.abc import Iterator
 
 from .formats import Json
 
 HOUSEHOLD_COUNT = 200_000
-SHARED_CARD_COUNT = 40
+SHARED_CARDS = range(140)
+# The officers register these shared cards, which `replace_card` requires.
+REGISTERED_CARDS = range(40, 140)
 SHARED_CARD_PROBABILITY = 0.1
 TWIN_PROBABILITY = 0.01
-KIND_WEIGHTS = {"issue": 80, "receive": 5, "transfer": 6, "confirm": 6, "write_off": 3}
+MAX_VISIT_ENTRIES = 5
+RESHUFFLE_INTERVAL_S = 150
+# A visit has three entries on average, so three quarters of the entries are issues.
+BASIC_WEIGHTS = {"visit": 50, "basket": 8, "receive": 8, "transfer": 8, "confirm": 7, "write_off": 3, "count": 3}
+KIND_WEIGHTS = BASIC_WEIGHTS | {
+    "reverse": 4,
+    "late_issue": 2,
+    "return": 2,
+    "flag": 1,
+    "correct_expiry": 1,
+    "replace_card": 1,
+}
 ITEM_WEIGHTS = {"rice": 6, "diesel": 3, "paracetamol": 1}
+# No entry of these two items is reversed or late, so the rules for later counts and for single lots never decide.
+COUNTED_ITEM = "soap"
+LOT_GOODS = {"item": "amoxicillin", "lot": "AX-7"}
+EXPIRY_DATES = ("2098-01-31", "2099-07-31")
+REVERSED_KINDS = ("issue", "basket", "late_issue", "receive", "transfer", "write_off")
+TARGET_COUNT = 20
 
 
 def choose_weighted(weights: dict[str, int], generator: random.Random) -> str:
     return generator.choices(list(weights), list(weights.values()))[0]
 
 
-def generate_entries(
+def generate_arrivals(
     depot_count: int, rate_per_s: float, duration_s: float, generator: random.Random
-) -> Iterator[tuple[float, int, Json]]:
-    """Yield (time in seconds, depot, entry) with Poisson arrivals. The busiest of 150 depots has 18% of the load."""
-    depots = generator.sample(range(depot_count), depot_count)
+) -> Iterator[tuple[float, int, str, int]]:
+    """Yield (time in seconds, depot, key of `KIND_WEIGHTS`, entry count). The busiest of 150 depots has 18%."""
     zipf_weights = [1 / rank for rank in range(1, depot_count + 1)]
-    transfers: list[tuple[int, Json]] = []
-    time_s = 0.0
-    while (time_s := time_s + generator.expovariate(rate_per_s)) < duration_s:
-        depot = generator.choices(depots, zipf_weights)[0]
+    depots, time_s, reshuffle_s = list(range(depot_count)), 0.0, 0.0
+    while time_s < duration_s:
+        if time_s >= reshuffle_s:
+            generator.shuffle(depots)
+            reshuffle_s += RESHUFFLE_INTERVAL_S
         kind = choose_weighted(KIND_WEIGHTS, generator)
-        entry: Json = {"kind": kind, "item": choose_weighted(ITEM_WEIGHTS, generator)}
-        entry["quantity"] = generator.randint(1, 10 if kind == "issue" else 200)
-        if kind == "issue":
-            is_shared = generator.random() < SHARED_CARD_PROBABILITY
-            entry["household"] = generator.randrange(SHARED_CARD_COUNT if is_shared else HOUSEHOLD_COUNT)
-        elif kind == "confirm" and transfers:
-            source, transfer = transfers.pop(generator.randrange(len(transfers)))
-            depot, entry = transfer["counterparty"], transfer | {"kind": kind, "counterparty": source}
-        elif kind in ("transfer", "confirm"):
-            entry["counterparty"] = (depot + generator.randrange(1, depot_count)) % depot_count
-            if kind == "transfer":
-                transfers.append((depot, entry))
-        yield time_s, depot, entry
+        entry_count = generator.randint(1, MAX_VISIT_ENTRIES) if kind == "visit" else 1
+        yield time_s, generator.choices(depots, zipf_weights)[0], kind, entry_count
+        time_s += generator.expovariate(rate_per_s / entry_count)
+
+
+class Workload:
+    """Creates the entries of each arrival. Some refer to earlier ones, whose results `record_commit` supplies."""
+
+    def __init__(self, depot_count: int, generator: random.Random) -> None:
+        self.depot_count = depot_count
+        self.generator = generator
+        # Set once rule version 2 and the officers' operations are in force. Until then only `BASIC_WEIGHTS` apply.
+        self.ledger_date: str | None = None
+        self.cards = list(SHARED_CARDS)
+        self.targets: dict[int, deque[int]] = defaultdict(lambda: deque(maxlen=TARGET_COUNT))
+        self.waybills: dict[int, list[tuple[int, int, Json]]] = defaultdict(list)
+
+    def record_commit(self, depot: int, entry: Json, sequence: int) -> None:
+        if entry["kind"] in REVERSED_KINDS and entry.get("item") not in (COUNTED_ITEM, LOT_GOODS["item"]):
+            self.targets[depot].append(sequence)
+        if entry["kind"] == "transfer":
+            for party in (depot, entry["counterparty"]):
+                self.waybills[party].append((depot, sequence, entry))
+
+    def create_entries(self, depot: int, kind: str, entry_count: int) -> list[Json]:
+        if kind == "visit":
+            card = self.choose_card()
+            entries = [{"kind": "issue", "household": card} | self.choose_goods(10) for _ in range(entry_count)]
+        else:
+            is_available = kind in BASIC_WEIGHTS or self.ledger_date is not None
+            fields = self.create_fields(depot, kind) if is_available else None
+            entries = [{"kind": kind} | fields if fields else self.create_recipient_issue()]
         # Equal content under another id is a second entry, not a retry.
-        if generator.random() < TWIN_PROBABILITY:
-            yield time_s, depot, entry
+        return entries + entries[-1:] if self.generator.random() < TWIN_PROBABILITY else entries
+
+    def choose_card(self) -> int:
+        if self.generator.random() < SHARED_CARD_PROBABILITY:
+            return self.generator.choice(self.cards)
+        return random.Random(self.generator.randrange(HOUSEHOLD_COUNT)).randrange(10**8, 10**9)
+
+    def choose_goods(self, max_quantity: int) -> Json:
+        item = choose_weighted(ITEM_WEIGHTS, self.generator)
+        return {"item": item, "quantity": self.generator.randint(1, max_quantity)}
+
+    def choose_lines(self, max_quantity: int) -> list[Json]:
+        items = list(ITEM_WEIGHTS)[: self.generator.randint(2, len(ITEM_WEIGHTS))]
+        return [{"item": item, "quantity": self.generator.randint(1, max_quantity)} for item in items]
+
+    def create_recipient_issue(self) -> Json:
+        item = self.generator.choice([COUNTED_ITEM, LOT_GOODS["item"]])
+        return {"kind": "issue", "item": item, "quantity": self.generator.randint(1, 50), "recipient": "clinic"}
+
+    def create_fields(self, depot: int, kind: str) -> Json | None:
+        """Return the fields of an entry of `kind`, or None if `depot` has no earlier entry that it could name."""
+        generator = self.generator
+        match kind:
+            case "basket":
+                return {"household": self.choose_card(), "lines": self.choose_lines(10)}
+            case "receive" if generator.random() < 0.3:
+                return LOT_GOODS | {"quantity": generator.randint(1, 200), "expires_on": EXPIRY_DATES[0]}
+            case "receive" | "write_off":
+                return self.choose_goods(200)
+            case "transfer":
+                is_convoy = self.ledger_date is not None and generator.random() < 0.3
+                goods = {"lines": self.choose_lines(200), "reference": "TRK-1"} if is_convoy else self.choose_goods(200)
+                return goods | {"counterparty": (depot + generator.randrange(1, self.depot_count)) % self.depot_count}
+            case "confirm" | "return":
+                return self.create_waybill_fields(depot, kind)
+            case "count":
+                return {"item": COUNTED_ITEM, "quantity": generator.randint(1, 600)}
+            case "late_issue":
+                return self.choose_goods(10) | {"household": self.choose_card(), "issued_on": self.ledger_date}
+            case "correct_expiry":
+                return LOT_GOODS | {"expires_on": generator.choice(EXPIRY_DATES)}
+            case "replace_card":
+                card = generator.choice(self.cards[REGISTERED_CARDS.start :])
+                self.cards.append(10**9 + len(self.cards))
+                return {"household": card, "new_card": self.cards[-1]}
+            case "flag":
+                return {"household": self.choose_card()}
+        return {"target_sequence": generator.choice(self.targets[depot])} if self.targets[depot] else None
+
+    def create_waybill_fields(self, depot: int, kind: str) -> Json | None:
+        """Return the fields of a `confirm` or `return` of one of `depot`'s last waybills, which may be closed."""
+        waybills = [each for each in self.waybills[depot] if kind == "return" or each[0] != depot][-3:]
+        if not waybills:
+            return None
+        sender, sequence, transfer = self.generator.choice(waybills)
+        if kind == "return":
+            return {"waybill": sequence} | ({} if sender == depot else {"counterparty": sender})
+        if "lines" in transfer:
+            return {"counterparty": sender, "waybill": sequence, "lines": transfer["lines"]}
+        quantity = self.generator.choice([transfer["quantity"], (transfer["quantity"] + 1) // 2])
+        variants: list[Json] = [{}, {"waybill": sequence}, {"waybill": sequence, "loss_reason": "damaged"}]
+        return {"counterparty": sender, "item": transfer["item"], "quantity": quantity} | self.generator.choice(
+            variants
+        )
