@@ -58,8 +58,6 @@ pub struct Status {
     pub pending_count: usize,
     /// Whether frames arrive that no member sent on schedule, at a rate that suggests jamming.
     pub is_jamming_suspected: bool,
-    /// The nodes that signed two conflicting plans.
-    pub offenders: NodeSet,
     /// The nodes in whose windows invalid signatures or repair data arrived recently. This is no proof.
     pub suspects: NodeSet,
     /// The checkpoint that the node is downloading.

@@ -133,8 +133,8 @@ pub struct CoreStatus {
     pub pending_count: usize,
     /// Whether frames arrive out of schedule at a rate that suggests jamming.
     pub is_jamming_suspected: bool,
-    /// The nodes that signed two conflicting plans.
-    #[schema(value_type = Vec<u16>)]
+    /// Always empty, and kept for programs of release 0.1.0. It does not mean that no node is hostile: see `suspects`.
+    #[schema(value_type = Vec<u16>, deprecated)]
     pub offenders: Vec<NodeIndex>,
     /// The nodes in whose windows invalid data arrived recently. This is no proof.
     #[schema(value_type = Vec<u16>)]

@@ -12,7 +12,6 @@ const SEGMENT_LABELS = {
   heard: "Heard",
   unheard: "Not heard",
   inactive: "Not active",
-  offender: "Offender",
 };
 
 /**
@@ -57,7 +56,6 @@ function createSegment(depot, nodeCount) {
  */
 function classifyDepot(status, depot) {
   if (status.depots[depot]?.membership !== "member") return "inactive";
-  if (status.offenders.includes(depot)) return "offender";
   if (status.voters.includes(depot)) return "signed";
   return status.heard_nodes.includes(depot) ? "heard" : "unheard";
 }

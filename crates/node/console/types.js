@@ -188,7 +188,6 @@
  * @property {number} commit_age_us
  * @property {number} pending_count
  * @property {boolean} is_jamming_suspected
- * @property {number[]} offenders
  * @property {number[]} suspects
  * @property {Record<string, number>} counters
  * @property {{late_frame_count: number}} radio

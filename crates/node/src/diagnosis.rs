@@ -120,9 +120,6 @@ pub(crate) fn explain_state(state: Option<State>, status: &NodeStatus) -> String
     if status.core.is_jamming_suspected && !has_foreign_sender {
         sentences.push("Frames arrive out of schedule: the channel may be jammed.".into());
     }
-    if !status.core.offenders.is_empty() {
-        sentences.push(format!("Signed conflicting messages: {}.", list_names(status, &status.core.offenders)));
-    }
     sentences.extend(status.date_alarm.clone());
     sentences.join(" ")
 }

@@ -227,7 +227,6 @@ impl Node {
             commit_age_us: now - self.health.commit_time,
             pending_count: self.mempool.count_pending(),
             is_jamming_suspected: self.health.invalid_frames_end - now > JAMMING_PERIOD_US,
-            offenders: NodeSet::new(),
             suspects: self.grid.peers.suspects(),
             download: self.state_sync.get_status(),
             is_disk_lost: self.get_profile().is_disk_lost,

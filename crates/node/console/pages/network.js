@@ -71,7 +71,6 @@ function createTechnicalDetails(catalog) {
       ["Leader", formatDepots(status.leader === null ? [] : [status.leader])],
       ["Last commit", `${formatDuration(status.commit_age_us / 1000)} ago`],
       ["Pending at this depot", formatDecimal(status.pending_count)],
-      ["Proven offenders", formatDepots(status.offenders)],
       ["Suspects", formatDepots(status.suspects)],
       ["Software version", status.software_version],
       ["Rule version", String(status.rule_version)],
