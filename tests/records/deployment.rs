@@ -66,6 +66,10 @@ impl Deployment {
         (0..DEPOT_COUNT).for_each(|depot| self.wait_for_readiness(depot, true));
     }
 
+    pub fn get_pid(&self, depot: usize) -> u32 {
+        self.nodes[depot].as_ref().unwrap().get_pid()
+    }
+
     pub fn stop_node(&mut self, depot: usize) {
         self.nodes[depot] = None;
     }

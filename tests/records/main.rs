@@ -5,6 +5,7 @@ mod deployment;
 mod export;
 #[path = "../fixture/mod.rs"]
 mod fixture;
+mod host;
 mod month;
 mod proposals;
 mod story;

@@ -136,6 +136,29 @@ mod tests {
     }
 
     #[test]
+    fn forgery_rates_and_keystream_reuse_are_as_documented() {
+        let (cipher, start) = (create_cipher(2), GridTime(515_000));
+        let payloads = (0..=u16::MAX).map(|tag| [b"vote".as_slice(), &tag.to_le_bytes()].concat());
+        let starts = (0..32).map(|index| start + 100_000 * index);
+        let accepted_count: usize = starts
+            .map(|start| payloads.clone().filter(|it| cipher.open_lent(start, TOLERANCE_US, it).is_some()).count())
+            .sum();
+        // The expected number is 32 * 2^16 * 2^-15, with a standard deviation of 8.
+        assert!((40..=88).contains(&accepted_count), "{accepted_count}");
+        let get_keystream = |start, body: [u8; 8]| {
+            let payload = cipher.seal_lent(start, TOLERANCE_US, &body);
+            Vec::from_iter(body.iter().zip(payload).map(|(plain, encrypted)| plain ^ encrypted))
+        };
+        assert_ne!(get_keystream(start, [0; 8]), get_keystream(start, [1; 8]));
+        assert_ne!(get_keystream(start, [0; 8]), get_keystream(start + 100_000, [0; 8]));
+        let manual = include_str!("../../../docs/protocol.md");
+        for bit_count in [8 * OWNER_OVERHEAD_BYTES, 8 * LENT_OVERHEAD_BYTES - 1] {
+            assert!(manual.contains(&format!("2^-{bit_count}")), "protocol.md lacks the bound 2^-{bit_count}");
+        }
+        assert!(!manual.contains("no nonce"), "a frame's time is its nonce, and times can repeat");
+    }
+
+    #[test]
     fn owner_frame_is_bound_to_key_slot_ring_size_and_every_bit() {
         let cipher = create_cipher(2);
         let payload = cipher.seal_owner(7, 150, b"status");

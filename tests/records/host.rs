@@ -1,0 +1,89 @@
+//! What the commands and the node ask of a Linux host: syncs, memory and the wall clock.
+#![cfg(all(target_os = "linux", target_env = "gnu"))]
+
+use std::fs;
+use std::path::PathBuf;
+use std::process::Command;
+
+use crate::deployment::{CLERK, Deployment};
+use crate::fixture::{BackgroundProcess, TestCluster, create_command, expect_success};
+
+const HOUSEHOLD_COUNT: usize = 200_000;
+const MAX_RESIDENT_KIB: u64 = 64 << 10;
+/// glibc reserves 64 MiB for each further heap, and mimalloc reserves 1 GiB.
+const MAX_MAPPING_BYTES: u64 = 32 << 20;
+
+/// Compiles `tests/data/NAME.c` for `LD_PRELOAD`.
+fn compile_library(cluster: &TestCluster, name: &str) -> PathBuf {
+    let (library, source) =
+        (cluster.get_path(&format!("{name}.so")), format!("{}/tests/data/{name}.c", env!("CARGO_MANIFEST_DIR")));
+    expect_success(Command::new("cc").args(["-shared", "-fPIC", &source, "-o"]).arg(&library).output().unwrap());
+    library
+}
+
+#[test]
+fn a_node_and_a_client_commit_entries_with_a_clock_before_1970() {
+    let mut cluster = TestCluster::start(4);
+    let library = compile_library(&cluster, "clock_before_1970");
+    let (node, date) = (cluster.manifest().nodes[0].clone(), cluster.get_client(1).get_status().unwrap().date);
+    let create_preloaded_command = |cluster: &TestCluster| {
+        let mut command = create_command(&cluster.get_path(""));
+        command.env("LD_PRELOAD", &library).env("SLOTLEDGER_URL", &node.url).env("SLOTLEDGER_TOKEN", &node.token);
+        command
+    };
+    cluster.kill_node(0).unwrap();
+    let process = BackgroundProcess::start(create_preloaded_command(&cluster).args(&node.command[1..]));
+    cluster.wait_until_ready(0);
+    expect_success(
+        create_preloaded_command(&cluster).args(["submit", "receive", "rice", "5", "--id", "a"]).output().unwrap(),
+    );
+    let reply = cluster.get_client(0).get_entry("a", 0).unwrap().unwrap();
+    assert!(reply.is_applied() && reply.submitted_unix_ms == 0 && reply.date >= Some(date), "{reply:?}");
+    assert!(process.terminate().success());
+}
+
+#[test]
+fn commands_sync_each_file_before_its_rename_and_the_directory_after_it() {
+    let cluster = TestCluster::start(4);
+    let (directory, node) = (cluster.get_path("").canonicalize().unwrap(), &cluster.manifest().nodes[0]);
+    let library = compile_library(&cluster, "log_syncs");
+    for (command_line, file_names) in [
+        ("keygen --output files/officer", &["officer.key", "officer.pub"][..]),
+        ("admin propose set-weight 1 2 --output files/proposal.json", &["proposal.json"]),
+        ("export archive files/ledger.archive", &["ledger.archive"]),
+    ] {
+        let mut command = create_command(&directory);
+        command.env("LD_PRELOAD", &library).env("SLOTLEDGER_URL", &node.url).env("SLOTLEDGER_TOKEN", &node.token);
+        let output = command.args(command_line.split(' ')).output().unwrap();
+        let log = String::from_utf8(output.stderr.clone()).unwrap();
+        expect_success(output);
+        let directory_sync = format!("fsync {}/files/", directory.display());
+        let calls = Vec::from_iter(log.lines().filter(|line| line.contains("/files/")));
+        for file_name in file_names {
+            let rename = format!("rename {}/files/{file_name}", directory.display());
+            let index = calls.iter().position(|call| *call == rename).unwrap_or_else(|| panic!("{rename} in {log}"));
+            assert!(calls[index - 1].starts_with(&directory_sync) && calls[index - 1] != directory_sync, "{log}");
+            assert_eq!(calls.get(index + 1), Some(&directory_sync.as_str()), "{log}");
+        }
+    }
+}
+
+#[test]
+fn a_node_with_a_full_register_has_one_heap_and_stays_under_64_mib() {
+    let rows: String = (0..HOUSEHOLD_COUNT).map(|index| format!("SV-{index:08},4\n")).collect();
+    let deployment = Deployment::start("2099-03-01", format!("household,size\n{rows}").as_bytes());
+    deployment.submit_entry(0, CLERK, "receive rice 10 bags");
+    let rows: String = (0..HOUSEHOLD_COUNT).step_by(1000).map(|index| format!("SV-{index:08},1\n")).collect();
+    expect_success(deployment.import_file(0, CLERK, "tally.csv", format!("household,rice (kg)\n{rows}")));
+
+    let read_process_file = |name| fs::read_to_string(format!("/proc/{}/{name}", deployment.get_pid(0))).unwrap();
+    let status = read_process_file("status");
+    let peak_kib = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.trim().strip_suffix(" kB")).unwrap();
+    assert!(peak_kib.parse::<u64>().unwrap() <= MAX_RESIDENT_KIB, "{peak_kib} KiB");
+    // A mapping without a name has five fields.
+    for mapping in read_process_file("maps").lines().filter(|line| line.split_whitespace().count() == 5) {
+        let mut addresses = mapping.split(['-', ' ']).map(|address| u64::from_str_radix(address, 16).unwrap());
+        let (start, end) = (addresses.next().unwrap(), addresses.next().unwrap());
+        assert!(end - start <= MAX_MAPPING_BYTES, "an allocator has reserved {mapping}");
+    }
+}
