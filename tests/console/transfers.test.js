@@ -82,7 +82,7 @@ describeOnDevices("transfers", 3, ({ depot, node, openAs }) => {
     /** @type {{lots: Lot[]}} */
     const { lots } = await node.sendRequest(`lots?depot=${depot}`);
     assert.deepEqual(
-      lots.filter(({ lot }) => lot !== "FIRST").map(({ lot, quantity }) => [lot, quantity]),
+      lots.filter(({ lot }) => !["FIRST", "SPLIT"].includes(lot)).map(({ lot, quantity }) => [lot, quantity]),
       [["LATE", 100]],
     );
     const senderPage = await signIn(test, browser, otherNode);
@@ -94,6 +94,26 @@ describeOnDevices("transfers", 3, ({ depot, node, openAs }) => {
     await waitForText(
       locateRow(page, "Entries", `Waybill ${waybill}`),
       /Lost in transit: 100 dose amoxicillin \(lot EARLY\) Reason: damaged/,
+    );
+  });
+
+  it("counts a lot that arrived with a second expiry date as a whole", async (test) => {
+    const goods = { item: "amoxicillin", lot: "SPLIT" };
+    await node.commitEntry({ kind: "receive", ...goods, quantity: 50, expires_on: "2098-01-31" });
+    await otherNode.commitEntry({ kind: "receive", ...goods, quantity: 10, expires_on: "2099-01-31" });
+    const transfer = await otherNode.commitEntry({ kind: "transfer", ...goods, quantity: 10, counterparty: depot });
+    const address = { counterparty: otherDepot, waybill: transfer.sequence ?? 0 };
+    await node.commitEntry({ kind: "confirm", ...goods, quantity: 10, ...address });
+    const page = await openAs(test, "supervisor", "Stock");
+    await clickButton(locateRow(page, "Lots", "31 Jan 2099"), "Count");
+    await waitForText(await fillDialog(page, {}), /Count the whole lot.*difference from 60 dose/);
+    await submitDialog(page, { "Counted quantity": "58" });
+    await assertVerdict(page, "Count", "Recorded");
+    /** @type {{lots: Lot[]}} */
+    const { lots } = await node.sendRequest(`lots?depot=${depot}`);
+    assert.deepEqual(
+      lots.filter(({ lot }) => lot === "SPLIT").map(({ quantity }) => quantity),
+      [48, 10],
     );
   });
 

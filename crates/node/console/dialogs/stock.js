@@ -70,17 +70,21 @@ export function openSupplyDialog(context, goods) {
 /**
  * @param {Context} context
  * @param {Balance | Lot} goods
+ * @param {Lot[]} lots This depot's lots. A count covers a lot code with all its expiry dates.
  */
-export function openCountDialog(context, goods) {
+export function openCountDialog(context, goods, lots) {
   const reason = createReasonSelect(["opening", "found", "scooping_loss", "entry_error", ...LOSS_REASONS]);
   reason.required = false;
-  const bookQuantity = "lot" in goods ? goods.quantity : goods.stock;
+  const rows = lots.filter(({ item, lot }) => "lot" in goods && item === goods.item && lot === goods.lot);
+  const bookQuantity = "lot" in goods ? rows.reduce((sum, row) => sum + row.quantity, 0) : goods.stock;
+  const expiryDates = rows.map((row) => formatDate(row.expires_on)).join(" and ");
   const bookText = formatQuantity(context.catalog, goods.item, bookQuantity);
   openQuantityDialog(context, goods, {
     kind: "count",
     verb: "Count",
     children: [
       createField("Reason for a difference", reason),
+      rows.length > 1 && createHint(`Count the whole lot, with the expiry dates ${expiryDates}.`),
       createHint(`The difference from ${bookText} is applied, so entries made from now on are kept.`),
     ],
     getFields: () => ({ book_quantity: bookQuantity, reason_code: reason.value || undefined }),

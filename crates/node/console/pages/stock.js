@@ -36,7 +36,7 @@ export function createStockPage(context) {
       createButton("Transfer", () => openTransferDialog(context, lots, goods)),
       catalog.recipients.length > 0 && createButton("Supply", () => openSupplyDialog(context, goods)),
       // A count records its difference from the displayed stock.
-      isCorrectable && createButton("Count", () => openCountDialog(context, goods), "needs-current-data"),
+      isCorrectable && createButton("Count", () => openCountDialog(context, goods, lots), "needs-current-data"),
       isCorrectable && createButton("Write off", () => openWriteOffDialog(context, goods)),
       isCorrectable && isLot && createButton("Correct expiry", () => openExpiryDialog(context, goods)),
     ];
