@@ -53,16 +53,34 @@ unclaimed earlier lines, like a diff. It pairs lines and not entries, because id
 |---|---|
 | None, but one side has no id | Is equal |
 | None, but it is an imported issue to the same card on the same day | Differs in quantity |
+| None, but both are imported rows with one date | Differs in quantity |
+| None, because the node lost the entry's id | Differs in one field |
 | The same file name, or the same submitter within two minutes of an equal row | Differs in one field |
 | The same submitter within two minutes of a row with a known id | Is equal under another id |
 | Its file shares a row with this one | Is any new row |
 
 A changed row has its own option, because the user who answers `skip` for 500 unchanged rows has not decided about it.
 Questioning every row that differs from any earlier one in quantity alone was rejected: it questions each second delivery
-of diesel, and users then pass `book` by habit. So a renamed file without ids that shares no row and no card with the
-original is a new file; nothing distinguishes it from one. Counts are questioned only in a file that shares rows, since a
+of diesel, and users then pass `book` by habit. So a renamed file without ids that shares no row, no card and no date with the
+original is a new file. `receive,diesel,45` after `receive,diesel,40` is the same bytes and the same ledger whether it
+corrects the first delivery or records a second one. Counts are questioned only in a file that shares rows, since a
 second count adds no goods. Beyond the newest 20,000 submissions, the import searches by card, or by item among the entries
 without a card, which needed a search key and database version 3.
+
+## Lost ids, scans and cancelled rows
+
+After a lost disk the import saw no earlier entries, and the node compares exact content only, so a corrected row was booked
+beside the wrong one. Executing the history in the client would take minutes for a year. Giving the lost entries tickets in
+`submissions` would race with admission. They have a table of their own (database version 4), which `without_id` searches.
+Their file is unknown, so each counts as a row of a file with the same name. The cost: undated rows at that node are
+questioned for good. A time limit was rejected, because it only moves the hole.
+
+A tally row was never compared with a scan, on the theory that paper is another channel. That holds for another day. On the
+same day the row may be a scan that the clerk also wrote down during a stall, or a second collection, so it is a question.
+A scan is dated by its submission, since it commits after the stall. A wrong first version let one such match mark the clerk's
+neighbouring scans as rows of the file, and questioned other households' rows as their edits.
+
+A row that KoboToolbox's reviewer rejected after the import got a notice and stayed booked, with exit code 0. It is an error now.
 
 ## Unknown columns
 
@@ -101,6 +119,4 @@ zeros, and a typed `07/2027` is stored as 1 July.
 ## Rows that cross a count
 
 A tally sheet of Monday, booked after Wednesday's count found its goods missing, took them from the stock twice. The ledger
-cannot know why a count differed, so the import refuses the rows if the count made more than half of the file's change, as
-the rule for reversals does, and the console questions such a row. A `late_issue` through `submit` or the API is not checked.
-Making the ledger reclassify the shortage would cover those too, but needs a new rule version.
+cannot know why a count differed, so such rows are refused; [count-conflicts.md](count-conflicts.md) has the rule.

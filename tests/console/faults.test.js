@@ -3,7 +3,16 @@
 import assert from "node:assert/strict";
 import { rm } from "node:fs/promises";
 import { it } from "node:test";
-import { assertVerdict, blockRequests, clickButton, locateCard, locateRow, scanCard, waitForText } from "./browser.js";
+import {
+  assertVerdict,
+  blockRequests,
+  clickButton,
+  fillDialog,
+  locateCard,
+  locateRow,
+  scanCard,
+  waitForText,
+} from "./browser.js";
 import { waitUntil } from "./cluster.js";
 import { startFixture } from "./fixture.js";
 
@@ -114,6 +123,19 @@ it("notices the reversal of an entry that the node lost with its disk, and issue
   await scanCard(page, 41);
   await waitForText(verdict, /^✓ hand over/i);
   assert.equal(await node.getUsedQuantity(41, "rice"), 5);
+});
+
+it("warns of a sheet's row whose scan the node lost with its disk", async (test) => {
+  const { date } = await node.commitEntry({ kind: "issue", item: "rice", quantity: 5, household: 47 });
+  await node.kill();
+  await rm(node.dataDirectory, { recursive: true });
+  node.start();
+  await node.waitUntilReady();
+  const page = await phone.openAs(test, "supervisor", "Tally");
+  await clickButton(page, "Book a sheet");
+  const dialog = await fillDialog(page, { "Date on the sheet": String(date), "Card number": "47", rice: "5" });
+  await clickButton(dialog, "Submit");
+  await waitForText(dialog.getByRole("alert"), /Already entered by \w+: Card 47, 5 kg rice/);
 });
 
 it("delivers the queue and issues the basket that release 0.1.0 saved", async (test) => {

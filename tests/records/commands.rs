@@ -71,6 +71,10 @@ fn an_edited_file_is_refused_until_its_entry_is_reversed() {
     assert!(expect_success(import_file()).starts_with("1 applied, 1 imported earlier"));
     assert!(expect_success(import_file()).starts_with("0 applied, 2 imported earlier"));
     assert_eq!(cluster.get_stock(0, 0, "diesel", 0), 20_105);
+
+    cluster.write_file("receipts.csv", "id,kind,item,quantity,status\nG-1,receive,diesel,40,cancelled\n");
+    expect_failure(import_file(), "line 2: the row is cancelled, but is booked as entry");
+    expect_success(cluster.run_command_line(0, "import receipts.csv --changed-rows skip"));
 }
 
 #[test]
@@ -113,21 +117,22 @@ fn no_interface_takes_counted_goods_from_the_stock_again() {
     let count = json!({"kind": "count", "item": "rice", "quantity": 99_984});
     let first_reply = cluster.commit_entry(0, "before", &late_issue(16));
     cluster.write_file("late.csv", &format!("kind,item,quantity,household,date\nlate_issue,rice,8,18,{date}\n"));
-    let assert_refused = |cluster: &TestCluster| {
+    let assert_refused = |cluster: &TestCluster, import_error| {
         let expected = "may already have taken these goods";
         let error = cluster.get_client(0).submit_entry("late", &late_issue(17), 0).unwrap_err();
         assert!(error.to_string().contains(expected), "{error}");
         expect_failure(cluster.run_command_line(0, &submit), expected);
-        expect_failure(cluster.run_command_line(0, "import late.csv"), expected);
+        // The import knows the difference of a committed count, and leaves a pending one to the node.
+        expect_failure(cluster.run_command_line(0, "import late.csv"), import_error);
     };
 
     // Without a quorum, the count stays pending.
     (2..4).for_each(|index| cluster.kill_node(index).unwrap());
     cluster.get_client(0).submit_entry("count", &count, 0).unwrap();
-    assert_refused(&cluster);
+    assert_refused(&cluster, "may already have taken these goods");
     (2..4).for_each(|index| cluster.start_node(index).unwrap());
     let sequence = cluster.commit_entry(0, "count", &count).sequence;
-    assert_refused(&cluster);
+    assert_refused(&cluster, "line 2: the row may precede entry");
     assert_eq!(cluster.commit_entry(0, "before", &late_issue(16)).sequence, first_reply.sequence);
     assert_eq!(cluster.get_stock(0, 0, "rice", 0), 99_984);
 
@@ -162,4 +167,22 @@ fn a_recount_applies_once_and_an_equal_count_of_another_month_applies_again() {
     cluster.commit_entry(0, "delivery", &json!({"kind": "receive", "item": "kerosene", "quantity": 480}));
     import_file("later.csv", &create_count(date));
     assert_eq!(cluster.get_stock(0, 0, "kerosene", 0), 0);
+}
+
+#[test]
+fn paper_records_are_booked_in_the_order_of_their_dates() {
+    let cluster = TestCluster::start(4);
+    let today = cluster.get_client(0).get_status().unwrap().date;
+    let import_rows = |file_name: &str, rows: &[(&str, u16)]| {
+        let rows: String =
+            rows.iter().map(|(row, age_days)| format!("{row},{}\n", today.subtract_days(*age_days))).collect();
+        cluster.write_file(file_name, &format!("kind,item,quantity,household,date\n{rows}"));
+        cluster.run_command_line(0, &format!("import {file_name}"))
+    };
+    let (count, late_issue) = (("count,rice,100500,", 5), ("late_issue,rice,8,17", 4));
+    expect_failure(import_rows("week.csv", &[late_issue, count]), "sort the rows by date");
+    expect_success(import_rows("week.csv", &[count, late_issue]));
+    expect_success(import_rows("later.csv", &[("late_issue,rice,7,18", 3)]));
+    expect_failure(import_rows("earlier.csv", &[("late_issue,rice,6,19", 6)]), "the row may precede entry");
+    assert_eq!(cluster.get_stock(0, 0, "rice", 0), 100_500 - 8 - 7);
 }

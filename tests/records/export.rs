@@ -59,13 +59,27 @@ fn a_restored_node_does_not_book_a_file_again_from_another_machine() {
     expect_success(cluster.run_offline(&format!("restore ledger.archive --config {}", config_path.display())));
     cluster.start_node(0).unwrap();
     cluster.wait_until_ready(0);
-    expect_failure(cluster.run_command_line(0, "import january.csv --state-dir other-machine"), "2 of 2 entries");
+    let import_file = |options| cluster.run_command_line(0, &format!("import january.csv --state-dir other {options}"));
+    expect_failure(import_file(""), "(receive, 500 kg of rice), whose id the node lost with its disk");
+    assert!(expect_success(import_file("--matching-rows skip")).starts_with("0 applied, 2 imported earlier"));
 
-    // An equal delivery that is a new event needs a decision, and a different one does not.
-    cluster
-        .write_file("february.csv", "id,kind,item,quantity\ndelivery-2,receive,rice,500\ndelivery-3,receive,rice,7\n");
-    expect_failure(cluster.run_command_line(0, "import february.csv"), "line 2: unknown");
-    assert_eq!(cluster.get_stock(0, 0, "rice", 0), 99_992 + 500 + 7);
+    cluster.write_file("january.csv", &file.replace("500", "550"));
+    expect_failure(import_file("--matching-rows skip"), "line 3: the row may be an edited form of entry");
+    let lost_entries: Value =
+        cluster.get_client(0).read("/v1/entries", &[("without_id", "true".into()), ("item", "rice".into())]).unwrap();
+    let delivery = &lost_entries["entries"][0];
+    assert_eq!([&delivery["id"], &delivery["submitted_by"]], ["", "supervisor"]);
+    assert_eq!(delivery["movements"][0]["quantity"], 500);
+    expect_success(cluster.run_command_line(0, &format!("submit reverse --target-sequence {}", delivery["sequence"])));
+    assert!(expect_success(import_file("--matching-rows skip")).starts_with("1 applied, 1 imported earlier"));
+    assert_eq!(cluster.get_stock(0, 0, "rice", 0), 99_992 + 550);
+
+    cluster.write_file("february.csv", "id,kind,item,quantity\ndelivery-2,receive,rice,500\n");
+    expect_failure(cluster.run_command_line(0, "import february.csv"), "line 2: the row equals");
     expect_success(cluster.run_command_line(0, "import february.csv --matching-rows book"));
-    assert_eq!(cluster.get_stock(0, 0, "rice", 0), 99_992 + 500 + 7 + 500);
+
+    // Only the lost entries tell which of these figures the ledger has shown since the count.
+    expect_failure(cluster.run_command_line(0, "submit count rice 100300 --book-quantity 100300"), "book_quantity");
+    expect_success(cluster.run_command_line(0, "submit count rice 100490 --book-quantity 100492"));
+    assert_eq!(cluster.get_stock(0, 0, "rice", 0), 99_992 + 550 + 500 - 2);
 }

@@ -140,17 +140,18 @@ fn hand_out_on_paper(valley: &mut Deployment) {
     });
     let titles = "Tally sheet: Mill Road\nDate,1 March 2099\nCard number,rice (kg),Vegetable oil (l),Signature";
     let tally = create_workbook(&format!("{titles}\n{}", rows.concat()));
-    expect_failure(
-        valley.import_file(1, CLERK, "tally.xlsx", &tally),
-        "requires a supervisor token; nothing was imported",
-    );
+    let output = valley.import_file(1, SUPERVISOR, "tally.xlsx", &tally);
+    expect_failure(output.clone(), "line 4: the row equals entry");
+    expect_failure(output, "invalid rows (1)");
+    let import_as_second_collection = |user| valley.run_command(1, user, "import tally.xlsx --matching-rows book");
+    expect_failure(import_as_second_collection(CLERK), "requires a supervisor token; nothing was imported");
     expect_failure(valley.import_file(0, SUPERVISOR, "tally.xlsx", &tally), "depot is Mill Road");
     let mistyped_tally = format!("{titles}\n{}SV-0400-99999,12,,\n", rows.concat());
     expect_failure(
         valley.import_file(1, SUPERVISOR, "tally.csv", mistyped_tally),
         "line 7: card SV-0400-99999 is not in",
     );
-    expect_success(valley.import_file(1, SUPERVISOR, "tally.xlsx", &tally));
+    expect_success(import_as_second_collection(SUPERVISOR));
 }
 
 fn recall_a_lot_and_count(valley: &Deployment) {

@@ -54,7 +54,7 @@ impl Verdict {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[schema(as = SubmissionReply)]
 pub struct EntryReply {
-    /// The client's name for the entry.
+    /// The client's name for the entry; empty if the node lost it with a disk.
     pub id: String,
     /// The entry's progress.
     pub status: EntryStatus,

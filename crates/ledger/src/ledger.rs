@@ -8,8 +8,8 @@ use std::{
 use slotledger_crypto::{Digest, LinkKeyEnvelope, NodeIndex, Scheme};
 
 use crate::{
-    Block, BlockError, BlockSalt, Catalog, Committee, CountConflict, Date, EncodedEntry, Entry, Execution, Genesis,
-    Header, Outcome, RULE_VERSION, apply_salt, hash_effects,
+    Block, BlockError, BlockSalt, BookSearch, Catalog, Committee, CountConflict, Date, EncodedEntry, Entry, Execution,
+    Genesis, Header, Outcome, RULE_VERSION, apply_salt, hash_effects,
     rules::{self, Executor},
     state::{CalendarRecord, DepotRecord, State},
 };
@@ -158,15 +158,22 @@ impl Ledger {
         self.create_executor().predict_outcome(depot, entry)
     }
 
+    /// Starts the search for the `book_quantity` of `entry`, if it is a count that has one.
+    pub fn start_book_search(&self, depot: NodeIndex, entry: &EncodedEntry) -> Option<BookSearch> {
+        self.create_executor().start_book_search(depot, entry)
+    }
+
     /// Checks that no count has already made the change that `entry` would make after `depot`'s `pending_entries`.
-    /// A node calls this before it admits an entry; the result of a block does not depend on it.
+    /// A node calls this before it admits an entry; the result of a block does not depend on it. Without a
+    /// successful `book_search`, every `book_quantity` that the state cannot relate to the counts is a conflict.
     pub fn check_later_counts(
         &self,
         depot: NodeIndex,
         pending_entries: &[EncodedEntry],
         entry: &EncodedEntry,
+        book_search: Option<&BookSearch>,
     ) -> Result<(), CountConflict> {
-        self.create_executor().check_later_counts(depot, pending_entries, entry)
+        self.create_executor().check_later_counts(depot, pending_entries, entry, book_search)
     }
 
     fn validate_block(&self, block: &Block) -> Result<(), BlockError> {

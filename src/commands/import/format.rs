@@ -95,7 +95,7 @@ impl Spreadsheet<'_> {
 
     /// Parses the file, prints its notices and errors, and fails if there is an error.
     pub fn read_content(&self) -> anyhow::Result<Content> {
-        let ParsedFile { content, messages } = self.parse_rows()?;
+        let ParsedFile { content, messages, .. } = self.parse_rows()?;
         check_messages(self.path, &messages).map(|()| content)
     }
 }

@@ -13,7 +13,7 @@ use slotledger_client::EntryStatus;
 use slotledger_http_api::{Role, Session};
 use slotledger_ledger::{Date, EntryKind, EntryRequest, Genesis, Operation, Registration};
 use slotledger_records::import::{
-    Content, ImportOptions, ImportedEntry, MatchingRows, Messages, PlanOptions, parse_kind, plan_import,
+    Content, ImportOptions, ImportedEntry, MatchingRows, Messages, ParsedFile, PlanOptions, parse_kind, plan_import,
 };
 
 pub use self::format::FormatArguments;
@@ -54,7 +54,7 @@ pub struct Arguments {
     /// What rows are that equal earlier entries [default: such a row is an error]
     #[arg(long)]
     matching_rows: Option<MatchingRows>,
-    /// What rows are that may be edited forms of earlier rows [default: such a row is an error]
+    /// What rows are that may be edited forms of earlier rows; skip also keeps cancelled rows booked [default: such a row is an error]
     #[arg(long)]
     changed_rows: Option<MatchingRows>,
     /// Book rows that are older than a count, although that count may include them
@@ -99,14 +99,15 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let mut depot = node.read_depot_state(&catalog)?;
     file.options.catalog = Some(catalog);
     // The node reports ration periods with a household's allowances, so a first pass finds the cards.
-    let unknown_cards = match file.parse_rows()?.content {
+    let ParsedFile { content, cancelled_entries, .. } = file.parse_rows()?;
+    let unknown_cards = match content {
         Content::Entries(entries) => node.read_households(&entries, &mut depot)?,
         Content::Register(_) => Messages::default(),
     };
     file.options.depot = Some(depot);
     let content = file.read_content();
     match check_messages(&arguments.file, &unknown_cards).and(content)? {
-        Content::Entries(entries) => import_entries(&arguments, &node, &entries, &file.options),
+        Content::Entries(entries) => import_entries(&arguments, &node, &entries, &cancelled_entries, &file.options),
         Content::Register(households) => propose_register(&arguments, &node, &households),
     }
 }
@@ -115,23 +116,29 @@ fn import_entries(
     arguments: &Arguments,
     node: &NodeReader,
     entries: &[ImportedEntry],
+    cancelled_entries: &[ImportedEntry],
     file_options: &ImportOptions,
 ) -> anyhow::Result<()> {
     ensure!(arguments.proposal_path.is_none(), "--proposal applies to a register, and the file holds entries");
-    let earlier_submissions = node.find_submissions(entries)?;
+    let earlier_submissions = node.find_submissions(&[entries, cancelled_entries].concat())?;
     let options = PlanOptions {
         matching_rows: arguments.matching_rows,
         changed_rows: arguments.changed_rows,
         ignore_later_counts: arguments.ignore_later_counts,
         retry_rejected: arguments.retry_rejected,
     };
-    let plan = plan_import(entries, &earlier_submissions, file_options, options);
+    let mut plan = plan_import(entries, &earlier_submissions, file_options, options);
+    if arguments.changed_rows != Some(MatchingRows::Skip) {
+        plan.check_cancelled_rows(cancelled_entries, &earlier_submissions, file_options);
+    }
     check_messages(&arguments.file, &plan.messages)?;
-    let owned_requests = Vec::from_iter(plan.submissions.iter().map(|&(_, request)| EntryRequest {
-        ignore_later_counts: arguments.ignore_later_counts && request.is_backdated(),
+    let owned_requests = Vec::from_iter(plan.submissions.iter().map(|&(entry, _, request)| EntryRequest {
+        ignore_later_counts: (arguments.ignore_later_counts || plan.lines_after_counts.contains(&entry.line))
+            && request.is_backdated(),
         ..request.clone()
     }));
-    let requests: Vec<_> = plan.submissions.iter().map(|(id, _)| id.as_str()).zip(&owned_requests).collect();
+    let entries = Vec::from_iter(plan.submissions.iter().map(|(entry, ..)| *entry));
+    let requests: Vec<_> = plan.submissions.iter().map(|(_, id, _)| id.as_str()).zip(&owned_requests).collect();
     let role = node.read::<Session>("/v1/session", &[])?.role;
     let known_ids: HashSet<_> = earlier_submissions.iter().map(|submission| submission.id.as_str()).collect();
     if let Some(index) = requests.iter().position(|(id, request)| request.needs_supervisor() && !known_ids.contains(id))
@@ -164,6 +171,7 @@ fn import_entries(
     }
     let repeat_count = replies.iter().filter(|result| result.is_repeat && result.reply.is_applied()).count();
     let applied_count = replies.len() - repeat_count - failure_count;
+    let repeat_count = repeat_count + plan.orphan_count;
     if arguments.json {
         let replies: Vec<_> = replies.iter().map(|result| &result.reply).collect();
         print_json(&json!({

@@ -18,6 +18,8 @@ const PAGE_LENGTH: usize = 1000;
 const RECENT_SUBMISSION_COUNT: usize = 20_000;
 /// The least number of submissions that are read on each side of an older one.
 const NEIGHBOUR_COUNT: u64 = 100;
+/// The longest time for which an entry is taken to have been pending.
+const MAX_STALL_DAYS: u16 = 7;
 
 /// Submissions by ticket.
 type Submissions = BTreeMap<u64, Submission>;
@@ -93,7 +95,7 @@ impl NodeReader<'_> {
         if self.read_pages(&[], None, RECENT_SUBMISSION_COUNT, &mut submissions)? == RECENT_SUBMISSION_COUNT {
             let first_recent_ticket = submissions.keys().next().copied();
             let id_lookups = entries.iter().flat_map(ImportedEntry::list_id_lookups);
-            self.run_lookups(id_lookups.collect(), first_recent_ticket, &mut submissions)?;
+            self.run_lookups(id_lookups.collect(), &[], first_recent_ticket, &mut submissions)?;
             let known_ids: HashSet<_> = submissions.values().map(|submission| submission.id.clone()).collect();
             let new_entries: Vec<_> =
                 entries.iter().filter(|it| !known_ids.contains(&it.get_submission_id())).collect();
@@ -108,15 +110,28 @@ impl NodeReader<'_> {
                 self.read_pages(&[], Some((page_index + 1) * PAGE_LENGTH as u64), PAGE_LENGTH, &mut submissions)?;
             }
             let content_lookups = new_entries.into_iter().flat_map(ImportedEntry::list_content_lookups);
-            self.run_lookups(content_lookups.collect(), first_recent_ticket, &mut submissions)?;
+            self.run_lookups(content_lookups.collect(), &[], first_recent_ticket, &mut submissions)?;
         }
-        Ok(submissions.into_values().collect())
+        Ok(self.find_orphans(entries)?.into_values().chain(submissions.into_values()).collect())
     }
 
-    /// Adds the results of `lookups` below `end_ticket` to `submissions`.
+    /// Returns the newest entries whose ids the node has lost, and each older one that names the goods of `entries`.
+    fn find_orphans(&self, entries: &[ImportedEntry]) -> anyhow::Result<Submissions> {
+        let (mut orphans, scope) = (Submissions::new(), [("without_id", true.to_string())]);
+        if self.read_pages(&scope, None, RECENT_SUBMISSION_COUNT, &mut orphans)? == RECENT_SUBMISSION_COUNT {
+            let lookups = entries.iter().flat_map(ImportedEntry::list_content_lookups).collect();
+            self.run_lookups(lookups, &scope, orphans.keys().next().copied(), &mut orphans)?;
+        }
+        // A node of release 0.1.0 ignores the parameter.
+        orphans.retain(|_, submission| submission.is_orphan());
+        Ok(orphans)
+    }
+
+    /// Adds the results of `lookups` that meet the conditions `scope` and are below `end_ticket` to `submissions`.
     fn run_lookups(
         &self,
         mut lookups: BTreeSet<Lookup>,
+        scope: &[(&str, String)],
         end_ticket: Option<u64>,
         submissions: &mut Submissions,
     ) -> anyhow::Result<()> {
@@ -138,7 +153,7 @@ impl NodeReader<'_> {
                 Lookup::Card(card) => (vec![("card", card.to_string())], usize::MAX),
                 Lookup::ItemWithoutCard(item) => (vec![("item", item), ("without_card", true.to_string())], usize::MAX),
             };
-            self.read_pages(&conditions, end_ticket, max_count, submissions)?;
+            self.read_pages(&[scope, &conditions].concat(), end_ticket, max_count, submissions)?;
         }
         Ok(())
     }
@@ -167,7 +182,8 @@ impl NodeReader<'_> {
 /// Returns the ticket and the submission.
 fn convert_reply(reply: EntryReply) -> (u64, Submission) {
     let state = match reply.status {
-        EntryStatus::Unknown => SubmissionState::Unknown,
+        // An entry without id is in the ledger, even if its outcome is unknown.
+        EntryStatus::Unknown if !reply.id.is_empty() => SubmissionState::Unknown,
         EntryStatus::Committed if !reply.is_applied() => SubmissionState::Rejected,
         _ if reply.reversed_by.is_some() => SubmissionState::Reversed,
         _ => SubmissionState::Accepted,
@@ -175,6 +191,23 @@ fn convert_reply(reply: EntryReply) -> (u64, Submission) {
     let movements = reply.movements.as_ref().filter(|_| reply.entry.kind == EntryKind::Count);
     let count_difference = movements.map(|movements| movements.iter().map(|movement| movement.quantity).sum());
     let EntryReply { id, entry: request, date, sequence, submitted_by, submitted_unix_ms, ticket, .. } = reply;
-    let date = date.unwrap_or(Date::from_unix_seconds((submitted_unix_ms / 1000) as i64));
-    (ticket, Submission { id, request, state, date, count_difference, sequence, submitted_by, submitted_unix_ms })
+    let clock_date = Date::from_unix_seconds((submitted_unix_ms / 1000) as i64);
+    let date = date.unwrap_or(clock_date);
+    // The node's clock may be wrong, so it counts only within the duration of a stall.
+    let is_plausible = (date.subtract_days(MAX_STALL_DAYS)..date).contains(&clock_date);
+    let submitted_on = if is_plausible { clock_date } else { date };
+    (
+        ticket,
+        Submission {
+            id,
+            request,
+            state,
+            date,
+            submitted_on,
+            count_difference,
+            sequence,
+            submitted_by,
+            submitted_unix_ms,
+        },
+    )
 }

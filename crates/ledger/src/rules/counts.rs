@@ -60,8 +60,7 @@ impl Executor<'_> {
         }
         let held_quantity = self.get_stock(item).get_lot_quantity(lot);
         let book_quantity = book_quantity.unwrap_or(held_quantity);
-        let applied_difference =
-            if book_quantity == held_quantity { 0 } else { self.sum_differences_since(item, lot, book_quantity) };
+        let applied_difference = self.sum_differences_since(item, lot, book_quantity);
         let difference = line.quantity as i64 - book_quantity as i64 - applied_difference;
         let (quantity, cause) = (difference.unsigned_abs(), MovementKind::CountAdjustment.into());
         self.log_count(item, lot, book_quantity, difference, None);
@@ -156,7 +155,10 @@ impl Executor<'_> {
 
     /// Sums the differences of the counts since the ledger last showed `book_quantity`. A count that starts from that
     /// figure has seen the same goods, so those differences are part of its own.
-    fn sum_differences_since(&self, item: ItemIndex, lot: Option<&LotCode>, book_quantity: u64) -> i64 {
+    pub(super) fn sum_differences_since(&self, item: ItemIndex, lot: Option<&LotCode>, book_quantity: u64) -> i64 {
+        if book_quantity == self.get_stock(item).get_lot_quantity(lot) {
+            return 0;
+        }
         let (mut sum, mut accepted_sum) = (0, 0);
         for count in self.get_counts(item, lot).rev().take_while(|count| !count.has_level(book_quantity)) {
             sum += count.difference;
@@ -167,27 +169,11 @@ impl Executor<'_> {
         accepted_sum
     }
 
-    /// Returns a count that is later than `book_quantity`, and whose difference [`Self::sum_differences_since`] omits.
-    pub(super) fn find_unreplaceable_count(&self, line: &Line, book_quantity: u64) -> Option<CountRecord> {
-        let (date, lot) = (self.globals.date, line.lot.as_ref());
-        if book_quantity == self.get_stock(line.item).get_lot_quantity(lot) {
-            return None;
-        }
-        let mut counts =
-            Vec::from_iter(self.get_counts(line.item, lot).rev().take_while(|count| !count.has_level(book_quantity)));
-        // The levels of an older count are incomplete, so only its own book quantity is known to precede it.
-        let is_known_to_be_later = |count: &CountRecord| {
-            date.count_days_since(count.date) <= MAX_SHARED_BOOK_AGE_DAYS || count.book_quantity == book_quantity
-        };
-        counts.truncate(counts.iter().rposition(is_known_to_be_later)? + 1);
-        let replaced_count =
-            counts.iter().rposition(|it| it.is_replaceable(book_quantity, date)).map_or(0, |it| it + 1);
-        let omitted_counts = counts.split_off(replaced_count);
-        let omitted_difference: i64 = omitted_counts.iter().map(|count| count.difference).sum();
-        omitted_counts.into_iter().next().filter(|_| omitted_difference != 0)
-    }
-
-    fn get_counts(&self, item: ItemIndex, lot: Option<&LotCode>) -> impl DoubleEndedIterator<Item = CountRecord> {
+    pub(super) fn get_counts(
+        &self,
+        item: ItemIndex,
+        lot: Option<&LotCode>,
+    ) -> impl DoubleEndedIterator<Item = CountRecord> {
         let CountLog(counts) = self.transaction.get((self.depot, item)).unwrap_or_default();
         counts.into_iter().filter(move |count| count.lot.as_ref() == lot)
     }

@@ -12,7 +12,7 @@ fn iter_distinct_items(lines: &[Line]) -> impl Iterator<Item = &Line> {
     lines.iter().enumerate().filter(is_first).map(|(_, line)| line)
 }
 
-pub(super) fn sum_requested(lines: &[Line], line: &Line) -> u64 {
+fn sum_requested(lines: &[Line], line: &Line) -> u64 {
     lines.iter().filter(|other| other.item == line.item).map(|other| other.quantity).sum()
 }
 

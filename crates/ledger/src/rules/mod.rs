@@ -2,6 +2,7 @@
 
 mod allowances;
 mod authorization;
+mod book_search;
 mod calendar;
 mod cards;
 mod count_conflicts;
@@ -24,7 +25,7 @@ use std::sync::Arc;
 use slotledger_crypto::{Digest, NodeIndex, Scheme};
 
 pub(crate) use self::allowances::Allowance;
-pub use self::{count_conflicts::CountConflict, counts::MAX_BOOK_AGE_DAYS};
+pub use self::{book_search::BookSearch, count_conflicts::CountConflict, counts::MAX_BOOK_AGE_DAYS};
 use crate::{
     Block, Catalog, Committee, Date, EncodedEntry, Entry, FIRST_RULE_VERSION, Genesis, Item, ItemIndex, Movement,
     Outcome, Rejection,

@@ -96,8 +96,10 @@ fn create_late_issue(quantity: u64, issued_on: &str) -> Value {
 /// Returns the sequence number of the count for which depot 0 refuses `request` after `pending_requests`.
 fn find_conflict(fixture: &Fixture, pending_requests: &[Value], request: Value) -> Option<u64> {
     let pending_entries = Vec::from_iter(pending_requests.iter().map(|it| fixture.resolve_request(it.clone())));
-    let (CountConflict::CountedGoods { sequence, .. } | CountConflict::OutdatedBookQuantity { sequence, .. }) =
-        fixture.ledger.check_later_counts(0, &pending_entries, &fixture.resolve_request(request)).err()?;
+    let (CountConflict::CountedGoods { sequence, .. }
+    | CountConflict::OutdatedBookQuantity { sequence, .. }
+    | CountConflict::AmbiguousBookQuantity { sequence, .. }) =
+        fixture.ledger.check_later_counts(0, &pending_entries, &fixture.resolve_request(request), None).err()?;
     Some(sequence)
 }
 
@@ -111,7 +113,8 @@ fn late_issue_conflicts_with_a_shortage_of_its_date_or_later() {
         (10, "2027-03-01", Some(count)),
         (1, "2027-03-01", Some(count)),
         (19, "2027-03-02", Some(count)),
-        (20, "2027-03-01", None),
+        (20, "2027-03-01", Some(count)),
+        (5000, "2027-03-02", Some(count)),
         (10, "2027-03-03", None),
     ] {
         assert_eq!(find_conflict(&fixture, &[], create_late_issue(quantity, issued_on)), expected, "{issued_on}");
@@ -121,9 +124,19 @@ fn late_issue_conflicts_with_a_shortage_of_its_date_or_later() {
     fixture.assert_applied(0, create_reverse(count));
     fixture.assert_applied(1, create_count(99_990, None));
     assert_eq!(find_conflict(&fixture, &[], late_issue.clone()), None);
-    assert_eq!(find_conflict(&fixture, &[create_count(100_010, None)], late_issue.clone()), None);
+    let todays_issue = create_late_issue(10, "2027-03-03");
+    assert_eq!(find_conflict(&fixture, &[create_count(100_010, None)], todays_issue), None);
     let next_sequence = fixture.ledger.get_next_sequence(0);
     assert_eq!(find_conflict(&fixture, &[create_count(99_990, None)], late_issue), Some(next_sequence));
+}
+
+#[test]
+fn late_issue_conflicts_with_a_surplus_of_a_later_date() {
+    let mut fixture = Fixture::new();
+    fixture.advance_days(1);
+    let count = fixture.assert_applied(0, create_count(100_490, None));
+    assert_eq!(find_conflict(&fixture, &[], create_late_issue(10, "2027-03-01")), Some(count));
+    assert_eq!(find_conflict(&fixture, &[], create_late_issue(10, "2027-03-02")), None);
 }
 
 #[test]
@@ -147,33 +160,4 @@ fn late_issue_conflicts_with_a_count_that_the_log_has_dropped() {
     let mut fixture = Fixture::new();
     let sequences = Vec::from_iter((0..9).map(|index| fixture.assert_applied(0, create_count(99_950 + index, None))));
     assert_eq!(find_conflict(&fixture, &[], create_late_issue(50, "2027-03-01")), sequences.last().copied());
-}
-
-#[test]
-fn book_quantity_from_before_a_count_either_replaces_it_or_conflicts() {
-    // The ledger shows 100,000, 99,950, 99,940 after the count, and then 99,930.
-    for (age_days, book_quantity, has_conflict) in [
-        (7, 100_000, false),
-        (8, 100_000, true),
-        (35, 100_000, true),
-        (35, 99_950, false),
-        (36, 99_950, true),
-        (8, 99_940, false),
-        (36, 99_940, false),
-        (36, 99_930, false),
-    ] {
-        let mut fixture = Fixture::new();
-        fixture.assert_applied(0, create_issue(1, 50));
-        let sequence = fixture.assert_applied(0, create_count(99_940, Some(99_950)));
-        fixture.advance_days(age_days);
-        fixture.assert_applied(0, create_issue(2, 10));
-        let shortage = if book_quantity > 99_940 { 10 } else { 0 };
-        let count = create_count(book_quantity - shortage, Some(book_quantity));
-        let expected = has_conflict.then_some(sequence);
-        assert_eq!(find_conflict(&fixture, &[], count.clone()), expected, "{book_quantity} after {age_days} days");
-        if !has_conflict {
-            fixture.assert_applied(0, count);
-            assert_eq!(fixture.get_stock(0, "rice"), 99_930, "{book_quantity} after {age_days} days");
-        }
-    }
 }

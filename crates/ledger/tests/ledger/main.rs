@@ -2,6 +2,7 @@
 
 mod administration;
 mod blocks;
+mod book_quantities;
 mod bounds;
 mod calendar;
 mod cards;

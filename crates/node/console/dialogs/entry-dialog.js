@@ -44,12 +44,13 @@ async function findWarning({ api, catalog, queue }, request, openedHeight) {
   try {
     // A row of a tally sheet may have been booked or scanned at any time since its date.
     const card = request.kind === "late_issue" ? request.household : undefined;
-    const [prediction, { entries }] = await Promise.all([
+    const [prediction, { entries }, orphans] = await Promise.all([
       api.predictOutcome(request),
       api.read("entries", { limit: 200, card }),
+      card === undefined ? { entries: [] } : api.read("entries", { limit: 200, card, without_id: "true" }),
     ]);
     rejection = prediction.reason;
-    for (const submission of /** @type {Submission[]} */ (entries)) {
+    for (const submission of /** @type {Submission[]} */ ([...entries, ...orphans.entries])) {
       const state = getSubmissionState(submission);
       const isUnseen = request.issued_on
         ? (submission.date ?? "") >= request.issued_on

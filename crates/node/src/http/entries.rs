@@ -179,7 +179,12 @@ async fn check_later_counts(shared: &Shared, request: &EntryRequest, entry: &Enc
         let _ = views.wait_for(|view| view.ledger.height() >= height).await;
     };
     let pending_entries = Vec::from_iter(submissions.into_iter().map(|submission| submission.entry));
-    ledger.check_later_counts(shared.config.index, &pending_entries, entry).map_err(Problem::unprocessable)
+    let depot = shared.config.index;
+    let mut book_search = ledger.start_book_search(depot, entry);
+    if let Some(search) = &mut book_search {
+        query_storage(shared, |reader| reader.run_book_search(search, ledger.get_next_sequence(depot)))?;
+    }
+    ledger.check_later_counts(depot, &pending_entries, entry, book_search.as_ref()).map_err(Problem::unprocessable)
 }
 
 fn describe_refusal(shared: &Shared, refusal: Refusal) -> Problem {

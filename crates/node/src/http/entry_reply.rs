@@ -18,6 +18,10 @@ pub(super) fn describe_submission(
 ) -> Result<EntryReply, StorageError> {
     let ledger = &reading.ledger;
     let entry = ledger.describe_entry(&submission.entry);
+    let submitted_by = match submission.id {
+        Some(_) => submission.submitted_by,
+        None => ledger.get_submitter(depot, &submission.entry).unwrap_or_default(),
+    };
     let mut reply = EntryReply {
         id: submission.id.unwrap_or_default(),
         status: EntryStatus::Pending,
@@ -29,7 +33,7 @@ pub(super) fn describe_submission(
         movements: None,
         reversed_by: None,
         ticket: submission.ticket,
-        submitted_by: submission.submitted_by,
+        submitted_by,
         submitted_unix_ms: submission.submitted_unix_ms,
         stale: reading.stale_reason.is_some(),
         counterparty_name: entry.counterparty.map(|depot| ledger.catalog().get_depot_name(depot)),

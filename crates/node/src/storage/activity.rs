@@ -3,14 +3,21 @@
 use rusqlite::{Connection, OptionalExtension, named_params};
 use serde::{Deserialize, Serialize};
 use slotledger_core_api::{Commit, Ticket};
-use slotledger_ledger::{Beneficiary, Card, Date, Entry, FlagTarget, ItemIndex, Line, Movement, Outcome, ReasonCode};
-use slotledger_replica::{Submission, SubmissionState};
+use slotledger_ledger::{
+    Beneficiary, BookSearch, Card, Date, Entry, FlagTarget, ItemIndex, Line, Movement, Outcome, ReasonCode,
+};
+use slotledger_replica::{Position, Submission, SubmissionState};
 
 use super::error::StorageFault;
+use super::orphan_entries;
 use super::rows::{decode_submission, decode_value, encode_value, select_submissions};
 
 /// The search key of an entry that has goods and no card.
-const NO_CARD_KEY: i64 = i64::MIN;
+pub(super) const NO_CARD_KEY: i64 = i64::MIN;
+/// The ticket in `effects` of an entry that no submission explains.
+const ORPHAN_TICKET: Ticket = 0;
+/// Bounds the time for which one request holds the connection.
+const MAX_BOOK_SEARCH_ENTRIES: u32 = 50_000;
 
 /// What only the execution of a committed entry could tell.
 #[derive(Serialize, Deserialize)]
@@ -30,6 +37,8 @@ pub(crate) struct Reversal {
 
 /// The conditions that each result of a search meets.
 pub(crate) struct SubmissionFilter {
+    /// Searches the entries that no submission explains instead.
+    pub is_without_id: bool,
     pub is_pending_only: bool,
     /// The card as printed and by its register index. Entries have both forms.
     pub card: Option<[Card; 2]>,
@@ -92,9 +101,9 @@ pub(super) fn index_commit(connection: &Connection, commit: &Commit) -> Result<(
         let sequence = commit.sequences[own.index];
         let entry = own.entry.decode();
         insert_reversal(connection, &entry, &commit.outcomes[own.index], sequence, commit.header.height)?;
+        let movements = commit.movements.iter().filter(|movement| movement.entry_index == own.index);
+        let effects = Effects { date: commit.date, movements: movements.cloned().collect() };
         if let Some(ticket) = own.ticket {
-            let movements = commit.movements.iter().filter(|movement| movement.entry_index == own.index);
-            let effects = Effects { date: commit.date, movements: movements.cloned().collect() };
             insert_effects(connection, sequence, ticket, Some(effects))?;
             if let Entry::Reverse { sequence: target, .. } | Entry::Flag(FlagTarget::Entry(target)) = entry {
                 let condition = "ticket = (SELECT ticket FROM effects WHERE sequence = ?1)";
@@ -102,7 +111,36 @@ pub(super) fn index_commit(connection: &Connection, commit: &Commit) -> Result<(
                     insert_search_keys(connection, &target.entry.decode(), ticket)?;
                 }
             }
+        } else if !entry.is_system() {
+            insert_effects(connection, sequence, ORPHAN_TICKET, Some(effects))?;
+            let position = Position { height: commit.header.height, index: own.index, sequence };
+            let state = SubmissionState::Committed(position, commit.outcomes[own.index].clone());
+            let unix_ms = u64::from(commit.date.to_epoch_days()) * 86_400_000;
+            orphan_entries::insert_entry(connection, own.entry.clone(), state, unix_ms)?;
         }
+    }
+    Ok(())
+}
+
+/// Adds this depot's entries below `end_sequence` to `search`, newest first, until it succeeds or the history ends.
+/// If the history `has_gap`, any missing sequence number ends it; otherwise those are the numbers of boot entries.
+pub(super) fn run_book_search(
+    connection: &Connection,
+    search: &mut BookSearch,
+    mut end_sequence: u64,
+    has_gap: bool,
+) -> Result<(), StorageFault> {
+    let query = "SELECT sequence, data FROM effects WHERE sequence < ?1 ORDER BY sequence DESC LIMIT ?2";
+    let mut statement = connection.prepare_cached(query)?;
+    let mut rows = statement.query((end_sequence, MAX_BOOK_SEARCH_ENTRIES))?;
+    while !search.is_found()
+        && let Some(row) = rows.next()?
+    {
+        let (sequence, data): (u64, Option<Vec<u8>>) = row.try_into()?;
+        let Some(data) = data.filter(|_| !has_gap || sequence + 1 == end_sequence) else { break };
+        let Effects { date, movements } = decode_value("effects", &sequence.to_le_bytes(), &data)?;
+        search.add_entry(sequence, date, &movements);
+        end_sequence = sequence;
     }
     Ok(())
 }
@@ -120,6 +158,9 @@ pub(super) fn search_submissions(
     connection: &Connection,
     filter: &SubmissionFilter,
 ) -> Result<Vec<Submission>, StorageFault> {
+    if filter.is_without_id {
+        return orphan_entries::search_entries(connection, filter);
+    }
     // The most selective condition yields the candidates through its index. Every condition then checks them.
     let candidates = match filter {
         SubmissionFilter { sequence: Some(_), .. } => "effects WHERE sequence = :sequence",
@@ -170,7 +211,7 @@ pub(super) fn search_submissions(
     select_submissions(connection, &clause, &*parameters)
 }
 
-fn get_card_key(card: Card) -> i64 {
+pub(super) fn get_card_key(card: Card) -> i64 {
     match card {
         Card::Number(number) => number as i64,
         Card::Printed(_) => {
@@ -180,11 +221,11 @@ fn get_card_key(card: Card) -> i64 {
     }
 }
 
-fn get_item_key(item: ItemIndex) -> i64 {
+pub(super) fn get_item_key(item: ItemIndex) -> i64 {
     -1 - i64::from(item)
 }
 
-fn list_search_keys(entry: &Entry) -> Vec<i64> {
+pub(super) fn list_search_keys(entry: &Entry) -> Vec<i64> {
     let (lines, cards): (&[Line], Vec<Card>) = match entry {
         Entry::Issue { beneficiary, lines } | Entry::LateIssue { beneficiary, lines, .. } => match *beneficiary {
             Beneficiary::Household(card) => (lines, vec![card.into()]),
@@ -204,14 +245,18 @@ fn list_search_keys(entry: &Entry) -> Vec<i64> {
     lines.iter().map(|line| get_item_key(line.item)).chain(cards.into_iter().map(get_card_key)).collect()
 }
 
+pub(super) fn has_goods_without_card(search_keys: &[i64]) -> bool {
+    // The keys of items are negative, and those of cards are not.
+    search_keys.iter().max().is_some_and(|&key| key < 0)
+}
+
 fn insert_search_keys(connection: &Connection, entry: &Entry, ticket: Ticket) -> Result<(), StorageFault> {
     let mut statement = connection.prepare_cached("INSERT OR IGNORE INTO search_keys VALUES (?1, ?2)")?;
     Ok(list_search_keys(entry).into_iter().try_for_each(|key| statement.execute((key, ticket)).map(drop))?)
 }
 
 fn insert_no_card_key(connection: &Connection, entry: &Entry, ticket: Ticket) -> Result<(), StorageFault> {
-    // The keys of items are negative, and those of cards are not.
-    if list_search_keys(entry).into_iter().max().is_some_and(|key| key < 0) {
+    if has_goods_without_card(&list_search_keys(entry)) {
         connection
             .prepare_cached("INSERT OR IGNORE INTO search_keys VALUES (?1, ?2)")?
             .execute((NO_CARD_KEY, ticket))?;
@@ -258,7 +303,6 @@ fn select_by_sequence<T: serde::de::DeserializeOwned>(
 #[cfg(test)]
 mod tests {
     use slotledger_ledger::Rejection;
-    use slotledger_replica::Position;
 
     use super::*;
     use crate::storage::rows::encode_submission;

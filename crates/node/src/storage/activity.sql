@@ -4,7 +4,7 @@
 -- item's key is -1 minus its index. An entry with items and no card also has the lowest integer as a key.
 CREATE TABLE search_keys (key INTEGER, ticket INTEGER, PRIMARY KEY (key, ticket)) STRICT, WITHOUT ROWID;
 
--- The date and the stock movements of each committed submission. `data` is NULL if format version 1 stored it.
+-- The date and the stock movements of each committed submission or orphan. `data` is NULL if format version 1 stored it.
 CREATE TABLE effects (sequence INTEGER PRIMARY KEY, ticket INTEGER NOT NULL, data BLOB) STRICT;
 
 -- The reversed entries of this depot, each with the height of its reversal.

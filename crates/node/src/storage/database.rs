@@ -10,10 +10,11 @@ use slotledger_replica::Transaction;
 use super::error::StorageFault;
 use super::files::DATABASE_FILE;
 use super::transaction::{SqlTransaction, insert_committee};
-use super::{activity, wal};
+use super::{activity, orphan_entries, wal};
+use crate::host_clock::get_unix_time;
 
 /// The version of the database's schema and row encodings.
-const FORMAT_VERSION: u32 = 3;
+const FORMAT_VERSION: u32 = 4;
 /// Marks the database file as this program's: "SLDG".
 const APPLICATION_ID: u32 = 0x534c_4447;
 const SCHEMA: &str = include_str!("schema.sql");
@@ -50,7 +51,10 @@ pub(super) fn open_database(directory: &Path, genesis: &Genesis, depot: NodeInde
             transaction.execute_batch(include_str!("version_2.sql"))?;
             SqlTransaction(&transaction).set_last_sender(true)?;
         }
-        activity::index_entries_without_card(&transaction)?;
+        if version < 3 {
+            activity::index_entries_without_card(&transaction)?;
+        }
+        orphan_entries::create_tables(&transaction, get_unix_time().as_millis() as u64)?;
         transaction.pragma_update(None, "user_version", FORMAT_VERSION)?;
     }
     let (chain_id, stored_depot): ([u8; 32], NodeIndex) =

@@ -7,6 +7,7 @@ mod database;
 mod error;
 mod files;
 mod gaps;
+mod orphan_entries;
 mod reader;
 mod rows;
 mod snapshot;

@@ -8,7 +8,7 @@ use rusqlite::{Connection, OpenFlags, OptionalExtension, Params};
 use serde_json::value::RawValue;
 use slotledger_core_api::Ticket;
 use slotledger_crypto::Digest;
-use slotledger_ledger::{CommitteeChange, Date, EncodedEntry, Header};
+use slotledger_ledger::{BookSearch, CommitteeChange, Date, EncodedEntry, Header};
 use slotledger_replica::{Gap, Store, Submission, SubmissionState};
 
 use super::activity::{self, Effects, Reversal, SubmissionFilter};
@@ -143,6 +143,12 @@ impl Reader {
     /// Returns the effects of this depot's entry with `sequence`, if they are stored.
     pub fn get_effects(&self, sequence: u64) -> Result<Option<Effects>, StorageError> {
         run_in_directory(&self.directory, || activity::select_effects(&self.connection, sequence))
+    }
+
+    /// Adds this depot's entries below `end_sequence` to `search`, as far as they are stored.
+    pub fn run_book_search(&self, search: &mut BookSearch, end_sequence: u64) -> Result<(), StorageError> {
+        let has_gap = self.get_gaps()?.iter().any(|gap| gap.has_own_entries);
+        run_in_directory(&self.directory, || activity::run_book_search(&self.connection, search, end_sequence, has_gap))
     }
 
     /// Returns what reversed this depot's entry with `sequence`.

@@ -53,6 +53,9 @@ fn data_directory_of_release_0_1_0_opens_whole() {
     assert_eq!(search_ids(&node, "card=5"), ["entry-5", "entry-2"]);
     assert_eq!(search_ids(&node, "item=amoxicillin"), ["entry-1", "entry-0"]);
     assert_eq!(search_ids(&node, "card=17&status=pending"), ["pending"]);
+    let lost_entry = node.send_get("/v1/entries/lost?allow_stale=true").json["entry"].take();
+    let orphans = node.send_get("/v1/entries?without_id=true&allow_stale=true").json["entries"].take();
+    assert!(orphans.as_array().unwrap().iter().any(|orphan| orphan["entry"] == lost_entry && orphan["id"] == ""));
     let count = node.send_get("/v1/entries/entry-4?allow_stale=true").json;
     assert_eq!(search_ids(&node, &format!("sequence={}", count["sequence"])), ["entry-4"]);
     node.stop_node();

@@ -7,6 +7,7 @@ use slotledger_ledger::{
 };
 
 use super::{
+    chronology::check_row_order,
     columns::Column,
     counts::merge_counts,
     identity::{IdAssigner, ImportedEntry, get_kobo_uuid, number_entries},
@@ -53,11 +54,23 @@ pub(super) fn parse_entries(table: &Table, messages: &mut Messages) -> Vec<Impor
         let result = validate_request(&mut entry.request, header.options.catalog.as_ref());
         messages.record_result(entry.line, result).is_some()
     });
+    check_row_order(&entries, messages);
     number_entries(&mut entries, header.options);
     for entry in entries.iter().filter(|entry| entry.id.len() > MAX_ID_BYTES) {
         messages.add_error(entry.line, format!("id is longer than {MAX_ID_BYTES} bytes"));
     }
     entries
+}
+
+/// Returns the entries that the readable ones of the cancelled rows would be.
+pub(super) fn parse_cancelled_entries(table: &Table) -> Vec<ImportedEntry> {
+    let messages = &mut Messages::default();
+    let (parser, mut id_assigner) = (RowParser::new(table, messages), IdAssigner::new(&table.header, table.file_hash));
+    let parse_row = |row| {
+        let mut entries = parser.parse_row(row, messages).ok()?;
+        id_assigner.assign_ids(row, &mut entries).ok().map(|()| entries)
+    };
+    table.cancelled_rows.iter().filter_map(parse_row).flatten().collect()
 }
 
 /// Makes the rows with one id the lines of one entry.

@@ -3,7 +3,7 @@
 use slotledger_ledger::Registration;
 
 use super::{
-    entries::parse_entries,
+    entries::{parse_cancelled_entries, parse_entries},
     header::Layout,
     identity::ImportedEntry,
     ignored::report_ignored_parts,
@@ -18,6 +18,8 @@ use super::{
 pub struct ParsedFile {
     /// The valid rows.
     pub content: Content,
+    /// The rows of entries whose status is void.
+    pub cancelled_entries: Vec<ImportedEntry>,
     /// The errors and notices, each in line order.
     pub messages: Messages,
 }
@@ -42,5 +44,7 @@ pub fn parse_file(bytes: &[u8], options: &ImportOptions) -> Result<ParsedFile, I
         Layout::Entries | Layout::Tally => Content::Entries(parse_entries(&table, &mut messages)),
     };
     messages.sort_by_line();
-    Ok(ParsedFile { content, messages })
+    let cancelled_entries =
+        if table.header.layout == Layout::Register { Vec::new() } else { parse_cancelled_entries(&table) };
+    Ok(ParsedFile { content, cancelled_entries, messages })
 }

@@ -36,12 +36,15 @@ pub struct ImportedEntry {
     /// The date of the event.
     #[serde(skip)]
     pub(super) date: Option<Date>,
+    /// Without `date`: the earliest date that the file's title or an unreadable cell may give the event.
+    #[serde(skip)]
+    pub(super) possible_date: Option<Date>,
     /// The place of counted goods in the depot.
     #[serde(skip)]
     pub(super) bin: Option<String>,
-    /// Whether the file itself makes the entry a late issue, whenever and however it is imported.
+    /// Whether the file itself says that the goods were handed over on paper, whenever and however it is imported.
     #[serde(skip)]
-    pub(super) is_always_late: bool,
+    pub(super) is_on_paper: bool,
     #[serde(skip)]
     pub(super) identity: Identity,
 }
@@ -92,7 +95,26 @@ impl<'a> DerivedId<'a> {
 
 impl ImportedEntry {
     pub(super) fn new(line: u64, request: EntryRequest, date: Option<Date>, bin: Option<String>) -> Self {
-        Self { line, id: String::new(), request, date, bin, is_always_late: false, identity: Identity::default() }
+        Self {
+            line,
+            id: String::new(),
+            request,
+            date,
+            possible_date: None,
+            bin,
+            is_on_paper: false,
+            identity: Identity::default(),
+        }
+    }
+
+    /// Returns the earliest date on which the event may have taken place, if the file gives any.
+    pub(super) fn get_earliest_date(&self) -> Option<Date> {
+        self.date.or(self.possible_date)
+    }
+
+    /// Returns whether the entry is a row of a tally sheet or a late issue, whose goods are gone whatever the allowance.
+    pub(super) fn is_paper_issue(&self) -> bool {
+        self.is_on_paper || self.request.kind == EntryKind::LateIssue
     }
 
     /// Returns the queries that find the submissions under this entry's ids.
@@ -107,7 +129,7 @@ impl ImportedEntry {
     pub fn list_content_lookups(&self) -> Vec<Lookup> {
         let items = self.request.item.iter().chain(self.request.lines.iter().flatten().map(|line| &line.item));
         // A count of the item may have included a dated issue.
-        let items = items.filter(|_| self.request.household.is_none() || self.date.is_some());
+        let items = items.filter(|_| self.request.household.is_none() || self.get_earliest_date().is_some());
         items.cloned().map(Lookup::ItemWithoutCard).chain(self.request.household.map(Lookup::Card)).collect()
     }
 

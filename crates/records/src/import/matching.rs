@@ -120,6 +120,7 @@ impl<'a> Matcher<'a> {
     }
 
     /// Two different ids name two events, so equal content matters only if one side has no id, or has lost a part of it.
+    /// A random id is no id, but only on the day of the event.
     fn claim_equal_lines(&mut self) {
         let is_equal = |new: &Line, earlier: &Line| {
             let (request, other) = (new.request, earlier.request);
@@ -144,6 +145,28 @@ impl<'a> Matcher<'a> {
             |entry, line| entry.identity.is_derived().then(|| line.key.clone()),
             is_equal,
         );
+        self.claim_lines(
+            |earlier| earlier.submission.is_orphan().then(|| earlier.line.key.clone()),
+            |_, line| Some(line.key.clone()),
+            is_equal,
+        );
+        let today = self.options.depot.as_ref().map(|depot| depot.date);
+        // A handover on paper may also have been scanned or typed, under an id that the sheet cannot have.
+        self.claim_lines(
+            |earlier| Some((earlier.line.key.clone(), earlier.get_event_date())),
+            |entry, line| line.date.or(today).filter(|_| entry.is_paper_issue()).map(|date| (line.key.clone(), date)),
+            is_equal,
+        );
+        self.claim_lines(
+            |earlier| earlier.submission.has_random_id().then(|| (earlier.line.key.clone(), earlier.get_event_date())),
+            |_, line| {
+                line.date
+                    .or(today)
+                    .filter(|_| line.request.kind != EntryKind::Count)
+                    .map(|date| (line.key.clone(), date))
+            },
+            is_equal,
+        );
         // A sender's reference names one waybill under any id.
         let get_waybill_line = |line: &Line| Some((line.request.reference.clone()?, line.key.clone()));
         self.claim_lines(|earlier| get_waybill_line(&earlier.line), |_, line| get_waybill_line(line), is_equal);
@@ -164,7 +187,14 @@ impl<'a> Matcher<'a> {
     /// The surer it is that an entry came from an earlier version of the file, the more its row may have changed.
     /// `known_submissions` are those whose ids the file has.
     fn claim_changed_lines(&mut self, known_submissions: Vec<&'a Submission>) {
-        let equal_lines = || self.earlier_lines.iter().filter(|earlier| earlier.is_claimed);
+        // An entry that was scanned or typed is no evidence of another version of the file.
+        let equal_lines = || {
+            self.new_lines.iter().filter_map(|new| {
+                let earlier = &self.earlier_lines[new.earlier_index?];
+                let is_scan = self.entries[new.entry_index].is_paper_issue() && earlier.is_counter_issue();
+                (!is_scan && !earlier.submission.has_random_id()).then_some(earlier)
+            })
+        };
         let file_hashes: HashSet<_> = equal_lines().filter_map(|earlier| Some(earlier.derived_id?.file_hash)).collect();
         let equal_times = SubmissionTimes::new(equal_lines().map(|earlier| earlier.submission));
         let known_times = SubmissionTimes::new(known_submissions);
@@ -176,8 +206,10 @@ impl<'a> Matcher<'a> {
         // A count sets the stock, so a second one adds nothing. With `book_quantity` it also keeps later movements.
         let is_count = |line: &Line| line.request.kind == EntryKind::Count;
         let can_repeat = |line: &Line| line.request.book_quantity.is_none();
-        let shares_rows =
-            |earlier: &EarlierLine| earlier.derived_id.is_some_and(|id| file_hashes.contains(id.file_hash));
+        let shares_rows = |earlier: &EarlierLine| {
+            earlier.derived_id.is_some_and(|id| file_hashes.contains(id.file_hash))
+                || earlier.submission.is_orphan() && equal_times.is_near(earlier.submission)
+        };
 
         // The row's id was edited, or the ids were renumbered.
         self.claim_lines(
@@ -190,7 +222,7 @@ impl<'a> Matcher<'a> {
             let is_related = |earlier: &EarlierLine| {
                 shares_rows(earlier)
                     || equal_times.is_near(earlier.submission)
-                    || (earlier.has_name(&name_hashes) && !is_count(&earlier.line))
+                    || (earlier.has_name(&name_hashes) || earlier.submission.is_orphan()) && !is_count(&earlier.line)
             };
             self.claim_lines(
                 |earlier| is_related(earlier).then(|| earlier.line.mask_key(field_index)),
@@ -199,13 +231,32 @@ impl<'a> Matcher<'a> {
             );
         }
         // A household rarely collects one item twice in a day.
-        let get_visit = |line: &Line, booking_date: Option<Date>| {
-            line.request.household.map(|_| (line.mask_key(QUANTITY_INDEX), line.date.or(booking_date)))
-        };
+        let get_visit =
+            |line: &Line, date: Option<Date>| line.request.household.map(|_| (line.mask_key(QUANTITY_INDEX), date));
         self.claim_lines(
-            |earlier| earlier.derived_id.and_then(|_| get_visit(&earlier.line, Some(earlier.submission.date))),
-            |_, line| get_visit(line, today),
+            |earlier| earlier.derived_id.and_then(|_| get_visit(&earlier.line, Some(earlier.get_event_date()))),
+            |_, line| get_visit(line, line.date.or(today)),
             |_, _| true,
+        );
+        self.claim_lines(
+            |earlier| get_visit(&earlier.line, Some(earlier.get_event_date())),
+            |entry, line| get_visit(line, line.date.or(today)).filter(|_| entry.is_paper_issue()),
+            |_, _| true,
+        );
+        // A sender's reference names one waybill under any id.
+        let get_waybill_line = |line: &Line| Some((line.request.reference.clone()?, line.mask_key(QUANTITY_INDEX)));
+        self.claim_lines(
+            |earlier| get_waybill_line(&earlier.line),
+            |_, line| get_waybill_line(line),
+            |new, earlier| are_compatible(new.lot, earlier.lot),
+        );
+        // Two files without ids rarely describe the same goods, party and date.
+        let get_dated_event =
+            |line: &Line| line.date.filter(|_| !is_count(line)).map(|date| (line.mask_key(QUANTITY_INDEX), date));
+        self.claim_lines(
+            |earlier| earlier.derived_id.and_then(|_| get_dated_event(&earlier.line)),
+            |_, line| get_dated_event(line),
+            |new, earlier| are_compatible(new.lot, earlier.lot),
         );
         // Several fields were edited.
         self.claim_lines(
@@ -234,10 +285,16 @@ impl<'a> Matcher<'a> {
             let Some(indexes) = key.and_then(|key| indexes_by_key.get_mut(&key)) else { continue };
             let possible_dates = get_booking_dates(&new.line, self.options);
             let position = indexes.iter().position(|&index| {
-                let EarlierLine { line, submission, derived_id, .. } = &self.earlier_lines[index];
-                // A handover on paper is another event than one at the counter.
-                let is_other_channel = entry.is_always_late && line.request.issued_on.is_none() && derived_id.is_none();
-                !is_other_channel && possible_dates.allow(submission) && is_match(&new.line, line)
+                let earlier = &self.earlier_lines[index];
+                // A handover at the counter is another event than one on paper of another day.
+                let is_other_visit = entry.is_on_paper
+                    && earlier.is_counter_issue()
+                    && new.line.date.is_some_and(|date| date != earlier.get_event_date());
+                // A row can be booked before its date.
+                let is_same_date = new.line.date.is_some() && new.line.date == earlier.line.date;
+                !is_other_visit
+                    && (is_same_date || possible_dates.allow(earlier.submission))
+                    && is_match(&new.line, &earlier.line)
             });
             new.earlier_index = position.and_then(|position| indexes.remove(position));
             new.earlier_index.inspect(|&index| self.earlier_lines[index].is_claimed = true);
@@ -266,9 +323,9 @@ fn get_booking_dates(line: &Line, options: &ImportOptions) -> BookingDates {
 }
 
 impl BookingDates {
-    fn allow(&self, Submission { date, request, .. }: &Submission) -> bool {
+    fn allow(&self, Submission { date, submitted_on, request, .. }: &Submission) -> bool {
         Some(*date) >= self.first_date
-            && (request.issued_on.is_some() || self.next_period_start.is_none_or(|start| *date < start))
+            && (request.issued_on.is_some() || self.next_period_start.is_none_or(|start| *submitted_on < start))
     }
 }
 
@@ -295,6 +352,16 @@ impl Line<'_> {
 }
 
 impl EarlierLine<'_> {
+    /// An entry without a date of its own describes the day of its submission, although it may commit after a stall.
+    fn get_event_date(&self) -> Date {
+        self.line.date.unwrap_or(self.submission.submitted_on)
+    }
+
+    /// Returns whether the entry may have been made at the handover, and not from a sheet.
+    fn is_counter_issue(&self) -> bool {
+        self.line.request.issued_on.is_none() && self.derived_id.is_none()
+    }
+
     fn has_name(&self, name_hashes: &[String]) -> bool {
         self.derived_id.is_some_and(|id| name_hashes.iter().any(|hash| id.file_hash.ends_with(hash)))
     }

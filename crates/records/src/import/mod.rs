@@ -3,6 +3,7 @@
 //! Two rules hold throughout. Nothing that changes a row's meaning is dropped: it is read or refused, and every ignored
 //! column and row gets a notice. No event is booked twice: [`plan_import`] compares the rows with the node's submissions.
 
+mod cancellations;
 mod chronology;
 mod columns;
 mod counts;

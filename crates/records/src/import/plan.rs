@@ -1,11 +1,11 @@
 //! Compares a file's entries with the node's submissions, and decides which to submit under which id.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 
 use slotledger_ledger::{Catalog, EntryRequest};
 
 use super::{
-    chronology::check_order,
+    chronology::{check_order, list_lines_after_counts},
     identity::{ImportedEntry, remove_lateness},
     matching::{Match, find_matches},
     messages::Messages,
@@ -38,8 +38,13 @@ pub struct PlanOptions {
 /// The result of [`plan_import`].
 #[derive(Debug)]
 pub struct Plan<'a> {
-    /// For each entry, the id and the content to submit. Those of an earlier submission return its result.
-    pub submissions: Vec<(String, &'a EntryRequest)>,
+    /// The entries in file order, each with the id and the content to submit. Those of an earlier submission return its
+    /// result.
+    pub submissions: Vec<(&'a ImportedEntry, String, &'a EntryRequest)>,
+    /// The number of other entries, which are booked under ids that the node has lost.
+    pub orphan_count: usize,
+    /// The lines of the late issues that need `ignore_later_counts`, because their counts were taken before them.
+    pub lines_after_counts: HashSet<u64>,
     /// Nothing may be submitted if there is an error.
     pub messages: Messages,
 }
@@ -55,7 +60,7 @@ pub fn plan_import<'a>(
     let mut planner = Planner {
         options,
         catalog: file_options.catalog.as_ref(),
-        by_id: submissions.iter().map(|submission| (submission.id.as_str(), submission)).collect(),
+        by_id: submissions.iter().filter(|it| !it.is_orphan()).map(|it| (it.id.as_str(), it)).collect(),
         messages: Messages::default(),
     };
     let own_submissions = entries.iter().map(|entry| {
@@ -69,14 +74,19 @@ pub fn plan_import<'a>(
             Some((earlier, is_same)) => planner.plan_known_entry(entry, earlier, is_same),
             None => planner.plan_new_entry(entry, found_match),
         };
-        Some((entry, planner.messages.record_result(entry.line, result)?))
+        let (id, request) = planner.messages.record_result(entry.line, result)?;
+        Some((entry, id, request))
     });
-    let steps: Vec<_> = steps.collect();
+    let (orphan_steps, steps): (Vec<_>, Vec<_>) = steps.partition(|(_, id, _)| id.is_empty());
     let Planner { by_id, mut messages, .. } = planner;
-    let new_entries = steps.iter().filter(|(_, (id, _))| !by_id.contains_key(id.as_str())).map(|(entry, _)| *entry);
-    check_order(&Vec::from_iter(new_entries), submissions, file_options, options.ignore_later_counts, &mut messages);
+    let (known_steps, new_steps): (Vec<_>, Vec<_>) =
+        steps.iter().partition(|(_, id, _)| by_id.contains_key(id.as_str()));
+    let new_entries = Vec::from_iter(new_steps.into_iter().map(|(entry, ..)| *entry));
+    let known_entries = known_steps.into_iter().map(|(entry, id, _)| (id.as_str(), *entry)).collect();
+    check_order(&new_entries, &known_entries, submissions, file_options, options.ignore_later_counts, &mut messages);
+    let lines_after_counts = list_lines_after_counts(entries, &known_entries, submissions);
     messages.sort_by_line();
-    Plan { submissions: steps.into_iter().map(|(_, step)| step).collect(), messages }
+    Plan { submissions: steps, orphan_count: orphan_steps.len(), lines_after_counts, messages }
 }
 
 struct Planner<'a> {
@@ -129,15 +139,23 @@ impl<'a> Planner<'a> {
         let changed_rows = self.options.changed_rows.or(matching_rows.filter(|&decision| decision == Book));
         match (found_match, matching_rows, changed_rows) {
             (Some(Match::Equal(earlier)), None, _) => {
+                let origin = match earlier.is_orphan() {
+                    true => "whose id the node lost with its disk",
+                    false => "which may be the same event from the counter or from another version of this file",
+                };
                 return Err(format!(
-                    "the row equals {}, which may come from another version of this file; pass --matching-rows skip if \
+                    "the row equals {}, {origin}; pass --matching-rows skip if \
                      it is the same event, or --matching-rows book if it is a new one",
                     earlier.describe(self.catalog)
                 ));
             }
             (Some(Match::Changed(earlier)), _, None) => {
+                let origin = match earlier.is_orphan() {
+                    true => "whose id the node lost with its disk",
+                    false => "which no row of the file stands for",
+                };
                 return Err(format!(
-                    "the row may be an edited form of {}, which no row of the file stands for; to correct that entry, \
+                    "the row may be an edited form of {}, {origin}; to correct that entry, \
                      reverse it and import again; pass --changed-rows skip to keep it, or --changed-rows book if the \
                      row is a new event",
                     earlier.describe(self.catalog)

@@ -6,7 +6,7 @@ use strum::VariantArray;
 
 use super::{
     columns::Column,
-    date::{DateOrder, find_date_order, parse_date, parse_expiry},
+    date::{DateOrder, find_date_order, find_dates, parse_date, parse_expiry},
     header::{Header, Layout, find_labelled_value},
     identity::ImportedEntry,
     ignored::TitleHints,
@@ -25,6 +25,8 @@ pub(super) struct RowParser<'a> {
     hints: TitleHints,
     /// The date of rows that name none.
     default_date: Option<Date>,
+    /// The earliest reading of a date that a title labels as such.
+    earliest_title_date: Option<Date>,
 }
 
 impl<'a> RowParser<'a> {
@@ -32,14 +34,21 @@ impl<'a> RowParser<'a> {
         let (header, options) = (&table.header, table.header.options);
         // Above other tables, a date may be that of the export.
         let uses_title = header.layout == Layout::Tally && options.date.is_none();
-        let title = find_labelled_value(&table.title_rows, Column::Date).filter(|_| uses_title);
-        let title_date = title.and_then(|(line, text)| {
+        let title = find_labelled_value(&table.title_rows, Column::Date);
+        let earliest_title_date = title.and_then(|(_, text)| find_dates(text, options.date_order).into_iter().min());
+        let title_date = title.filter(|_| uses_title).and_then(|(line, text)| {
             messages.record_result(
                 line,
                 parse_date(text, options.date_order).map_err(|cause| format!("date {text:?}: {cause}")),
             )
         });
-        Self { header, options, hints: TitleHints::new(table), default_date: options.date.or(title_date) }
+        Self {
+            header,
+            options,
+            hints: TitleHints::new(table),
+            default_date: options.date.or(title_date),
+            earliest_title_date,
+        }
     }
 
     /// Returns the row's entries, without ids. A count has no quantity if its cell is blank.
@@ -123,8 +132,14 @@ impl<'a> RowParser<'a> {
         }
         let date = self.parse_event_date(row, &request, messages)?;
         self.apply_date(row, &mut request, date, item)?;
-        let is_always_late = kind == EntryKind::LateIssue || (header.layout == Layout::Tally && date.is_some());
-        Ok(ImportedEntry { is_always_late, ..ImportedEntry::new(row.line, request, date, bin) })
+        let is_on_paper = kind == EntryKind::LateIssue || header.layout == Layout::Tally;
+        let read_earliest_date =
+            |text| find_dates(text, self.options.date_order).into_iter().min().unwrap_or(Date::from_epoch_days(0));
+        let possible_date = match date {
+            Some(_) => None,
+            None => header.get_cell(row, Column::Date).map(read_earliest_date).or(self.earliest_title_date),
+        };
+        Ok(ImportedEntry { is_on_paper, possible_date, ..ImportedEntry::new(row.line, request, date, bin) })
     }
 
     fn ignore_cell(&self, row: &Row, column: Column, cause: &str, messages: &mut Messages) {
@@ -173,6 +188,12 @@ impl<'a> RowParser<'a> {
     }
 
     fn parse_waybill(&self, row: &Row, request: &mut EntryRequest, messages: &mut Messages) -> Result<(), String> {
+        if let Some(WaybillView { sender, waybill, .. }) = self.find_received_waybill(row, request) {
+            return Err(format!(
+                "the goods were sent on waybill {sender}-{waybill}, so the kind must be confirm, not receive; for goods \
+                 beyond the waybill, clear that cell"
+            ));
+        }
         match request.kind {
             EntryKind::Transfer => request.reference = self.header.get_cell(row, Column::Waybill).map(Into::into),
             EntryKind::Confirm | EntryKind::Return => {
@@ -186,6 +207,19 @@ impl<'a> RowParser<'a> {
             kind => self.ignore_cell(row, Column::Waybill, &format!("kind {kind} has none"), messages),
         }
         Ok(())
+    }
+
+    /// Returns the waybill from another depot that a receipt names as `3-1042` or by its reference, if it has the item.
+    fn find_received_waybill(&self, row: &Row, request: &EntryRequest) -> Option<&WaybillView> {
+        let text = self.header.get_cell(row, Column::Waybill).filter(|_| request.kind == EntryKind::Receive)?;
+        let (depot, item) = (self.options.depot.as_ref()?, request.item.as_ref()?);
+        depot.waybills.iter().find(|view| {
+            let is_named = text == format!("{}-{}", view.sender, view.waybill)
+                || view.reference.as_ref().is_some_and(|reference| normalize_key(reference) == normalize_key(text));
+            is_named
+                && view.receiver == depot.index
+                && view.lines.iter().any(|line| line.item.eq_ignore_ascii_case(item))
+        })
     }
 
     /// Returns the sender and the number of a waybill that `text` names as `1042`, as `3-1042` or by its reference.

@@ -18,7 +18,7 @@ pub enum SubmissionState {
 /// An entry that the node received earlier.
 #[derive(Clone, Debug)]
 pub struct Submission {
-    /// Its id.
+    /// Its id; empty if the node lost it with a disk.
     pub id: String,
     /// Its content, in base units.
     pub request: EntryRequest,
@@ -26,6 +26,8 @@ pub struct Submission {
     pub state: SubmissionState,
     /// The date on which it was booked.
     pub date: Date,
+    /// The date on which it was submitted. It precedes `date` if the entry waited through a stall.
+    pub submitted_on: Date,
     /// If it is a committed count: the change of stock that it made.
     pub count_difference: Option<i64>,
     /// Its number at the depot, once it is committed.
@@ -52,6 +54,19 @@ pub enum Lookup {
 }
 
 impl Submission {
+    /// Returns whether the node lost the id, and with it the origin of the entry.
+    pub fn is_orphan(&self) -> bool {
+        self.id.is_empty()
+    }
+
+    /// Returns whether the console or `submit` drew the id at random, so that no file can have it.
+    pub(super) fn has_random_id(&self) -> bool {
+        let is_hexadecimal =
+            |text: &str, length| text.len() == length && text.bytes().all(|byte| byte.is_ascii_hexdigit());
+        self.id.strip_prefix("console-").is_some_and(|digits| is_hexadecimal(digits, 32))
+            || is_hexadecimal(&self.id, 16) && self.id.contains(char::is_alphabetic)
+    }
+
     /// Returns the start of the ids of later attempts, if this one is not in effect. A node keeps each id's first result.
     pub fn get_retry_prefix(&self) -> Option<String> {
         (self.state != SubmissionState::Accepted).then(|| format!("{}~", self.id))

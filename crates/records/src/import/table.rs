@@ -27,6 +27,8 @@ pub(super) struct Table<'a> {
     /// The rows above the header, and those between its names and its hashtags.
     pub title_rows: Vec<Row>,
     pub rows: Vec<Row>,
+    /// The rows whose status is void.
+    pub cancelled_rows: Vec<Row>,
     /// A hash of every cell's letters and digits, so it does not depend on the file's format.
     pub file_hash: blake3::Hash,
 }
@@ -50,19 +52,20 @@ impl<'a> Table<'a> {
         let mut rows = title_rows.split_off(header.row_indexes.end);
         let name_row = title_rows.remove(header.row_indexes.start);
         title_rows.pop_if(|row| row.line > name_row.line);
-        rows.retain(|row| match classify_row(row, &header, &name_row) {
-            Ok(None) => true,
-            Ok(Some(description)) => {
-                messages.add_notice(row.line, format!("ignored: {description}"));
-                false
+        let mut cancelled_rows = Vec::new();
+        for row in std::mem::take(&mut rows) {
+            match messages.record_result(row.line, classify_row(&row, &header, &name_row)) {
+                Some(RowClass::Data) => rows.push(row),
+                Some(RowClass::Text(description)) => messages.add_notice(row.line, format!("ignored: {description}")),
+                Some(RowClass::Cancelled(cause)) => {
+                    messages.add_notice(row.line, format!("ignored: {cause}"));
+                    cancelled_rows.push(row);
+                }
+                None => {}
             }
-            Err(message) => {
-                messages.add_error(row.line, message);
-                false
-            }
-        });
+        }
         remove_totals(&mut rows, &header, messages);
-        Ok(Self { header, title_rows, rows, file_hash: hasher.finalize() })
+        Ok(Self { header, title_rows, rows, cancelled_rows, file_hash: hasher.finalize() })
     }
 }
 
@@ -110,17 +113,24 @@ fn read_rows(bytes: &[u8], options: &ImportOptions, messages: &mut Messages) -> 
     csv_rows::read_rows(&text, candidates.min().ok_or(ImportError::MissingHeader)?.1)
 }
 
-/// Returns the reason to ignore `row`, or `None` if it holds data.
-fn classify_row(row: &Row, header: &Header, name_row: &Row) -> Result<Option<String>, String> {
+enum RowClass {
+    Data,
+    /// A row without an event, with its description.
+    Text(&'static str),
+    /// An event that did not take place, with the status that says so.
+    Cancelled(String),
+}
+
+fn classify_row(row: &Row, header: &Header, name_row: &Row) -> Result<RowClass, String> {
     let mut values = row.values();
     if let (Some((0, value)), None) = (values.next(), values.next())
         && value.starts_with('#')
         && !is_formula_error(value)
     {
-        return Ok(Some("a comment".to_owned()));
+        return Ok(RowClass::Text("a comment"));
     }
     if row.values().eq(name_row.values()) || row.is_hashtag_row() {
-        return Ok(Some("a repeated header".to_owned()));
+        return Ok(RowClass::Text("a repeated header"));
     }
     header.check_cells(row)?;
     for column in [Column::KoboValidationStatus, Column::Status] {
@@ -130,7 +140,7 @@ fn classify_row(row: &Row, header: &Header, name_row: &Row) -> Result<Option<Str
         let key = key.strip_prefix("validationstatus").unwrap_or(&key);
         // Ignoring a cancelled household would leave its card valid if it is registered already.
         if is_among(key, VOID_STATUSES) && (header.layout != Layout::Register || column != Column::Status) {
-            return Ok(Some(format!("its {column} is {status:?}; if an earlier import booked it, reverse that entry")));
+            return Ok(RowClass::Cancelled(format!("its {column} is {status:?}")));
         }
         if !key.is_empty() && !is_among(key, COMPLETED_STATUSES) {
             return Err(format!(
@@ -138,5 +148,5 @@ fn classify_row(row: &Row, header: &Header, name_row: &Row) -> Result<Option<Str
             ));
         }
     }
-    Ok(None)
+    Ok(RowClass::Data)
 }

@@ -86,6 +86,65 @@ fn an_edit_is_noticed_together_with_other_edits() {
 }
 
 #[test]
+fn a_renamed_file_that_shares_no_row_is_noticed_by_its_dates() {
+    let file = "kind,item,quantity,date\nreceive,diesel,40,2027-02-08\n";
+    let mut node = Node::with_file(file);
+    node.options.file_stem = "renamed".to_owned();
+    assert_changed(&mut node, &file.replace("40", "45"), 0);
+    node.assert_booked(&file.replace("40,2027-02-08", "45,2027-02-09"), SKIP, &["receive diesel 45"]);
+}
+
+#[test]
+fn an_edit_is_noticed_after_the_node_lost_its_ids() {
+    for file in [ROWS, ROWS_WITH_IDS] {
+        let mut node = Node::with_file(file);
+        node.submissions.iter_mut().for_each(|submission| submission.id.clear());
+        node.options.file_stem = "renamed".to_owned();
+        node.assert_refused(file, "whose id the node lost with its disk");
+        node.assert_booked(file, SKIP, &[]);
+        for edited_file in [file.replace("60", "65"), file.replace("receive,diesel,60", "write_off,rice,7")] {
+            assert_changed(&mut node, &edited_file, 1);
+            node.assert_booked(&edited_file, KEEP_CHANGED, &[]);
+        }
+        node.assert_refused(&file.replace("60", "65").replace("40", "45"), "an edited form of entry ");
+        node.options.depot.as_mut().unwrap().date = parse_date("2027-02-11");
+        let later_file = "kind,item,quantity,date\nreceive,diesel,45,2027-02-11\n";
+        node.assert_booked(later_file, PlanOptions::default(), &["receive diesel 45"]);
+    }
+}
+
+#[test]
+fn a_row_that_is_cancelled_after_its_import_is_refused_until_it_is_reversed() {
+    let file = "id,kind,item,quantity,status\nG-1,receive,diesel,40,done\nG-2,receive,diesel,60,approved\n";
+    for file in [file, &remove_first_column(file), &file.replacen("id", "_id", 1).replace("G-", "")] {
+        let (mut node, edited_file) = (Node::with_file(file), file.replace("approved", "cancelled"));
+        let error = node.import_file(&edited_file, SKIP).unwrap_err();
+        assert!(error.starts_with("line 3: the row is cancelled, but is booked as entry 1 "), "{error}");
+        node.submissions[1].state = SubmissionState::Reversed;
+        node.assert_booked(&edited_file, SKIP, &[]);
+    }
+    let mut node = Node::with_file(ROWS);
+    node.options.file_stem = "tuesday".to_owned();
+    node.assert_booked("kind,item,quantity,status\nreceive,diesel,40,cancelled\n", PlanOptions::default(), &[]);
+}
+
+#[test]
+fn a_row_with_a_future_date_is_not_booked_again_from_a_longer_file() {
+    let file = "kind,item,quantity,date\nreceive,diesel,40,2027-10-02\n";
+    let (mut node, longer_file) = (Node::with_file(file), format!("{file}receive,rice,5,2027-02-10\n"));
+    node.assert_refused(&longer_file, "line 2: the row equals entry 0");
+    node.assert_booked(&longer_file, SKIP, &["receive rice 5"]);
+}
+
+#[test]
+fn a_waybill_that_was_typed_with_another_quantity_is_not_sent_again() {
+    let mut node = Node::with_file("id,kind,item,qty,counterparty,waybill\ntyped,transfer,rice,70,2,W-1\n");
+    let file = "kind,item,qty,counterparty,waybill\ntransfer,rice,75,2,W-1\n";
+    assert_changed(&mut node, file, 0);
+    node.assert_booked(&file.replace("W-1", "W-2"), SKIP, &["transfer rice 75 counterparty=2 reference=W-2"]);
+}
+
+#[test]
 fn a_row_is_corrected_by_reversing_its_entry() {
     for (file, plan_options) in [(ROWS, SKIP), (ROWS_WITH_IDS, PlanOptions::default())] {
         let (mut node, corrected_file) = (Node::with_file(file), file.replace("60", "65"));
@@ -130,9 +189,9 @@ fn new_events_need_no_decision() {
     let mut node = Node::with_file("id,kind,item,qty,card\nscan,issue,rice,5,17\n");
     let expected = ["late_issue rice 5 household=17 issued_on=2027-01-20"];
     node.assert_booked("card,Rice (kg),date\n17,5,2027-01-20\n", PlanOptions::default(), &expected);
-    let expected = ["late_issue rice 5 household=17 issued_on=2027-02-10"];
+    let expected = ["late_issue rice 5 household=17 issued_on=2027-02-09"];
     node.options.file_stem = "stall".to_owned();
-    node.assert_booked("card,Rice (kg),date\n17,5,2027-02-10\n", PlanOptions::default(), &expected);
+    node.assert_booked("card,Rice (kg),date\n17,5,2027-02-09\n", PlanOptions::default(), &expected);
 
     let mut node = Node::with_file("item,counted,book\nrice,90,95\ndiesel,7,7\n");
     node.assert_booked("item,counted,book\nrice,91,95\ndiesel,7,7\n", SKIP, &["count rice 91 book_quantity=95"]);

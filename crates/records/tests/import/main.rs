@@ -53,6 +53,10 @@ fn parse_date(text: &str) -> Date {
 /// Returns the options at depot 0 on 2027-02-10, with the sample catalog.
 fn create_catalog_options() -> ImportOptions {
     let period = parse_date("2027-02-01")..parse_date("2027-03-03");
+    let rice_line = serde_json::json!({
+        "item": "rice", "item_name": "Rice", "sent_quantity": 50, "confirmed_quantity": 0, "lost_quantity": 0,
+        "returned_quantity": 0, "remaining_quantity": 50, "lots": [],
+    });
     let create_waybill = |(sender, waybill, reference): (u16, u64, &str)| WaybillView {
         sender,
         receiver: 0,
@@ -63,7 +67,7 @@ fn create_catalog_options() -> ImportOptions {
         sent_on: period.start,
         is_open: true,
         return_of: None,
-        lines: Vec::new(),
+        lines: vec![serde_json::from_value(rice_line.clone()).unwrap()],
     };
     let depot = DepotState {
         index: 0,

@@ -246,3 +246,29 @@ fn data_above_the_header_is_no_title() {
     );
     assert_refused("17,4\ncard,size\n18,2\n", 1, "above the header");
 }
+
+#[test]
+fn goods_on_a_waybill_from_another_depot_are_not_received_as_new_stock() {
+    let create_file = |item: &str, waybill: &str| format!("kind,item,qty,Waybill No\nreceive,{item},50,{waybill}\n");
+    for waybill in ["wb 77", "3-12"] {
+        assert_refused(create_file("rice", waybill), 2, "waybill 3-12, so the kind must be confirm");
+    }
+    assert_entries(create_file("rice", "WB-78"), &["receive rice 50"]);
+    assert_entries(create_file("diesel", "WB-77"), &["receive diesel 50"]);
+}
+
+#[test]
+fn rows_must_be_on_their_dates_side_of_a_count() {
+    let (header, count) = ("kind,item,qty,date\n", "count,rice,90,2027-02-08\n");
+    let [earlier_row, later_row] = ["receive,rice,5,2027-02-07\n", "write_off,rice,7,2027-02-09\n"];
+    assert_refused([header, count, earlier_row].concat(), 3, "the count on line 2; sort the rows by date");
+    assert_refused([header, later_row, count].concat(), 2, "the count on line 3; sort the rows by date");
+    assert_entries(
+        [header, earlier_row, count, later_row].concat(),
+        &["receive rice 5", "count rice 90", "write_off rice 7"],
+    );
+    assert_entries(
+        [header, count, &earlier_row.replace("rice", "diesel")].concat(),
+        &["count rice 90", "receive diesel 5"],
+    );
+}

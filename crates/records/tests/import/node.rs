@@ -1,6 +1,8 @@
 //! A model of a node that receives imports.
 
-use slotledger_records::import::{ImportOptions, MatchingRows, PlanOptions, Submission, SubmissionState, plan_import};
+use slotledger_records::import::{
+    ImportOptions, MatchingRows, PlanOptions, Submission, SubmissionState, parse_file, plan_import,
+};
 
 use crate::{create_catalog_options, format_request, parse_entries};
 
@@ -29,13 +31,15 @@ impl Node {
     /// Returns the entries that the import books, or its first error.
     pub fn import_file(&mut self, file: &str, plan_options: PlanOptions) -> Result<Vec<String>, String> {
         let (entries, earlier_submissions) = (parse_entries(file, &self.options), self.submissions.clone());
-        let plan = plan_import(&entries, &earlier_submissions, &self.options, plan_options);
+        let mut plan = plan_import(&entries, &earlier_submissions, &self.options, plan_options);
+        let cancelled_entries = parse_file(file.as_bytes(), &self.options).unwrap().cancelled_entries;
+        plan.check_cancelled_rows(&cancelled_entries, &earlier_submissions, &self.options);
         if let Some(error) = plan.messages.errors.first() {
             return Err(error.to_string());
         }
         self.unix_ms += 3_600_000;
         let date = self.options.depot.as_ref().unwrap().date;
-        for (id, request) in plan.submissions {
+        for (_, id, request) in plan.submissions {
             match self.submissions.iter().find(|submission| submission.id == id) {
                 Some(submission) => assert_eq!(submission.request, *request, "the node would answer 409 for {id}"),
                 None => self.submissions.push(Submission {
@@ -43,6 +47,7 @@ impl Node {
                     request: request.clone(),
                     state: SubmissionState::Accepted,
                     date,
+                    submitted_on: date,
                     count_difference: None,
                     sequence: Some(self.submissions.len() as u64),
                     submitted_by: "amina".to_owned(),

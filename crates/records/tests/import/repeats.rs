@@ -135,11 +135,19 @@ fn an_old_count_does_not_overwrite_later_movements() {
 fn goods_that_a_later_count_found_missing_are_not_booked_again() {
     let ignore_counts = PlanOptions { ignore_later_counts: true, ..Default::default() };
     let tally = "card,Rice (kg),date\n17,5,2027-02-08\n18,7,2027-02-08\n";
-    for (difference, is_refused) in [(-12, true), (-7, true), (-1, false), (12, false)] {
+    for (date, difference, is_refused) in [
+        ("02-08", -12, true),
+        ("02-08", -1, true),
+        ("02-08", 12, true),
+        ("02-08", 0, false),
+        ("02-10", -1, true),
+        ("02-10", 12, false),
+    ] {
+        let tally = &tally.replace("02-08", date);
         let mut node = Node::with_file("item,counted\nrice,88\n");
         node.submissions[0].count_difference = Some(difference);
         if is_refused {
-            node.assert_refused(tally, "line 2: the row is older than entry 0 of 2027-02-10 (count, 88 kg of rice)");
+            node.assert_refused(tally, "line 2: the row may precede entry 0 of 2027-02-10 (count, 88 kg of rice)");
         }
         let plan_options = if is_refused { ignore_counts } else { PlanOptions::default() };
         assert_eq!(node.import_file(tally, plan_options).unwrap().len(), 2);
@@ -150,6 +158,76 @@ fn goods_that_a_later_count_found_missing_are_not_booked_again() {
     node.assert_refused(receipt, "reverse that count");
     node.submissions[0].state = SubmissionState::Reversed;
     node.assert_booked(receipt, PlanOptions::default(), &["receive rice 50"]);
+}
+
+#[test]
+fn a_count_of_the_same_day_includes_a_delivery_unless_the_file_lists_it_first() {
+    let (count, receipt) = ("kind,item,qty,date\ncount,rice,150,2027-02-10\n", "receive,rice,50,2027-02-10\n");
+    let mut node = Node::with_file(count);
+    node.submissions[0].count_difference = Some(50);
+    node.assert_refused(&format!("kind,item,qty,date\n{receipt}"), "the row may precede entry 0");
+    node.assert_booked(&format!("{count}{receipt}"), SKIP, &["receive rice 50"]);
+}
+
+#[test]
+fn a_tally_row_that_was_scanned_or_typed_on_its_day_needs_a_decision() {
+    for earlier_file in [
+        "id,kind,item,qty,card\nscan,issue,rice,5,17\n",
+        "id,kind,item,qty,card\nscan,basket,kerosene,1,17\nscan,basket,rice,5,17\n",
+        "id,kind,item,qty,card,date\ntyped,late_issue,rice,5,17,2027-02-10\n",
+    ] {
+        for tally in [
+            "card,Rice (kg),date\n17,5,2027-02-10\n",
+            "id,card,Rice (kg),date\nS-1,17,5,2027-02-10\n",
+            "id,card,Rice (kg)\nS-1,17,5\n",
+            "id,kind,item,qty,card,date\nS-1,late_issue,rice,5,17,2027-02-10\n",
+        ] {
+            let mut node = Node::with_file(earlier_file);
+            // The scan waited through a stall.
+            node.submissions[0].date = parse_date("2027-02-11");
+            node.assert_refused(tally, "the row equals entry 0");
+            node.assert_refused(&tally.replace(",5", ",4"), "an edited form of entry 0");
+            node.assert_booked(tally, SKIP, &[]);
+            assert_eq!(node.import_file(tally, BOOK).unwrap().len(), 1);
+        }
+    }
+}
+
+#[test]
+fn a_scanned_row_does_not_make_the_other_rows_edits_of_other_scans() {
+    let mut node = Node::with_file("id,kind,item,qty,card\na,issue,rice,5,17\nb,issue,rice,5,18\n");
+    let tally = "card,Rice (kg),date\n17,5,2027-02-10\n19,5,2027-02-10\n";
+    node.assert_booked(tally, SKIP, &["late_issue rice 5 household=19 issued_on=2027-02-10"]);
+}
+
+#[test]
+fn a_row_with_an_id_that_was_typed_on_its_day_needs_a_decision() {
+    for random_id in ["console-0123456789abcdef0123456789abcdef", "0123456789abcdef"] {
+        let mut node = Node::with_file(&format!("id,kind,item,qty\n{random_id},receive,rice,5\n"));
+        let file = "id,kind,item,qty,date\nGRN-7,receive,rice,5,2027-02-10\n";
+        node.assert_refused(file, "the row equals entry 0");
+        node.assert_booked(&file.replace("02-10", "02-09"), PlanOptions::default(), &["receive rice 5"]);
+    }
+}
+
+#[test]
+fn a_date_in_a_title_or_in_an_unreadable_cell_still_orders_a_row_and_a_count() {
+    let mut node = Node::with_file("item,counted,date\nrice,150,2027-02-10\n");
+    node.submissions[0].count_difference = Some(50);
+    for file in [
+        "kind,item,qty,date\nreceive,rice,50,02/08/2027\n",
+        "kind,item,qty,date\nreceive,rice,50,8/2/27\n",
+        "Date: 8 February 2027\nkind,item,qty\nreceive,rice,50\n",
+    ] {
+        node.assert_refused(file, "the row may precede entry 0");
+    }
+    node.assert_booked(
+        "kind,item,qty,date\nreceive,rice,50,03/04/2027\n",
+        PlanOptions::default(),
+        &["receive rice 50"],
+    );
+    let mut node = Node::with_file("kind,item,qty,card\nissue,rice,5,17\n");
+    node.assert_refused("Count date,2027-02-09\nitem,counted\nrice,90\n", "the count of 2027-02-09 would overwrite");
 }
 
 #[test]
