@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use rand::Rng;
 use slotledger_adversary::{Adversary, Identity, find_hostile_fault, select_coalition};
-use slotledger_crypto::NodeIndex;
+use slotledger_crypto::{NodeIndex, NodeSet};
 use slotledger_scenario::{Fault, FaultKind, FaultNodes, to_seconds};
 
 use crate::Simulation;
@@ -64,6 +64,7 @@ impl Simulation<'_> {
     }
 
     pub(crate) fn set_fault_active(&mut self, index: usize, is_active: bool) {
+        let previous_coalitions = self.list_coalitions();
         self.faults[index].is_active = is_active;
         let (kind, nodes) = (&self.scenario.faults[index].kind, self.faults[index].nodes.clone());
         tracing::info!(time_s = to_seconds(self.world.now_us), ?kind, ?nodes, is_active, "fault");
@@ -73,6 +74,11 @@ impl Simulation<'_> {
             return self.world.channel.set_partitions(&partitions);
         }
         let mut snapshots = std::mem::take(&mut self.faults[index].snapshots);
+        for (node, coalition) in self.list_coalitions() {
+            if !nodes.contains(&node) && previous_coalitions.get(&node) != Some(&coalition) {
+                self.update_adversary(node);
+            }
+        }
         for node in nodes {
             if kind.is_hostile() {
                 self.update_adversary(node);
@@ -88,6 +94,12 @@ impl Simulation<'_> {
     fn get_active_faults(&self) -> impl Iterator<Item = (&FaultKind, &[NodeIndex])> {
         let faults = self.scenario.faults.iter().zip(&self.faults).filter(|(_, state)| state.is_active);
         faults.map(|(fault, state)| (&fault.kind, state.nodes.as_slice()))
+    }
+
+    /// Returns each hostile node with the nodes whose keys it holds.
+    fn list_coalitions(&self) -> BTreeMap<NodeIndex, NodeSet> {
+        let nodes = self.get_active_faults().filter(|(kind, _)| kind.is_hostile()).flat_map(|(_, nodes)| nodes);
+        nodes.map(|&node| (node, select_coalition(node, self.get_active_faults()))).collect()
     }
 
     /// Cuts the power of `node`, and restores it at once unless a fault keeps it off.
