@@ -6,7 +6,7 @@ use slotledger_consensus::schedule::{Duty, Schedule};
 use slotledger_consensus::statement::get_plan_message;
 use slotledger_consensus::timing::{LEAD_US, Slot, Timing};
 use slotledger_consensus::wire::{Frame, ObjectKind, Plan, Report, Section, ShortTime, SignedPlan, encode};
-use slotledger_crypto::Signature;
+use slotledger_crypto::{NodeSet, Signature};
 use slotledger_link::GridTime;
 
 use crate::context::Context;
@@ -42,9 +42,10 @@ pub fn make_plan_idle(context: &LeaderContext, plan: &mut Plan, end_slot: Slot) 
     pad_plan(plan, context.start, end_slot, context.timing);
 }
 
-/// Returns the symbols of `plan` with this node's signature.
+/// Returns the symbols of `plan` with the signature of its leader, which is a member of the coalition.
 pub fn sign_plan(context: &Context, plan: Plan, start: GridTime) -> Option<Encoder> {
-    let signature = context.coalition.sign(&get_plan_message(&context.node.chain().ledger().chain_id(), &plan, start));
+    let message = get_plan_message(&context.node.chain().ledger().chain_id(), &plan, start);
+    let signature = context.coalition.sign_as(plan.leader, &message);
     let symbol_bytes = plan.transfer.symbol_bytes.into();
     Encoder::new(ObjectKind::Plan, &encode(&SignedPlan { plan, signature }), symbol_bytes)
 }
@@ -58,14 +59,27 @@ pub fn create_plan(context: &Context) -> (Plan, GridTime) {
 
 /// Transmits the symbols and the heartbeats of `plan`, without the core's knowledge.
 pub fn send_plan(context: &mut Context, plan: Plan, start: GridTime) -> Option<Schedule> {
+    send_hidden_plan(context, plan, start, None, NodeSet::new())
+}
+
+/// Like [`send_plan`], with the symbols of `proposal`. `excluded_nodes` receive nothing.
+pub fn send_hidden_plan(
+    context: &mut Context,
+    plan: Plan,
+    start: GridTime,
+    proposal: Option<&Encoder>,
+    excluded_nodes: NodeSet,
+) -> Option<Schedule> {
     let schedule = lay_out_plan(plan, start, context.node.timing())?;
     let encoder = sign_plan(context, schedule.plan.clone(), start)?;
     for window in schedule.windows.iter().filter(|window| window.sender == schedule.plan.leader) {
         let mut turn = Turn::new(window.start, Some(window.duty), window.body_bytes);
-        turn.set_frame(match window.duty {
-            Duty::Plan(Some(index)) => Frame::Symbol(encoder.encode_symbol(index)),
+        turn.set_frame(match (window.duty, proposal) {
+            (Duty::Plan(Some(index)), _) => Frame::Symbol(encoder.encode_symbol(index)),
+            (Duty::Proposal(Some(index)), Some(proposal)) => Frame::Symbol(proposal.encode_symbol(index)),
             _ => Frame::Status(Report::default()),
         });
+        turn.hide_from(excluded_nodes);
         context.send_turn(turn);
     }
     Some(schedule)

@@ -31,7 +31,8 @@ pub fn create_tactics(kind: &FaultKind, position: usize) -> Option<Vec<Box<dyn T
         Strategy::Silent => list_tactics![Silence],
         Strategy::Equivocate => list_tactics![EquivocateBatches::default(), VoteAlways, Overstay, Fork::default()],
         Strategy::Censor => list_tactics![Censor { nodes_per_victim: NODES_PER_CENSORED_DEPOT }, Overstay],
-        Strategy::Spam => list_tactics![Spam::new(role % 8 == 1), VoteAlways],
+        Strategy::Spam if role % 8 == 1 => list_tactics![Spam::new(SpamKind::Repeated), VoteAlways],
+        Strategy::Spam => list_tactics![Spam::new(SpamKind::Random), VoteAlways],
         Strategy::Garbage => match role % 6 {
             1 => list_tactics![FalseReports, Complain, Mislead, Stall],
             3 => list_tactics![Forge, Complain, Mislead, Overstay],
@@ -59,6 +60,17 @@ pub fn create_tactics(kind: &FaultKind, position: usize) -> Option<Vec<Box<dyn T
         Strategy::FalseActivity => list_tactics![Complain, BlockElection::new(ElectionSignal::FrameBursts(11))],
         Strategy::SucceedSelf => list_tactics![Complain, Stall, SucceedSelf],
         Strategy::JamBids => list_tactics![Complain, JamBids::default(), Usurp::default()],
+        Strategy::ForgeHeights => list_tactics![Complain, ForgeHeights],
+        Strategy::ChainTrials => list_tactics![Complain, ChainTrials::default()],
+        Strategy::DenseBursts => list_tactics![Complain, FalseAppeals, FakeTraffic::during_vacancies()],
+        Strategy::SuppressBids => list_tactics![Complain, FalseAppeals, Overstay, Stall, FakeTraffic::before_expiry()],
+        Strategy::Throttle => list_tactics![Complain, Throttle],
+        Strategy::FalseAppeals => list_tactics![Complain, FalseAppeals, censor_eclipsed, Eclipse, Overstay],
+        Strategy::DropBatches => {
+            list_tactics![Complain, FalseAppeals, DropBatches { nodes_per_victim: NODES_PER_CENSORED_DEPOT }]
+        }
+        Strategy::GradedSpam => list_tactics![Spam::new(SpamKind::Graded), VoteAlways],
+        Strategy::ForgeOffences => list_tactics![Complain, ForgeOffences::default(), DropRelayed],
         Strategy::Mixed => unreachable!("resolve() never returns Mixed"),
     })
 }

@@ -126,6 +126,24 @@ pub enum Strategy {
     SucceedSelf,
     /// Jams the bids of each lottery, and then bids itself.
     JamBids,
+    /// As leader, forges the honest nodes' reports of a later height.
+    ForgeHeights,
+    /// Passes the channel from trial to trial without a vacancy.
+    ChainTrials,
+    /// Fakes dense traffic in short bursts during each vacancy.
+    DenseBursts,
+    /// As leader, stalls and ends with dense traffic, so that only the coalition bids.
+    SuppressBids,
+    /// As leader, serves every request and states a fair share of nothing.
+    Throttle,
+    /// Sends appeals that no leader can serve, so that honest leaders seem to neglect depots.
+    FalseAppeals,
+    /// As leader, gives ten depots their grants and drops their batches.
+    DropBatches,
+    /// Spams with graded requests, which resemble real demand.
+    GradedSpam,
+    /// As leader, sends wrong symbols in honest nodes' windows, so that only hostile relays stay trusted.
+    ForgeOffences,
 }
 
 impl Strategy {

@@ -37,26 +37,49 @@ fn insert_batch(
     batches.push(OfferedBatch { batch, first_sequence, signature: Some(BatchSignature { signature, parent_hash }) });
 }
 
-/// Claims the largest backlog and fills every grant.
+/// What a spammer requests and sends.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum SpamKind {
+    /// The largest request, and incompressible rows.
+    Random,
+    /// The largest request, and equal rows. They take almost no airtime, fill the block's stored bytes and skew the row model.
+    Repeated,
+    /// A request that grows with the node's rank, so that each is within the share that the smaller ones justify.
+    Graded,
+}
+
+/// Claims a backlog and fills every grant.
 pub struct Spam {
-    /// Equal rows take almost no airtime, so they fill the block's stored bytes and skew the row model.
-    repeats_one_row: bool,
+    kind: SpamKind,
     source: BatchSource,
 }
 
 impl Spam {
-    pub fn new(repeats_one_row: bool) -> Self {
-        Self { repeats_one_row, source: BatchSource::default() }
+    /// About the honest row bytes of a block at peak load.
+    const HONEST_BYTES: f32 = 200.0;
+
+    pub fn new(kind: SpamKind) -> Self {
+        Self { kind, source: BatchSource::default() }
+    }
+
+    fn get_request_bytes(&self, coalition: &Coalition) -> usize {
+        if self.kind != SpamKind::Graded {
+            return usize::MAX;
+        }
+        let count = coalition.members.len() as f32 + 1.0;
+        let get_total_bytes = |rank: usize| Self::HONEST_BYTES * (count / (count - rank as f32)).powf(2.5);
+        let row_bytes = get_total_bytes(coalition.get_rank() + 1) - get_total_bytes(coalition.get_rank());
+        (row_bytes as usize).min(SizeClass::MAX.to_bytes() * 3 / 4)
     }
 }
 
 impl Tactic for Spam {
     fn rewrite_turn(&mut self, context: &mut Context, turn: &mut Turn) {
         super::reports::fill_status_window(turn);
-        request_bytes(turn, usize::MAX);
-        let chunk = self.source.build_chunk(context, turn, |context, row_bytes| match self.repeats_one_row {
-            true => vec![create_receipt(1); MAX_ENTRIES_PER_BYTE * row_bytes],
-            false => create_random_receipts(row_bytes, &mut context.coalition.rng),
+        request_bytes(turn, self.get_request_bytes(context.coalition));
+        let chunk = self.source.build_chunk(context, turn, |context, row_bytes| match self.kind {
+            SpamKind::Repeated => vec![create_receipt(1); MAX_ENTRIES_PER_BYTE * row_bytes],
+            _ => create_random_receipts(row_bytes, &mut context.coalition.rng),
         });
         chunk.into_iter().for_each(|chunk| turn.set_frame(chunk));
     }

@@ -99,6 +99,23 @@ impl Tactic for Censor {
     }
 }
 
+/// As leader, omits the batches of the busiest depots after it has granted them, so that they seem to waste their grants.
+pub struct DropBatches {
+    pub nodes_per_victim: usize,
+}
+
+impl Tactic for DropBatches {
+    fn edit_batches(
+        &mut self,
+        context: &LeaderContext,
+        coalition: &mut Coalition,
+        parent: &Ledger,
+        batches: &mut Vec<OfferedBatch>,
+    ) {
+        Censor { nodes_per_victim: self.nodes_per_victim }.edit_batches(context, coalition, parent, batches);
+    }
+}
+
 /// As relay of an honest leader, is audible only to that leader and passes on nothing from honest nodes.
 pub struct DropRelayed;
 

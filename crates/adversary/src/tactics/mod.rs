@@ -4,12 +4,15 @@ mod babble;
 mod batches;
 mod censor;
 mod elections;
+mod forgery;
 mod fork;
 mod garbage;
 mod replay;
 mod reports;
 mod terms;
 mod time_lie;
+mod traffic;
+mod trials;
 mod votes;
 
 use slotledger_consensus::batch::OfferedBatch;
@@ -24,15 +27,18 @@ use crate::turn::{Content, Turn};
 use crate::{entries, plans};
 
 pub use babble::{AimedBabble, Babble, Silence};
-pub use batches::{EquivocateBatches, Flood, Repudiate, Spam};
-pub use censor::{Censor, DropRelayed, Eclipse, NODES_PER_ECLIPSED_DEPOT, Split};
+pub use batches::{EquivocateBatches, Flood, Repudiate, Spam, SpamKind};
+pub use censor::{Censor, DropBatches, DropRelayed, Eclipse, NODES_PER_ECLIPSED_DEPOT, Split};
 pub use elections::{BlockElection, ElectionSignal, Impersonate, JamBids, Usurp};
+pub use forgery::{ForgeHeights, ForgeOffences};
 pub use fork::Fork;
 pub use garbage::{Forge, Mutate, Pollute};
 pub use replay::Replay;
-pub use reports::{Complain, FalseLag, FalseReports};
-pub use terms::{Conceal, Delay, Mislead, NeverFinalize, Overstay, Stall, SucceedSelf};
+pub use reports::{Complain, FalseAppeals, FalseLag, FalseReports};
+pub use terms::{Conceal, Delay, Mislead, NeverFinalize, Overstay, Stall, SucceedSelf, Throttle};
 pub use time_lie::TimeLie;
+pub use traffic::FakeTraffic;
+pub use trials::ChainTrials;
 pub use votes::{Abstain, VoteAlways};
 
 /// One deviation. The provided methods leave the core's behaviour unchanged.

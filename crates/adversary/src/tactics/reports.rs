@@ -7,7 +7,7 @@ use slotledger_consensus::wire::{
     DETAIL_COUNT, Frame, Objection, Position, Progress, Reception, Report, SizeClass, truncate_detail,
 };
 
-use super::{Context, Tactic, Turn};
+use super::{Content, Context, Tactic, Turn};
 
 /// Answers in a status window that the core leaves unused.
 pub fn fill_status_window(turn: &mut Turn) {
@@ -22,6 +22,25 @@ pub struct Complain;
 impl Tactic for Complain {
     fn rewrite_turn(&mut self, context: &mut Context, turn: &mut Turn) {
         turn.iter_reports().for_each(|report| report.has_complaint = !context.is_coalition_leading());
+    }
+}
+
+/// Under an honest leader, requests nothing and appeals as a laggard. The leader receives none of its appeals.
+pub struct FalseAppeals;
+
+impl Tactic for FalseAppeals {
+    fn rewrite_turn(&mut self, context: &mut Context, turn: &mut Turn) {
+        if context.is_coalition_leading() {
+            return;
+        }
+        turn.iter_reports().for_each(|report| report.request = SizeClass::default());
+        if matches!(turn.duty, Some(Duty::Chunk(_))) {
+            turn.variants.clear();
+        } else if turn.is_owner_window() && turn.get_frame().is_some() {
+            let progress = Progress::Behind(truncate_detail(context.node.chain().height()));
+            let appeal = super::entries::create_appeal(context, Report { progress, ..Report::default() }, 1);
+            turn.variants = vec![(Content::Frame(appeal), context.get_honest_followers())];
+        }
     }
 }
 

@@ -92,6 +92,19 @@ impl Tactic for Mislead {
     }
 }
 
+/// States a fair share of nothing, so that the depots refuse entries themselves, and leads for the longest term.
+pub struct Throttle;
+
+impl Tactic for Throttle {
+    fn edit_plan(&mut self, _: &LeaderContext, _: &mut Coalition, plan: &mut Plan) {
+        plan.fair_share = Some(SizeClass::default());
+    }
+
+    fn allows_release(&self, context: &LeaderContext) -> bool {
+        context.leadership.get_term_end() < context.start.slot() + context.timing.get_max_lease_slots()
+    }
+}
+
 /// Keeps a certificate secret until its trial or lease ends. By term, it then shows it to three nodes or to half of
 /// them, just before that end or during the next election. It never uses the lease that it reveals.
 #[derive(Default)]
