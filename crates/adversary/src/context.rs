@@ -48,6 +48,13 @@ impl Context<'_> {
         self.get_leader() == Some(self.index)
     }
 
+    /// Returns whether this node holds a lease, and a plan that shows it has just ended.
+    pub fn has_published_lease(&self) -> bool {
+        self.get_tenure().is_some_and(|tenure| tenure.leader == self.index)
+            && self.node.leadership().is_certified()
+            && self.node.schedule().is_some_and(|schedule| schedule.plan.claim.is_none() && self.time > schedule.end)
+    }
+
     pub fn is_coalition_leading(&self) -> bool {
         self.get_leader().is_some_and(|leader| self.coalition.members.contains(leader))
     }

@@ -5,7 +5,9 @@ use slotledger_consensus::leader::{Context as LeaderContext, select_transfer};
 use slotledger_consensus::schedule::{Duty, Schedule};
 use slotledger_consensus::statement::get_plan_message;
 use slotledger_consensus::timing::{LEAD_US, Slot, Timing};
-use slotledger_consensus::wire::{Frame, ObjectKind, Plan, Report, Section, ShortTime, SignedPlan, encode};
+use slotledger_consensus::wire::{
+    Frame, ObjectKind, Plan, Report, STATUS_BYTES, Section, ShortTime, SignedPlan, encode,
+};
 use slotledger_crypto::{NodeSet, Signature};
 use slotledger_link::GridTime;
 
@@ -83,4 +85,11 @@ pub fn send_hidden_plan(
         context.send_turn(turn);
     }
     Some(schedule)
+}
+
+/// Transmits an empty status at `start`, whoever owns that window.
+pub fn send_status(context: &mut Context, start: GridTime) {
+    let mut turn = Turn::new(start, None, STATUS_BYTES);
+    turn.set_frame(Frame::Status(Report::default()));
+    context.send_turn(turn);
 }

@@ -71,6 +71,9 @@ pub fn create_tactics(kind: &FaultKind, position: usize) -> Option<Vec<Box<dyn T
         }
         Strategy::GradedSpam => list_tactics![Spam::new(SpamKind::Graded), VoteAlways],
         Strategy::ForgeOffences => list_tactics![Complain, ForgeOffences::default(), DropRelayed],
+        Strategy::EvictProposals => list_tactics![Complain, EvictProposals, Overstay, Stall],
+        Strategy::RaiseEra => list_tactics![Complain, FalseObjections, RaiseEra],
+        Strategy::SolicitAnswers => list_tactics![Complain, SolicitAnswers::default()],
         Strategy::Mixed => unreachable!("resolve() never returns Mixed"),
     })
 }

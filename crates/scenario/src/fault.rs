@@ -144,6 +144,12 @@ pub enum Strategy {
     GradedSpam,
     /// As leader, sends wrong symbols in honest nodes' windows, so that only hostile relays stay trusted.
     ForgeOffences,
+    /// Sends tiny proposals in its windows, which displace the leader's from every cache.
+    EvictProposals,
+    /// As leader, moves two honest nodes to a later era, and then hides their objections among false ones.
+    RaiseEra,
+    /// Issues plans that no node obeys, and whose answers fill the channel.
+    SolicitAnswers,
 }
 
 impl Strategy {

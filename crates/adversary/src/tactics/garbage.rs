@@ -1,8 +1,9 @@
 //! Well-formed frames with wrong content, and malformed ones.
 
 use rand::Rng;
+use slotledger_consensus::erasure::{Encoder, OBJECT_HEADER_BYTES};
 use slotledger_consensus::schedule::Duty;
-use slotledger_consensus::wire::{Body, Frame, Motion, Plan, Proposal, Votes, decode, encode};
+use slotledger_consensus::wire::{Body, Frame, Motion, ObjectKind, Plan, Proposal, Votes, decode, encode};
 use slotledger_crypto::Aggregate;
 
 use super::{Coalition, Content, Context, LeaderContext, NODES_PER_ECLIPSED_DEPOT, Tactic, Turn};
@@ -28,6 +29,23 @@ impl Tactic for Pollute {
                 turn.set_frame(Frame::Forward(chunks));
             }
             _ => {}
+        }
+    }
+}
+
+/// Uses its windows as relay of an honest leader's plan for proposals of one symbol each.
+pub struct EvictProposals;
+
+impl Tactic for EvictProposals {
+    fn rewrite_turn(&mut self, context: &mut Context, turn: &mut Turn) {
+        let is_spare = matches!(
+            turn.duty,
+            Some(Duty::Plan(_) | Duty::Proposal(_) | Duty::Probe | Duty::Aggregate | Duty::Summary | Duty::Forward)
+        );
+        let object: [u8; 4] = context.coalition.rng.random();
+        let encoder = Encoder::new(ObjectKind::Proposal, &object, OBJECT_HEADER_BYTES + object.len());
+        if let Some(encoder) = encoder.filter(|_| is_spare && !context.is_coalition_leading()) {
+            turn.set_frame(Frame::Symbol(encoder.encode_symbol(0)));
         }
     }
 }

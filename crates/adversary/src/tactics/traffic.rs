@@ -1,10 +1,12 @@
-//! Dense traffic without a plan, which honest nodes take for a running leader. The coalition does not receive it.
+//! Dense traffic, which honest nodes take for that of a running leader.
 
-use slotledger_consensus::timing::{LEAD_US, Slot};
-use slotledger_consensus::wire::{Frame, KIND_BYTES};
+use slotledger_consensus::schedule::{Duty, Schedule};
+use slotledger_consensus::timing::{LEAD_US, SLOT_US, Slot};
+use slotledger_consensus::wire::{Frame, KIND_BYTES, Plan, STATUS_BYTES, Section};
 use slotledger_link::GridTime;
 
-use super::{Context, Tactic, Turn};
+use super::plans::{create_plan, send_hidden_plan, send_status};
+use super::{Coalition, Context, Tactic, Turn};
 
 const FRAMES_PER_SLOT: usize = 5;
 /// The length of a burst, which is dense despite 30% loss.
@@ -13,6 +15,7 @@ const BURST_SLOTS: Slot = 4;
 const FIRST_BURST_SLOTS: Slot = 30;
 const BURST_INTERVAL_SLOTS: Slot = 34;
 
+/// Sends bursts of frames, which the coalition does not receive.
 pub struct FakeTraffic {
     /// Whether the node transmits in vacancies, and thus out of turn.
     uses_vacancies: bool,
@@ -62,6 +65,56 @@ impl Tactic for FakeTraffic {
             turn.set_frame(Frame::Chunk(vec![0; body_bytes - KIND_BYTES]));
             turn.hide_from(context.coalition.members);
             context.send_turn(turn);
+        }
+    }
+}
+
+/// The first member that leads goes on with plans in another member's name, which no node obeys. It fakes the first
+/// answers, and the honest nodes fill the other windows themselves. That takes 3% of the airtime.
+#[derive(Default)]
+pub struct SolicitAnswers {
+    /// The committed height at its first plan and the end of its last, while this node runs the attack.
+    progress: Option<(u64, GridTime)>,
+}
+
+impl SolicitAnswers {
+    /// The time for which each plan asks for statuses.
+    const PLAN_US: i64 = 11_000_000;
+
+    fn send_plan(context: &mut Context) -> Option<Schedule> {
+        let (timing, Coalition { members, honest_nodes, .. }) = (context.node.timing(), &*context.coalition);
+        let (members, reporters) = (*members, *honest_nodes);
+        let pass_us = reporters.len() as i64 * SLOT_US / timing.count_lent_windows(STATUS_BYTES) as i64;
+        let reports =
+            Section::Reports { reporters, aggregate_count: 1, spacing_ms: 0, summary_count: 0, summary_bytes: 0 };
+        let mut sections = vec![Section::Pause(40), Section::Probe(members), Section::Probe(members)];
+        sections.extend(std::iter::repeat_n(reports, (Self::PLAN_US / pass_us).min(32) as usize));
+        let (leader, (plan, start)) = (members.iter().find(|&member| member != context.index)?, create_plan(context));
+        let plan = Plan { leader, relays: vec![leader], sections, ..plan };
+        let schedule = send_hidden_plan(context, plan, start, None, members)?;
+        for window in schedule.windows.iter().filter(|window| window.duty == Duty::Probe && window.sender != leader) {
+            send_status(context, window.start);
+        }
+        Some(schedule)
+    }
+}
+
+impl Tactic for SolicitAnswers {
+    fn rewrite_turn(&mut self, _: &mut Context, turn: &mut Turn) {
+        if self.progress.is_some() && !turn.is_owner_window() {
+            turn.variants.clear();
+        }
+    }
+
+    fn handle_timer(&mut self, context: &mut Context) {
+        let height = context.node.chain().height();
+        // A further commit shows that an honest node leads again.
+        self.progress.take_if(|(first_height, _)| height > *first_height + 1);
+        if self.progress.is_none() && context.has_published_lease() {
+            self.progress = Some((height, context.time));
+        }
+        if let Some((_, end)) = self.progress.as_mut().filter(|(_, end)| context.time >= *end) {
+            *end = Self::send_plan(context).map_or(context.time + Self::PLAN_US, |schedule| schedule.end);
         }
     }
 }

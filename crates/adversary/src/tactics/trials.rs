@@ -8,13 +8,12 @@ use slotledger_consensus::leader::select_transfer;
 use slotledger_consensus::schedule::{Duty, Schedule};
 use slotledger_consensus::timing::Slot;
 use slotledger_consensus::wire::{
-    Claim, Frame, Lease, Motion, ObjectKind, Plan, Proposal, Report, STATUS_BYTES, Section, Transfer, Votes, encode,
-    get_hash_prefix,
+    Claim, Frame, Lease, Motion, ObjectKind, Plan, Proposal, Section, Transfer, Votes, encode, get_hash_prefix,
 };
 use slotledger_crypto::{Aggregate, NodeIndex, NodeSet};
 use slotledger_link::GridTime;
 
-use super::plans::{create_plan, send_hidden_plan};
+use super::plans::{create_plan, send_hidden_plan, send_status};
 use super::{Context, Tactic, Turn};
 
 /// The time without a plan after which an honest node believes that its leader is gone, with a margin.
@@ -104,12 +103,6 @@ impl Trial {
     }
 }
 
-fn send_status(context: &mut Context, start: GridTime) {
-    let mut turn = Turn::new(start, None, STATUS_BYTES);
-    turn.set_frame(Frame::Status(Report::default()));
-    context.send_turn(turn);
-}
-
 impl Tactic for ChainTrials {
     fn observe_frame(&mut self, context: &mut Context, decode: &dyn Fn() -> Option<Turn>) {
         let Some(trial) = self.trial.as_mut().filter(|trial| trial.vote.is_none()) else { return };
@@ -134,12 +127,10 @@ impl Tactic for ChainTrials {
             self.trial = None;
         }
         if self.height.is_none() {
-            let has_lease = context.get_tenure().is_some_and(|tenure| tenure.leader == context.index)
-                && context.node.leadership().is_certified();
-            // The plan that publishes the lease has ended.
-            let schedule = context.node.schedule().filter(|schedule| schedule.plan.claim.is_none());
-            let Some(schedule) = schedule.filter(|schedule| has_lease && context.time > schedule.end) else { return };
-            (self.height, self.next_slot) = (Some(height), schedule.end.slot() + PLANLESS_SLOTS);
+            if !context.has_published_lease() {
+                return;
+            }
+            (self.height, self.next_slot) = (Some(height), slot + PLANLESS_SLOTS);
         }
         if context.time < self.busy_until {
             return;
