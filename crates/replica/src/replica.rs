@@ -11,6 +11,8 @@ use crate::view::{StaleReason, View};
 
 /// The time between two calls of [`Replica::review_state`].
 pub const REVIEW_INTERVAL_US: i64 = 5_000_000;
+/// Lost disks are reported once they have prevented a quorum for this long, which is twice the memory of heard nodes.
+const MIN_DISK_LACK_US: i64 = 60_000_000;
 /// After its recovery point, a node waits this long for the ledger to reach its own date. Its clock may be wrong.
 const DATE_TIMEOUT_US: i64 = 30_000_000;
 
@@ -65,6 +67,8 @@ pub struct Replica {
     announcer: RuleAnnouncer,
     date_wait: DateWait,
     logged_state: Option<State>,
+    /// The number of consecutive reviews in which lost disks seemed to prevent a quorum.
+    disk_lack_count: i64,
 }
 
 impl Replica {
@@ -76,6 +80,7 @@ impl Replica {
             announcer: RuleAnnouncer::default(),
             date_wait: DateWait::default(),
             logged_state: None,
+            disk_lack_count: 0,
         }
     }
 
@@ -110,6 +115,8 @@ impl Replica {
         clock: HostClock,
         submit: impl FnOnce(Submission) -> Result<(), SubmitError>,
     ) -> Result<Option<Date>, S::Error> {
+        let is_stalled = !matches!(status.state, State::Ready);
+        self.disk_lack_count = if is_stalled && lacks_disks(view, status) { self.disk_lack_count + 1 } else { 0 };
         if view.get_stale_reason().is_some() {
             self.log_state(view, status);
             return Ok(None);
@@ -159,12 +166,19 @@ impl Replica {
         match (view.get_stale_reason(), status.state) {
             (Some(StaleReason::UnsupportedRules { .. } | StaleReason::StateRootMismatch(_)), _) => State::Diverged,
             (Some(StaleReason::NotAMember), _) if view.is_recovered => State::NotAMember,
-            (_, State::NoQuorum | State::Electing | State::Stalled) if lacks_disks(view, status) => State::DisksLost,
+            (_, State::NoQuorum | State::Electing | State::Stalled) if self.is_disk_lack_lasting(view, status) => {
+                State::DisksLost
+            }
             // The core is ahead of the disk by one sync.
             (Some(_), State::Ready) => State::Recovering,
             (None, State::Ready) if view.is_superseded || !self.is_date_settled(view) => State::Recovering,
             (_, state) => state,
         }
+    }
+
+    /// The number of heard nodes passes through the range of [`lacks_disks`] whenever a link fails or returns.
+    fn is_disk_lack_lasting(&self, view: &View, status: &Status) -> bool {
+        self.disk_lack_count * REVIEW_INTERVAL_US >= MIN_DISK_LACK_US && lacks_disks(view, status)
     }
 
     fn is_date_settled(&self, view: &View) -> bool {
