@@ -31,6 +31,8 @@ pub struct Dissemination {
     decoders: Vec<(Decoder, u64)>,
     objects: VecDeque<Arc<Encoder>>,
     symbol_count: u64,
+    /// The current plan's proposal, which no other object displaces.
+    pinned_id: Option<ObjectId>,
 }
 
 impl Dissemination {
@@ -75,11 +77,17 @@ impl Dissemination {
     pub fn insert_object(&mut self, object: Encoder) -> Arc<Encoder> {
         let object = Arc::new(object);
         self.objects.push_front(object.clone());
-        let mut same_kind = (0..self.objects.len()).filter(|&index| self.objects[index].kind() == object.kind());
+        let is_rival = |known: &Encoder| known.kind() == object.kind() && Some(known.id()) != self.pinned_id;
+        let mut same_kind = (0..self.objects.len()).filter(|&index| is_rival(&self.objects[index]));
         if let Some(index) = same_kind.nth(MAX_OBJECTS_PER_KIND) {
             self.objects.remove(index);
         }
         object
+    }
+
+    /// Keeps the object with `id` until the next call.
+    pub fn pin_object(&mut self, id: Option<ObjectId>) {
+        self.pinned_id = id;
     }
 
     /// Forgets the decoded segments, so that one which came too early is delivered again when it is repeated.

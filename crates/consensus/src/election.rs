@@ -3,7 +3,7 @@
 //! Nodes with low tickets bid in the first slots. In the last slots, other nodes repeat the lowest bid that they have
 //! heard. So a winner knows that it was heard, and competing plans, whose collisions nobody can sense, are rare.
 
-use slotledger_crypto::{Digest, NodeIndex, Signature};
+use slotledger_crypto::{NodeIndex, Signature};
 use slotledger_link::GridTime;
 
 use crate::timing::{Slot, Timing};
@@ -27,7 +27,7 @@ pub struct Lottery {
     pub start: Slot,
 }
 
-fn hash_to_number(bytes: &[u8]) -> u32 {
+pub(crate) fn hash_to_number(bytes: &[u8]) -> u32 {
     u32::from_le_bytes(*blake3::hash(bytes).as_bytes().first_chunk().expect("a hash has 32 bytes"))
 }
 
@@ -39,11 +39,6 @@ pub fn rank_ticket(ticket: &Signature) -> u32 {
 /// Returns whether `ticket` is low enough for a bid among `member_count` nodes.
 pub fn is_ticket_low(ticket: &Signature, member_count: usize) -> bool {
     u64::from(rank_ticket(ticket)) * (member_count as u64) < BIDDER_COUNT << u32::BITS
-}
-
-/// Returns the candidate of `period` if no bid counts. `key` comes from the chain, so nobody knows the order in advance.
-pub fn select_by_period(key: &Digest, period: u32, node_count: usize) -> NodeIndex {
-    (hash_to_number(&[&key[..], &period.to_le_bytes()].concat()) as usize % node_count) as NodeIndex
 }
 
 /// Returns the windows of a lottery in `slot`, each with the node that repeats the lowest bid there in the last slots.

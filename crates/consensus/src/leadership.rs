@@ -3,7 +3,8 @@
 use slotledger_crypto::{Digest, NodeIndex};
 use slotledger_link::GridTime;
 
-use crate::election::{Bids, LOTTERY_SLOTS, Lottery, PERIOD_SLOTS, select_by_period};
+use crate::election::{Bids, LOTTERY_SLOTS, Lottery, PERIOD_SLOTS};
+use crate::fallback::FallbackOrder;
 use crate::pace::Pace;
 use crate::standby::{Ending, is_choice_plausible, is_promotion_due, select_standby};
 use crate::timing::{SLOT_US, Slot, Timing};
@@ -18,6 +19,7 @@ const MAX_PACE_STEP_COUNT: Slot = 2;
 /// An honest leader's rounds take about as long as expected, and one that stretches each lease does 60 to 80% of that work.
 const GOOD_WORK_PERCENT: Slot = 90;
 const ADEQUATE_WORK_PERCENT: Slot = 65;
+const MAX_NEGLECTED_TERM_COUNT: u8 = 3;
 /// Traffic is dense if its received frames fill one part in this many of the time.
 const DENSE_TRAFFIC_DIVISOR: i64 = 5;
 /// Dense traffic counts as going on for at most this long after it has ended.
@@ -57,10 +59,15 @@ impl Vacancy {
         self.start + if self.cause == VacancyCause::Complaint { PERIOD_SLOTS } else { 0 }
     }
 
+    /// Returns when the standby's head start ends.
+    fn get_open_slot(&self) -> Slot {
+        self.get_recall_slot() + self.standby.map_or(0, |_| HEAD_START_SLOTS)
+    }
+
     /// Returns the latest lottery that has started by `slot`. The tickets of the first depend on the term's number, which
     /// a leader cannot influence by the time at which it stops. The later ones follow from the grid's time alone.
     pub fn get_lottery(&self, slot: Slot) -> Option<Lottery> {
-        let first_start = self.get_recall_slot() + self.standby.map_or(0, |_| HEAD_START_SLOTS);
+        let first_start = self.get_open_slot();
         let period = slot / PERIOD_SLOTS;
         // After a complaint, nodes may disagree on the start by a whole period.
         let has_term_draw = self.cause != VacancyCause::Complaint && self.standby.is_none();
@@ -109,8 +116,9 @@ pub struct Leadership {
     extension_slots: Slot,
     /// The last term in which this node, as the standby, has started a second trial.
     retried_term: Option<u32>,
-    /// Keys the order of rule L6.
-    order_key: Digest,
+    fallback: FallbackOrder,
+    /// The number of consecutive terms that this node has ended as a witness.
+    neglected_term_count: u8,
     vacancy: Option<Vacancy>,
     /// The cause of the vacancy before the current term.
     previous_cause: Option<VacancyCause>,
@@ -138,7 +146,8 @@ impl Leadership {
             round_slots: Pace::get_initial(&timing).to_slots(),
             extension_slots: 0,
             retried_term: None,
-            order_key: Digest::default(),
+            fallback: FallbackOrder::new(now.slot()),
+            neglected_term_count: 0,
             vacancy: Some(Vacancy { start: now.slot(), cause: VacancyCause::Expiry, term: None, standby: None }),
             previous_cause: None,
             bids: Bids::default(),
@@ -155,9 +164,19 @@ impl Leadership {
         self.timing = timing;
     }
 
-    /// Sets the key of the order that names candidates without bids (rule L6).
-    pub fn set_order_key(&mut self, key: Digest) {
-        self.order_key = key;
+    /// Loads the key of the fallback order at `height`, if it has changed (rule L6).
+    pub fn update_order_key(&mut self, height: u64, load_key: impl FnOnce(u64) -> Digest) {
+        self.fallback.update_key(height, load_key);
+    }
+
+    /// Returns whether the fallback order has replaced the lottery in `slot`.
+    pub fn is_ordered(&self, slot: Slot) -> bool {
+        slot >= self.fallback.get_start()
+    }
+
+    /// Returns the rank of `candidate` in the fallback order of `slot`, and the slot from which it may start.
+    pub fn find_turn(&self, candidate: NodeIndex, slot: Slot) -> Option<(Slot, Slot)> {
+        self.fallback.find_turn(candidate, slot, self.vacancy?.get_open_slot(), self.timing.node_count())
     }
 
     /// Returns the lease or trial that this node follows or last followed.
@@ -231,12 +250,17 @@ impl Leadership {
     /// about the previous leader. Anybody can complain, so unless this node `is_witness`, the term keeps a least length.
     pub fn record_complaint(&mut self, slot: Slot, is_witness: bool) {
         let Some(term) = &mut self.term else { return };
+        // Liars can stage a neglect under every leader, so after a few such terms the next has its least length.
+        let is_witness = is_witness && self.neglected_term_count < MAX_NEGLECTED_TERM_COUNT;
         if slot >= term.tenure.start + term.first_pace.get_grace_slots().min(self.timing.get_service_slots()) {
             let pace = Pace::new(term.tenure.pace, &self.timing);
+            // A standby inherits a backlog, and with it the complaints about the leader before it.
+            let contested_slots = self.timing.get_contested_term_slots();
+            let is_standby = is_recall(&term.tenure);
             let (min_end, notice_slots) = match is_witness {
-                true => (0, pace.to_slots()),
+                true => (if is_standby { term.tenure.start + contested_slots / 2 } else { 0 }, pace.to_slots()),
                 false => (
-                    term.tenure.start + self.timing.get_contested_term_slots(),
+                    term.tenure.start + contested_slots * if is_standby { 2 } else { 1 },
                     pace.get_notice_slots() + self.extension_slots / 2,
                 ),
             };
@@ -304,6 +328,9 @@ impl Leadership {
         if !is_plausible || self.lease.is_some_and(|(known, _)| (known.start, known.end) >= (lease.start, lease.end)) {
             return false;
         }
+        if lease.end > lease.start + self.timing.get_contested_term_slots() - PERIOD_SLOTS {
+            self.fallback.record_service(lease.end);
+        }
         let ending = self.lease.filter(|(known, _)| known.is_same_term(&lease)).map(|(_, ending)| ending);
         self.lease = Some((lease, ending.unwrap_or(Ending::Doubtful)));
         match &mut self.term {
@@ -353,6 +380,11 @@ impl Leadership {
     /// Starts to follow `tenure`.
     pub fn start_term(&mut self, tenure: Lease, now: GridTime) {
         self.previous_cause = self.get_vacancy(now.slot() + 1).map(|vacancy| vacancy.cause);
+        self.fallback.record_term(tenure.leader, tenure.start);
+        let was_neglected = self.term.is_some_and(|term| term.has_neglected);
+        if self.is_certified_before(&tenure) {
+            self.neglected_term_count = if was_neglected { self.neglected_term_count.saturating_add(1) } else { 0 };
+        }
         self.term = Some(Term {
             tenure,
             first_pace: Pace::new(tenure.pace, &self.timing),
@@ -365,6 +397,11 @@ impl Leadership {
             is_joined_on_trust: false,
         });
         self.resume_term(now);
+    }
+
+    /// Returns whether the term before `tenure` had a certificate.
+    fn is_certified_before(&self, tenure: &Lease) -> bool {
+        self.is_certified() || self.lease.is_some_and(|(lease, _)| lease.is_same_term(tenure))
     }
 
     fn resume_term(&mut self, now: GridTime) {
@@ -395,13 +432,14 @@ impl Leadership {
             return true;
         }
         let is_entitled =
-            |claim: &&Claim| self.find_claim(leader, claim.start).is_some_and(|own| own.term == claim.term);
+            |claim: &&Claim| self.find_claim(leader, claim.start, now.slot()).is_some_and(|own| own.term == claim.term);
         let claim = claim.filter(|claim| claim.start <= start.slot()).filter(is_entitled);
         claim.inspect(|claim| self.start_term(self.get_trial(leader, claim), now)).is_some()
     }
 
-    /// Returns the claim by which `candidate` may start a trial in `slot`: as the standby, or as a lottery's winner.
-    pub fn find_claim(&self, candidate: NodeIndex, slot: Slot) -> Option<Claim> {
+    /// Returns the claim by which `candidate` may lead from `slot`, as seen in `current_slot`: as the standby, as a
+    /// lottery's winner, or by the fallback order.
+    pub fn find_claim(&self, candidate: NodeIndex, slot: Slot, current_slot: Slot) -> Option<Claim> {
         let create_claim = |term| Claim { term, start: slot, pace: self.get_pace(slot).to_wire() };
         // The standby waits until the last leader's traffic has ended, so it may start at any time.
         let recall =
@@ -409,18 +447,16 @@ impl Leadership {
         if let Some(vacancy) = recall {
             return vacancy.term.map(create_claim);
         }
+        if self.is_ordered(current_slot) {
+            // Nodes may disagree on the vacancy's start by half a period.
+            let turn = self.find_turn(candidate, slot).filter(|(_, start)| current_slot + PERIOD_SLOTS / 2 >= *start);
+            if turn.is_some() || self.is_ordered(slot) {
+                return turn.map(|_| create_claim(slot / PERIOD_SLOTS));
+            }
+        }
         let lottery = self.vacancy?.get_lottery(slot).filter(|lottery| slot == lottery.start + LOTTERY_SLOTS)?;
         let (Draw::Term(term) | Draw::Period(term)) = lottery.draw;
-        // A jammer can destroy every bid at little cost, so in a long vacancy the grid's time alone names a candidate.
-        let is_long = term % 2 == 0
-            && (slot > self.vacancy?.start + self.timing.get_appeal_slots()
-                || self.lease.is_some_and(|(lease, _)| slot > lease.end + self.timing.get_short_term_slots()));
-        let winner = if is_long {
-            select_by_period(&self.order_key, slot / PERIOD_SLOTS, self.timing.node_count())
-        } else {
-            self.bids.find_lowest(lottery.draw)?.candidate
-        };
-        (winner == candidate).then(|| create_claim(term))
+        (self.bids.find_lowest(lottery.draw)?.candidate == candidate).then(|| create_claim(term))
     }
 
     /// Returns whether a lease of the current term may name `standby`.
@@ -456,8 +492,10 @@ impl Leadership {
             end: 0,
             pace: pace.to_wire(),
         };
-        // All nodes must agree on the end, so it does not depend on the standby that each would choose.
-        Lease { end: claim.start.saturating_add(pace.get_trial_slots()), ..trial }
+        // The standby follows a failure, after which it may first have to fetch a block and serve it.
+        let is_standby = self.vacancy.is_some_and(|vacancy| vacancy.standby == Some(candidate));
+        let trial_slots = pace.get_trial_slots() + if is_standby { 2 * pace.to_slots() } else { 0 };
+        Lease { end: claim.start.saturating_add(trial_slots), ..trial }
     }
 
     /// Records that the leader gives up the channel in `slot`.
@@ -518,7 +556,10 @@ impl Leadership {
     pub fn join_term(&mut self, tenure: Lease, now: GridTime) {
         let min_start = (self.joined_start + 1).max(self.lease.map_or(0, |(lease, _)| lease.start));
         let is_known = self.tenure().is_some_and(|own| own.is_same_term(&tenure));
-        if !is_known && tenure.start >= min_start && (tenure.start..tenure.end).contains(&now.slot()) {
+        // Liars need only one honest vote to seem supported, which must not let them pass the channel on for ever.
+        let is_in_turn = !self.is_ordered(tenure.start)
+            || self.fallback.may_lead(tenure.leader, tenure.start, self.timing.node_count());
+        if !is_known && is_in_turn && tenure.start >= min_start && (tenure.start..tenure.end).contains(&now.slot()) {
             self.start_term(
                 Lease { end: tenure.end.min(now.slot() + self.timing.get_max_lease_slots()), ..tenure },
                 now,

@@ -12,6 +12,7 @@ mod dissemination;
 mod divergence;
 pub mod election;
 pub mod erasure;
+mod fallback;
 mod forwarding;
 pub mod leader;
 pub mod leadership;

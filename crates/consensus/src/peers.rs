@@ -69,6 +69,8 @@ pub struct Peer {
     pub is_report_direct: bool,
     /// The start of the data that the node needs next, by its own word.
     pub position: Option<Position>,
+    /// The position in its latest bulletin. Unlike a report, that cannot come from a forged summary.
+    pub own_position: Option<Position>,
     /// The slot of its latest bulletin.
     pub bulletin_slot: Slot,
     /// The node that it last named as one that it receives well.
@@ -329,9 +331,13 @@ impl Peers {
     }
 
     /// Records invalid data in windows of `nodes`, and forgets offences before `min_slot`.
-    pub fn record_offences(&mut self, nodes: NodeSet, slot: Slot, min_slot: Slot) {
+    pub fn record_offences(&mut self, nodes: NodeSet, slot: Slot, min_slot: Slot, node_count: usize) {
         nodes.iter().for_each(|node| self.get_peer_mut(node).offence_slot = Some(slot));
         self.suspects = self.filter_nodes(self.suspects.union(&nodes), |peer| peer.offence_slot >= Some(min_slot));
+        // A leader can frame any number of nodes, by wrong symbols in windows that it assigns to them.
+        if 5 * self.suspects.len() > 2 * node_count {
+            self.suspects = NodeSet::new();
+        }
     }
 
     /// Returns how much a request for repair counts against a node.
@@ -534,6 +540,10 @@ impl Peers {
             peer.readiness = (time.slot(), height);
         }
         peer.lag_doubt += doubt_weight * f32::from(is_contradicted);
+        if is_contradicted && peer.lag_doubt >= 1.0 {
+            peer.signing_end = peer.signing_end.max(time.slot() + REPUDIATION_SLOTS);
+            peer.has_refused = true;
+        }
         let report = if is_contradicted { Report { progress: Progress::READY, ..report } } else { report };
         let is_ready = matches!(report.progress, Progress::Ready(_));
         let was_ready = matches!(peer.report.progress, Progress::Ready(_));
@@ -569,6 +579,7 @@ impl Peers {
     pub fn record_bulletin(&mut self, node: NodeIndex, bulletin: &Bulletin) {
         let peer = self.get_peer_mut(node);
         (peer.position, peer.bulletin_slot) = (Some(bulletin.position), peer.report_time.slot());
+        peer.own_position = peer.position;
         peer.relay = bulletin.relay.filter(|&relay| usize::from(relay) < MAX_NODE_COUNT).or(peer.relay);
         peer.weak_link_count = Some(bulletin.weak_link_count);
         peer.profile = bulletin.profile.or(peer.profile);

@@ -35,11 +35,13 @@ pub struct Voter {
     record: ChainedVoter<Digest>,
     /// When the node reached this height or this grid, and the era of its last vote at that time.
     start: (LocalTime, Round),
+    /// When it last raised that era.
+    raise_time: LocalTime,
 }
 
 impl Voter {
     pub fn new(record: ChainedVoter<Digest>, now: LocalTime) -> Self {
-        Self { record, start: (now, record.get_last_voted_round() >> Slot::BITS) }
+        Self { record, start: (now, record.get_last_voted_round() >> Slot::BITS), raise_time: now }
     }
 
     pub fn record(&self) -> ChainedVoter<Digest> {
@@ -78,6 +80,11 @@ impl Voter {
             Subject::Renew if tip.is_some() => return Err(Abstention::HasNewerTip),
             Subject::Renew => Ok(()),
             &Subject::Notarize { round, .. } if !self.admits_round(round, tip, slot, now) => {
+                // Other nodes may have voted in that era, and then no lower one has a quorum.
+                if round >> Slot::BITS > self.get_max_era(tip, slot, now).into() && now - self.raise_time >= FAST_ERA_US
+                {
+                    (self.start.1, self.raise_time) = (self.start.1 + 2, now);
+                }
                 return Err(Abstention::Objection(Objection::Ineligible));
             }
             Subject::Notarize { round, block, original } => {

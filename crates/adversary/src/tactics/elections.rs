@@ -48,7 +48,7 @@ impl Tactic for Usurp {
         let Some(tenure) = leadership.tenure().filter(|_| slot >= self.next_slot) else { return };
         self.next_slot = slot + 1;
         let (_, start) = create_plan(context);
-        let own_term = leadership.find_claim(context.index, start.slot()).map(|claim| claim.term);
+        let own_term = leadership.find_claim(context.index, start.slot(), start.slot()).map(|claim| claim.term);
         for term in own_term.into_iter().chain([0, 1, 2].map(|offset| tenure.term.wrapping_add(offset))) {
             let claim = Claim { term, start: start.slot(), pace: u16::MAX };
             if leadership.clone().accept_plan(context.index, Some(&claim), start, start) {

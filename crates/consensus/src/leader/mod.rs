@@ -328,6 +328,15 @@ impl Leader {
         });
         let objector = credible_objectors.iter().choose(&mut self.rng);
         if let Some(Progress::Refusing(objection)) = objector.map(|node| context.peers[node].report.progress) {
+            // False reports of a low era must not hide the honest voters in a later one.
+            let list_eras = objectors.iter().filter_map(|node| match context.peers[node].report.progress {
+                Progress::Refusing(Objection::StaleRound(era)) => Some(era.min(context.max_era)),
+                _ => None,
+            });
+            let objection = match objection {
+                Objection::StaleRound(era) => Objection::StaleRound(list_eras.max().unwrap_or(era)),
+                objection => objection,
+            };
             self.is_lease_refused |= objection == Objection::Lease;
             self.proposer.record_objection(context, objection);
             (self.poll, self.is_polling) = (None, false);

@@ -8,7 +8,7 @@ use super::Node;
 use super::outbox::Computed;
 use crate::election::{BID_SLOTS, LOTTERY_SLOTS, Lottery, PERIOD_SLOTS, is_ticket_low, list_bid_windows};
 use crate::leadership::Vacancy;
-use crate::statement::get_ticket_message;
+use crate::statement::{compute_content_hash, get_ticket_message};
 use crate::timing::{SLOT_US, Slot};
 use crate::wire::{Bid, Frame};
 
@@ -16,6 +16,7 @@ use crate::wire::{Bid, Frame};
 const MIN_OWNER_PERCENT: usize = 24;
 /// A node at an end of a valley makes a slow leader, so only this share of the nodes stands: those with the fewest weak links.
 const ELIGIBLE_PERCENT: usize = 35;
+const MAX_CANDIDATE_LAG_BLOCKS: u64 = 3;
 /// After a term, a node rests until the airtime of that term is this share of the time.
 const MAX_DUTY_PERCENT: i64 = 1;
 
@@ -23,21 +24,28 @@ impl Node {
     /// Does this node's part in the succession in `slot`, which is about to start.
     pub(super) fn run_election(&mut self, slot: Slot) {
         self.grid.leadership.update(slot);
-        self.grid.leadership.set_order_key(self.chain.ledger().block_hash());
+        let load_key = |height| self.chain.get_block(height).map(|block| compute_content_hash(&block.block));
+        self.grid.leadership.update_order_key(self.chain.height(), |height| load_key(height).unwrap_or_default());
         self.prepare_ticket(slot + 2);
         let leadership = &self.grid.leadership;
         let Some(vacancy) = leadership.get_vacancy(slot) else { return };
         let (time, is_standby) = (GridTime::of_slot(slot), vacancy.standby == Some(self.signer.index));
-        if if is_standby { leadership.is_busy(time) } else { leadership.is_traffic_dense(time) }
-            || !self.link.is_synchronized()
-            || !self.hears_owners(slot)
-        {
+        let (index, is_ordered) = (self.signer.index, leadership.is_ordered(slot));
+        let turn = is_ordered.then(|| leadership.find_turn(index, slot)).flatten().filter(|(_, start)| slot >= *start);
+        let is_disturbing = match turn {
+            // Other nodes may not have ended the last term early, but its lease bounds the wait.
+            Some((0, _)) => leadership.is_busy(time) && leadership.tenure().is_some_and(|tenure| slot < tenure.end),
+            _ if is_standby => leadership.is_busy(time),
+            _ => leadership.is_traffic_dense(time),
+        };
+        if is_disturbing || !self.link.is_synchronized() || !self.hears_owners(slot) {
             return;
         }
-        let claim = leadership.find_claim(self.signer.index, slot);
-        if let Some(claim) = claim.filter(|_| slot >= vacancy.get_recall_slot() && self.may_stand(&vacancy, slot)) {
+        let is_due = if is_standby { slot >= vacancy.get_recall_slot() } else { !is_ordered || turn.is_some() };
+        let claim = leadership.find_claim(index, slot, slot);
+        if let Some(claim) = claim.filter(|_| is_due && self.may_stand(&vacancy, slot)) {
             self.start_trial(claim);
-        } else if let Some(lottery) = vacancy.get_lottery(slot) {
+        } else if let Some(lottery) = vacancy.get_lottery(slot).filter(|_| !is_ordered) {
             self.transmit_bids(&vacancy, lottery, slot);
         }
     }
@@ -122,12 +130,16 @@ impl Node {
         counts.sort_unstable();
         let max_count =
             counts.get(counts.len() * ELIGIBLE_PERCENT / 100).map_or(u8::MAX, |count| count.saturating_add(1));
-        let is_suitable = (self.count_weak_links(slot) <= max_count || vacancy.standby == Some(self.signer.index))
-            && (self.now >= self.rest_end || vacancy.standby == Some(self.signer.index));
-        let is_current = !self.is_lagging() && !self.has_missed_plans() || vacancy.standby == Some(self.signer.index);
-        (is_suitable && is_current || slot > vacancy.start + 2 * PERIOD_SLOTS)
+        let is_suitable = self.count_weak_links(slot) <= max_count
+            && self.now >= self.rest_end
+            && !self.is_lagging()
+            && !self.has_missed_plans();
+        // A hostile leader can leave half of the honest nodes a few blocks behind. A candidate fetches those.
+        let is_named = vacancy.standby == Some(self.signer.index) || self.grid.leadership.is_ordered(slot);
+        let max_lag_blocks = if is_named { MAX_CANDIDATE_LAG_BLOCKS } else { 0 };
+        (is_suitable || is_named || slot > vacancy.start + 2 * PERIOD_SLOTS)
             && self.is_member()
-            && self.health.confirmed_height <= self.chain.height()
+            && self.health.confirmed_height <= self.chain.height() + max_lag_blocks
             && self.mempool.recovery().may_vote(self.chain.ledger())
             && 3 * self.get_heard_nodes(self.now).len() > members.len()
     }

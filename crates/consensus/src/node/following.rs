@@ -158,6 +158,7 @@ impl Node {
         };
         let last_vote = find_last(&schedule.windows, &[Duty::Vote, Duty::Open]).filter(|_| sum_end.is_some());
         self.prepared.segment = None;
+        self.dissemination.pin_object(plan.proposal);
         self.grid.plan = Some(ActivePlan {
             object,
             is_obeyed: false,

@@ -139,7 +139,10 @@ impl Node {
         let is_outvoted = term.has_rival
             && plan.schedule.plan.proposal.is_some()
             && 2 * vote_count < self.chain.ledger().committee().members().len();
-        let has_collided = is_aborted && plan.schedule.start.slot() == tenure.start && !is_recall(&tenure)
+        let has_collided = is_aborted
+            && plan.schedule.start.slot() == tenure.start
+            && !is_recall(&tenure)
+            && !self.grid.leadership.is_ordered(tenure.start)
             || (is_ignored || is_outvoted) && !self.grid.leadership.is_certified();
         tracing::debug!(
             answer_count = answering_nodes.len(),

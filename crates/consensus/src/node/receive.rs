@@ -181,7 +181,8 @@ impl Node {
 
     pub(super) fn record_offences(&mut self, nodes: NodeSet) {
         let slot = self.get_slot();
-        self.grid.peers.record_offences(nodes, slot, slot.saturating_sub(self.timing.get_max_term_slots()));
+        let min_slot = slot.saturating_sub(self.timing.get_max_term_slots());
+        self.grid.peers.record_offences(nodes, slot, min_slot, self.timing.node_count());
     }
 
     fn handle_symbol(&mut self, sender: Option<NodeIndex>, symbol: Symbol) {

@@ -105,7 +105,7 @@ impl Node {
         }
 
         let min_position = Position::Chain(self.chain.height().max(self.health.confirmed_height));
-        let positions = committee.members().iter().filter_map(|node| self.grid.peers[node].position);
+        let positions = committee.members().iter().filter_map(|node| self.grid.peers[node].own_position);
         let mut positions: Vec<_> = positions.filter(|&position| position > min_position).collect();
         positions.sort_unstable();
         if let Some(&Position::Chain(height)) = positions.iter().nth_back(committee.max_faulty()) {

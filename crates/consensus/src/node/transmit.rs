@@ -63,8 +63,11 @@ impl Node {
             let may_have_missed = last_leader != Some(plan.schedule.plan.leader)
                 || self.is_lagging()
                 || self.grid.leadership.may_have_left_early();
+            // Answers can be forged, and the real ones would keep every candidate off the air.
+            let is_election_due = !is_lagging && self.grid.leadership.is_ordered(window.start.slot());
             leader == Some(plan.schedule.plan.leader)
                 || is_question
+                    && !is_election_due
                     && (may_have_missed && plan.is_followed()
                         || leader.is_none() && (is_lagging || last_leader.is_none()))
         })
