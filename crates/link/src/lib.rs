@@ -19,6 +19,7 @@ pub use control_frame::MAX_LINK_PAYLOAD_BYTES;
 pub use diagnostics::ForeignCause;
 pub use link::{Link, Reception, SlotUse};
 pub use owner_window::Demand;
+pub use ring::Ring;
 pub use time::{GridTime, LocalTime, SLOT_US, get_guard_us, get_tolerance_us};
 
 /// The version of the radio format. It is authenticated in every frame, and not transmitted.

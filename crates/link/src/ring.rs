@@ -16,6 +16,7 @@ pub struct Ring {
 }
 
 impl Ring {
+    /// Returns the ring of the chain with `chain_id`.
     pub fn new(chain_id: Digest) -> Self {
         Self { chain_id, orders: RefCell::default() }
     }

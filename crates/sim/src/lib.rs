@@ -13,8 +13,10 @@ mod queue;
 mod report;
 mod safety;
 pub mod search;
+mod selection;
 mod simulation;
 mod world;
 
 pub use safety::Violation;
+pub use selection::select_hostile_nodes;
 pub use simulation::{Run, Settings, SetupError, Simulation, simulate};

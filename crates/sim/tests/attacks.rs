@@ -8,8 +8,9 @@ mod common;
 use common::{create_fault, create_scenario, create_settings};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
+use slotledger_adversary::NodeSelection;
 use slotledger_scenario::*;
-use slotledger_sim::simulate;
+use slotledger_sim::{select_hostile_nodes, simulate};
 
 const NODE_COUNT: usize = 31;
 const FAULTY_COUNT: usize = 10;
@@ -24,6 +25,16 @@ const SPAM_MAX_LATENCY_S: f64 = 25.0;
 /// The same while bids are jammed, so that the grid's time must name an honest leader.
 const JAMMED_BIDS_MAX_LATENCY_S: f64 = 110.0;
 
+/// Returns a scenario with counter traffic in which `faults` last to the end.
+fn create_attacked_scenario(faults: Vec<Fault>) -> Scenario {
+    let faults = faults.into_iter().map(|fault| Fault { until_us: None, ..fault }).collect();
+    let mut scenario =
+        Scenario { node_count: NODE_COUNT, duration_us: DURATION_S * SECOND_US, ..create_scenario(faults) };
+    let load = LoadPhase { from_s: 40, until_s: 360, rate_per_s: 8.0 };
+    scenario.workload = generate_workload(&scenario, &[load], TrafficShape::COUNTER, &mut ChaCha8Rng::seed_from_u64(1));
+    scenario
+}
+
 struct Attack {
     scenario: Scenario,
     record: RunRecord,
@@ -32,12 +43,7 @@ struct Attack {
 impl Attack {
     /// Plays `faults` under counter traffic, and asserts that the record is valid and that no entry takes too long.
     fn play(faults: Vec<Fault>, max_latency_s: f64, seed: u64) -> Self {
-        let faults = faults.into_iter().map(|fault| Fault { until_us: None, ..fault }).collect();
-        let mut scenario =
-            Scenario { node_count: NODE_COUNT, duration_us: DURATION_S * SECOND_US, ..create_scenario(faults) };
-        let load = LoadPhase { from_s: 40, until_s: 360, rate_per_s: 8.0 };
-        scenario.workload =
-            generate_workload(&scenario, &[load], TrafficShape::COUNTER, &mut ChaCha8Rng::seed_from_u64(1));
+        let scenario = create_attacked_scenario(faults);
         let run = simulate(&scenario, &create_settings(seed)).unwrap();
         assert_eq!(run.violation, None);
         let figures = Figures::compute(&scenario, &run.record, &Selection::default());
@@ -132,4 +138,15 @@ fn survives_periodic_babble() {
     assert!(
         frames.windows(2).all(|pair| (pair[1].0 - pair[0].0 - 36_000).abs() < 10 && pair[0].1 - pair[0].0 == 1_760)
     );
+}
+
+#[test]
+fn survives_withhold_by_nodes_chosen_from_the_genesis() {
+    let scenario = create_attacked_scenario(Vec::new());
+    for selection in NodeSelection::ALL {
+        let nodes = select_hostile_nodes(&scenario, &create_settings(1), selection, FROM_S * SECOND_US).unwrap();
+        assert_eq!(nodes.len(), FAULTY_COUNT, "{selection:?}");
+        let fault = create_fault(FaultKind::Byzantine(Strategy::Withhold), &nodes, FROM_S, DURATION_S);
+        Attack::play(vec![fault], MILD_MAX_LATENCY_S, 1);
+    }
 }
