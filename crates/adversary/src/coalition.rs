@@ -30,6 +30,10 @@ impl Coalition {
         self.busiest_depots.sort_by_key(|&depot| Reverse(ledger.get_next_sequence(depot)));
     }
 
+    pub fn busiest_depots(&self) -> &[NodeIndex] {
+        &self.busiest_depots
+    }
+
     /// Returns the busiest honest depots: one for each `nodes_per_victim` nodes.
     pub fn get_victims(&self, nodes_per_victim: usize) -> NodeSet {
         let victim_count = (self.members.len() + self.honest_nodes.len()).div_ceil(nodes_per_victim);

@@ -74,6 +74,11 @@ pub fn create_tactics(kind: &FaultKind, position: usize) -> Option<Vec<Box<dyn T
         Strategy::EvictProposals => list_tactics![Complain, EvictProposals, Overstay, Stall],
         Strategy::RaiseEra => list_tactics![Complain, FalseObjections, RaiseEra],
         Strategy::SolicitAnswers => list_tactics![Complain, SolicitAnswers::default()],
+        Strategy::ForgeConfirmations => {
+            list_tactics![Complain, VoteAlways, ForgeBatches, ForgeConfirmations::default()]
+        }
+        Strategy::BlameDepots => list_tactics![Complain, VoteAlways, ForgeBatches, Overstay],
+        Strategy::FalseLaggards => list_tactics![Complain, FalseLaggards, Overstay, Stall],
         Strategy::Mixed => unreachable!("resolve() never returns Mixed"),
     })
 }

@@ -150,6 +150,12 @@ pub enum Strategy {
     RaiseEra,
     /// Issues plans that no node obeys, and whose answers fill the channel.
     SolicitAnswers,
+    /// As leader, forges an honest depot's unsigned batch and then its confirmation.
+    ForgeConfirmations,
+    /// As leader, amends its blocks so that honest depots seem to have refused their own batches.
+    BlameDepots,
+    /// Half claim a lag that shrinks with each service, and the others leave the windows for that service empty.
+    FalseLaggards,
 }
 
 impl Strategy {

@@ -4,7 +4,7 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 use slotledger_consensus::schedule::Duty;
 use slotledger_consensus::wire::{
-    DETAIL_COUNT, Frame, Objection, Position, Progress, Reception, Report, SizeClass, truncate_detail,
+    Bulletin, DETAIL_COUNT, Frame, Objection, Position, Progress, Reception, Report, SizeClass, truncate_detail,
 };
 
 use super::{Content, Context, Tactic, Turn};
@@ -56,6 +56,42 @@ impl Tactic for FalseLag {
                     (Progress::Behind(truncate_detail(height)), Position::Chain(height));
                 bulletin.relay = context.coalition.members.iter().choose(&mut context.coalition.rng);
             }
+        }
+    }
+}
+
+/// Every second member never votes, follows the chain at a constant lag and has a bad link. It names a member as its best
+/// relay, which votes well and leaves the windows for serving empty.
+pub struct FalseLaggards;
+
+impl FalseLaggards {
+    const LAG_BLOCKS: u64 = 300;
+    const DROP_PROBABILITY: f64 = 0.4;
+}
+
+impl Tactic for FalseLaggards {
+    fn rewrite_turn(&mut self, context: &mut Context, turn: &mut Turn) {
+        if context.is_coalition_leading() {
+            return;
+        }
+        let (height, rank) = (context.node.chain().height(), context.coalition.get_rank());
+        if rank % 2 == 0 {
+            return turn.variants.retain(|_| !matches!(turn.duty, Some(Duty::Serve(..))));
+        }
+        let height = height.saturating_sub(Self::LAG_BLOCKS).max(height / 2);
+        let report = Report { progress: Progress::Behind(truncate_detail(height)), ..Report::default() };
+        match (turn.duty, turn.get_frame()) {
+            (Some(Duty::Vote | Duty::Status { .. }), _)
+                if !context.coalition.rng.random_bool(Self::DROP_PROBABILITY) =>
+            {
+                turn.set_frame(Frame::Status(report))
+            }
+            (None, Some(&Frame::Bulletin(_, bulletin))) => {
+                let (position, relay) = (Position::Chain(height), context.coalition.members.iter().nth(rank - 1));
+                turn.set_frame(Frame::Bulletin(report, Bulletin { position, relay, ..bulletin }));
+            }
+            (None, None) => {}
+            _ => turn.variants.clear(),
         }
     }
 }
