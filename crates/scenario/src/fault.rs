@@ -172,7 +172,7 @@ impl Strategy {
     ];
 
     /// The strategies that aim at particular rules of the protocol.
-    pub const TARGETED: [Self; 13] = [
+    pub const TARGETED: [Self; 18] = [
         Self::Eclipse,
         Self::Covert,
         Self::Flood,
@@ -186,6 +186,11 @@ impl Strategy {
         Self::FalseActivity,
         Self::SucceedSelf,
         Self::JamBids,
+        Self::FalseAppeals,
+        Self::ForgeOffences,
+        Self::ForgeConfirmations,
+        Self::BlameDepots,
+        Self::FalseLaggards,
     ];
 
     /// Returns the strategy of the node at `position` in the fault's node list; never [`Strategy::Mixed`].

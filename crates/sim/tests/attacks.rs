@@ -58,6 +58,7 @@ impl Attack {
             Strategy::Spam => SPAM_MAX_LATENCY_S,
             Strategy::JamBids => JAMMED_BIDS_MAX_LATENCY_S,
             Strategy::Silent | Strategy::TimeLie | Strategy::Repudiate | Strategy::Impersonate => MILD_MAX_LATENCY_S,
+            Strategy::ForgeOffences | Strategy::BlameDepots => MILD_MAX_LATENCY_S,
             _ => MAX_LATENCY_S,
         };
         let nodes: Vec<_> = (0..).step_by(3).take(FAULTY_COUNT - 1).collect();
@@ -120,6 +121,11 @@ define_tests! {
     survives_false_activity: FalseActivity,
     survives_succeed_self: SucceedSelf,
     survives_jam_bids: JamBids,
+    survives_false_appeals: FalseAppeals,
+    survives_forge_offences: ForgeOffences,
+    survives_forge_confirmations: ForgeConfirmations,
+    survives_blame_depots: BlameDepots,
+    survives_false_laggards: FalseLaggards,
 }
 
 #[test]
