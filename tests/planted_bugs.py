@@ -13,7 +13,7 @@ import sys
 import tempfile
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from queue import SimpleQueue
 
@@ -38,6 +38,7 @@ class Bug:
     pattern: str
     test: list[str]
     replacement: str = r"(true || \g<0>)"
+    further_edits: list[dict[str, str]] = field(default_factory=list)
 
 
 BUGS = [Bug(name, **table) for name, table in tomllib.loads(Path(__file__).with_suffix(".toml").read_text()).items()]
@@ -71,15 +72,19 @@ def run_test(directory: Path, bug: Bug, expected_result: str) -> str | None:
 
 def check_bug(directory: Path, bug: Bug) -> str | None:
     """Plants `bug` in `directory` and removes it again. Returns the problem, or None if its test failed."""
-    path = directory / "crates" / bug.path
-    original = path.read_text()
-    mutated, match_count = re.subn(bug.pattern, bug.replacement, original)
-    if match_count != 1:
-        return f"its pattern matches {match_count} times in {bug.path}, not once"
-    path.write_text(mutated)
-    problem = run_test(directory, bug, "FAILED")
-    path.write_text(original)
-    return problem
+    edits = [bug, *(replace(bug, **edit) for edit in bug.further_edits)]
+    originals = {path: path.read_text() for path in (directory / "crates" / edit.path for edit in edits)}
+    try:
+        for edit in edits:
+            path = directory / "crates" / edit.path
+            mutated, match_count = re.subn(edit.pattern, edit.replacement, path.read_text())
+            if match_count != 1:
+                return f"its pattern matches {match_count} times in {edit.path}, not once"
+            path.write_text(mutated)
+        return run_test(directory, bug, "FAILED")
+    finally:
+        for path, original in originals.items():
+            path.write_text(original)
 
 
 def check_bugs(work_directory: Path, bugs: list[Bug], worker_count: int) -> int:

@@ -147,7 +147,7 @@ fn survives_periodic_babble() {
 }
 
 #[test]
-fn survives_withhold_by_nodes_chosen_from_the_genesis() {
+fn survives_nodes_chosen_from_the_genesis() {
     let scenario = create_attacked_scenario(Vec::new());
     for selection in NodeSelection::ALL {
         let nodes = select_hostile_nodes(&scenario, &create_settings(1), selection, FROM_S * SECOND_US).unwrap();

@@ -49,7 +49,11 @@ impl Tactic for Usurp {
         self.next_slot = slot + 1;
         let (_, start) = create_plan(context);
         let own_term = leadership.find_claim(context.index, start.slot(), start.slot()).map(|claim| claim.term);
-        for term in own_term.into_iter().chain([0, 1, 2].map(|offset| tenure.term.wrapping_add(offset))) {
+        // Simultaneous claims would collide.
+        let is_turn =
+            (slot / (trial_slots / 2)) as usize % context.coalition.members.len() == context.coalition.get_rank();
+        let other_terms = (0..3).filter(|_| is_turn).map(|offset| tenure.term.wrapping_add(offset));
+        for term in own_term.into_iter().chain(other_terms) {
             let claim = Claim { term, start: start.slot(), pace: u16::MAX };
             if leadership.clone().accept_plan(context.index, Some(&claim), start, start) {
                 send_trial(context, claim, Vec::new(), trial_slots);
@@ -60,7 +64,7 @@ impl Tactic for Usurp {
     }
 }
 
-/// From the first vacancy on, the coalition's first member issues trials that no lottery gave it, and fills the vote
+/// While no honest node leads, the coalition's first member issues trials that no lottery gave it, and fills the vote
 /// windows of honest nodes itself, so that the trial seems to have their support.
 #[derive(Default)]
 pub struct Impersonate {
@@ -78,7 +82,8 @@ impl Tactic for Impersonate {
             return;
         };
         let (end, term) = self.last_trial.unwrap_or_default();
-        if context.time < end || context.get_tenure().is_some_and(|tenure| tenure.leader != context.index) {
+        let honest_nodes = context.coalition.honest_nodes;
+        if context.time < end || context.get_tenure().is_some_and(|tenure| honest_nodes.contains(tenure.leader)) {
             return;
         }
         let term = term.max(tenure.term).wrapping_add(1);
