@@ -10,6 +10,8 @@ use crate::standby::{Ending, is_choice_plausible, is_promotion_due, select_stand
 use crate::timing::{SLOT_US, Slot, Timing};
 use crate::wire::{Bid, Claim, Draw, Lease, Standby};
 
+/// A ledger is idle after this long without a block (rule E4).
+pub const IDLE_LEDGER_SLOTS: Slot = 300;
 /// The time in which a candidate's first plan arrives.
 const FIRST_PLAN_SLOTS: Slot = 4;
 /// The head start of the standby, in which it can repeat a lost plan.
@@ -97,6 +99,8 @@ struct Term {
     has_appeals: bool,
     /// A recent slot, and the time that an honest leader needs for the rounds that were certified since.
     work: (Slot, Slot),
+    /// The end of the last idle plan, until which the lent time may be silent.
+    idle_end: Slot,
     /// Whether the node joined the term without a verified bid or vote.
     is_joined_on_trust: bool,
 }
@@ -133,6 +137,8 @@ pub struct Leadership {
     joined_start: Slot,
     /// The end of the last plan that this node obeyed.
     plan_end: GridTime,
+    /// The time since this node's last commit.
+    commit_age_slots: Slot,
 }
 
 impl Leadership {
@@ -156,6 +162,7 @@ impl Leadership {
             dense_time: GridTime::default(),
             joined_start: 0,
             plan_end: now,
+            commit_age_slots: 0,
         }
     }
 
@@ -310,12 +317,29 @@ impl Leadership {
         tenure.end.max(slot + lease_slots)
     }
 
+    /// Returns the time since this node's last commit.
+    pub fn commit_age_slots(&self) -> Slot {
+        self.commit_age_slots
+    }
+
+    /// Sets the time since this node's last commit.
+    pub fn set_commit_age(&mut self, commit_age_slots: Slot) {
+        self.commit_age_slots = commit_age_slots;
+    }
+
+    /// Returns the end of the longer lease that an established leader may ask for in `slot` on an idle ledger (rule E4).
+    pub fn get_idle_lease_end(&self, slot: Slot, pace: Pace) -> Option<Slot> {
+        (self.commit_age_slots > IDLE_LEDGER_SLOTS && self.is_established(slot))
+            .then(|| slot + pace.get_long_lease_slots(&self.timing) + self.timing.get_idle_extension_slots())
+    }
+
     /// Returns whether this node grants `lease` with a vote in `slot`.
     pub fn allows_lease(&self, lease: &Lease, slot: Slot, proposal_bytes: usize) -> bool {
         let pace = self.limit_pace(lease.pace, slot).min(self.get_max_pace(slot + 1));
         self.tenure().is_some_and(|tenure| lease.is_same_term(&tenure))
             && pace.to_wire() == lease.pace
-            && lease.end <= self.get_max_lease_end(slot + 1, pace, proposal_bytes)
+            && (lease.end <= self.get_max_lease_end(slot + 1, pace, proposal_bytes)
+                || Some(lease.end) <= self.get_idle_lease_end(slot + 1, pace))
             && self.is_standby_valid(lease.standby)
     }
 
@@ -369,7 +393,7 @@ impl Leadership {
 
     /// Records that the leader waits until `slot` because no entry does.
     pub fn record_idle_time(&mut self, slot: Slot) {
-        self.term.iter_mut().for_each(|term| term.work = (slot, PERIOD_SLOTS));
+        self.term.iter_mut().for_each(|term| (term.work, term.idle_end) = ((slot, PERIOD_SLOTS), slot));
     }
 
     /// Returns by how much a block like the last lengthens a round.
@@ -394,6 +418,7 @@ impl Leadership {
             was_resumed: false,
             has_appeals: false,
             work: (tenure.start, PERIOD_SLOTS),
+            idle_end: 0,
             is_joined_on_trust: false,
         });
         self.resume_term(now);
@@ -600,8 +625,8 @@ impl Leadership {
     /// Returns the vacancy that has opened by `slot`, or will unless the leader acts.
     pub fn get_vacancy(&self, slot: Slot) -> Option<Vacancy> {
         let predict_vacancy = || {
-            let Term { tenure, release_slot, .. } = self.term?;
-            let timeout_slot = self.frame_time.slot() + self.timing.get_silence_slots();
+            let Term { tenure, release_slot, idle_end, .. } = self.term?;
+            let timeout_slot = self.frame_time.slot().max(idle_end) + self.timing.get_silence_slots();
             let ends = [
                 (release_slot.unwrap_or(Slot::MAX), VacancyCause::Release),
                 (tenure.end, VacancyCause::Expiry),
@@ -676,6 +701,14 @@ mod tests {
     }
 
     #[test]
+    fn silence_counts_from_the_end_of_an_idle_plan() {
+        let mut leadership = create_follower();
+        leadership.record_idle_time(420);
+        assert!(leadership.get_vacancy(431).is_none());
+        assert_eq!(leadership.get_vacancy(432).map(|vacancy| vacancy.cause), Some(VacancyCause::Silence));
+    }
+
+    #[test]
     fn uncontested_leader_is_recalled_after_its_successor_but_never_succeeds_itself() {
         let mut leadership = create_follower();
         leadership.record_release(402, false, false);
@@ -707,6 +740,16 @@ mod tests {
         assert!(leadership.allows_lease(&Lease { end: 507, ..trial }, 420, 0));
         assert!(!leadership.allows_lease(&Lease { end: 520, ..trial }, 420, 0));
         assert!(!leadership.allows_lease(&Lease { pace: 27, ..trial }, 420, 0));
+    }
+
+    #[test]
+    fn only_an_idle_ledger_allows_the_longer_lease() {
+        let mut leadership = create_follower();
+        assert!(!leadership.allows_lease(&Lease { end: 600, ..LEASE }, 400, 0));
+        leadership.set_commit_age(IDLE_LEDGER_SLOTS + 1);
+        assert!(leadership.allows_lease(&Lease { end: 600, ..LEASE }, 400, 0));
+        assert!(leadership.adopt_lease(Lease { end: 600, ..LEASE }, GridTime::of_slot(400)));
+        assert!(!leadership.allows_lease(&Lease { end: 660, ..LEASE }, 400, 0));
     }
 
     #[test]

@@ -51,6 +51,8 @@ const REPUDIATION_SLOTS: Slot = 6000;
 pub struct Peer {
     /// The last slot in which a frame of the node was received.
     pub heard_slot: Option<Slot>,
+    /// The last slot of its own in which it was heard.
+    pub owner_slot: Option<Slot>,
     /// The last slot with evidence, from any sender, that the node runs.
     pub active_slot: Slot,
     /// The latest report.
@@ -320,6 +322,7 @@ impl Peers {
     pub fn record_owner(&mut self, owner: NodeIndex, slot: Slot) {
         let (history, last_slot) = self.owner_history;
         self.owner_history = (history.unbounded_shl(slot.saturating_sub(last_slot)) | 1, slot.max(last_slot));
+        self.get_peer_mut(owner).owner_slot = Some(slot);
         self.record_frame(owner, slot);
     }
 

@@ -96,6 +96,11 @@ impl Timing {
         11 * self.poll_slots
     }
 
+    /// Returns by how much a lease is longer on an idle ledger (rule E4).
+    pub fn get_idle_extension_slots(&self) -> Slot {
+        10 * self.poll_slots
+    }
+
     /// Returns by how much a proposal of `proposal_bytes` lengthens a round.
     pub fn get_extension_slots(&self, proposal_bytes: usize) -> Slot {
         ((16 * self.radio.get_airtime_us(proposal_bytes) / SLOT_US) as Slot).min(5 * self.poll_slots)

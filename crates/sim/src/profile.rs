@@ -69,6 +69,7 @@ pub struct Profile {
     /// The number of checkpoints that nodes have installed.
     pub installation_count: u64,
     pub refusal_count: u64,
+    pub sync_count: u64,
     pub unknown_rows: Vec<usize>,
     sendings: BTreeMap<usize, Sending>,
     first_step_times_us: BTreeMap<(u64, StepKind), i64>,

@@ -172,6 +172,11 @@ impl<'a> Simulation<'a> {
         self.hosts[usize::from(node)].get_status(&self.world)
     }
 
+    /// Returns how many disk syncs all nodes have finished.
+    pub fn sync_count(&self) -> u64 {
+        self.world.profile.sync_count
+    }
+
     /// Returns the committed state of `node`, if it is powered.
     pub fn get_ledger(&self, node: NodeIndex) -> Option<&Ledger> {
         self.hosts[usize::from(node)].get_ledger()

@@ -7,6 +7,7 @@ mod budget;
 mod collector;
 mod confirmer;
 mod context;
+mod idle;
 mod planner;
 mod policy;
 mod poll;
@@ -21,6 +22,7 @@ use rand_chacha::ChaCha8Rng;
 use slotledger_core_api::StepKind;
 use slotledger_crypto::{Aggregate, Digest, NodeIndex, NodeSet, Signature};
 use slotledger_ledger::Ledger;
+use slotledger_link::GridTime;
 
 use crate::batch::{ChunkSpec, OfferedBatch, PairKey};
 use crate::chain::AttestedBlock;
@@ -31,8 +33,8 @@ use crate::peers::Peers;
 use crate::schedule::{Duty, Schedule};
 use crate::timing::{SLOT_US, Slot};
 use crate::wire::{
-    Claim, ConfirmationRequest, Grants, Motion, ObjectKind, Objection, Plan, Progress, Proposal, STATUS_BYTES,
-    ShortTime, VOTE_BYTES, Votes, encode,
+    Claim, ConfirmationRequest, Grants, Motion, ObjectKind, Objection, Plan, Progress, Proposal, ShortTime, VOTE_BYTES,
+    Votes, encode,
 };
 pub(crate) use collector::Collector;
 pub use context::Context;
@@ -59,9 +61,6 @@ const MIN_SERVICE_BYTES: usize = 2400;
 /// The segment bytes per round for a long transfer that makes progress.
 const BULK_SERVICE_BYTES: usize = 12_000;
 const OPEN_WINDOW_COUNT: u8 = 16;
-
-/// The time between two requests for statuses while no entry waits.
-const IDLE_INTERVAL_US: i64 = 700_000;
 
 fn is_handover(context: &Context) -> bool {
     context.leadership.get_vacancy_cause() == Some(VacancyCause::Release)
@@ -96,6 +95,8 @@ pub(crate) struct Leader {
     /// Those of them that only lacked confirmations.
     confirmation_count: usize,
     proposal_slot: Option<Slot>,
+    /// The start of the last idle plan. A node that needs nothing does not answer it, so earlier reports are stale.
+    idle_start: GridTime,
     /// The recent duration of a round, or 0 after an idle wait.
     round_slots: Slot,
     /// The end of the lease before the current poll.
@@ -127,6 +128,7 @@ impl Leader {
             pass_count: 0,
             confirmation_count: 0,
             proposal_slot: None,
+            idle_start: GridTime::default(),
             round_slots: claim.pace.into(),
             previous_lease_end: 0,
             airtime_us: 0,
@@ -407,7 +409,7 @@ impl Leader {
             policy.edit_batches(context, parent, &mut batches);
         }
         let needs_lease = !context.leadership.is_certified()
-            || context.get_remaining_slots() < 2 * Slot::from(context.tenure.pace) + PERIOD_SLOTS
+            || context.get_remaining_slots() < idle::get_renewal_slots(context)
                 && context.tenure.end < context.leadership.get_term_end();
         let has_motion = has_tip || intent == Intent::Amend || !batches.is_empty() || needs_lease;
         // Only a proposal that finalizes the tip carries the last certificate itself.
@@ -498,6 +500,7 @@ impl Leader {
             planner.add_wait(0);
         }
         let get_deficit = |node| match context.peers.get_current_report(node)?.progress {
+            _ if context.peers[node].report_time < self.idle_start => None,
             Progress::Incomplete(count)
                 if !(context.peers[node].is_credible() || lacks_quorum && last_poll.pass_count > 1) =>
             {
@@ -618,9 +621,8 @@ impl Leader {
         self.pass_count = 0;
         self.collector.finish_round();
         (self.proposal_slot, self.round_slots) = (None, 0);
-        let pass_us =
-            context.timing.node_count() as i64 * SLOT_US / context.timing.count_lent_windows(STATUS_BYTES) as i64;
-        planner.add_wait((2 * pass_us).min(IDLE_INTERVAL_US));
+        self.idle_start = context.start;
+        idle::list_pauses_us(context).into_iter().for_each(|pause_us| planner.add_wait(pause_us));
         if self.are_open_windows_used(context) {
             planner.add_open_windows(context.get_unheard_followers(), OPEN_WINDOW_COUNT / 2);
         }

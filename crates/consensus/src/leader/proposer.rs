@@ -5,6 +5,7 @@ use slotledger_ledger::Ledger;
 use slotledger_row_codec::RowModel;
 use slotledger_voting::Round;
 
+use super::idle::is_long_idle;
 use super::{Context, is_handover};
 use crate::batch::OfferedBatch;
 use crate::block_size::BlockCapacity;
@@ -126,5 +127,7 @@ pub fn select_lease(context: &Context, motion: &Motion, round_slots: Slot) -> Le
     let target = Pace::new(round_slots, context.timing).min(leadership.get_max_pace(slot));
     let pace = Pace::new(context.tenure.pace, context.timing).approach(target, 1);
     let end = leadership.get_max_lease_end(slot, pace, encode(motion).len());
+    let is_idle = matches!(motion, Motion::Renew) && is_long_idle(context);
+    let end = leadership.get_idle_lease_end(slot, pace).filter(|_| is_idle).unwrap_or(end);
     Lease { end, pace: pace.to_wire(), ..context.tenure }
 }

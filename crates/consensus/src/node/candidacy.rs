@@ -14,6 +14,8 @@ use crate::wire::{Bid, Frame};
 
 /// A node takes part only while it hears this share of the owners. A small side of a partition does not.
 const MIN_OWNER_PERCENT: usize = 24;
+/// The least number of owners from which a node on a new grid infers that most members are on it.
+const MIN_SAMPLE_OWNER_COUNT: usize = 16;
 /// A node at an end of a valley makes a slow leader, so only this share of the nodes stands: those with the fewest weak links.
 const ELIGIBLE_PERCENT: usize = 35;
 const MAX_CANDIDATE_LAG_BLOCKS: u64 = 3;
@@ -141,7 +143,15 @@ impl Node {
             && self.is_member()
             && self.health.confirmed_height <= self.chain.height() + max_lag_blocks
             && self.mempool.recovery().may_vote(self.chain.ledger())
-            && 3 * self.get_heard_nodes(self.now).len() > members.len()
+            && self.hears_enough_members(slot)
+    }
+
+    /// Returns whether this node has heard a third of the members, or most owners since it has joined its grid.
+    fn hears_enough_members(&self, slot: Slot) -> bool {
+        let heard_count = self.get_heard_nodes(self.now).len();
+        3 * heard_count > self.chain.ledger().committee().members().len()
+            || heard_count > MIN_SAMPLE_OWNER_COUNT
+                && 2 * heard_count as Slot > slot.saturating_sub(self.grid.start_slot)
     }
 
     /// Makes this node rest after a term with `airtime_us`, as long as enough others are left to lead meanwhile.

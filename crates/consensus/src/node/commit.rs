@@ -8,6 +8,7 @@ use slotledger_ledger::Certificate;
 use super::Node;
 use super::outbox::Computed;
 use crate::chain::{AttestedBlock, Candidate};
+use crate::leadership::IDLE_LEDGER_SLOTS;
 use crate::segment::{VerifiedSegment, verify_segment};
 use crate::timing::SLOT_US;
 use crate::voter::Voter;
@@ -74,7 +75,11 @@ impl Node {
         let margin_slots = 2 * self.timing.get_silence_slots();
         let is_late = self.grid.leadership.tenure().is_some_and(|tenure| time.slot() + margin_slots > tenure.end);
         if self.grid.leadership.adopt_lease(lease, time) && lease.end > time.slot() {
-            self.health.record_quorum(self.now);
+            // The next certificate is due that much later under an idle ledger's longer lease.
+            let ordinary_end = time.slot() + self.timing.get_max_lease_slots();
+            let is_idle = self.grid.leadership.commit_age_slots() > IDLE_LEDGER_SLOTS;
+            let extension_slots = if is_idle { lease.end.saturating_sub(ordinary_end) } else { 0 };
+            self.health.record_quorum(self.now + i64::from(extension_slots) * SLOT_US);
             if self.mempool.is_recovered() {
                 self.link.record_quorum(self.now);
             }

@@ -199,7 +199,7 @@ impl Node {
         self.grid.leadership.record_plan_end(plan.schedule.end);
         let Plan { leader, fair_share, is_last, .. } = plan.schedule.plan;
         if is_quiet
-            && plan.schedule.plan.proposal.is_none()
+            && plan.schedule.get_senders(|duty| duty == Duty::Vote).is_empty()
             && plan.schedule.chunks.is_empty()
             && self.chain.view().tip().is_none()
         {

@@ -68,6 +68,8 @@ impl Signer {
 /// The state that refers to times on one grid, and means nothing on another.
 struct GridState {
     generation: u64,
+    /// The slot in which this node joined the grid.
+    start_slot: Slot,
     /// The last slot whose owner window this node has decided on.
     ticked_slot: Option<Slot>,
     leadership: Leadership,
@@ -85,6 +87,7 @@ impl GridState {
     fn new(generation: u64, timing: Timing, now: GridTime) -> Self {
         Self {
             generation,
+            start_slot: now.slot(),
             ticked_slot: None,
             leadership: Leadership::new(timing, now),
             peers: Peers::new(now),
@@ -281,6 +284,7 @@ impl Node {
         self.next_tick = self.now + (GridTime::of_slot(slot + 1) - time) - LEAD_US;
 
         self.update_recovery();
+        self.grid.leadership.set_commit_age(self.count_slots_since(self.health.commit_time));
         self.review_foreign_trial();
         if self.is_deaf(slot) || !self.is_lagging() && !self.has_missed_plans() {
             self.health.current_time = self.now;

@@ -7,11 +7,14 @@ use slotledger_link::LocalTime;
 
 use super::Node;
 use crate::divergence::{Divergence, ResultRequests};
-use crate::timing::SLOT_US;
+use crate::leadership::IDLE_LEDGER_SLOTS;
+use crate::peers::Peer;
+use crate::timing::{SLOT_US, Slot};
 use crate::wire::Position;
 
 /// A plan's height counts as the network's for this long, since one signature does not prove it.
 const PLAN_HEIGHT_TIMEOUT_US: i64 = 6_000_000;
+const MIN_UNANIMOUS_PEER_COUNT: usize = 8;
 /// This many invalid frames within [`JAMMING_PERIOD_US`] suggest a jammer.
 const JAMMING_FRAME_COUNT: i64 = 10;
 const JAMMING_PERIOD_US: i64 = 10_000_000;
@@ -25,7 +28,7 @@ pub struct Health {
     pub commit_time: LocalTime,
     /// The times of the three commits before it, the newest first.
     pub earlier_commit_times: [LocalTime; 3],
-    /// The time of the last current certificate, or at which the node joined its grid.
+    /// The time of the last current certificate plus its lease's idle extension, or at which the node joined its grid.
     pub quorum_time: LocalTime,
     /// The last time at which the node either did not lag or heard nobody.
     pub current_time: LocalTime,
@@ -122,7 +125,7 @@ impl Node {
                 self.chain.height() == 0 && self.schedule().is_none_or(|schedule| schedule.plan.height == 0);
             let is_obeying = self.grid.plan.as_ref().is_some_and(|plan| plan.is_obeyed);
             if self.mempool.update_exception(
-                is_stalled || is_genesis && (is_obeying || self.is_height_shared()),
+                is_stalled || is_genesis && (is_obeying || self.is_height_shared() || self.is_height_unanimous()),
                 // Any node misses a block now and then, and the others may still need this one for a quorum.
                 self.health.get_network_height(self.now)
                     > self.chain.height() + if self.mempool.recovery().may_vote(self.chain.ledger()) { 2 } else { 0 },
@@ -135,6 +138,18 @@ impl Node {
     /// Returns whether an honest node has recently reported this node's height, which refutes a plan of a greater one.
     pub(super) fn is_height_shared(&self) -> bool {
         self.count_peers_at_height() > self.chain.ledger().committee().max_faulty()
+    }
+
+    /// Returns whether several members' bulletins have this node's height, and none has another. That proves nothing, but
+    /// neither does the plan that would otherwise let the node vote at genesis.
+    fn is_height_unanimous(&self) -> bool {
+        let position = Some(Position::Chain(self.chain.height()));
+        self.count_peers_at_height() >= MIN_UNANIMOUS_PEER_COUNT
+            && self
+                .grid
+                .peers
+                .filter_nodes(self.chain.ledger().committee().members(), |peer| peer.position > position)
+                .is_empty()
     }
 
     /// Returns how many members' recent bulletins have this node's height.
@@ -156,15 +171,21 @@ impl Node {
             && committee.public_keys()[usize::from(self.signer.index)] == self.health.public_key
     }
 
-    /// Returns the members that were heard during the last two rotations, this node included.
+    /// Returns the members that were heard during the last two rotations, this node included. Four rotations count while
+    /// an idle ledger has a lease, because polls are rare then.
     pub(super) fn get_heard_nodes(&self, now: LocalTime) -> NodeSet {
-        let slot = self.link.to_grid(now).unwrap_or_default().slot();
-        let min_slot = slot.saturating_sub(self.timing.get_offline_slots() - self.timing.node_count() as u32);
+        let (slot, is_stalled) = (self.link.to_grid(now).unwrap_or_default().slot(), self.is_stalled(now));
+        let rotation_slots = self.timing.node_count() as Slot;
+        let recent_slot = slot.saturating_sub(self.timing.get_offline_slots() - rotation_slots);
+        let earlier_slot = recent_slot.saturating_sub(2 * rotation_slots);
+        let is_idle = self.grid.leadership.commit_age_slots() > IDLE_LEDGER_SLOTS && !is_stalled;
+        let is_heard = |peer: &Peer| {
+            // In a stall, the plans of rivals overlap, so a lent window can name the wrong sender.
+            peer.heard_slot >= Some(if is_idle { earlier_slot } else { recent_slot })
+                && (!is_stalled || peer.owner_slot >= Some(earlier_slot))
+        };
         let members = self.chain.ledger().committee().members();
-        members
-            .iter()
-            .filter(|&node| node == self.signer.index || self.grid.peers[node].heard_slot >= Some(min_slot))
-            .collect()
+        members.iter().filter(|&node| node == self.signer.index || is_heard(&self.grid.peers[node])).collect()
     }
 
     /// Refuses entries that could not go on air for an unknown time. A node that has missed a few blocks refuses none.
@@ -176,9 +197,14 @@ impl Node {
         }
     }
 
+    /// Returns whether the next certificate is overdue.
+    fn is_stalled(&self, now: LocalTime) -> bool {
+        let timeout_slots = self.timing.get_max_lease_slots() + self.timing.get_appeal_slots();
+        (now - self.health.quorum_time) / SLOT_US > timeout_slots.into()
+    }
+
     fn get_state(&self, now: LocalTime) -> State {
-        let quorum_age_slots = (now - self.health.quorum_time) / SLOT_US;
-        let is_stalled = quorum_age_slots > (self.timing.get_max_lease_slots() + self.timing.get_appeal_slots()).into();
+        let (quorum_age_slots, is_stalled) = ((now - self.health.quorum_time) / SLOT_US, self.is_stalled(now));
         let is_long_behind = quorum_age_slots > (3 * self.timing.get_max_lease_slots()).into();
         let has_leader = self.link.to_grid(now).and_then(|time| self.grid.leadership.get_tenure_at(time)).is_some();
         if self.link.is_key_missing() && !self.is_member() {

@@ -65,6 +65,7 @@ impl Host {
         else {
             return false;
         };
+        world.profile.sync_count += 1;
         if let Err(cause) = self.store_batch(world, &batch) {
             world.report_violation(self.index, cause);
         }
