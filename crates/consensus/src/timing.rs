@@ -15,6 +15,8 @@ pub type Slot = u32;
 
 /// How long before its start a frame is chosen. What exceeds the radio's lead time absorbs scheduling delay.
 pub const LEAD_US: i64 = MIN_LEAD_US + 9_000;
+/// How long before its start a frame is chosen if its content is final, so that a stalled host does not lose the window.
+pub const EARLY_LEAD_US: i64 = LEAD_US + 40_000;
 /// The largest frame body in a lent window.
 pub const MAX_BODY_BYTES: usize = MAX_PAYLOAD_BYTES - LENT_OVERHEAD_BYTES;
 /// The smallest body of an owner window. It holds a signature and about six rows.

@@ -16,7 +16,7 @@ use crate::leadership::VacancyCause;
 use crate::schedule::{Duty, Schedule, Window};
 use crate::statement::get_plan_message;
 use crate::tally::{Summation, Tally};
-use crate::timing::{LEAD_US, SLOT_US};
+use crate::timing::{EARLY_LEAD_US, LEAD_US, SLOT_US};
 use crate::wire::{Plan, SignedPlan, decode};
 
 /// A node that sums votes verifies them in groups of this size while they arrive, so that few are left at the end.
@@ -33,6 +33,8 @@ pub struct ActivePlan {
     was_followed: bool,
     /// This node's lent windows that are still to come.
     pub own_windows: VecDeque<Window>,
+    /// How many of the first of them had no final frame at their early lead time.
+    deferred_count: usize,
     pub heard_nodes: NodeSet,
 
     pub forwarder: Option<Forwarder>,
@@ -54,7 +56,28 @@ impl ActivePlan {
 
     /// Returns when the plan next needs a timer.
     pub fn get_next_time(&self) -> Option<GridTime> {
-        self.own_windows.front().map(|window| window.start - LEAD_US).into_iter().chain(self.votes_end).min()
+        let due_time = self.own_windows.front().map(|window| window.start - LEAD_US);
+        let early_time = self.own_windows.get(self.deferred_count).map(|window| window.start - EARLY_LEAD_US);
+        [due_time, early_time, self.votes_end].into_iter().flatten().min()
+    }
+
+    /// Removes the next own window, if its frame must be chosen at `time`.
+    pub fn pop_due_window(&mut self, time: GridTime) -> Option<Window> {
+        let window = self.own_windows.pop_front_if(|window| window.start - LEAD_US <= time)?;
+        self.deferred_count = self.deferred_count.saturating_sub(1);
+        Some(window)
+    }
+
+    /// Removes the next own window that is not deferred, if its frame may be chosen at `time`.
+    pub fn take_early_window(&mut self, time: GridTime) -> Option<Window> {
+        self.own_windows.get(self.deferred_count).filter(|window| window.start - EARLY_LEAD_US <= time)?;
+        self.own_windows.remove(self.deferred_count)
+    }
+
+    /// Puts back the result of [`Self::take_early_window`], until it is due.
+    pub fn defer_window(&mut self, window: Window) {
+        self.own_windows.insert(self.deferred_count, window);
+        self.deferred_count += 1;
     }
 }
 
@@ -163,6 +186,7 @@ impl Node {
             object,
             is_obeyed: false,
             was_followed,
+            deferred_count: 0,
             heard_nodes: NodeSet::new(),
 
             forwarder: find_last(&own_windows, &[Duty::Forward]).map(|_| Forwarder::default()),

@@ -10,7 +10,6 @@ use super::Node;
 use crate::erasure::{Encoder, get_repair_index};
 use crate::schedule::{Duty, Window};
 use crate::state_sync::build_served_segment;
-use crate::timing::LEAD_US;
 use crate::wire::{Frame, ObjectKind, Position, Progress, Report, SYMBOL_HEADER_BYTES, SizeClass, Summary, encode};
 
 /// The time that the driver needs to pass a frame to the radio.
@@ -32,24 +31,42 @@ impl Node {
         self.outbox.push_output(Output::Transmit { start_us: local_start.0, payload });
     }
 
+    /// Hands a frame that is final to the radio `EARLY_LEAD_US` ahead, and any other frame as late as possible.
     pub(super) fn transmit_due_windows(&mut self) {
         let time = self.get_grid_time();
-        while let Some(window) = self
-            .grid
-            .plan
-            .as_mut()
-            .and_then(|plan| plan.own_windows.pop_front_if(|window| window.start - LEAD_US <= time))
-        {
-            let Some(frame) = self.build_frame(&window).filter(|_| self.link.is_synchronized()) else { continue };
-            let body = frame.to_bytes();
-            if body.len() > window.body_bytes {
-                continue;
+        while let Some(window) = self.grid.plan.as_mut().and_then(|plan| plan.pop_due_window(time)) {
+            self.build_frame(&window).into_iter().for_each(|frame| self.transmit_frame(&window, frame));
+        }
+        while let Some(window) = self.grid.plan.as_mut().and_then(|plan| plan.take_early_window(time)) {
+            match self.build_final_frame(&window) {
+                Some(frame) => self.transmit_frame(&window, frame),
+                None => self.grid.plan.iter_mut().for_each(|plan| plan.defer_window(window)),
             }
-            self.transmit_payload(window.start, self.link.seal_lent(window.start, &body));
-            self.grid.leadership.record_frame(time, 0);
-            if matches!(frame, Frame::Vote(..) | Frame::Status(_) | Frame::Chunk(_) | Frame::Forward(_)) {
-                self.handle_scheduled_frame(&window, frame);
-            }
+        }
+    }
+
+    /// Returns the frame for `window`, if nothing that may arrive before the window would improve it.
+    fn build_final_frame(&mut self, window: &Window) -> Option<Frame> {
+        // The radio cannot cancel a frame, and a leader may abort its plan.
+        let may_be_aborted = self.get_leader_time().is_some_and(|time| window.start > time);
+        let is_final = match window.duty {
+            Duty::Plan(_) | Duty::Proposal(_) | Duty::Serve(..) | Duty::Chunk(_) | Duty::Probe => true,
+            Duty::Vote | Duty::Status { .. } => self.get_vote().is_some(),
+            _ => false,
+        };
+        (is_final && !may_be_aborted).then(|| self.build_frame(window))?
+    }
+
+    fn transmit_frame(&mut self, window: &Window, frame: Frame) {
+        let body = frame.to_bytes();
+        if body.len() > window.body_bytes || !self.link.is_synchronized() {
+            return;
+        }
+        self.transmit_payload(window.start, self.link.seal_lent(window.start, &body));
+        let time = self.get_grid_time();
+        self.grid.leadership.record_frame(time, 0);
+        if matches!(frame, Frame::Vote(..) | Frame::Status(_) | Frame::Chunk(_) | Frame::Forward(_)) {
+            self.handle_scheduled_frame(window, frame);
         }
     }
 
