@@ -150,3 +150,25 @@ fn suspended_node_reads_nothing_until_it_is_resumed() {
     cluster.wait_until_ready(4);
     commit_receipt(&cluster, "after", 0..5);
 }
+
+#[test]
+fn suspended_node_is_not_reported_as_deaf_or_jammed() {
+    let mut cluster = start_cluster(6);
+    // Node 4 commits its suspension, and node 5 misses it.
+    cluster.kill_node(5).unwrap();
+    complete_operation(&cluster, "suspension", "suspend-depots 4 5", 0..4);
+    cluster.start_node(5).unwrap();
+    cluster.wait_until_listening(5).unwrap();
+    wait_until("node 5 lacks the link key", || (get_status(&cluster, 5)["is_link_key_missing"] == true).then_some(()));
+    // Invalid frames count for 20 s.
+    for _ in 0..20 {
+        for node in [0, 4, 5] {
+            let status = get_status(&cluster, node);
+            let explanation = status["explanation"].as_str().unwrap();
+            assert_eq!(status["is_jamming_suspected"], false, "node {node}: {explanation}");
+            assert!(!explanation.contains("antenna") && !explanation.contains("jammed"), "node {node}: {explanation}");
+        }
+        thread::sleep(Duration::from_secs(1));
+    }
+    assert!(get_status(&cluster, 5)["explanation"].as_str().unwrap().contains("suspended"));
+}

@@ -58,6 +58,8 @@ pub struct Status {
     pub pending_count: usize,
     /// Whether frames arrive that no member sent on schedule, at a rate that suggests jamming.
     pub is_jamming_suspected: bool,
+    /// Whether the other depots use a later link key, which they have not granted to this node.
+    pub is_link_key_missing: bool,
     /// The nodes in whose windows invalid signatures or repair data arrived recently. This is no proof.
     pub suspects: NodeSet,
     /// The checkpoint that the node is downloading.

@@ -133,6 +133,9 @@ pub struct CoreStatus {
     pub pending_count: usize,
     /// Whether frames arrive out of schedule at a rate that suggests jamming.
     pub is_jamming_suspected: bool,
+    /// Whether the other depots use a later link key, which they have not granted to this node.
+    #[serde(default)]
+    pub is_link_key_missing: bool,
     /// Always empty, and kept for programs of release 0.1.0. It does not mean that no node is hostile: see `suspects`.
     #[schema(value_type = Vec<u16>, deprecated)]
     pub offenders: Vec<NodeIndex>,

@@ -14,8 +14,11 @@ const MAX_NAMED_DEPOTS: usize = 12;
 pub(crate) fn diagnose_depots(ledger: &Ledger, own_depot: NodeIndex, status: Option<&Status>) -> Vec<DepotHealth> {
     let peers = BTreeMap::from_iter(status.iter().flat_map(|status| &status.peers).map(|peer| (peer.depot, *peer)));
     let heard_nodes = status.map(|status| status.heard_nodes).unwrap_or_default();
-    let is_receiving = heard_nodes.iter().any(|depot| depot != own_depot)
-        || peers.values().any(|peer| peer.problem.map(classify_problem).is_some_and(is_foreign_sender));
+    // Without the link key, a node cannot tell which depots transmit.
+    let may_lack_key = status.is_some_and(|status| status.is_link_key_missing || status.state == State::NotAMember);
+    let is_receiving = !may_lack_key
+        && (heard_nodes.iter().any(|depot| depot != own_depot)
+            || peers.values().any(|peer| peer.problem.map(classify_problem).is_some_and(is_foreign_sender)));
     let diagnose_depot = |DepotView { depot, name, status: standing, .. }| {
         let (membership, peer) = (Membership::from(standing), peers.get(&depot).copied().unwrap_or_default());
         let is_own = depot == own_depot;
@@ -143,6 +146,11 @@ fn summarize_state(state: State, status: &NodeStatus) -> String {
              operations manual; this node's height is {}.",
             status.height
         ),
+        _ if status.core.is_link_key_missing => {
+            "The other depots use a later link key, which they grant to every member. If this lasts, ask the officers \
+             whether this depot is suspended or removed, or has a new key."
+                .into()
+        }
         _ if count_depots(DepotCondition::Unknown) > 0 => {
             "This node hears no other depot. Unless all of them are off, check its antenna and link_key_file.".into()
         }

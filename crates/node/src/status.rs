@@ -76,6 +76,7 @@ fn describe_core(status: Status) -> CoreStatus {
         commit_age_us: status.commit_age_us,
         pending_count: status.pending_count,
         is_jamming_suspected: status.is_jamming_suspected,
+        is_link_key_missing: status.is_link_key_missing,
         offenders: Vec::new(),
         suspects: status.suspects.iter().collect(),
         download: convert_through_json(status.download),

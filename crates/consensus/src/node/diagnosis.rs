@@ -70,7 +70,7 @@ impl Node {
             date: self.health.date,
             divergence: self.get_divergence_state(),
             is_disk_lost: self.mempool.recovery().is_disk_lost(self.chain.ledger()),
-            is_deaf: self.grid.peers.count_recent_owners(self.get_slot()) == 0,
+            is_deaf: self.grid.peers.count_recent_owners(self.get_slot()) == 0 && !self.link.is_key_missing(),
         }
     }
 

@@ -32,8 +32,18 @@ impl Node {
             self.counters.received_frames += 1;
         } else if self.link.is_synchronized() {
             self.counters.invalid_frames += 1;
-            self.health.record_invalid_frame(self.now);
+            if !self.is_in_nonmember_window(frame_start) {
+                self.health.record_invalid_frame(self.now);
+            }
         }
+    }
+
+    /// Returns whether `frame_start` is the owner window of a suspended or removed depot, which lacks the link key.
+    fn is_in_nonmember_window(&self, frame_start: LocalTime) -> bool {
+        let (time, tolerance_us) = (self.link.to_grid(frame_start).unwrap_or_default(), self.timing.get_tolerance_us());
+        let slot = (time + tolerance_us).slot();
+        time - GridTime::of_slot(slot) <= tolerance_us
+            && !self.chain.ledger().committee().members().contains(self.link.get_owner(slot))
     }
 
     fn find_window(&self, time: GridTime) -> Option<Window> {

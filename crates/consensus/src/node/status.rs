@@ -252,7 +252,11 @@ impl Node {
             heard_nodes: self.get_heard_nodes(now),
             commit_age_us: now - self.health.commit_time,
             pending_count: self.mempool.count_pending(),
-            is_jamming_suspected: self.health.invalid_frames_end - now > JAMMING_PERIOD_US,
+            // Without the link key, every frame is invalid.
+            is_jamming_suspected: self.health.invalid_frames_end - now > JAMMING_PERIOD_US
+                && self.is_member()
+                && !self.link.is_key_missing(),
+            is_link_key_missing: self.link.is_key_missing(),
             suspects: self.grid.peers.suspects(),
             download: self.state_sync.get_status(),
             is_disk_lost: self.get_profile().is_disk_lost,
