@@ -23,6 +23,8 @@ const MAX_BUDGET_BYTES: usize = 7500;
 /// What the depots whose backlog has no end may always take together.
 const MIN_SURPLUS_BYTES: usize = 500;
 const PROBE_BYTES: usize = 40;
+/// The most bytes of a coded boot entry.
+const BOOT_ROW_BYTES: usize = 13;
 /// The size of a grant in which any single entry fits.
 const LARGE_GRANT_BYTES: usize = MAX_ENTRY_BYTES + 48;
 /// The most combinations of differing copies of its chunks that are tried for one batch.
@@ -91,7 +93,10 @@ impl Collector {
     }
 
     fn get_request_bytes(&self, context: &Context, depot: NodeIndex) -> usize {
-        let request_bytes = context.peers.estimate_request_bytes(depot);
+        // Every depot has a boot entry for the first block, even if its report was lost.
+        let is_unreported = self.parent.as_ref().is_some_and(|(parent, _)| parent.height() == 0)
+            && context.peers.get_current_report(depot).is_none();
+        let request_bytes = if is_unreported { BOOT_ROW_BYTES } else { context.peers.estimate_request_bytes(depot) };
         let is_suspect = context.peers.suspects().contains(depot) && !context.peers[depot].is_credible();
         let is_turn = |period: usize| (usize::from(depot) + context.chain.height() as usize).is_multiple_of(period);
         let failure_count =

@@ -42,7 +42,9 @@ impl Node {
         let yields_window = is_stalled && !self.is_lagging() && self.rng.random_bool(0.5);
         // Only a bulletin carries the state.
         let reports_divergence = self.get_divergence_state() != DivergenceState::None && self.rng.random_bool(0.5);
-        if let Some(appeal) = self.get_own_appeal().filter(|_| !yields_window && !reports_divergence) {
+        // Before the first plan no leader hears an appeal, and the candidates wait for the heights in the bulletins.
+        let needs_bulletin = reports_divergence || self.chain.height() == 0 && self.schedule().is_none();
+        if let Some(appeal) = self.get_own_appeal().filter(|_| !yields_window && !needs_bulletin) {
             return Frame::Appeal(report, appeal.clone());
         }
         if !report.has_complaint && !report.progress.is_lagging() || yields_window {
