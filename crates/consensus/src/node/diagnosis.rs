@@ -70,7 +70,10 @@ impl Node {
             date: self.health.date,
             divergence: self.get_divergence_state(),
             is_disk_lost: self.mempool.recovery().is_disk_lost(self.chain.ledger()),
-            is_deaf: self.grid.peers.count_recent_owners(self.get_slot()) == 0 && !self.link.is_key_missing(),
+            // A node that has just joined its grid has had no time to hear an owner.
+            is_deaf: self.get_slot() >= self.grid.start_slot + u64::BITS
+                && self.grid.peers.count_recent_owners(self.get_slot()) == 0
+                && !self.link.is_key_missing(),
         }
     }
 
