@@ -261,13 +261,14 @@ impl Leadership {
         let is_witness = is_witness && self.neglected_term_count < MAX_NEGLECTED_TERM_COUNT;
         if slot >= term.tenure.start + term.first_pace.get_grace_slots().min(self.timing.get_service_slots()) {
             let pace = Pace::new(term.tenure.pace, &self.timing);
-            // A standby inherits a backlog, and with it the complaints about the leader before it.
-            let contested_slots = self.timing.get_contested_term_slots();
-            let is_standby = is_recall(&term.tenure);
             let (min_end, notice_slots) = match is_witness {
-                true => (if is_standby { term.tenure.start + contested_slots / 2 } else { 0 }, pace.to_slots()),
+                // A standby inherits the backlog of the leader before it, which looks like neglect.
+                true if is_recall(&term.tenure) => {
+                    (term.tenure.start + self.timing.get_short_term_slots(), pace.to_slots())
+                }
+                true => (0, pace.to_slots()),
                 false => (
-                    term.tenure.start + contested_slots * if is_standby { 2 } else { 1 },
+                    term.tenure.start + self.timing.get_contested_term_slots(),
                     pace.get_notice_slots() + self.extension_slots / 2,
                 ),
             };

@@ -1,4 +1,4 @@
-//! The radio wire format, version 2, above the link layer.
+//! The radio wire format above the link layer.
 //!
 //! A frame is one transmission. An object is a plan, a proposal or a segment, and travels as erasure-coded symbols.
 //! Structures are [postcard](https://postcard.jamesmunns.com/wire-format) values, with the field encodings of `fields`.
