@@ -19,7 +19,7 @@ const MAX_FAILURE_COUNT: usize = 3;
 const OVERHEAD_BYTES: usize = 10;
 const SIGNED_OVERHEAD_BYTES: usize = 44;
 /// A larger block would not fit in a lease.
-const MAX_BUDGET_BYTES: usize = 7500;
+const MAX_BUDGET_BYTES: usize = 8500;
 /// What the depots whose backlog has no end may always take together.
 const MIN_SURPLUS_BYTES: usize = 500;
 const PROBE_BYTES: usize = 40;

@@ -1,4 +1,4 @@
-//! Times the leader's plans and leases while no entry waits (rule E4). `journal/idle-mode.md` has the measurements.
+//! Times the leader's plans and leases while no entry waits (rule E4).
 //!
 //! After a minute without a block, the leader saves airtime: it asks for requests less often, and takes longer leases.
 
