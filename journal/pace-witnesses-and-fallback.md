@@ -47,3 +47,5 @@ On five new seeds, 8,500 kept the limit on only three. In the logs of a backlog,
 - Seed 1 of each template was watched during this tuning, so those tests are weak evidence. `garbage` and `equivocate` pass it on
   about half of the protocol's variants.
 - An earlier variant took 188 s on one seed of `proposer_hunt`.
+- `covert`, `conceal`, `succeed_self`, `impersonate` and `repudiate` have no planted bug that makes their tests fail. With the
+  defence that was thought to matter removed, their longest waits were 64, 69, 63, 9 and 15 s.

@@ -16,6 +16,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 from queue import SimpleQueue
+from typing import TypedDict
 
 REPOSITORY = Path(__file__).resolve().parent.parent
 # Little optimization and incremental builds, so that each bug takes seconds to build.
@@ -29,6 +30,14 @@ CARGO_ENVIRONMENT = {
 CORES_PER_WORKER = 2
 
 
+class Edit(TypedDict):
+    """A further replacement that belongs to a bug."""
+
+    path: str
+    pattern: str
+    replacement: str
+
+
 @dataclass(frozen=True)
 class Bug:
     """One table of planted_bugs.toml, which describes the fields."""
@@ -38,7 +47,7 @@ class Bug:
     pattern: str
     test: list[str]
     replacement: str = r"(true || \g<0>)"
-    further_edits: list[dict[str, str]] = field(default_factory=list)
+    further_edits: list[Edit] = field(default_factory=list)
 
 
 BUGS = [Bug(name, **table) for name, table in tomllib.loads(Path(__file__).with_suffix(".toml").read_text()).items()]
