@@ -5,6 +5,7 @@ use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 use slotledger_ledger::{CountConflict, Date, Movement};
 
+use crate::counts::get_count_sequence;
 use crate::fixture::Fixture;
 
 /// Depot 0, with the movements that its node stores.
@@ -75,8 +76,8 @@ fn book_quantity_from_before_a_count_either_replaces_it_or_conflicts() {
         let shortage = if book_quantity > 99_940 { 10 } else { 0 };
         let count = create_count(book_quantity - shortage, book_quantity);
         assert_eq!(
-            depot.check_count(&[], &count, true).is_err(),
-            has_conflict,
+            depot.check_count(&[], &count, true).err().map(get_count_sequence),
+            has_conflict.then_some(depot.history[1].0),
             "{book_quantity} after {age_days} days"
         );
         if !has_conflict {

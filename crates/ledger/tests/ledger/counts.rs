@@ -96,11 +96,16 @@ fn create_late_issue(quantity: u64, issued_on: &str) -> Value {
 /// Returns the sequence number of the count for which depot 0 refuses `request` after `pending_requests`.
 fn find_conflict(fixture: &Fixture, pending_requests: &[Value], request: Value) -> Option<u64> {
     let pending_entries = Vec::from_iter(pending_requests.iter().map(|it| fixture.resolve_request(it.clone())));
+    let result = fixture.ledger.check_later_counts(0, &pending_entries, &fixture.resolve_request(request), None);
+    result.err().map(get_count_sequence)
+}
+
+/// Returns the sequence number of the count that `conflict` names.
+pub fn get_count_sequence(conflict: CountConflict) -> u64 {
     let (CountConflict::CountedGoods { sequence, .. }
     | CountConflict::OutdatedBookQuantity { sequence, .. }
-    | CountConflict::AmbiguousBookQuantity { sequence, .. }) =
-        fixture.ledger.check_later_counts(0, &pending_entries, &fixture.resolve_request(request), None).err()?;
-    Some(sequence)
+    | CountConflict::AmbiguousBookQuantity { sequence, .. }) = conflict;
+    sequence
 }
 
 #[test]
