@@ -1,7 +1,7 @@
 //! An attacker's choice of the nodes that it corrupts, from what the genesis and the code disclose.
 //!
 //! Those are the order of the slots' owners, the nodes that repeat bids, and every rule that goes by a node's index. Lottery
-//! tickets need a node's secret key, and the order of rule L6 depends on the latest block.
+//! tickets need a node's secret key, and the order of rule L6 depends on a committed block.
 
 use std::cmp::Reverse;
 use std::ops::Range;

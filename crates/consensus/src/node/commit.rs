@@ -8,7 +8,6 @@ use slotledger_ledger::Certificate;
 use super::Node;
 use super::outbox::Computed;
 use crate::chain::{AttestedBlock, Candidate};
-use crate::leadership::IDLE_LEDGER_SLOTS;
 use crate::segment::{VerifiedSegment, verify_segment};
 use crate::timing::SLOT_US;
 use crate::voter::Voter;
@@ -77,7 +76,7 @@ impl Node {
         if self.grid.leadership.adopt_lease(lease, time) && lease.end > time.slot() {
             // The next certificate is due that much later under an idle ledger's longer lease.
             let ordinary_end = time.slot() + self.timing.get_max_lease_slots();
-            let is_idle = self.grid.leadership.commit_age_slots() > IDLE_LEDGER_SLOTS;
+            let is_idle = self.grid.leadership.is_ledger_idle();
             let extension_slots = if is_idle { lease.end.saturating_sub(ordinary_end) } else { 0 };
             self.health.record_quorum(self.now + i64::from(extension_slots) * SLOT_US);
             if self.mempool.is_recovered() {

@@ -89,6 +89,11 @@ pub fn plan_import<'a>(
     Plan { submissions: steps, orphan_count: orphan_steps.len(), lines_after_counts, messages }
 }
 
+/// Returns the clause of an error message on where `earlier` came from: `origin`, unless the node has lost its id.
+fn describe_origin(earlier: &Submission, origin: &'static str) -> &'static str {
+    if earlier.is_orphan() { "whose id the node lost with its disk" } else { origin }
+}
+
 struct Planner<'a> {
     options: PlanOptions,
     catalog: Option<&'a Catalog>,
@@ -139,10 +144,10 @@ impl<'a> Planner<'a> {
         let changed_rows = self.options.changed_rows.or(matching_rows.filter(|&decision| decision == Book));
         match (found_match, matching_rows, changed_rows) {
             (Some(Match::Equal(earlier)), None, _) => {
-                let origin = match earlier.is_orphan() {
-                    true => "whose id the node lost with its disk",
-                    false => "which may be the same event from the counter or from another version of this file",
-                };
+                let origin = describe_origin(
+                    earlier,
+                    "which may be the same event from the counter or from another version of this file",
+                );
                 return Err(format!(
                     "the row equals {}, {origin}; pass --matching-rows skip if \
                      it is the same event, or --matching-rows book if it is a new one",
@@ -150,10 +155,7 @@ impl<'a> Planner<'a> {
                 ));
             }
             (Some(Match::Changed(earlier)), _, None) => {
-                let origin = match earlier.is_orphan() {
-                    true => "whose id the node lost with its disk",
-                    false => "which no row of the file stands for",
-                };
+                let origin = describe_origin(earlier, "which no row of the file stands for");
                 return Err(format!(
                     "the row may be an edited form of {}, {origin}; to correct that entry, \
                      reverse it and import again; pass --changed-rows skip to keep it, or --changed-rows book if the \
