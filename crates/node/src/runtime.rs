@@ -142,7 +142,7 @@ impl Server {
         let Shared { driver, failures, .. } = &*shared;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().max_blocking_threads(2).build();
         let runtime = runtime.map_err(NodeError::System)?;
-        thread::scope(|scope| {
+        let result = thread::scope(|scope| {
             spawn_thread(scope, "storage", failures, || persister.persist_batches(&shared, scope));
             spawn_thread(scope, "radio", failures, || {
                 if driver.boot_core(connector, setup, abandoned_tickets, link)? {
@@ -166,6 +166,9 @@ impl Server {
             drop(runtime);
             tracing::info!(height = shared.view.borrow().ledger.height(), "node stopping");
             result.unwrap_or(Err(NodeError::Panic("HTTP")))
-        })
+        });
+        // A write may have failed during the stop, and the writer must not be used after that.
+        result.and_then(|()| failure_receiver.try_recv().map_or(Ok(()), Err))?;
+        Ok(persister.writer.close_database()?)
     }
 }

@@ -2,40 +2,60 @@
 
 use std::path::Path;
 
-use rusqlite::Connection;
+use rusqlite::config::DbConfig;
+use rusqlite::{Connection, OptionalExtension};
 use slotledger_crypto::NodeIndex;
 use slotledger_ledger::Genesis;
 use slotledger_replica::Transaction;
 
+use super::counters::check_counters;
 use super::error::StorageFault;
-use super::files::DATABASE_FILE;
+use super::files::{DATABASE_FILE, sync_directory};
 use super::transaction::{SqlTransaction, insert_committee};
-use super::{activity, orphan_entries, wal};
+use super::{activity, orphan_entries, version_5, wal};
 use crate::host_clock::get_unix_time;
 
 /// The version of the database's schema and row encodings.
-const FORMAT_VERSION: u32 = 4;
+const FORMAT_VERSION: u32 = 5;
 /// Marks the database file as this program's: "SLDG".
 const APPLICATION_ID: u32 = 0x534c_4447;
+/// The number of latest own entries that are compared with the pending ones. No log has held as many.
+const CHECKED_ENTRY_COUNT: u32 = 10_000;
 const SCHEMA: &str = include_str!("schema.sql");
 
+/// Checks what the last process left, makes it durable and migrates it. The log is empty afterwards.
 pub(super) fn open_database(directory: &Path, genesis: &Genesis, depot: NodeIndex) -> Result<Connection, StorageFault> {
-    wal::check_generations(directory)?;
+    check_counters(directory)?;
+    wal::check_frames(directory)?;
+    wal::rewrite_log(directory)?;
     let mut connection = Connection::open(directory.join(DATABASE_FILE))?;
+    // After a failed sync, that checkpoint would skip the pages that the kernel dropped, and then delete the log.
+    connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
     // In WAL mode, only `synchronous = FULL` syncs the log at each commit.
     connection.execute_batch(
         "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA cell_size_check = ON;
          PRAGMA wal_autocheckpoint = 0; PRAGMA cache_size = -1024; PRAGMA journal_size_limit = 8388608;",
     )?;
     connection.set_prepared_statement_cache_capacity(32);
-    let transaction = connection.transaction()?;
-    let get_pragma = |name| transaction.pragma_query_value(None, name, |row| row.get::<_, i64>(0));
+    let version = read_version(&connection, genesis, depot)?;
+    // SQLite has created the log by now, and ignores a failed sync of its directory.
+    sync_directory(directory)?;
+    wal::truncate_log(directory, &connection)?;
+    if version < FORMAT_VERSION {
+        let transaction = connection.transaction()?;
+        migrate_database(&transaction, version, genesis, depot)?;
+        transaction.commit()?;
+        wal::truncate_log(directory, &connection)?;
+    }
+    check_pending_submissions(&connection)?;
+    Ok(connection)
+}
+
+/// Returns the format version, or 0 for an empty database. Fails unless the database is that of `depot`.
+pub(super) fn read_version(connection: &Connection, genesis: &Genesis, depot: NodeIndex) -> Result<u32, StorageFault> {
+    let get_pragma = |name| connection.pragma_query_value(None, name, |row| row.get::<_, i64>(0));
     if get_pragma("schema_version")? == 0 {
-        transaction.execute_batch(SCHEMA)?;
-        transaction.pragma_update(None, "application_id", APPLICATION_ID)?;
-        transaction.pragma_update(None, "user_version", 1)?;
-        transaction.execute("INSERT INTO identity VALUES (?1, ?2)", (genesis.chain_id(), depot))?;
-        insert_committee(&transaction, None, genesis.committee())?;
+        return Ok(0);
     }
     if get_pragma("application_id")? as u32 != APPLICATION_ID {
         return Err(StorageFault::Corrupt(format!("{DATABASE_FILE} is another program's database")));
@@ -44,26 +64,50 @@ pub(super) fn open_database(directory: &Path, genesis: &Genesis, depot: NodeInde
     if !(1..=FORMAT_VERSION).contains(&version) {
         return Err(StorageFault::UnsupportedVersion(version, FORMAT_VERSION));
     }
-    if version < FORMAT_VERSION {
-        tracing::info!("indexing the submissions");
-        if version == 1 {
-            activity::create_tables(&transaction)?;
-            transaction.execute_batch(include_str!("version_2.sql"))?;
-            SqlTransaction(&transaction).set_last_sender(true)?;
-        }
-        if version < 3 {
-            activity::index_entries_without_card(&transaction)?;
-        }
-        orphan_entries::create_tables(&transaction, get_unix_time().as_millis() as u64)?;
-        transaction.pragma_update(None, "user_version", FORMAT_VERSION)?;
-    }
     let (chain_id, stored_depot): ([u8; 32], NodeIndex) =
-        transaction.query_row("SELECT chain_id, depot FROM identity", [], |row| row.try_into())?;
+        connection.query_row("SELECT chain_id, depot FROM identity", [], |row| row.try_into())?;
     if (chain_id, stored_depot) != (genesis.chain_id(), depot) {
         return Err(StorageFault::WrongIdentity { depot: stored_depot, chain_id: hex::encode(chain_id) });
     }
-    transaction.commit()?;
-    // A process that was killed between a write and its sync leaves a transaction that is readable but not durable.
-    // The WAL checkpoint syncs it before the node acts on it.
-    wal::run_checkpoint(&connection, "TRUNCATE")?.then_some(connection).ok_or(StorageFault::InUse)
+    Ok(version)
+}
+
+fn migrate_database(
+    connection: &Connection,
+    version: u32,
+    genesis: &Genesis,
+    depot: NodeIndex,
+) -> Result<(), StorageFault> {
+    if version == 0 {
+        connection.execute_batch(SCHEMA)?;
+        connection.pragma_update(None, "application_id", APPLICATION_ID)?;
+        connection.execute("INSERT INTO identity VALUES (?1, ?2)", (genesis.chain_id(), depot))?;
+        insert_committee(connection, None, genesis.committee())?;
+    } else {
+        tracing::info!(version, "migrating the database");
+    }
+    if version < 2 {
+        activity::create_tables(connection)?;
+        connection.execute_batch(include_str!("version_2.sql"))?;
+        SqlTransaction(connection).set_last_sender(true)?;
+    }
+    if version < 3 {
+        activity::index_entries_without_card(connection)?;
+    }
+    if version < 4 {
+        orphan_entries::create_tables(connection, get_unix_time().as_millis() as u64)?;
+    }
+    version_5::migrate(connection)?;
+    Ok(connection.pragma_update(None, "user_version", FORMAT_VERSION)?)
+}
+
+/// Fails if a stored block has the entry of a pending submission, which the node would send again. Release 0.2.0 could
+/// leave such a database after a failed sync.
+pub(super) fn check_pending_submissions(connection: &Connection) -> Result<(), StorageFault> {
+    let query = "SELECT ticket FROM (SELECT ticket FROM effects ORDER BY sequence DESC LIMIT ?1)
+                 WHERE ticket IN (SELECT ticket FROM submissions WHERE is_pending)";
+    match connection.query_row(query, [CHECKED_ENTRY_COUNT], |row| row.get::<_, u64>(0)).optional()? {
+        Some(ticket) => Err(StorageFault::Corrupt(format!("submission {ticket} is both pending and in a block"))),
+        None => Ok(()),
+    }
 }

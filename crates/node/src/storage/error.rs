@@ -6,6 +6,9 @@ use std::path::{Path, PathBuf};
 use rusqlite::ErrorCode;
 use slotledger_crypto::NodeIndex;
 
+const RESTORE_ADVICE: &str = "run `slotledger restore` with a recent archive, and keep the directory, which may have the \
+                              only copy of accepted entries";
+
 /// The reason why the data directory is unusable.
 #[derive(Debug, thiserror::Error)]
 #[error("data directory {directory}: {cause}")]
@@ -26,14 +29,17 @@ pub enum StorageFault {
     #[error("the disk is full; free some space and start the node again")]
     DiskFull,
     /// A checksum, a hash or SQLite's own structure is wrong.
-    #[error("the database is corrupt ({0}); move the directory aside, then restore an export or start the node empty")]
+    #[error("the database is corrupt ({0}); {RESTORE_ADVICE}")]
     Corrupt(String),
+    /// A statement failed for a reason that proves no damage.
+    #[error("a database statement failed ({0}); start the node again. If it stops again, {RESTORE_ADVICE}")]
+    Statement(String),
     /// The open database is no longer the one in the directory, so further writes would be lost.
     #[error("its database was deleted, moved or replaced while the node ran; start the node again")]
     Removed,
-    /// The database is an older copy than its write-ahead log.
-    #[error("ledger.db is an older copy than ledger.db-wal; put the matching file back, or delete ledger.db-wal")]
-    MismatchedLog,
+    /// The database file and its write-ahead log are from different times.
+    #[error("ledger.db is {0} ledger.db-wal; put the matching file back, or {RESTORE_ADVICE}")]
+    MismatchedLog(&'static str),
     /// Another release wrote the database.
     #[error("the database has format version {0}, but this release supports only versions up to {1}")]
     UnsupportedVersion(u32, u32),
@@ -45,23 +51,41 @@ pub enum StorageFault {
         /// Its chain, in hexadecimal.
         chain_id: String,
     },
+    /// The process or the system has no free file descriptor.
+    #[error("too many files are open; raise the limit on file descriptors and start the node again")]
+    DescriptorLimit,
     /// A read, write or sync failed.
     #[error("a disk operation failed ({0}); check the disk and start the node again")]
     Io(String),
 }
 
+impl StorageFault {
+    /// Returns whether the content of the files may be the cause, rather than a failed operation on them.
+    pub(super) fn is_damage(&self) -> bool {
+        matches!(self, Self::Corrupt(_) | Self::Statement(_) | Self::MismatchedLog(_))
+    }
+}
+
+/// Convert an error on the thread that got it, and at once: like `sqlite3_system_errno`, this reads `errno`.
 impl From<rusqlite::Error> for StorageFault {
     fn from(error: rusqlite::Error) -> Self {
-        match error.sqlite_error_code() {
-            Some(ErrorCode::DiskFull) => Self::DiskFull,
-            Some(
-                ErrorCode::DatabaseCorrupt
-                | ErrorCode::NotADatabase
-                | ErrorCode::ConstraintViolation
-                | ErrorCode::Unknown,
-            )
-            | None => Self::Corrupt(error.to_string()),
-            Some(_) => Self::Io(error.sqlite_error().map_or_else(String::new, ToString::to_string)),
+        use rusqlite::Error::{FromSqlConversionFailure, IntegralValueOutOfRange, InvalidColumnType};
+        let system_error = io::Error::last_os_error();
+        let has_read_failed = matches!(system_error.raw_os_error(), Some(libc::EIO | libc::ENXIO));
+        match (error.sqlite_error_code(), &error) {
+            (Some(ErrorCode::DiskFull), _) => Self::DiskFull,
+            // SQLite reports a read that fails with one of those codes as SQLITE_CORRUPT.
+            (Some(ErrorCode::DatabaseCorrupt), _) if has_read_failed => system_error.into(),
+            (Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase), _)
+            | (_, FromSqlConversionFailure(..) | IntegralValueOutOfRange(..) | InvalidColumnType(..)) => {
+                Self::Corrupt(error.to_string())
+            }
+            (Some(ErrorCode::ConstraintViolation | ErrorCode::Unknown) | None, _) => Self::Statement(error.to_string()),
+            (Some(ErrorCode::SystemIoFailure | ErrorCode::CannotOpen), _) => match system_error.into() {
+                Self::Io(cause) => Self::Io(format!("{error}: {cause}")),
+                fault => fault,
+            },
+            (Some(_), _) => Self::Io(error.to_string()),
         }
     }
 }
@@ -70,6 +94,7 @@ impl From<io::Error> for StorageFault {
     fn from(error: io::Error) -> Self {
         match error.kind() {
             io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::DiskFull,
+            _ if matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE)) => Self::DescriptorLimit,
             _ => Self::Io(error.to_string()),
         }
     }
@@ -80,5 +105,7 @@ pub(super) fn run_in_directory<T>(
     directory: &Path,
     operation: impl FnOnce() -> Result<T, StorageFault>,
 ) -> Result<T, StorageError> {
+    // The `errno` of an earlier operation must not classify this one's error.
+    errno::set_errno(errno::Errno(0));
     operation().map_err(|cause| StorageError { directory: directory.into(), cause })
 }

@@ -2,6 +2,7 @@
 
 mod activity;
 mod checkpoints;
+mod counters;
 mod daily_issues;
 mod database;
 mod error;
@@ -12,6 +13,7 @@ mod reader;
 mod rows;
 mod snapshot;
 mod transaction;
+mod version_5;
 mod wal;
 mod writer;
 
@@ -46,9 +48,7 @@ impl Storage {
     pub fn open(directory: &Path, genesis: &Genesis, depot: NodeIndex) -> Result<Self, StorageError> {
         let (lock, connection) = run_in_directory(directory, || {
             let lock = lock_directory(directory)?;
-            let connection = open_database(directory, genesis, depot)?;
-            lock.sync_all()?;
-            Ok((lock, connection))
+            Ok((lock, open_database(directory, genesis, depot)?))
         })?;
         let reader = Reader::open(directory)?;
         let height = reader.get_height()?;

@@ -1,6 +1,6 @@
 -- What format version 2 adds to `schema.sql`, beside `activity.sql`.
 
--- Single values: `is_last_sender` and `wal_generation`.
+-- Single values: `is_last_sender`, and the counters of `counters.rs`.
 CREATE TABLE variables (name TEXT PRIMARY KEY, data BLOB NOT NULL) STRICT, WITHOUT ROWID;
 
 -- A checksum cannot show that a row is missing from a result, and a missing row would let an entry apply twice. So

@@ -1,18 +1,23 @@
-//! Checkpoints of the write-ahead log, and the check that the log belongs to the database file.
+//! Checkpoints of the write-ahead log, and what the node does with the log before SQLite may use it.
 //!
-//! SQLite applies any log to any file, and an older file under a newer log silently lacks the transactions between
-//! them. So the first transaction after each complete checkpoint increments a *generation*: the file's own is then at
-//! most one behind the log's.
+//! <https://sqlite.org/fileformat2.html#walformat> describes the file.
 
+use std::fs::File;
+use std::io::{BufReader, ErrorKind, Read};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use rusqlite::{Connection, OpenFlags};
+use rusqlite::Connection;
 
 use super::error::StorageFault;
-use super::files::{DATABASE_FILE, WAL_FILE};
-use super::rows::{select_variable, store_variable};
+use super::files::{BUFFER_BYTES, WAL_FILE};
 
-const GENERATION: &str = "wal_generation";
+const HEADER_BYTES: usize = 32;
+const FRAME_HEADER_BYTES: usize = 24;
+/// SQLite's default, which every release has used.
+const PAGE_BYTES: usize = 4096;
+/// The unit that a disk writes atomically.
+const SECTOR_BYTES: usize = 512;
 
 /// Runs a checkpoint in `mode`, and returns whether the file now has all of the log.
 pub(super) fn run_checkpoint(connection: &Connection, mode: &str) -> Result<bool, StorageFault> {
@@ -21,41 +26,85 @@ pub(super) fn run_checkpoint(connection: &Connection, mode: &str) -> Result<bool
     Ok(frame_count >= 0 && moved_count == frame_count)
 }
 
-pub(super) fn increment_generation(connection: &Connection) -> Result<(), StorageFault> {
-    store_variable(connection, GENERATION, &(select_generation(connection)? + 1))
+/// Moves the whole log into the database file and empties it durably.
+pub(super) fn truncate_log(directory: &Path, connection: &Connection) -> Result<(), StorageFault> {
+    if !run_checkpoint(connection, "TRUNCATE")? {
+        return Err(StorageFault::InUse);
+    }
+    Ok(open_log(directory)?.map_or(Ok(()), |log| log.sync_all())?)
 }
 
-/// Call it before the writer opens the database: that connection would move a mismatched log into the file.
-pub(super) fn check_generations(directory: &Path) -> Result<(), StorageFault> {
-    let path = std::path::absolute(directory.join(DATABASE_FILE))?;
-    if !path.exists() || !directory.join(WAL_FILE).exists() {
+/// Makes the log durable as it reads now.
+///
+/// After a failed sync, Linux keeps the unwritten pages readable but marks them clean, so a second sync skips them.
+/// SQLite would copy their transaction into the database file, and replay the shorter log over it after a power cut.
+pub(super) fn rewrite_log(directory: &Path) -> Result<(), StorageFault> {
+    let Some(mut log) = open_log(directory)? else { return Ok(()) };
+    let (mut buffer, mut offset) = (vec![0; BUFFER_BYTES], 0);
+    while let length @ 1.. = log.read(&mut buffer)? {
+        log.write_all_at(&buffer[..length], offset)?;
+        offset += length as u64;
+    }
+    Ok(log.sync_all()?)
+}
+
+/// Fails if a synced transaction in the log is damaged. SQLite would silently take that frame for the end of the log.
+///
+/// A power cut can leave invalid frames only in the last transaction, since the next one starts after the sync.
+pub(super) fn check_frames(directory: &Path) -> Result<(), StorageFault> {
+    let Some(log) = open_log(directory)? else { return Ok(()) };
+    let frame_count = (log.metadata()?.len() as usize).saturating_sub(HEADER_BYTES) / (FRAME_HEADER_BYTES + PAGE_BYTES);
+    if frame_count == 0 {
         return Ok(());
     }
-    let escaped_path =
-        percent_encoding::percent_encode(path.as_os_str().as_encoded_bytes(), percent_encoding::NON_ALPHANUMERIC)
-            .to_string();
-    let read_generation = |ignores_log: bool| {
-        let uri = format!("file:{escaped_path}?immutable={ignores_log}");
-        select_generation(&Connection::open_with_flags(
-            uri,
-            OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_URI,
-        )?)
-    };
-    // After a power cut during a checkpoint, the file alone need not be readable.
-    match (read_generation(true), read_generation(false)?) {
-        (Ok(file_generation), log_generation) if file_generation + 1 < log_generation => {
-            Err(StorageFault::MismatchedLog)
+    let mut input = BufReader::with_capacity(BUFFER_BYTES, log);
+    let (mut header, mut frame) = ([0; HEADER_BYTES], [0; FRAME_HEADER_BYTES + PAGE_BYTES]);
+    input.read_exact(&mut header)?;
+    let mut checksum = Checksum { is_big_endian: header[3] & 1 == 1, sums: [0, 0] };
+    let is_header_valid = checksum.add_bytes(&header[..24]) == header[24..];
+    let mut salt = is_header_valid.then(|| header[16..24].to_vec());
+    let (mut invalid_number, mut has_later_commit) = ((!is_header_valid).then_some(1), false);
+    for index in 0..frame_count {
+        input.read_exact(&mut frame)?;
+        // Frames with another salt remain from before the last restart of the log.
+        let is_current = frame[8..16] == *salt.get_or_insert_with(|| frame[8..16].to_vec());
+        checksum.add_bytes(&frame[..8]);
+        if !is_current || checksum.add_bytes(&frame[FRAME_HEADER_BYTES..]) != frame[16..FRAME_HEADER_BYTES] {
+            invalid_number.get_or_insert(index + 1);
         }
-        (Ok(file_generation), log_generation) if file_generation > log_generation => {
-            Err(StorageFault::Corrupt(format!("{WAL_FILE} is older than {DATABASE_FILE}")))
+        let Some(number) = invalid_number.filter(|_| is_current) else { continue };
+        if has_later_commit {
+            return Err(StorageFault::Corrupt(format!(
+                "frame {number} of {WAL_FILE} is damaged, and synced transactions follow it"
+            )));
         }
-        _ => Ok(()),
+        // If a sector ends before the salt, the commit mark may be that of an overwritten frame.
+        let is_split = (HEADER_BYTES + index * frame.len() + 8).is_multiple_of(SECTOR_BYTES);
+        has_later_commit = frame[4..8] != [0; 4] && !is_split;
+    }
+    Ok(())
+}
+
+fn open_log(directory: &Path) -> Result<Option<File>, StorageFault> {
+    match File::options().read(true).write(true).open(directory.join(WAL_FILE)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        result => Ok(Some(result?)),
     }
 }
 
-fn select_generation(connection: &Connection) -> Result<u64, StorageFault> {
-    if !connection.prepare("SELECT 1 FROM sqlite_schema WHERE name = 'variables'")?.exists([])? {
-        return Ok(0);
+/// The running checksum of the log's header and frames.
+struct Checksum {
+    is_big_endian: bool,
+    sums: [u32; 2],
+}
+
+impl Checksum {
+    /// Returns the checksum after `bytes`, as the log stores it.
+    fn add_bytes(&mut self, bytes: &[u8]) -> [u8; 8] {
+        for (index, &word) in bytes.as_chunks().0.iter().enumerate() {
+            let word = if self.is_big_endian { u32::from_be_bytes(word) } else { u32::from_le_bytes(word) };
+            self.sums[index % 2] = self.sums[0].wrapping_add(self.sums[1]).wrapping_add(word);
+        }
+        (u64::from(self.sums[0]) << 32 | u64::from(self.sums[1])).to_be_bytes()
     }
-    Ok(select_variable(connection, GENERATION)?.unwrap_or(0))
 }

@@ -8,8 +8,9 @@ use slotledger_core_api::Commit;
 use slotledger_ledger::{Committee, Ledger};
 use slotledger_replica::WriteBatch;
 
+use super::counters::{CountFile, Counters};
 use super::error::{StorageError, StorageFault, run_in_directory};
-use super::files::DatabaseInodes;
+use super::files::{DATABASE_FILE, FileStamp, WAL_FILE};
 use super::transaction::SqlTransaction;
 use super::wal;
 
@@ -21,7 +22,11 @@ const WAL_CHECKPOINT_INTERVAL_ROWS: u64 = 250;
 pub(crate) struct Writer {
     directory: PathBuf,
     connection: Connection,
-    inodes: DatabaseInodes,
+    /// The files as this connection last wrote them.
+    database_stamp: FileStamp,
+    wal_stamp: FileStamp,
+    counters: Counters,
+    count_file: CountFile,
     committee: Committee,
     /// The connection's count of changed rows at the last WAL checkpoint.
     wal_checkpoint_row_count: u64,
@@ -38,14 +43,21 @@ impl Writer {
         connection: Connection,
         ledger: &Ledger,
     ) -> Result<Self, StorageError> {
-        Ok(Self {
-            directory: directory.into(),
-            connection,
-            inodes: run_in_directory(directory, || DatabaseInodes::read(directory))?,
-            committee: ledger.committee().clone(),
-            wal_checkpoint_row_count: 0,
-            is_wal_empty: true,
-            _directory_lock: directory_lock,
+        run_in_directory(directory, || {
+            let count_file = CountFile::open(directory)?;
+            directory_lock.sync_all()?;
+            Ok(Self {
+                directory: directory.into(),
+                database_stamp: FileStamp::read(directory, DATABASE_FILE)?,
+                wal_stamp: FileStamp::read(directory, WAL_FILE)?,
+                counters: Counters::select(&connection)?,
+                count_file,
+                connection,
+                committee: ledger.committee().clone(),
+                wal_checkpoint_row_count: 0,
+                is_wal_empty: true,
+                _directory_lock: directory_lock,
+            })
         })
     }
 
@@ -56,24 +68,34 @@ impl Writer {
 
     /// Like [`Writer::write_batch`], but first stores `past_commits`, which are missing or damaged.
     pub fn write_with_past_blocks(&mut self, batch: &WriteBatch, past_commits: &[Commit]) -> Result<(), StorageError> {
+        self.check_files()?;
         run_in_directory(&self.directory, || {
             let transaction = self.connection.transaction()?;
-            if std::mem::take(&mut self.is_wal_empty) {
-                wal::increment_generation(&transaction)?;
-            }
+            self.counters.generation += u64::from(std::mem::take(&mut self.is_wal_empty));
+            self.counters.transaction_count += 1;
+            self.counters.store(&transaction)?;
             if !past_commits.is_empty() {
                 SqlTransaction(&transaction).insert_past_blocks(past_commits)?;
             }
             batch.write_to(&mut SqlTransaction(&transaction), &mut self.committee)?;
-            Ok(transaction.commit()?)
+            transaction.commit()?;
+            self.wal_stamp.record_write(&self.directory, WAL_FILE)?;
+            self.count_file.write_count(self.counters.transaction_count)?;
+            // No other disk has a new entry, so its loss must be noticed even after a power cut.
+            if !batch.submissions.is_empty() {
+                self.count_file.sync_count()?;
+            }
+            Ok(())
         })?;
         self.check_files()
     }
 
-    /// Fails if a restart would not find the files that this connection writes.
+    /// Fails if a restart would not find what this connection wrote.
     pub fn check_files(&self) -> Result<(), StorageError> {
         run_in_directory(&self.directory, || {
-            (DatabaseInodes::read(&self.directory)? == self.inodes).then_some(()).ok_or(StorageFault::Removed)
+            let is_unchanged = FileStamp::read(&self.directory, DATABASE_FILE)? == self.database_stamp
+                && FileStamp::read(&self.directory, WAL_FILE)? == self.wal_stamp;
+            is_unchanged.then_some(()).ok_or(StorageFault::Removed)
         })
     }
 
@@ -83,8 +105,28 @@ impl Writer {
     pub fn run_due_wal_checkpoint(&mut self) -> Result<(), StorageError> {
         if self.connection.total_changes() >= self.wal_checkpoint_row_count + WAL_CHECKPOINT_INTERVAL_ROWS {
             self.wal_checkpoint_row_count = self.connection.total_changes();
-            self.is_wal_empty = run_in_directory(&self.directory, || wal::run_checkpoint(&self.connection, "PASSIVE"))?;
+            self.check_files()?;
+            self.is_wal_empty = run_in_directory(&self.directory, || {
+                // A log that later loses a transaction must not be replayed over a file that has it.
+                self.count_file.sync_count()?;
+                let is_complete = wal::run_checkpoint(&self.connection, "PASSIVE")?;
+                self.database_stamp.record_write(&self.directory, DATABASE_FILE)?;
+                Ok(is_complete)
+            })?;
         }
         Ok(())
+    }
+
+    /// Moves the whole log into the database file, for a clean stop. Dropping the writer leaves the log as it is.
+    pub fn close_database(self) -> Result<(), StorageError> {
+        self.check_files()?;
+        run_in_directory(&self.directory, || {
+            self.count_file.sync_count()?;
+            match wal::truncate_log(&self.directory, &self.connection) {
+                // Another program is reading the database. The next start empties the log.
+                Err(StorageFault::InUse) => Ok(()),
+                result => result,
+            }
+        })
     }
 }

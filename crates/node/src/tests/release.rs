@@ -107,8 +107,6 @@ fn write_release_directory() {
     let results = list_results(&cluster.nodes[0]);
     cluster.nodes.remove(0).stop_node();
     let config = &cluster.configs[0];
-    // Closing the last connection moves the write-ahead log into the database file.
-    drop(Storage::open(&config.data_dir, &genesis, 0).unwrap());
     copy_directory(&config.data_dir, &destination.join("data"));
     fs::write(destination.join("genesis.json"), format!("{:#}\n", json!(genesis))).unwrap();
     fs::write(destination.join("submissions.json"), format!("{results:#}\n")).unwrap();

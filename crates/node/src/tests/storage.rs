@@ -125,8 +125,8 @@ fn damaged_votes_or_database_file_prevent_the_start() {
 #[test]
 fn damaged_block_stops_a_running_node_instead_of_being_served() {
     let depot = create_depot_with_history();
+    damage_rows(&depot, "blocks WHERE height = 1");
     let node = RunningNode::start(&depot.config);
-    damage_rows(&depot, "blocks");
     // The reply is lost if the node stops first.
     let mut stream = std::net::TcpStream::connect(node.address).unwrap();
     let token = super::fixture::AUDITOR;
@@ -199,7 +199,8 @@ fn older_database_under_a_newer_log_is_refused() {
         assert_error_contains(Storage::open(&copies[1], &depot.genesis, 1), "older copy than ledger.db-wal");
     }
     fs::remove_file(copies[1].join("ledger.db-wal")).unwrap();
-    assert!(copies.iter().all(|copy| Storage::open(copy, &depot.genesis, 1).is_ok()));
+    assert_error_contains(Storage::open(&copies[1], &depot.genesis, 1), "have 0 of the 2 transactions");
+    Storage::open(&copies[0], &depot.genesis, 1).unwrap();
 }
 
 #[test]

@@ -1,0 +1,11 @@
+//! The migration from format version 4.
+
+use rusqlite::Connection;
+
+use super::counters::Counters;
+use super::error::StorageFault;
+
+/// Call it before `user_version` changes.
+pub(super) fn migrate(connection: &Connection) -> Result<(), StorageFault> {
+    Counters::select(connection)?.store(connection)
+}
