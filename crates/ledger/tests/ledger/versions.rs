@@ -12,30 +12,81 @@ use crate::{
 
 /// Replays the random entries and operations that release 0.1.0 executed, and also returns the hash of their outcomes.
 fn replay_released_history() -> (Fixture, blake3::Hash) {
-    let genesis = serde_json::from_str(include_str!("../../testdata/release-0.1.0/genesis.json")).unwrap();
-    let (mut fixture, mut hasher) = (Fixture { ledger: Ledger::new(&genesis), genesis }, blake3::Hasher::new());
-    let mut bytes = &include_bytes!("../../testdata/release-0.1.0/blocks.bin")[..];
+    let mut fixture = create_fixture(include_str!("../../testdata/release-0.1.0/genesis.json"));
+    let outcomes_hash = replay_blocks(&mut fixture, include_bytes!("../../testdata/release-0.1.0/blocks.bin"));
+    (fixture, outcomes_hash)
+}
+
+fn create_fixture(genesis_json: &str) -> Fixture {
+    let genesis = serde_json::from_str(genesis_json).unwrap();
+    Fixture { ledger: Ledger::new(&genesis), genesis }
+}
+
+/// Commits the blocks in `bytes`, and returns the hash of their outcomes.
+fn replay_blocks(fixture: &mut Fixture, mut bytes: &[u8]) -> blake3::Hash {
+    let mut hasher = blake3::Hasher::new();
     while !bytes.is_empty() {
         let block;
         (block, bytes) = Block::split_first(bytes).unwrap();
         hasher.update(&postcard::to_stdvec(&fixture.commit_block(&block).outcomes).unwrap());
     }
-    (fixture, hasher.finalize())
+    hasher.finalize()
+}
+
+fn compute_hashes(ledger: &Ledger, outcomes_hash: blake3::Hash) -> Value {
+    let mut stream = Vec::new();
+    ledger.write_state_stream(&mut stream).unwrap();
+    json!({
+        "block": hex::encode(ledger.block_hash()),
+        "outcomes": outcomes_hash.to_string(),
+        "snapshot": blake3::hash(&ledger.to_snapshot()).to_string(),
+        "stream": blake3::hash(&stream).to_string(),
+    })
 }
 
 #[test]
 fn released_history_gives_its_recorded_hashes() {
     let (Fixture { ledger, .. }, outcomes_hash) = replay_released_history();
-    let mut stream = Vec::new();
-    ledger.write_state_stream(&mut stream).unwrap();
-    let hashes = json!({
-        "block": hex::encode(ledger.block_hash()),
-        "outcomes": outcomes_hash.to_string(),
-        "snapshot": blake3::hash(&ledger.to_snapshot()).to_string(),
-        "stream": blake3::hash(&stream).to_string(),
-    });
+    let hashes = compute_hashes(&ledger, outcomes_hash);
     assert_eq!(hashes, include_str!("../../testdata/release-0.1.0/hashes.json").parse::<Value>().unwrap());
     assert_eq!(ledger.rule_version(), 1);
+}
+
+/// Replays random history `index` of release 0.2.0. One with an odd `index` continues that of release 0.1.0.
+fn replay_version_2_history(index: usize) -> (Fixture, blake3::Hash) {
+    let mut fixture = match index % 2 {
+        0 => create_fixture(include_str!("../../testdata/release-0.2.0/genesis.json")),
+        _ => replay_released_history().0,
+    };
+    let path = format!("{}/testdata/release-0.2.0/blocks-{index}.bin", env!("CARGO_MANIFEST_DIR"));
+    let outcomes_hash = replay_blocks(&mut fixture, &std::fs::read(path).unwrap());
+    (fixture, outcomes_hash)
+}
+
+#[test]
+fn histories_of_rule_version_2_give_their_recorded_hashes() {
+    let expected_hashes: Vec<Value> =
+        serde_json::from_str(include_str!("../../testdata/release-0.2.0/hashes.json")).unwrap();
+    assert_eq!(expected_hashes.len(), 4);
+    for (index, expected) in expected_hashes.into_iter().enumerate() {
+        let (Fixture { ledger, .. }, outcomes_hash) = replay_version_2_history(index);
+        assert_eq!((ledger.rule_version(), compute_hashes(&ledger, outcomes_hash)), (2, expected), "history {index}");
+    }
+}
+
+#[test]
+fn ledger_of_rule_version_2_reaches_the_latest_rules_by_announcements() {
+    for index in 0..4 {
+        let (mut fixture, _) = replay_version_2_history(index);
+        let members = fixture.ledger.committee().members();
+        for (rank, depot) in members.iter().enumerate() {
+            let expected_version = if rank < fixture.ledger.committee().quorum() { 2 } else { RULE_VERSION };
+            assert_eq!(fixture.ledger.rule_version(), expected_version);
+            let mut announcer = RuleAnnouncer::default();
+            let entry = [0, 120_000_000].into_iter().find_map(|us| announcer.poll_entry(&fixture.ledger, depot, us));
+            fixture.commit_entries(entry.map(|entry| (depot, entry.decode())));
+        }
+    }
 }
 
 #[test]
