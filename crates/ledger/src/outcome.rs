@@ -132,6 +132,7 @@ pub enum Rejection {
     AlreadyFlagged(u64),
     TooManyFlags(usize),
     UnknownSubmitter(u8),
+    ExpiryHistoryIncomplete(u64),
 }
 
 impl Rejection {

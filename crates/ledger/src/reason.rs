@@ -108,6 +108,10 @@ impl Rejection {
             Self::AlreadyFlagged(sequence) => format!("entry {sequence} has already flagged this"),
             Self::TooManyFlags(limit) => format!("the depot has {limit} open flags; a supervisor must close some"),
             Self::UnknownSubmitter(index) => format!("this depot has no submitter #{index}"),
+            Self::ExpiryHistoryIncomplete(sequence) => format!(
+                "the depot's expiry corrections since entry {sequence} are no longer recorded; close an open waybill \
+                 at its receiver, and book the goods with a count or a receive"
+            ),
         }
     }
 }

@@ -67,6 +67,6 @@ pub struct OperationResult {
     pub operation: String,
     /// The height of the block that applied or dropped it.
     pub height: u64,
-    /// Why a scheduled operation was dropped.
+    /// Why the operation was rejected, or a scheduled one dropped.
     pub error: Option<String>,
 }

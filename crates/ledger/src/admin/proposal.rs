@@ -21,7 +21,7 @@ const SIGNATURE_DOMAIN: &[u8] = b"slotledger/1/admin";
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Proposal {
-    /// The number of operations that the ledger accepted before this one.
+    /// The number of operations that the ledger authorized before this one.
     pub nonce: u64,
     /// The first height that the operation governs. If that height is reached when it commits, it applies at once.
     /// [`Proposal::encode_effective_date`] gives a value that stands for a date instead.

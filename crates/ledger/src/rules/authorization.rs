@@ -82,11 +82,29 @@ impl Executor<'_> {
         if self.has_released_rules() && !proposal.operation.is_released() {
             return Err(AdminError::NewerRulesRequired);
         }
+        if let Err(error) = self.apply_or_schedule(&proposal) {
+            self.rejected_operation =
+                self.has_version_3_rules().then(|| self.create_result(&proposal, Some(error.clone())));
+            return Err(error);
+        }
+        self.globals.next_nonce += 1;
+        Ok(())
+    }
+
+    /// A rejected operation uses its nonce too. Its signatures are in the block, so any depot could submit it again.
+    pub(super) fn consume_rejected_nonce(&mut self) {
+        if let Some(result) = self.rejected_operation.take() {
+            self.transaction.put(result.nonce % RETAINED_RESULT_COUNT, &result);
+            self.globals.next_nonce += 1;
+        }
+    }
+
+    fn apply_or_schedule(&mut self, proposal: &Proposal) -> Result<(), AdminError> {
         let is_date_reached =
             !self.has_released_rules() && proposal.get_effective_date().is_some_and(|date| date <= self.globals.date);
         if proposal.effective_height <= self.height || is_date_reached {
             self.apply_operation(&proposal.operation)?;
-            self.record_result(&proposal, None);
+            self.record_result(proposal, None);
         } else if matches!(proposal.operation, Operation::MoveStock { .. }) {
             // Every movement belongs to an entry.
             return Err(AdminError::Invalid("move_stock cannot be scheduled".to_owned()));
@@ -97,9 +115,9 @@ impl Executor<'_> {
                     "{MAX_SCHEDULED_OPERATIONS} operations are already scheduled"
                 )));
             }
-            self.transaction.put((proposal.effective_height, proposal.nonce as u32), &ScheduledProposal(proposal));
+            let id = (proposal.effective_height, proposal.nonce as u32);
+            self.transaction.put(id, &ScheduledProposal(proposal.clone()));
         }
-        self.globals.next_nonce += 1;
         Ok(())
     }
 
@@ -108,9 +126,12 @@ impl Executor<'_> {
     }
 
     fn record_result(&mut self, proposal: &Proposal, error: Option<AdminError>) {
+        self.transaction.put(proposal.nonce % RETAINED_RESULT_COUNT, &self.create_result(proposal, error));
+    }
+
+    fn create_result(&self, proposal: &Proposal, error: Option<AdminError>) -> OperationResult {
         let (nonce, operation) = (proposal.nonce, proposal.operation.name().to_owned());
         let error = error.map(|error| error.to_string());
-        let result = OperationResult { nonce, operation, height: self.height, error };
-        self.transaction.put(nonce % RETAINED_RESULT_COUNT, &result);
+        OperationResult { nonce, operation, height: self.height, error }
     }
 }

@@ -7,6 +7,7 @@ mod calendar;
 mod cards;
 mod count_conflicts;
 mod counts;
+mod expiry;
 mod flags;
 mod issues;
 mod membership;
@@ -28,7 +29,7 @@ pub(crate) use self::allowances::Allowance;
 pub use self::{book_search::BookSearch, count_conflicts::CountConflict, counts::MAX_BOOK_AGE_DAYS};
 use crate::{
     Block, Catalog, Committee, Date, EncodedEntry, Entry, FIRST_RULE_VERSION, Genesis, Item, ItemIndex, Movement,
-    Outcome, Rejection,
+    OperationResult, Outcome, Rejection,
     state::{
         CalendarRecord, DepotRecord, Globals, LinkKeyRecord, Parcel, RuleVersion, Settings, State, Stock, Transaction,
         Trie,
@@ -73,6 +74,8 @@ pub(crate) struct Executor<'a> {
     has_failed_authorization: bool,
     /// Whether an entry of the block has announced a rule version.
     has_announcement: bool,
+    /// The result of the executing entry's operation, if that was authorized and rejected. It survives the rollback.
+    rejected_operation: Option<OperationResult>,
 }
 
 /// Returns the state at height 0.
@@ -148,6 +151,7 @@ impl<'a> Executor<'a> {
             reported_date: Date::default(),
             has_failed_authorization: false,
             has_announcement: false,
+            rejected_operation: None,
         }
     }
 
@@ -200,6 +204,7 @@ impl<'a> Executor<'a> {
 
     fn execute_entry(&mut self, entry: &EncodedEntry) -> Outcome {
         let result = self.run_atomically(|executor| executor.dispatch_entry(entry));
+        self.consume_rejected_nonce();
         self.entry_index += 1;
         self.depot_record.next_sequence += 1;
         result.map_or_else(Outcome::Rejected, |()| Outcome::Applied)
@@ -283,5 +288,10 @@ impl<'a> Executor<'a> {
     /// Returns whether the block has the rules of release 0.1.0, whose results must never change.
     fn has_released_rules(&self) -> bool {
         self.parent.rule_version == FIRST_RULE_VERSION
+    }
+
+    /// Returns whether the block has rule version 3 or later. The results of earlier versions must never change.
+    fn has_version_3_rules(&self) -> bool {
+        self.parent.rule_version >= 3
     }
 }

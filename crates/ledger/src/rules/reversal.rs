@@ -1,5 +1,7 @@
 //! Reversal of a depot's entries, and the bounded log that allows it.
 
+use slotledger_crypto::NodeIndex;
+
 use super::{Executor, stock::Cause};
 use crate::{
     ItemIndex, MovementKind, Rejection,
@@ -33,6 +35,11 @@ impl Executor<'_> {
         self.put_undo_record(self.depot_record.next_sequence, record);
     }
 
+    /// Iterates over `depot`'s undo records with their sequence numbers, oldest first.
+    pub(super) fn scan_undo_log(&self, depot: NodeIndex) -> impl Iterator<Item = (u64, UndoRecord)> {
+        self.transaction.scan((depot, 0)..=(depot, u64::MAX)).map(|((_, sequence), record)| (sequence, record))
+    }
+
     fn undo_entry(&mut self, sequence: u64, record: UndoRecord) -> Result<(), Rejection> {
         match record {
             UndoRecord::Reversed { reversed_by } => Err(Rejection::AlreadyReversed { sequence, reversed_by }),
@@ -42,17 +49,20 @@ impl Executor<'_> {
                 self.restore_stock(sequence, item, &parcels, MovementKind::WriteOff)
             }
             UndoRecord::Receive { item, parcel } => {
-                let parcels = [parcel];
+                let parcels = self.apply_expiry_changes(sequence, item, &[parcel])?;
                 self.check_not_counted_by_released_rules(sequence, item, false)?;
                 self.check_not_counted(sequence, item, &parcels, false)?;
                 self.remove_parcels(item, &parcels, Cause::create_reversal(MovementKind::Receive))
             }
-            UndoRecord::Count { item, parcels, is_surplus } => self.undo_count(sequence, item, &parcels, is_surplus),
+            UndoRecord::Count { item, parcels, is_surplus } => {
+                let parcels = self.apply_expiry_changes(sequence, item, &parcels)?;
+                self.undo_count(sequence, item, &parcels, is_surplus)
+            }
             UndoRecord::ReplaceCard { old_card, new_card } => self.undo_replace_card(old_card, new_card),
             UndoRecord::CorrectExpiry { item, old_parcels, new_lot } => {
-                self.undo_correct_expiry(item, old_parcels, &new_lot)
+                self.undo_correct_expiry(sequence, item, old_parcels, &new_lot)
             }
-            UndoRecord::Settlement { settlement, shipments } => self.undo_settlement(sequence, &settlement, shipments),
+            UndoRecord::Settlement { settlement, shipments } => self.undo_settlement(sequence, settlement, shipments),
         }
     }
 
@@ -95,6 +105,7 @@ impl Executor<'_> {
     ) -> Result<(), Rejection> {
         self.check_not_counted_by_released_rules(sequence, item, true)?;
         self.check_not_counted(sequence, item, parcels, true)?;
-        self.add_stock(item, parcels, Cause::create_reversal(kind))
+        let parcels = self.apply_expiry_changes(sequence, item, parcels)?;
+        self.add_stock(item, &parcels, Cause::create_reversal(kind))
     }
 }

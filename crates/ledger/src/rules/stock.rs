@@ -71,50 +71,6 @@ impl Executor<'_> {
         Ok(())
     }
 
-    pub(super) fn execute_correct_expiry(
-        &mut self,
-        item: ItemIndex,
-        code: LotCode,
-        expires_on: Date,
-    ) -> Result<(), Rejection> {
-        let (mut stock, new_lot) = (self.get_stock(item), Lot { code: code.clone(), expires_on });
-        self.forbid_lot_if_untracked(&Line { item, quantity: 0, lot: Some(code.clone()) })?;
-        if stock.get_lot_quantity(Some(&code)) == 0 {
-            return Err(Rejection::UnknownLot(code));
-        }
-        let old_parcels = take_parcels(&mut stock.parcels, u64::MAX, |parcel| {
-            parcel.lot.as_ref().is_some_and(|lot| lot.code == code && lot.expires_on != expires_on)
-        });
-        if old_parcels.is_empty() {
-            return Err(Rejection::ExpiryUnchanged { lot: code, expires_on });
-        }
-        merge_parcels(
-            &mut stock.parcels,
-            &[Parcel { lot: Some(new_lot.clone()), quantity: sum_quantities(&old_parcels) }],
-        );
-        self.put_stock(item, &stock);
-        self.append_undo_record(&UndoRecord::CorrectExpiry { item, old_parcels, new_lot });
-        Ok(())
-    }
-
-    /// Gives what remains of `new_lot` its former expiry dates.
-    pub(super) fn undo_correct_expiry(
-        &mut self,
-        item: ItemIndex,
-        old_parcels: Vec<Parcel>,
-        new_lot: &Lot,
-    ) -> Result<(), Rejection> {
-        let (mut stock, mut result) = (self.get_stock(item), Err(Rejection::UnknownLot(new_lot.code.clone())));
-        for Parcel { lot, quantity } in old_parcels {
-            for parcel in take_parcels(&mut stock.parcels, quantity, |parcel| parcel.lot.as_ref() == Some(new_lot)) {
-                merge_parcels(&mut stock.parcels, &[Parcel { lot: lot.clone(), ..parcel }]);
-                result = Ok(());
-            }
-        }
-        self.put_stock(item, &stock);
-        result
-    }
-
     pub(super) fn get_stock(&self, item: ItemIndex) -> Stock {
         self.transaction.get((self.depot, item)).unwrap_or_default()
     }

@@ -128,10 +128,19 @@ impl Executor<'_> {
     pub(super) fn undo_settlement(
         &mut self,
         sequence: u64,
-        settlement: &Settlement,
+        mut settlement: Settlement,
         shipments: Vec<(u64, Shipment)>,
     ) -> Result<(), Rejection> {
-        let Settlement { destination, sender, receiver, ref delivered, ref lost } = *settlement;
+        for Cargo { waybill, item, parcels } in &mut settlement.delivered {
+            let first_sequence = match settlement.destination {
+                Destination::ReceiverStock => sequence,
+                // The record has the parcels as they were sent.
+                Destination::SenderStock => *waybill,
+                Destination::ReturnWaybill => continue,
+            };
+            *parcels = self.apply_expiry_changes(first_sequence, *item, parcels)?;
+        }
+        let Settlement { destination, sender, receiver, ref delivered, ref lost } = settlement;
         if destination == Destination::ReturnWaybill {
             let shipment =
                 self.get_open_shipment(self.depot, sequence, None).map_err(|_| Rejection::NotReversible(sequence))?;
@@ -209,7 +218,7 @@ impl Executor<'_> {
     fn receive_cargos(
         &mut self,
         sender: NodeIndex,
-        delivered: Vec<Cargo>,
+        mut delivered: Vec<Cargo>,
         lost: Vec<Cargo>,
         loss_reason: Option<ReasonCode>,
     ) -> Result<(), Rejection> {
@@ -223,7 +232,10 @@ impl Executor<'_> {
                 available: Amount::new(0, self.get_item(cargo.item)?),
             });
         }
-        for Cargo { item, parcels, .. } in &delivered {
+        for Cargo { waybill, item, parcels } in &mut delivered {
+            if let Some(sequence) = self.get_shipment(sender, *waybill).and_then(|shipment| shipment.return_of) {
+                *parcels = self.apply_expiry_changes(sequence, *item, parcels)?;
+            }
             self.add_stock(*item, parcels, create_cause(TransferIn, sender, false))?;
         }
         lost.iter().for_each(|cargo| {
@@ -239,7 +251,8 @@ impl Executor<'_> {
     fn restore_sent_stock(&mut self, receiver: NodeIndex, cargos: &[Cargo]) -> Result<(), Rejection> {
         cargos.iter().try_for_each(|Cargo { waybill, item, parcels }| {
             self.check_not_counted(*waybill, *item, parcels, true)?;
-            self.add_stock(*item, parcels, create_cause(TransferOut, receiver, true))
+            let parcels = self.apply_expiry_changes(*waybill, *item, parcels)?;
+            self.add_stock(*item, &parcels, create_cause(TransferOut, receiver, true))
         })
     }
 

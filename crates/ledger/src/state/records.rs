@@ -59,6 +59,7 @@ define_tables! {
     IndexedCard: u32,
     CardHash: (u32, u32),
     SaltSeed: (),
+    ExpiryLog: NodeIndex,
 }
 
 /// The secret from which [`crate::BlockSalt`]s are derived. It is absent until the first salted block.
@@ -221,6 +222,25 @@ impl Stock {
     pub fn get_lot_quantity(&self, code: Option<&LotCode>) -> u64 {
         self.parcels.iter().filter(|parcel| parcel.lot_code() == code).map(|parcel| parcel.quantity).sum()
     }
+}
+
+/// A depot's latest changes of expiry dates, oldest first.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ExpiryLog {
+    pub changes: Vec<ExpiryChange>,
+    /// By item, the sequence number of the last change that was evicted.
+    pub evicted_sequences: BTreeMap<ItemIndex, u64>,
+}
+
+/// The entry `sequence` gave the goods with `lot`'s code its date: those with `old_date`, or else all.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct ExpiryChange {
+    pub sequence: u64,
+    pub item: ItemIndex,
+    pub lot: Lot,
+    pub old_date: Option<Date>,
+    /// Whether the depot already held goods of `lot`, whose date thus does not rest on this change alone.
+    pub was_date_held: bool,
 }
 
 /// The latest counts that changed a depot's stock of an item, oldest first.

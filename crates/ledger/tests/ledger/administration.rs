@@ -3,8 +3,8 @@
 use serde_json::json;
 use slotledger_crypto::{LinkKey, Scheme, open_link_key};
 use slotledger_ledger::{
-    AdminError, BlockError, Committee, Entry, Genesis, GenesisParameters, Ledger, LinkKeyRotation, Operation, Proposal,
-    ProvenKey, Registration,
+    AdminError, AdminView, BlockError, Committee, Entry, Genesis, GenesisParameters, Ledger, LinkKeyRotation,
+    Operation, Proposal, ProvenKey, Registration,
 };
 
 use crate::{
@@ -43,6 +43,20 @@ fn operation_needs_the_threshold_and_applies_once() {
         Genesis::from_parameters(GenesisParameters { name: "other".to_owned(), ..create_parameters() }).unwrap();
     fixture.ledger = Ledger::new(&other_genesis);
     assert!(fixture.submit_proposal(&signed_proposal).unwrap_err().contains("invalid"));
+}
+
+#[test]
+fn rejected_operation_never_applies_later() {
+    let mut fixture = Fixture::new();
+    let (item, lot) = ("amoxicillin".to_owned(), "A1".parse().unwrap());
+    let recall = fixture.create_proposal(Operation::RecallLot { item: item.clone(), lot: Clone::clone(&lot) });
+    fixture.submit_proposal(&fixture.sign_proposal(Proposal { effective_height: 4, ..recall }, &[0, 1])).unwrap();
+    let release = fixture.sign_proposal(fixture.create_proposal(Operation::ReleaseLot { item, lot }), &[0, 1]);
+    let error = fixture.submit_proposal(&release).unwrap_err();
+    fixture.commit_entries([]);
+    assert_eq!(fixture.submit_proposal(&release).unwrap_err(), "the operation has nonce 1; expected 2");
+    let errors = Vec::from_iter(fixture.ledger.get_admin_view().results.into_iter().map(|result| result.error));
+    assert_eq!(errors, [None, Some(error)]);
 }
 
 #[test]
@@ -101,7 +115,7 @@ fn largest_register_operation_is_reassembled_across_blocks() {
 }
 
 #[test]
-fn failed_operation_changes_nothing() {
+fn failed_operation_changes_nothing_but_the_nonce() {
     let mut fixture = Fixture::new();
     for (operation, expected_cause) in [
         (
@@ -119,7 +133,9 @@ fn failed_operation_changes_nothing() {
         assert!(error.contains(expected_cause), "{error}");
     }
     let initial_ledger = Ledger::new(&fixture.genesis);
-    assert_eq!(fixture.ledger.get_admin_view(), initial_ledger.get_admin_view());
+    let view = fixture.ledger.get_admin_view();
+    assert_eq!((view.next_nonce, view.results.iter().filter(|result| result.error.is_some()).count()), (7, 7));
+    assert_eq!(AdminView { next_nonce: 0, results: Vec::new(), ..view }, initial_ledger.get_admin_view());
     assert_eq!(fixture.ledger.get_household(1), initial_ledger.get_household(1));
 }
 

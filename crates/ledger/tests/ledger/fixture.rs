@@ -4,8 +4,8 @@ use serde_json::{Value, json};
 use slotledger_crypto::{LinkKey, NodeIndex, Scheme, SecretKey};
 use slotledger_ledger::{
     AllowanceView, Batch, Block, Catalog, Committee, Date, DepotWeight, EncodedEntry, Entry, EntryRequest, Execution,
-    Genesis, GenesisParameters, Ledger, LinkKeyRotation, Operation, Outcome, Proposal, ProvenKey, Rejection,
-    SignedProposal,
+    Genesis, GenesisParameters, Ledger, LinkKeyRotation, Operation, Outcome, Proposal, ProvenKey, RULE_VERSION,
+    Rejection, SignedProposal,
 };
 
 use crate::workload::{create_block, create_key};
@@ -75,6 +75,15 @@ impl Fixture {
     pub fn with_released_rules() -> Self {
         let genesis: Genesis = serde_json::from_str(include_str!("../../testdata/release-0.1.0/genesis.json")).unwrap();
         Self::from_parameters(GenesisParameters { households: Vec::new().into(), ..genesis.parameters().clone() })
+    }
+
+    pub fn with_rule_version(rule_version: u32) -> Self {
+        Self::from_parameters(GenesisParameters { rule_version, ..create_parameters() })
+    }
+
+    pub fn announce_latest_rules(&mut self) {
+        let announcement = EncodedEntry::announce_rule_version(RULE_VERSION as u8).decode();
+        self.commit_entries(self.ledger.committee().members().iter().map(|depot| (depot, announcement.clone())));
     }
 
     pub fn from_parameters(parameters: GenesisParameters) -> Self {

@@ -12,6 +12,7 @@ mod convoys;
 mod counter;
 mod counts;
 mod encoding;
+mod expiry;
 mod fixture;
 mod genesis_keys;
 mod households;

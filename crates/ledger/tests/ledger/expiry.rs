@@ -1,0 +1,98 @@
+//! Goods that come back after `correct_expiry` have the corrected date.
+
+use serde_json::{Value, json};
+
+use crate::fixture::{Fixture, create_lot_receive, create_reverse};
+
+const MISTYPED_DATE: &str = "2028-02-01";
+const TRUE_DATE: &str = "2027-02-01";
+
+fn create_request(mut fields: Value) -> Value {
+    (fields["item"], fields["lot"]) = (json!("amoxicillin"), json!("A1"));
+    fields
+}
+
+fn create_correction(expires_on: &str) -> Value {
+    create_request(json!({"kind": "correct_expiry", "expires_on": expires_on}))
+}
+
+fn create_transfer() -> Value {
+    create_request(json!({"kind": "transfer", "quantity": 4, "counterparty": 1}))
+}
+
+#[track_caller]
+fn assert_single_lot(fixture: &Fixture, depot: u16, expected_quantity: u64, expected_date: &str) {
+    let lots = fixture.ledger.get_lots(Some(depot));
+    let lots = Vec::from_iter(lots.iter().map(|lot| (lot.quantity, lot.expires_on.to_string())));
+    assert_eq!(lots, [(expected_quantity, expected_date.to_owned())]);
+}
+
+#[test]
+fn reversal_restores_goods_with_the_corrected_date() {
+    let requests = [
+        create_request(json!({"kind": "issue", "quantity": 4, "recipient": "clinic-1"})),
+        create_request(json!({"kind": "late_issue", "quantity": 4, "household": 1, "issued_on": "2027-03-01"})),
+        create_request(json!({"kind": "write_off", "quantity": 4})),
+        create_request(json!({"kind": "count", "quantity": 6})),
+        create_transfer(),
+    ];
+    for (request, rule_version) in requests.iter().flat_map(|request| [(request, 2), (request, 3)]) {
+        let mut fixture = Fixture::with_rule_version(rule_version);
+        fixture.assert_applied(0, create_lot_receive("A1", Some(MISTYPED_DATE)));
+        let sequence = fixture.assert_applied(0, request.clone());
+        fixture.assert_applied(0, create_correction(TRUE_DATE));
+        fixture.announce_latest_rules();
+        fixture.assert_applied(0, create_reverse(sequence));
+        assert_single_lot(&fixture, 0, 10, TRUE_DATE);
+    }
+}
+
+#[test]
+fn returned_goods_have_the_corrected_date() {
+    let mut fixture = Fixture::new();
+    fixture.assert_applied(0, create_lot_receive("A1", Some(MISTYPED_DATE)));
+    let waybills = [0, 1].map(|_| fixture.assert_applied(0, create_transfer()));
+    fixture.assert_applied(0, create_correction(TRUE_DATE));
+    fixture.assert_applied(0, json!({"kind": "return", "waybill": waybills[0]}));
+    fixture.assert_applied(1, json!({"kind": "return", "waybill": waybills[1], "counterparty": 0}));
+    fixture.assert_applied(0, create_request(json!({"kind": "confirm", "quantity": 4, "counterparty": 1})));
+    assert_single_lot(&fixture, 0, 10, TRUE_DATE);
+}
+
+#[test]
+fn repeated_confirmation_has_the_corrected_date() {
+    let mut fixture = Fixture::new();
+    fixture.assert_applied(0, create_lot_receive("A1", Some(MISTYPED_DATE)));
+    fixture.assert_applied(0, create_transfer());
+    let confirmation = create_request(json!({"kind": "confirm", "quantity": 4, "counterparty": 0}));
+    let sequence = fixture.assert_applied(1, confirmation.clone());
+    fixture.assert_applied(1, create_correction(TRUE_DATE));
+    fixture.assert_applied(1, create_reverse(sequence));
+    fixture.assert_applied(1, confirmation);
+    assert_single_lot(&fixture, 1, 4, TRUE_DATE);
+}
+
+#[test]
+fn reversed_correction_leaves_no_goods_with_its_later_date() {
+    let mut fixture = Fixture::new();
+    fixture.assert_applied(0, create_lot_receive("A1", Some(TRUE_DATE)));
+    let earlier_transfer = fixture.assert_applied(0, create_transfer());
+    let correction = fixture.assert_applied(0, create_correction(MISTYPED_DATE));
+    fixture.assert_applied(0, create_lot_receive("A1", None));
+    let later_transfer = fixture.assert_applied(0, create_transfer());
+    for sequence in [correction, earlier_transfer, later_transfer] {
+        fixture.assert_applied(0, create_reverse(sequence));
+    }
+    assert_single_lot(&fixture, 0, 20, TRUE_DATE);
+}
+
+#[test]
+fn reversal_across_an_evicted_correction_is_rejected() {
+    let mut fixture = Fixture::new();
+    fixture.assert_applied(0, create_lot_receive("A1", Some(MISTYPED_DATE)));
+    let waybill = fixture.assert_applied(0, create_transfer());
+    for index in 0..257 {
+        fixture.assert_applied(0, create_correction([TRUE_DATE, MISTYPED_DATE][index % 2]));
+    }
+    fixture.assert_rejected(0, create_reverse(waybill), "expiry_history_incomplete");
+}
