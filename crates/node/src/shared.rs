@@ -5,8 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use slotledger_core_api::Ticket;
-use slotledger_replica::{AdmissionError, NewSubmission, REVIEW_INTERVAL_US, Replica, View};
+use slotledger_replica::{REVIEW_INTERVAL_US, Replica, View};
 use tokio::sync::watch;
 
 use crate::config::Config;
@@ -24,7 +23,7 @@ pub(crate) struct Shared {
     /// The HTTP thread's connection.
     pub reader: Mutex<Reader>,
     pub checkpoints: Arc<Checkpoints>,
-    /// Only the HTTP thread locks it, before `reader`.
+    /// Only the HTTP thread locks it.
     pub replica: Mutex<Replica>,
     pub driver: Driver,
     pub write_queue: Arc<WriteQueue>,
@@ -33,11 +32,22 @@ pub(crate) struct Shared {
 }
 
 impl Shared {
-    /// See [`Replica::admit_entry`].
-    pub fn admit_entry(&self, new_submission: NewSubmission) -> Result<Ticket, AdmissionError<StorageError>> {
-        let mut replica = self.replica.lock();
-        let view = self.view.borrow().clone();
-        replica.admit_entry(&view, &*self.reader.lock(), new_submission, |submission| self.driver.submit(submission))
+    /// Runs `query` on one snapshot of the database and on the view of the same height. No other request runs meanwhile.
+    pub async fn query_snapshot<T>(&self, query: impl FnOnce(&View, &Reader) -> T) -> Result<T, StorageError> {
+        let mut views = self.view.subscribe();
+        loop {
+            let height = {
+                let view = views.borrow().clone();
+                let reader = self.reader.lock();
+                let _snapshot = reader.start_snapshot()?;
+                // The database is ahead of the view while the storage thread publishes a block.
+                match reader.get_height()? {
+                    height if height > view.ledger.height() => height,
+                    _ => return Ok(query(&view, &reader)),
+                }
+            };
+            let _ = views.wait_for(|view| view.ledger.height() >= height).await;
+        }
     }
 
     /// Calls [`Replica::review_state`] whenever it is due. Returns only on a failure.

@@ -66,16 +66,30 @@ impl<E> From<Refusal> for AdmissionError<E> {
 #[derive(Default)]
 pub(crate) struct Admission {
     /// The submissions that the store may not show yet.
-    unsynced: VecDeque<(Ticket, Option<String>)>,
+    unsynced: VecDeque<Submission>,
 }
 
 impl Admission {
-    /// Returns the ticket of the submission with `id`. `view` must be at most as recent as `store`.
-    pub fn find_ticket<S: Store>(&mut self, view: &View, store: &S, id: &str) -> Result<Option<Ticket>, S::Error> {
+    /// Returns the submission with `id`. `view` must be at most as recent as `store`.
+    pub fn find_submission<S: Store>(
+        &mut self,
+        view: &View,
+        store: &S,
+        id: &str,
+    ) -> Result<Option<Submission>, S::Error> {
         match self.find_unsynced(view, Some(id)) {
-            None => Ok(store.find_submission(id)?.map(|submission| submission.ticket)),
-            ticket => Ok(ticket),
+            None => store.find_submission(id),
+            submission => Ok(submission.cloned()),
         }
+    }
+
+    /// Returns the entries that will execute after the blocks in `store`, in their order.
+    pub fn list_queued_entries<S: Store>(&self, store: &S) -> Result<Vec<EncodedEntry>, S::Error> {
+        let last_ticket = store.get_last_ticket()?;
+        let unsynced = (self.unsynced.iter()).filter(|submission| {
+            submission.ticket > last_ticket && matches!(submission.state, SubmissionState::Pending)
+        });
+        Ok(store.get_pending_submissions()?.iter().chain(unsynced).map(|submission| submission.entry.clone()).collect())
     }
 
     /// Returns whether an entry that the node generated is pending.
@@ -106,15 +120,15 @@ impl Admission {
             _ if orphan_height > first_tried_height => SubmissionState::Unknown,
             _ => SubmissionState::Pending,
         };
-        let ticket = self.unsynced.back().map_or(0, |(ticket, _)| *ticket).max(view.last_ticket) + 1;
-        submit(Submission { ticket, id: id.clone(), entry, submitted_by, submitted_unix_ms, state })
-            .map_err(Refusal::Core)?;
-        self.unsynced.push_back((ticket, id));
+        let ticket = self.unsynced.back().map_or(0, |submission| submission.ticket).max(view.last_ticket) + 1;
+        let submission = Submission { ticket, id, entry, submitted_by, submitted_unix_ms, state };
+        submit(submission.clone()).map_err(Refusal::Core)?;
+        self.unsynced.push_back(submission);
         Ok(ticket)
     }
 
-    fn find_unsynced(&mut self, view: &View, id: Option<&str>) -> Option<Ticket> {
-        self.unsynced.retain(|(ticket, _)| *ticket > view.last_ticket);
-        self.unsynced.iter().find(|(_, other_id)| other_id.as_deref() == id).map(|(ticket, _)| *ticket)
+    fn find_unsynced(&mut self, view: &View, id: Option<&str>) -> Option<&Submission> {
+        self.unsynced.retain(|submission| submission.ticket > view.last_ticket);
+        self.unsynced.iter().find(|submission| submission.id.as_deref() == id)
     }
 }

@@ -94,14 +94,30 @@ impl Replica {
         submit: impl FnOnce(Submission) -> Result<(), SubmitError>,
     ) -> Result<Ticket, AdmissionError<S::Error>> {
         if let Some(id) = &new_submission.id
-            && let Some(ticket) = self.admission.find_ticket(view, store, id).map_err(AdmissionError::Store)?
+            && let Some(submission) = self.find_submission(view, store, id).map_err(AdmissionError::Store)?
         {
-            return Ok(ticket);
+            return Ok(submission.ticket);
         }
         if view.get_stale_reason().is_none() && !self.is_date_settled(view) {
             return Err(Refusal::DateUnsettled.into());
         }
         self.admission.create_submission(view, store, new_submission, submit)
+    }
+
+    /// Returns the submission with `id`. It is durable once the view's `last_ticket` reaches its ticket.
+    pub fn find_submission<S: Store>(
+        &mut self,
+        view: &View,
+        store: &S,
+        id: &str,
+    ) -> Result<Option<Submission>, S::Error> {
+        self.admission.find_submission(view, store, id)
+    }
+
+    /// Returns the admitted entries, synced or not, that will execute after the blocks in `store`, in their order.
+    /// `store` must not change during the call.
+    pub fn list_queued_entries<S: Store>(&self, store: &S) -> Result<Vec<EncodedEntry>, S::Error> {
+        self.admission.list_queued_entries(store)
     }
 
     /// Logs a change of state, follows the date, and submits a due date report or rule announcement. Call it as soon as

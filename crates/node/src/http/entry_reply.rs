@@ -8,8 +8,7 @@ use slotledger_replica::{Submission, SubmissionState};
 use super::reading::Reading;
 use crate::storage::{Reader, StorageError};
 
-/// Describes `submission` at the height of `reading`. The database is ahead of that height while the storage thread
-/// publishes a block.
+/// Describes `submission`. `reader` and `reading` must be at the same height.
 pub(super) fn describe_submission(
     reader: &Reader,
     depot: NodeIndex,
@@ -40,7 +39,7 @@ pub(super) fn describe_submission(
         entry,
     };
     match submission.state {
-        SubmissionState::Committed(position, outcome) if position.height <= ledger.height() => {
+        SubmissionState::Committed(position, outcome) => {
             (reply.status, reply.verdict) = (EntryStatus::Committed, Verdict::new(&outcome, ledger.catalog()));
             (reply.height, reply.index) = (Some(position.height), Some(position.index as u64));
             reply.sequence = Some(position.sequence);
@@ -54,7 +53,7 @@ pub(super) fn describe_submission(
             }
         }
         SubmissionState::Unknown => reply.status = EntryStatus::Unknown,
-        _ => {}
+        SubmissionState::Pending => {}
     }
     Ok(reply)
 }
@@ -65,7 +64,7 @@ fn find_reversal(
     depot: NodeIndex,
     target: u64,
 ) -> Result<Option<ReversedBy>, StorageError> {
-    Ok(match reader.get_reversal(target)?.filter(|reversal| reversal.height <= ledger.height()) {
+    Ok(match reader.get_reversal(target)? {
         Some(reversal) => Some(ReversedBy {
             sequence: Some(reversal.sequence),
             height: Some(reversal.height),

@@ -1,5 +1,6 @@
 //! The HTTP API. `docs/http-api.md` describes it for clients.
 
+mod admission;
 mod auth;
 mod blocks;
 mod connections;

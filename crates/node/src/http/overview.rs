@@ -7,8 +7,8 @@ use slotledger_ledger::{Item, Ledger, LotView, TransferView};
 use utoipa::IntoParams;
 
 use super::extract::{QueryParameters, SharedState};
-use super::problem::{Problem, query_storage};
-use super::reading::{ReadParameters, ReadReply, Reading};
+use super::problem::{Problem, query_snapshot};
+use super::reading::{ReadParameters, ReadReply, Readable, Reading};
 use crate::status::collect_status;
 use crate::storage::IssueTotals;
 
@@ -39,10 +39,13 @@ impl Default for OverviewParameters {
 pub(super) async fn get_overview(
     State(shared): SharedState,
     QueryParameters(parameters): QueryParameters<OverviewParameters>,
-    reading: Reading,
+    _: Readable,
 ) -> Result<ReadReply<Overview>, Problem> {
+    let (reading, issues) = query_snapshot(&shared, |view, reader| {
+        Ok((Reading::from(view), reader.get_issue_totals(view.ledger.date(), AVERAGED_DAY_COUNT)?))
+    })
+    .await?;
     let (ledger, date) = (&reading.ledger, reading.ledger.date());
-    let issues = query_storage(&shared, |reader| reader.get_issue_totals(date, AVERAGED_DAY_COUNT))?;
     let mut depot_healths = collect_status(&shared, 0).depots;
     let (mut depots, mut expiring_lots) = (Vec::new(), Vec::new());
     for health in &depot_healths {

@@ -4,6 +4,7 @@ use axum::Json;
 use axum::http::{HeaderName, HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use slotledger_http_api::ProblemDocument;
+use slotledger_replica::View;
 
 use crate::shared::Shared;
 use crate::status::collect_status;
@@ -83,7 +84,38 @@ impl IntoResponse for Problem {
     }
 }
 
-/// Runs `query` on the database. A failure stops the node.
+/// Why a query gave no result.
+#[derive(Debug)]
+pub(super) enum QueryError {
+    Refused(Problem),
+    Storage(StorageError),
+}
+
+impl From<Problem> for QueryError {
+    fn from(problem: Problem) -> Self {
+        Self::Refused(problem)
+    }
+}
+
+impl From<StorageError> for QueryError {
+    fn from(error: StorageError) -> Self {
+        Self::Storage(error)
+    }
+}
+
+/// See [`Shared::query_snapshot`]. A failure of the database stops the node.
+pub(super) async fn query_snapshot<T>(
+    shared: &Shared,
+    query: impl FnOnce(&View, &Reader) -> Result<T, QueryError>,
+) -> Result<T, Problem> {
+    match shared.query_snapshot(query).await {
+        Ok(Ok(value)) => Ok(value),
+        Ok(Err(QueryError::Refused(problem))) => Err(problem),
+        Ok(Err(QueryError::Storage(error))) | Err(error) => Err(Problem::from_storage_failure(shared, error)),
+    }
+}
+
+/// Runs `query`, which must read only rows that no later block changes. A failure stops the node.
 pub(super) fn query_storage<T>(
     shared: &Shared,
     query: impl FnOnce(&Reader) -> Result<T, StorageError>,

@@ -47,7 +47,19 @@ impl From<&View> for Reading {
     }
 }
 
+/// Proves that the node's present state, and so any later one, satisfies the request's [`ReadParameters`].
+pub(super) struct Readable;
+
 impl FromRequestParts<Arc<Shared>> for Reading {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, shared: &Arc<Shared>) -> Result<Self, Problem> {
+        Readable::from_request_parts(parts, shared).await?;
+        Ok(Self::from(&*shared.view.borrow()))
+    }
+}
+
+impl FromRequestParts<Arc<Shared>> for Readable {
     type Rejection = Problem;
 
     async fn from_request_parts(parts: &mut Parts, shared: &Arc<Shared>) -> Result<Self, Problem> {
@@ -59,12 +71,12 @@ impl FromRequestParts<Arc<Shared>> for Reading {
         }
         let _ =
             tokio::time::timeout(MIN_HEIGHT_TIMEOUT, views.wait_for(|view| view.ledger.height() >= min_height)).await;
-        let reading = Self::from(&*views.borrow());
-        match reading.ledger.height() {
+        let height = views.borrow().ledger.height();
+        match height {
             height if height < min_height => {
                 Err(Problem::unavailable(format!("the node is at height {height}, below min_height {min_height}")))
             }
-            _ => Ok(reading),
+            _ => Ok(Self),
         }
     }
 }

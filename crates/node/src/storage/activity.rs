@@ -275,7 +275,8 @@ fn insert_effects(
     Ok(())
 }
 
-/// Does nothing unless `entry` is an applied reversal.
+/// Does nothing unless `entry` is an applied reversal. The first one stays: under rule version 2, a transfer can be
+/// reversed again once its receiver has reversed a confirmation.
 fn insert_reversal(
     connection: &Connection,
     entry: &Entry,
@@ -285,7 +286,9 @@ fn insert_reversal(
 ) -> Result<(), StorageFault> {
     if let (&Entry::Reverse { sequence: target, reason }, Outcome::Applied) = (entry, outcome) {
         let data = encode_value(&target.to_le_bytes(), &Reversal { sequence, height, reason });
-        connection.prepare_cached("INSERT INTO reversals VALUES (?1, ?2, ?3)")?.execute((target, height, data))?;
+        let statement = "INSERT INTO reversals VALUES (?1, ?2, ?3)
+             ON CONFLICT DO UPDATE SET height = ?2, data = ?3 WHERE ?2 < height";
+        connection.prepare_cached(statement)?.execute((target, height, data))?;
     }
     Ok(())
 }
@@ -327,5 +330,17 @@ mod tests {
         let get_reversal =
             |target| select_reversal(&connection, target).unwrap().map(|reversal| (reversal.sequence, reversal.height));
         assert_eq!([1, 2].map(get_reversal), [Some((11, 7)), None]);
+    }
+
+    #[test]
+    fn second_applied_reversal_of_one_entry_leaves_the_first() {
+        let connection = Connection::open_in_memory().unwrap();
+        connection.execute_batch(include_str!("activity.sql")).unwrap();
+        for (sequence, height) in [(20, 8), (10, 5), (30, 9)] {
+            let entry = Entry::Reverse { sequence: 1, reason: None };
+            insert_reversal(&connection, &entry, &Outcome::Applied, sequence, height).unwrap();
+        }
+        let Reversal { sequence, height, .. } = select_reversal(&connection, 1).unwrap().unwrap();
+        assert_eq!((sequence, height), (10, 5));
     }
 }

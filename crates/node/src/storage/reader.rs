@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
-use rusqlite::{Connection, OpenFlags, OptionalExtension, Params};
+use rusqlite::{Connection, OpenFlags, OptionalExtension, Params, Transaction};
 use serde_json::value::RawValue;
 use slotledger_core_api::Ticket;
 use slotledger_crypto::Digest;
@@ -37,7 +37,15 @@ impl Reader {
         })
     }
 
+    /// Makes all queries see the same transactions until the result is dropped. Calls may nest.
+    pub fn start_snapshot(&self) -> Result<Option<Transaction<'_>>, StorageError> {
+        run_in_directory(&self.directory, || {
+            Ok(self.connection.is_autocommit().then(|| self.connection.unchecked_transaction()).transpose()?)
+        })
+    }
+
     pub fn get_height(&self) -> Result<u64, StorageError> {
+        let _snapshot = self.start_snapshot()?;
         let block_height = self.query_value("SELECT height FROM blocks ORDER BY height DESC LIMIT 1", [])?;
         Ok(block_height.max(self.get_gaps()?.last().map(|gap| gap.last_height)).unwrap_or(0))
     }
@@ -168,6 +176,7 @@ impl Reader {
         sources: [&str; 2],
         parameters: impl Params + Copy,
     ) -> Result<Vec<u64>, StorageError> {
+        let _snapshot = self.start_snapshot()?;
         run_in_directory(&self.directory, || {
             let [first, second] = sources.map(|source| {
                 let mut statement = self.connection.prepare_cached(&query.replace("{source}", source))?;
@@ -235,6 +244,7 @@ impl Store for Reader {
     }
 
     fn get_pending_submissions(&self) -> Result<Vec<Submission>, StorageError> {
+        let _snapshot = self.start_snapshot()?;
         let query = "SELECT ticket FROM submissions INDEXED BY {source} WHERE is_pending ORDER BY ticket";
         let tickets = self.query_twice(query, ["pending_submissions", "pending_submissions_copy"], [])?;
         let is_pending = |submission: &Submission| matches!(submission.state, SubmissionState::Pending);
@@ -242,6 +252,7 @@ impl Store for Reader {
     }
 
     fn find_submission(&self, id: &str) -> Result<Option<Submission>, StorageError> {
+        let _snapshot = self.start_snapshot()?;
         let query = "SELECT ticket FROM submissions INDEXED BY {source} WHERE id = ?1";
         let ticket = self.query_twice(query, ["sqlite_autoindex_submissions_1", "submission_ids_copy"], [id])?.pop();
         ticket.map(|ticket| self.get_indexed_submission(ticket, |found| found.id.as_deref() == Some(id))).transpose()

@@ -2,6 +2,7 @@ mod activity;
 mod api;
 mod checkpoints;
 mod cluster;
+mod concurrency;
 mod config;
 mod diagnosis;
 mod fixture;

@@ -6,16 +6,19 @@ use super::storage::{create_depot_with_history, damage_rows, open_storage};
 use crate::RestoreSummary;
 use crate::storage::Reader;
 
-pub fn store_pending_submission(depot: &Depot, ticket: u64, id: &str, entry: &EncodedEntry) {
-    let submission = Submission {
+pub fn create_pending_submission(ticket: u64, id: &str, entry: &EncodedEntry) -> Submission {
+    Submission {
         ticket,
         id: Some(id.into()),
         entry: entry.clone(),
         submitted_by: "carl".into(),
         submitted_unix_ms: 1_800_000_000_000,
         state: SubmissionState::Pending,
-    };
-    let batch = WriteBatch { submissions: vec![submission], ..WriteBatch::default() };
+    }
+}
+
+pub fn store_pending_submission(depot: &Depot, ticket: u64, id: &str, entry: &EncodedEntry) {
+    let batch = WriteBatch { submissions: vec![create_pending_submission(ticket, id, entry)], ..WriteBatch::default() };
     open_storage(depot).unwrap().writer.write_batch(&batch).unwrap();
 }
 

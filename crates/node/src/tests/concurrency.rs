@@ -1,0 +1,69 @@
+//! Requests that race the storage thread and each other.
+
+use std::sync::Barrier;
+use std::thread;
+
+use serde_json::{Value, json};
+use slotledger_replica::{Store, WriteBatch};
+
+use super::cluster::{Cluster, get_today};
+use super::fixture::{Depot, Reply, RunningNode, SUPERVISOR, create_issue};
+use super::restore::create_pending_submission;
+use super::storage::open_storage;
+use crate::storage::Reader;
+
+pub fn post_entry(node: &RunningNode, id: &str, mut entry: Value, wait_s: u32) -> Reply {
+    entry["id"] = id.into();
+    node.send_request("POST", &format!("/v1/entries?wait_s={wait_s}"), SUPERVISOR, &entry.to_string())
+}
+
+#[test]
+fn transaction_between_two_statements_of_a_query_is_not_damage() {
+    let depot = Depot::new();
+    let entry = depot.encode_entry(create_issue(1));
+    let mut writer = open_storage(&depot).unwrap().writer;
+    let reader = Reader::open(&depot.config.data_dir).unwrap();
+    thread::scope(|scope| {
+        let writer_thread = scope.spawn(|| {
+            for ticket in 1..=300 {
+                let submissions = vec![create_pending_submission(ticket, &ticket.to_string(), &entry)];
+                let abandoned_tickets = Vec::from_iter((ticket > 1).then(|| ticket - 1));
+                writer.write_batch(&WriteBatch { submissions, abandoned_tickets, ..WriteBatch::default() }).unwrap();
+            }
+        });
+        while !writer_thread.is_finished() {
+            let pending_submissions = reader.get_pending_submissions().unwrap();
+            assert!(pending_submissions.len() <= 1);
+            let next_ticket = pending_submissions.first().map_or(1, |submission| submission.ticket + 1);
+            reader.find_submission(&next_ticket.to_string()).unwrap();
+        }
+    });
+}
+
+#[test]
+fn late_issue_is_never_queued_behind_a_count_that_may_include_it() {
+    let cluster = Cluster::start(get_today());
+    let node = &cluster.nodes[0];
+    // Without commits, only the queue has the counts.
+    cluster.medium.set_partitions(&[vec![0]]);
+    let balances = node.send_get("/v1/balances?depot=0").json;
+    for row in balances["balances"].as_array().unwrap().iter().filter(|row| row["stock"] != 0) {
+        let (item, stock) = (&row["item"], row["stock"].as_u64().unwrap());
+        let count = json!({"kind": "count", "item": item, "quantity": stock - 40});
+        let late_issue = json!({"kind": "late_issue", "item": item, "quantity": 40, "recipient": "clinic-1", "issued_on": get_today()});
+        let barrier = &Barrier::new(2);
+        let [count, late_issue] = thread::scope(|scope| {
+            let post_together = |entry: Value| {
+                scope.spawn(move || {
+                    barrier.wait();
+                    post_entry(node, &format!("{}/{item}", entry["kind"]), entry, 0)
+                })
+            };
+            [count, late_issue].map(post_together).map(|thread| thread.join().unwrap())
+        });
+        assert_eq!(count.status, 202, "{}", count.json);
+        if late_issue.status != 422 {
+            assert!(late_issue.json["ticket"].as_u64().unwrap() < count.json["ticket"].as_u64().unwrap(), "{item}");
+        }
+    }
+}
