@@ -20,6 +20,11 @@ pub const MAX_SOURCE_COUNT: usize = 255;
 pub const FIRST_REPAIR_INDEX: u16 = 512;
 /// The field multiplications that the search for wrong symbols may spend per received symbol: about a millisecond.
 const SEARCH_BUDGET: usize = 1_000_000;
+/// The field multiplications that a decoder earns per byte on air. They take under a tenth of that byte's airtime.
+const CREDIT_PER_BYTE: usize = 40_000;
+/// The airtime of a symbol's frame without its data, in bytes.
+const SYMBOL_OVERHEAD_BYTES: usize = 16;
+const MIN_ATTEMPTS_PER_SYMBOL: usize = 2;
 const MAX_ATTEMPTS_PER_SYMBOL: usize = 48;
 
 /// Returns the identifier of `object`.
@@ -126,6 +131,8 @@ struct Equation {
 #[derive(Clone, Debug, Default)]
 pub struct Decoder {
     equations: Vec<Equation>,
+    /// The field multiplications that its symbols have earned and its attempts have not spent.
+    credit: usize,
 }
 
 impl Decoder {
@@ -166,10 +173,15 @@ impl Decoder {
             self.equations.remove(rng.random_range(0..self.equations.len()));
         }
         let attempt_cost = source_count.pow(2) * (source_count + symbol.data.len());
+        self.credit = self.credit.saturating_add(CREDIT_PER_BYTE * (SYMBOL_OVERHEAD_BYTES + symbol.data.len()));
         self.equations.push(Equation { sender, coefficients: derive_coefficients(symbol.index, source_count), symbol });
         let spare_count = self.equations.len().checked_sub(source_count)?;
         let subset_count = (source_count + 1).saturating_pow(spare_count as u32).saturating_mul(2) - 1;
-        let attempt_count = (SEARCH_BUDGET / attempt_cost.max(1)).clamp(2, MAX_ATTEMPTS_PER_SYMBOL).min(subset_count);
+        let attempt_count = (SEARCH_BUDGET / attempt_cost.max(1))
+            .clamp(MIN_ATTEMPTS_PER_SYMBOL, MAX_ATTEMPTS_PER_SYMBOL)
+            .min(subset_count);
+        // An invented object never decodes, and its short symbols must not each cost two attempts.
+        self.credit = self.credit.checked_sub(attempt_count * attempt_cost)?;
         let encoder = (0..attempt_count).find_map(|attempt| self.decode_subset(attempt, suspects, rng))?;
         let is_wrong = |equation: &&Equation| equation.sender.is_some() && !encoder.verify_symbol(&equation.symbol);
         let polluters = self.equations.iter().filter(is_wrong).filter_map(|equation| equation.sender).collect();
@@ -262,6 +274,20 @@ mod tests {
     #[test]
     fn polluters_are_left_out_and_named() {
         assert!((0..30).map(|seed| count_needed_symbols(seed, true)).sum::<usize>() <= 30 * 20);
+    }
+
+    /// Each search draws from `rng`, so its position tells whether one ran.
+    #[test]
+    fn short_symbols_of_an_invented_object_rarely_start_a_search() {
+        let (mut rng, mut decoder, mut search_count) = (ChaCha8Rng::seed_from_u64(1), Decoder::default(), 0);
+        for index in FIRST_REPAIR_INDEX..FIRST_REPAIR_INDEX + 1000 {
+            let (kind, data) = (ObjectKind::Plan, vec![rng.random()]);
+            let (symbol, position) =
+                (Symbol { kind, object_tag: [1, 2], source_count: 255, index, data }, rng.get_word_pos());
+            assert!(decoder.add_symbol(None, symbol, &NodeSet::new(), &mut rng).is_none());
+            search_count += usize::from(rng.get_word_pos() != position);
+        }
+        assert!((10..25).contains(&search_count), "{search_count} searches");
     }
 
     #[test]

@@ -5,6 +5,7 @@ use slotledger_crypto::{Aggregate, NodeIndex, NodeSet, Signature};
 
 use slotledger_ledger::Date;
 
+use super::bounds::{NodeIndexes, decode_nodes};
 use super::fields::{node_set, signature};
 use super::{Bid, HashPrefix, Position, Report, SizeClass, Votes, WireError, decode, encode};
 
@@ -70,6 +71,7 @@ pub struct Bulletin {
     /// What it needs next.
     pub position: Position,
     /// A node that it receives well.
+    #[serde(deserialize_with = "decode_nodes")]
     pub relay: Option<NodeIndex>,
     /// The number of nodes that it receives badly. Those with the fewest stand for election.
     pub weak_link_count: u8,
@@ -125,8 +127,10 @@ pub struct Summary {
     /// Their requests, in ascending order of depot.
     pub requests: Vec<SizeClass>,
     /// The reports of nodes that are not ready or name a relay.
+    #[serde(deserialize_with = "decode_nodes")]
     pub reports: Vec<(NodeIndex, Report)>,
     /// Laggards, each with the node that it has named as one that it receives well.
+    #[serde(deserialize_with = "decode_nodes")]
     pub neighbors: Vec<(NodeIndex, NodeIndex)>,
 }
 
@@ -218,7 +222,9 @@ impl Frame {
                 }
                 Self::Forward(chunks)
             }
-            (9, [low_byte, inner @ ..]) if inner.first().is_some_and(|byte| byte >> 4 <= 2) => {
+            (9, [low_byte, inner @ ..])
+                if get_number(*low_byte).are_in_range() && inner.first().is_some_and(|byte| byte >> 4 <= 2) =>
+            {
                 Self::Attributed(get_number(*low_byte), Box::new(Self::from_bytes(inner)?))
             }
             (kind @ 10..=12, &[low_byte, first_tag, second_tag, source_count, ref data @ ..]) => Self::Symbol(Symbol {

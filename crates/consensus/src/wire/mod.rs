@@ -2,14 +2,17 @@
 //!
 //! A frame is one transmission. An object is a plan, a proposal or a segment, and travels as erasure-coded symbols.
 //! Structures are [postcard](https://postcard.jamesmunns.com/wire-format) values, with the field encodings of `fields`.
-//! No decoder panics, and none allocates more than a small multiple of its input.
+//! No decoder panics, and none allocates more than a small multiple of its input. Each refuses a height, a slot or
+//! a node index outside the ranges of `bounds`.
 
+mod bounds;
 pub(crate) mod fields;
 mod frame;
 mod plan;
 mod proposal;
 mod report;
 
+pub use bounds::{MAX_HEIGHT, MAX_SEGMENT_INDEX, MAX_SLOT};
 pub use fields::Votes;
 pub use frame::*;
 pub use plan::*;

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use slotledger_crypto::{NodeIndex, NodeSet, Signature};
 use slotledger_link::GridTime;
 
+use super::bounds::{decode_height, decode_nodes, decode_slot};
 use super::fields::{node_set, signature};
 use super::{HashPrefix, Position, SizeClass, Votes};
 use crate::erasure::ObjectId;
@@ -44,6 +45,7 @@ pub enum Draw {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Bid {
     /// The candidate.
+    #[serde(deserialize_with = "decode_nodes")]
     pub candidate: NodeIndex,
     /// The lottery.
     pub draw: Draw,
@@ -58,6 +60,7 @@ pub struct Claim {
     /// The number of the term.
     pub term: u32,
     /// The slot of the candidate's first plan.
+    #[serde(deserialize_with = "decode_slot")]
     pub start: Slot,
     /// The candidate's pace, from which the trial's length follows.
     pub pace: u16,
@@ -121,6 +124,7 @@ pub enum Section {
         /// The number of blocks in it.
         block_count: u8,
         /// The nodes that send in turn.
+        #[serde(deserialize_with = "decode_nodes")]
         senders: Vec<NodeIndex>,
         /// The number of symbols.
         symbol_count: u16,
@@ -176,12 +180,14 @@ pub enum Section {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Plan {
     /// The signer.
+    #[serde(deserialize_with = "decode_nodes")]
     pub leader: NodeIndex,
     /// The number of slots per rotation.
     pub node_count: u16,
     /// The start of the first window.
     pub start: ShortTime,
     /// The leader's committed height.
+    #[serde(deserialize_with = "decode_height")]
     pub height: u64,
     /// Present until the leader has a lease.
     pub claim: Option<Claim>,
@@ -198,6 +204,7 @@ pub struct Plan {
     /// Whether it does so after a complaint, so that the standby succeeds it.
     pub is_contested: bool,
     /// The relays.
+    #[serde(deserialize_with = "decode_nodes")]
     pub relays: Vec<NodeIndex>,
     /// The symbols of the plan itself.
     pub transfer: Transfer,

@@ -7,6 +7,7 @@ use slotledger_row_codec::RowModel;
 use slotledger_voting::Round;
 
 use super::Votes;
+use super::bounds::{decode_height, decode_nodes, decode_segment_index, decode_slot};
 use super::fields::{CompactAggregate, node_set};
 use crate::timing::Slot;
 
@@ -24,10 +25,13 @@ pub struct Lease {
     /// The number of the term.
     pub term: u32,
     /// The holder.
+    #[serde(deserialize_with = "decode_nodes")]
     pub leader: NodeIndex,
     /// The first slot of the term.
+    #[serde(deserialize_with = "decode_slot")]
     pub start: Slot,
     /// The first slot after the lease.
+    #[serde(deserialize_with = "decode_slot")]
     pub end: Slot,
     /// The holder's recent duration of a round, in slots. The timeouts of this term and the next follow from it.
     pub pace: u16,
@@ -39,6 +43,7 @@ pub struct Lease {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Standby {
     /// The node.
+    #[serde(deserialize_with = "decode_nodes")]
     pub node: NodeIndex,
     /// How often it has been recalled since.
     pub recall_count: u8,
@@ -157,6 +162,7 @@ pub enum Motion {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Proposal {
     /// The first height that the leader has not committed.
+    #[serde(deserialize_with = "decode_height")]
     pub height: u64,
     /// The requested lease.
     pub lease: Lease,
@@ -168,9 +174,12 @@ pub struct Proposal {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Position {
     /// The segment with this index of the checkpoint at this height, or with index 0, the offer to a node at this height.
-    Checkpoint(u64, u32),
+    Checkpoint(
+        #[serde(deserialize_with = "decode_height")] u64,
+        #[serde(deserialize_with = "decode_segment_index")] u32,
+    ),
     /// The block after this height.
-    Chain(u64),
+    Chain(#[serde(deserialize_with = "decode_height")] u64),
 }
 
 /// A committed block, without the height and the hashes that its receiver computes.
@@ -192,6 +201,7 @@ pub enum Segment {
     /// Consecutive blocks. All are encoded under the row model of the first.
     Chain {
         /// The height before the first block.
+        #[serde(deserialize_with = "decode_height")]
         base_height: u64,
         /// Committed blocks. Decoding reserves room for as many as the length claims, so each is boxed.
         blocks: Vec<Box<ServedBlock>>,
@@ -206,8 +216,10 @@ pub enum Segment {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CheckpointSegment {
     /// The position's height.
+    #[serde(deserialize_with = "decode_height")]
     pub height: u64,
     /// The position's index.
+    #[serde(deserialize_with = "decode_segment_index")]
     pub index: u32,
     /// In an offer, an encoded [`Segment::Chain`] with the laggard's next blocks, which resolve its pending entries.
     pub blocks: Vec<u8>,

@@ -97,7 +97,8 @@ pub struct Cluster {
     pub disks: [Disk; NODE_COUNT as usize],
     pub policy: EditingPolicy,
     pub now_us: i64,
-    transmissions: Vec<Transmission>,
+    /// The frames that have not ended yet.
+    pub transmissions: Vec<Transmission>,
     boot_count: u64,
 }
 

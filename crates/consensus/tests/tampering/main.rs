@@ -2,6 +2,7 @@
 
 mod cluster;
 mod edit;
+mod extreme_values;
 mod property;
 
 use arbitrary::Unstructured;

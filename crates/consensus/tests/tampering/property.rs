@@ -4,6 +4,7 @@
 use std::collections::BTreeSet;
 
 use arbitrary::Arbitrary;
+use slotledger_consensus::Node;
 use slotledger_consensus::wire::{Bulletin, Frame, Position};
 use slotledger_core_api::Core;
 use slotledger_ledger::{EncodedEntry, Entry, Line};
@@ -49,7 +50,7 @@ pub enum Rewrite {
     Bulletin([u8; 3], i8, Edits),
 }
 
-fn create_entry(quantity: u64) -> EncodedEntry {
+pub fn create_entry(quantity: u64) -> EncodedEntry {
     Entry::Receive { line: Line { item: 0, quantity, lot: None }, expires_on: None }.encode().unwrap()
 }
 
@@ -87,6 +88,11 @@ pub fn check_tampered_cluster(actions: &[Action]) {
         let frame = cluster.take_next_frame();
         cluster.deliver_frame(&frame, u8::MAX);
     }
+    check_recovery(cluster, submitted);
+}
+
+/// Asserts that the nodes commit one chain, which has each of the depots' `submitted` entries once and no other.
+pub fn check_recovery(mut cluster: Cluster, mut submitted: BTreeSet<(u16, EncodedEntry)>) {
     commit_pending_entries(&mut cluster);
     let chains = cluster.disks.map(|disk| disk.blocks.lock().unwrap().clone());
     let longest_chain = chains.iter().max_by_key(|chain| chain.len()).unwrap();
@@ -101,7 +107,7 @@ pub fn check_tampered_cluster(actions: &[Action]) {
 }
 
 /// Delivers every frame until each node has recovered and has no pending entry.
-fn commit_pending_entries(cluster: &mut Cluster) {
+pub fn commit_pending_entries(cluster: &mut Cluster) {
     let deadline_us = cluster.now_us + RECOVERY_TIMEOUT_US;
     let get_statuses =
         |cluster: &Cluster| Vec::from_iter(cluster.nodes.iter().map(|node| node.get_status(cluster.now_us)));
@@ -128,7 +134,7 @@ fn tamper_with_frame(cluster: &mut Cluster, kind: u8, rewrite: Rewrite, receiver
 /// Returns `None` unless `original` is a frame of `kind`.
 fn rewrite_payload(cluster: &Cluster, original: &Transmission, kind: u8, rewrite: Rewrite) -> Option<Vec<u8>> {
     let node = &cluster.nodes[original.sender];
-    let (link, tolerance_us) = (node.link(), node.timing().get_tolerance_us());
+    let link = node.link();
     let start = link.to_grid(LocalTime(original.start_us))?;
     let body =
         link.peek_body(start, &original.payload).filter(|body| body.first().is_some_and(|byte| byte >> 4 == kind))?;
@@ -145,10 +151,16 @@ fn rewrite_payload(cluster: &Cluster, original: &Transmission, kind: u8, rewrite
             Frame::Bulletin(report.into(), edits.edit_value(bulletin)).to_bytes()
         }
     };
+    Some(seal_body(node, start, &body))
+}
+
+/// Returns the payload of an owner frame or a lent frame that starts at `start`.
+pub fn seal_body(node: &Node, start: GridTime, body: &[u8]) -> Vec<u8> {
+    let (link, tolerance_us) = (node.link(), node.timing().get_tolerance_us());
     let slot = (start + tolerance_us).slot();
-    Some(if start - GridTime::of_slot(slot) <= tolerance_us {
-        link.seal_owner(slot, &body)
+    if start - GridTime::of_slot(slot) <= tolerance_us {
+        link.seal_owner(slot, body)
     } else {
-        link.seal_lent(start, &body)
-    })
+        link.seal_lent(start, body)
+    }
 }

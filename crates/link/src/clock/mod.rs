@@ -181,7 +181,8 @@ impl GridClock {
             grid.tracker.to_grid_us(sample.local_us) - i64::from(sample.slot) * SLOT_US >= MIN_REPLAY_DELAY_US
         });
         let is_live = is_on_own_grid && self.own_grid.is_some_and(|own| own.has_recent_quorum(now_us));
-        if sample.slot >= LAST_SLOT || (may_be_replayed && !is_live) {
+        // No founder starts below the gap, and a time shortly before slot 0 would have the last slot's number.
+        if !(FOUNDING_GAP_SLOTS / 2..LAST_SLOT).contains(&sample.slot) || (may_be_replayed && !is_live) {
             return;
         }
         let grid_id =

@@ -72,3 +72,20 @@ fn beacon_of_radio_format_1_names_its_sender() {
     let senders = network.get_node(0).link.list_foreign_senders(network.get_local_time(0));
     assert_eq!(senders, [(3, ForeignCause::RadioFormat(1))]);
 }
+
+/// A node that has just booted joins the grid of any member's beacon, and times before slot 0 have no slot number.
+#[test]
+fn beacon_of_the_first_slots_starts_no_grid() {
+    for (slot, has_grid) in [(1, false), (36_000, true)] {
+        let (mut network, _) = start_network();
+        let beacon = network.get_node(1).link.seal_beacon(slot);
+        let height = network.stop_node(0);
+        network.start_node(0, height, 0);
+        let now = network.get_local_time(0);
+        let node = network.get_node_mut(0);
+        node.link.open(now, now, &beacon);
+        node.run_jobs(now);
+        node.link.advance(now);
+        assert_eq!(node.link.to_grid(now).is_some(), has_grid, "slot {slot}");
+    }
+}
