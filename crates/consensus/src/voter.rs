@@ -1,7 +1,6 @@
 //! Decides whether this node signs a ballot, and keeps the record that must be on disk first (rules V1 to V6).
 
-use slotledger_crypto::Digest;
-use slotledger_link::LocalTime;
+use slotledger_crypto::{Digest, NodeIndex, NodeSet};
 use slotledger_voting::{ChainRefusal, ChainedVoter, Refusal, Round, Vote};
 
 use crate::ballot::Subject;
@@ -9,11 +8,11 @@ use crate::chain::AttestedBlock;
 use crate::timing::Slot;
 use crate::wire::Objection;
 
-/// The eras that a node accepts above its own grow by one in this time, up to [`FAST_ERA_COUNT`].
-const FAST_ERA_US: i64 = 5_000_000;
-const FAST_ERA_COUNT: i64 = 12;
-/// They also grow by one in this time, without a limit.
-const SLOW_ERA_US: i64 = 300_000_000;
+/// The highest era that every node accepts at a new height. All honest nodes have the same limit, so a leader cannot take
+/// some of them to an era that the others refuse.
+const COMMON_MAX_ERA: u16 = 12;
+/// A round that is this many slots ahead stems from another grid. On one grid, a node accepts rounds one slot ahead.
+const OTHER_GRID_SLOTS: Slot = 10;
 
 /// Returns the round of a proposal in `slot`. On one grid, later proposals thus have higher rounds without any
 /// coordination. `era` needs to rise only if the grid's time has gone back.
@@ -33,15 +32,15 @@ pub enum Abstention {
 /// One node's votes at the height after its last commit.
 pub struct Voter {
     record: ChainedVoter<Digest>,
-    /// When the node reached this height or this grid, and the era of its last vote at that time.
-    start: (LocalTime, Round),
-    /// When it last raised that era.
-    raise_time: LocalTime,
+    /// The highest era that the node accepts, unless its own votes or a notarization need a higher one.
+    max_era: u16,
+    /// The leaders that have proposed in `max_era` or above.
+    limited_leaders: NodeSet,
 }
 
 impl Voter {
-    pub fn new(record: ChainedVoter<Digest>, now: LocalTime) -> Self {
-        Self { record, start: (now, record.get_last_voted_round() >> Slot::BITS), raise_time: now }
+    pub fn new(record: ChainedVoter<Digest>) -> Self {
+        Self { record, max_era: COMMON_MAX_ERA, limited_leaders: NodeSet::new() }
     }
 
     pub fn record(&self) -> ChainedVoter<Digest> {
@@ -55,16 +54,24 @@ impl Voter {
     }
 
     /// Returns whether `round` is low enough that a leader cannot use up the rounds (rule V4).
-    fn admits_round(&self, round: Round, tip: Option<&AttestedBlock>, slot: Slot, now: LocalTime) -> bool {
-        round as Slot <= slot + 1 && round >> Slot::BITS <= self.get_max_era(tip, slot, now).into()
+    fn admits_round(&self, round: Round, tip: Option<&AttestedBlock>, slot: Slot) -> bool {
+        round as Slot <= slot + 1 && round >> Slot::BITS <= self.get_max_era(tip, slot).into()
     }
 
-    /// Returns the highest era in which this node signs a notarize vote.
-    pub fn get_max_era(&self, tip: Option<&AttestedBlock>, slot: Slot, now: LocalTime) -> u16 {
-        let (start_time, start_era) = self.start;
-        let elapsed_us = (now - start_time).max(0);
-        let spare_era_count = (2 + elapsed_us / FAST_ERA_US).min(FAST_ERA_COUNT) + elapsed_us / SLOW_ERA_US;
-        u16::try_from(start_era + spare_era_count as Round).unwrap_or(u16::MAX).max(self.get_min_era(tip, slot))
+    /// Returns the highest era in which this node signs a notarize vote. No vote on the current grid raises it.
+    pub fn get_max_era(&self, tip: Option<&AttestedBlock>, slot: Slot) -> u16 {
+        self.max_era.max(self.get_min_era(tip, slot + OTHER_GRID_SLOTS))
+    }
+
+    /// Records that `leader` has proposed `round`. Once more than `max_faulty` leaders have reached the era limit, an
+    /// honest one has failed there, and the limit rises by one.
+    pub fn record_proposal(&mut self, leader: NodeIndex, round: Round, max_faulty: usize) {
+        if round >> Slot::BITS >= self.max_era.into() {
+            self.limited_leaders.insert(leader);
+        }
+        if self.limited_leaders.len() > max_faulty {
+            (self.max_era, self.limited_leaders) = (self.max_era.saturating_add(1), NodeSet::new());
+        }
     }
 
     /// Records a vote on `subject`, whose first block is at this voter's height. Returns whether the record changed.
@@ -73,18 +80,12 @@ impl Voter {
         subject: &Subject,
         tip: Option<&AttestedBlock>,
         slot: Slot,
-        now: LocalTime,
     ) -> Result<bool, Abstention> {
         let previous_record = self.record;
         let result = match subject {
             Subject::Renew if tip.is_some() => return Err(Abstention::HasNewerTip),
             Subject::Renew => Ok(()),
-            &Subject::Notarize { round, .. } if !self.admits_round(round, tip, slot, now) => {
-                // Other nodes may have voted in that era, and then no lower one has a quorum.
-                if round >> Slot::BITS > self.get_max_era(tip, slot, now).into() && now - self.raise_time >= FAST_ERA_US
-                {
-                    (self.start.1, self.raise_time) = (self.start.1 + 2, now);
-                }
+            &Subject::Notarize { round, .. } if !self.admits_round(round, tip, slot) => {
                 return Err(Abstention::Objection(Objection::Ineligible));
             }
             Subject::Notarize { round, block, original } => {
@@ -113,5 +114,36 @@ impl Voter {
             }
             ChainRefusal::OtherChild | ChainRefusal::CommitteeChange => Abstention::Objection(Objection::OtherChild),
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use slotledger_voting::Vote;
+
+    use super::*;
+
+    fn create_voter(era: u16, slot: Slot) -> Voter {
+        let mut record = ChainedVoter::default();
+        record.notarize(Vote { round: compose_round(era, slot), value: Digest::default() }, None).unwrap();
+        Voter::new(record)
+    }
+
+    #[test]
+    fn only_a_vote_on_a_later_grid_raises_the_own_limit() {
+        assert_eq!(create_voter(COMMON_MAX_ERA, 501).get_max_era(None, 500), COMMON_MAX_ERA);
+        assert_eq!(create_voter(COMMON_MAX_ERA, 36_500).get_max_era(None, 500), COMMON_MAX_ERA + 1);
+    }
+
+    #[test]
+    fn limit_rises_only_after_more_than_f_leaders_have_reached_it() {
+        let mut voter = create_voter(0, 1);
+        for leader in (0..2).cycle().take(100) {
+            voter.record_proposal(leader, compose_round(u16::MAX, 1), 2);
+        }
+        voter.record_proposal(2, compose_round(COMMON_MAX_ERA - 1, 1), 2);
+        assert_eq!(voter.get_max_era(None, 500), COMMON_MAX_ERA);
+        voter.record_proposal(2, compose_round(COMMON_MAX_ERA, 1), 2);
+        assert_eq!(voter.get_max_era(None, 500), COMMON_MAX_ERA + 1);
     }
 }

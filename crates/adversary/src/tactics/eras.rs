@@ -18,12 +18,12 @@ fn get_majority(coalition: &Coalition) -> NodeSet {
     coalition.honest_nodes.iter().take(honest_count).chain(coalition.members.iter()).collect()
 }
 
-/// As leader, shows only the separated nodes a proposal in the next era, and then idles.
+/// As leader, shows only the separated nodes a proposal in the highest era, and then idles.
 pub struct RaiseEra;
 
 impl Tactic for RaiseEra {
     fn edit_proposal(&mut self, context: &LeaderContext, _: &mut Coalition, proposal: &mut Proposal) {
-        let (view, round) = (context.chain.view(), compose_round(context.max_era - 1, context.start.slot()));
+        let (view, round) = (context.chain.view(), compose_round(context.max_era, context.start.slot()));
         if let Some(tip) = view.tip() {
             proposal.motion = Motion::Amend(round, get_hash_prefix(&tip.candidate.hash()), tip.attestation);
         } else if let Some(model) = view.get_model(proposal.height) {

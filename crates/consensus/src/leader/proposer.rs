@@ -80,7 +80,9 @@ impl Proposer {
         let view = context.chain.view();
         let get_model =
             |parent: &Ledger| view.get_model(parent.height() + 1).expect("the next two heights have models");
-        self.last_round = compose_round(self.era, context.start.slot()).max(self.last_round + 1);
+        // The voters' limit starts again at each height.
+        self.era = self.era.min(context.max_era);
+        self.last_round = compose_round(self.era, context.start.slot().max(self.last_round as Slot + 1));
         if let Some(AttestedBlock { candidate, attestation }) = self.find_amendment(context).cloned() {
             self.amendment = None;
 

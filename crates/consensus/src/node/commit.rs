@@ -43,7 +43,7 @@ impl Node {
 
     /// Moves the other components to the chain's new height.
     pub(super) fn follow_ledger(&mut self, is_committee_changed: bool) {
-        self.voter = Voter::new(Default::default(), self.now);
+        self.voter = Voter::new(Default::default());
         self.health.record_commit(self.now);
         self.dissemination.discard_segments();
         self.link.follow_ledger(self.chain.ledger(), self.now);

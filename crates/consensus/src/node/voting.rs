@@ -136,7 +136,10 @@ impl Node {
             // The lock is stored with the tip as its proof, and the block may have become the next one only now.
             self.chain.offer_tip(block);
         }
-        match self.voter.record_vote(&ballot.subject, self.chain.view().tip(), slot, self.now) {
+        if let Subject::Notarize { round, .. } = ballot.subject {
+            self.voter.record_proposal(ballot.lease.leader, round, ballot.base.committee().max_faulty());
+        }
+        match self.voter.record_vote(&ballot.subject, self.chain.view().tip(), slot) {
             Ok(true) => Ok(self.save_voting_state()),
             Ok(false) => Ok(self.voting_write_id),
             Err(Abstention::HasNewerTip) => Err(self.describe_lead(ballot.base.height())),

@@ -1,7 +1,7 @@
 //! Rounds, locks and children.
 
 use slotledger_consensus::compose_round;
-use slotledger_consensus::wire::Origin;
+use slotledger_consensus::wire::{Objection, Origin, Progress};
 use slotledger_crypto::Scheme;
 use slotledger_ledger::{Operation, Proposal};
 
@@ -56,6 +56,34 @@ fn one_proposal_cannot_exhaust_the_rounds() {
         assert_eq!(script.poll_notarize(&block, round), INELIGIBLE, "round {round}");
     }
     assert_eq!(script.poll_notarize(&block, 1), Ok(()));
+}
+
+/// Makes [`LEADER`] propose ever higher eras for `duration_slots`.
+fn raise_era(script: &mut Script, duration_slots: u32) {
+    let [block, _] = Script::create_siblings(&script.get_ledger());
+    let (end_slot, mut era) = (script.host.get_time().slot() + duration_slots, 0);
+    while script.host.get_time().slot() < end_slot {
+        script.ensure_lease();
+        era += u16::from(script.poll_notarize(&block, compose_round(era + 1, script.host.get_time().slot())).is_ok());
+    }
+}
+
+/// The other honest nodes have seen none of these proposals, and an honest leader needs their votes and the target's.
+#[test]
+fn a_leader_cannot_take_a_voter_to_an_era_that_others_refuse() {
+    let mut script = Script::new();
+    raise_era(&mut script, 1200);
+    script.restart_into_stall();
+    let [block, _] = Script::create_siblings(&script.get_ledger());
+    let Err(Progress::Refusing(Objection::StaleRound(era))) = script.poll_notarize(&block, 1) else {
+        panic!("the target names no era");
+    };
+    assert!(era > 1, "the target is in era {era}");
+    for mut script in [script, Script::new()] {
+        let [block, _] = Script::create_siblings(&script.get_ledger());
+        assert_eq!(script.poll_notarize(&block, compose_round(era, script.host.get_time().slot())), Ok(()));
+        assert_eq!(script.poll_notarize(&block, compose_round(era + 1, script.host.get_time().slot())), INELIGIBLE);
+    }
 }
 
 #[test]
