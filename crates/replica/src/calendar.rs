@@ -2,18 +2,23 @@
 //!
 //! A host without a clock chip loses the time during which it is off. So nodes tell each other only dates that they
 //! have *witnessed*, on a clock that kept running, and never pass on a date that they were told.
+//!
+//! Those dates arrive in bulletins, which any member can forge. So they only confirm or contradict a date that rests on
+//! this depot's own clocks or on committed reports.
 
 use std::collections::BTreeMap;
 use std::fmt;
 
 use slotledger_core_api::PeerStatus;
 use slotledger_crypto::NodeIndex;
-use slotledger_ledger::{Committee, Date, DepotCalendar};
+use slotledger_ledger::{Date, DepotCalendar, Ledger};
 
 /// A device's or a peer's date counts for this long after it was last heard.
 const WITNESS_TIMEOUT_US: i64 = 600_000_000;
-/// The time for which a node listens for a contradiction before it believes fewer than `f + 1` witnesses.
+/// The time for which a node listens for a contradiction before it follows other depots to the next day.
 const LISTENING_US: i64 = 120_000_000;
+/// After a change of the ledger's date, a node follows no other depots for this long, so that their steps do not add up.
+const MIN_STEP_INTERVAL_US: i64 = 12 * 3_600_000_000;
 /// A clock that is a day off raises the alarm only after this long, since no two clocks pass midnight together.
 const ALARM_DELAY_US: i64 = 1_800_000_000;
 
@@ -58,9 +63,10 @@ pub(crate) struct Dates {
 
 pub(crate) struct Calendar {
     host_calendar: DepotCalendar,
-    /// The ledger's date on the disk at the boot.
-    boot_date: Date,
-    first_estimate_us: Option<i64>,
+    /// The ledger's date at the last estimate, or on the disk at the boot.
+    ledger_date: Date,
+    /// The monotonic time from which this node may follow other depots to the next day.
+    step_time_us: Option<i64>,
     /// Each token holder's last device time, and the monotonic time at which it arrived.
     device_times: BTreeMap<String, (u64, i64)>,
     disagreement_start_us: Option<i64>,
@@ -71,8 +77,8 @@ impl Calendar {
     pub fn new(boot_date: Date) -> Self {
         Self {
             host_calendar: DepotCalendar::default(),
-            boot_date,
-            first_estimate_us: None,
+            ledger_date: boot_date,
+            step_time_us: None,
             device_times: BTreeMap::new(),
             disagreement_start_us: None,
             alarm: None,
@@ -87,13 +93,8 @@ impl Calendar {
         self.alarm.as_ref()
     }
 
-    pub fn estimate_dates(
-        &mut self,
-        ledger_date: Date,
-        committee: &Committee,
-        peers: &[PeerStatus],
-        clock: HostClock,
-    ) -> Dates {
+    pub fn estimate_dates(&mut self, ledger: &Ledger, peers: &[PeerStatus], clock: HostClock) -> Dates {
+        let (ledger_date, committee) = (ledger.date(), ledger.committee());
         let (now_us, unix_seconds) = (clock.monotonic_us, (clock.unix_ms / 1000) as i64);
         let clock_date = self.host_calendar.estimate_date(ledger_date, unix_seconds, now_us);
         let is_credible =
@@ -103,21 +104,19 @@ impl Calendar {
             .iter()
             .filter(|peer| committee.members().contains(peer.depot) && peer.heard_age_us < Some(WITNESS_TIMEOUT_US));
         let peer_dates = Vec::from_iter(members.filter_map(|peer| Some((peer.depot, peer.date?))));
-        let mut witness_dates = Vec::from_iter(peer_dates.iter().map(|(_, date)| *date).filter(is_credible));
-        witness_dates.sort_unstable();
+        let is_witnessed = |date: &Date| peer_dates.iter().any(|(_, peer_date)| peer_date == date);
 
         let wall_date = clock.is_continuous.then_some(Date::from_unix_seconds(unix_seconds));
         let witnessed = device_dates.iter().copied().filter(is_credible).min().or(wall_date.filter(is_credible));
-        let has_listened = now_us - *self.first_estimate_us.get_or_insert(now_us) >= LISTENING_US;
+        if std::mem::replace(&mut self.ledger_date, ledger_date) != ledger_date {
+            self.step_time_us = Some(now_us + MIN_STEP_INTERVAL_US);
+        }
+        let may_step = now_us >= *self.step_time_us.get_or_insert(now_us + LISTENING_US);
         let learned_date = match witnessed {
             // One wrong device must not expire this depot's lots.
-            Some(date) => witness_dates.contains(&date).then_some(date),
-            None => {
-                // Fewer witnesses may all be hostile, so they are believed only for one night per boot.
-                let unanimous_date =
-                    witness_dates.first().filter(|&&date| has_listened && date <= self.boot_date.add_days(1));
-                witness_dates.iter().nth_back(committee.max_faulty()).or(unanimous_date).copied()
-            }
+            Some(date) => Some(date).filter(is_witnessed),
+            None => find_reported_next_day(ledger, &peer_dates)
+                .filter(|date| may_step && is_credible(date) && !is_witnessed(&ledger_date)),
         };
         let own = learned_date.unwrap_or(clock_date);
         let local_dates = device_dates.into_iter().chain(wall_date.filter(|&date| date > ledger_date));
@@ -156,6 +155,15 @@ impl Calendar {
         }
         self.alarm = is_due.then_some(alarm);
     }
+}
+
+/// Returns the day after the ledger's date, if more than `f` of the witnesses with `peer_dates` have committed a report of
+/// it. A later date moves the ledger only if half of the depots have it on their own clocks or devices.
+fn find_reported_next_day(ledger: &Ledger, peer_dates: &[(NodeIndex, Date)]) -> Option<Date> {
+    let next_day = ledger.date().add_days(1);
+    let reporters =
+        peer_dates.iter().filter(|&&(depot, date)| date == next_day && ledger.get_date_report(depot) == Some(date));
+    (reporters.count() > ledger.committee().max_faulty()).then_some(next_day)
 }
 
 #[cfg(test)]

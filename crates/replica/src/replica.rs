@@ -138,7 +138,7 @@ impl Replica {
             return Ok(None);
         }
         let (ledger, now_us) = (&*view.ledger, clock.monotonic_us);
-        let dates = self.calendar.estimate_dates(ledger.date(), ledger.committee(), &status.peers, clock);
+        let dates = self.calendar.estimate_dates(ledger, &status.peers, clock);
         self.date_wait = match self.date_wait {
             _ if dates.own <= ledger.date() => DateWait::Ended,
             DateWait::Unchecked => DateWait::Waiting { date: dates.own, deadline_us: now_us + DATE_TIMEOUT_US },

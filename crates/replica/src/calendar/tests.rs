@@ -11,6 +11,10 @@ struct Cluster {
     ledger: Ledger,
     start_date: Date,
     calendars: Vec<Calendar>,
+    /// The depots that are off, and in whose windows a member forges bulletins with the liars' date.
+    forged_depots: Vec<NodeIndex>,
+    /// The depots that witness and report this many days after the ledger's date, whatever that is.
+    liars: (Vec<NodeIndex>, u16),
 }
 
 impl Cluster {
@@ -19,7 +23,13 @@ impl Cluster {
         let parameters =
             GenesisParameters { catalog: Catalog::create_sample(), ..GenesisParameters::new(Vec::new(), public_keys) };
         let ledger = Ledger::new(&Genesis::from_parameters(parameters).unwrap());
-        Self { start_date: ledger.date(), ledger, calendars: Vec::new() }
+        Self {
+            start_date: ledger.date(),
+            ledger,
+            calendars: Vec::new(),
+            forged_depots: Vec::new(),
+            liars: (Vec::new(), 1),
+        }
     }
 
     fn to_unix_ms(&self, day: u64) -> u64 {
@@ -42,7 +52,14 @@ impl Cluster {
             let clock =
                 HostClock { unix_ms, monotonic_us: minute * 60_000_000, is_continuous: continuous_day.is_some() };
             peers[index].date = None;
-            let dates = self.calendars[index].estimate_dates(ledger.date(), ledger.committee(), &peers, clock);
+            let false_date = ledger.date().add_days(self.liars.1);
+            let dates = if self.forged_depots.contains(&depot) {
+                Dates { own: ledger.date(), witnessed: Some(false_date) }
+            } else if self.liars.0.contains(&depot) {
+                Dates { own: false_date, witnessed: Some(false_date) }
+            } else {
+                self.calendars[index].estimate_dates(ledger, &peers, clock)
+            };
             peers[index].date = dates.witnessed;
             if let Some(entry) = ledger.create_date_report(depot, dates.own) {
                 let block = Block { height: ledger.height() + 1, batches: vec![Batch { depot, entries: vec![entry] }] };
@@ -58,19 +75,37 @@ impl Cluster {
 }
 
 #[test]
-fn depots_that_are_off_every_night_learn_the_date_from_one_running_peer() {
+fn depots_that_are_off_every_night_learn_the_date_from_more_than_f_witnesses() {
     let mut cluster = Cluster::new();
     for day in 0..=30 {
-        assert_eq!((cluster.run_morning(&[day], day / 2, &[]), cluster.count_alarms()), (day, 0));
+        assert_eq!((cluster.run_morning(&[day], day / 2, &[day, day]), cluster.count_alarms()), (day, 0));
     }
 }
 
 #[test]
-fn long_outage_raises_the_alarm_until_more_than_f_depots_witness_the_date() {
+fn long_outage_raises_the_alarm_until_half_of_the_depots_witness_the_date() {
     let mut cluster = Cluster::new();
     assert_eq!((cluster.run_morning(&[15], 0, &[15]), cluster.count_alarms()), (0, 7));
-    assert_eq!((cluster.run_morning(&[15], 0, &[15, 15]), cluster.count_alarms()), (15, 0));
-    assert_eq!(cluster.run_morning(&[], 0, &[40, 40, 40]), 40);
+    assert_eq!((cluster.run_morning(&[15], 0, &[15, 15]), cluster.count_alarms()), (0, 7));
+    assert_eq!((cluster.run_morning(&[15], 0, &[15, 15, 15]), cluster.count_alarms()), (15, 0));
+    assert_eq!(cluster.run_morning(&[], 0, &[40, 40, 40, 40]), 40);
+}
+
+#[test]
+fn f_liars_do_not_move_the_date_by_restarts_or_by_forged_bulletins() {
+    for (lead_days, forged_depots) in [1, 92].into_iter().flat_map(|days| [(days, vec![]), (days, vec![2])]) {
+        let mut cluster = Cluster { forged_depots, liars: (vec![0, 1], lead_days), ..Cluster::new() };
+        assert_eq!([(); 3].map(|()| cluster.run_morning(&[], 0, &[])), [0; 3], "{lead_days} days ahead");
+    }
+}
+
+#[test]
+fn minority_of_devices_moves_the_date_by_at_most_one_uncontradicted_day() {
+    for device_days in [&[40, 40, 60, 0][..], &[40, 40, 40], &[1, 1, 1, 0]] {
+        assert_eq!(Cluster::new().run_morning(&[], 0, device_days), 0, "{device_days:?}");
+    }
+    let mut cluster = Cluster { liars: (vec![0, 1], 1), ..Cluster::new() };
+    assert_eq!(cluster.run_morning(&[], 0, &[2, 1]), 1);
 }
 
 #[test]
