@@ -82,10 +82,11 @@ fn beacon_of_the_first_slots_starts_no_grid() {
         let height = network.stop_node(0);
         network.start_node(0, height, 0);
         let now = network.get_local_time(0);
-        let node = network.get_node_mut(0);
-        node.link.open(now, now, &beacon);
-        node.run_jobs(now);
-        node.link.advance(now);
-        assert_eq!(node.link.to_grid(now).is_some(), has_grid, "slot {slot}");
+        let link = &mut network.get_node_mut(0).link;
+        link.open(now, now, &beacon);
+        while let Some(job) = link.poll_job() {
+            link.handle_computed(now, (job.work)());
+        }
+        assert_eq!(link.to_grid(now).is_some(), has_grid, "slot {slot}");
     }
 }
