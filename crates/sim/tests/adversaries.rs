@@ -151,14 +151,18 @@ fn aimed_babbler_hits_its_victim_within_its_airtime_share() {
 #[test]
 fn leader_that_claims_a_later_height_is_replaced() {
     let base = Scenario { node_count: 31, duration_us: 150 * SECOND_US, ..create_scenario(Vec::new()) };
-    let mut simulation = Simulation::new(&base, &create_settings(1)).unwrap();
-    simulation.run_until(FROM_S * SECOND_US - 1);
-    let leader = simulation.get_status(0).unwrap().0.leader.unwrap();
+    let get_leader = |seed| {
+        let mut simulation = Simulation::new(&base, &create_settings(seed)).unwrap();
+        simulation.run_until(FROM_S * SECOND_US - 1);
+        (seed, simulation.get_status(0).unwrap().0.leader.unwrap())
+    };
+    // Only these leaders can have both ranks in a coalition of ten.
+    let (seed, leader) = (1..).map(get_leader).find(|(_, leader)| (2..=21).contains(leader)).unwrap();
     for rank in [0, 2] {
         let nodes = Vec::from_iter((0..rank).chain(leader..31).take(10));
         assert_eq!((nodes.len(), nodes[usize::from(rank)]), (10, leader));
         let faults = vec![create_fault(FaultKind::Byzantine(Strategy::Garbage), &nodes, FROM_S, UNTIL_S)];
-        let record = simulate(&Scenario { faults, ..base.clone() }, &create_settings(1)).unwrap().record;
+        let record = simulate(&Scenario { faults, ..base.clone() }, &create_settings(seed)).unwrap().record;
         let honest_node = (0..31).find(|node| !nodes.contains(node)).unwrap();
         let block_count = count_blocks(&record, honest_node);
         assert!(record.metadata.extra["leader_change_count"].as_u64().unwrap() >= 1, "rank {rank}");

@@ -4,7 +4,8 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 use slotledger_consensus::schedule::Duty;
 use slotledger_consensus::wire::{
-    Bulletin, DETAIL_COUNT, Frame, Objection, Position, Progress, Reception, Report, SizeClass, truncate_detail,
+    Bulletin, DETAIL_COUNT, Frame, MAX_HEIGHT, Objection, Position, Progress, Reception, Report, SizeClass,
+    truncate_detail,
 };
 
 use super::{Content, Context, Tactic, Turn};
@@ -128,7 +129,7 @@ impl Tactic for FalseReports {
                         (Progress::Downloading(index), Some(checkpoint)) => {
                             Position::Checkpoint(checkpoint.height(), index.into())
                         }
-                        (Progress::Ahead(_), _) => Position::Chain(u64::MAX),
+                        (Progress::Ahead(_), _) => Position::Chain(MAX_HEIGHT),
                         _ => Position::Chain(0),
                     };
                 }
