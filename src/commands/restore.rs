@@ -2,17 +2,17 @@
 
 use std::path::PathBuf;
 
-use slotledger_node::{Config, RestoreSummary, restore};
+use slotledger_node::{Config, Loss, RestoreSummary, restore, restore_with_loss};
 use slotledger_records::archive::CertificateCheck;
 
 use super::report::open_archive;
 use super::verify::verify_archive_file;
-use crate::output::{print_json, print_line};
+use crate::output::{print_diagnostic, print_json, print_line};
 use crate::progress::create_progress_bar;
 
 /// Bring a new or long-absent node up to date from an archive
 ///
-/// It also fills the gaps that a checkpoint left in the node's history. Stop the node first. When it starts, it fetches the blocks after the archive over the radio.
+/// It rebuilds the node's database, which also fills the gaps that a checkpoint left and repairs damage. Stop the node first. When it starts, it fetches the blocks after the archive over the radio.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The output of `export archive`
@@ -21,6 +21,9 @@ pub struct Arguments {
     /// The node's configuration file
     #[arg(long = "config", value_name = "FILE")]
     config_path: PathBuf,
+    /// Continue although submissions or votes are damaged. Clients must then submit the lost entries again
+    #[arg(long)]
+    accept_loss: bool,
     /// Print the heights as JSON
     #[arg(long)]
     json: bool,
@@ -38,14 +41,21 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             Err(error) => vec![Err(error)],
         }
     });
-    let summary = restore(&config, blocks)?;
+    let (summary, loss) =
+        if arguments.accept_loss { restore_with_loss(&config, blocks)? } else { (restore(&config, blocks)?, None) };
     drop(bar);
+    if let Some(Loss { causes, copy_directory }) = loss {
+        let (causes, copy_directory) = (causes.join("; "), copy_directory.display());
+        print_diagnostic(format!("warning: data was lost: {causes}. The damaged files are in {copy_directory}"));
+    }
     if arguments.json {
         return print_json(&summary);
     }
     let RestoreSummary { previous_height, height, filled_block_count } = summary;
     if filled_block_count > 0 {
-        print_line(format!("{filled_block_count} blocks were stored in gaps of the node's history"))?;
+        print_line(format!(
+            "{filled_block_count} blocks were stored in gaps of the node's history or over damaged ones"
+        ))?;
     }
     print_line(format!("the node's height was {previous_height} and is now {height}"))
 }

@@ -1,4 +1,4 @@
-//! Serves the core's reads of committed blocks and checkpoints. A failed read stops the node.
+//! Serves the core's reads of committed blocks and checkpoints. A failed read of a block stops the node.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -31,7 +31,7 @@ impl BlockStore for CoreBlockStore {
     }
 
     fn read_state_stream(&self, height: u64, range: Range<usize>) -> Option<Vec<u8>> {
-        self.report_if_failed(self.checkpoints.read_stream(height, range))?
+        self.checkpoints.read_stream(height, range)
     }
 
     fn get_committee_change(&self, height: u64) -> Option<CommitteeChange> {

@@ -10,6 +10,7 @@
 mod block_store;
 mod commit_log;
 mod config;
+mod descriptors;
 mod diagnosis;
 mod driver;
 mod error;
@@ -31,7 +32,7 @@ mod write_queue;
 pub use config::{Config, ConfigError, Limits, Token};
 pub use error::NodeError;
 pub use link::{DirectLink, Link};
-pub use restore::{RestoreError, RestoreSummary, restore};
+pub use restore::{Loss, RestoreError, RestoreSummary, restore, restore_with_loss};
 pub use runtime::{Server, run, wait_for_signal};
 pub use slotledger_http_api::{Role, decode_history};
 pub use storage::{StorageError, StorageFault};

@@ -3,21 +3,24 @@
 use std::thread::{Scope, ScopedJoinHandle};
 use std::time::{Duration, Instant};
 
+use slotledger_core_api::CertifiedState;
 use slotledger_ledger::CertifiedBlock;
 use slotledger_replica::{ChainStep, Gap, View, WriteBatch};
 
 use crate::commit_log::CommitLog;
 use crate::error::NodeError;
 use crate::shared::Shared;
-use crate::storage::{SnapshotSchedule, Writer, write_snapshot};
+use crate::storage::{SnapshotSchedule, StorageError, StorageFault, Writer, write_snapshot};
 use crate::threads::spawn_thread;
 
 /// The longest time for which an idle node overlooks that its data directory was removed.
 const FILE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+const DESCRIPTOR_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Persister {
     pub writer: Writer,
     pub snapshot_schedule: SnapshotSchedule,
+    pub due_checkpoint: Option<Box<CertifiedState>>,
     pub commit_log: Option<CommitLog>,
 }
 
@@ -29,26 +32,27 @@ impl Persister {
         scope: &'scope Scope<'scope, '_>,
     ) -> Result<(), NodeError> {
         let mut snapshot_thread: Option<ScopedJoinHandle<()>> = None;
-        let (mut checkpoint_thread, mut due_checkpoint) = (None::<ScopedJoinHandle<()>>, None);
+        let mut checkpoint_thread: Option<ScopedJoinHandle<()>> = None;
         while let Some(mut batch) = shared.write_queue.take_batch(FILE_CHECK_INTERVAL) {
             if batch.is_empty() {
                 self.writer.check_files()?;
+            } else {
+                self.due_checkpoint = batch.checkpoint.take().or(self.due_checkpoint.take());
+                self.persist_batch(shared, batch)?;
+                self.writer.run_due_wal_checkpoint()?;
+            }
+            if checkpoint_thread.as_ref().is_some_and(|thread| !thread.is_finished()) {
                 continue;
             }
-            due_checkpoint = batch.checkpoint.take().or(due_checkpoint);
-            self.persist_batch(shared, batch)?;
-            self.writer.run_due_wal_checkpoint()?;
-            if checkpoint_thread.as_ref().is_none_or(ScopedJoinHandle::is_finished)
-                && let Some(state) = due_checkpoint.take()
-            {
-                let task = move || Ok(shared.checkpoints.write_state(&state)?);
+            // No snapshot passes an unwritten checkpoint, so that the replay after a crash finds its state.
+            if let Some(state) = self.due_checkpoint.take() {
+                let task = move || write_cache_file(shared, || shared.checkpoints.write_state(&state));
                 checkpoint_thread = spawn_thread(scope, "checkpoint", &shared.failures, task);
-            }
-            if snapshot_thread.as_ref().is_none_or(ScopedJoinHandle::is_finished)
+            } else if snapshot_thread.as_ref().is_none_or(ScopedJoinHandle::is_finished)
                 && self.snapshot_schedule.take_due_snapshot()
             {
                 let ledger = shared.view.borrow().ledger.clone();
-                let task = move || Ok(write_snapshot(&shared.config.data_dir, &ledger)?);
+                let task = move || write_cache_file(shared, || write_snapshot(&shared.config.data_dir, &ledger));
                 snapshot_thread = spawn_thread(scope, "snapshot", &shared.failures, task);
             }
         }
@@ -59,7 +63,7 @@ impl Persister {
         // The transaction that opens a gap is the commit point, so the state must be durable before it.
         for step in &batch.chain_steps {
             if let ChainStep::Install(installation) = step {
-                shared.checkpoints.write_state(&installation.state)?;
+                write_cache_file(shared, || shared.checkpoints.write_state(&installation.state))?;
             }
         }
         let start = Instant::now();
@@ -93,5 +97,18 @@ impl Persister {
             shared.view.send_modify(|view| view.apply_batch(batch));
         }
         Ok(())
+    }
+}
+
+/// Runs `write_file`, and repeats it while no file descriptor is free.
+fn write_cache_file(shared: &Shared, write_file: impl Fn() -> Result<(), StorageError>) -> Result<(), NodeError> {
+    loop {
+        match write_file() {
+            Err(StorageError { cause: StorageFault::DescriptorLimit, .. }) if !shared.write_queue.is_closed() => {
+                tracing::warn!("too many files are open to write a checkpoint or snapshot; retrying");
+                std::thread::sleep(DESCRIPTOR_RETRY_INTERVAL);
+            }
+            result => return Ok(result?),
+        }
     }
 }

@@ -1,15 +1,20 @@
-//! Adds the blocks from an archive that a stopped node's data directory lacks.
+//! Rebuilds a stopped node's database from an archive and from what is intact in the old database.
+//!
+//! Only the submissions and the votes are copied. Every other table follows from executing the blocks from height 1.
 
-use slotledger_core_api::{CHECKPOINT_INTERVAL_BLOCKS, CertifiedState, Commit, PendingQueue};
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use slotledger_core_api::{CertifiedState, Commit, PendingQueue, Resolution, Ticket};
 use slotledger_crypto::Scheme;
-use slotledger_ledger::{CertifiedBlock, Ledger};
-use slotledger_replica::{ChainStep, Store, WriteBatch};
+use slotledger_ledger::{CertifiedBlock, EncodedEntry, Ledger};
+use slotledger_replica::{ChainStep, Gap, Submission, SubmissionState, WriteBatch};
 
 use crate::config::{Config, ConfigError};
-use crate::storage::{Reader, Storage, StorageError, write_snapshot};
+use crate::storage::{Checkpoints, OldDatabase, Reader, Replacement, StorageError, Writer, write_snapshot};
 
-/// The blocks plus entries of one transaction, which costs one sync and one signature check.
-const BATCH_SIZE: usize = 20_000;
+/// The submissions, or the blocks plus entries, of one transaction, which costs one sync and one signature check.
+const BATCH_SIZE: usize = 5_000;
 
 /// The heights of the data directory before and after [`restore`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
@@ -22,7 +27,17 @@ pub struct RestoreSummary {
     pub filled_block_count: u64,
 }
 
-/// The reason why [`restore`] stopped. The blocks that it stored until then are certified and stay.
+/// The data that [`restore_with_loss`] could not keep.
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize)]
+pub struct Loss {
+    /// What was damaged.
+    pub causes: Vec<String>,
+    /// The directory that has a copy of the damaged database.
+    pub copy_directory: PathBuf,
+}
+
+/// The reason why [`restore`] stopped. The node has its old database or, after a [`StorageError`], possibly the whole
+/// new one.
 #[derive(Debug, thiserror::Error)]
 pub enum RestoreError<E> {
     /// The genesis file is unusable.
@@ -34,9 +49,21 @@ pub enum RestoreError<E> {
     /// The source of the blocks failed.
     #[error(transparent)]
     Source(E),
-    /// The data directory's block at this height is damaged, and the source ends before it.
-    #[error("block {0} of the data directory is damaged, and the archive ends before it; restore a later archive")]
+    /// The data directory has reached this height but lacks its block, and the source ends before it.
+    #[error(
+        "block {0} of the data directory is damaged or in a gap, and the archive ends before it; restore a later archive"
+    )]
     DamagedBlock(u64),
+    /// The source and the data directory have different blocks at or below this height.
+    #[error("the archive is of another history than the node's: they differ at or before block {0}")]
+    OtherHistory(u64),
+    /// Data that no archive has is damaged or missing.
+    #[error(
+        "no archive can repair this damage: {}. Nothing was changed. With --accept-loss, restore keeps all that is \
+         intact and a copy of the damaged files",
+        .0.join("; ")
+    )]
+    Loss(Vec<String>),
     /// A block does not extend the chain or is not certified.
     #[error("block {height} is invalid: {cause}")]
     InvalidBlock {
@@ -47,84 +74,221 @@ pub enum RestoreError<E> {
     },
 }
 
-/// Executes and stores those of `blocks` that are above the height of `config`'s data directory, in its gaps or
-/// damaged there. Filling a gap or replacing a block executes the blocks from height 1.
+/// Replaces the database of `config` by one that has every block of the old one and of `blocks`, and no gap. It changes
+/// nothing unless both are of one history and the old database has all its submissions and votes.
 ///
 /// The hash chain links each block to a later one whose certificate is checked: the last of its transaction, or one
-/// that changes the committee or is a checkpoint. The other certificates are stored unchecked.
+/// that changes the committee or is a checkpoint. The caller must have verified the other certificates of `blocks`.
 pub fn restore<E>(
     config: &Config,
     blocks: impl IntoIterator<Item = Result<CertifiedBlock, E>>,
 ) -> Result<RestoreSummary, RestoreError<E>> {
-    let genesis = config.load_genesis()?;
-    let Storage { mut writer, mut ledger, checkpoints, .. } = Storage::open(&config.data_dir, &genesis, config.index)?;
-    let reader = Reader::open(&config.data_dir)?;
-    let gaps = reader.get_gaps()?;
-    let pending_entries = reader.get_pending_submissions()?.into_iter().map(|pending| (pending.ticket, pending.entry));
-    let mut queue = PendingQueue::new(config.index, &ledger, pending_entries, reader.is_last_sender()?);
-    // The submissions that are still pending were accepted after the gaps.
-    let mut gap_queue = PendingQueue::new(config.index, &ledger, [], false);
-    let previous_height = ledger.height();
-    let mut damaged_heights = reader.list_damaged_heights(previous_height)?;
-    if !gaps.is_empty() || !damaged_heights.is_empty() {
-        ledger = Ledger::new(&genesis);
+    Ok(rebuild_database(config, blocks, false)?.0)
+}
+
+/// Like [`restore`], but continues without the submissions and votes that are damaged or missing.
+pub fn restore_with_loss<E>(
+    config: &Config,
+    blocks: impl IntoIterator<Item = Result<CertifiedBlock, E>>,
+) -> Result<(RestoreSummary, Option<Loss>), RestoreError<E>> {
+    rebuild_database(config, blocks, true)
+}
+
+fn rebuild_database<E>(
+    config: &Config,
+    blocks: impl IntoIterator<Item = Result<CertifiedBlock, E>>,
+    accepts_loss: bool,
+) -> Result<(RestoreSummary, Option<Loss>), RestoreError<E>> {
+    let (genesis, directory) = (config.load_genesis()?, &config.data_dir);
+    let mut old_database = OldDatabase::open(directory, &genesis, config.index)?;
+    let (replacement, mut writer) = Replacement::create(directory, &genesis, config.index)?;
+    let voting_state = old_database.read_voting_state()?;
+    let submissions = copy_submissions(&mut old_database, &mut writer)?;
+    let causes = old_database.losses.clone();
+    if !causes.is_empty() && !accepts_loss {
+        return Err(RestoreError::Loss(causes));
     }
-    let (start_height, mut filled_block_count, mut checkpoint) = (ledger.height(), 0, None);
-    let scheme = Scheme::bls();
-    let mut blocks = blocks
-        .into_iter()
-        .skip_while(|block| block.as_ref().is_ok_and(|block| block.block.height <= start_height))
-        .peekable();
-    let (mut batch, mut past_commits, mut batch_size) = (WriteBatch::default(), Vec::new(), 0);
-    while let Some(block) = blocks.next().transpose().map_err(RestoreError::Source)? {
+    let extent = old_database.get_extent()?;
+    let is_complete = causes.is_empty() && extent.is_some();
+    let (stored_height, gaps) = extent.unwrap_or_default();
+    let previous_height = stored_height.max(submissions.last_height);
+    let mut ledger = Ledger::new(&genesis);
+    let is_last_sender = is_complete && old_database.is_last_sender()?;
+    let mut resolver = OwnEntryResolver {
+        // In an incomplete database, a pending entry may be in any block after the last one that is known to commit.
+        first_pending_height: if is_complete { previous_height + 1 } else { submissions.last_height },
+        past_queue: PendingQueue::new(config.index, &ledger, [], false),
+        queue: PendingQueue::new(config.index, &ledger, submissions.pending, is_last_sender),
+        committed: submissions.committed,
+        is_last_sender,
+    };
+    let mut merger =
+        BlockMerger { old_database: &old_database, blocks: blocks.into_iter(), gaps, previous_height, filled_count: 0 };
+    let (mut batch, mut batch_size, mut checkpoint, scheme) = (WriteBatch::default(), 0, None, Scheme::bls());
+    let mut next_block = merger.take_block(1)?;
+    while let Some((block, is_from_archive)) = next_block {
+        let height = ledger.height() + 1;
+        next_block = merger.take_block(height + 1)?;
         batch_size += 1 + block.block.count_entries();
-        let is_last = batch_size >= BATCH_SIZE || blocks.peek().is_none();
-        let height = block.block.height;
-        let queue = if height > previous_height { &mut queue } else { &mut gap_queue };
-        let commit = apply_block(&mut ledger, queue, block, &scheme, is_last)
-            .map_err(|cause| RestoreError::InvalidBlock { height, cause })?;
-        if height.is_multiple_of(CHECKPOINT_INTERVAL_BLOCKS) {
+        let is_last = batch_size >= BATCH_SIZE || next_block.is_none();
+        let is_checkpoint = config.options.is_checkpoint_height(height);
+        let claimed_height = block.block.height;
+        let mut commit = apply_block(&mut ledger, block, &scheme, is_last || is_checkpoint).map_err(|cause| {
+            if is_from_archive || merger.filled_count == 0 {
+                RestoreError::InvalidBlock { height: claimed_height, cause }
+            } else {
+                RestoreError::OtherHistory(height)
+            }
+        })?;
+        resolver.resolve_entries(&mut commit).ok_or(RestoreError::OtherHistory(height))?;
+        if is_checkpoint {
             checkpoint = Some(CertifiedState { ledger: ledger.clone(), proof: commit.get_proof() });
         }
-        if height > previous_height {
-            batch.chain_steps.push(ChainStep::Commit(commit.into()));
-        } else if damaged_heights.remove(&height) || gaps.iter().any(|gap| gap.contains(height)) {
-            past_commits.push(commit);
-            filled_block_count += 1;
-        }
+        batch.chain_steps.push(ChainStep::Commit(commit.into()));
         if is_last {
-            writer.write_with_past_blocks(&std::mem::take(&mut batch), &std::mem::take(&mut past_commits))?;
-            writer.run_due_wal_checkpoint()?;
+            write_batch(&mut writer, &mut batch)?;
             batch_size = 0;
         }
     }
-    if ledger.height() > previous_height {
-        write_snapshot(&config.data_dir, &ledger)?;
+    let height = ledger.height();
+    if height < previous_height {
+        return Err(RestoreError::DamagedBlock(height + 1));
     }
+    if let Some((_, entry)) = resolver.committed.first_key_value() {
+        return Err(RestoreError::OtherHistory(entry.height));
+    }
+    let summary = RestoreSummary { previous_height, height, filled_block_count: merger.filled_count };
+    write_batch(&mut writer, &mut WriteBatch { voting_state, ..WriteBatch::default() })?;
+    let (_directory_lock, copy_directory) = replacement.commit(writer, old_database)?;
+    let checkpoints = Checkpoints::open(directory, &Reader::open(directory)?)?;
     checkpoint.iter().try_for_each(|state| checkpoints.write_state(state))?;
-    if let Some(&height) = damaged_heights.last() {
-        return Err(RestoreError::DamagedBlock(height));
+    if height > 0 {
+        write_snapshot(directory, &ledger)?;
     }
-    Ok(RestoreSummary { previous_height, height: ledger.height().max(previous_height), filled_block_count })
+    Ok((summary, copy_directory.map(|copy_directory| Loss { causes, copy_directory })))
 }
 
+fn write_batch(writer: &mut Writer, batch: &mut WriteBatch) -> Result<(), StorageError> {
+    writer.write_batch(&std::mem::take(batch))?;
+    writer.run_due_wal_checkpoint()
+}
+
+/// A submission that the old database has as committed.
+struct CommittedEntry {
+    ticket: Ticket,
+    height: u64,
+    entry_checksum: u32,
+}
+
+#[derive(Default)]
+struct CopiedSubmissions {
+    /// By sequence number.
+    committed: BTreeMap<u64, CommittedEntry>,
+    pending: BTreeMap<Ticket, EncodedEntry>,
+    /// The greatest height in `committed`.
+    last_height: u64,
+}
+
+/// Stores each committed submission as pending, so that its block resolves it as it did the first time.
+fn copy_submissions(old_database: &mut OldDatabase, writer: &mut Writer) -> Result<CopiedSubmissions, StorageError> {
+    let (mut copied, mut batch) = (CopiedSubmissions::default(), WriteBatch::default());
+    old_database.read_submissions(|mut submission| {
+        let Submission { ticket, ref entry, .. } = submission;
+        match submission.state {
+            SubmissionState::Committed(position, _) => {
+                let entry_checksum = crc32fast::hash(entry.as_bytes());
+                let height = position.height;
+                copied.committed.insert(position.sequence, CommittedEntry { ticket, height, entry_checksum });
+                copied.last_height = copied.last_height.max(height);
+                submission.state = SubmissionState::Pending;
+            }
+            SubmissionState::Pending => drop(copied.pending.insert(ticket, entry.clone())),
+            SubmissionState::Unknown => {}
+        }
+        batch.submissions.push(submission);
+        if batch.submissions.len() >= BATCH_SIZE { write_batch(writer, &mut batch) } else { Ok(()) }
+    })?;
+    write_batch(writer, &mut batch).map(|()| copied)
+}
+
+/// Yields the blocks of the archive and then those of the old database, and compares each height that both know.
+struct BlockMerger<'a, I> {
+    old_database: &'a OldDatabase,
+    blocks: I,
+    gaps: Vec<Gap>,
+    previous_height: u64,
+    /// The number of heights up to `previous_height` whose blocks only the archive has.
+    filled_count: u64,
+}
+
+impl<E, I: Iterator<Item = Result<CertifiedBlock, E>>> BlockMerger<'_, I> {
+    /// Returns the block at `height`, which must follow that of the last call, and whether the archive has it.
+    fn take_block(&mut self, height: u64) -> Result<Option<(CertifiedBlock, bool)>, RestoreError<E>> {
+        let stored_block = self.old_database.get_block(height)?;
+        let Some(block) = self.blocks.next().transpose().map_err(RestoreError::Source)? else {
+            return Ok(stored_block.map(|block| (block, false)));
+        };
+        let gap_hash = self.gaps.iter().find(|gap| gap.last_height == height).map(|gap| gap.block_hash);
+        let known_hash = stored_block.as_ref().map(|stored| stored.block_hash).or(gap_hash);
+        if block.block.height == height && known_hash.is_some_and(|hash| hash != block.block_hash) {
+            return Err(RestoreError::OtherHistory(height));
+        }
+        self.filled_count += u64::from(stored_block.is_none() && height <= self.previous_height);
+        Ok(Some((block, true)))
+    }
+}
+
+/// Finds the submission of each of this depot's entries.
+struct OwnEntryResolver {
+    committed: BTreeMap<u64, CommittedEntry>,
+    /// The first height whose block may have a pending submission.
+    first_pending_height: u64,
+    /// An empty queue, for the blocks below that height.
+    past_queue: PendingQueue,
+    queue: PendingQueue,
+    /// The value for the blocks below that height.
+    is_last_sender: bool,
+}
+
+impl OwnEntryResolver {
+    /// Returns `None` if a submission was committed as another entry than the one at its position in `commit`.
+    fn resolve_entries(&mut self, commit: &mut Commit) -> Option<()> {
+        let (block, height) = (&commit.block.block, commit.header.height);
+        Resolution {
+            own_entries: commit.own_entries,
+            unknown_tickets: commit.unknown_tickets,
+            is_last_sender: commit.is_last_sender,
+        } = if height < self.first_pending_height {
+            Resolution { is_last_sender: self.is_last_sender, ..self.past_queue.resolve_block(block, None, 0) }
+        } else {
+            self.queue.resolve_block(block, None, 0)
+        };
+        for own in &mut commit.own_entries {
+            if let Some(committed) = self.committed.remove(&commit.sequences[own.index]) {
+                let is_equal =
+                    (committed.height, committed.entry_checksum) == (height, crc32fast::hash(own.entry.as_bytes()));
+                own.ticket = Some(is_equal.then_some(committed.ticket)?);
+            }
+        }
+        Some(())
+    }
+}
+
+/// Returns the commit without this depot's entries.
 fn apply_block(
     ledger: &mut Ledger,
-    queue: &mut PendingQueue,
     block: CertifiedBlock,
     scheme: &Scheme,
-    is_last: bool,
+    checks_certificate: bool,
 ) -> Result<Commit, String> {
     let execution = ledger.execute(&block.block).map_err(|error| error.to_string())?;
     if (execution.block_hash, execution.state_root) != (block.block_hash, block.state_root) {
         return Err("its entries do not yield its block_hash and state_root".into());
     }
-    let is_checkpoint = block.block.height.is_multiple_of(CHECKPOINT_INTERVAL_BLOCKS);
-    if is_last || is_checkpoint || execution.next_committee().hash() != ledger.committee().hash() {
+    if checks_certificate || execution.next_committee().hash() != ledger.committee().hash() {
         block.verify_certificate(scheme, ledger.committee(), &ledger.chain_id()).map_err(|error| error.to_string())?;
     }
-    let resolution = queue.resolve_block(&block.block, None, 0);
-    let commit = Commit::new(block, *ledger.header(), &execution, resolution);
+    let commit = Commit::new(block, *ledger.header(), &execution, Resolution::default());
     ledger.apply(execution);
     Ok(commit)
 }

@@ -17,6 +17,7 @@ use tokio::sync::{mpsc, watch};
 use crate::block_store::CoreBlockStore;
 use crate::commit_log::CommitLog;
 use crate::config::Config;
+use crate::descriptors::reserve_descriptors;
 use crate::driver::Driver;
 use crate::error::{FailureSender, NodeError};
 use crate::http;
@@ -70,11 +71,13 @@ pub struct Server {
 impl Server {
     /// Loads the files that `config` names. It does not touch the radio, so a refused second process cannot disturb
     /// the first.
-    pub fn open(config: Config) -> Result<Self, NodeError> {
+    pub fn open(mut config: Config) -> Result<Self, NodeError> {
+        config.limits.connection_count =
+            reserve_descriptors(config.limits.connection_count).map_err(NodeError::System)?;
         let genesis = config.load_genesis()?;
         let (secret_key, link_key) = (config.load_secret_key()?, config.load_link_key()?);
-        let Storage { writer, ledger, snapshot_schedule, checkpoints } =
-            Storage::open(&config.data_dir, &genesis, config.index)?;
+        let Storage { writer, ledger, snapshot_schedule, checkpoints, due_checkpoint } =
+            Storage::open_with_options(&config.data_dir, &genesis, config.index, &config.options)?;
         let checkpoints = Arc::new(checkpoints);
         let reader = Reader::open(&config.data_dir)?;
         let (failure_sender, failure_receiver) = mpsc::channel(1);
@@ -122,7 +125,7 @@ impl Server {
             metrics: Metrics::new(),
             failures,
         });
-        let persister = Persister { writer, snapshot_schedule, commit_log };
+        let persister = Persister { writer, snapshot_schedule, due_checkpoint, commit_log };
         Ok(Self { shared, setup, abandoned_tickets, persister, listener, local_address, failure_receiver })
     }
 

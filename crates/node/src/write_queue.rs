@@ -31,6 +31,10 @@ impl WriteQueue {
         batch.as_mut().map(std::mem::take)
     }
 
+    pub fn is_closed(&self) -> bool {
+        self.batch.lock().is_none()
+    }
+
     /// Drops the waiting writes, as a power cut would. Nobody was told that they are durable.
     pub fn close_queue(&self) {
         *self.batch.lock() = None;

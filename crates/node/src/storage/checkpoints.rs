@@ -15,7 +15,7 @@ use slotledger_ledger::{Ledger, StateDownload, upgrade_state_stream};
 use slotledger_replica::Store;
 
 use super::error::{StorageError, StorageFault, run_in_directory};
-use super::files::replace_file;
+use super::files::{ignore_not_found, replace_file};
 use super::reader::Reader;
 use super::rows::strip_checksum;
 
@@ -37,7 +37,7 @@ struct Index {
 
 impl Checkpoints {
     /// Lists the intact files whose state the database has reached, and deletes the others, except the base.
-    pub(super) fn open(directory: &Path, reader: &Reader) -> Result<Self, StorageError> {
+    pub fn open(directory: &Path, reader: &Reader) -> Result<Self, StorageError> {
         let base_height = reader.get_gaps()?.last().map(|gap| gap.last_height);
         let mut by_height = BTreeMap::new();
         let database_height = reader.get_height()?;
@@ -47,14 +47,16 @@ impl Checkpoints {
                 let (path, name) = file.map(|file| (file.path(), file.file_name()))?;
                 let Some(suffix) = name.to_str().and_then(|name| name.strip_prefix(FILE_PREFIX)) else { continue };
                 let height = suffix.parse().ok().filter(|&height| height <= database_height);
-                let bytes = fs::read(&path)?;
+                let bytes =
+                    fs::read(&path).inspect_err(|error| tracing::warn!(?name, %error, "cannot read a checkpoint"));
+                let bytes = bytes.unwrap_or_default();
                 if let Some((checkpoint, _)) = height.and_then(|height| parse_file(height, &bytes, FORMAT_VERSION)) {
                     by_height.insert(checkpoint.height(), checkpoint);
                 } else if let Some(upgraded) = height.and_then(|height| upgrade_file(height, &bytes)) {
                     upgraded_streams.push(upgraded);
                 } else if height.is_none() || height != base_height {
                     tracing::warn!(?name, "deleting an incomplete or damaged checkpoint");
-                    fs::remove_file(path)?;
+                    remove_file(&path);
                 }
             }
             Ok(())
@@ -93,7 +95,8 @@ impl Checkpoints {
         };
         tracing::info!(height, checkpoint.stream_bytes, checkpoint.break_even_height, "checkpoint written");
         self.index.lock().by_height.insert(height, checkpoint);
-        self.prune_files()
+        self.prune_files();
+        Ok(())
     }
 
     /// Records that the gap which ends at `height` is durable.
@@ -101,7 +104,7 @@ impl Checkpoints {
         self.index.lock().base_height = Some(height);
     }
 
-    fn prune_files(&self) -> Result<(), StorageError> {
+    fn prune_files(&self) {
         let expired_heights = {
             let Index { by_height, base_height } = &mut *self.index.lock();
             let older_heights = by_height.keys().copied().rev().skip(RETAINED_CHECKPOINT_COUNT);
@@ -109,20 +112,21 @@ impl Checkpoints {
             by_height.retain(|height, _| !expired_heights.contains(height));
             expired_heights
         };
-        run_in_directory(&self.directory, || {
-            Ok(expired_heights.into_iter().try_for_each(|height| fs::remove_file(self.get_path(height)))?)
-        })
+        expired_heights.into_iter().for_each(|height| remove_file(&self.get_path(height)));
     }
 
-    /// Returns the bytes in `range` of the stream at `height`, or `None` if its file has just been pruned.
-    pub fn read_stream(&self, height: u64, range: Range<usize>) -> Result<Option<Vec<u8>>, StorageError> {
-        let mut bytes = vec![0; range.len()];
-        let result =
-            File::open(self.get_path(height)).and_then(|file| file.read_exact_at(&mut bytes, range.start as u64));
-        run_in_directory(&self.directory, || match result {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-            result => Ok(result.map(|()| Some(bytes))?),
-        })
+    /// Returns the bytes in `range` of the stream at `height`, or `None` if they cannot be read. An unreadable
+    /// file is no longer offered.
+    pub fn read_stream(&self, height: u64, range: Range<usize>) -> Option<Vec<u8>> {
+        let (mut bytes, path) = (vec![0; range.len()], self.get_path(height));
+        let Err(error) = File::open(&path).and_then(|file| file.read_exact_at(&mut bytes, range.start as u64)) else {
+            return Some(bytes);
+        };
+        tracing::warn!(height, %error, "cannot read a checkpoint");
+        if !matches!(StorageFault::from(error), StorageFault::DescriptorLimit) {
+            self.index.lock().by_height.remove(&height);
+        }
+        None
     }
 
     /// Decodes the state at `height`, the end of the last gap. `genesis_ledger` identifies the chain.
@@ -134,7 +138,9 @@ impl Checkpoints {
             download.build_ledger(genesis_ledger)
         };
         run_in_directory(&self.directory, || {
-            fs::read(self.get_path(height)).ok().and_then(decode_state).ok_or_else(|| {
+            let bytes =
+                fs::read(self.get_path(height)).or_else(|error| ignore_not_found(Err(error)).map(|()| Vec::new()))?;
+            decode_state(bytes).ok_or_else(|| {
                 let name = get_file_name(height);
                 StorageFault::Corrupt(format!("{name} is missing or damaged, and block {height} is in a history gap"))
             })
@@ -143,6 +149,13 @@ impl Checkpoints {
 
     fn get_path(&self, height: u64) -> PathBuf {
         self.directory.join(get_file_name(height))
+    }
+}
+
+/// A file that stays only wastes space.
+fn remove_file(path: &Path) {
+    if let Err(error) = ignore_not_found(fs::remove_file(path)) {
+        tracing::warn!(?path, %error, "cannot delete a checkpoint");
     }
 }
 

@@ -104,7 +104,7 @@ fn compare_file_with_log(directory: &Path) -> Result<Counters, StorageFault> {
     let log = Counters::select(&open_read_only(directory, false)?)?;
     // After a power cut during a checkpoint, the file alone need not be readable. The log repairs its torn pages.
     let file = match Counters::select(&open_read_only(directory, true)?) {
-        Err(fault) if fault.is_damage() => return Ok(log),
+        Err(fault) if fault.describe_damage().is_some() => return Ok(log),
         result => result?,
     };
     // Up to format version 4 the generation is a varint. Where it grows, its row moves, and a torn page can hide it.

@@ -4,6 +4,7 @@ use std::path::Path;
 
 use rusqlite::config::DbConfig;
 use rusqlite::{Connection, OptionalExtension};
+use slotledger_core_api::Ticket;
 use slotledger_crypto::NodeIndex;
 use slotledger_ledger::Genesis;
 use slotledger_replica::Transaction;
@@ -21,7 +22,7 @@ const FORMAT_VERSION: u32 = 5;
 const APPLICATION_ID: u32 = 0x534c_4447;
 /// The number of latest own entries that are compared with the pending ones. No log has held as many.
 const CHECKED_ENTRY_COUNT: u32 = 10_000;
-const SCHEMA: &str = include_str!("schema.sql");
+pub(super) const SCHEMA: &str = include_str!("schema.sql");
 
 /// Checks what the last process left, makes it durable and migrates it. The log is empty afterwards.
 pub(super) fn open_database(directory: &Path, genesis: &Genesis, depot: NodeIndex) -> Result<Connection, StorageFault> {
@@ -31,9 +32,11 @@ pub(super) fn open_database(directory: &Path, genesis: &Genesis, depot: NodeInde
     let mut connection = Connection::open(directory.join(DATABASE_FILE))?;
     // After a failed sync, that checkpoint would skip the pages that the kernel dropped, and then delete the log.
     connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
+    // The pragma commits after its row, so only reading to the end shows its error.
+    connection.pragma(None, "journal_mode", "WAL", |_| Ok(()))?;
     // In WAL mode, only `synchronous = FULL` syncs the log at each commit.
     connection.execute_batch(
-        "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA cell_size_check = ON;
+        "PRAGMA synchronous = FULL; PRAGMA cell_size_check = ON;
          PRAGMA wal_autocheckpoint = 0; PRAGMA cache_size = -1024; PRAGMA journal_size_limit = 8388608;",
     )?;
     connection.set_prepared_statement_cache_capacity(32);
@@ -47,7 +50,9 @@ pub(super) fn open_database(directory: &Path, genesis: &Genesis, depot: NodeInde
         transaction.commit()?;
         wal::truncate_log(directory, &connection)?;
     }
-    check_pending_submissions(&connection)?;
+    if let Some(ticket) = find_committed_pending_ticket(&connection)? {
+        return Err(StorageFault::Corrupt(format!("submission {ticket} is both pending and in a block")));
+    }
     Ok(connection)
 }
 
@@ -101,13 +106,10 @@ fn migrate_database(
     Ok(connection.pragma_update(None, "user_version", FORMAT_VERSION)?)
 }
 
-/// Fails if a stored block has the entry of a pending submission, which the node would send again. Release 0.2.0 could
-/// leave such a database after a failed sync.
-pub(super) fn check_pending_submissions(connection: &Connection) -> Result<(), StorageFault> {
+/// Returns a pending submission whose entry a stored block has, and which the node would thus send again. Release 0.2.0
+/// could leave such a database after a failed sync.
+pub(super) fn find_committed_pending_ticket(connection: &Connection) -> Result<Option<Ticket>, StorageFault> {
     let query = "SELECT ticket FROM (SELECT ticket FROM effects ORDER BY sequence DESC LIMIT ?1)
                  WHERE ticket IN (SELECT ticket FROM submissions WHERE is_pending)";
-    match connection.query_row(query, [CHECKED_ENTRY_COUNT], |row| row.get::<_, u64>(0)).optional()? {
-        Some(ticket) => Err(StorageFault::Corrupt(format!("submission {ticket} is both pending and in a block"))),
-        None => Ok(()),
-    }
+    Ok(connection.query_row(query, [CHECKED_ENTRY_COUNT], |row| row.get(0)).optional()?)
 }

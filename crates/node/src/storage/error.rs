@@ -60,9 +60,13 @@ pub enum StorageFault {
 }
 
 impl StorageFault {
-    /// Returns whether the content of the files may be the cause, rather than a failed operation on them.
-    pub(super) fn is_damage(&self) -> bool {
-        matches!(self, Self::Corrupt(_) | Self::Statement(_) | Self::MismatchedLog(_))
+    /// Returns the damage without advice, or `None` if the cause is not the content of the files.
+    pub(super) fn describe_damage(&self) -> Option<String> {
+        match self {
+            Self::Corrupt(cause) | Self::Statement(cause) => Some(cause.clone()),
+            Self::MismatchedLog(relation) => Some(format!("ledger.db is {relation} ledger.db-wal")),
+            _ => None,
+        }
     }
 }
 

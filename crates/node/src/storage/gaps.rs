@@ -19,14 +19,9 @@ pub(super) fn select_gaps(connection: &Connection) -> Result<Vec<Gap>, StorageFa
         .collect()
 }
 
-/// Replaces the row of `gap`, or deletes it if no height is left.
 pub(super) fn store_gap(connection: &Connection, gap: &Gap) -> Result<(), StorageFault> {
     let data =
         append_checksum(&gap.last_height.to_le_bytes(), postcard::to_stdvec(gap).expect("a gap is serializable"));
-    if gap.first_height > gap.last_height {
-        connection.execute("DELETE FROM gaps WHERE height = ?1", [gap.last_height])?;
-    } else {
-        connection.execute("REPLACE INTO gaps VALUES (?1, ?2)", (gap.last_height, data))?;
-    }
+    connection.execute("INSERT INTO gaps VALUES (?1, ?2)", (gap.last_height, data))?;
     Ok(())
 }

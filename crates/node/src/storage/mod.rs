@@ -8,8 +8,10 @@ mod database;
 mod error;
 mod files;
 mod gaps;
+mod old_database;
 mod orphan_entries;
 mod reader;
+mod replacement;
 mod rows;
 mod snapshot;
 mod transaction;
@@ -26,9 +28,12 @@ use database::open_database;
 use error::run_in_directory;
 pub use error::{StorageError, StorageFault};
 use files::lock_directory;
+pub(crate) use old_database::OldDatabase;
 pub(crate) use reader::Reader;
+pub(crate) use replacement::Replacement;
+use slotledger_core_api::{CertifiedState, Options};
 use slotledger_crypto::NodeIndex;
-use slotledger_ledger::{Genesis, Ledger};
+use slotledger_ledger::{CommitProof, Genesis, Ledger};
 use slotledger_replica::Store;
 pub(crate) use snapshot::{SnapshotSchedule, write_snapshot};
 pub(crate) use writer::Writer;
@@ -41,13 +46,26 @@ pub(crate) struct Storage {
     pub ledger: Ledger,
     pub snapshot_schedule: SnapshotSchedule,
     pub checkpoints: Checkpoints,
+    /// The latest checkpoint that the replay passed, if a stop prevented its write.
+    pub due_checkpoint: Option<Box<CertifiedState>>,
 }
 
 impl Storage {
-    /// Locks `directory`, creates its content if it is new, and rebuilds the state.
+    /// [`Storage::open_with_options`] with the default options.
     pub fn open(directory: &Path, genesis: &Genesis, depot: NodeIndex) -> Result<Self, StorageError> {
+        Self::open_with_options(directory, genesis, depot, &Options::default())
+    }
+
+    /// Locks `directory`, creates its content if it is new, and rebuilds the state.
+    pub fn open_with_options(
+        directory: &Path,
+        genesis: &Genesis,
+        depot: NodeIndex,
+        options: &Options,
+    ) -> Result<Self, StorageError> {
         let (lock, connection) = run_in_directory(directory, || {
             let lock = lock_directory(directory)?;
+            replacement::finish_replacement(directory)?;
             Ok((lock, open_database(directory, genesis, depot)?))
         })?;
         let reader = Reader::open(directory)?;
@@ -65,7 +83,9 @@ impl Storage {
             }
         };
         tracing::info!(snapshot_height = ledger.height(), height, "replaying blocks");
+        let mut due_checkpoint = None;
         while ledger.height() < height {
+            let parent = *ledger.header();
             let stored = reader.get_existing_block(ledger.height() + 1)?.block;
             let execution = ledger.execute(&stored.block).ok().filter(|result| result.block_hash == stored.block_hash);
             ledger.apply(run_in_directory(directory, || {
@@ -73,8 +93,14 @@ impl Storage {
                 execution.ok_or_else(|| StorageFault::Corrupt(format!("block {height} does not yield its own hash")))
             })?);
             snapshot_schedule.record_block(&stored.block);
+            if options.is_checkpoint_height(ledger.height()) {
+                let proof = CommitProof { parent, header: *ledger.header(), certificate: stored.certificate };
+                let is_missing =
+                    checkpoints.list_latest().iter().all(|checkpoint| checkpoint.height() < ledger.height());
+                due_checkpoint = is_missing.then(|| Box::new(CertifiedState { ledger: ledger.clone(), proof }));
+            }
         }
         let writer = Writer::new(directory, lock, connection, &ledger)?;
-        Ok(Self { writer, ledger, snapshot_schedule, checkpoints })
+        Ok(Self { writer, ledger, snapshot_schedule, checkpoints, due_checkpoint })
     }
 }

@@ -1,6 +1,5 @@
 //! Queries. In WAL mode they neither wait for the writer nor see a transaction before its sync.
 
-use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
@@ -16,9 +15,7 @@ use super::daily_issues::{IssueTotals, select_issue_totals};
 use super::error::{StorageError, StorageFault, run_in_directory};
 use super::files::DATABASE_FILE;
 use super::gaps::select_gaps;
-use super::rows::{
-    IS_LAST_SENDER, StoredBlock, decode_submission, select_submissions, select_variable, strip_checksum,
-};
+use super::rows::{IS_LAST_SENDER, StoredBlock, select_submissions, select_variable, strip_checksum};
 
 /// A read-only connection.
 pub(crate) struct Reader {
@@ -118,29 +115,6 @@ impl Reader {
                 })?
                 .collect()
         })
-    }
-
-    /// Checks the whole database. Returns the heights up to `last_height` whose blocks are damaged or, outside the gaps,
-    /// missing. Any other damage is an error.
-    pub fn list_damaged_heights(&self, last_height: u64) -> Result<BTreeSet<u64>, StorageError> {
-        if let Some(problem) =
-            self.query_value::<String>("PRAGMA integrity_check(1)", [])?.filter(|result| result != "ok")
-        {
-            return run_in_directory(&self.directory, || Err(StorageFault::Corrupt(problem)));
-        }
-        self.get_voting_state()?;
-        self.get_committee_changes(1..=u64::MAX, u32::MAX)?;
-        run_in_directory(&self.directory, || {
-            let mut statement = self.connection.prepare("SELECT ticket, id, data FROM submissions")?;
-            let mut rows = statement.query([])?;
-            while let Some(row) = rows.next()? {
-                decode_submission(row.get(0)?, row.get(1)?, &row.get::<_, Vec<u8>>(2)?)?;
-            }
-            Ok(())
-        })?;
-        let gaps = self.get_gaps()?;
-        let stored_heights = (1..=last_height).filter(|&height| !gaps.iter().any(|gap| gap.contains(height)));
-        Ok(stored_heights.filter(|&height| self.get_existing_block(height).is_err()).collect())
     }
 
     /// Returns the clients' submissions that match `filter`, newest first.

@@ -6,7 +6,7 @@ use slotledger_ledger::{Committee, CommitteeChange, EncodedEntry};
 use slotledger_replica::{Gap, Submission, SubmissionState, Transaction};
 
 use super::error::StorageFault;
-use super::gaps::{select_gaps, store_gap};
+use super::gaps::store_gap;
 use super::rows::{
     IS_LAST_SENDER, StoredBlock, append_checksum, encode_submission, select_submissions, store_variable,
 };
@@ -16,23 +16,6 @@ use super::{activity, daily_issues};
 pub(super) struct SqlTransaction<'a>(pub &'a Connection);
 
 impl SqlTransaction<'_> {
-    /// Stores `commits`, by ascending height. Each replaces a damaged row, or is the lowest block of a gap.
-    pub fn insert_past_blocks(&mut self, commits: &[Commit]) -> Result<(), StorageFault> {
-        let mut gaps = select_gaps(self.0)?;
-        for commit in commits {
-            let height = commit.header.height;
-            self.execute_statement("REPLACE INTO blocks VALUES (?1, ?2)", (height, StoredBlock::encode_row(commit)))?;
-            let Some(gap) = gaps.iter_mut().find(|gap| gap.contains(height)) else { continue };
-            if height == gap.last_height && commit.block.block_hash != gap.block_hash {
-                return Err(StorageFault::Corrupt(format!("block {height} differs from the installed checkpoint")));
-            }
-            activity::index_commit(self.0, commit)?;
-            self.insert_orphans(commit)?;
-            gap.first_height = height + 1;
-        }
-        gaps.iter().try_for_each(|gap| store_gap(self.0, gap))
-    }
-
     fn execute_statement(&self, statement: &str, parameters: impl Params) -> Result<(), StorageFault> {
         self.0.prepare_cached(statement)?.execute(parameters)?;
         Ok(())

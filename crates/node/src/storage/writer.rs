@@ -4,7 +4,6 @@ use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use rusqlite::Connection;
-use slotledger_core_api::Commit;
 use slotledger_ledger::{Committee, Ledger};
 use slotledger_replica::WriteBatch;
 
@@ -63,20 +62,12 @@ impl Writer {
 
     /// Writes `batch` atomically and syncs it.
     pub fn write_batch(&mut self, batch: &WriteBatch) -> Result<(), StorageError> {
-        self.write_with_past_blocks(batch, &[])
-    }
-
-    /// Like [`Writer::write_batch`], but first stores `past_commits`, which are missing or damaged.
-    pub fn write_with_past_blocks(&mut self, batch: &WriteBatch, past_commits: &[Commit]) -> Result<(), StorageError> {
         self.check_files()?;
         run_in_directory(&self.directory, || {
             let transaction = self.connection.transaction()?;
             self.counters.generation += u64::from(std::mem::take(&mut self.is_wal_empty));
             self.counters.transaction_count += 1;
             self.counters.store(&transaction)?;
-            if !past_commits.is_empty() {
-                SqlTransaction(&transaction).insert_past_blocks(past_commits)?;
-            }
             batch.write_to(&mut SqlTransaction(&transaction), &mut self.committee)?;
             transaction.commit()?;
             self.wal_stamp.record_write(&self.directory, WAL_FILE)?;

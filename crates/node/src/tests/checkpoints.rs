@@ -3,10 +3,10 @@
 use std::fs;
 
 use slotledger_core_api::{CertifiedState, Checkpoint, Installation, Write};
-use slotledger_ledger::{CommitProof, Ledger, upgrade_state_stream};
+use slotledger_ledger::{CertifiedBlock, CommitProof, Ledger, upgrade_state_stream};
 use slotledger_replica::{Store, SubmissionState, WriteBatch};
 
-use super::fixture::{Depot, assert_error_contains, create_issue};
+use super::fixture::{Depot, RunningNode, assert_error_contains, create_issue, wait_until};
 use super::restore::store_pending_submission;
 use super::storage::open_storage;
 use crate::storage::Reader;
@@ -117,26 +117,58 @@ fn file_of_version_1_is_converted_once_and_served_in_the_current_format() {
     let expected_stream = upgrade_state_stream(proof.header, old_stream).unwrap();
     for _ in 0..2 {
         let checkpoints = open_storage(&depot).unwrap().checkpoints;
-        let stream = checkpoints.read_stream(2, 0..checkpoints.list_latest()[0].stream_bytes).unwrap();
+        let stream = checkpoints.read_stream(2, 0..checkpoints.list_latest()[0].stream_bytes);
         assert_eq!(stream.as_ref(), Some(&expected_stream));
     }
 }
 
 #[test]
-fn restore_fills_a_gap_in_steps_and_makes_retries_exact_again() {
+fn restore_fills_a_gap_only_from_an_archive_that_reaches_its_hash() {
     let depot = create_depot_with_gap();
-    let reader = Reader::open(&depot.config.data_dir).unwrap();
-    let first_blocks = depot.blocks[..2].iter().cloned().map(Ok::<_, String>);
-    let summary = crate::restore(&depot.config, first_blocks).unwrap();
-    assert_eq!((summary.height, summary.filled_block_count), (3, 2));
-    assert_eq!(Vec::from_iter(reader.get_gaps().unwrap().iter().map(|gap| gap.first_height)), [3]);
+    let mut rehearsal = Depot::new();
+    (0..6).for_each(|_| rehearsal.append_block(Vec::new()));
+    let restore_blocks =
+        |blocks: &[CertifiedBlock]| crate::restore(&depot.config, blocks.iter().cloned().map(Ok::<_, String>));
+    assert_error_contains(restore_blocks(&depot.blocks[..2]), "block 3 of the data directory is damaged or in a gap");
+    assert_error_contains(restore_blocks(&rehearsal.blocks), "they differ at or before block 3");
+    assert!(Reader::open(&depot.config.data_dir).unwrap().get_block(1).unwrap().is_none());
 
+    // The state no longer depends on the base.
+    fs::remove_file(depot.config.data_dir.join("checkpoint-3")).unwrap();
     let summary = depot.restore_blocks().unwrap();
-    assert_eq!((summary.height, summary.filled_block_count, reader.get_gaps().unwrap()), (6, 1, Vec::new()));
+    let reader = Reader::open(&depot.config.data_dir).unwrap();
+    assert_eq!((summary.height, summary.filled_block_count, reader.get_gaps().unwrap()), (6, 3, Vec::new()));
     let get_orphan_height = |quantity| reader.get_orphan_height(&depot.encode_entry(create_issue(quantity))).unwrap();
     assert_eq!([3, 9].map(get_orphan_height), [Some(1), None]);
-    for name in ["state.snapshot", "checkpoint-3"] {
-        fs::remove_file(depot.config.data_dir.join(name)).unwrap();
-    }
+    fs::remove_file(depot.config.data_dir.join("state.snapshot")).unwrap();
     assert_eq!(open_storage(&depot).unwrap().ledger.block_hash(), depot.ledger.block_hash());
+}
+
+#[test]
+fn missing_or_truncated_checkpoint_is_no_failure_and_is_no_longer_offered() {
+    let mut depot = Depot::new();
+    (0..4).for_each(|_| depot.append_block(Vec::new()));
+    let checkpoints = open_storage(&depot).unwrap().checkpoints;
+    (1..=2).for_each(|height| checkpoints.write_state(&replay_state(&depot, height)).unwrap());
+    fs::remove_file(depot.config.data_dir.join("checkpoint-1")).unwrap();
+    checkpoints.write_state(&replay_state(&depot, 3)).unwrap();
+    fs::write(depot.config.data_dir.join("checkpoint-3"), []).unwrap();
+    assert_eq!(checkpoints.read_stream(3, 0..10), None);
+    assert_eq!(Vec::from_iter(checkpoints.list_latest().iter().map(|checkpoint| checkpoint.height())), [2]);
+}
+
+#[test]
+fn checkpoint_whose_write_was_interrupted_is_written_after_the_restart() {
+    let mut depot = Depot::new();
+    depot.append_sample_blocks();
+    depot.config.options.checkpoint_interval_blocks = std::num::NonZeroU64::new(2);
+    depot.restore_blocks().unwrap();
+    let path = depot.config.data_dir.join("checkpoint-2");
+    let expected_bytes = fs::read(&path).unwrap();
+    fs::rename(&path, path.with_extension("tmp")).unwrap();
+    fs::remove_file(depot.config.data_dir.join("state.snapshot")).unwrap();
+    let node = RunningNode::start(&depot.config);
+    wait_until(|| path.exists());
+    node.stop_node();
+    assert!(fs::read(&path).unwrap() == expected_bytes);
 }

@@ -5,6 +5,8 @@ mod cluster;
 mod concurrency;
 mod config;
 mod diagnosis;
+mod disk_faults;
+mod faulty_disk;
 mod fixture;
 mod release;
 mod restore;

@@ -1,10 +1,24 @@
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::fs;
+
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rusqlite::types::Value;
+use rusqlite::{Connection, Row};
+use serde_json::json;
 use slotledger_ledger::{EncodedEntry, Outcome};
 use slotledger_replica::{Store, Submission, SubmissionState, WriteBatch};
 
-use super::fixture::{Depot, assert_error_contains, create_issue};
-use super::storage::{create_depot_with_history, damage_rows, open_storage};
-use crate::RestoreSummary;
+use super::faulty_disk::FaultyDisk;
+use super::fixture::{Depot, assert_error_contains, copy_directory, create_issue};
+use super::storage::{create_depot_with_history, damage_rows, execute_sql, open_storage};
 use crate::storage::Reader;
+use crate::{RestoreError, RestoreSummary, restore_with_loss};
+
+/// The tables that no archive can rebuild.
+const PRIMARY_TABLES: [&str; 4] = ["identity", "submissions", "variables", "voting_state"];
 
 pub fn create_pending_submission(ticket: u64, id: &str, entry: &EncodedEntry) -> Submission {
     Submission {
@@ -67,16 +81,147 @@ fn restore_confirms_a_pending_submission_only_before_an_unknown_boot() {
 fn restore_replaces_damaged_blocks_or_fails() {
     let depot = create_depot_with_history();
     damage_rows(&depot, "blocks");
-    let first_blocks = depot.blocks[..2].iter().cloned().map(Ok::<_, std::io::Error>);
+    assert_error_contains(open_storage(&depot), "block 3 fails its checksum");
+    let first_blocks = depot.blocks[..1].iter().cloned().map(Ok::<_, std::io::Error>);
+    assert_error_contains(crate::restore(&depot.config, first_blocks), "block 2 of the data directory is damaged");
+    assert_eq!(depot.restore_blocks().unwrap().filled_block_count, 3);
     let reader = Reader::open(&depot.config.data_dir).unwrap();
-    assert_error_contains(depot.restore_blocks(), "block 3 fails its checksum");
-    damage_rows(&depot, "blocks WHERE height = 3");
-    assert_error_contains(
-        crate::restore(&depot.config, first_blocks.take(1)),
-        "block 2 of the data directory is damaged",
-    );
-    assert_eq!(depot.restore_blocks().unwrap().filled_block_count, 1);
     assert_eq!(Vec::from_iter((1..=3).map(|height| reader.get_existing_block(height).unwrap().block)), depot.blocks);
+}
+
+/// Returns a depot with votes, the committed submissions `issue` and `reversal`, an orphan and the pending `unsent`.
+fn create_depot_with_submissions() -> Depot {
+    let mut depot = Depot::new();
+    let requests =
+        [create_issue(1), json!({"kind": "reverse", "target_sequence": 0}), create_issue(2), create_issue(3)];
+    let [issue, reversal, orphan, unsent] = requests.map(|request| depot.encode_entry(request));
+    store_pending_submission(&depot, 1, "issue", &issue);
+    store_pending_submission(&depot, 2, "reversal", &reversal);
+    depot.append_block(vec![(1, vec![issue, reversal])]);
+    depot.append_block(vec![(1, vec![orphan])]);
+    depot.append_sample_blocks();
+    depot.restore_blocks().unwrap();
+    store_pending_submission(&depot, 3, "unsent", &unsent);
+    let mut writer = open_storage(&depot).unwrap().writer;
+    writer.write_batch(&WriteBatch { voting_state: Some(b"votes".into()), ..WriteBatch::default() }).unwrap();
+    writer.close_database().unwrap();
+    depot
+}
+
+/// Returns the rows of every table, without the counters of the transactions.
+fn dump_tables(depot: &Depot) -> BTreeMap<String, Vec<String>> {
+    let connection = Connection::open(depot.config.data_dir.join("ledger.db")).unwrap();
+    let select_rows = |query: &str| {
+        let mut statement = connection.prepare(query).unwrap();
+        let column_count = statement.column_count();
+        let read_row = |row: &Row| (0..column_count).map(|index| row.get(index)).collect::<Result<Vec<Value>, _>>();
+        Vec::from_iter(statement.query_map([], read_row).unwrap().map(Result::unwrap))
+    };
+    let dump_table = |row: Vec<Value>| {
+        let Value::Text(name) = &row[0] else { panic!("expected a table name, got {row:?}") };
+        let rows = select_rows(&format!("SELECT * FROM {name}")).into_iter().map(|row| format!("{row:?}"));
+        let is_counter = |row: &String| row.contains("wal_generation") || row.contains("transaction_count");
+        (name.clone(), rows.filter(|row| !is_counter(row)).collect())
+    };
+    select_rows("SELECT name FROM sqlite_schema WHERE type = 'table'").into_iter().map(dump_table).collect()
+}
+
+#[test]
+fn restore_rebuilds_every_table_but_the_submissions_and_the_votes() {
+    let depot = create_depot_with_submissions();
+    let expected_tables = dump_tables(&depot);
+    assert_eq!(expected_tables["committees"].len(), 2);
+    for table in expected_tables.keys().filter(|table| !PRIMARY_TABLES.contains(&table.as_str())) {
+        execute_sql(&depot, &format!("DELETE FROM {table}"));
+        depot.restore_blocks().unwrap();
+        assert_eq!(dump_tables(&depot), expected_tables, "{table}");
+    }
+}
+
+#[test]
+fn restore_after_any_flipped_bit_gives_the_intact_database_or_names_the_loss() {
+    let depot = create_depot_with_submissions();
+    let (expected_tables, path) = (dump_tables(&depot), depot.config.data_dir.join("ledger.db"));
+    let (intact_directory, intact_bytes) = (depot.directory.path().join("intact"), fs::read(&path).unwrap());
+    copy_directory(&depot.config.data_dir, &intact_directory);
+    let generator = &mut ChaCha8Rng::seed_from_u64(0);
+    let used_offsets = Vec::from_iter((0..intact_bytes.len()).filter(|&offset| intact_bytes[offset] != 0));
+    let (mut repair_count, mut loss_count) = (0, 0);
+    for &offset in used_offsets.choose_multiple(generator, 300) {
+        fs::remove_dir_all(&depot.config.data_dir).unwrap();
+        copy_directory(&intact_directory, &depot.config.data_dir);
+        let mut bytes = intact_bytes.clone();
+        bytes[offset] ^= 1 << generator.random_range(0..8);
+        fs::write(&path, &bytes).unwrap();
+        // This disk's syncs take no time.
+        match FaultyDisk::new(&depot.config.data_dir).run_with_disk(None, || depot.restore_blocks()) {
+            Ok(_) => {
+                // Damage may clear `is_last_sender`, which is safe.
+                for (table, rows) in dump_tables(&depot).into_iter().filter(|(table, _)| table != "variables") {
+                    assert_eq!(rows, expected_tables[&table], "{table} with offset {offset}");
+                }
+                repair_count += 1;
+            }
+            Err(RestoreError::Loss(_)) => {
+                assert!(fs::read(&path).unwrap() == bytes, "offset {offset}");
+                restore_with_loss(&depot.config, depot.blocks.iter().cloned().map(Ok::<_, Infallible>)).unwrap();
+                assert_eq!(open_storage(&depot).unwrap().ledger.block_hash(), depot.ledger.block_hash());
+                loss_count += 1;
+            }
+            Err(error) => {
+                let cause = error.to_string();
+                assert!(cause.contains("it belongs to depot") || cause.contains("format version"), "{offset}: {cause}");
+            }
+        }
+    }
+    assert!(repair_count > 100 && loss_count > 10, "{repair_count} repairs and {loss_count} losses");
+}
+
+#[test]
+fn accepted_loss_keeps_the_intact_submissions_and_a_copy() {
+    let depot = create_depot_with_submissions();
+    damage_rows(&depot, "submissions WHERE id = 'reversal'");
+    assert_error_contains(depot.restore_blocks(), "submission reversal is damaged. Nothing was changed");
+    let damaged_bytes = fs::read(depot.config.data_dir.join("ledger.db")).unwrap();
+    let (_, loss) = restore_with_loss(&depot.config, depot.blocks.iter().cloned().map(Ok::<_, Infallible>)).unwrap();
+    assert!(fs::read(loss.unwrap().copy_directory.join("ledger.db")).unwrap() == damaged_bytes);
+    let reader = Reader::open(&depot.config.data_dir).unwrap();
+    assert!(matches!(reader.find_submission("issue").unwrap().unwrap().state, SubmissionState::Committed(..)));
+    assert_eq!(Vec::from_iter(reader.get_pending_submissions().unwrap().iter().map(|pending| pending.ticket)), [3]);
+    let reversal = depot.encode_entry(json!({"kind": "reverse", "target_sequence": 0}));
+    assert_eq!(reader.get_orphan_height(&reversal).unwrap(), Some(1));
+    assert_eq!(reader.get_voting_state().unwrap().unwrap(), b"votes");
+}
+
+#[test]
+fn pending_submission_that_a_stored_block_has_is_never_sent_again() {
+    let depot = create_depot_with_submissions();
+    let other_depot = Depot::new();
+    store_pending_submission(&other_depot, 1, "issue", &depot.encode_entry(create_issue(1)));
+    let other_path = other_depot.config.data_dir.join("ledger.db");
+    let statement = "REPLACE INTO submissions SELECT * FROM other.submissions";
+    execute_sql(&depot, &format!("ATTACH '{}' AS other; {statement}", other_path.display()));
+    assert_error_contains(open_storage(&depot), "submission 1 is both pending and in a block");
+    restore_with_loss(&depot.config, depot.blocks.iter().cloned().map(Ok::<_, Infallible>)).unwrap();
+    let reader = Reader::open(&depot.config.data_dir).unwrap();
+    assert!(matches!(reader.find_submission("issue").unwrap().unwrap().state, SubmissionState::Unknown));
+}
+
+#[test]
+fn restore_refuses_an_archive_of_another_history() {
+    let mut rehearsal = Depot::new();
+    (0..6).for_each(|_| rehearsal.append_block(Vec::new()));
+    for damaged_heights in ["0", "1", "1, 2, 3, 4", "1, 2, 3, 4, 5"] {
+        let depot = create_depot_with_submissions();
+        damage_rows(&depot, &format!("blocks WHERE height IN ({damaged_heights})"));
+        let expected_tables = dump_tables(&depot);
+        for block_count in [1, 4, 6] {
+            let blocks = rehearsal.blocks[..block_count].iter().cloned().map(Ok::<_, Infallible>);
+            let error = crate::restore(&depot.config, blocks).unwrap_err();
+            assert!(matches!(error, RestoreError::OtherHistory(_) | RestoreError::DamagedBlock(_)), "{error}");
+            assert_eq!(dump_tables(&depot), expected_tables);
+        }
+    }
 }
 
 #[test]

@@ -4,7 +4,10 @@ use rusqlite::Connection;
 use slotledger_ledger::Genesis;
 use slotledger_replica::{Store, View, WriteBatch};
 
-use super::fixture::{Depot, RunningNode, assert_error_contains, copy_directory, create_issue, create_parameters};
+use super::faulty_disk::FaultyDisk;
+use super::fixture::{
+    Depot, RunningNode, assert_error_contains, copy_directory, create_issue, create_parameters, wait_until,
+};
 use super::restore::store_pending_submission;
 use crate::storage::{Reader, Storage, StorageError, StorageFault};
 use crate::{Server, storage};
@@ -20,7 +23,7 @@ pub fn create_depot_with_history() -> Depot {
     depot
 }
 
-fn execute_sql(depot: &Depot, sql: &str) {
+pub fn execute_sql(depot: &Depot, sql: &str) {
     Connection::open(depot.config.data_dir.join("ledger.db")).unwrap().execute_batch(sql).unwrap();
 }
 
@@ -212,6 +215,73 @@ fn write_to_a_removed_directory_fails_and_an_idle_node_stops() {
     assert_error_contains(writer.write_batch(&WriteBatch::default()), "deleted, moved or replaced");
     fs::remove_dir_all(&depot.config.data_dir).unwrap();
     assert!(node.wait_for_failure().to_string().contains("deleted, moved or replaced"));
+}
+
+#[test]
+fn file_that_is_overwritten_in_place_fails_the_next_write() {
+    for name in ["ledger.db", "ledger.db-wal"] {
+        let depot = Depot::new();
+        let (mut writer, path) = (open_storage(&depot).unwrap().writer, depot.config.data_dir.join(name));
+        writer.write_batch(&WriteBatch::default()).unwrap();
+        let get_time = || fs::metadata(&path).unwrap().modified().unwrap();
+        let (bytes, previous_time) = (fs::read(&path).unwrap(), get_time());
+        // File times advance in ticks of the kernel's clock.
+        wait_until(|| fs::write(&path, &bytes).is_ok() && get_time() != previous_time);
+        assert_error_contains(writer.write_batch(&WriteBatch::default()), "deleted, moved or replaced");
+    }
+}
+
+#[test]
+fn clean_stop_leaves_nothing_in_the_log() {
+    let depot = Depot::new();
+    let mut writer = open_storage(&depot).unwrap().writer;
+    writer.write_batch(&WriteBatch { voting_state: Some(b"votes".into()), ..WriteBatch::default() }).unwrap();
+    writer.close_database().unwrap();
+    fs::remove_file(depot.config.data_dir.join("ledger.db-wal")).unwrap();
+    open_storage(&depot).unwrap();
+    assert_eq!(Reader::open(&depot.config.data_dir).unwrap().get_voting_state().unwrap().unwrap(), b"votes");
+}
+
+#[test]
+fn damaged_frame_is_named_without_the_copy_of_the_transaction_count() {
+    // The magic number, the salt, a page number, a frame's salt, its checksum and its page.
+    for offset in [1, 18, 35, 42, 50, 2000] {
+        let depot = Depot::new();
+        let mut writer = open_storage(&depot).unwrap().writer;
+        (0..2).for_each(|_| {
+            writer
+                .write_batch(&WriteBatch { voting_state: Some(offset.to_string().into()), ..WriteBatch::default() })
+                .unwrap()
+        });
+        drop(writer);
+        fs::remove_file(depot.config.data_dir.join("ledger.db-count")).unwrap();
+        let path = depot.config.data_dir.join("ledger.db-wal");
+        let mut bytes = fs::read(&path).unwrap();
+        bytes[offset] ^= 1;
+        fs::write(&path, &bytes).unwrap();
+        assert_error_contains(open_storage(&depot), "frame 1 of ledger.db-wal is damaged");
+        assert!(fs::read(&path).unwrap() == bytes);
+    }
+}
+
+#[test]
+fn torn_page_of_the_counters_is_repaired_from_the_log_at_every_generation() {
+    let depot = Depot::new();
+    let path = depot.config.data_dir.join("ledger.db");
+    let mut disk = FaultyDisk::new(&depot.config.data_dir);
+    let write_generation = || open_storage(&depot)?.writer.write_batch(&WriteBatch::default());
+    disk.run_with_disk(None, write_generation).unwrap();
+    for _ in 0..130 {
+        let (old_bytes, log) = (fs::read(&path).unwrap(), fs::read(path.with_extension("db-wal")).unwrap());
+        disk.run_with_disk(None, || open_storage(&depot).map(drop)).unwrap();
+        let mut bytes = fs::read(&path).unwrap();
+        for (page, old_page) in bytes.chunks_mut(4096).zip(old_bytes.chunks(4096)) {
+            page[2048..].copy_from_slice(&old_page[2048..]);
+        }
+        fs::write(&path, bytes).unwrap();
+        fs::write(path.with_extension("db-wal"), log).unwrap();
+        disk.run_with_disk(None, write_generation).unwrap();
+    }
 }
 
 #[test]

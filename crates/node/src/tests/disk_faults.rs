@@ -1,0 +1,272 @@
+//! Sequences of disk faults and restarts: no confirmed write is lost, no entry is sent twice, and damage is named.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::fs;
+
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rusqlite::{Connection, OpenFlags};
+use serde_json::json;
+use slotledger_core_api::{Commit, PendingQueue};
+use slotledger_ledger::Ledger;
+use slotledger_replica::{ChainStep, Store, SubmissionState, WriteBatch};
+
+use super::faulty_disk::{Fault, FaultyDisk, Operation, run_without_disk};
+use super::fixture::{Depot, assert_error_contains};
+use super::restore::create_pending_submission;
+use super::storage::open_storage;
+use crate::storage::{Reader, StorageError, StorageFault, write_snapshot};
+use crate::{RestoreError, restore, restore_with_loss};
+
+/// `DISK_FAULT_SEEDS` overrides it.
+const SEED_COUNT: u64 = 200;
+const ENTRY_COUNT: u64 = 80;
+const START_COUNT: usize = 8;
+/// The writes of one entry: its acceptance, a vote and its block.
+const WRITES_PER_ENTRY: u64 = 3;
+
+/// A node whose block at each height has its submission with that ticket.
+struct Workload {
+    depot: Depot,
+    commits: Vec<Commit>,
+}
+
+/// What the node has told its clients and its peers.
+#[derive(Clone, Copy, Debug, Default)]
+struct Progress {
+    ticket: u64,
+    vote_height: u64,
+    height: u64,
+}
+
+/// What a process does after its start.
+#[derive(Clone, Copy, Debug)]
+enum Task {
+    Write { write_count: u64, stops_cleanly: bool },
+    Restore,
+}
+
+impl Workload {
+    fn new() -> Self {
+        let mut depot = Depot::new();
+        for quantity in 1..=ENTRY_COUNT {
+            let entry = depot.encode_entry(json!({"kind": "receive", "item": "rice", "quantity": quantity}));
+            depot.append_block(vec![(1, vec![entry])]);
+        }
+        let mut ledger = Ledger::new(&depot.genesis);
+        let entries = depot.blocks.iter().map(|certified| certified.block.batches[0].entries[0].clone());
+        let mut queue = PendingQueue::new(1, &ledger, (1..).zip(entries), true);
+        let execute_block = |certified: &slotledger_ledger::CertifiedBlock| {
+            let execution = ledger.execute(&certified.block).unwrap();
+            let resolution = queue.resolve_block(&certified.block, None, 0);
+            let commit = Commit::new(certified.clone(), *ledger.header(), &execution, resolution);
+            ledger.apply(execution);
+            commit
+        };
+        Self { commits: depot.blocks.iter().map(execute_block).collect(), depot }
+    }
+
+    fn create_disk(&self) -> FaultyDisk {
+        let _ = fs::remove_dir_all(&self.depot.config.data_dir);
+        FaultyDisk::new(&self.depot.config.data_dir)
+    }
+
+    fn run_task(&self, task: Task, confirmed: &mut Progress) -> Result<(), StorageError> {
+        let Task::Write { write_count, stops_cleanly } = task else {
+            let blocks = self.depot.blocks[..confirmed.height as usize].iter().cloned().map(Ok::<_, Infallible>);
+            return restore(&self.depot.config, blocks).map(drop).map_err(|error| match error {
+                RestoreError::Storage(error) => error,
+                error => panic!("{error}"),
+            });
+        };
+        let mut storage = open_storage(&self.depot)?;
+        // A running node acts on all that its start has read.
+        *confirmed = run_without_disk(|| self.check_database(*confirmed));
+        assert_eq!(storage.ledger.height(), confirmed.height);
+        for _ in 0..write_count {
+            let (mut next, mut batch) = (*confirmed, WriteBatch::default());
+            let Some(commit) = self.commits.get(next.height as usize) else { break };
+            if next.ticket == next.height {
+                next.ticket += 1;
+                batch.submissions.push(create_pending_submission(
+                    next.ticket,
+                    &next.ticket.to_string(),
+                    &commit.own_entries[0].entry,
+                ));
+            } else if next.vote_height <= next.height {
+                next.vote_height = next.height + 1;
+                batch.voting_state = Some([&[0][..], &next.vote_height.to_le_bytes()].concat());
+            } else {
+                next.height += 1;
+                batch.chain_steps.push(ChainStep::Commit(commit.clone().into()));
+                storage.ledger.apply(storage.ledger.execute(&commit.block.block).unwrap());
+            }
+            storage.writer.write_batch(&batch)?;
+            *confirmed = next;
+            storage.writer.run_due_wal_checkpoint()?;
+            if !batch.chain_steps.is_empty() && next.height.is_multiple_of(16) {
+                write_snapshot(&self.depot.config.data_dir, &storage.ledger)?;
+            }
+        }
+        if stops_cleanly { storage.writer.close_database() } else { Ok(()) }
+    }
+
+    /// Returns what the database has, after checking that it is consistent and includes `confirmed`.
+    fn check_database(&self, confirmed: Progress) -> Progress {
+        let directory = &self.depot.config.data_dir;
+        let connection = Connection::open_with_flags(directory.join("ledger.db"), OpenFlags::SQLITE_OPEN_READ_ONLY);
+        assert_eq!(connection.unwrap().query_row("PRAGMA integrity_check", [], |row| row.get(0)), Ok("ok".to_string()));
+        let reader = Reader::open(directory).unwrap();
+        let vote_height =
+            reader.get_voting_state().unwrap().map_or(0, |bytes| u64::from_le_bytes(bytes[1..].try_into().unwrap()));
+        let stored =
+            Progress { ticket: reader.get_last_ticket().unwrap(), vote_height, height: reader.get_height().unwrap() };
+        assert!(
+            stored.ticket >= confirmed.ticket
+                && stored.vote_height >= confirmed.vote_height
+                && stored.height >= confirmed.height,
+            "{stored:?} lacks a part of {confirmed:?}"
+        );
+        let pending_tickets = reader.get_pending_submissions().unwrap().into_iter().map(|submission| submission.ticket);
+        assert_eq!(Vec::from_iter(pending_tickets), Vec::from_iter(stored.height + 1..=stored.ticket));
+        for height in 1..=stored.height {
+            assert_eq!(reader.get_existing_block(height).unwrap().block, self.depot.blocks[height as usize - 1]);
+            let state = reader.find_submission(&height.to_string()).unwrap().unwrap().state;
+            assert!(matches!(state, SubmissionState::Committed(position, _) if position.height == height), "{state:?}");
+        }
+        stored
+    }
+
+    /// Runs one process. An error must be that of `fault`, and must name it.
+    fn run_process(&self, disk: &mut FaultyDisk, task: Task, fault: Option<Fault>, confirmed: &mut Progress) {
+        if let Err(error) = disk.run_with_disk(fault, || self.run_task(task, confirmed)) {
+            let is_named = match fault.filter(|_| disk.has_failed).map(|fault| fault.errno) {
+                None => false,
+                Some(None) => true,
+                Some(Some(libc::ENOSPC)) => matches!(error.cause, StorageFault::DiskFull),
+                Some(Some(_)) => matches!(error.cause, StorageFault::Io(_)),
+            };
+            assert!(is_named, "{task:?} with {fault:?}: {error}");
+        }
+    }
+
+    /// Damages the log of a stopped node. Either nothing confirmed is lost, or the start and `restore` name the damage.
+    /// Returns whether they do.
+    fn damage_log(&self, generator: &mut impl Rng, confirmed: Progress) -> bool {
+        let path = self.depot.config.data_dir.join("ledger.db-wal");
+        let mut bytes = fs::read(&path).unwrap();
+        let offset = generator.random_range(0..bytes.len().max(1));
+        match generator.random_range(0..4) {
+            0 => fs::remove_file(path).unwrap(),
+            1 => fs::write(path, &bytes[..offset]).unwrap(),
+            _ => {
+                bytes.iter_mut().skip(offset).take(1).for_each(|byte| *byte ^= 1 << generator.random_range(0..8));
+                fs::write(path, bytes).unwrap();
+            }
+        }
+        let Err(error) = open_storage(&self.depot) else {
+            self.check_database(confirmed);
+            return false;
+        };
+        assert!(matches!(error.cause, StorageFault::Corrupt(_) | StorageFault::MismatchedLog(_)), "{error}");
+        let list_blocks = || self.depot.blocks.iter().cloned().map(Ok::<_, Infallible>);
+        assert_error_contains(restore(&self.depot.config, list_blocks()), "no archive can repair this damage");
+        assert!(restore_with_loss(&self.depot.config, list_blocks()).unwrap().1.is_some());
+        assert_eq!(open_storage(&self.depot).unwrap().ledger.height(), ENTRY_COUNT);
+        // Every entry is in a block, so a pending one would apply twice.
+        assert!(Reader::open(&self.depot.config.data_dir).unwrap().get_pending_submissions().unwrap().is_empty());
+        true
+    }
+}
+
+fn choose_fault(generator: &mut impl Rng, task: Task) -> Fault {
+    let operations = [Operation::Sync, Operation::Sync, Operation::Write, Operation::Read, Operation::ChangeEntry];
+    let operation = *operations.choose(generator).unwrap();
+    let write_count = if let Task::Write { write_count, .. } = task { write_count as usize } else { 20 };
+    let operation_count = match operation {
+        Operation::Sync => 10 + 2 * write_count,
+        Operation::Read | Operation::Write => 40 + 14 * write_count,
+        Operation::ChangeEntry => 8,
+    };
+    let errno = *[None, Some(libc::EIO), Some(libc::EIO), Some(libc::ENOSPC)].choose(generator).unwrap();
+    let errno = errno.map(|errno| if operation == Operation::Read { libc::EIO } else { errno });
+    Fault { operation, skip_count: generator.random_range(0..operation_count), errno }
+}
+
+#[test]
+fn random_faults_with_restarts_lose_nothing_and_damage_is_named() {
+    let workload = Workload::new();
+    let seed_count = std::env::var("DISK_FAULT_SEEDS").map_or(SEED_COUNT, |text| text.parse().unwrap());
+    let mut event_counts = BTreeMap::<_, u64>::new();
+    for seed in 0..seed_count {
+        println!("seed {seed}");
+        let generator = &mut ChaCha8Rng::seed_from_u64(seed);
+        let (mut disk, mut confirmed, mut has_failed) = (workload.create_disk(), Progress::default(), false);
+        for _ in 0..START_COUNT {
+            let write_count = *[0, 0, 1, 4, 20, 70].choose(generator).unwrap();
+            let stops_cleanly = generator.random_bool(0.2);
+            let task =
+                if generator.random_bool(0.12) { Task::Restore } else { Task::Write { write_count, stops_cleanly } };
+            let fault = Some(choose_fault(generator, task)).filter(|_| generator.random_bool(0.85));
+            workload.run_process(&mut disk, task, fault, &mut confirmed);
+            *event_counts.entry("faults in a row").or_default() += u64::from(has_failed && disk.has_failed);
+            has_failed = disk.has_failed;
+            match generator.random_range(0..5) {
+                0 | 1 => disk.cut_power(generator),
+                2 => disk.evict_cache(),
+                _ => {}
+            }
+        }
+        let task = Task::Write { write_count: generator.random_range(1..90), stops_cleanly: false };
+        workload.run_process(&mut disk, task, None, &mut confirmed);
+        if generator.random() {
+            disk.cut_power(generator);
+            // The count of a vote or a block need not be durable, so two faults can roll those back as an old disk does.
+            confirmed = Progress { ticket: confirmed.ticket, ..Progress::default() };
+        }
+        *event_counts.entry("named damage").or_default() += u64::from(workload.damage_log(generator, confirmed));
+    }
+    println!("{event_counts:?}");
+    assert!(event_counts.values().all(|&count| count > seed_count / 4), "{event_counts:?}");
+}
+
+/// Fails each sync of two entries' writes, kills the restart at each of its syncs, and cuts the power.
+#[test]
+fn failed_sync_then_restart_then_power_cut_leaves_one_history() {
+    let workload = Workload::new();
+    let create_task = |write_count| Task::Write { write_count, stops_cleanly: false };
+    let create_fault = |skip_count, errno| Some(Fault { operation: Operation::Sync, skip_count, errno });
+    let generator = &mut ChaCha8Rng::seed_from_u64(0);
+    for failed_index in 0.. {
+        for killed_index in 0.. {
+            let (mut disk, mut confirmed) = (workload.create_disk(), Progress::default());
+            workload.run_process(&mut disk, create_task(WRITES_PER_ENTRY), None, &mut confirmed);
+            let fault = create_fault(failed_index, Some(libc::EIO));
+            workload.run_process(&mut disk, create_task(2 * WRITES_PER_ENTRY), fault, &mut confirmed);
+            if !disk.has_failed {
+                return assert!(failed_index as u64 > 2 * WRITES_PER_ENTRY);
+            }
+            workload.run_process(&mut disk, create_task(0), create_fault(killed_index, None), &mut confirmed);
+            let was_killed = disk.has_failed;
+            disk.cut_power(generator);
+            workload.run_process(&mut disk, create_task(WRITES_PER_ENTRY), None, &mut confirmed);
+            if !was_killed {
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn every_start_syncs_the_ancestors_that_an_interrupted_start_may_have_created() {
+    let mut depot = Depot::new();
+    let root = depot.directory.path().canonicalize().unwrap();
+    depot.config.data_dir = root.join("var/lib/data");
+    let mut disk = FaultyDisk::new(&depot.config.data_dir);
+    disk.run_with_disk(None, || drop(open_storage(&depot).unwrap()));
+    for name in ["", "var", "var/lib", "var/lib/data"] {
+        assert!(disk.synced_directories.contains(&root.join(name)), "{name:?}");
+    }
+}
