@@ -219,7 +219,7 @@ fn every_procedure_of_the_manual_runs() {
         assert!(read_log().contains(expected), "the log lacks {expected}");
     }
 
-    assert!(deployment.run_block(&[lakeside], "bin/\nsystemctl restart").contains("ready at height"));
+    assert!(deployment.run_block(&[lakeside], "daemon-reload").contains("ready at height"));
     deployment.run_block(&[hilltop], "cluster up");
     wait_until("the cluster is up", || deployment.get_path("hilltop/valley/cluster.json").exists().then_some(()));
     assert_eq!(deployment.unused_blocks.take(), BTreeSet::new(), "blocks that the test does not run");

@@ -25,7 +25,7 @@ systemctl() {
         kill "$(<"$pid_file")"
         flock "$pid_file" true
     fi
-    if [[ $1 != stop ]]; then
+    if [[ $1 != stop && $1 != daemon-reload ]]; then
         read -ra command < <(sed -n 's/^ExecStart=//p' "$ROOT/etc/systemd/system/slotledger.service")
         command=("${command[@]/#\/usr\/local\/bin\//}")
         {

@@ -14,7 +14,7 @@ use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use slotledger_crypto::{Digest, LinkKey, NodeIndex, SecretKey, open_link_key};
 use slotledger_ledger::{Committee, Genesis, LinkKeyRotation, ProvenKey};
-use slotledger_node::{Config, Limits, Role};
+use slotledger_node::{Config, Limits, Role, create_vote_record, move_founding_marker};
 
 use crate::files::{Access, check_absent, create_file, format_json, read_json, read_text, replace_file};
 pub use crate::node_config::{add_token, revoke_token};
@@ -70,11 +70,13 @@ pub struct NodeSettings {
 }
 
 /// Creates `STEM.key` (mode 0600) and `STEM.pub`, the public key with its proof of possession. Overwrites neither.
+/// `STEM.votes` records that the key is unused.
 pub fn generate_key(stem: &Path) -> anyhow::Result<SecretKey> {
     let (secret_key_path, public_key_path) = get_key_paths(stem);
     check_absent(&public_key_path)?;
     let secret_key = SecretKey::from_seed(&rand::random());
     create_file(&secret_key_path, &(hex::encode(secret_key.to_bytes()) + "\n"), Access::Secret)?;
+    create_vote_record(&secret_key_path, &secret_key.public_key())?;
     create_file(&public_key_path, &format_json(&ProvenKey::new(&secret_key))?, Access::Public)?;
     Ok(secret_key)
 }
@@ -164,6 +166,9 @@ pub fn update_node_directory(
         ensure!(is_same_ledger, "{path} configures a node of another ledger; choose another output directory");
         for (key, value) in settings {
             document[key] = toml_edit::value(value);
+            if *key == "data_dir" {
+                move_founding_marker(&config.data_dir, Path::new(value))?;
+            }
         }
         write_link_key(&config.link_key_file, link_key)
     })

@@ -7,6 +7,7 @@ use std::time::SystemTime;
 use anyhow::{Context, ensure};
 use slotledger_crypto::{MAX_NODE_COUNT, NodeIndex};
 use slotledger_ledger::{Catalog, Date, Genesis, GenesisParameters, ProvenKey};
+use slotledger_node::create_founding_marker;
 
 use crate::ports::get_loopback_address;
 use slotledger_ceremony::files::read_json;
@@ -53,7 +54,9 @@ impl ClusterDirectory {
                 listen_address: get_loopback_address(0),
                 medium_address: get_loopback_address(0).to_string(),
             };
-            create_node_directory(&get_node_directory(&path, index), index, &link_key, settings)?;
+            let directory = get_node_directory(&path, index);
+            create_founding_marker(&directory.join(&settings.data_dir))?;
+            create_node_directory(&directory, index, &link_key, settings)?;
         }
         Ok(Self { path, genesis })
     }

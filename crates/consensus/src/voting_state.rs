@@ -1,18 +1,29 @@
 //! The stored form of a node's votes and lock (rule V6).
 
 use serde::{Deserialize, Serialize};
-use slotledger_core_api::SetupError;
+use slotledger_core_api::{DiskState, SetupError};
 use slotledger_crypto::Digest;
 use slotledger_ledger::Block;
 use slotledger_voting::ChainedVoter;
 
 use crate::timing::Slot;
+use crate::vote_record::VoteRecord;
 use crate::wire::{Attestation, encode};
 
 mod version_1;
 mod version_2;
 
-const FORMAT_VERSION: u8 = 3;
+const FORMAT_VERSION: u8 = 4;
+
+/// Ties a voting state to the vote record of its key (rule R3).
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordBinding {
+    pub key_hash: Digest,
+    /// The records that are consistent with the state. The record is written second, so it may be an earlier one.
+    pub records: Vec<Option<VoteRecord>>,
+    /// Whether the boot ids are those of [`DiskState::Founding`].
+    pub is_founding: bool,
+}
 
 /// What must be on disk before a vote is sent.
 #[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,7 +31,7 @@ pub struct VotingState {
     /// The height of the votes.
     pub height: u64,
     pub record: ChainedVoter<Digest>,
-    /// The ids of the boots from this disk while it is new (rule R3).
+    /// The value of [`DiskState::boot_ids`].
     pub boot_ids: Vec<u64>,
     /// The slot of the write. A grid that the node founds later starts after it.
     pub slot: Slot,
@@ -29,11 +40,14 @@ pub struct VotingState {
     /// The notarized block. It follows the other fields in its own encoding.
     #[serde(skip)]
     pub block: Option<Block>,
+    /// It precedes the other fields, from version 4 on.
+    #[serde(skip)]
+    pub binding: Option<RecordBinding>,
 }
 
 impl VotingState {
     pub fn to_bytes(&self) -> Vec<u8> {
-        let mut bytes = encode(&(FORMAT_VERSION, self));
+        let mut bytes = encode(&(FORMAT_VERSION, &self.binding, self));
         self.block.iter().for_each(|block| block.write_to(&mut bytes));
         bytes
     }
@@ -43,17 +57,29 @@ impl VotingState {
         let state = match bytes {
             [1, content @ ..] => version_1::decode_state(content),
             [2, content @ ..] => version_2::decode_state(content),
-            [FORMAT_VERSION, content @ ..] => decode_state(content),
+            [3, content @ ..] => decode_state(content),
+            [FORMAT_VERSION, content @ ..] => decode_bound_state(content),
             [version, ..] => return Err(SetupError::UnknownVersion(*version)),
             [] => Err("the state is empty".into()),
         };
         let state = state.map_err(SetupError::CorruptVotingState)?;
         match state.height.cmp(&(ledger_height + 1)) {
-            std::cmp::Ordering::Less => Ok(Self { boot_ids: state.boot_ids, slot: state.slot, ..Self::default() }),
+            std::cmp::Ordering::Less => {
+                Ok(Self { boot_ids: state.boot_ids, slot: state.slot, binding: state.binding, ..Self::default() })
+            }
             std::cmp::Ordering::Equal => Ok(state),
             std::cmp::Ordering::Greater => {
                 Err(SetupError::MissingBlocks { voting_height: state.height, ledger_height })
             }
+        }
+    }
+
+    /// Returns the state of the disk at the time of the write.
+    pub fn get_disk_state(&self) -> DiskState {
+        match &self.binding {
+            _ if self.boot_ids.is_empty() => DiskState::Confirmed,
+            Some(RecordBinding { is_founding: true, .. }) => DiskState::Founding(self.boot_ids.clone()),
+            _ => DiskState::Lost(self.boot_ids.clone()),
         }
     }
 
@@ -71,7 +97,12 @@ fn decode_state(bytes: &[u8]) -> DecodeResult<VotingState> {
     state.decode_block(rest)
 }
 
-/// Returns the stored voting state of a disk that is not new (rule R3) and has no votes. It is for a simulation that
+fn decode_bound_state(bytes: &[u8]) -> DecodeResult<VotingState> {
+    let (binding, rest) = postcard::take_from_bytes(bytes)?;
+    Ok(VotingState { binding, ..decode_state(rest)? })
+}
+
+/// Returns the stored voting state of a disk that is confirmed (rule R3) and has no votes. It is for a simulation that
 /// starts with a history.
 pub fn encode_idle_voting_state() -> Vec<u8> {
     VotingState::default().to_bytes()

@@ -45,6 +45,11 @@ pub struct Setup {
     pub ledger: Ledger,
     /// The last [`Write::VotingState`] on disk.
     pub voting_state: Option<Vec<u8>>,
+    /// The last [`Write::VoteRecord`] of this key on any disk. It is empty if the key has never voted in this ledger, and
+    /// `None` if that is unknown.
+    pub vote_record: Option<Vec<u8>>,
+    /// Whether the disk is the one that the key ceremony prepared, and its blocks have no entry of this key (rule R3).
+    pub has_founding_marker: bool,
     /// The entries of each [`Write::Pending`] on disk that no [`Write::Commit`] has resolved, in submission order.
     pub pending_entries: Vec<(Ticket, EncodedEntry)>,
     /// The [`Commit::is_last_sender`] of the last commit on disk; `false` after a [`Write::Install`] with
@@ -104,6 +109,9 @@ pub enum Output {
 pub enum Write {
     /// Replaces the node's votes and lock. The bytes are versioned and opaque to the driver.
     VotingState(Vec<u8>),
+    /// Replaces the copy of the latest vote that outlives the data directory. It must not be durable before the writes
+    /// that precede it. The bytes are opaque to the driver.
+    VoteRecord(Vec<u8>),
     /// Appends an accepted entry to the queue. Tell the client `pending` only after the sync.
     Pending(Ticket, EncodedEntry),
     /// Appends the next block. Tell clients `committed` only after the sync.

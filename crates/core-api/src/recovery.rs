@@ -1,6 +1,6 @@
 //! When a node that has just booted may vote, answer and accept entries (rules R1 to R3).
 //!
-//! A node cannot tell an old disk from an intact one. So it commits an entry with a fresh random boot id. All its
+//! A disk alone cannot show that it is the latest one. So a node commits an entry with a fresh random boot id. All its
 //! earlier votes were at heights up to that block's, which are now decided, so it cannot contradict them.
 
 use slotledger_crypto::NodeIndex;
@@ -11,35 +11,57 @@ const MAX_NEW_DISK_BOOTS: usize = 16;
 /// The number of heights for which an operator's `resume_height` holds, so that a forgotten setting expires.
 const RESUME_HEIGHT_COUNT: u64 = 32;
 
+/// What a disk is known to hold of its key's votes (rule R3).
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub enum DiskState {
+    /// With the vote record, it holds every vote that still matters.
+    #[default]
+    Confirmed,
+    /// It is the key's first disk, and none of the boots with these ids has committed.
+    Founding(Vec<u64>),
+    /// It may lack votes, and none of the boots with these ids has committed.
+    Lost(Vec<u64>),
+}
+
+impl DiskState {
+    /// Returns the ids of the boots from this disk whose commit would confirm it.
+    pub fn boot_ids(&self) -> &[u64] {
+        match self {
+            Self::Confirmed => &[],
+            Self::Founding(boot_ids) | Self::Lost(boot_ids) => boot_ids,
+        }
+    }
+}
+
 /// A node's progress from its boot to its recovery point.
 #[derive(Clone, Debug)]
 pub struct Recovery {
     depot: NodeIndex,
     /// The entry that has to commit; `None` once it has.
     boot_entry: Option<EncodedEntry>,
-    /// The ids of the boots from this disk, until one of them commits. Until then the disk is *new*: it may have
-    /// replaced one whose votes still matter.
-    new_disk_boot_ids: Vec<u64>,
+    disk_state: DiskState,
+    /// The height of the key's latest known vote, on any disk.
+    voted_height: u64,
     /// Whether the node saw genesis or a stall, and has not been seen to lag since.
     has_exception: bool,
     resume_height: Option<u64>,
 }
 
 impl Recovery {
-    /// `stored_boot_ids` is the stored [`Recovery::new_disk_boot_ids`], or `None` if the disk has no voting state.
     /// `resume_height` is [`Options::resume_height`](crate::Options::resume_height).
-    pub fn new(depot: NodeIndex, boot_id: u64, stored_boot_ids: Option<Vec<u64>>, resume_height: Option<u64>) -> Self {
-        let new_disk_boot_ids = match stored_boot_ids {
-            Some(boot_ids) if boot_ids.is_empty() => boot_ids,
-            stored => [boot_id].into_iter().chain(stored.into_iter().flatten()).take(MAX_NEW_DISK_BOOTS).collect(),
-        };
-        Self {
-            depot,
-            boot_entry: Some(EncodedEntry::boot(boot_id)),
-            new_disk_boot_ids,
-            has_exception: false,
-            resume_height,
+    pub fn new(
+        depot: NodeIndex,
+        boot_id: u64,
+        mut disk_state: DiskState,
+        voted_height: u64,
+        resume_height: Option<u64>,
+    ) -> Self {
+        if let DiskState::Founding(boot_ids) | DiskState::Lost(boot_ids) = &mut disk_state {
+            boot_ids.insert(0, boot_id);
+            boot_ids.truncate(MAX_NEW_DISK_BOOTS);
         }
+        let boot_entry = Some(EncodedEntry::boot(boot_id));
+        Self { depot, boot_entry, disk_state, voted_height, has_exception: false, resume_height }
     }
 
     /// Returns the entry that has to commit before any other of this depot, until it has.
@@ -47,9 +69,9 @@ impl Recovery {
         self.boot_entry.as_ref()
     }
 
-    /// Returns the ids to store with the voting state.
-    pub fn new_disk_boot_ids(&self) -> &[u64] {
-        &self.new_disk_boot_ids
+    /// Returns the value to store with the voting state.
+    pub fn disk_state(&self) -> &DiskState {
+        &self.disk_state
     }
 
     /// Returns whether the node has passed its recovery point. Until then it must not answer reads.
@@ -63,23 +85,19 @@ impl Recovery {
         self.is_recovered() || self.has_exception && !self.is_disk_lost(committed)
     }
 
-    /// Returns whether the disk is new although `committed` has an entry of this depot, and no operator has permitted
-    /// votes at this height (rule R3).
+    /// Returns whether the disk lacks blocks before the key's latest known vote, or may lack votes and no operator has
+    /// permitted votes at this height (rule R3).
     pub fn is_disk_lost(&self, committed: &Ledger) -> bool {
         let resumed_count = self.resume_height.and_then(|height| committed.height().checked_sub(height));
-        self.is_disk_new()
-            && committed.get_next_sequence(self.depot) > 0
-            && resumed_count.is_none_or(|count| count >= RESUME_HEIGHT_COUNT)
+        let is_resumed = resumed_count.is_some_and(|count| count < RESUME_HEIGHT_COUNT);
+        let lacks_blocks = committed.height() + 1 < self.voted_height;
+        !self.is_recovered() && lacks_blocks || matches!(self.disk_state, DiskState::Lost(_)) && !is_resumed
     }
 
     /// Grants the exception of rules R2 and R3 if it `is_due`, in a stall or at genesis, and withdraws it from a node that
-    /// `is_lagging`. Returns whether the voting state must be stored, so that a new disk recognizes a boot entry that
-    /// commits while the node is off.
-    #[must_use]
-    pub fn update_exception(&mut self, is_due: bool, is_lagging: bool) -> bool {
-        let had_exception = self.has_exception;
-        self.has_exception = (had_exception || is_due) && !is_lagging;
-        self.has_exception && !had_exception && self.is_disk_new()
+    /// `is_lagging`.
+    pub fn update_exception(&mut self, is_due: bool, is_lagging: bool) {
+        self.has_exception = (self.has_exception || is_due) && !is_lagging;
     }
 
     /// Follows the committed `block`. Returns whether the voting state must be stored.
@@ -87,18 +105,21 @@ impl Recovery {
     pub fn record_block(&mut self, block: &Block) -> bool {
         let Some(batch) = block.find_batch(self.depot) else { return false };
         self.boot_entry.take_if(|boot_entry| batch.entries.contains(boot_entry));
-        if self.is_disk_new() && self.resume_height.is_none() {
-            // The exception of rule R3 ends here, since the entries may be from a lost disk.
-            self.has_exception = false;
-        }
-        let is_confirmed = self.new_disk_boot_ids.iter().any(|&id| batch.entries.contains(&EncodedEntry::boot(id)));
+        let is_confirmed = self.disk_state.boot_ids().iter().any(|&id| batch.entries.contains(&EncodedEntry::boot(id)));
         if is_confirmed {
-            self.new_disk_boot_ids.clear();
+            self.disk_state = DiskState::Confirmed;
+            // The disk and the vote record may be an image from before this block, so the genesis permits no later vote.
+            self.has_exception = false;
         }
         is_confirmed
     }
 
-    fn is_disk_new(&self) -> bool {
-        !self.new_disk_boot_ids.is_empty()
+    /// Records committed entries of this node's key, after [`Self::record_block`]. If they have not confirmed a founding
+    /// disk, another disk sent them. Returns whether the voting state must be stored.
+    #[must_use]
+    pub fn record_key_entries(&mut self) -> bool {
+        let DiskState::Founding(boot_ids) = &mut self.disk_state else { return false };
+        self.disk_state = DiskState::Lost(std::mem::take(boot_ids));
+        true
     }
 }

@@ -78,6 +78,7 @@ fn classify_own_state(status: Option<&Status>) -> DepotCondition {
         Some(Status { state: State::CatchingUp, .. }) => DepotCondition::Lagging,
         Some(Status { state: State::Diverged, .. }) => DepotCondition::Outdated,
         Some(Status { state: State::NotAMember, .. }) => DepotCondition::OldKey,
+        Some(Status { is_disk_lost: true, .. }) => DepotCondition::DiskLost,
         Some(_) => DepotCondition::Ok,
     }
 }
@@ -103,11 +104,13 @@ fn describe_condition(condition: DepotCondition) -> Option<(&'static str, &'stat
 }
 
 /// Returns `state` in words, with the depots to call. `state` is `None` while the radio does not answer.
-pub(crate) fn explain_state(state: Option<State>, status: &NodeStatus) -> String {
+/// `lost_vote_height` is the height of the key's latest known vote, if the node's disk is lost.
+pub(crate) fn explain_state(state: Option<State>, status: &NodeStatus, lost_vote_height: Option<u64>) -> String {
     let Some(state) = state else {
         return "The radio does not answer. Check medium_address and that the medium is running.".into();
     };
     let mut sentences = vec![summarize_state(state, status)];
+    sentences.extend(lost_vote_height.map(|voted_height| describe_lost_disk(status.height, voted_height)));
     if let Some(DownloadProgress { height, received_bytes }) = status.core.download {
         sentences.push(format!("It has {} kB of the checkpoint at height {height}.", received_bytes / 1000));
     }
@@ -125,6 +128,15 @@ pub(crate) fn explain_state(state: Option<State>, status: &NodeStatus) -> String
     }
     sentences.extend(status.date_alarm.clone());
     sentences.join(" ")
+}
+
+fn describe_lost_disk(height: u64, voted_height: u64) -> String {
+    let cause = "This node does not vote until the others commit its restart, because its data directory";
+    if voted_height > height + 1 {
+        format!("{cause} ends at height {height} although its key has committed height {}.", voted_height - 1)
+    } else {
+        format!("{cause} is new or does not match the vote record beside its key.")
+    }
 }
 
 fn summarize_state(state: State, status: &NodeStatus) -> String {

@@ -9,6 +9,7 @@ use slotledger_radio::RadioError;
 
 use crate::config::ConfigError;
 use crate::storage::StorageError;
+use crate::vote_record::VoteRecordError;
 
 /// The reason why a node cannot start or continue.
 #[derive(Debug, thiserror::Error)]
@@ -19,6 +20,9 @@ pub enum NodeError {
     /// The data directory cannot be read or written.
     #[error(transparent)]
     Storage(#[from] StorageError),
+    /// The vote record or the founding marker cannot be read or written.
+    #[error(transparent)]
+    VoteRecord(#[from] VoteRecordError),
     /// The core refused the node's identity or its stored votes.
     #[error(transparent)]
     Setup(#[from] SetupError),

@@ -27,6 +27,7 @@ mod storage;
 #[cfg(test)]
 mod tests;
 mod threads;
+mod vote_record;
 mod write_queue;
 
 pub use config::{Config, ConfigError, Limits, Token};
@@ -36,3 +37,4 @@ pub use restore::{Loss, RestoreError, RestoreSummary, restore, restore_with_loss
 pub use runtime::{Server, run, wait_for_signal};
 pub use slotledger_http_api::{Role, decode_history};
 pub use storage::{StorageError, StorageFault};
+pub use vote_record::{VoteRecordError, create_founding_marker, create_vote_record, move_founding_marker, record_join};

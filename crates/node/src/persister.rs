@@ -12,6 +12,7 @@ use crate::error::NodeError;
 use crate::shared::Shared;
 use crate::storage::{SnapshotSchedule, StorageError, StorageFault, Writer, write_snapshot};
 use crate::threads::spawn_thread;
+use crate::vote_record::VoteFiles;
 
 /// The longest time for which an idle node overlooks that its data directory was removed.
 const FILE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
@@ -22,6 +23,7 @@ pub(crate) struct Persister {
     pub snapshot_schedule: SnapshotSchedule,
     pub due_checkpoint: Option<Box<CertifiedState>>,
     pub commit_log: Option<CommitLog>,
+    pub vote_files: VoteFiles,
 }
 
 impl Persister {
@@ -68,6 +70,7 @@ impl Persister {
         }
         let start = Instant::now();
         self.writer.write_batch(&batch)?;
+        self.vote_files.write_batch(&batch)?;
         shared.metrics.sync_duration.observe(start.elapsed().as_secs_f64());
         for step in &batch.chain_steps {
             let (height, block_hash, state_root) = match step {

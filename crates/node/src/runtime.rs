@@ -27,6 +27,7 @@ use crate::persister::Persister;
 use crate::shared::Shared;
 use crate::storage::{Reader, Storage};
 use crate::threads::spawn_thread;
+use crate::vote_record::{VoteFiles, has_key_entries};
 use crate::write_queue::WriteQueue;
 
 /// Runs an honest node until SIGTERM, SIGINT or a failure.
@@ -87,6 +88,15 @@ impl Server {
         let BootState { voting_state, pending_entries, is_last_sender, download, abandoned_tickets } =
             BootState::load(&reader)?;
         let view = View::load(&reader, ledger.clone(), config.index, secret_key.public_key())?;
+        let public_key = secret_key.public_key();
+        let (vote_files, vote_record) = VoteFiles::open(&config, &public_key, genesis.chain_id())?;
+        let block_store = CoreBlockStore {
+            reader: Reader::open(&config.data_dir)?,
+            checkpoints: Arc::clone(&checkpoints),
+            failures: failures.clone(),
+        };
+        let has_founding_marker = vote_files.has_founding_marker()
+            && !has_key_entries(&block_store, &genesis, &ledger, config.index, &public_key);
         let setup = Setup {
             index: config.index,
             secret_key,
@@ -94,14 +104,12 @@ impl Server {
             scheme: Scheme::bls(),
             ledger: ledger.clone(),
             voting_state,
+            vote_record,
+            has_founding_marker,
             pending_entries,
             is_last_sender,
             download,
-            block_store: Box::new(CoreBlockStore {
-                reader: Reader::open(&config.data_dir)?,
-                checkpoints: Arc::clone(&checkpoints),
-                failures: failures.clone(),
-            }),
+            block_store: Box::new(block_store),
             seed,
             radio: config.radio,
             options: config.options,
@@ -125,7 +133,7 @@ impl Server {
             metrics: Metrics::new(),
             failures,
         });
-        let persister = Persister { writer, snapshot_schedule, due_checkpoint, commit_log };
+        let persister = Persister { writer, snapshot_schedule, due_checkpoint, commit_log, vote_files };
         Ok(Self { shared, setup, abandoned_tickets, persister, listener, local_address, failure_receiver })
     }
 

@@ -16,6 +16,7 @@ pub(crate) fn collect_status(shared: &Shared, min_height: u64) -> NodeStatus {
     let driver_status = shared.driver.get_status();
     let core_status = driver_status.as_ref().and_then(|(status, radio)| radio.is_connected.then_some(status));
     let depots = diagnose_depots(ledger, shared.config.index, core_status);
+    let lost_vote_height = core_status.filter(|status| status.is_disk_lost).map(|status| status.voted_height);
     let (state, core, radio) = match driver_status {
         None => (None, CoreStatus::default(), RadioHealth::default()),
         Some((status, radio)) => {
@@ -61,7 +62,7 @@ pub(crate) fn collect_status(shared: &Shared, min_height: u64) -> NodeStatus {
         core,
         radio,
     };
-    NodeStatus { explanation: explain_state(state, &status), ..status }
+    NodeStatus { explanation: explain_state(state, &status, lost_vote_height), ..status }
 }
 
 fn describe_core(status: Status) -> CoreStatus {

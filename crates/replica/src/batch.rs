@@ -49,6 +49,8 @@ pub struct WriteBatch {
     pub download: DownloadUpdate,
     /// The latest votes.
     pub voting_state: Option<Vec<u8>>,
+    /// The latest vote record. It is no part of the transaction, and must be synced after it.
+    pub vote_record: Option<Vec<u8>>,
     /// The last of the core's writes that the batch covers.
     pub last_write_id: Option<WriteId>,
     /// Whether the node has passed its recovery point once the batch is durable.
@@ -63,6 +65,7 @@ impl WriteBatch {
         self.last_write_id = Some(id);
         match write {
             Write::VotingState(bytes) => self.voting_state = Some(bytes),
+            Write::VoteRecord(bytes) => self.vote_record = Some(bytes),
             Write::Commit(commit) => self.chain_steps.push(ChainStep::Commit(commit)),
             Write::Checkpoint(state) => self.checkpoint = Some(state),
             Write::StartDownload(bytes) => self.download = DownloadUpdate { is_replacement: true, bytes },
@@ -98,6 +101,7 @@ impl WriteBatch {
         }
         self.ledger = later.ledger.or(self.ledger.take());
         self.voting_state = later.voting_state.or(self.voting_state.take());
+        self.vote_record = later.vote_record.or(self.vote_record.take());
         self.last_write_id = later.last_write_id.or(self.last_write_id);
         self.is_recovered |= later.is_recovered;
         self.diverged_height = later.diverged_height.or(self.diverged_height);

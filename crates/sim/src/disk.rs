@@ -74,6 +74,7 @@ pub struct Disk {
     /// The state from which a boot replays the blocks, unless that is the genesis.
     pub base_ledger: Option<Ledger>,
     pub voting_state: Option<Vec<u8>>,
+    pub has_founding_marker: bool,
     download: Vec<u8>,
     submissions: BTreeMap<Ticket, Submission>,
     tickets_by_id: BTreeMap<String, Ticket>,
@@ -84,6 +85,11 @@ pub struct Disk {
 }
 
 impl Disk {
+    /// Returns the disk that the key ceremony prepares.
+    pub fn create_founding() -> Self {
+        Self { has_founding_marker: true, ..Self::default() }
+    }
+
     /// Returns a copy that later writes do not affect.
     pub fn take_snapshot(&self) -> Self {
         Self { chain: SharedChain(Arc::new(Mutex::new(self.chain.lock().clone()))), ..self.clone() }
@@ -176,7 +182,7 @@ impl Transaction for Disk {
     }
 
     fn set_voting_state(&mut self, bytes: &[u8]) -> Result<(), String> {
-        self.voting_state = Some(bytes.to_vec());
+        (self.voting_state, self.has_founding_marker) = (Some(bytes.to_vec()), false);
         Ok(())
     }
 

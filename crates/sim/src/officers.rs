@@ -59,7 +59,8 @@ impl Officers {
         if let Some(applied) = self.open_operation.take_if(|open| open.nonce < ledger.get_admin_view().next_nonce) {
             self.changes.pop_front();
             if let Some((depot, secret_key)) = applied.replacement {
-                simulation.hosts[usize::from(depot)].secret_key = secret_key;
+                let host = &mut simulation.hosts[usize::from(depot)];
+                (host.secret_key, host.vote_record) = (secret_key, Some(Vec::new()));
                 simulation.restart_node(depot);
             }
         }

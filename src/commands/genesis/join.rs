@@ -11,7 +11,7 @@ use slotledger_ceremony::{
     update_node_directory,
 };
 use slotledger_ledger::Genesis;
-use slotledger_node::Config;
+use slotledger_node::{Config, record_join};
 
 use crate::output::{print_json, print_table};
 
@@ -50,7 +50,8 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let genesis: Genesis = read_json(&arguments.genesis_path)?;
     let sealed_link_key: SealedLinkKey = read_json(&arguments.sealed_link_key_path)?;
-    let (index, link_key) = (sealed_link_key.open(&read_secret_key(&arguments.secret_key_path)?))
+    let secret_key = read_secret_key(&arguments.secret_key_path)?;
+    let (index, link_key) = (sealed_link_key.open(&secret_key))
         .with_context(|| format!("cannot open {}", arguments.sealed_link_key_path.display()))?;
     let (genesis_file, secret_key_file) = (absolute(&arguments.genesis_path)?, absolute(&arguments.secret_key_path)?);
     let data_directory = arguments.data_directory.map(absolute).transpose()?;
@@ -75,6 +76,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         };
         create_node_directory(&arguments.output_directory, index, &link_key, settings)?;
     }
+    record_join(&Config::load(&config_path)?, &secret_key.public_key(), genesis.chain_id())?;
     let fingerprint = compute_fingerprint(&genesis.chain_id(), &link_key);
     let config_file = config_path.display().to_string();
     if arguments.json {

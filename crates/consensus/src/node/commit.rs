@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use slotledger_core_api::{CertifiedState, Commit, Event, Write};
-use slotledger_ledger::Certificate;
+use slotledger_ledger::{Certificate, Ledger};
 
 use super::Node;
 use super::outbox::Computed;
@@ -31,7 +31,7 @@ impl Node {
             self.outbox
                 .request_write(Write::Checkpoint(Box::new(CertifiedState { ledger: candidate.ledger.clone(), proof })));
         }
-        self.follow_ledger(is_committee_changed);
+        self.follow_ledger(&candidate.parent, is_committee_changed);
         if is_disk_confirmed {
             self.save_voting_state();
         }
@@ -41,9 +41,16 @@ impl Node {
         }
     }
 
-    /// Moves the other components to the chain's new height.
-    pub(super) fn follow_ledger(&mut self, is_committee_changed: bool) {
-        self.voter = Voter::new(Default::default());
+    /// Moves the other components from `previous` to the chain's new height.
+    pub(super) fn follow_ledger(&mut self, previous: &Ledger, is_committee_changed: bool) {
+        self.voter = Voter::new(self.vote_recorder.get_votes(self.chain.height() + 1, Default::default()));
+        let index = self.signer.index;
+        if self.chain.ledger().get_next_sequence(index) > previous.get_next_sequence(index)
+            && self.is_member_of(previous.committee())
+            && self.mempool.recovery_mut().record_key_entries()
+        {
+            self.save_voting_state();
+        }
         self.health.record_commit(self.now);
         self.dissemination.discard_segments();
         self.link.follow_ledger(self.chain.ledger(), self.now);

@@ -63,7 +63,7 @@ impl Node {
     }
 
     fn install_state(&mut self, DownloadedState { state, mut committee_changes }: DownloadedState) {
-        let first_height = self.chain.height() + 1;
+        let (previous, first_height) = (self.chain.ledger().clone(), self.chain.height() + 1);
         // Blocks may have committed while the job ran.
         committee_changes.retain(|(change, _)| change.proof.header.height >= first_height);
         let (has_own_entries, unknown_tickets) = self.mempool.resolve_gap(&state.ledger);
@@ -71,6 +71,6 @@ impl Node {
         self.chain.install(state.ledger.clone());
         let installation = Installation { state, first_height, committee_changes, has_own_entries, unknown_tickets };
         self.outbox.request_write(Write::Install(Box::new(installation)));
-        self.follow_ledger(true);
+        self.follow_ledger(&previous, true);
     }
 }

@@ -14,6 +14,7 @@ use crate::chain::AttestedBlock;
 use crate::erasure::{Encoder, ObjectId};
 use crate::proposals::OpenBallot;
 use crate::timing::{LEAD_US, SLOT_US};
+use crate::vote_record::VoteRecord;
 use crate::voter::Abstention;
 use crate::voting_state::VotingState;
 use crate::wire::{Motion, Objection, Progress, Proposal, Votes, decode};
@@ -147,17 +148,31 @@ impl Node {
         }
     }
 
+    /// Returns this node's votes, if the vote record lacks one of them.
+    pub(super) fn find_unrecorded_votes(&self) -> Option<VoteRecord> {
+        let record = VoteRecord { height: self.chain.height() + 1, votes: self.voter.record() };
+        // The votes of an old copy must not replace the record of later ones.
+        let is_outdated = !self.mempool.is_recovered() && record.height < self.vote_recorder.get_latest_record().height;
+        (self.vote_recorder.is_new_record(&record) && !is_outdated).then_some(record)
+    }
+
     pub(super) fn save_voting_state(&mut self) -> WriteId {
-        let tip = self.chain.view().tip();
+        let (tip, disk_state) = (self.chain.view().tip(), self.mempool.recovery().disk_state());
+        let vote_record = self.find_unrecorded_votes();
         let state = VotingState {
             height: self.chain.height() + 1,
             record: self.voter.record(),
-            boot_ids: self.mempool.recovery().new_disk_boot_ids().to_vec(),
+            boot_ids: disk_state.boot_ids().to_vec(),
             slot: self.get_slot(),
             attestation: tip.map(|tip| tip.attestation),
             block: tip.map(|tip| tip.candidate.block.clone()),
+            binding: Some(self.vote_recorder.create_binding(vote_record, disk_state)),
         };
         self.voting_write_id = self.outbox.request_write(Write::VotingState(state.to_bytes()));
+        if let Some(record) = vote_record {
+            let bytes = self.vote_recorder.push_record(record, self.outbox.get_next_write_id());
+            self.voting_write_id = self.outbox.request_write(Write::VoteRecord(bytes));
+        }
         self.voting_write_id
     }
 

@@ -11,6 +11,7 @@ mod harness;
 mod persistence;
 mod proofs;
 mod upgrade;
+mod vote_record;
 mod voting;
 
 use slotledger_consensus::wire::{Objection, Progress};

@@ -124,7 +124,7 @@ fn a_false_genesis_does_not_let_a_wiped_or_rolled_back_node_vote_at_its_last_hei
         let mut script = Script::at_genesis(2);
         let [genesis_child, _] = Script::create_siblings(&script.get_ledger());
         assert_eq!(script.poll_notarize(&genesis_child, 1), Ok(()));
-        let old_disk = if is_wiped { Disk::default() } else { script.host.disk.clone() };
+        let old_disk = if is_wiped { Disk::create_founding() } else { script.host.disk.clone() };
         let boot_block = Script::execute_batch(&script.get_ledger(), TARGET, script.wait_for_appeal());
         script.commit_block(&boot_block);
         let [first, second] = Script::create_siblings(&script.get_ledger());

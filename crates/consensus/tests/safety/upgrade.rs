@@ -26,7 +26,7 @@ fn read_disk(database_path: &Path) -> Disk {
         CertifiedBlock::from_bytes(bytes).unwrap()
     };
     let blocks = read_rows("SELECT data FROM blocks ORDER BY height").into_iter().map(decode_block).collect();
-    Disk { blocks, voting_state: read_rows("SELECT data FROM voting_state").pop() }
+    Disk { blocks, voting_state: read_rows("SELECT data FROM voting_state").pop(), ..Disk::default() }
 }
 
 #[test]

@@ -48,6 +48,7 @@ pub struct Disk {
     pub blocks: Arc<Mutex<Vec<CertifiedBlock>>>,
     pub pending_entries: Vec<(Ticket, EncodedEntry)>,
     voting_state: Option<Vec<u8>>,
+    vote_record: Vec<u8>,
     is_last_sender: bool,
 }
 
@@ -73,6 +74,7 @@ impl Disk {
     fn apply_write(&mut self, write: Write) {
         match write {
             Write::VotingState(bytes) => self.voting_state = Some(bytes),
+            Write::VoteRecord(bytes) => self.vote_record = bytes,
             Write::Pending(ticket, entry) => self.pending_entries.push((ticket, entry)),
             Write::Commit(commit) => {
                 self.pending_entries
@@ -124,7 +126,9 @@ impl Cluster {
             scheme: Scheme::stand_in(),
             ledger,
             block_store: Box::new(disk.clone()),
+            has_founding_marker: disk.voting_state.is_none(),
             voting_state: disk.voting_state,
+            vote_record: Some(disk.vote_record),
             pending_entries: disk.pending_entries,
             is_last_sender: disk.is_last_sender,
             download: Vec::new(),

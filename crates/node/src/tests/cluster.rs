@@ -8,11 +8,11 @@ use slotledger_medium::{ChannelConfig, MediumConfig, MediumServer};
 use tempfile::TempDir;
 
 use super::fixture::{
-    CLERK, Depot, NODE_COUNT, Reply, RunningNode, copy_directory, create_config, create_issue, create_parameters,
-    wait_until,
+    CLERK, Depot, NODE_COUNT, Reply, RunningNode, copy_directory, create_config, create_issue, create_key,
+    create_parameters, wait_until,
 };
-use crate::Config;
 use crate::host_clock::get_unix_time;
+use crate::{Config, create_vote_record, record_join};
 
 pub struct Cluster {
     pub nodes: Vec<RunningNode>,
@@ -47,6 +47,9 @@ impl Cluster {
         let configs = Vec::from_iter((0..NODE_COUNT).map(|index| {
             let node_directory = directory.path().join(index.to_string());
             let config = create_config(&node_directory, &genesis, index, medium.local_address());
+            let public_key = create_key(index).public_key();
+            create_vote_record(&config.secret_key_file, &public_key).unwrap();
+            record_join(&config, &public_key, genesis.chain_id()).unwrap();
             Config { commit_log_file: Some(node_directory.join("commits.csv")), ..config }
         }));
         let nodes = Vec::from_iter(configs.iter().map(RunningNode::start));

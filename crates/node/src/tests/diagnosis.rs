@@ -57,7 +57,7 @@ fn deaf_evicted_and_incompatible_depots_are_named_instead_of_jamming() {
     let mut status = NodeStatus { depots, member_count: 7, quorum: 5, ..serde_json::from_value(reply).unwrap() };
     status.core.is_jamming_suspected = true;
     assert_eq!(
-        explain_state(Some(State::Ready), &status),
+        explain_state(Some(State::Ready), &status, None),
         "Entries commit: 5 of 7 depots take part, and a commit needs 5. \
          No member but still transmitting: depot 8. Have the node switched off. \
          Transmitting but not receiving: depot 2. Have the receiver and the antenna checked. \

@@ -11,4 +11,5 @@ mod fixture;
 mod release;
 mod restore;
 mod storage;
+mod vote_record;
 mod year;

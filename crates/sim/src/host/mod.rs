@@ -60,6 +60,8 @@ pub struct Host {
     index: NodeIndex,
     pub secret_key: SecretKey,
     pub disk: Disk,
+    /// The record beside the secret key, which a fault of the data directory does not affect.
+    pub vote_record: Option<Vec<u8>>,
     pub client: DepotClient,
     /// The time of the queued submit event.
     armed_submit_us: Option<i64>,
@@ -83,7 +85,8 @@ impl Host {
         Self {
             index,
             secret_key,
-            disk: Disk::default(),
+            disk: Disk::create_founding(),
+            vote_record: Some(Vec::new()),
             client,
             armed_submit_us: None,
             unanswered_row: None,
@@ -130,6 +133,8 @@ impl Host {
             scheme: world.scheme.clone(),
             ledger,
             voting_state,
+            vote_record: self.vote_record.clone(),
+            has_founding_marker: self.disk.has_founding_marker,
             pending_entries,
             is_last_sender,
             download,

@@ -23,6 +23,21 @@ const TIMEOUT_US: i64 = 300_000_000;
 pub struct Disk {
     pub blocks: Vec<CertifiedBlock>,
     pub voting_state: Option<Vec<u8>>,
+    /// The record beside the secret key.
+    pub vote_record: Option<Vec<u8>>,
+    pub has_founding_marker: bool,
+}
+
+impl Disk {
+    /// Returns the files after the key ceremony.
+    pub fn create_founding() -> Self {
+        Self { vote_record: Some(Vec::new()), has_founding_marker: true, ..Self::default() }
+    }
+
+    /// Puts `data_directory` in place of all but the vote record.
+    pub fn replace_data_directory(&mut self, data_directory: Self) {
+        *self = Self { vote_record: self.vote_record.take(), ..data_directory };
+    }
 }
 
 impl BlockStore for Disk {
@@ -53,6 +68,8 @@ struct Transmission {
 pub struct Host {
     pub node: Node,
     pub disk: Disk,
+    /// The options of the next boot.
+    pub options: Options,
     /// While this is set, no write reaches the disk.
     pub is_disk_paused: bool,
     /// The frames that the target has transmitted.
@@ -78,7 +95,14 @@ impl LeaderPolicy for RenewOnlyPolicy {
     }
 }
 
-fn boot_node(genesis: &Genesis, secret_key: &SecretKey, scheme: &Scheme, disk: &Disk, now_us: i64) -> Node {
+fn boot_node(
+    genesis: &Genesis,
+    secret_key: &SecretKey,
+    scheme: &Scheme,
+    disk: &Disk,
+    options: Options,
+    now_us: i64,
+) -> Node {
     let mut ledger = Ledger::new(genesis);
     disk.blocks.iter().for_each(|certified| ledger.apply(ledger.execute(&certified.block).unwrap()));
     let setup = Setup {
@@ -88,13 +112,15 @@ fn boot_node(genesis: &Genesis, secret_key: &SecretKey, scheme: &Scheme, disk: &
         scheme: scheme.clone(),
         ledger,
         voting_state: disk.voting_state.clone(),
+        vote_record: disk.vote_record.clone(),
+        has_founding_marker: disk.has_founding_marker,
         pending_entries: Vec::new(),
         is_last_sender: false,
         download: Vec::new(),
         block_store: Box::new(disk.clone()),
         seed: blake3::hash(&now_us.to_le_bytes()).into(),
         radio: RadioParameters::DEFAULT,
-        options: Options::default(),
+        options,
     };
     let mut node = Node::new(setup, now_us).unwrap();
     node.set_policy(Box::new(RenewOnlyPolicy));
@@ -109,8 +135,9 @@ impl Host {
             (Link::new(index, secret_key, LINK_KEY, scheme.clone(), &ledger, radio, seed, LocalTime(0)), None)
         });
         let mut host = Self {
-            node: boot_node(&genesis, &secret_keys[usize::from(TARGET)], &scheme, &disk, 0),
+            node: boot_node(&genesis, &secret_keys[usize::from(TARGET)], &scheme, &disk, Options::default(), 0),
             disk,
+            options: Options::default(),
             is_disk_paused: false,
             frames: Vec::new(),
             events: Vec::new(),
@@ -128,9 +155,13 @@ impl Host {
 
     /// Boots the target from `self.disk`. Unsynced writes are lost.
     pub fn restart_node(&mut self) {
+        self.restart_with_disk(false);
+    }
+
+    pub fn restart_with_disk(&mut self, is_disk_paused: bool) {
         let secret_key = &self.secret_keys[usize::from(TARGET)];
-        self.node = boot_node(&self.genesis, secret_key, &self.scheme, &self.disk, self.now_us);
-        (self.unsynced_writes, self.is_disk_paused) = (Vec::new(), false);
+        self.node = boot_node(&self.genesis, secret_key, &self.scheme, &self.disk, self.options, self.now_us);
+        (self.unsynced_writes, self.is_disk_paused) = (Vec::new(), is_disk_paused);
         self.wait_until(|host| host.node.link().is_synchronized());
     }
 
@@ -224,6 +255,7 @@ impl Host {
         for (id, write) in self.unsynced_writes.extract_if(.., |_| !self.is_disk_paused) {
             match write {
                 Write::VotingState(bytes) => self.disk.voting_state = Some(bytes),
+                Write::VoteRecord(bytes) => self.disk.vote_record = Some(bytes),
                 Write::Commit(commit) => self.disk.blocks.push(commit.block),
                 _ => {}
             }

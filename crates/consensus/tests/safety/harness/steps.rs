@@ -31,7 +31,7 @@ impl Script {
     /// Returns a target with an empty disk, at the genesis.
     pub fn at_genesis(rule_version: u32) -> Self {
         let secret_keys = (0..4).map(create_key).collect();
-        let host = Host::new(create_genesis(rule_version), secret_keys, Scheme::stand_in(), Disk::default());
+        let host = Host::new(create_genesis(rule_version), secret_keys, Scheme::stand_in(), Disk::create_founding());
         Self { host, certifies_leases: true }
     }
 

@@ -1,0 +1,111 @@
+//! A node votes before its recovery point only if its data directory and its vote record agree (rule R3).
+
+use slotledger_consensus::wire::Frame;
+use slotledger_core_api::Core;
+
+use crate::harness::{Disk, Script, TARGET};
+use crate::{INELIGIBLE, STALE_ROUND};
+
+fn is_disk_lost(script: &Script) -> bool {
+    script.host.node.get_status(script.host.now_us).is_disk_lost
+}
+
+#[test]
+fn an_empty_data_directory_votes_at_genesis_only_with_the_marker_and_an_unused_key() {
+    let mut script = Script::at_genesis(2);
+    let [block, _] = Script::create_siblings(&script.get_ledger());
+    assert_eq!(script.poll_notarize(&block, 1), Ok(()));
+    let (used_record, unused_record) = (script.host.disk.vote_record.clone(), Some(Vec::new()));
+    for vote_record in [used_record, None, Some(vec![0xff]), unused_record.clone()] {
+        for has_founding_marker in [false, true] {
+            let expected = if has_founding_marker && vote_record == unused_record { Ok(()) } else { INELIGIBLE };
+            script.host.disk = Disk { vote_record: vote_record.clone(), has_founding_marker, ..Disk::default() };
+            script.restart_into_stall();
+            assert_eq!(script.poll_notarize(&block, 2), expected, "{vote_record:?}, marker: {has_founding_marker}");
+        }
+    }
+}
+
+#[test]
+fn an_old_copy_of_the_data_directory_does_not_contradict_the_recorded_votes() {
+    let mut script = Script::new();
+    let [parent, other_parent] = Script::create_siblings(&script.get_ledger());
+    let old_copy = script.host.disk.clone();
+    script.commit_block(&parent);
+    let [first, second] = Script::create_siblings(&script.get_ledger());
+    assert_eq!(script.poll_notarize(&first, 2), Ok(()));
+    script.host.disk.replace_data_directory(old_copy);
+    for _ in 0..2 {
+        script.restart_into_stall();
+        assert_eq!(script.poll_notarize(&other_parent, 5), INELIGIBLE);
+    }
+    script.commit_block(&parent);
+    script.wait_for_stall();
+    assert_eq!(script.poll_notarize(&second, 2), STALE_ROUND);
+    assert_eq!(script.poll_notarize(&second, 3), Ok(()));
+}
+
+#[test]
+fn a_record_is_accepted_only_if_a_crash_explains_its_age() {
+    let mut script = Script::new();
+    let [block, _] = Script::create_siblings(&script.get_ledger());
+    let mut records = vec![None, script.host.disk.vote_record.clone()];
+    for round in 1..=2 {
+        assert_eq!(script.poll_notarize(&block, round), Ok(()));
+        records.push(script.host.disk.vote_record.clone());
+    }
+    let disk = script.host.disk.clone();
+    for (vote_record, is_lost) in records.into_iter().zip([true, true, false, false]) {
+        script.host.disk = Disk { vote_record, ..disk.clone() };
+        script.restart_into_stall();
+        assert_eq!(is_disk_lost(&script), is_lost);
+        // The node may repeat its latest vote, so the record must have it.
+        assert_eq!(script.host.disk.vote_record, disk.vote_record);
+    }
+}
+
+#[test]
+fn resume_height_keeps_the_recorded_votes_in_force() {
+    let mut script = Script::new();
+    let [parent, other_parent] = Script::create_siblings(&script.get_ledger());
+    let old_copy = Disk { blocks: script.host.disk.blocks.clone(), ..Disk::default() };
+    script.commit_block(&parent);
+    let [locked, other] = Script::create_siblings(&script.get_ledger());
+    assert_eq!(script.poll_finalize(&locked, 1, None), Ok(()));
+    script.host.disk.replace_data_directory(old_copy);
+    script.host.options.resume_height = Some(1);
+    script.restart_into_stall();
+    assert_eq!(script.poll_notarize(&other_parent, 5), INELIGIBLE);
+    script.commit_block(&parent);
+    script.wait_for_stall();
+    assert!(!is_disk_lost(&script));
+    assert_eq!(script.poll_notarize(&other, 2), INELIGIBLE);
+    assert_eq!(script.poll_notarize(&locked, 2), Ok(()));
+}
+
+#[test]
+fn a_disk_recognizes_a_boot_entry_that_commits_while_the_node_is_off() {
+    let mut script = Script::new();
+    let blocks = script.host.disk.blocks.clone();
+    script.host.disk.replace_data_directory(Disk { blocks, ..Disk::default() });
+    script.host.restart_node();
+    let boot_block = Script::execute_batch(&script.get_ledger(), TARGET, script.wait_for_appeal());
+    script.host.restart_node();
+    assert!(is_disk_lost(&script));
+    script.commit_block(&boot_block);
+    script.restart_into_stall();
+    assert_eq!(script.poll_notarize(&Script::create_siblings(&script.get_ledger())[0], 1), Ok(()));
+}
+
+#[test]
+fn a_new_disk_sends_no_boot_entry_before_it_has_stored_the_boot_id() {
+    let mut script = Script::new();
+    script.host.disk = Disk { blocks: script.host.disk.blocks.clone(), ..Disk::default() };
+    script.host.frames.clear();
+    script.host.restart_with_disk(true);
+    script.wait_for_stall();
+    assert!(script.host.disk.voting_state.is_none());
+    assert!(script.host.frames.iter().all(|frame| !matches!(frame, Frame::Appeal(..))));
+    script.host.is_disk_paused = false;
+    assert_eq!(script.wait_for_appeal().len(), 1);
+}

@@ -1,0 +1,92 @@
+//! The vote record beside the secret key, and the founding marker.
+
+use std::fs;
+
+use slotledger_crypto::Digest;
+use slotledger_replica::WriteBatch;
+
+use super::fixture::{Depot, create_key};
+use crate::vote_record::VoteFiles;
+use crate::{Config, create_vote_record, move_founding_marker, record_join};
+
+const CHAIN_ID: Digest = [1; 32];
+
+/// Returns the record, and whether the data directory has the marker.
+fn read_files(config: &Config, chain_id: Digest) -> (Option<Vec<u8>>, bool) {
+    let (files, record) = VoteFiles::open(config, &create_key(1).public_key(), chain_id).unwrap();
+    (record, files.has_founding_marker())
+}
+
+fn write_vote(config: &Config, vote: u8) {
+    let batch = WriteBatch { voting_state: Some(Vec::new()), vote_record: Some(vec![vote]), ..WriteBatch::default() };
+    VoteFiles::open(config, &create_key(1).public_key(), CHAIN_ID).unwrap().0.write_batch(&batch).unwrap();
+}
+
+fn join_ledger(config: &Config, chain_id: Digest) {
+    record_join(config, &create_key(1).public_key(), chain_id).unwrap();
+}
+
+fn create_joined_depot() -> Depot {
+    let depot = Depot::new();
+    create_vote_record(&depot.config.secret_key_file, &create_key(1).public_key()).unwrap();
+    join_ledger(&depot.config, CHAIN_ID);
+    depot
+}
+
+#[test]
+fn only_the_first_join_of_a_key_creates_the_marker() {
+    let Depot { config, directory: _directory, .. } = create_joined_depot();
+    assert_eq!(read_files(&config, CHAIN_ID), (Some(Vec::new()), true));
+    write_vote(&config, 7);
+    join_ledger(&config, CHAIN_ID);
+    assert_eq!(read_files(&config, CHAIN_ID), (Some(vec![7]), false));
+
+    join_ledger(&config, [2; 32]);
+    assert_eq!(read_files(&config, [2; 32]), (Some(Vec::new()), true));
+    fs::remove_dir_all(&config.data_dir).unwrap();
+    join_ledger(&config, CHAIN_ID);
+    assert_eq!(read_files(&config, CHAIN_ID), (None, false));
+}
+
+#[test]
+fn a_key_without_its_own_record_gets_no_marker() {
+    let Depot { config, directory: _directory, .. } = Depot::new();
+    join_ledger(&config, CHAIN_ID);
+    assert_eq!(read_files(&config, CHAIN_ID), (None, false));
+    create_vote_record(&config.secret_key_file, &create_key(2).public_key()).unwrap();
+    join_ledger(&config, CHAIN_ID);
+    assert_eq!(read_files(&config, CHAIN_ID), (None, false));
+}
+
+#[test]
+fn the_marker_follows_a_changed_data_directory() {
+    let Depot { config, directory, .. } = create_joined_depot();
+    move_founding_marker(&config.data_dir, &config.data_dir.join(".")).unwrap();
+    let new_config = Config { data_dir: directory.path().join("other/data"), ..config.clone() };
+    move_founding_marker(&config.data_dir, &new_config.data_dir).unwrap();
+    assert_eq!([&config, &new_config].map(|config| read_files(config, CHAIN_ID).1), [false, true]);
+}
+
+#[test]
+fn a_torn_write_leaves_the_previous_record() {
+    let Depot { config, directory: _directory, .. } = create_joined_depot();
+    let path = config.secret_key_file.with_extension("votes");
+    for vote in 1..4 {
+        write_vote(&config, vote);
+        let previous_bytes = fs::read(&path).unwrap();
+        write_vote(&config, 99);
+        let mut bytes = fs::read(&path).unwrap();
+        let index = (0..bytes.len()).rfind(|&index| bytes[index] != previous_bytes[index]).unwrap();
+        bytes[index] = previous_bytes[index];
+        fs::write(&path, bytes).unwrap();
+        assert_eq!(read_files(&config, CHAIN_ID).0, Some(vec![vote]));
+    }
+}
+
+#[test]
+fn an_unwritable_record_names_the_remedy() {
+    let depot = Depot::new();
+    fs::create_dir(depot.config.secret_key_file.with_extension("votes")).unwrap();
+    let message = crate::Server::open(depot.config.clone()).err().unwrap().to_string();
+    assert!(message.contains("secret.votes") && message.contains("ReadWritePaths"), "{message}");
+}

@@ -1,0 +1,241 @@
+//! The two files that show whether a data directory has all votes of its key (rule R3).
+//!
+//! The *vote record* is beside the secret key, so it outlives the data directory. A backup of it may predate the key's
+//! first vote. So a key's first start also needs the *founding marker*, which is in the data directory.
+
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, Read};
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::path::{self, Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use slotledger_core_api::BlockStore;
+use slotledger_crypto::{Digest, NodeIndex, PublicKey};
+use slotledger_ledger::{Genesis, Ledger};
+use slotledger_replica::WriteBatch;
+
+use crate::config::Config;
+
+const FORMAT_VERSION: u8 = 1;
+/// Writes alternate between two slots in different disk blocks, so a torn write leaves the previous record.
+const SLOT_BYTES: usize = 4096;
+const SLOT_COUNT: usize = 2;
+const FOUNDING_MARKER_FILE: &str = "founding.marker";
+
+/// The vote record or the founding marker cannot be read or written.
+#[derive(Debug, thiserror::Error)]
+pub enum VoteRecordError {
+    /// The file beside the secret key is unusable.
+    #[error(
+        "cannot use the vote record {path}: {cause}; the node needs write access to the directory of secret_key_file \
+         (ReadWritePaths in slotledger.service)"
+    )]
+    Record {
+        /// The file.
+        path: PathBuf,
+        /// The operating system's error.
+        cause: io::Error,
+    },
+    /// The file in the data directory is unusable.
+    #[error("cannot update {FOUNDING_MARKER_FILE} in the data directory {directory}: {cause}")]
+    Marker {
+        /// The data directory.
+        directory: PathBuf,
+        /// The operating system's error.
+        cause: io::Error,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+struct Slot {
+    version: u8,
+    /// The number of earlier writes.
+    sequence: u64,
+    key_hash: Digest,
+    /// The ledgers that the key has joined.
+    chain_ids: Vec<Digest>,
+    /// The core's record in the last of them; empty before the first vote.
+    content: Vec<u8>,
+}
+
+impl Slot {
+    fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        let (content, checksum) = bytes.split_last_chunk()?;
+        (crc32fast::hash(content).to_le_bytes() == *checksum).then_some(())?;
+        postcard::from_bytes(content).ok().filter(|slot: &Self| slot.version == FORMAT_VERSION)
+    }
+
+    fn to_bytes(&self) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; SLOT_BYTES - size_of::<u32>()];
+        postcard::to_slice(self, &mut bytes).map_err(io::Error::other)?;
+        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+        Ok(bytes)
+    }
+}
+
+struct RecordFile {
+    path: PathBuf,
+    key_hash: Digest,
+    next_sequence: u64,
+    chain_ids: Vec<Digest>,
+}
+
+impl RecordFile {
+    /// Creates the file if it is missing. Returns it with its latest content, if that is valid and of `public_key`.
+    fn open(secret_key_file: &Path, public_key: &PublicKey) -> Result<(Self, Option<Vec<u8>>), VoteRecordError> {
+        let (path, key_hash) = (get_record_path(secret_key_file), blake3::hash(&public_key.to_bytes()).into());
+        let mut record_file = Self { path, key_hash, next_sequence: 0, chain_ids: Vec::new() };
+        let bytes = record_file.run_with_file(|file| {
+            let mut bytes = Vec::new();
+            file.take((SLOT_COUNT * SLOT_BYTES) as u64).read_to_end(&mut bytes)?;
+            // After a failed sync, the page cache may hold a record that the disk lacks.
+            file.write_all_at(&bytes, 0)?;
+            file.sync_all()?;
+            sync_parent_directory(&record_file.path)?;
+            Ok(bytes)
+        })?;
+        let slot = bytes.chunks(SLOT_BYTES).filter_map(Slot::from_bytes).max_by_key(|slot| slot.sequence);
+        record_file.next_sequence = slot.as_ref().map_or(0, |slot| slot.sequence + 1);
+        let Some(slot) = slot.filter(|slot| slot.key_hash == key_hash) else { return Ok((record_file, None)) };
+        Ok((Self { chain_ids: slot.chain_ids, ..record_file }, Some(slot.content)))
+    }
+
+    fn write_content(&mut self, chain_id: Digest, content: Vec<u8>) -> Result<(), VoteRecordError> {
+        self.chain_ids.retain(|known_id| *known_id != chain_id);
+        self.chain_ids.push(chain_id);
+        self.write_slot(content)
+    }
+
+    fn write_slot(&mut self, content: Vec<u8>) -> Result<(), VoteRecordError> {
+        let (sequence, key_hash, chain_ids) = (self.next_sequence, self.key_hash, self.chain_ids.clone());
+        self.next_sequence += 1;
+        self.run_with_file(|file| {
+            let bytes = Slot { version: FORMAT_VERSION, sequence, key_hash, chain_ids, content }.to_bytes()?;
+            file.write_all_at(&bytes, sequence % SLOT_COUNT as u64 * SLOT_BYTES as u64)?;
+            file.sync_data()
+        })
+    }
+
+    /// Opens the path for each `operation`, so that no write goes to a file that was deleted or replaced.
+    fn run_with_file<T>(&self, operation: impl FnOnce(&File) -> io::Result<T>) -> Result<T, VoteRecordError> {
+        let file = File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(&self.path);
+        file.and_then(|file| operation(&file))
+            .map_err(|cause| VoteRecordError::Record { path: self.path.clone(), cause })
+    }
+}
+
+/// A running node's vote record and founding marker.
+pub(crate) struct VoteFiles {
+    record_file: RecordFile,
+    chain_id: Digest,
+    /// The data directory, while it has the marker.
+    marker_directory: Option<PathBuf>,
+}
+
+impl VoteFiles {
+    /// Also returns the value for [`Setup::vote_record`](slotledger_core_api::Setup::vote_record).
+    pub fn open(
+        config: &Config,
+        public_key: &PublicKey,
+        chain_id: Digest,
+    ) -> Result<(Self, Option<Vec<u8>>), VoteRecordError> {
+        let (record_file, content) = RecordFile::open(&config.secret_key_file, public_key)?;
+        let marker_directory = run_with_marker(&config.data_dir, Path::try_exists)?.then(|| config.data_dir.clone());
+        let content = match record_file.chain_ids.iter().rev().position(|known_id| *known_id == chain_id) {
+            None => content.map(|_| Vec::new()),
+            Some(0) => content,
+            Some(_) => None,
+        };
+        Ok((Self { record_file, chain_id, marker_directory }, content))
+    }
+
+    pub fn has_founding_marker(&self) -> bool {
+        self.marker_directory.is_some()
+    }
+
+    /// Follows `batch`, whose transaction is durable. A stored voting state takes over the marker's role.
+    pub fn write_batch(&mut self, batch: &WriteBatch) -> Result<(), VoteRecordError> {
+        if let Some(directory) = self.marker_directory.take_if(|_| batch.voting_state.is_some()) {
+            remove_founding_marker(&directory)?;
+        }
+        batch.vote_record.iter().try_for_each(|bytes| self.record_file.write_content(self.chain_id, bytes.clone()))
+    }
+}
+
+/// Records that the new key in `secret_key_file` has joined no ledger.
+pub fn create_vote_record(secret_key_file: &Path, public_key: &PublicKey) -> Result<(), VoteRecordError> {
+    RecordFile::open(secret_key_file, public_key)?.0.write_slot(Vec::new())
+}
+
+/// Records that the key of `config` joins the ledger `chain_id`. Creates the founding marker if the vote record shows
+/// that the key has not joined it before.
+pub fn record_join(config: &Config, public_key: &PublicKey, chain_id: Digest) -> Result<(), VoteRecordError> {
+    // The node creates a missing record, so that it is the owner.
+    if !get_record_path(&config.secret_key_file).exists() {
+        return Ok(());
+    }
+    let (mut record_file, content) = RecordFile::open(&config.secret_key_file, public_key)?;
+    if content.is_some() && !record_file.chain_ids.contains(&chain_id) {
+        create_founding_marker(&config.data_dir)?;
+        // Both slots are replaced, so that damage to one does not make the key unused again.
+        (0..SLOT_COUNT).try_for_each(|_| record_file.write_content(chain_id, Vec::new()))?;
+    }
+    Ok(())
+}
+
+/// Durably creates the founding marker, and `directory` if it is missing.
+pub fn create_founding_marker(directory: &Path) -> Result<(), VoteRecordError> {
+    run_with_marker(directory, |path| {
+        let absolute_path = path::absolute(path)?;
+        let new_paths = Vec::from_iter(absolute_path.ancestors().take_while(|ancestor| !ancestor.exists()));
+        DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
+        File::create(path)?.sync_all()?;
+        new_paths.into_iter().try_for_each(sync_parent_directory)
+    })
+}
+
+/// Moves the founding marker to `new_directory`, if `old_directory` has it.
+pub fn move_founding_marker(old_directory: &Path, new_directory: &Path) -> Result<(), VoteRecordError> {
+    let get_identity = |directory: &Path| directory.canonicalize().ok();
+    if run_with_marker(old_directory, Path::try_exists)? && get_identity(old_directory) != get_identity(new_directory) {
+        create_founding_marker(new_directory)?;
+        remove_founding_marker(old_directory)?;
+    }
+    Ok(())
+}
+
+fn get_record_path(secret_key_file: &Path) -> PathBuf {
+    secret_key_file.with_extension("votes")
+}
+
+fn remove_founding_marker(directory: &Path) -> Result<(), VoteRecordError> {
+    run_with_marker(directory, |path| fs::remove_file(path).and_then(|()| sync_parent_directory(path)))
+}
+
+fn run_with_marker<T>(directory: &Path, operation: impl FnOnce(&Path) -> io::Result<T>) -> Result<T, VoteRecordError> {
+    operation(&directory.join(FOUNDING_MARKER_FILE))
+        .map_err(|cause| VoteRecordError::Marker { directory: directory.into(), cause })
+}
+
+fn sync_parent_directory(path: &Path) -> io::Result<()> {
+    File::open(path::absolute(path)?.with_file_name(""))?.sync_all()
+}
+
+/// Returns whether the blocks up to `ledger` may have an entry that `depot` sent while it had `public_key`. A restored
+/// archive thus refutes the marker of a disk image from before the first start.
+pub(crate) fn has_key_entries(
+    store: &dyn BlockStore,
+    genesis: &Genesis,
+    ledger: &Ledger,
+    depot: NodeIndex,
+    public_key: &PublicKey,
+) -> bool {
+    let (mut committee, mut key_height) = (genesis.committee().clone(), 0);
+    while committee.public_keys().get(usize::from(depot)) != Some(public_key) {
+        let Some(change) = store.get_committee_change(key_height) else { return false };
+        let Ok(next_committee) = change.derive_committee(&committee) else { return true };
+        (committee, key_height) = (next_committee, change.proof.header.height);
+    }
+    let may_have_entry = |height| store.get_block(height).is_none_or(|stored| stored.block.find_batch(depot).is_some());
+    ledger.get_next_sequence(depot) > 0 && (key_height + 1..=ledger.height()).any(may_have_entry)
+}
