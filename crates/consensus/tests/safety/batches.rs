@@ -133,3 +133,30 @@ fn an_acknowledgement_under_another_parent_authenticates_nothing() {
         assert_eq!(script.poll_motion(motion).is_ok(), is_accepted);
     }
 }
+
+/// Returns the target's request in a plan of an idle leader.
+fn get_idle_request(script: &mut Script) -> usize {
+    let reporters = [TARGET].into_iter().collect();
+    let reports = Section::Reports { reporters, aggregate_count: 0, spacing_ms: 0, summary_count: 0, summary_bytes: 0 };
+    script.ensure_lease();
+    script.run_plan(Plan { sections: vec![reports], ..Plan::default() });
+    let find_request = |frame: &Frame| if let Frame::Status(report) = frame { Some(report.request) } else { None };
+    script.host.frames.iter().find_map(find_request).unwrap_or_default().to_bytes()
+}
+
+/// A leader that fails after its own finalize vote is the only node with the notarization.
+#[test]
+fn a_depot_requests_room_again_if_the_leader_lacks_the_notarized_block_with_its_entry() {
+    let mut script = Script::new();
+    script.submit_issues(&[1]);
+    let block = create_own_block(&script.get_ledger(), &[1]);
+    assert_eq!(script.poll_notarize(&block, 1), Ok(()));
+    let (attestation, message) = script.attest_block(&block, Origin::Notarize(1));
+    let attestation = Attestation { votes: script.sign_aggregate(&[TARGET, 1, 2], &message), ..attestation };
+    assert_eq!(script.poll_motion(Motion::Finalize(get_hash_prefix(&block.hash()), attestation, None)), Ok(()));
+    let is_settled = |frame: &Frame| matches!(frame, Frame::Vote(report, _) if report.request.to_bytes() == 0);
+    assert!(script.host.frames.iter().any(is_settled), "the target requests room while its block is polled");
+    assert!(get_idle_request(&mut script) > 0, "the pending entry has no request");
+    script.host.restart_node();
+    assert!(get_idle_request(&mut script) > 0, "the boot entry has no request");
+}
