@@ -7,7 +7,9 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use slotledger_core_api::{Options, Status};
 use slotledger_crypto::{LinkKey, NodeIndex, Scheme, SecretKey};
-use slotledger_ledger::{Block, BlockError, Genesis, GenesisError, GenesisParameters, Ledger, Officers, RequestError};
+use slotledger_ledger::{
+    Block, BlockError, EncodedEntry, Genesis, GenesisError, GenesisParameters, Ledger, Officers, RequestError,
+};
 use slotledger_medium::{Channel, ConfigError, Delivery};
 use slotledger_replica::Refusal;
 use slotledger_scenario::{DepotClient, FrameRow, RunRecord, Scenario};
@@ -205,6 +207,11 @@ impl<'a> Simulation<'a> {
     pub fn repeat_row(&mut self, row_index: usize, first_tried_height: Option<u64>) -> Result<(), Refusal> {
         let host = &mut self.hosts[usize::from(self.scenario.workload[row_index].depot)];
         host.submit_row(&mut self.world, row_index, first_tried_height).map(drop)
+    }
+
+    /// Submits `entry`, which is not in the workload, at `depot`. The record's checks do not expect it.
+    pub fn submit_entry(&mut self, depot: NodeIndex, id: String, entry: EncodedEntry) -> Result<(), Refusal> {
+        self.hosts[usize::from(depot)].submit_entry(&mut self.world, id, entry, Some(0)).map(drop)
     }
 
     /// Plays the rest of the scenario.
