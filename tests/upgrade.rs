@@ -5,9 +5,11 @@ mod fixture;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
+use std::process::Output;
 
 use fixture::{
-    BackgroundProcess, commit_entry, create_command, expect_success, get_stock, wait_until, wait_until_ready,
+    BackgroundProcess, commit_entry, create_command, expect_failure, expect_success, get_stock, wait_until,
+    wait_until_ready,
 };
 use serde_json::{Value, json};
 use slotledger_ceremony::files::read_json;
@@ -78,15 +80,18 @@ impl UpgradedCluster {
 
     /// Runs `command_line` against node 0, and returns its output.
     fn run_command(&self, command_line: &str) -> String {
-        let (mut command, node) = (create_command(self.directory.path()), &self.manifest.nodes[0]);
-        command.env("SLOTLEDGER_URL", &node.url).env("SLOTLEDGER_TOKEN", &node.token).args(command_line.split(' '));
-        expect_success(command.output().unwrap())
+        expect_success(self.run_command_at(0, command_line.split(' ')))
+    }
+
+    fn run_command_at<'a>(&self, index: usize, arguments: impl IntoIterator<Item = &'a str>) -> Output {
+        let (mut command, node) = (create_command(self.directory.path()), &self.manifest.nodes[index]);
+        command.env("SLOTLEDGER_URL", &node.url).env("SLOTLEDGER_TOKEN", &node.token).args(arguments).output().unwrap()
     }
 }
 
 #[test]
 fn archive_and_receipt_verify() {
-    for name in ["release-0.1.0/cluster", "commit-b405ee9/lock"] {
+    for name in ["release-0.1.0/cluster", "commit-b405ee9/lock", "release-0.2.0/lock"] {
         let cluster = UpgradedCluster::start(name);
         for file_name in ["ledger.archive", "receipt.json"] {
             cluster.run_command(&format!("verify {file_name} --genesis genesis.json"));
@@ -156,4 +161,65 @@ fn partial_download_of_a_checkpoint_completes() {
     let cluster = UpgradedCluster::start("release-0.1.0/checkpoint");
     cluster.check_ids();
     assert_eq!(get_stock(&cluster.get_ready_client(0), 2, "rice"), cluster.expected["rice_stock_of_depot_2"]);
+}
+
+#[test]
+fn block_that_release_0_2_0_locked_commits() {
+    check_locked_block("release-0.2.0/lock", 100_000 - 25 - 50 - 3 - 4);
+}
+
+#[test]
+fn partial_download_of_release_0_2_0_completes() {
+    let cluster = UpgradedCluster::start("release-0.2.0/checkpoint");
+    cluster.check_ids();
+    assert_eq!(get_stock(&cluster.get_ready_client(3), 2, "rice"), cluster.expected["rice_stock_of_depot_2"]);
+}
+
+/// Asserts that `actual` equals `expected`, apart from the fields that only `actual` has.
+fn assert_contains(actual: &Value, expected: &Value, path: &str) {
+    match (actual, expected) {
+        (_, Value::Object(fields)) => {
+            fields.iter().for_each(|(name, value)| assert_contains(&actual[name], value, &format!("{path}.{name}")));
+        }
+        (Value::Array(actual_rows), Value::Array(expected_rows)) if actual_rows.len() == expected_rows.len() => {
+            actual_rows
+                .iter()
+                .zip(expected_rows)
+                .for_each(|(actual, expected)| assert_contains(actual, expected, path));
+        }
+        _ => assert_eq!(actual, expected, "{path}"),
+    }
+}
+
+#[test]
+fn state_of_release_0_2_0_is_unchanged_under_the_latest_rules() {
+    let cluster = UpgradedCluster::start("release-0.2.0/lock");
+    let client = cluster.get_ready_client(0);
+    wait_until("the ledger runs the latest rules", || {
+        let status = json!(client.get_status().ok()?);
+        (status["rule_version"] == status["max_rule_version"]).then_some(())
+    });
+    cluster.check_ids();
+    // The expected replies precede the two pending issues.
+    for id in ["locked", "after-lock"] {
+        let sequence = client.get_entry(id, 0).unwrap().unwrap().sequence;
+        let reversal = json!({"kind": "reverse", "target_sequence": sequence});
+        assert!(commit_entry(&client, &format!("reverse-{id}"), &reversal).is_applied());
+    }
+    for (path, expected_reply) in cluster.expected["reads"].as_object().unwrap() {
+        assert_contains(&client.read(path, &[]).unwrap(), expected_reply, path);
+    }
+}
+
+#[test]
+fn client_state_of_release_0_2_0_prevents_a_second_entry() {
+    let cluster = UpgradedCluster::start("release-0.2.0/lock");
+    cluster.check_ids();
+    let arguments =
+        ["submit", "issue", "rice", "2 bags", "--household", "15", "--id", "from-command", "--state-dir", "client"];
+    expect_success(cluster.run_command_at(0, arguments));
+    expect_failure(cluster.run_command_at(1, arguments), "depot 0");
+    let client = cluster.get_ready_client(1);
+    assert!(client.get_entry("from-command", 0).unwrap().is_none());
+    assert_eq!(get_stock(&cluster.get_ready_client(0), 0, "rice"), 100_000 - 25 - 50 - 3 - 4);
 }
