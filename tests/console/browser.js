@@ -230,6 +230,19 @@ export async function blockRequests(page, pattern) {
 }
 
 /**
+ * Makes the requests that match `pattern` hang.
+ * @param {Page} page
+ * @param {string | RegExp} pattern
+ * @returns {Promise<() => void>} Sends them on, and lets later ones through.
+ */
+export async function holdRequests(page, pattern) {
+  let release = () => {};
+  const released = new Promise((resolve) => (release = () => resolve(undefined)));
+  await page.route(pattern, (route) => released.then(() => route.fallback()));
+  return release;
+}
+
+/**
  * Edits the node's JSON replies to the requests that match `pattern`.
  * @param {Page} page
  * @param {string | RegExp} pattern

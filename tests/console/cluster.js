@@ -149,6 +149,7 @@ async function runAdminCommands(node, officerKeyPaths, cwd, operation) {
  * @property {ClusterNode[]} nodes
  * @property {(index: number) => ClusterNode} getNode
  * @property {(...operation: string[]) => Promise<void>} commitOperation Resolves once node 1 has it too.
+ * @property {(code: string, fields: object) => Promise<void>} changeItem
  * @property {(code: string, name: string) => Promise<void>} nameItem
  * @property {() => Promise<void>} stop
  */
@@ -190,17 +191,21 @@ export async function startCluster(nodeCount) {
     return lastOperation;
   }
 
+  /** @type {Cluster["changeItem"]} */
+  async function changeItem(code, fields) {
+    /** @type {Catalog} */
+    const { items } = await getNode(0).sendRequest("catalog");
+    const path = join(directory, `${code}.json`);
+    await writeFile(path, JSON.stringify({ ...items.find((item) => item.code === code), ...fields }));
+    await commitOperation("set-item", path);
+  }
+
   return {
     nodes,
     getNode,
     commitOperation,
-    async nameItem(code, name) {
-      /** @type {Catalog} */
-      const { items } = await getNode(0).sendRequest("catalog");
-      const path = join(directory, `${code}.json`);
-      await writeFile(path, JSON.stringify({ ...items.find((item) => item.code === code), name }));
-      await commitOperation("set-item", path);
-    },
+    changeItem,
+    nameItem: (code, name) => changeItem(code, { name }),
     async stop() {
       stopProcesses();
       await exit;

@@ -92,7 +92,7 @@ it("accepts scans while its node is down and issues each once, with two tabs ope
 
 it("never issues twice when the node loses its disk between two tries", async (test) => {
   const page = await openCounter(test);
-  await page.route(/\/v1\/entries/, async (route) => {
+  await page.route(/\/v1\/entries(?!\?card=)/, async (route) => {
     if (route.request().method() === "POST") await route.fetch();
     await route.abort();
   });

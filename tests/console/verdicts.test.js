@@ -205,7 +205,7 @@ describeOnDevices("verdicts", 3, ({ node, decimalMark, openAs, openCounter }) =>
 
   it("gives the next clerk the verdict of an entry whose reply was lost", async (test) => {
     const [page, card] = [await openCounter(test), createCard()];
-    await page.route(/\/v1\/entries/, async (route) => {
+    await page.route(/\/v1\/entries(?!\?card=)/, async (route) => {
       if (!route.request().headers().authorization?.includes("clerk-token")) return route.fallback();
       if (route.request().method() === "POST") await route.fetch();
       await route.abort();

@@ -6,6 +6,7 @@
 /** @import { Catalog, EntryRequest, Prediction, Session, Status, Submission } from "./types.js" */
 
 const REQUEST_TIMEOUT_MS = 12_000;
+const SEARCH_LIMIT = 200;
 export const INVALID_REQUEST_STATUSES = [400, 413, 415, 422];
 /** @type {Record<number, string>} These replace the node's messages, which are written for technicians. */
 const STATUS_MESSAGES = {
@@ -42,7 +43,7 @@ export function hasStatus(error, ...statuses) {
  * @param {string} token
  * @param {string} path Relative to `/v1/`.
  * @param {object} [body] Makes the request a POST.
- * @returns {Promise<{reply: any, height: number}>}
+ * @returns {Promise<{reply: any, headers: Headers}>}
  */
 async function sendRequest(token, path, body) {
   let response, reply;
@@ -64,10 +65,12 @@ async function sendRequest(token, path, body) {
   if (!response.ok) {
     throw new ApiError(response.status, STATUS_MESSAGES[response.status] ?? reply.detail, response.headers);
   }
-  return { reply, height: Number(response.headers.get("Slotledger-Height")) };
+  return { reply, headers: response.headers };
 }
 
 export class Api {
+  /** The node's clock at its last reply. */
+  nodeUnixMs = 0;
   #token;
   #heightKey;
 
@@ -134,6 +137,19 @@ export class Api {
   }
 
   /**
+   * @param {Record<string, string | number | boolean | undefined>} filter
+   * @returns {Promise<Submission[]>} The latest matches, newest first, followed by those whose ids the node has lost.
+   */
+  async searchSubmissions(filter) {
+    const replies = await Promise.all(
+      [undefined, true].map((isWithoutId) =>
+        this.read("entries", { ...filter, without_id: isWithoutId, limit: SEARCH_LIMIT }),
+      ),
+    );
+    return replies.flatMap(({ entries }) => entries);
+  }
+
+  /**
    * @param {EntryRequest} request
    * @returns {Promise<Prediction>} The outcome of `request` if it committed next.
    */
@@ -157,7 +173,9 @@ export class Api {
    * @returns {Promise<any>}
    */
   async #send(path, body) {
-    const { reply, height } = await sendRequest(this.#token, path, body);
+    const { reply, headers } = await sendRequest(this.#token, path, body);
+    this.nodeUnixMs = Date.parse(headers.get("Date") ?? "") || this.nodeUnixMs;
+    const height = Number(headers.get("Slotledger-Height"));
     if (height > this.getKnownHeight()) localStorage.setItem(this.#heightKey, String(height));
     return reply;
   }

@@ -1,13 +1,13 @@
 /** @file Sends the queue's entries, and retries each with its id until the node gives a final answer. */
 
 import { ApiError, INVALID_REQUEST_STATUSES, hasStatus } from "./api.js";
+import { fetchCandidates, findEarlierIssue, selectDuplicates } from "./duplicates.js";
 import { describeResult } from "./entry-text.js";
 import { createIssueRequest, getLines, getSubmissionState, isIssue, multiplyLines } from "./entry.js";
 import { describeError, startPolling } from "./polling.js";
 import { isFinal } from "./queue.js";
 
-/** @import { Api } from "./api.js" */
-/** @import { Queue } from "./queue.js" */
+/** @import { Services } from "./duplicates.js" */
 /** @import { EntryRequest, QueueEntry, Submission } from "./types.js" */
 
 const POLL_INTERVAL_MS = 1000;
@@ -30,18 +30,17 @@ export function convertToChanges(submission) {
 
 /** Dispatches `change` when `error` changes. */
 export class Delivery extends EventTarget {
+  #services;
   #api;
   #queue;
   #errors = { send: "", watch: "" };
 
-  /**
-   * @param {Api} api
-   * @param {Queue} queue
-   */
-  constructor(api, queue) {
+  /** @param {Services} services */
+  constructor(services) {
     super();
-    this.#api = api;
-    this.#queue = queue;
+    this.#services = services;
+    this.#api = services.api;
+    this.#queue = services.queue;
   }
 
   /** @returns {string} Why entries are delayed, or the empty string. */
@@ -67,7 +66,7 @@ export class Delivery extends EventTarget {
   }
 
   async #sendEntries() {
-    for (const entry of this.#queue.entries.filter(({ state }) => state === "queued")) {
+    for (const entry of this.#queue.entries.filter(({ state, duplicates }) => state === "queued" && !duplicates)) {
       try {
         await this.#sendEntry(entry);
       } catch (error) {
@@ -83,7 +82,7 @@ export class Delivery extends EventTarget {
   async #sendEntry(entry) {
     const { id, author, firstTriedHeight } = entry;
     const submission = firstTriedHeight !== null && (await this.#api.findSubmission(id, 0));
-    if (submission) return this.#updateOpenEntry(id, convertToChanges(submission));
+    if (submission) return this.#recordSubmission(submission);
     // The node records the token's name with an entry, so another user must first adopt it.
     if (author !== this.#api.session.name) return;
     const prerequisite = this.#queue.entries.find((other) => other.id === entry.prerequisiteId);
@@ -94,13 +93,14 @@ export class Delivery extends EventTarget {
     }
 
     const changes = firstTriedHeight === null ? await this.#prepareFirstTry(entry) : {};
+    if (!changes) return;
     const oldEntry = await this.#queue.updateEntry(id, (stored) => {
-      if (isFinal(stored)) return null;
+      if (isFinal(stored) || stored.duplicates) return null;
       return stored.firstTriedHeight === null ? changes : {};
     });
     if (!oldEntry) return;
-    const { request, state } = oldEntry.firstTriedHeight === null ? { ...oldEntry, ...changes } : oldEntry;
-    if (state !== "queued") return;
+    const { request, state, duplicates } = oldEntry.firstTriedHeight === null ? { ...oldEntry, ...changes } : oldEntry;
+    if (state !== "queued" || duplicates) return;
     await this.#submitEntry(id, request, oldEntry.firstTriedHeight);
   }
 
@@ -111,7 +111,7 @@ export class Delivery extends EventTarget {
    */
   async #submitEntry(id, request, firstTriedHeight) {
     try {
-      await this.#updateOpenEntry(id, convertToChanges(await this.#api.submitEntry(id, request, firstTriedHeight)));
+      await this.#recordSubmission(await this.#api.submitEntry(id, request, firstTriedHeight));
     } catch (error) {
       // After a lost disk, the node cannot tell a first try from a retry unless the client states a height.
       if (!(error instanceof ApiError && error.status === 428 && firstTriedHeight === null)) throw error;
@@ -123,7 +123,7 @@ export class Delivery extends EventTarget {
   /**
    * Fails while the node is down or catching up, so the entry stays untried and can be cancelled.
    * @param {QueueEntry} entry
-   * @returns {Promise<Partial<QueueEntry>>}
+   * @returns {Promise<Partial<QueueEntry> | null>} `null` while an earlier issue to the card is pending.
    */
   async #prepareFirstTry(entry) {
     let { request } = entry;
@@ -138,11 +138,46 @@ export class Delivery extends EventTarget {
       // A card that may not collect has size 0. It is submitted with factor 1, so that the ledger gives the reason.
       request = createIssueRequest(request, multiplyLines(getLines(request), size || 1));
     }
-    const { reason, remainders } = await this.#api.predictOutcome(request);
+    const isCardChecked = entry.isScan || entry.isAfterUnknown;
+    const [{ reason, remainders, rejection_code: rejectionCode }, candidates] = await Promise.all([
+      this.#api.predictOutcome(request),
+      isCardChecked || entry.duplicateCheck ? fetchCandidates(this.#services, request) : [],
+    ]);
+    if (entry.duplicateCheck) {
+      const duplicates = selectDuplicates(this.#services, candidates, request, entry.duplicateCheck);
+      // Another tab may have sent the entry meanwhile.
+      if (duplicates.length > 0 && !duplicates.some(({ id }) => id === entry.id)) return { duplicates };
+    }
+    // The ledger's refusal names the earlier collection and what remains.
+    const earlierIssue =
+      isCardChecked && rejectionCode !== "household_limit" && findEarlierIssue(this.#services, candidates, entry);
+    if (earlierIssue) {
+      if (earlierIssue.status === "pending") return null;
+      const changes = { request: earlierIssue.entry, isPerPerson: false, isAdopted: true, isRescanned: true };
+      return { ...convertToChanges(earlierIssue), ...changes };
+    }
     // A refusal that still holds is not worth a second entry's airtime.
     if (reason && entry.isAfterRefusal)
       return { request, isPerPerson: false, state: "refused", reason: describeResult({ reason }), remainders };
-    return { request, isPerPerson: false, warning: reason, firstTriedHeight: this.#api.getKnownHeight() };
+    const tickets = candidates.filter(({ id }) => id).map(({ ticket }) => ticket);
+    const checkedTicket = isCardChecked ? Math.max(-1, ...tickets) : undefined;
+    const firstTriedHeight = this.#api.getKnownHeight();
+    return { request, isPerPerson: false, warning: reason, firstTriedHeight, checkedTicket };
+  }
+
+  /**
+   * Two devices may both have checked a card before either submitted its scan. The later issue must not be handed over.
+   * @param {Submission} submission
+   */
+  async #recordSubmission(submission) {
+    const changes = convertToChanges(submission);
+    const entry = this.#queue.entries.find(({ id }) => id === submission.id);
+    if (changes.state === "applied" && entry?.checkedTicket !== undefined) {
+      const { entries } = await this.#api.read("entries", { card: entry.request.household, before: submission.ticket });
+      const unseen = /** @type {Submission[]} */ (entries).filter(({ ticket }) => ticket > Number(entry.checkedTicket));
+      changes.repeatedSequence = findEarlierIssue(this.#services, unseen, entry)?.sequence;
+    }
+    await this.#updateOpenEntry(submission.id, changes);
   }
 
   /** A depot's entries commit in order, so one long poll for the oldest serves all and spares the connection pool. */
@@ -150,7 +185,7 @@ export class Delivery extends EventTarget {
     for (const { id } of this.#queue.entries.filter((entry) => entry.state === "pending")) {
       const submission = await this.#api.findSubmission(id, COMMIT_WAIT_S);
       if (submission?.status === "pending") return;
-      await this.#updateOpenEntry(id, submission ? convertToChanges(submission) : { state: "queued" });
+      await (submission ? this.#recordSubmission(submission) : this.#updateOpenEntry(id, { state: "queued" }));
     }
   }
 

@@ -25,9 +25,10 @@ export function describeLine(catalog, { item, quantity, lot }) {
  * @returns {string[]} One text for each line of goods, or for each lot once the ledger has picked the lots.
  */
 export function describeGoods(catalog, { entry, movements }) {
+  // A return at the receiver, and its reversal, have each quantity twice: arriving and leaving.
+  const isLeaving = entry.kind === "return" || movements?.some(({ kind }) => kind === "transfer_out");
   const movedLines = (movements ?? [])
-    // A return at the receiver has each quantity twice: arriving and leaving.
-    .filter(({ kind }) => (entry.kind === "return" ? kind === "transfer_out" : !DIFFERENCE_KINDS.includes(kind)))
+    .filter(({ kind }) => (isLeaving ? kind === "transfer_out" : !DIFFERENCE_KINDS.includes(kind)))
     .map((movement) => describeLine(catalog, { ...movement, quantity: Math.abs(movement.quantity) }));
   if (entry.kind === "correct_expiry") return [`${getItemName(catalog, entry.item ?? "")} (lot ${entry.lot})`];
   return movedLines.length > 0 ? movedLines : getLines(entry).map((line) => describeLine(catalog, line));

@@ -33,7 +33,7 @@ export function createReasonSelect(reasonCodes) {
  * @param {Child[]} options.children
  * @param {HTMLElement | null} [options.confirmation] A control that overrides the error. Any other edit hides both.
  * @param {string} options.submitLabel
- * @param {() => unknown} options.submit
+ * @param {(isOpen: () => boolean) => unknown} options.submit The browser may close the form while it runs.
  * @param {() => void} [options.handleSuccess] Runs after a successful `submit` has closed the form.
  */
 export function openDialog({ title, children, confirmation = null, submitLabel, submit, handleSuccess }) {
@@ -59,19 +59,20 @@ export function openDialog({ title, children, confirmation = null, submitLabel, 
     alert.textContent = "";
     if (confirmation) confirmation.hidden = true;
   };
-  // Escape during `submit` would look like a cancellation although the entry is recorded.
-  dialog.oncancel = () => !controls.disabled;
   form.onsubmit = async (event) => {
     event.preventDefault();
     controls.disabled = true;
+    submitButton.textContent = "Checking…";
     try {
-      await submit();
+      await submit(() => dialog.open);
+      if (!dialog.open) return;
       dialog.close();
       dialog.remove();
       handleSuccess?.();
     } catch (error) {
       alert.textContent = formatSentence(describeError(error));
       controls.disabled = false;
+      submitButton.textContent = submitLabel;
     }
   };
   document.body.append(dialog);

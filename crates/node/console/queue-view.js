@@ -1,9 +1,11 @@
 /** @file The cards that show each queue entry's verdict. */
 
 import { createAlert, createButton, createElement, updateChildren, updateText } from "./dom.js";
+import { getSubmissionKey } from "./duplicates.js";
 import { describeDetails, describeGoods, describeLine, describeSubject } from "./entry-text.js";
 import { createIssueRequest, getLines, isIssue } from "./entry.js";
 import { formatQuantity, formatTime, getItemName } from "./format.js";
+import { describeError } from "./polling.js";
 import { isFinal, isRemovable } from "./queue.js";
 import { getVerdict } from "./verdict.js";
 
@@ -54,12 +56,23 @@ function listRemainingLines({ request, remainders }) {
 }
 
 /**
+ * @param {QueueEntry} entry
+ * @returns {Partial<QueueEntry> | null}
+ */
+function acceptDuplicates({ duplicateCheck, duplicates }) {
+  if (!duplicateCheck || !duplicates) return null;
+  const acceptedKeys = [...duplicateCheck.acceptedKeys, ...duplicates.map(getSubmissionKey)];
+  return { duplicateCheck: { ...duplicateCheck, acceptedKeys }, duplicates: undefined };
+}
+
+/**
  * @param {Context} context
  * @param {QueueEntry} entry
  * @returns {Action[]} The actions that every page offers, except the one that removes the card.
  */
 function listCommonActions({ api, queue }, entry) {
   const { id, state, author, request, basketText } = entry;
+  if (entry.duplicates) return [["Submit it anyway", () => queue.updateEntry(id, acceptDuplicates)]];
   if (state === "queued" && author !== api.session.name) {
     return [["Send in my name", () => queue.updateEntry(id, () => ({ author: api.session.name }))]];
   }
@@ -152,6 +165,17 @@ export function createQueueView(context, selectEntries, listActions = () => []) 
   });
 
   function update() {
+    try {
+      updateCards();
+    } catch (error) {
+      // A card that is no longer updated could stay green.
+      list.replaceChildren();
+      updateText(alert, `The queue cannot be displayed. ${describeError(error)}`);
+      throw error;
+    }
+  }
+
+  function updateCards() {
     const entries = selectEntries();
     // The shell explains every state but `ready`.
     const isDelayed = delivery.error && !entries.every(isFinal) && statusFeed.status?.state === "ready";

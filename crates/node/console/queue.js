@@ -9,9 +9,9 @@ import { QueueStore } from "./queue-store.js";
 /** @import { EntryRequest, NewQueueEntry, QueueEntry } from "./types.js" */
 
 /** Within this time of its scan, an issue is taken to belong to the household's current visit. */
-const VISIT_DURATION_MS = 30 * 60_000;
+export const VISIT_DURATION_MS = 30 * 60_000;
 /** After this time it is taken to belong to an earlier visit. In between, the clerk is asked. */
-const SHIFT_DURATION_MS = 8 * 3_600_000;
+export const SHIFT_DURATION_MS = 8 * 3_600_000;
 /** An applied entry that nobody cleared is removed after this time. It remains on the node. */
 const RETENTION_MS = 7 * DAY_MS;
 
@@ -35,6 +35,14 @@ export function isFinal(entry) {
  */
 export function isRemovable(entry) {
   return isFinal(entry) || entry.firstTriedHeight === null;
+}
+
+/**
+ * @param {QueueEntry} entry
+ * @returns {boolean}
+ */
+function isRefusal({ state }) {
+  return state === "rejected" || state === "refused";
 }
 
 /** Dispatches `change` when `entries` may have changed. */
@@ -81,17 +89,17 @@ export class Queue extends EventTarget {
   }
 
   /**
-   * Uses the ledger's date as well as the device's clock, because that may have been reset.
+   * Uses the ledger's date as well as the device's clock, because that may have been reset. A clock or a date that went
+   * back does not show how much time has passed.
    * @param {QueueEntry} entry
    * @returns {"current" | "uncertain" | "earlier"} The visit to which `entry` belongs.
    */
   classifyVisit({ createdUnixMs, ledgerDate }) {
-    const ageMs = Math.abs(Date.now() - createdUnixMs);
-    const dayCount = ledgerDate
-      ? Math.abs(Date.parse(this.#statusFeed.lastStatus.date) - Date.parse(ledgerDate)) / DAY_MS
-      : 0;
+    const ageMs = Date.now() - createdUnixMs;
+    const { date, stale } = this.#statusFeed.lastStatus;
+    const dayCount = ledgerDate && !stale ? (Date.parse(date) - Date.parse(ledgerDate)) / DAY_MS : 0;
     if (ageMs > SHIFT_DURATION_MS || dayCount > 1) return "earlier";
-    return ageMs > VISIT_DURATION_MS || dayCount > 0 ? "uncertain" : "current";
+    return Math.abs(ageMs) > VISIT_DURATION_MS || dayCount !== 0 ? "uncertain" : "current";
   }
 
   /**
@@ -175,23 +183,31 @@ export class Queue extends EventTarget {
    * @returns {{id: string, isNew: boolean}}
    */
   #insertScan(scan, entries, store) {
-    const previous = entries.findLast(
+    const cardEntries = entries.filter(
       ({ request, scanSuffix }) => isIssue(request) && request.household === scan.request.household && !scanSuffix,
     );
-    const isRefusal = previous?.state === "rejected" || previous?.state === "refused";
-    if (previous && !isRefusal && !(isRemovable(previous) && this.classifyVisit(previous) === "earlier")) {
+    const visitEntries = cardEntries.filter(
+      (entry) => !isRefusal(entry) && !(isRemovable(entry) && this.classifyVisit(entry) === "earlier"),
+    );
+    const previous = cardEntries.at(-1);
+    const isAfterRefusal = previous !== undefined && isRefusal(previous);
+    // Only the refused basket itself is checked again while another issue of this visit stands.
+    const isRetry = isAfterRefusal && previous.basketText === scan.basketText;
+    const selected =
+      visitEntries.findLast(({ basketText }) => basketText === scan.basketText) ?? (!isRetry && visitEntries.at(-1));
+    if (selected) {
       store.put({
-        ...previous,
+        ...selected,
         author: scan.author,
-        rescanCount: (previous.rescanCount ?? 0) + Number(isFinal(previous)),
+        rescanCount: (selected.rescanCount ?? 0) + Number(isFinal(selected)),
         isRescanned: true,
       });
-      return { id: previous.id, isNew: false };
+      return { id: selected.id, isNew: false };
     }
     const unclearedSequence =
       previous?.state === "applied" ? previous.submission?.sequence : previous?.unclearedSequence;
     if (previous) store.delete(previous.key);
-    store.add({ ...scan, isAfterRefusal: isRefusal, unclearedSequence });
+    store.add({ ...scan, isAfterRefusal, unclearedSequence });
     return { id: scan.id, isNew: true };
   }
 

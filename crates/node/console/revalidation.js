@@ -2,53 +2,66 @@
 
 import { convertToChanges } from "./delivery.js";
 import { hasWaybill, isIssue } from "./entry.js";
+import { fetchIssuedLots } from "./issued-lots.js";
 import { startPolling } from "./polling.js";
 import { isFinal } from "./queue.js";
 
-/** @import { Api } from "./api.js" */
-/** @import { Queue } from "./queue.js" */
-/** @import { Flag, Lot, QueueEntry, Submission, Waybill } from "./types.js" */
+/** @import { Services } from "./duplicates.js" */
+/** @import { LotState } from "./issued-lots.js" */
+/** @import { Flag, QueueEntry, Submission, Waybill } from "./types.js" */
 
 const POLL_INTERVAL_MS = 1000;
 /** The time for which one check supports a verdict. It bridges a short loss of the connection. */
 const CHECK_VALIDITY_MS = 20_000;
 const MAX_LIST_LENGTH = 1000;
+/** The number of entries that get a request of their own in one poll, so that a poll stays short on a slow network. */
+const MAX_LOOKUP_COUNT = 24;
 
-/** Dispatches `change` after each poll, failed ones included. */
+/**
+ * @param {number} checkUnixMs
+ * @returns {boolean}
+ */
+function isExpired(checkUnixMs) {
+  return Math.abs(Date.now() - checkUnixMs) >= CHECK_VALIDITY_MS;
+}
+
+/** Dispatches `change` after each poll, failed ones included, and when a check expires. */
 export class Revalidation extends EventTarget {
+  #services;
   #api;
   #queue;
   #hasFailed = false;
+  #pollUnixMs = 0;
+  /** @type {ReturnType<typeof setTimeout> | undefined} */
+  #expiryTimer;
   /** @type {Map<Submission["sequence"], string>} For a sequence, the kind of the open reversal or flag that targets it. */
   #objections = new Map();
-  /** @type {Set<string>} The ids that the node lost with its disk, and so cannot list as reversed. */
-  #lostIds = new Set();
-  /** The result of the last successful check. `heights` has the height up to which each id is not reversed. */
-  #check = {
-    unixMs: 0,
-    heights: /** @type {Map<string, number>} */ (new Map()),
+  /** @type {Map<string, boolean>} Whether the node has each entry's id. It lists only those entries as reversed. */
+  #isListed = new Map();
+  /** @type {Map<string, {height: number, unixMs: number, isConclusive: boolean}>} Each entry's last check. */
+  #checks = new Map();
+  /** What the last successful poll read. */
+  #ledger = {
     pendingSubmissions: /** @type {Submission[]} */ ([]),
-    lots: /** @type {Lot[]} */ ([]),
+    lots: /** @type {LotState[]} */ ([]),
     flags: /** @type {Flag[]} */ ([]),
     waybills: /** @type {Waybill[]} */ ([]),
   };
 
-  /**
-   * @param {Api} api
-   * @param {Queue} queue
-   */
-  constructor(api, queue) {
+  /** @param {Services} services */
+  constructor(services) {
     super();
+    const { api, queue } = services;
+    this.#services = services;
     this.#api = api;
     this.#queue = queue;
-    const dispatchChange = () => this.dispatchEvent(new Event("change"));
     const wake = startPolling({
-      task: () => this.#checkEntries(),
+      task: async () => (await this.#checkEntries()) || wake(),
       intervalMs: POLL_INTERVAL_MS,
       reportError: (message) => {
         this.#hasFailed = message !== "";
         this.#updateObjections();
-        dispatchChange();
+        this.#dispatchChange();
       },
     });
     queue.addEventListener("change", () => {
@@ -56,7 +69,7 @@ export class Revalidation extends EventTarget {
       wake();
     });
     document.addEventListener("visibilitychange", () => {
-      dispatchChange();
+      this.#dispatchChange();
       wake();
     });
   }
@@ -66,19 +79,19 @@ export class Revalidation extends EventTarget {
    * @returns {"unchecked" | "expired" | "reversing" | "flagged" | "valid"}
    */
   getValidity({ id, submission }) {
-    const { heights } = this.#check;
+    const check = this.#checks.get(id);
     const objection = this.#objections.get(submission?.sequence);
     if (objection) return objection === "flag" ? "flagged" : "reversing";
-    if (!heights.has(id)) return this.#hasFailed ? "expired" : "unchecked";
-    return this.#isExpired() ? "expired" : "valid";
+    if (!check) return this.#hasFailed ? "expired" : "unchecked";
+    return check.isConclusive && !isExpired(check.unixMs) ? "valid" : "expired";
   }
 
   /**
    * @param {QueueEntry} entry
-   * @returns {Lot | undefined} One of the entry's lots that is now recalled or expired.
+   * @returns {LotState | undefined} One of the entry's lots that is now recalled or expired.
    */
   findUnusableLot({ submission }) {
-    return this.#check.lots.find(
+    return this.#ledger.lots.find(
       (lot) =>
         (lot.is_recalled || lot.is_expired) &&
         submission?.movements?.some((movement) => movement.item === lot.item && movement.lot === lot.lot),
@@ -90,77 +103,127 @@ export class Revalidation extends EventTarget {
    * @returns {Waybill | undefined} The waybill that the entry created.
    */
   findWaybill({ submission }) {
-    return this.#check.waybills.find(
+    return this.#ledger.waybills.find(
       (row) => row.sender === this.#api.session.depot && row.waybill === submission?.sequence,
     );
   }
 
   #updateObjections() {
-    const { heights, pendingSubmissions, flags } = this.#check;
+    const { pendingSubmissions, flags } = this.#ledger;
     const requests = [
       ...pendingSubmissions.map(({ entry }) => entry),
       ...this.#queue.entries
-        .filter((entry) => !isFinal(entry) || (entry.state === "applied" && !heights.has(entry.id)))
+        .filter((entry) => !isFinal(entry) || (entry.state === "applied" && !this.#checks.has(entry.id)))
         .map(({ request }) => request),
       ...flags.map((flag) => ({ kind: "flag", ...flag })),
     ];
     this.#objections = new Map(requests.map((request) => [request.target_sequence, request.kind]));
   }
 
-  #isExpired() {
-    return Math.abs(Date.now() - this.#check.unixMs) > CHECK_VALIDITY_MS;
-  }
-
-  /** @param {QueueEntry[]} entries Only those that could be green are looked up. */
-  async #findLostIds(entries) {
-    for (const entry of entries) {
-      if (isIssue(entry.request) && this.#queue.classifyVisit(entry) !== "current") continue;
-      if (!(await this.#api.findSubmission(entry.id, 0))) this.#lostIds.add(entry.id);
+  /** A request may hang beyond the end of a check's validity, so a timer reports that. */
+  #dispatchChange() {
+    clearTimeout(this.#expiryTimer);
+    const timesMs = [...this.#checks.values()].map(({ unixMs }) => unixMs).filter((unixMs) => !isExpired(unixMs));
+    if (timesMs.length > 0) {
+      this.#expiryTimer = setTimeout(
+        () => this.#dispatchChange(),
+        Math.min(...timesMs) + CHECK_VALIDITY_MS - Date.now(),
+      );
     }
+    this.dispatchEvent(new Event("change"));
   }
 
   /** @param {QueueEntry} entry */
-  async #checkLostEntry({ id, submission }) {
-    const prediction = await this.#api.predictOutcome({
-      kind: "reverse",
-      target_sequence: Number(submission?.sequence),
-    });
-    if (prediction.rejection_code !== "already_reversed") return;
-    await this.#queue.updateEntry(id, () => ({ state: "reversed", reason: prediction.reason ?? "" }));
+  async #lookUpEntry({ id, submission }) {
+    const stored = submission?.id ? await this.#api.findSubmission(submission.id, 0) : null;
+    this.#isListed.set(id, stored?.status === "committed" && stored.sequence === submission?.sequence);
   }
 
-  async #checkEntries() {
-    const entries = this.#queue.entries.filter(({ state }) => state === "applied");
+  /**
+   * @param {QueueEntry} entry One whose id the node lost with its disk.
+   * @returns {Promise<boolean>} Whether the node can tell if it was reversed.
+   */
+  async #checkLostEntry({ id, request, submission }) {
+    const reversal = { kind: "reverse", target_sequence: Number(submission?.sequence) };
+    const { rejection_code: code, reason } = await this.#api.predictOutcome(reversal);
+    if (code === "already_reversed")
+      await this.#queue.updateEntry(id, () => ({ state: "reversed", reason: reason ?? "" }));
+    return code !== "not_reversible" || !isIssue(request);
+  }
+
+  /**
+   * @param {QueueEntry} entry
+   * @returns {number} The height up to which `entry` was checked.
+   */
+  #getCheckedHeight({ id, submission }) {
+    return this.#checks.get(id)?.height ?? Number(submission?.height) - 1;
+  }
+
+  /** @param {QueueEntry[]} entries */
+  async #checkListedEntries(entries) {
     if (entries.length === 0) return;
-    const unixMs = Date.now();
-    if (this.#hasFailed || this.#isExpired()) await this.#findLostIds(entries);
-    const checkedHeights = entries.map(
-      ({ id, submission }) => this.#check.heights.get(id) ?? Number(submission?.height) - 1,
-    );
-    const hasLots = entries.some(({ submission }) => submission?.movements?.some(({ lot }) => lot));
-    // In this order, a reversal that commits between two reads appears in at least one of them.
-    const pending = await this.#api.read("entries", { status: "pending", limit: MAX_LIST_LENGTH });
-    if (checkedHeights.every((height) => height === pending.height)) {
-      Object.assign(this.#check, { unixMs, pendingSubmissions: pending.entries });
-      return;
+    const height = Math.min(...entries.map((entry) => this.#getCheckedHeight(entry)));
+    const reversed = await this.#api.read("entries", { reversed_after: height, limit: MAX_LIST_LENGTH });
+    for (const submission of /** @type {Submission[]} */ (reversed.entries)) {
+      const entry = entries.find((candidate) => candidate.submission?.id === submission.id);
+      if (entry && submission.reversed_by) await this.#queue.updateEntry(entry.id, () => convertToChanges(submission));
     }
+  }
+
+  /** @param {QueueEntry[]} entries */
+  async #fetchLedger(entries) {
     const { depot } = this.#api.session;
-    const [{ flags }, { lots }, { waybills }] = await Promise.all([
+    const [{ flags }, lots, { waybills }] = await Promise.all([
       this.#api.read("flags", { depot }),
-      hasLots ? this.#api.read("lots", { depot }) : { lots: [] },
+      fetchIssuedLots(
+        this.#services,
+        entries.filter(({ request }) => isIssue(request)),
+      ),
       entries.some(({ request }) => hasWaybill(request)) ? this.#api.read("waybills", { depot }) : { waybills: [] },
     ]);
-    const reversed = await this.#api.read("entries", {
-      reversed_after: Math.min(...checkedHeights),
-      limit: MAX_LIST_LENGTH,
-    });
-    for (const submission of /** @type {Submission[]} */ (reversed.entries)) {
-      if (submission.reversed_by && entries.some(({ id }) => id === submission.id)) {
-        await this.#queue.updateEntry(submission.id, () => convertToChanges(submission));
-      }
+    return { flags, lots, waybills };
+  }
+
+  /** @returns {Promise<boolean>} Whether every entry that needs a lookup has had it. */
+  async #checkEntries() {
+    const entries = this.#queue.entries.filter(({ state }) => state === "applied").toReversed();
+    for (const map of [this.#checks, this.#isListed]) {
+      for (const id of map.keys()) if (!entries.some((entry) => entry.id === id)) map.delete(id);
     }
-    for (const entry of entries.filter(({ id }) => this.#lostIds.has(id))) await this.#checkLostEntry(entry);
-    const heights = new Map(entries.map(({ id }) => [id, pending.height]));
-    this.#check = { unixMs, heights, pendingSubmissions: pending.entries, lots, flags, waybills };
+    if (entries.length === 0) return true;
+    const unixMs = Date.now();
+    // The node may have lost its disk meanwhile.
+    if (this.#hasFailed || isExpired(this.#pollUnixMs)) this.#isListed.clear();
+    // Only the entries that could be green are looked up.
+    const unknownEntries = entries.filter(
+      (entry) =>
+        !this.#isListed.has(entry.id) && (!isIssue(entry.request) || this.#queue.classifyVisit(entry) === "current"),
+    );
+    const deferredEntries = unknownEntries.splice(MAX_LOOKUP_COUNT);
+    // Pending entries are read first, so a reversal that commits between two reads appears in at least one of them.
+    const [{ height, entries: pendingSubmissions }] = await Promise.all([
+      this.#api.read("entries", { status: "pending", limit: MAX_LIST_LENGTH }),
+      ...unknownEntries.map((entry) => this.#lookUpEntry(entry)),
+    ]);
+    const outdatedEntries = entries.filter(
+      (entry) => !deferredEntries.includes(entry) && this.#getCheckedHeight(entry) !== height,
+    );
+    const ledger = outdatedEntries.length > 0 ? await this.#fetchLedger(entries) : this.#ledger;
+    const lostEntries = outdatedEntries
+      .filter(({ id }) => this.#isListed.get(id) === false)
+      .sort((left, right) => this.#getCheckedHeight(left) - this.#getCheckedHeight(right));
+    await this.#checkListedEntries(outdatedEntries.filter((entry) => !lostEntries.includes(entry)));
+    deferredEntries.push(...lostEntries.splice(MAX_LOOKUP_COUNT));
+    const results = await Promise.all(lostEntries.map((entry) => this.#checkLostEntry(entry)));
+
+    for (const entry of entries.filter((candidate) => !deferredEntries.includes(candidate))) {
+      const isConclusive = outdatedEntries.includes(entry)
+        ? (results[lostEntries.indexOf(entry)] ?? true)
+        : (this.#checks.get(entry.id)?.isConclusive ?? false);
+      this.#checks.set(entry.id, { height, unixMs, isConclusive });
+    }
+    this.#ledger = { ...ledger, pendingSubmissions };
+    this.#pollUnixMs = unixMs;
+    return deferredEntries.length === 0;
   }
 }

@@ -3,7 +3,7 @@
  * characters that ends with Enter.
  */
 
-import { createElement, createField } from "./dom.js";
+import { createButton, createElement, createField } from "./dom.js";
 
 /** A longer interval between two keys ends a burst. */
 const MAX_BURST_INTERVAL_MS = 500;
@@ -12,8 +12,14 @@ const MAX_SCAN_INTERVAL_MS = 60;
 /** Text that was unchanged for longer may belong to another household. */
 const ABANDONED_TEXT_MS = 5000;
 
-/** The latest burst of characters, and the value that its target had before it. */
-let burst = { target: /** @type {EventTarget | null} */ (null), oldValue: "", text: "", timesMs: [-Infinity] };
+/** The latest burst of characters, the value that its target had before it, and whether that was just typed. */
+let burst = {
+  target: /** @type {EventTarget | null} */ (null),
+  oldValue: "",
+  text: "",
+  timesMs: [-Infinity],
+  isContinuation: false,
+};
 /** The time of an input event is that of its dispatch, which a busy device delays; the time of a key is not. */
 let lastKeyMs = 0;
 
@@ -44,6 +50,33 @@ function isEndOfScan(enterTimeMs) {
 }
 
 /**
+ * @param {HTMLInputElement | HTMLSelectElement} field
+ * @param {string} value
+ */
+function setValue(field, value) {
+  field.value = value;
+  for (const type of ["input", "change"]) field.dispatchEvent(new Event(type, { bubbles: true }));
+}
+
+/**
+ * Keeps `field` invalid until the user edits it or chooses one of `values`.
+ * @param {HTMLInputElement | HTMLSelectElement} field
+ * @param {string[]} values
+ */
+function askForValue(field, values) {
+  const question = "Which is it?";
+  const buttons = values.map((value) => createButton(value, () => setValue(field, value)));
+  const element = createElement("output", { className: "invalid" }, question, ...buttons);
+  (field.closest("label") ?? field).after(element);
+  field.setCustomValidity(question);
+  const removeQuestion = () => {
+    element.remove();
+    field.setCustomValidity("");
+  };
+  field.addEventListener("input", removeQuestion, { once: true });
+}
+
+/**
  * Routes every scan. The page's card field receives all characters typed outside other fields and dialogs. A scan into a
  * field of class `scannable` replaces its value. Any other scan is undone, so that it neither becomes a quantity nor
  * activates a button.
@@ -68,21 +101,22 @@ export function startScanRouting(pageAlert) {
     if (isCharacter(event) || isSpaceInScan) {
       cardField?.focus();
       const target = document.activeElement;
-      if (target !== burst.target || event.timeStamp - Number(burst.timesMs.at(-1)) > MAX_BURST_INTERVAL_MS) {
-        burst = { target, oldValue: hasValue(target) ? target.value : "", text: "", timesMs: [] };
+      const pauseMs = target === burst.target ? event.timeStamp - Number(burst.timesMs.at(-1)) : Infinity;
+      if (pauseMs > MAX_BURST_INTERVAL_MS) {
+        const isContinuation = pauseMs <= ABANDONED_TEXT_MS;
+        burst = { target, oldValue: hasValue(target) ? target.value : "", text: "", timesMs: [], isContinuation };
       }
       burst.text += event.key;
       burst.timesMs.push(event.timeStamp);
     } else if (event.key === "Enter" && event.target !== cardField && event.target === burst.target) {
       if (!isEndOfScan(event.timeStamp)) return;
-      const { target, oldValue, text } = burst;
+      const { target, oldValue, text, isContinuation } = burst;
       burst.target = null;
       event.preventDefault();
       const isScannable = hasValue(target) && target.classList.contains("scannable");
-      if (hasValue(target)) {
-        target.value = isScannable ? text : oldValue;
-        for (const type of ["input", "change"]) target.dispatchEvent(new Event(type, { bubbles: true }));
-      }
+      // A few quick keys at the end of a typed number have the timing of a scan.
+      if (isScannable && isContinuation && target.value !== text) return askForValue(target, [target.value, text]);
+      if (hasValue(target)) setValue(target, isScannable ? text : oldValue);
       if (!isScannable) reportIgnoredScan(text);
     }
   }

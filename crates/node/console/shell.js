@@ -76,7 +76,8 @@ export async function startShell(api, signOut, scanAlert) {
 
   /** @param {Role} role */
   const hasRole = (role) => ROLES.indexOf(api.session.role) >= ROLES.indexOf(role);
-  const [delivery, revalidation] = [new Delivery(api, queue), new Revalidation(api, queue)];
+  const delivery = new Delivery({ api, queue, statusFeed });
+  const revalidation = new Revalidation({ api, queue, statusFeed });
   const services = { api, catalog, queue, delivery, revalidation, statusFeed, hasRole };
   const routes = PAGES.filter((page) => hasRole(page.role)).map((page) => ({
     page,
@@ -101,6 +102,8 @@ export async function startShell(api, signOut, scanAlert) {
     routes.forEach(({ link }) => (link.ariaCurrent = link === route.link ? "page" : null));
     document.title = `${route.page.title} · ${getDepotName(catalog, api.session.depot)}`;
     document.querySelector("dialog")?.close();
+    // If the new page fails, the old one must not stay on screen without its updates.
+    content.replaceChildren();
     content.replaceChildren(route.page.create({ ...services, signal: pageLifetime.signal }));
     findCardField()?.focus();
     updateAlerts();

@@ -197,6 +197,12 @@
 /** @typedef {{lines: {item: string, amount: Amount}[], isPerPerson: boolean}} Basket */
 
 /**
+ * @typedef {object} DuplicateCheck
+ * @property {number} displayedHeight The user cannot have seen the effect of later blocks.
+ * @property {string[]} acceptedKeys The similar entries in spite of which the user has submitted.
+ */
+
+/**
  * @typedef {object} NewQueueEntry
  * @property {string} id
  * @property {string} author The name of the token that may submit the entry.
@@ -219,6 +225,12 @@
  * @property {boolean} [isAfterRefusal] Whether the entry replaced a refusal of the same card.
  * @property {number | null} [unclearedSequence] The issue of an earlier visit whose card this entry replaced.
  * @property {string} [replacedId] The entry that is removed when this one is inserted.
+ * @property {boolean} [isAfterUnknown] Whether the entry repeats one whose outcome is unknown.
+ * @property {number} [checkedTicket] The card's last ticket when the node was asked for an earlier issue.
+ * @property {boolean} [isAdopted] Whether `submission` is an earlier issue, which the scan found at the node.
+ * @property {number | null} [repeatedSequence] An equal issue that another device submitted at the same moment.
+ * @property {DuplicateCheck} [duplicateCheck] A dialog's check, which runs again before the first try.
+ * @property {Submission[]} [duplicates] What that check found. The entry waits until the user accepts them.
  * @property {string} [prerequisiteId] The entry that must be applied before this one is sent.
  */
 

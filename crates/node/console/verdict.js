@@ -1,5 +1,6 @@
 /** @file What the user must do about a queue entry. */
 
+import { describeDuplicate } from "./duplicates.js";
 import { isIssue } from "./entry.js";
 import { formatSentence, formatTime } from "./format.js";
 
@@ -28,7 +29,7 @@ function createVerdict(signal, heading, detail) {
  * @returns {Verdict}
  */
 function getAppliedVerdict({ queue, revalidation }, entry) {
-  const { request, submission, createdUnixMs, rescanCount = 0 } = entry;
+  const { request, submission, createdUnixMs, repeatedSequence, rescanCount = 0 } = entry;
   const validity = revalidation.getValidity(entry);
   const entryText = `Entry ${submission?.sequence}`;
   if (validity === "reversing") return createVerdict("wait", "Wait", "A supervisor is reversing it.");
@@ -47,9 +48,16 @@ function getAppliedVerdict({ queue, revalidation }, entry) {
     );
   }
   const lot = revalidation.findUnusableLot(entry);
-  if (lot || validity === "flagged") {
-    const cause = lot ? `Lot ${lot.lot} is now ${lot.is_recalled ? "recalled" : "expired"}` : "Flagged as a wrong card";
+  const cause =
+    (lot && `Lot ${lot.lot} is now ${lot.is_recalled ? "recalled" : "expired"}`) ||
+    (validity === "flagged" && "Flagged as a wrong card") ||
+    (typeof repeatedSequence === "number" && `Another device has issued this in entry ${repeatedSequence}`);
+  if (cause) {
     return createVerdict("stop", "Do not hand over", `${cause}. A supervisor can reverse ${entryText.toLowerCase()}.`);
+  }
+  if (entry.isAdopted) {
+    const detail = `${entryText} by ${submission?.submitted_by} has issued this already. Check that the goods were not collected.`;
+    return createVerdict("check", "Issued earlier", detail);
   }
   if (queue.classifyVisit(entry) !== "current" || rescanCount > 1) {
     const detail = `${entryText} is for the scan of ${formatTime(createdUnixMs)}. Check that the goods were not collected already.`;
@@ -73,6 +81,8 @@ export function getVerdict(context, entry) {
   /** @type {(heading: string, detail: string) => Verdict} */
   const createRefusal = (heading, detail) =>
     createVerdict("stop", isIssue(request) ? "Do not hand over" : heading, detail);
+  const duplicate = entry.duplicates?.[0];
+  if (duplicate) return createVerdict("check", "Not sent", describeDuplicate(context.catalog, duplicate));
   switch (state) {
     case "queued":
       return author === context.api.session.name

@@ -4,6 +4,7 @@ import { createAmountInput } from "../amount-input.js";
 import { createElement, createField, createHint } from "../dom.js";
 import { formatDate, formatQuantity, getItem, getItemName } from "../format.js";
 import { LOSS_REASONS, createChoiceSelect, createReasonSelect } from "../forms.js";
+import { checkChosenLot } from "../lot-order.js";
 import { createScannableInput } from "../scanner.js";
 import { openEntryDialog } from "./entry-dialog.js";
 
@@ -19,21 +20,20 @@ import { openEntryDialog } from "./entry-dialog.js";
  * @param {string} options.verb Starts the title.
  * @param {Child[]} options.children
  * @param {() => Partial<EntryRequest>} options.getFields
+ * @param {Lot[]} [options.sourceLots] The rows from which the ledger takes the quantity.
  */
-function openQuantityDialog(context, goods, { kind, verb, children, getFields }) {
+function openQuantityDialog(context, goods, { kind, verb, children, getFields, sourceLots = [] }) {
   const { catalog } = context;
   const isCount = kind === "count";
   const lot = "lot" in goods ? goods.lot : undefined;
   const label = isCount ? "Counted quantity" : "Quantity";
   const amount = createAmountInput(catalog, getItem(catalog, goods.item), label, { isZeroAllowed: isCount });
   const title = `${verb} ${getItemName(catalog, goods.item)}${lot ? `, lot ${lot}` : ""}`;
-  openEntryDialog(context, title, [amount.element, ...children], () => ({
-    kind,
-    item: goods.item,
-    quantity: amount.getQuantity(),
-    lot,
-    ...getFields(),
-  }));
+  openEntryDialog(context, title, [amount.element, ...children], () => {
+    const quantity = amount.getQuantity();
+    if ("lot" in goods) checkChosenLot(sourceLots, goods, quantity);
+    return { kind, item: goods.item, quantity, lot, ...getFields() };
+  });
 }
 
 /**
@@ -55,13 +55,15 @@ export function openReceiveDialog(context, balance) {
 /**
  * @param {Context} context
  * @param {Balance | Lot} goods
+ * @param {Lot[]} lots This depot's lots.
  */
-export function openSupplyDialog(context, goods) {
+export function openSupplyDialog(context, goods, lots) {
   const recipients = context.catalog.recipients.filter((recipient) => !recipient.is_suspended);
   const recipient = createChoiceSelect(recipients.map(({ code, kind }) => [code, `${code} (${kind})`]));
   openQuantityDialog(context, goods, {
     kind: "issue",
     verb: "Supply",
+    sourceLots: lots.filter((row) => !row.is_expired),
     children: [createField("Recipient", recipient)],
     getFields: () => ({ recipient: recipient.value }),
   });
@@ -94,12 +96,14 @@ export function openCountDialog(context, goods, lots) {
 /**
  * @param {Context} context
  * @param {Balance | Lot} goods
+ * @param {Lot[]} lots This depot's lots.
  */
-export function openWriteOffDialog(context, goods) {
+export function openWriteOffDialog(context, goods, lots) {
   const reason = createReasonSelect(["recalled", "scooping_loss", ...LOSS_REASONS]);
   openQuantityDialog(context, goods, {
     kind: "write_off",
     verb: "Write off",
+    sourceLots: lots,
     children: [createField("Reason", reason)],
     getFields: () => ({ reason_code: reason.value }),
   });

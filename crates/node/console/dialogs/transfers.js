@@ -5,6 +5,7 @@ import { createButton, createElement, createField, createHint, createSelect, upd
 import { describeLine } from "../entry-text.js";
 import { formatDate, formatIdentifier, formatQuantity, getDepotName, getItem, getItemName } from "../format.js";
 import { LOSS_REASONS, createChoiceSelect } from "../forms.js";
+import { STOCK_ADVICE, checkLotOrder } from "../lot-order.js";
 import { convertToAmount } from "../quantity.js";
 import { createScannableInput } from "../scanner.js";
 import { openEntryDialog } from "./entry-dialog.js";
@@ -14,32 +15,44 @@ import { openEntryDialog } from "./entry-dialog.js";
 /**
  * @param {Catalog} catalog
  * @param {Lot[]} lots This depot's lots.
- * @param {{item: string, lot?: string}} goods
- * @returns {{element: HTMLElement, input: HTMLInputElement, getLine: () => Line}}
+ * @param {{item: string, lot?: string, expires_on?: string}} goods
+ * @returns {{element: HTMLElement, input: HTMLInputElement, getLine: () => Line & {row?: Lot}}}
  */
-function createLoadLine(catalog, lots, { item, lot }) {
+function createLoadLine(catalog, lots, { item, lot, expires_on: expiresOn }) {
   const amount = createAmountInput(catalog, getItem(catalog, item), getItemName(catalog, item), { isRequired: false });
+  const rows = lots.filter((row) => row.item === item);
   /** @type {[string, string][]} */
-  const lotOptions = lots
-    .filter((row) => row.item === item)
-    .map((row) => [
-      row.lot,
-      `${row.lot}: ${formatQuantity(catalog, item, row.quantity)}, ${formatDate(row.expires_on)}`,
-    ]);
-  const lotSelect = createSelect([["", "The first to expire"], ...lotOptions], lot);
+  const lotOptions = rows.map((row) => [
+    row.lot,
+    `${row.lot}: ${formatQuantity(catalog, item, row.quantity)}, ${formatDate(row.expires_on)}`,
+  ]);
+  const lotSelect = createSelect([["", "The first to expire"], ...lotOptions]);
+  lotSelect.selectedIndex = 1 + rows.findIndex((row) => row.lot === lot && row.expires_on === expiresOn);
   lotSelect.required = false;
   const lotField = lotOptions.length > 0 && createField(`Lot of ${getItemName(catalog, item)}`, lotSelect);
   return {
     element: createElement("div", { className: "line" }, amount.element, lotField),
     input: amount.input,
-    getLine: () => ({ item, quantity: amount.getQuantity(), lot: lotSelect.value || undefined }),
+    getLine() {
+      const row = rows[lotSelect.selectedIndex - 1];
+      return { item, quantity: amount.getQuantity(), lot: row?.lot, row };
+    },
   };
+}
+
+/**
+ * @param {(Line & {row?: Lot})[]} choices
+ * @param {Lot} row
+ * @returns {number} The quantity that `choices` take of `row`.
+ */
+function sumQuantities(choices, row) {
+  return choices.reduce((sum, choice) => sum + (choice.row === row ? Number(choice.quantity) : 0), 0);
 }
 
 /**
  * @param {Context} context
  * @param {Lot[]} lots This depot's lots.
- * @param {{item: string, lot?: string}} [firstGoods]
+ * @param {{item: string, lot?: string, expires_on?: string}} [firstGoods]
  */
 export function openTransferDialog(context, lots, firstGoods) {
   const { api, catalog, statusFeed } = context;
@@ -77,7 +90,9 @@ export function openTransferDialog(context, lots, firstGoods) {
     addition,
   ];
   openEntryDialog(context, "Send goods", children, () => {
-    const lines = loadLines.map(({ getLine }) => getLine()).filter(({ quantity }) => quantity !== 0);
+    const choices = loadLines.map(({ getLine }) => getLine()).filter(({ quantity }) => quantity !== 0);
+    checkLotOrder(lots, (row) => sumQuantities(choices, row), STOCK_ADVICE);
+    const lines = choices.map(({ item, quantity, lot }) => ({ item, quantity, lot }));
     if (lines.length === 0) throw new Error("Add an item and enter its quantity.");
     const goods = lines.length === 1 ? lines[0] : { lines };
     return {
@@ -91,13 +106,15 @@ export function openTransferDialog(context, lots, firstGoods) {
 
 /**
  * @param {Waybill} waybill
- * @returns {{item: string, quantity: number, lot?: string}[]} What is in transit, by item and lot.
+ * @returns {{item: string, quantity: number, lot?: string, row?: Lot}[]} What is in transit, by item and lot.
  */
 function listRemainingLines({ lines }) {
   return lines
     .filter((line) => line.remaining_quantity > 0)
     .flatMap(({ item, lots, remaining_quantity: remaining }) =>
-      lots.length > 0 ? lots.map(({ lot, quantity }) => ({ item, quantity, lot })) : { item, quantity: remaining },
+      lots.length > 0
+        ? lots.map((row) => ({ item, quantity: row.quantity, lot: row.lot, row }))
+        : { item, quantity: remaining },
     );
 }
 
@@ -141,9 +158,16 @@ export function openConfirmDialog(context, waybill) {
     const excessRow = rows.find(({ line, getQuantity }) => getQuantity() > line.quantity);
     if (excessRow) throw new Error(`Only ${describeLine(catalog, excessRow.line)} is in transit.`);
     const address = { counterparty: waybill.sender, waybill: waybill.waybill };
-    const lines = rows
+    const choices = rows
       .map(({ line, getQuantity }) => ({ ...line, quantity: getQuantity() }))
       .filter(({ quantity }) => quantity > 0);
+    const advice = "Confirm both dates in full, and have a supervisor write off what is lost.";
+    checkLotOrder(
+      waybill.lines.flatMap(({ lots }) => lots),
+      (row) => sumQuantities(choices, row),
+      advice,
+    );
+    const lines = choices.map(({ item, quantity, lot }) => ({ item, quantity, lot }));
     const choice = listMissingLines().length > 0 ? remainderSelect.value : "transit";
     const lossReason = LOSS_REASONS.find((code) => code === choice);
     // Rule version 1 has only the form for one item, whose loss_reason closes that item alone.

@@ -124,9 +124,10 @@ export function createCounterPage(context) {
    * @param {string} previousId The card's entry. It stays in the queue, because its goods may not be handed over yet.
    */
   async function issueAgain(card, previousId) {
-    if (await queue.updateEntry(previousId, ({ isRescanned }) => (isRescanned ? { isRescanned: false } : null))) {
-      await issueBasket(card, {});
-    }
+    const previous = await queue.updateEntry(previousId, ({ isRescanned }) =>
+      isRescanned ? { isRescanned: false } : null,
+    );
+    if (previous) await issueBasket(card, { isAfterUnknown: previous.state === "unknown" });
   }
 
   function updateSummary() {

@@ -136,7 +136,8 @@ function createEntryColumns(context) {
       title: "Submitted",
       render: (row) => [
         createElement("bdi", { title: row.id }, row.submitted_by),
-        createNote(formatTime(row.submitted_unix_ms)),
+        // The time of submission is lost with the id.
+        createNote(row.id ? formatTime(row.submitted_unix_ms) : formatDate(row.date ?? "")),
       ],
     },
     { title: "Result", render: renderResult },
@@ -145,46 +146,87 @@ function createEntryColumns(context) {
 }
 
 /**
+ * A table of submissions with buttons for its pages.
  * @param {Context} context
- * @returns {HTMLElement}
+ * @param {() => void} refresh
  */
-export function createEntriesPage(context) {
+function createSubmissionList(context, refresh) {
   /** @type {number[]} The `before` parameter of each page after the first, up to the displayed one. */
   let cursors = [];
   let lastTicket = 0;
+  const table = createTable(createEntryColumns(context), "No entries.");
+  const newerButton = createButton("Newer", () => changePage(cursors.slice(0, -1)));
+  const olderButton = createButton("Older", () => changePage([...cursors, lastTicket]));
+  newerButton.disabled = olderButton.disabled = true;
 
   /** @param {number[]} newCursors */
   function changePage(newCursors) {
     cursors = newCursors;
     newerButton.disabled = olderButton.disabled = true;
     table.clear();
-    page.refresh();
+    refresh();
   }
 
-  const search = createSearchForm(context.catalog, () => changePage([]));
-  const table = createTable(createEntryColumns(context), "No entries.");
+  return {
+    element: createElement(
+      "div",
+      {},
+      table.element,
+      createElement("div", { className: "buttons" }, newerButton, olderButton),
+    ),
+    changePage,
+    /**
+     * @param {Context["api"]["read"]} read
+     * @param {Record<string, string | boolean | undefined>} filter
+     * @returns {Promise<boolean>} Whether `filter` has a match.
+     */
+    async loadPage(read, filter) {
+      const requestedCursors = cursors;
+      /** @type {{entries: Submission[]}} */
+      const { entries } = await read("entries", { ...filter, limit: PAGE_SIZE, before: cursors.at(-1) });
+      if (requestedCursors === cursors) {
+        table.update(entries);
+        lastTicket = entries.at(-1)?.ticket ?? 0;
+        newerButton.disabled = cursors.length === 0;
+        olderButton.disabled = entries.length < PAGE_SIZE;
+      }
+      return entries.length > 0 || requestedCursors.length > 0;
+    },
+  };
+}
+
+/**
+ * @param {Context} context
+ * @returns {HTMLElement}
+ */
+export function createEntriesPage(context) {
+  const list = createSubmissionList(context, () => page.refresh());
+  const orphanList = createSubmissionList(context, () => page.refresh());
+  const search = createSearchForm(context.catalog, () =>
+    [list, orphanList].forEach(({ changePage }) => changePage([])),
+  );
   const flagTable = createTable(createFlagColumns(context, search.searchTarget), "");
   const flagPanel = Object.assign(createPanel("Flagged for a supervisor", flagTable.element), { hidden: true });
-  const newerButton = createButton("Newer", () => changePage(cursors.slice(0, -1)));
-  const olderButton = createButton("Older", () => changePage([...cursors, lastTicket]));
-  newerButton.disabled = olderButton.disabled = true;
-  const buttons = createElement("div", { className: "buttons" }, newerButton, olderButton);
+  const orphanSection = createElement(
+    "div",
+    { hidden: true },
+    createElement("h3", {}, "Recorded before the depot's computer lost its disk"),
+    orphanList.element,
+  );
 
-  const panels = [flagPanel, createPanel("Entries", search.element, table.element, buttons)];
+  const panels = [flagPanel, createPanel("Entries", search.element, list.element, orphanSection)];
   const page = createLedgerPage(context, panels, async (read) => {
-    const requestedCursors = cursors;
-    /** @type {[{entries: Submission[]}, {flags: Flag[]}]} */
-    const [{ entries }, { flags }] = await Promise.all([
-      read("entries", { ...search.getParameters(), limit: PAGE_SIZE, before: cursors.at(-1) }),
+    const filter = search.getParameters();
+    /** @type {[boolean, boolean, {flags: Flag[]}]} */
+    const [hasEntries, hasOrphans, { flags }] = await Promise.all([
+      list.loadPage(read, filter),
+      orphanList.loadPage(read, { ...filter, without_id: true }),
       read("flags", { depot: context.api.session.depot }),
     ]);
-    if (requestedCursors !== cursors) return;
-    table.update(entries);
+    list.element.hidden = hasOrphans && !hasEntries;
+    orphanSection.hidden = !hasOrphans;
     flagTable.update(flags);
     flagPanel.hidden = flags.length === 0;
-    lastTicket = entries.at(-1)?.ticket ?? 0;
-    newerButton.disabled = cursors.length === 0;
-    olderButton.disabled = entries.length < PAGE_SIZE;
   });
   return page.element;
 }

@@ -34,10 +34,10 @@ export function createStockPage(context) {
     return [
       !isLot && createButton("Receive", () => openReceiveDialog(context, goods)),
       createButton("Transfer", () => openTransferDialog(context, lots, goods)),
-      catalog.recipients.length > 0 && createButton("Supply", () => openSupplyDialog(context, goods)),
+      catalog.recipients.length > 0 && createButton("Supply", () => openSupplyDialog(context, goods, lots)),
       // A count records its difference from the displayed stock.
       isCorrectable && createButton("Count", () => openCountDialog(context, goods, lots), "needs-current-data"),
-      isCorrectable && createButton("Write off", () => openWriteOffDialog(context, goods)),
+      isCorrectable && createButton("Write off", () => openWriteOffDialog(context, goods, lots)),
       isCorrectable && isLot && createButton("Correct expiry", () => openExpiryDialog(context, goods)),
     ];
   }

@@ -4,12 +4,12 @@ import { createBasketInput, getBasketLines, loadBasket } from "../basket.js";
 import { openEntryDialog } from "../dialogs/entry-dialog.js";
 import { createButton, createElement, createField, createHint, createNote, createPanel, updateText } from "../dom.js";
 import { MAX_LINE_COUNT, normalizeCard } from "../entry.js";
-import { findItem, formatCount, formatDate, formatQuantity, getDepotName } from "../format.js";
+import { findItem, formatCount, formatDate, getDepotName } from "../format.js";
 import { createLedgerPage } from "../ledger-page.js";
-import { convertToAmount } from "../quantity.js";
+import { convertToAmount, convertToBaseUnits, formatInputNumber } from "../quantity.js";
 import { createScannableInput } from "../scanner.js";
 
-/** @import { Catalog, Context, Item } from "../types.js" */
+/** @import { Basket, Catalog, Context, Item } from "../types.js" */
 
 /** Fits one A4 or Letter page. */
 const SHEET_ROW_COUNT = 20;
@@ -37,18 +37,31 @@ function describePolicy(policy) {
 }
 
 /**
+ * @param {Item} item
+ * @param {Basket} basket
+ * @returns {string} The ration in the unit of the item's column; empty if the basket lacks it or it is no longer valid.
+ */
+function describeRation(item, { lines, isPerPerson }) {
+  const line = lines.find((candidate) => candidate.item === item.code);
+  if (!line) return "";
+  try {
+    const { number, unit } = convertToAmount(item, convertToBaseUnits(item, line.amount));
+    return `${formatInputNumber(number)} ${unit} per ${isPerPerson ? "person" : "household"}`;
+  } catch {
+    // Officers have removed or changed the pack. The counter says so at the next scan.
+    return "";
+  }
+}
+
+/**
  * @param {Context} context
  * @returns {HTMLElement} Its column titles are those that `slotledger import` reads.
  */
 function createSheet(context) {
   const { api, catalog } = context;
   const basket = loadBasket(context);
-  const rations = getBasketLines(catalog, basket);
   const itemHeaders = listSheetItems(context).map((item) => {
-    const ration = rations.find((line) => line.item === item.code);
-    const note =
-      ration &&
-      `${formatQuantity(catalog, item.code, ration.quantity)} per ${basket.isPerPerson ? "person" : "household"}`;
+    const note = describeRation(item, basket);
     return [`${item.name ?? item.code} (${convertToAmount(item, 0).unit})`, note ? createNote(note) : null];
   });
   const headers = [["Row"], ["Card number"], ...itemHeaders, ["Signature"]].map((children) =>

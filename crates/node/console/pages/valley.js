@@ -123,15 +123,24 @@ function createStockPanels(catalog) {
 }
 
 /**
- * @param {number | null} count Null if it is unknown.
+ * @param {number | string | null} count Null if it is unknown.
  * @param {string} label
  * @param {HTMLElement} [panel] The details.
  * @returns {HTMLElement}
  */
 function renderTile(count, label, panel) {
   const tile = createButton(label, () => panel?.scrollIntoView(), count !== 0 ? "tile raised" : "tile");
-  tile.prepend(createElement("strong", {}, count === null ? "?" : formatDecimal(count)));
+  tile.prepend(createElement("strong", {}, typeof count === "number" ? formatDecimal(count) : (count ?? "?")));
   return tile;
+}
+
+/**
+ * @param {Overview} overview It has a row for each item of a waybill, and may omit the last rows.
+ * @returns {number | string}
+ */
+function countWaybills({ old_waybills: rows, old_waybill_count: rowCount }) {
+  const waybillCount = new Set(rows.map(({ sender, waybill }) => `${sender}-${waybill}`)).size;
+  return rows.length < rowCount ? `${formatDecimal(waybillCount)}+` : waybillCount;
 }
 
 /**
@@ -187,7 +196,7 @@ export function createValleyPage(context) {
       renderTile(shortDepots.length, "Depots running out", stock.panels[0]),
       renderTile(isDeaf ? null : overview.depots_down.length, "Depots down", downPanel),
       renderTile(overview.expiring_lot_count, `Lots expiring in ${EXPIRY_DAYS} days`, lotPanel),
-      renderTile(overview.old_waybill_count, `Waybills open ${WAYBILL_AGE_DAYS}+ days`, waybillPanel),
+      renderTile(countWaybills(overview), `Waybills open ${WAYBILL_AGE_DAYS}+ days`, waybillPanel),
     ]);
     stock.update(overview);
     downTable.update(overview.depots_down);

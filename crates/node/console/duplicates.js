@@ -1,0 +1,161 @@
+/** @file Finds the entries of any device that may record the same event as a new one. */
+
+import { describeGoods, describeSubject } from "./entry-text.js";
+import { getLines, getSubmissionState, isIssue } from "./entry.js";
+import { DAY_MS, formatDate } from "./format.js";
+import { SHIFT_DURATION_MS, VISIT_DURATION_MS, isFinal } from "./queue.js";
+
+/** @import { Catalog, Context, DuplicateCheck, EntryRequest, QueueEntry, Submission } from "./types.js" */
+
+/** @typedef {Pick<Context, "api" | "queue" | "statusFeed">} Services */
+
+/** @type {(keyof EntryRequest)[]} */
+const SUBJECT_FIELDS = ["kind", "household", "recipient", "counterparty", "waybill", "target_sequence", "issued_on"];
+
+/**
+ * @param {Submission} submission
+ * @returns {string} Identifies `submission`, also if the node lost its id.
+ */
+export function getSubmissionKey({ id, sequence }) {
+  return id || `entry ${sequence}`;
+}
+
+/**
+ * @param {Submission} submission
+ * @returns {boolean} Whether the entry has an effect, or may get one.
+ */
+function isStanding(submission) {
+  return ["pending", "applied"].includes(getSubmissionState(submission));
+}
+
+/**
+ * @param {Services} services
+ * @param {Submission} submission
+ * @param {number} maxAgeMs
+ * @returns {boolean} Uses the ledger's date as well as the node's clock, because that may have been reset.
+ */
+function isRecent({ api, statusFeed }, { id, date, submitted_unix_ms: submittedUnixMs }, maxAgeMs) {
+  if (!date) return api.nodeUnixMs - submittedUnixMs < maxAgeMs;
+  const ledgerAgeMs = Date.parse(statusFeed.lastStatus.date) - Date.parse(date);
+  // An entry whose id is lost has only its date.
+  const latestUnixMs = id ? submittedUnixMs : Date.parse(date) + DAY_MS;
+  const hadWrongClock = latestUnixMs < Date.parse(date) - DAY_MS;
+  return ledgerAgeMs <= DAY_MS && (hadWrongClock || api.nodeUnixMs - latestUnixMs < maxAgeMs);
+}
+
+/**
+ * @param {EntryRequest} request
+ * @returns {string[]}
+ */
+function listGoodsKeys(request) {
+  return getLines(request).map(({ item, lot }) => `${item}/${lot?.toUpperCase()}`);
+}
+
+/**
+ * @param {EntryRequest} earlier
+ * @param {EntryRequest} later
+ * @returns {boolean} Whether the requests may record the same event.
+ */
+function isPossibleDuplicate(earlier, later) {
+  // Goods of any entry but an issue move before it is recorded, so a count already includes them.
+  const isInCount = later.kind === "count" && !isIssue(earlier) && getLines(earlier).length > 0;
+  const isAlsoScanned = later.kind === "late_issue" && isIssue(earlier) && earlier.household === later.household;
+  if (!isInCount && !isAlsoScanned && SUBJECT_FIELDS.some((field) => earlier[field] !== later[field])) return false;
+  const [earlierKeys, laterKeys] = [listGoodsKeys(earlier), listGoodsKeys(later)];
+  return earlierKeys.length === 0 || laterKeys.length === 0 || earlierKeys.some((key) => laterKeys.includes(key));
+}
+
+/**
+ * @param {EntryRequest} earlier
+ * @param {EntryRequest} later
+ * @returns {boolean} Whether both move the same quantity of some item. A repeated count moves nothing.
+ */
+function hasEqualLine(earlier, later) {
+  return (
+    later.kind !== "count" &&
+    getLines(later).some(({ item, quantity }) =>
+      getLines(earlier).some((line) => line.item === item && line.quantity === quantity),
+    )
+  );
+}
+
+/**
+ * @param {Services} services
+ * @param {Submission[]} submissions
+ * @param {EntryRequest} request
+ * @param {DuplicateCheck} check
+ * @returns {Submission[]} Those of `submissions` that `request` may repeat, and that the user has not accepted.
+ */
+export function selectDuplicates(services, submissions, request, { displayedHeight, acceptedKeys }) {
+  return submissions.filter((submission) => {
+    const { status, height, date, entry } = submission;
+    if (!isStanding(submission) || !isPossibleDuplicate(entry, request)) return false;
+    if (acceptedKeys.includes(getSubmissionKey(submission))) return false;
+    if (status === "pending") return true;
+    // A row of a tally sheet may have been booked or scanned at any time since its date.
+    if (request.issued_on) return !date || date >= request.issued_on;
+    // A page displays totals, in which the user cannot recognize a recent entry.
+    const isRepeated = hasEqualLine(entry, request) && isRecent(services, submission, VISIT_DURATION_MS);
+    return isRepeated || Number(height) > displayedHeight;
+  });
+}
+
+/**
+ * @param {Services} services
+ * @param {EntryRequest} request
+ * @returns {Promise<Submission[]>} The node's latest entries that may concern `request`.
+ */
+export async function fetchCandidates({ api }, { household: card }) {
+  // A busy counter soon fills the unfiltered list.
+  const filters = card === undefined ? [{}, { without_card: true }] : [{ card }];
+  return (await Promise.all(filters.map((filter) => api.searchSubmissions(filter)))).flat();
+}
+
+/**
+ * @param {Services} services
+ * @returns {Submission[]} This device's entries, as the node last reported them or as if they were pending.
+ */
+export function listLocalCandidates({ queue }) {
+  return queue.entries.flatMap((entry) => {
+    const { id, state, submission, request, author, createdUnixMs } = entry;
+    if (isFinal(entry)) return state === "applied" && submission ? submission : [];
+    const fields = { id, ticket: 0, entry: request, submitted_by: author, submitted_unix_ms: createdUnixMs };
+    return { ...fields, status: /** @type {const} */ ("pending") };
+  });
+}
+
+/**
+ * @param {Catalog} catalog
+ * @param {Submission} duplicate
+ * @returns {string}
+ */
+export function describeDuplicate(catalog, duplicate) {
+  const date = duplicate.entry.issued_on ?? duplicate.date;
+  const parts = [describeSubject(catalog, duplicate.entry), ...describeGoods(catalog, duplicate)];
+  if (date) parts.push(`on ${formatDate(date)}`);
+  return `Already entered by ${duplicate.submitted_by}: ${parts.join(", ")}. This would be recorded as well.`;
+}
+
+/**
+ * @param {Services} services
+ * @param {Submission[]} submissions Those of the card of `scan`.
+ * @param {QueueEntry} scan
+ * @returns {Submission | undefined} A recent issue of the same items that this device's queue does not have.
+ */
+export function findEarlierIssue(services, submissions, scan) {
+  const items = getLines(scan.request).map(({ item }) => item);
+  /** @param {Submission} submission */
+  const isInQueue = ({ id, sequence }) =>
+    services.queue.entries.some((entry) => entry.id === id) ||
+    (typeof sequence === "number" &&
+      (sequence === scan.unclearedSequence ||
+        services.queue.entries.some((entry) => entry.submission?.sequence === sequence)));
+  return submissions.find(
+    (submission) =>
+      isIssue(submission.entry) &&
+      isStanding(submission) &&
+      getLines(submission.entry).some(({ item }) => items.includes(item)) &&
+      !isInQueue(submission) &&
+      (submission.status === "pending" || isRecent(services, submission, SHIFT_DURATION_MS)),
+  );
+}

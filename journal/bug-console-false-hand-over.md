@@ -1,0 +1,19 @@
+# The console showed HAND OVER without support
+
+**Found by** a model acting as tester, in Chromium against seven nodes.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A card stayed green, or turned green again, for a recalled lot without stock. | The check read only the lots in stock, and took a missing lot for a usable one. | For an empty lot the console reads `/v1/recalls/{item}`, and the expiry date from the depot's last entry that states it. |
+| Tally threw an error after officers removed a pack, and the counter stayed on screen, frozen. | The shell stopped the old page's updates before it built the new page. | The old page is removed first. A queue that cannot be drawn is emptied. The sheet omits a ration that is no longer valid. |
+| Green lasted 26 s without a check. | Cards were drawn only when a poll ended. | A timer draws them when the oldest check expires. |
+| With 150 cards and 150 ms of latency, no card turned green again after a short outage. | One poll looked every card up in sequence, and had expired when it ended. | Each card has its own check. A poll looks up 24 cards concurrently, the newest first. |
+
+A sibling: a card whose id the node has lost stayed green once the ledger's reversal log no longer had its entry. It now says
+"Ask a supervisor".
+
+**Rejected:** remembering on the device that a lot was recalled. It misses a recall and a write-off during one outage, and a release.
+
+**Tests:** `tests/console/revalidation.test.js`. Each of its five tests fails on 0.2.0.
+
+**Cost:** one lookup for each new card, beside a request that was made anyway, and three more reads per block while a card has an empty lot.

@@ -1,0 +1,203 @@
+/** @file No event is booked twice, whichever devices enter it and whenever the node is out of reach. */
+
+import assert from "node:assert/strict";
+import { rm } from "node:fs/promises";
+import { describe, it } from "node:test";
+import {
+  assertVerdict,
+  blockRequests,
+  clickButton,
+  fillDialog,
+  holdRequests,
+  locateCard,
+  locateRow,
+  patchReplies,
+  scanCard,
+  setBasket,
+  submitDialog,
+  waitForText,
+} from "./browser.js";
+import { waitUntil } from "./cluster.js";
+import { createCard, startFixture } from "./fixture.js";
+
+/** @import { Page } from "playwright-core" */
+
+const { devices } = await startFixture();
+const [desktop, phone] = devices;
+
+/**
+ * @param {import("./fixture.js").Device} device
+ * @param {string} query
+ * @returns {Promise<number>} The number of the node's submissions that match `query`.
+ */
+async function countSubmissions({ node }, query) {
+  return (await waitUntil(() => node.sendRequest(`entries?${query}`))).entries.length;
+}
+
+/**
+ * Submits the dialog that receives `quantity` of `item`, without waiting for it to close.
+ * @param {Page} page
+ * @param {string} item
+ * @param {string} quantity
+ */
+async function submitReceipt(page, item, quantity) {
+  await clickButton(locateRow(page, "Stock", item), "Receive");
+  const dialog = await fillDialog(page, { Quantity: quantity });
+  await clickButton(dialog, "Submit");
+  return dialog;
+}
+
+describe("duplicates", { concurrency: 2 }, () => {
+  describe("at a node that keeps its disk", { concurrency: 3 }, () => {
+    const { node, openAs, openCounter } = desktop;
+
+    it("issues once for scans at the gate and at the scoop on two devices, and follows a reversal", async (test) => {
+      const [gate, scoop, card] = [await openCounter(test), await openCounter(test), createCard()];
+      await scanCard(gate, card);
+      await locateCard(gate, `Card ${card}`)
+        .getByText(/not confirmed|Entry \d/)
+        .waitFor();
+      await scanCard(scoop, card);
+      const verdict = await assertVerdict(scoop, `Card ${card}`, "Issued earlier");
+      await assertVerdict(gate, `Card ${card}`, "Hand over");
+      const { entries } = await node.sendRequest(`entries?card=${card}`);
+      assert.equal(entries.length, 1);
+
+      await node.commitEntry({ kind: "reverse", target_sequence: entries[0].sequence });
+      await waitForText(verdict, /do not hand over.*Reversed/i);
+    });
+
+    it("issues other items to a card on another device without a question", async (test) => {
+      const [page, card] = [await openCounter(test), createCard()];
+      await node.commitEntry({ kind: "issue", item: "oil", quantity: 500, household: card });
+      await scanCard(page, card);
+      await assertVerdict(page, `Card ${card}`, "Hand over");
+    });
+
+    it("says hand over on only one of two devices that checked a card at the same time", async (test) => {
+      const [first, second, card] = [await openCounter(test), await openCounter(test), createCard()];
+      const release = await holdRequests(second, "**/v1/entries");
+      await Promise.all([second.waitForRequest("**/v1/entries"), scanCard(second, card)]);
+      await scanCard(first, card);
+      await assertVerdict(first, `Card ${card}`, "Hand over");
+      release();
+      await waitForText(await assertVerdict(second, `Card ${card}`, "Do not hand over"), /Another device has issued/);
+    });
+
+    it("selects the first basket's issue after a second basket was refused", async (test) => {
+      const [page, card] = [await openCounter(test), createCard()];
+      await scanCard(page, card);
+      const verdict = await assertVerdict(page, `Card ${card}`, "Hand over");
+      await setBasket(page, { rice: "", kerosene: "11" });
+      await scanCard(page, card);
+      await clickButton(verdict, "Issue the new basket");
+      await waitForText(verdict.first(), /do not hand over/i);
+      await setBasket(page, { rice: "5", kerosene: "" });
+      await scanCard(page, card);
+
+      await waitForText(verdict.first(), /5 kg rice.*Entry \d+/);
+      assert.equal(await node.getUsedQuantity(card, "rice"), 5);
+    });
+
+    for (const [name, stale] of Object.entries({ "is catching up": true, "has gone back in time": false })) {
+      it(`issues nothing for a rescan while the node ${name}`, async (test) => {
+        const [page, card] = [await openCounter(test), createCard()];
+        await scanCard(page, card);
+        const verdict = await assertVerdict(page, `Card ${card}`, "Hand over");
+        const { sequence } = (await node.sendRequest(`entries?card=${card}`)).entries[0];
+        await node.commitEntry({ kind: "reverse", target_sequence: sequence });
+        await waitForText(verdict, /do not hand over/i);
+        await patchReplies(page, "**/v1/status", () => ({ stale, date: "2020-01-01" }));
+        for (let count = 0; count < 3; count++) await page.waitForResponse("**/v1/status");
+        await scanCard(page, card);
+
+        await waitForText(verdict, /Issue again|^✓/);
+        assert.equal(await node.getUsedQuantity(card, "rice"), 0);
+      });
+    }
+
+    it("questions a tally row that this device has booked, while the node is out of reach", async (test) => {
+      const [page, card] = [await openAs(test, "supervisor", "Tally"), String(createCard())];
+      const row = { "Date on the sheet": (await node.sendRequest("status")).date, "Card number": card, rice: "5" };
+      await clickButton(page, "Book a sheet");
+      await clickButton(await fillDialog(page, row), "Submit");
+      await assertVerdict(page, `Late issue to card ${card}`, "Recorded");
+      await blockRequests(page, "**/v1/**");
+      const dialog = await fillDialog(page, row);
+      await clickButton(dialog, "Submit");
+      await waitForText(dialog.getByRole("alert"), /Already entered by dara: .*5 kg rice, on \d+ \w+ \d{4}/);
+    });
+
+    it("holds an entry that was saved during an outage if the node has an equal one", async (test) => {
+      const page = await openAs(test, "clerk", "Stock");
+      await locateRow(page, "Stock", "paracetamol").waitFor();
+      const unblock = await blockRequests(page, "**/v1/**");
+      await node.commitEntry({ kind: "receive", item: "paracetamol", quantity: 70 });
+      await (await submitReceipt(page, "paracetamol", "70")).waitFor({ state: "detached" });
+      unblock();
+      const verdict = await assertVerdict(page, "Receive", "Not sent");
+      assert.equal(await countSubmissions(desktop, "item=paracetamol"), 1);
+
+      await clickButton(verdict, "Submit it anyway");
+      await waitForText(verdict, /^✓ recorded/i);
+      assert.equal(await countSubmissions(desktop, "item=paracetamol"), 2);
+    });
+
+    it("abandons a dialog that is closed while it waits for the node", async (test) => {
+      const page = await openAs(test, "clerk", "Stock");
+      const release = await holdRequests(page, "**/v1/predictions*");
+      const dialog = await submitReceipt(page, "diesel", "600");
+      await waitUntil(async () => {
+        await page.keyboard.press("Escape");
+        assert.equal(await dialog.count(), 0);
+      });
+      await submitReceipt(page, "diesel", "600");
+      release();
+
+      await assertVerdict(page, "Receive", "Recorded");
+      assert.equal(await countSubmissions(desktop, "item=diesel"), 1);
+    });
+
+    it("questions a receipt that the displayed total already includes, unless its quantity differs", async (test) => {
+      await node.commitEntry({ kind: "receive", item: "beans", quantity: 800_000 });
+      const page = await openAs(test, "clerk", "Stock");
+      const dialog = await submitReceipt(page, "beans", "800");
+      await waitForText(dialog.getByRole("alert"), /Already entered by .*Receive, 800 kg beans/);
+      await submitDialog(page, { Quantity: "300" });
+      await assertVerdict(page, "Receive", "Recorded");
+    });
+  });
+
+  it("finds, and does not repeat, an issue whose id the node lost with its disk", async (test) => {
+    const { node, openAs, openCounter } = phone;
+    const [page, card] = [await openCounter(test), createCard()];
+    await page.route(/\/v1\/entries$/, async (route) => {
+      await route.fetch();
+      await route.abort();
+    });
+    const unblock = await blockRequests(page, /\/v1\/entries\//);
+    await scanCard(page, card);
+    await waitUntil(async () => assert.equal(await node.getUsedQuantity(card, "rice"), 5));
+    const { sequence } = (await node.sendRequest(`entries?card=${card}`)).entries[0];
+    await node.kill();
+    await rm(node.dataDirectory, { recursive: true });
+    await page.unroute(/\/v1\/entries$/);
+    unblock();
+    node.start();
+    const verdict = await assertVerdict(page, `Card ${card}`, "Do not hand over");
+
+    const entriesPage = await openAs(test, "supervisor", "Entries");
+    await entriesPage.getByLabel("Entry number").fill(String(sequence));
+    const row = locateRow(entriesPage, "Entries", `Card ${card}`);
+    await waitForText(row.first(), /Recorded/);
+
+    await scanCard(page, card);
+    await clickButton(verdict, "Issue again");
+    await waitForText(verdict.first(), new RegExp(`issued earlier.*Entry ${sequence}`, "i"));
+    assert.equal(await node.getUsedQuantity(card, "rice"), 5);
+
+    await clickButton(row, "Reverse");
+    await submitDialog(entriesPage, { Reason: "entry_error" });
+    await waitForText(verdict.first(), /do not hand over.*reversed/i);
+  });
+});
