@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use slotledger_crypto::{NodeIndex, PublicKey};
-use slotledger_ledger::{Balance, DepotView, FlagView, LotView, TransferView, WaybillView};
+use slotledger_ledger::{Balance, DepotView, FlagView, LotCode, LotView, TransferView, WaybillView};
 use utoipa::ToSchema;
 
 /// A part of the state, with the height that it reflects.
@@ -60,6 +60,13 @@ pub struct Depots {
 pub struct Lots {
     /// The lots by depot, item and expiry date.
     pub lots: Vec<LotView>,
+}
+
+/// The reply to `GET /v1/recalls/{item}`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct RecalledLots {
+    /// The item's lots that officers have recalled and not released.
+    pub lots: Vec<LotCode>,
 }
 
 /// The reply to `GET /v1/committee`.

@@ -13,7 +13,7 @@ mod status;
 
 pub use blocks::{BlockEntry, BlockReply, CommitteeChangeReply, CommitteeChanges, decode_history};
 pub use entries::{Entries, EntryMovement, EntryReply, EntryStatus, ReversedBy, Verdict};
-pub use ledger::{AtHeight, Balances, Depots, Flags, Lots, Signer, Signers, Transfers, Waybills};
+pub use ledger::{AtHeight, Balances, Depots, Flags, Lots, RecalledLots, Signer, Signers, Transfers, Waybills};
 pub use overview::{DepotCover, ItemCover, ItemTotal, OldWaybill, Overview};
 pub use problem::ProblemDocument;
 pub use session::{Role, Session};

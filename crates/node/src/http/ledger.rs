@@ -2,8 +2,10 @@
 
 use serde::Deserialize;
 use slotledger_crypto::NodeIndex;
-use slotledger_http_api::{AtHeight, Balances, Depots, Flags, Lots, Signer, Signers, Transfers, Waybills};
-use slotledger_ledger::{AdminView, Card, Catalog, HouseholdView};
+use slotledger_http_api::{
+    AtHeight, Balances, Depots, Flags, Lots, RecalledLots, Signer, Signers, Transfers, Waybills,
+};
+use slotledger_ledger::{AdminView, Card, Catalog, HouseholdView, ItemIndex};
 use utoipa::IntoParams;
 
 use super::extract::{PathParameter, QueryParameters};
@@ -93,6 +95,24 @@ pub(super) async fn get_lots(
     reading: Reading,
 ) -> Result<ReadReply<Lots>, Problem> {
     Ok(reading.create_reply(Lots { lots: reading.ledger.get_lots(filter.resolve_depot(&reading)?) }))
+}
+
+/// List an item's recalled lots, whether or not a depot holds them
+#[utoipa::path(get, path = "/v1/recalls/{item}", params(("item" = String, Path), ReadParameters), responses(
+    (status = 200, description = "The lots' codes", body = AtHeight<RecalledLots>),
+    (status = 404, description = "No such item"),
+))]
+pub(super) async fn get_recalled_lots(
+    PathParameter(item): PathParameter<String>,
+    reading: Reading,
+) -> Result<ReadReply<RecalledLots>, Problem> {
+    Ok(reading.create_reply(RecalledLots { lots: reading.ledger.get_recalled_lots(find_item(&reading, &item)?) }))
+}
+
+/// Returns the index of the item with the code or name `item`.
+pub(super) fn find_item(reading: &Reading, item: &str) -> Result<ItemIndex, Problem> {
+    let index = reading.ledger.catalog().find_item(item);
+    index.ok_or_else(|| Problem::not_found(format!("item {item:?} is not in the catalog")))
 }
 
 /// Get the items and recipients

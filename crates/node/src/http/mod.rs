@@ -58,6 +58,7 @@ fn create_router(shared: Arc<Shared>) -> Router {
         .routes(routes!(ledger::get_flags))
         .routes(routes!(ledger::get_depots))
         .routes(routes!(ledger::get_lots))
+        .routes(routes!(ledger::get_recalled_lots))
         .routes(routes!(ledger::get_committee))
         .routes(routes!(ledger::get_administration))
         .routes(routes!(overview::get_overview))

@@ -42,7 +42,7 @@ pub(super) fn insert_entry(
     Ok(keys.into_iter().try_for_each(|key| statement.execute((key, ticket)).map(drop))?)
 }
 
-/// Returns the entries that match the cards and items of `filter`, by descending ticket.
+/// Returns the entries that match the cards, items and sequence number of `filter`, by descending ticket.
 pub(super) fn search_entries(
     connection: &Connection,
     filter: &SubmissionFilter,
@@ -71,10 +71,18 @@ pub(super) fn search_entries(
         ":card_index": filter.card.map(|[_, card]| get_card_key(card)),
         ":no_card": filter.is_without_card.then_some(NO_CARD_KEY),
         ":item": filter.item.map(get_item_key),
-        ":limit": filter.limit,
+        // No index has the sequence number, so it is compared after decoding.
+        ":limit": if filter.sequence.is_some() { -1 } else { i64::from(filter.limit) },
     };
     connection
         .prepare_cached(&query)?
         .query_and_then(parameters, |row| decode_submission(row.get(0)?, None, &row.get::<_, Vec<u8>>(1)?))?
+        .filter(|result| match (result, filter.sequence) {
+            (Ok(Submission { state: SubmissionState::Committed(position, _), .. }), Some(sequence)) => {
+                position.sequence == sequence
+            }
+            (result, sequence) => result.is_err() || sequence.is_none(),
+        })
+        .take(filter.limit as usize)
         .collect()
 }
