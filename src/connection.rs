@@ -1,10 +1,12 @@
 //! The options that select a node.
 
-use std::fs;
-use std::path::PathBuf;
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::time::Instant;
 
 use anyhow::Context;
-use slotledger_client::Client;
+use slotledger_ceremony::create_durable_directory;
+use slotledger_client::{Client, ClientError};
 
 /// Flatten this into the arguments of each command that talks to a node.
 #[derive(clap::Args)]
@@ -24,12 +26,27 @@ pub struct ConnectionArguments {
 impl ConnectionArguments {
     /// Returns a client whose history persists across invocations.
     pub fn connect(&self) -> anyhow::Result<Client> {
+        self.open_client(Client::connect)
+    }
+
+    /// Like [`Self::connect`], with [`Client::connect_until`].
+    pub fn connect_until(&self, deadline: Instant) -> anyhow::Result<Client> {
+        self.open_client(|url, token, history_path| Client::connect_until(url, token, history_path, deadline))
+    }
+
+    fn open_client(
+        &self,
+        connect: impl Fn(&str, &str, &Path) -> Result<Client, ClientError>,
+    ) -> anyhow::Result<Client> {
         let token = self.token.as_deref().context("no API token: pass --token or set SLOTLEDGER_TOKEN")?;
         let state_directory = (self.state_dir.clone())
             .or_else(|| Some(dirs::data_local_dir()?.join("slotledger")))
             .context("no home directory: pass --state-dir or set SLOTLEDGER_STATE_DIR")?;
-        fs::create_dir_all(&state_directory)
-            .with_context(|| format!("cannot create the state directory {}", state_directory.display()))?;
-        Ok(Client::connect(&self.url, token, &state_directory.join("client.sqlite"))?)
+        let describe_failure = || format!("cannot create the state directory {}", state_directory.display());
+        create_durable_directory(&state_directory).with_context(describe_failure)?;
+        let client = connect(&self.url, token, &state_directory.join("client.sqlite"))?;
+        // SQLite ignores a failed sync of the directory.
+        File::open(&state_directory).and_then(|directory| directory.sync_all()).with_context(describe_failure)?;
+        Ok(client)
     }
 }

@@ -1,6 +1,7 @@
 //! Reading and durably writing files, with the path in every error.
 
 use std::fs::{self, File};
+use std::io::ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem};
 use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt as _;
 use std::path::Path;
@@ -74,13 +75,23 @@ pub fn replace_file(path: &Path, text: &str, access: Access) -> anyhow::Result<(
     write_file().with_context(|| format!("cannot write {}", path.display()))
 }
 
-/// Creates and opens the directory of `path`. Each new directory's parent is synced, so that a power cut keeps it.
+/// Creates `directory` and syncs its ancestors, so that a power cut keeps it. An interrupted command may have created any
+/// of them without a sync.
+pub fn create_durable_directory(directory: &Path) -> io::Result<()> {
+    fs::create_dir_all(directory)?;
+    for ancestor in fs::canonicalize(directory)?.ancestors().skip(1) {
+        match File::open(ancestor).and_then(|ancestor| ancestor.sync_all()) {
+            // This program has created nothing in a directory that it may not read, or whose file system has no sync.
+            Err(error) if matches!(error.kind(), PermissionDenied | InvalidInput | ReadOnlyFilesystem) => {}
+            result => result?,
+        }
+    }
+    Ok(())
+}
+
+/// Durably creates and opens the directory of `path`.
 fn create_parent_directory(path: &Path) -> io::Result<File> {
     let directory = std::path::absolute(path)?.with_file_name("");
-    if !directory.exists() {
-        let parent = create_parent_directory(&directory)?;
-        fs::create_dir_all(&directory)?;
-        parent.sync_all()?;
-    }
+    create_durable_directory(&directory)?;
     File::open(directory)
 }

@@ -16,6 +16,7 @@ use slotledger_crypto::{Digest, LinkKey, NodeIndex, SecretKey, open_link_key};
 use slotledger_ledger::{Committee, Genesis, LinkKeyRotation, ProvenKey};
 use slotledger_node::{Config, Limits, Role, create_vote_record, move_founding_marker};
 
+pub use crate::files::create_durable_directory;
 use crate::files::{Access, check_absent, create_file, format_json, read_json, read_text, replace_file};
 pub use crate::node_config::{add_token, revoke_token};
 use crate::node_config::{edit_config, generate_token};

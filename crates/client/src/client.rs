@@ -20,6 +20,8 @@ use crate::history::History;
 const REPLY_TIMEOUT: Duration = Duration::from_secs(30);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const BODY_TIMEOUT: Duration = Duration::from_secs(600);
+/// The time for which a request may outlast a deadline or its `wait_s`.
+const DEADLINE_SLACK: Duration = Duration::from_secs(5);
 /// The longest `wait_s` that [`Client::commit_entry`] sends.
 const MAX_WAIT_S: u64 = 30;
 const MAX_JSON_REPLY_BYTES: u64 = 256 << 20;
@@ -34,6 +36,7 @@ pub struct Client {
     /// The depot of the node, once it has answered.
     depot: Arc<OnceLock<u16>>,
     earlier_tries: EarlierTries,
+    deadline: Option<Instant>,
 }
 
 /// What a client knows about tries of an id that its history lacks.
@@ -81,16 +84,36 @@ impl Client {
             history: Arc::new(History::open(Path::new(History::IN_MEMORY_PATH), String::new())?),
             depot: Arc::default(),
             earlier_tries: EarlierTries::Excluded,
+            deadline: None,
         })
     }
 
     /// Creates a client whose history is in the file `history_path`. Asks the node for its chain's identifier.
     pub fn connect(url: &str, token: &str, history_path: &Path) -> Result<Self, ClientError> {
-        let client = Self::new(url, token)?;
-        let status = client.get_status()?;
+        Self::new(url, token)?.attach_history(history_path)
+    }
+
+    /// Like [`Client::connect`] and [`Client::with_deadline`], and retries while the node is busy. An address without a
+    /// listener fails at once.
+    pub fn connect_until(url: &str, token: &str, history_path: &Path, deadline: Instant) -> Result<Self, ClientError> {
+        Self::new(url, token)?.with_deadline(deadline).retry_until(deadline, |client| {
+            match client.attach_history(history_path) {
+                Err(error) if error.is_connection_refused() => Ok(Err(error)),
+                result => result.map(Ok),
+            }
+        })?
+    }
+
+    fn attach_history(&self, history_path: &Path) -> Result<Self, ClientError> {
+        let status = self.get_status()?;
         let history = History::open(history_path, status.chain_id)?;
         history.raise_height(status.height)?;
-        Ok(Self { history: Arc::new(history), ..client })
+        Ok(Self { history: Arc::new(history), ..self.clone() })
+    }
+
+    /// Returns a client whose requests end at most 5 s after `deadline` or their `wait_s`, even within a reply.
+    pub fn with_deadline(&self, deadline: Instant) -> Self {
+        Self { deadline: Some(deadline), ..self.clone() }
     }
 
     /// Returns a client for another node of the same chain that shares this client's history.
@@ -120,9 +143,9 @@ impl Client {
         self.history.raise_height(height)
     }
 
-    /// Returns the node's status. A node always answers this, so its height may be below the highest one seen.
+    /// Returns the node's status. A node always answers this, and sets `stale` below the highest height seen.
     pub fn get_status(&self) -> Result<NodeStatus, ClientError> {
-        let status: NodeStatus = self.parse_reply(self.send_get("/v1/status", &[], 0)?, 0)?;
+        let status: NodeStatus = self.parse_reply(self.send_read("/v1/status", &[], 0)?, 0)?;
         self.depot.get_or_init(|| status.depot);
         Ok(status)
     }
@@ -198,9 +221,10 @@ impl Client {
 
     /// Submits `entry` until it is committed or `unknown`. At `deadline`, returns the last try's result instead.
     pub fn commit_entry(&self, id: &str, entry: &impl Serialize, deadline: Instant) -> Result<EntryReply, ClientError> {
+        let client = self.with_deadline(deadline);
         loop {
             let get_wait_s = || deadline.saturating_duration_since(Instant::now()).as_secs().clamp(1, MAX_WAIT_S);
-            let reply = self.retry_until(deadline, |client| client.submit_entry(id, entry, get_wait_s()))?;
+            let reply = client.retry_until(deadline, |client| client.submit_entry(id, entry, get_wait_s()))?;
             if reply.status != EntryStatus::Pending || Instant::now() >= deadline {
                 return Ok(reply);
             }
@@ -222,6 +246,32 @@ impl Client {
         }
     }
 
+    /// Returns whether the history has a try of `id`.
+    pub fn has_tried(&self, id: &str) -> Result<bool, ClientError> {
+        self.history.has_try(id)
+    }
+
+    /// Returns the depot that `name` denoted at the first try of `id`. At the first try, that is `depot`.
+    pub fn bind_counterparty(&self, id: &str, name: &str, depot: Option<u16>) -> Result<Option<u16>, ClientError> {
+        self.history.bind_counterparty(id, name, depot)
+    }
+
+    /// Fails if `id` was tried at another depot with an entry that `may_be_equal` to the caller's. Every submission
+    /// makes this check for identical JSON.
+    pub fn check_other_depots<T: DeserializeOwned>(
+        &self,
+        id: &str,
+        may_be_equal: impl Fn(&T) -> bool,
+    ) -> Result<(), ClientError> {
+        let depot = self.get_depot()?;
+        for (content, first_depot) in self.history.list_bound_entries(id)? {
+            if first_depot != depot && serde_json::from_str(&content).is_ok_and(|entry| may_be_equal(&entry)) {
+                return Err(ClientError::OtherDepot { id: id.into(), first_depot, depot });
+            }
+        }
+        Ok(())
+    }
+
     /// Refuses an entry that was tried with the same `id` and content at another depot.
     fn check_depot(&self, id: &str, entry: &impl Serialize) -> Result<(), ClientError> {
         let mut content = serde_json::to_value(entry)?;
@@ -232,6 +282,14 @@ impl Client {
             return Ok(());
         }
         let depot = self.get_depot()?;
+        // Only release 0.1.0 records a try without binding its entry first.
+        if self.earlier_tries != EarlierTries::Assumed
+            && self.history.has_try(id)?
+            && self.history.list_bound_entries(id)?.is_empty()
+            && self.get_entry(id, 0)?.is_none()
+        {
+            return Err(ClientError::UnknownDepot(id.into()));
+        }
         match self.history.bind_entry(id, &content.to_string(), depot)? {
             first_depot if first_depot != depot => Err(ClientError::OtherDepot { id: id.into(), first_depot, depot }),
             _ => Ok(()),
@@ -258,8 +316,13 @@ impl Client {
 
     fn configure_request<B>(&self, request: RequestBuilder<B>, wait_s: u64) -> RequestBuilder<B> {
         let request = if wait_s > 0 { request.query("wait_s", wait_s.to_string()) } else { request };
-        let timeout = REPLY_TIMEOUT + Duration::from_secs(wait_s.min(u32::MAX.into()));
-        request.header("Authorization", &self.authorization).config().timeout_recv_response(Some(timeout)).build()
+        let wait_time = Duration::from_secs(wait_s.min(u32::MAX.into()));
+        let get_timeout =
+            |deadline: Instant| deadline.saturating_duration_since(Instant::now()).max(wait_time) + DEADLINE_SLACK;
+        (request.header("Authorization", &self.authorization).config())
+            .timeout_recv_response(Some(REPLY_TIMEOUT + wait_time))
+            .timeout_global(self.deadline.map(get_timeout))
+            .build()
     }
 
     fn check_response(&self, result: Result<Response<Body>, ureq::Error>) -> Result<Response<Body>, ClientError> {

@@ -1,5 +1,6 @@
 //! The reasons why a request fails.
 
+use std::io;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -60,6 +61,12 @@ pub enum ClientError {
         /// The depot of this client's node.
         depot: u16,
     },
+    /// Release 0.1.0 tried the id and did not record the depot, and this depot's node does not know the id.
+    #[error(
+        "entry {0:?} was first sent by release 0.1.0, possibly to another depot, and this node does not know it; ask \
+         the node of the first try for its outcome, and use a new id if it is not in the ledger"
+    )]
+    UnknownDepot(String),
     /// The node recorded nothing, because the entry may be a retry of one whose id it lost.
     #[error("the node lost its disk, and an equal entry up to height {height} may have had this id")]
     PossibleRetry {
@@ -85,6 +92,23 @@ impl ClientError {
         }
     }
 
+    /// Returns whether a submission that failed with this error is settled without this node recording its entry. After
+    /// any other error, the entry may apply.
+    pub fn is_final_refusal(&self) -> bool {
+        matches!(
+            self,
+            Self::Refused { status: 400 | 403 | 409 | 413 | 422, .. }
+                | Self::OtherDepot { .. }
+                | Self::UnknownDepot(_)
+                | Self::PossibleRetry { .. }
+        )
+    }
+
+    /// Returns whether no process listens at the node's address.
+    pub(crate) fn is_connection_refused(&self) -> bool {
+        matches!(self, Self::Transport { source: ureq::Error::Io(error), .. } if error.kind() == io::ErrorKind::ConnectionRefused)
+    }
+
     /// Returns how long to wait before repeating the request, or `None` if the failure is permanent.
     pub fn get_retry_delay(&self) -> Option<Duration> {
         match self {
@@ -92,6 +116,9 @@ impl ClientError {
                 Some(retry_after.unwrap_or(DEFAULT_RETRY_DELAY))
             }
             Self::Transport { .. } => Some(DEFAULT_RETRY_DELAY),
+            Self::History { source, .. } => {
+                (source.sqlite_error_code() == Some(rusqlite::ErrorCode::DatabaseBusy)).then_some(DEFAULT_RETRY_DELAY)
+            }
             _ => None,
         }
     }

@@ -2,20 +2,27 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
+use std::thread;
+use std::time::{Duration, Instant};
 
-use rusqlite::{Connection, OptionalExtension, params};
+use rusqlite::{Connection, ErrorCode, OptionalExtension, params};
 
 use crate::ClientError;
 
 const SCHEMA: &str = "
-    PRAGMA journal_mode = WAL;
     CREATE TABLE IF NOT EXISTS heights_v1 (chain_id TEXT PRIMARY KEY, height INTEGER NOT NULL) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS first_tries_v1 (
         chain_id TEXT, id TEXT, height INTEGER NOT NULL, PRIMARY KEY (chain_id, id)
     ) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS entry_depots_v1 (
         chain_id TEXT, id TEXT, content TEXT, depot INTEGER NOT NULL, PRIMARY KEY (chain_id, id, content)
+    ) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS counterparties_v1 (
+        chain_id TEXT, id TEXT, name TEXT, depot INTEGER NOT NULL, PRIMARY KEY (chain_id, id, name)
     ) WITHOUT ROWID;";
+/// The longest wait for another process's lock.
+const BUSY_TIMEOUT: Duration = Duration::from_secs(5);
+const BUSY_RETRY_DELAY: Duration = Duration::from_millis(10);
 
 /// A SQLite database, so that concurrent processes can share it.
 pub(crate) struct History {
@@ -29,9 +36,8 @@ impl History {
     pub(crate) const IN_MEMORY_PATH: &str = ":memory:";
 
     pub(crate) fn open(path: &Path, chain_id: String) -> Result<Self, ClientError> {
-        let connection = Connection::open(path)
-            .and_then(|connection| connection.execute_batch(SCHEMA).map(|()| connection))
-            .map_err(|source| ClientError::History { path: path.to_owned(), source })?;
+        let connection =
+            open_database(path).map_err(|source| ClientError::History { path: path.to_owned(), source })?;
         Ok(Self { connection: Mutex::new(connection), path: path.to_owned(), chain_id })
     }
 
@@ -63,6 +69,36 @@ impl History {
         })
     }
 
+    pub(crate) fn has_try(&self, id: &str) -> Result<bool, ClientError> {
+        let query = "SELECT 1 FROM first_tries_v1 WHERE chain_id = ?1 AND id = ?2";
+        self.run_query(|connection| connection.prepare(query)?.exists(params![self.chain_id, id]))
+    }
+
+    /// Returns the content and the depot of each entry that was bound with `id`.
+    pub(crate) fn list_bound_entries(&self, id: &str) -> Result<Vec<(String, u16)>, ClientError> {
+        let query = "SELECT content, depot FROM entry_depots_v1 WHERE chain_id = ?1 AND id = ?2";
+        self.run_query(|connection| {
+            connection.prepare(query)?.query_map(params![self.chain_id, id], |row| row.try_into())?.collect()
+        })
+    }
+
+    /// Binds `name` in the entry `id` to `depot`, if there is one, unless it is bound already. Returns the bound depot.
+    pub(crate) fn bind_counterparty(
+        &self,
+        id: &str,
+        name: &str,
+        depot: Option<u16>,
+    ) -> Result<Option<u16>, ClientError> {
+        self.run_query(|connection| {
+            if let Some(depot) = depot {
+                let insert = "INSERT OR IGNORE INTO counterparties_v1 VALUES (?1, ?2, ?3, ?4)";
+                connection.execute(insert, params![self.chain_id, id, name, depot])?;
+            }
+            let select = "SELECT depot FROM counterparties_v1 WHERE chain_id = ?1 AND id = ?2 AND name = ?3";
+            connection.query_row(select, params![self.chain_id, id, name], |row| row.get(0)).optional()
+        })
+    }
+
     /// Forgets a first try of `id` that the node did not record.
     pub(crate) fn forget_try(&self, id: &str) -> Result<(), ClientError> {
         let delete = "DELETE FROM first_tries_v1 WHERE chain_id = ?1 AND id = ?2";
@@ -83,4 +119,19 @@ impl History {
         query(&self.connection.lock().unwrap_or_else(PoisonError::into_inner))
             .map_err(|source| ClientError::History { path: self.path.clone(), source })
     }
+}
+
+fn open_database(path: &Path) -> rusqlite::Result<Connection> {
+    let connection = Connection::open(path)?;
+    connection.busy_timeout(BUSY_TIMEOUT)?;
+    let deadline = Instant::now() + BUSY_TIMEOUT;
+    // A change of the journal mode does not use the busy timeout.
+    while let Err(error) = connection.execute_batch("PRAGMA journal_mode = WAL") {
+        if error.sqlite_error_code() != Some(ErrorCode::DatabaseBusy) || Instant::now() >= deadline {
+            return Err(error);
+        }
+        thread::sleep(BUSY_RETRY_DELAY);
+    }
+    connection.execute_batch(SCHEMA)?;
+    Ok(connection)
 }

@@ -1,5 +1,8 @@
 //! The client's requests, as a scripted HTTP server on loopback receives them.
 
+use std::io::Write;
+use std::net::TcpListener;
+use std::sync::Barrier;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -183,4 +186,78 @@ fn id_is_escaped_in_the_path_and_404_is_none() {
 fn malformed_url_and_token_are_named() {
     assert!(matches!(Client::new("127.0.0.1:7001", TOKEN), Err(ClientError::InvalidUrl(_))));
     assert!(matches!(Client::new("http://127.0.0.1:7001", "two\nlines"), Err(ClientError::InvalidToken)));
+}
+
+#[test]
+fn status_is_requested_with_the_highest_height() {
+    let (url, server) = start_server(vec![create_status_reply("aa", 1)]);
+    let client = Client::new(&url, TOKEN).unwrap();
+    client.raise_height(30).unwrap();
+    assert_eq!(client.get_status().unwrap().height, 1);
+    assert_eq!(server.join().unwrap()[0].url, "/v1/status?min_height=30");
+}
+
+#[test]
+fn first_refusal_is_retried_until_the_deadline() {
+    let directory = tempfile::tempdir().unwrap();
+    let (url, _) = start_server(vec![create_problem_reply(503, "busy"), create_status_reply("aa", 4)]);
+    let deadline = Instant::now() + Duration::from_secs(600);
+    let client = Client::connect_until(&url, TOKEN, &directory.path().join("history"), deadline).unwrap();
+    assert_eq!(client.get_highest_height().unwrap(), 4);
+}
+
+#[test]
+fn deadline_ends_a_reply_that_stops_midway() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let client = Client::new(&format!("http://{}", listener.local_addr().unwrap()), TOKEN).unwrap();
+    let server = thread::spawn(move || {
+        let (mut connection, _) = listener.accept().unwrap();
+        connection.write_all(b"HTTP/1.1 200 OK\r\nContent-Length: 100\r\n\r\n{").map(|()| connection)
+    });
+    let error = client.commit_entry("a", &json!({}), Instant::now()).unwrap_err();
+    assert!(
+        matches!(error, ClientError::Transport { source: ureq::Error::Timeout(ureq::Timeout::Global), .. }),
+        "{error:?}"
+    );
+    assert!(!error.is_final_refusal());
+    server.join().unwrap().unwrap();
+}
+
+#[test]
+fn concurrent_clients_create_one_history_file() {
+    const ROUND_COUNT: usize = 100;
+    let servers = [(); 2].map(|()| start_server(vec![create_status_reply("aa", 1); ROUND_COUNT]));
+    let (directory, barrier) = (tempfile::tempdir().unwrap(), Barrier::new(2));
+    let connect_clients = |url: &str| {
+        let results = (0..ROUND_COUNT).map(|round| {
+            barrier.wait();
+            Client::connect(url, TOKEN, &directory.path().join(round.to_string())).err()
+        });
+        Vec::from_iter(results.flatten())
+    };
+    thread::scope(|scope| {
+        for thread in servers.each_ref().map(|(url, _)| scope.spawn(|| connect_clients(url))) {
+            let errors = thread.join().unwrap();
+            assert!(errors.is_empty(), "{errors:?}");
+        }
+    });
+}
+
+#[test]
+fn id_that_release_0_1_0_tried_is_sent_only_to_a_node_that_knows_it() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("history");
+    let released_history = "CREATE TABLE first_tries_v1 (chain_id, id, height, PRIMARY KEY (chain_id, id));
+                            INSERT INTO first_tries_v1 VALUES ('aa', 'a', 3)";
+    rusqlite::Connection::open(&path).unwrap().execute_batch(released_history).unwrap();
+    let (url, server) = start_server(vec![
+        create_status_reply("aa", 9),
+        create_problem_reply(404, "no such id"),
+        create_commit_reply(7),
+        create_commit_reply(7),
+    ]);
+    let client = Client::connect(&url, TOKEN, &path).unwrap();
+    assert!(matches!(client.submit_entry("a", &json!({}), 0), Err(ClientError::UnknownDepot(_))));
+    assert!(client.submit_entry("a", &json!({}), 0).unwrap().is_applied());
+    assert_eq!(server.join().unwrap()[3].body["first_tried_height"], 3);
 }

@@ -22,6 +22,8 @@ pub struct Execution {
     pub sequences: Vec<u64>,
     /// The stock movements of the applied entries, in entry order.
     pub movements: Vec<Movement>,
+    /// Whether the block changed or removed the meaning of an item name, a unit or a pack.
+    pub has_changed_spellings: bool,
     pub(crate) state: State,
 }
 

@@ -212,6 +212,7 @@ impl Ledger {
         let is_catalog_unchanged =
             Arc::ptr_eq(&state.catalog, &self.state.catalog) || state.catalog == self.state.catalog;
         let new_catalog = (!is_catalog_unchanged).then_some(&*state.catalog);
+        let has_changed_spellings = new_catalog.is_some_and(|catalog| !catalog.keeps_spellings(&self.state.catalog));
         let header = Header {
             height: block.height,
             parent_hash: self.block_hash,
@@ -222,6 +223,16 @@ impl Ledger {
             next_committee_hash: state.committee.hash(),
         };
         let block_hash = header.compute_block_hash(&self.chain_id);
-        Execution { block_hash, state_root: header.state_root, header, salt, outcomes, sequences, movements, state }
+        Execution {
+            block_hash,
+            state_root: header.state_root,
+            header,
+            salt,
+            outcomes,
+            sequences,
+            movements,
+            has_changed_spellings,
+            state,
+        }
     }
 }

@@ -3,7 +3,7 @@
 use slotledger_crypto::NodeIndex;
 
 use crate::{
-    EncodedEntry, FIRST_RULE_VERSION, Ledger,
+    EncodedEntry, Entry, FIRST_RULE_VERSION, Ledger,
     entry::{MAX_SUBMITTER_BYTES, Submitter},
     state::SubmitterName,
 };
@@ -24,6 +24,14 @@ impl Ledger {
         let submitter = known_name.map_or(Submitter::Name(name), |((_, index), _)| Submitter::Index(index));
         let bytes = [&submitter.to_bytes(), entry.split_submitter().1].concat();
         EncodedEntry::from_bytes(&bytes).unwrap_or_else(|_| entry.clone())
+    }
+
+    /// Returns whether `entry`, the result of [`Ledger::attribute_entry`], lacks `name` only because of its length.
+    pub fn is_submitter_omitted(&self, entry: &EncodedEntry, name: &str) -> bool {
+        self.rule_version() > FIRST_RULE_VERSION
+            && entry.get_submitter().is_none()
+            && !name.replace(char::is_control, " ").trim().is_empty()
+            && !matches!(entry.decode(), Entry::Admin(_))
     }
 
     /// Returns the submitter of `depot`'s `entry`. Names are never removed, so any later ledger gives the same result.

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use slotledger_core_api::{SubmitError, Ticket};
 use slotledger_ledger::EncodedEntry;
 
-use crate::records::{Submission, SubmissionState};
+use crate::records::{RequestHash, Submission, SubmissionState};
 use crate::store::Store;
 use crate::view::{StaleReason, View};
 
@@ -13,6 +13,8 @@ use crate::view::{StaleReason, View};
 pub struct NewSubmission {
     /// The client's name for the entry; `None` if the node generated it.
     pub id: Option<String>,
+    /// The hash of the client's request.
+    pub request_hash: Option<RequestHash>,
     /// The entry.
     pub entry: EncodedEntry,
     /// The name of the token's holder.
@@ -21,6 +23,8 @@ pub struct NewSubmission {
     pub submitted_unix_ms: u64,
     /// The highest height that the client knew before its first try.
     pub first_tried_height: Option<u64>,
+    /// The last height of an orphan that differs from `entry`, and to which an earlier state may have resolved the request.
+    pub equivalent_orphan_height: Option<u64>,
 }
 
 /// Why a new submission was not recorded.
@@ -106,7 +110,15 @@ impl Admission {
         new_submission: NewSubmission,
         submit: impl FnOnce(Submission) -> Result<(), SubmitError>,
     ) -> Result<Ticket, AdmissionError<S::Error>> {
-        let NewSubmission { id, entry, submitted_by, submitted_unix_ms, first_tried_height } = new_submission;
+        let NewSubmission {
+            id,
+            request_hash,
+            entry,
+            submitted_by,
+            submitted_unix_ms,
+            first_tried_height,
+            equivalent_orphan_height,
+        } = new_submission;
         // Once the view is recovered, the store has every orphan.
         if let Some(reason) = view.get_stale_reason() {
             return Err(Refusal::Stale(reason).into());
@@ -114,14 +126,15 @@ impl Admission {
         if view.is_superseded {
             return Err(Refusal::Superseded.into());
         }
-        let orphan_height = store.get_orphan_height(&entry).map_err(AdmissionError::Store)?.filter(|_| id.is_some());
+        let orphan_height = store.get_orphan_height(&entry).map_err(AdmissionError::Store)?;
+        let orphan_height = orphan_height.max(equivalent_orphan_height).filter(|_| id.is_some());
         let state = match (orphan_height, first_tried_height) {
             (Some(orphan_height), None) => return Err(Refusal::MayBeRetry(orphan_height).into()),
             _ if orphan_height > first_tried_height => SubmissionState::Unknown,
             _ => SubmissionState::Pending,
         };
         let ticket = self.unsynced.back().map_or(0, |submission| submission.ticket).max(view.last_ticket) + 1;
-        let submission = Submission { ticket, id, entry, submitted_by, submitted_unix_ms, state };
+        let submission = Submission { ticket, id, request_hash, entry, submitted_by, submitted_unix_ms, state };
         submit(submission.clone()).map_err(Refusal::Core)?;
         self.unsynced.push_back(submission);
         Ok(ticket)

@@ -17,7 +17,7 @@ pub use admission::{AdmissionError, NewSubmission, Refusal};
 pub use batch::{ChainStep, DownloadUpdate, WriteBatch};
 pub use batching_core::{Action, BatchingCore};
 pub use calendar::{DateAlarm, HostClock};
-pub use records::{Gap, Position, Submission, SubmissionState};
+pub use records::{Gap, Position, RequestHash, Submission, SubmissionState};
 pub use replica::{BootState, REVIEW_INTERVAL_US, Replica};
 pub use store::{Store, Transaction};
 pub use view::{StaleReason, View};

@@ -5,6 +5,9 @@ use slotledger_core_api::{Installation, Ticket};
 use slotledger_crypto::Digest;
 use slotledger_ledger::{EncodedEntry, Outcome};
 
+/// Identifies a request as its client wrote it.
+pub type RequestHash = [u8; 16];
+
 /// An entry that this node accepted, and what became of it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Submission {
@@ -14,6 +17,9 @@ pub struct Submission {
     /// The client's name for the entry; `None` if the node generated it.
     #[serde(skip)]
     pub id: Option<String>,
+    /// The hash of the client's request, before the catalog resolved it. Database format versions below 5 lack it.
+    #[serde(skip)]
+    pub request_hash: Option<RequestHash>,
     /// The entry.
     pub entry: EncodedEntry,
     /// The name of the token's holder.

@@ -153,10 +153,12 @@ impl Replica {
             let submitted_unix_ms = clock.unix_ms;
             let new_submission = NewSubmission {
                 id: None,
+                request_hash: None,
                 entry,
                 submitted_by: String::new(),
                 submitted_unix_ms,
                 first_tried_height: None,
+                equivalent_orphan_height: None,
             };
             match self.admission.create_submission(view, store, new_submission, submit) {
                 Ok(ticket) => tracing::info!(ticket, date = %dates.own, "date report or rule announcement submitted"),

@@ -2,9 +2,7 @@
 
 use anyhow::Context;
 use clap::builder::{PossibleValue, PossibleValuesParser, TypedValueParser};
-use slotledger_ledger::{
-    Card, Catalog, Date, EntryKind, EntryRequest, Fragment, LineRequest, LotCode, Quantity, ReasonCode,
-};
+use slotledger_ledger::{Card, Date, EntryKind, EntryRequest, Fragment, LineRequest, LotCode, Quantity, ReasonCode};
 use strum::VariantArray;
 
 #[derive(clap::Args)]
@@ -69,13 +67,11 @@ pub struct EntryArguments {
 }
 
 impl EntryArguments {
-    /// Returns the request with `catalog`'s codes and in base units, so that every spelling of it is the same entry.
-    pub fn into_request(self, catalog: &Catalog) -> anyhow::Result<EntryRequest> {
-        let find_depot =
-            |text: String| catalog.find_depot(&text).with_context(|| format!("no depot is named {text:?}"));
+    /// Returns the request with items and quantities as typed, so that a repeat is equal whatever the catalog is by then.
+    pub fn into_request(self, find_depot: impl FnOnce(String) -> anyhow::Result<u16>) -> anyhow::Result<EntryRequest> {
         // A confirmation without lines records that nothing arrived.
         let has_lines = !self.lines.is_empty() || self.item.is_none() && self.loss_reason.is_some();
-        let request = EntryRequest {
+        Ok(EntryRequest {
             kind: if has_lines && self.kind == EntryKind::Issue { EntryKind::Basket } else { self.kind },
             item: self.item,
             quantity: self.quantity.map(|words| Quantity::from(&*words.join(" "))),
@@ -96,8 +92,7 @@ impl EntryArguments {
             fragment: self.fragment,
             date: None,
             ignore_later_counts: self.ignore_later_counts,
-        };
-        Ok(request.normalize(catalog)?)
+        })
     }
 }
 
@@ -124,13 +119,17 @@ fn parse_line(text: &str) -> anyhow::Result<LineRequest> {
 mod tests {
     use clap::{Args, FromArgMatches};
     use serde_json::{Value, json};
+    use slotledger_ledger::Catalog;
 
+    use super::super::find_counterparty;
     use super::*;
 
     fn parse_request(command_line: &str) -> anyhow::Result<Value> {
         let command = EntryArguments::augment_args(clap::Command::new("submit").no_binary_name(true));
         let arguments = EntryArguments::from_arg_matches(&command.try_get_matches_from(command_line.split(' '))?)?;
-        Ok(json!(arguments.into_request(&Catalog::create_sample())?))
+        let catalog = Catalog::create_sample();
+        let request = arguments.into_request(|name| find_counterparty(&name, catalog.find_depot(&name), None))?;
+        Ok(json!(request.normalize(&catalog)?))
     }
 
     #[test]

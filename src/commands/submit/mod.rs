@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
 use slotledger_client::{ClientError, EntryReply, EntryStatus};
-use slotledger_ledger::Catalog;
+use slotledger_ledger::{Catalog, EntryRequest};
 
 use self::entry_arguments::EntryArguments;
 use crate::connection::ConnectionArguments;
@@ -39,12 +39,25 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let client = arguments.connection.connect()?;
+    let deadline = Instant::now() + Duration::from_secs(arguments.timeout_s.into());
+    let client = arguments.connection.connect_until(deadline)?;
     let client = if arguments.id.is_some() && !arguments.first_try { client.allow_for_earlier_tries() } else { client };
     let id = arguments.id.unwrap_or_else(|| hex::encode(rand::random::<[u8; 8]>()));
-    let deadline = Instant::now() + Duration::from_secs(arguments.timeout_s.into());
     let catalog: Catalog = client.retry_until(deadline, |client| client.read("/v1/catalog", &[]))?;
-    let request = arguments.entry.into_request(&catalog)?;
+    let request = arguments.entry.into_request(|name| {
+        let depot = catalog.find_depot(&name);
+        find_counterparty(&name, depot, client.bind_counterparty(&id, &name, depot)?)
+    })?;
+    // An earlier catalog may have had the request's names and packs, and then only the node knows the outcome.
+    if let Err(error) = request.normalize(&catalog)
+        && !client.has_tried(&id)?
+        && client.retry_until(deadline, |client| client.get_entry(&id, 0))?.is_none()
+    {
+        return Err(error.into());
+    }
+    client.check_other_depots(&id, |earlier_request: &EntryRequest| {
+        request.may_resolve_to(earlier_request, &catalog) || earlier_request.may_resolve_to(&request, &catalog)
+    })?;
     let result = if arguments.no_wait {
         client.retry_until(deadline, |client| client.submit_entry(&id, &request, 0))
     } else {
@@ -52,13 +65,14 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     };
     let retry_hint = format!("entry is not confirmed; repeat the command with --id {id:?} to learn its outcome");
     let reply = match result {
-        Err(error) if error.get_retry_delay().is_some() => Err(error).context(retry_hint.clone())?,
         Err(error @ ClientError::PossibleRetry { .. }) => {
             bail!("{error}; if id {id:?} is new, repeat the command with --first-try")
         }
+        Err(error) if !error.is_final_refusal() => Err(error).context(retry_hint.clone())?,
         result => result?,
     };
-    if arguments.json { print_json(&reply) } else { print_reply(&reply, &catalog) }?;
+    if arguments.json { print_json(&reply) } else { print_reply(&reply, &catalog) }
+        .with_context(|| format!("the node has the entry; repeat the command with --id {id:?} to learn its outcome"))?;
     match (reply.status, reply.verdict.reason, reply.reversed_by) {
         (EntryStatus::Pending, ..) if !arguments.no_wait => bail!(retry_hint),
         (EntryStatus::Unknown, ..) => bail!("the node lost its disk and cannot tell whether entry {id:?} was recorded"),
@@ -69,6 +83,17 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         },
         _ => Ok(()),
     }
+}
+
+/// Returns the depot that `name` denotes now, and denoted at the entry's first try.
+fn find_counterparty(name: &str, depot: Option<u16>, first_depot: Option<u16>) -> anyhow::Result<u16> {
+    if let Some((depot, first_depot)) = depot.zip(first_depot).filter(|(depot, first_depot)| depot != first_depot) {
+        bail!(
+            "{name:?} is depot {depot}, but was depot {first_depot} at this id's first try, which may have applied; \
+             repeat the command with --counterparty {first_depot} to learn its outcome"
+        );
+    }
+    first_depot.or(depot).with_context(|| format!("no depot is named {name:?}"))
 }
 
 fn print_reply(reply: &EntryReply, catalog: &Catalog) -> anyhow::Result<()> {

@@ -80,6 +80,11 @@ impl Ledger {
 
     /// Returns the open flags of `depot`, or of all depots, by depot and age.
     pub fn get_flags(&self, depot: Option<NodeIndex>) -> Vec<FlagView> {
+        self.iter_flags(depot).collect()
+    }
+
+    /// Iterates over the rows of [`Ledger::get_flags`].
+    pub fn iter_flags(&self, depot: Option<NodeIndex>) -> impl Iterator<Item = FlagView> {
         let ids = (depot.unwrap_or(0), 0)..=(depot.unwrap_or(NodeIndex::MAX), u64::MAX);
         let describe_flag = |((depot, sequence), Flag { date, target_sequence, card, submitter })| {
             let household = card.map(|card| self.get_card(card));
@@ -93,7 +98,7 @@ impl Ledger {
                 submitted_by: submitter,
             }
         };
-        self.state.scan(ids).map(describe_flag).collect()
+        self.state.scan(ids).map(describe_flag)
     }
 
     /// Returns the entry that reversed `depot`'s entry `sequence`, while that is among the depot's last 2,000 or so.

@@ -131,9 +131,14 @@ impl Ledger {
 
     /// Returns the stock of every item at `depot`, or at all depots. A depot that never existed has no balances.
     pub fn get_balances(&self, depot: Option<NodeIndex>) -> Vec<Balance> {
-        let depots =
-            (0..self.committee().node_count() as NodeIndex).filter(|&index| depot.is_none_or(|depot| depot == index));
-        let get_depot_balances = |depot| {
+        self.iter_balances(depot).collect()
+    }
+
+    /// Iterates over the rows of [`Ledger::get_balances`].
+    pub fn iter_balances(&self, depot: Option<NodeIndex>) -> impl Iterator<Item = Balance> {
+        let depots = (0..self.committee().node_count() as NodeIndex)
+            .filter(move |&index| depot.is_none_or(|depot| depot == index));
+        let get_depot_balances = move |depot| {
             let items = (0..).zip(&self.catalog().items);
             items.map(move |(index, item)| Balance {
                 depot,
@@ -143,16 +148,18 @@ impl Ledger {
                 stock: self.get_stock(depot, index),
             })
         };
-        depots.flat_map(get_depot_balances).collect()
+        depots.flat_map(get_depot_balances)
     }
 
     /// Returns the lots held at `depot`, or at all depots, by depot, item and expiry date.
     pub fn get_lots(&self, depot: Option<NodeIndex>) -> Vec<LotView> {
+        self.iter_lots(depot).collect()
+    }
+
+    /// Iterates over the rows of [`Ledger::get_lots`].
+    pub fn iter_lots(&self, depot: Option<NodeIndex>) -> impl Iterator<Item = LotView> {
         let ids = (depot.unwrap_or(0), 0)..=(depot.unwrap_or(NodeIndex::MAX), ItemIndex::MAX);
-        self.state
-            .scan::<Stock>(ids)
-            .flat_map(|((depot, item), stock)| self.describe_lots(depot, item, stock.parcels))
-            .collect()
+        self.state.scan::<Stock>(ids).flat_map(|((depot, item), stock)| self.describe_lots(depot, item, stock.parcels))
     }
 
     /// Returns the recalled lots of `item`.
@@ -162,27 +169,28 @@ impl Ledger {
 
     /// Returns the open waybills from or to `depot`, or all of them, by receiver, sender, item and number.
     pub fn get_transfers(&self, depot: Option<NodeIndex>) -> Vec<TransferView> {
+        self.iter_transfers(depot).collect()
+    }
+
+    /// Iterates over the rows of [`Ledger::get_transfers`].
+    pub fn iter_transfers(&self, depot: Option<NodeIndex>) -> impl Iterator<Item = TransferView> {
         let ids = (((0, 0), 0), 0)..=(((NodeIndex::MAX, NodeIndex::MAX), ItemIndex::MAX), u64::MAX);
-        let mut transfers = Vec::new();
-        for ((((receiver, sender), item), number), waybill) in self.state.scan::<Waybill>(ids) {
-            if depot.is_none_or(|depot| depot == sender || depot == receiver) {
-                transfers.push(TransferView {
-                    sender,
-                    receiver,
-                    sender_name: self.catalog().get_depot_name(sender),
-                    receiver_name: self.catalog().get_depot_name(receiver),
-                    waybill: number,
-                    reference: self.state.get::<Shipment>((sender, number)).and_then(|shipment| shipment.reference),
-                    item: self.get_item_code(item),
-                    item_name: self.get_item_name(item),
-                    sent_quantity: waybill.sent_quantity,
-                    remaining_quantity: sum_quantities(&waybill.parcels),
-                    sent_on: waybill.sent_on.min(self.date()),
-                    lots: self.describe_lots(receiver, item, waybill.parcels),
-                });
-            }
-        }
-        transfers
+        self.state.scan::<Waybill>(ids).filter_map(move |((((receiver, sender), item), number), waybill)| {
+            depot.is_none_or(|depot| depot == sender || depot == receiver).then(|| TransferView {
+                sender,
+                receiver,
+                sender_name: self.catalog().get_depot_name(sender),
+                receiver_name: self.catalog().get_depot_name(receiver),
+                waybill: number,
+                reference: self.state.get::<Shipment>((sender, number)).and_then(|shipment| shipment.reference),
+                item: self.get_item_code(item),
+                item_name: self.get_item_name(item),
+                sent_quantity: waybill.sent_quantity,
+                remaining_quantity: sum_quantities(&waybill.parcels),
+                sent_on: waybill.sent_on.min(self.date()),
+                lots: self.describe_lots(receiver, item, waybill.parcels),
+            })
+        })
     }
 
     /// Returns the officers, the next nonce and the scheduled and latest operations.

@@ -66,14 +66,20 @@ impl Ledger {
     /// Returns the waybills from or to `depot`, or all of them, by sender and number: the open ones, and each sender's
     /// last 64 closed ones.
     pub fn get_waybills(&self, depot: Option<NodeIndex>) -> Vec<WaybillView> {
-        let (ids, executor) = ((0, 0)..=(NodeIndex::MAX, u64::MAX), self.create_executor());
+        self.iter_waybills(depot).collect()
+    }
+
+    /// Iterates over the rows of [`Ledger::get_waybills`].
+    pub fn iter_waybills(&self, depot: Option<NodeIndex>) -> impl Iterator<Item = WaybillView> {
+        let ids = (0, 0)..=(NodeIndex::MAX, u64::MAX);
         let released_ids = self.state.scan::<WaybillRoute>(ids.clone()).map(|(id, _)| id);
         released_ids
-            .filter_map(|id| Some((id, executor.get_shipment(id.0, id.1)?)))
+            .filter_map(|id| Some((id, self.create_executor().get_shipment(id.0, id.1)?)))
             .chain(self.state.scan::<Shipment>(ids))
-            .filter(|((sender, _), shipment)| depot.is_none_or(|depot| depot == *sender || depot == shipment.receiver))
+            .filter(move |((sender, _), shipment)| {
+                depot.is_none_or(|depot| depot == *sender || depot == shipment.receiver)
+            })
             .map(|((sender, number), shipment)| self.describe_shipment(sender, number, shipment))
-            .collect()
     }
 
     fn describe_shipment(&self, sender: NodeIndex, waybill: u64, shipment: Shipment) -> WaybillView {

@@ -1,6 +1,7 @@
 //! The JSON form of an entry, shared by the HTTP API, CSV import and the simulator.
 
 mod display;
+mod matching;
 mod quantity;
 mod resolve;
 

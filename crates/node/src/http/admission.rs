@@ -6,14 +6,14 @@
 use axum::http::StatusCode;
 use slotledger_core_api::{SubmitError, Ticket};
 use slotledger_http_api::Role;
-use slotledger_ledger::{EncodedEntry, EntryRequest};
-use slotledger_replica::{AdmissionError, NewSubmission, Refusal, Store, View};
+use slotledger_ledger::{EncodedEntry, EntryRequest, Ledger, MAX_ENTRY_BYTES, RequestError};
+use slotledger_replica::{AdmissionError, NewSubmission, Refusal, RequestHash, Store, Submission, View};
 
 use super::auth::Holder;
 use super::problem::{Problem, QueryError};
 use crate::host_clock::get_unix_time;
 use crate::shared::Shared;
-use crate::storage::Reader;
+use crate::storage::{Reader, StorageError};
 
 /// One `POST /v1/entries`.
 pub(super) struct Attempt {
@@ -23,10 +23,19 @@ pub(super) struct Attempt {
     pub holder: Holder,
 }
 
+/// What became of an [`Attempt`] that is not refused.
+pub(super) enum Admitted {
+    /// It has this submission, which may be an earlier one, and may not be synced yet.
+    Submission(Ticket),
+    /// An earlier try may have committed, under a catalog that could resolve the request. The present one cannot, so
+    /// there is no entry to record.
+    Unknown,
+}
+
 impl Attempt {
-    /// Returns the ticket of the request's submission, which may be an earlier one, and may not be synced yet.
-    pub fn admit_request(&self, shared: &Shared, view: &View, reader: &Reader) -> Result<Ticket, QueryError> {
+    pub fn admit_request(&self, shared: &Shared, view: &View, reader: &Reader) -> Result<Admitted, QueryError> {
         let Self { id, first_tried_height, request, holder } = self;
+        let (ledger, depot) = (&view.ledger, shared.config.index);
         let earlier_submission = shared.replica.lock().find_submission(view, reader, id)?;
         // A repeat records nothing, so every role may use it to learn a result whose reply was lost.
         if earlier_submission.is_none() {
@@ -36,29 +45,89 @@ impl Attempt {
         if !view.is_recovered {
             return Err(Problem::not_recovered(shared).into());
         }
-        let entry = view.ledger.resolve_request(request).map_err(Problem::unprocessable)?;
         if let Some(submission) = earlier_submission {
-            let detail = format!("id {id:?} was already used with other content");
-            let is_repeat = submission.entry.without_submitter() == entry;
-            return is_repeat.then_some(submission.ticket).ok_or(Problem::new(StatusCode::CONFLICT, detail).into());
+            if self.is_repeat_of(&submission, ledger, reader)? {
+                return Ok(Admitted::Submission(submission.ticket));
+            }
+            return Err(
+                Problem::new(StatusCode::CONFLICT, format!("id {id:?} was already used with other content")).into()
+            );
         }
-        let entry = view.ledger.attribute_entry(shared.config.index, &entry, &holder.name);
+        let equivalent_orphan_height = self.find_equivalent_orphan(view, reader)?;
+        let content = match ledger.resolve_request(request) {
+            Ok(content) => content,
+            Err(RequestError::UnknownItem(_) | RequestError::Quantity(_))
+                if first_tried_height.is_some() && equivalent_orphan_height > *first_tried_height =>
+            {
+                return Ok(Admitted::Unknown);
+            }
+            Err(error) => return Err(Problem::unprocessable(error).into()),
+        };
+        let entry = ledger.attribute_entry(depot, &content, &holder.name);
         // A refusal of the content is true only if no earlier try can have been recorded.
-        if reader.get_orphan_height(&entry)? <= *first_tried_height {
+        if reader.get_orphan_height(&entry)?.max(equivalent_orphan_height) <= *first_tried_height {
+            self.check_submitter(ledger, &entry)?;
             check_later_counts(shared, view, reader, request, &entry)?;
         }
         let new_submission = NewSubmission {
             id: Some(id.clone()),
+            request_hash: Some(self.hash_request()),
             entry,
             submitted_by: holder.name.clone(),
             submitted_unix_ms: get_unix_time().as_millis() as u64,
             first_tried_height: *first_tried_height,
+            equivalent_orphan_height,
         };
         let submit = |submission| shared.driver.submit(submission);
-        shared.replica.lock().admit_entry(view, reader, new_submission, submit).map_err(|error| match error {
-            AdmissionError::Refused(refusal) => describe_refusal(view, refusal).into(),
-            AdmissionError::Store(error) => error.into(),
-        })
+        match shared.replica.lock().admit_entry(view, reader, new_submission, submit) {
+            Ok(ticket) => Ok(Admitted::Submission(ticket)),
+            Err(AdmissionError::Refused(refusal)) => Err(describe_refusal(view, refusal).into()),
+            Err(AdmissionError::Store(error)) => Err(error.into()),
+        }
+    }
+
+    /// Stored hashes depend on the JSON form of [`EntryRequest`], which omits absent fields.
+    fn hash_request(&self) -> RequestHash {
+        let mut content = serde_json::json!(EntryRequest { ignore_later_counts: false, ..self.request.clone() });
+        content.sort_all_objects();
+        *blake3::hash(content.to_string().as_bytes()).as_bytes().first_chunk().expect("a hash has 32 bytes")
+    }
+
+    /// Returns whether the request has the content of `submission`, as it was sent or as it was resolved.
+    fn is_repeat_of(&self, submission: &Submission, ledger: &Ledger, reader: &Reader) -> Result<bool, StorageError> {
+        let (recorded, catalog) = (ledger.describe_entry(&submission.entry), ledger.catalog());
+        Ok(self.request.has_same_content(&recorded, catalog)
+            || match submission.request_hash {
+                Some(request_hash) => request_hash == self.hash_request(),
+                None => reader.may_have_changed_spellings()? && self.request.may_resolve_to(&recorded, catalog),
+            })
+    }
+
+    /// Returns the last height of an orphan to which an earlier catalog or register may have resolved the request.
+    fn find_equivalent_orphan(&self, view: &View, reader: &Reader) -> Result<Option<u64>, StorageError> {
+        let (request, ledger, catalog) = (&self.request, &view.ledger, view.ledger.catalog());
+        // Until its registration, entries name a long card by its number instead of its register index.
+        let unregistered_entry = request.resolve(catalog).ok();
+        let mut height = unregistered_entry.map(|entry| reader.find_orphan(&entry)).transpose()?.flatten();
+        if request.has_changeable_spelling(catalog) && reader.may_have_changed_spellings()? {
+            let is_match = |orphan: &EncodedEntry| request.may_resolve_to(&ledger.describe_entry(orphan), catalog);
+            height = (height.max(reader.find_matching_orphan(self.first_tried_height.unwrap_or(0), is_match)?))
+                .max(view.gaps.iter().rfind(|gap| gap.has_own_entries).map(|gap| gap.last_height));
+        }
+        Ok(height)
+    }
+
+    /// Refuses an `entry` that has no room for the name of the token's holder.
+    fn check_submitter(&self, ledger: &Ledger, entry: &EncodedEntry) -> Result<(), Problem> {
+        let name = &self.holder.name;
+        if ledger.is_submitter_omitted(entry, name) {
+            return Err(Problem::unprocessable(format!(
+                "the entry needs {} bytes, which leaves no room for the submitter {name:?} within the limit of \
+                 {MAX_ENTRY_BYTES}; split its lines between two entries",
+                entry.as_bytes().len()
+            )));
+        }
+        Ok(())
     }
 
     fn check_permission(&self) -> Result<(), Problem> {

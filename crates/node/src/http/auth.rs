@@ -10,11 +10,10 @@ use axum::middleware::Next;
 use axum::response::Response;
 use governor::{DefaultDirectRateLimiter, Quota, RateLimiter};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 
 use super::problem::Problem;
-use super::reply_budget::{ReplyBudget, create_node_budget};
-use crate::config::{Config, Token};
+use super::reply_budget::{NodeBudget, ReplyBudget};
+use crate::config::{Config, ConfigError, Token};
 
 /// The holder of a request's token.
 #[derive(Clone)]
@@ -39,13 +38,13 @@ struct Accounts {
 pub(super) struct Authenticator {
     config: Config,
     accounts: Mutex<Accounts>,
-    node_reply_budget: Arc<Semaphore>,
+    node_reply_budget: Arc<NodeBudget>,
 }
 
 impl Authenticator {
     pub fn new(config: &Config) -> Self {
         let authenticator =
-            Self { config: config.clone(), accounts: Mutex::default(), node_reply_budget: create_node_budget() };
+            Self { config: config.clone(), accounts: Mutex::default(), node_reply_budget: NodeBudget::new().into() };
         authenticator.replace_tokens(&mut authenticator.accounts.lock().accounts, &config.tokens);
         authenticator
     }
@@ -64,26 +63,40 @@ impl Authenticator {
         *accounts = tokens.iter().map(get_account).collect();
     }
 
-    fn reload_changed_tokens(&self, state: &mut Accounts) {
-        let Some(path) = &self.config.source_path else { return };
-        let file_version =
-            fs::metadata(path).ok().map(|file| (file.ino(), file.len(), file.ctime(), file.ctime_nsec()));
-        if std::mem::replace(&mut state.file_version, file_version) != file_version {
-            match Config::load(path) {
-                Ok(config) => self.replace_tokens(&mut state.accounts, &config.tokens),
-                Err(error) => tracing::error!(%error, "the configuration is unusable; the previous tokens stay valid"),
+    /// Fails while the file cannot be read, because any token may have been revoked.
+    fn reload_changed_tokens(&self, state: &mut Accounts) -> Result<(), ConfigError> {
+        let Some(path) = &self.config.source_path else { return Ok(()) };
+        let to_read_error = |cause| ConfigError::Read { path: path.clone(), cause };
+        let file = fs::metadata(path).map_err(to_read_error)?;
+        let file_version = Some((file.ino(), file.len(), file.ctime(), file.ctime_nsec()));
+        if state.file_version == file_version {
+            return Ok(());
+        }
+        match Config::load(path) {
+            Ok(config) => self.replace_tokens(&mut state.accounts, &config.tokens),
+            Err(error @ ConfigError::Read { .. }) => return Err(error),
+            Err(error) => {
+                let text = fs::read_to_string(path).map_err(to_read_error)?;
+                tracing::error!(%error, "the configuration is unusable; the previous tokens that it still has stay valid");
+                state.accounts.retain(|account| text.contains(&account.token.token));
             }
         }
+        state.file_version = file_version;
+        Ok(())
     }
 
-    fn find_account(&self, request: &Request) -> Option<Arc<Account>> {
-        let (scheme, secret) = request.headers().get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
-        let secret = scheme.eq_ignore_ascii_case("Bearer").then_some(secret.trim().as_bytes())?;
+    fn find_account(&self, request: &Request) -> Result<Option<Arc<Account>>, ConfigError> {
+        let Some(secret) = get_bearer_token(request) else { return Ok(None) };
         let mut state = self.accounts.lock();
-        self.reload_changed_tokens(&mut state);
+        self.reload_changed_tokens(&mut state)?;
         let mut accounts = state.accounts.iter();
-        accounts.find(|account| constant_time_eq::constant_time_eq(account.token.token.as_bytes(), secret)).cloned()
+        Ok(accounts.find(|account| constant_time_eq::constant_time_eq(account.token.token.as_bytes(), secret)).cloned())
     }
+}
+
+fn get_bearer_token(request: &Request) -> Option<&[u8]> {
+    let (scheme, secret) = request.headers().get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("Bearer").then_some(secret.trim().as_bytes())
 }
 
 /// Attaches the [`Holder`] to the request, or refuses it.
@@ -92,7 +105,9 @@ pub(super) async fn authenticate_request(
     mut request: Request,
     next: Next,
 ) -> Result<Response, Problem> {
-    let account = authenticator.find_account(&request).ok_or_else(|| {
+    let account = authenticator.find_account(&request);
+    let account = account.map_err(|error| Problem::unavailable(format!("the node cannot check the token: {error}")))?;
+    let account = account.ok_or_else(|| {
         Problem::new(StatusCode::UNAUTHORIZED, "expected `Authorization: Bearer TOKEN` with a token of this node")
     })?;
     account.rate_limiter.check().map_err(|_| {

@@ -1,9 +1,10 @@
 //! Reads of committed blocks and of what is needed to verify them.
 
+use async_stream::try_stream;
 use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
-use axum::response::IntoResponse;
+use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use slotledger_http_api::{AtHeight, BlockEntry, BlockReply, CommitteeChangeReply, CommitteeChanges, Verdict};
 use slotledger_ledger::CommitProof;
@@ -12,13 +13,12 @@ use utoipa::IntoParams;
 
 use super::extract::{PathParameter, QueryParameters, SharedState};
 use super::problem::{Problem, query_storage};
-use super::reading::{ReadParameters, ReadReply, Reading};
+use super::reading::{ReadParameters, Reading};
+use super::row_stream::stream_rows;
 
 const MAX_HISTORY_BLOCKS: u64 = 10_000;
 /// A reply ends with the block that reaches this size.
 const MAX_HISTORY_BYTES: usize = 1 << 20;
-/// The number of blocks that an export reads before it lets other requests run.
-const HISTORY_YIELD_INTERVAL: u64 = 256;
 
 /// Get a block with its certificate
 ///
@@ -98,6 +98,7 @@ pub(super) async fn get_history(
     let from_height = from_height.unwrap_or(1).max(1);
     check_gaps(&reading, from_height)?;
     let heights = (from_height..=reading.ledger.height()).take_while(|&height| check_gaps(&reading, height).is_ok());
+    // Without an await in this loop, only one body at a time is outside the reply budget.
     let mut body = Vec::new();
     for height in heights.take(limit.unwrap_or(u64::MAX).min(MAX_HISTORY_BLOCKS) as usize) {
         let bytes = query_storage(&shared, |reader| reader.get_existing_block(height))?.block.to_bytes();
@@ -105,9 +106,6 @@ pub(super) async fn get_history(
         body.extend(bytes);
         if body.len() >= MAX_HISTORY_BYTES {
             break;
-        }
-        if height % HISTORY_YIELD_INTERVAL == 0 {
-            tokio::task::yield_now().await;
         }
     }
     Ok((reading.get_height_header(), body))
@@ -117,14 +115,17 @@ pub(super) async fn get_history(
 #[utoipa::path(get, path = "/v1/committee/changes", params(ReadParameters), responses(
     (status = 200, description = "The changes by ascending height", body = AtHeight<CommitteeChanges>),
 ))]
-pub(super) async fn get_committee_changes(
-    State(shared): SharedState,
-    reading: Reading,
-) -> Result<ReadReply<CommitteeChanges>, Problem> {
-    let changes = query_storage(&shared, |reader| reader.get_committee_changes(1..=reading.ledger.height(), u32::MAX))?;
-    let changes = changes.into_iter().map(|(change, committee)| {
-        let CommitProof { header, certificate, .. } = change.proof;
-        CommitteeChangeReply { height: header.height, header, certificate, committee: serde_json::json!(committee) }
-    });
-    Ok(reading.create_reply(CommitteeChanges { changes: changes.collect() }))
+pub(super) async fn get_committee_changes(State(shared): SharedState, reading: Reading) -> Result<Response, Problem> {
+    let (head, last_height) = (reading.create_reply(CommitteeChanges { changes: Vec::new() }), reading.ledger.height());
+    let changes = try_stream! {
+        let mut height = 0;
+        while let Some((change, committee)) =
+            query_storage(&shared, |reader| reader.get_committee_changes(height + 1..=last_height, 1))?.pop()
+        {
+            let CommitProof { header, certificate, .. } = change.proof;
+            height = header.height;
+            yield CommitteeChangeReply { height, header, certificate, committee: serde_json::json!(committee) };
+        }
+    };
+    stream_rows(head, "changes", changes).await
 }

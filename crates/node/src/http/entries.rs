@@ -15,12 +15,14 @@ use tokio::time::Instant;
 use utoipa::openapi::{RefOr, Schema};
 use utoipa::{IntoParams, PartialSchema, ToSchema};
 
-use super::admission::{Attempt, check_later_counts};
+use super::admission::{Admitted, Attempt, check_later_counts};
 use super::auth::Holder;
-use super::entry_reply::describe_submission;
+use super::entry_reply::{create_reply, describe_submission};
 use super::extract::{JsonObject, PathParameter, QueryParameters, SharedState};
 use super::problem::{Problem, query_snapshot};
 use super::reading::{ReadParameters, ReadReply, Readable, Reading};
+use super::reply_budget::SubmissionReply;
+use crate::host_clock::get_unix_time;
 use crate::shared::Shared;
 
 const MAX_ID_LENGTH: usize = 256;
@@ -100,11 +102,21 @@ pub(super) async fn submit_entry(
         return Err(Problem::unprocessable(format!("id must have 1 to {MAX_ID_LENGTH} characters")));
     }
     let attempt = Attempt { id, first_tried_height, request: body.parse_fields()?, holder };
-    let ticket = query_snapshot(&shared, |view, reader| attempt.admit_request(&shared, view, reader)).await?;
-    let _ = shared.view.subscribe().wait_for(|view| view.last_ticket >= ticket).await;
-    let (reading, reply) = wait_for_commit(&shared, &attempt.id, deadline).await?;
+    let (reading, reply) =
+        match query_snapshot(&shared, |view, reader| attempt.admit_request(&shared, view, reader)).await? {
+            Admitted::Submission(ticket) => {
+                let _ = shared.view.subscribe().wait_for(|view| view.last_ticket >= ticket).await;
+                wait_for_commit(&shared, &attempt.id, deadline).await?
+            }
+            Admitted::Unknown => {
+                let reading = Reading::from(&*shared.view.borrow());
+                let reply = create_reply(attempt.id, attempt.request, attempt.holder.name, &reading);
+                let submitted_unix_ms = get_unix_time().as_millis() as u64;
+                (reading, EntryReply { status: EntryStatus::Unknown, submitted_unix_ms, ..reply })
+            }
+        };
     let status = if reply.status == EntryStatus::Pending { StatusCode::ACCEPTED } else { StatusCode::OK };
-    Ok((status, reading.get_height_header(), Json(reply)))
+    Ok((status, reading.get_height_header(), Extension(SubmissionReply), Json(reply)))
 }
 
 /// Get a submission

@@ -8,6 +8,27 @@ use slotledger_replica::{Submission, SubmissionState};
 use super::reading::Reading;
 use crate::storage::{Reader, StorageError};
 
+/// Returns the reply for a pending `entry` that has neither a ticket nor a time.
+pub(super) fn create_reply(id: String, entry: EntryRequest, submitted_by: String, reading: &Reading) -> EntryReply {
+    EntryReply {
+        id,
+        status: EntryStatus::Pending,
+        verdict: Verdict::default(),
+        height: None,
+        index: None,
+        sequence: None,
+        date: None,
+        movements: None,
+        reversed_by: None,
+        ticket: 0,
+        submitted_by,
+        submitted_unix_ms: 0,
+        stale: reading.stale_reason.is_some(),
+        counterparty_name: entry.counterparty.map(|depot| reading.ledger.catalog().get_depot_name(depot)),
+        entry,
+    }
+}
+
 /// Describes `submission`. `reader` and `reading` must be at the same height.
 pub(super) fn describe_submission(
     reader: &Reader,
@@ -22,21 +43,9 @@ pub(super) fn describe_submission(
         None => ledger.get_submitter(depot, &submission.entry).unwrap_or_default(),
     };
     let mut reply = EntryReply {
-        id: submission.id.unwrap_or_default(),
-        status: EntryStatus::Pending,
-        verdict: Verdict::default(),
-        height: None,
-        index: None,
-        sequence: None,
-        date: None,
-        movements: None,
-        reversed_by: None,
         ticket: submission.ticket,
-        submitted_by,
         submitted_unix_ms: submission.submitted_unix_ms,
-        stale: reading.stale_reason.is_some(),
-        counterparty_name: entry.counterparty.map(|depot| ledger.catalog().get_depot_name(depot)),
-        entry,
+        ..create_reply(submission.id.unwrap_or_default(), entry, submitted_by, reading)
     };
     match submission.state {
         SubmissionState::Committed(position, outcome) => {

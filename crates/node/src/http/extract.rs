@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use axum::body::Bytes;
+use axum::body::Body;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{FromRequest, FromRequestParts, Request};
 use axum::http::StatusCode;
+use futures_util::StreamExt;
 use serde::de::DeserializeOwned;
 use serde_json::{Map, Value};
 
@@ -13,7 +14,7 @@ use super::problem::Problem;
 use crate::shared::Shared;
 
 /// The largest request body. The largest entry is under 1 KiB of JSON.
-pub(super) const MAX_BODY_BYTES: usize = 16 * 1024;
+const MAX_BODY_BYTES: usize = 16 * 1024;
 
 pub(super) type SharedState = axum::extract::State<std::sync::Arc<Shared>>;
 
@@ -45,20 +46,31 @@ pub(super) struct JsonObject(pub Map<String, Value>);
 impl<State: Send + Sync> FromRequest<State> for JsonObject {
     type Rejection = Problem;
 
-    async fn from_request(request: Request, state: &State) -> Result<Self, Problem> {
-        let bytes = tokio::time::timeout(BODY_TIMEOUT, Bytes::from_request(request, state))
+    async fn from_request(request: Request, _: &State) -> Result<Self, Problem> {
+        let bytes = tokio::time::timeout(BODY_TIMEOUT, read_body(request.into_body()))
             .await
-            .map_err(|_| Problem::new(StatusCode::REQUEST_TIMEOUT, format!("the body took over {BODY_TIMEOUT:?}")))?
-            .map_err(|rejection| match rejection.status() {
-                status @ StatusCode::PAYLOAD_TOO_LARGE => {
-                    Problem::new(status, format!("the body exceeds {MAX_BODY_BYTES} bytes"))
-                }
-                status => Problem::new(status, rejection.body_text()),
-            })?;
+            .map_err(|_| Problem::new(StatusCode::REQUEST_TIMEOUT, format!("the body took over {BODY_TIMEOUT:?}")))??;
         serde_json::from_slice(&bytes)
             .map(Self)
             .map_err(|error| Problem::new(StatusCode::BAD_REQUEST, format!("the body is not a JSON object: {error}")))
     }
+}
+
+/// Copies and drops each frame as it arrives, because a frame of one byte holds a whole read buffer.
+async fn read_body(body: Body) -> Result<Vec<u8>, Problem> {
+    let (mut frames, mut bytes) = (body.into_data_stream(), Vec::new());
+    while let Some(frame) = frames.next().await {
+        let frame =
+            frame.map_err(|error| Problem::new(StatusCode::BAD_REQUEST, format!("cannot read the body: {error}")))?;
+        if bytes.len() + frame.len() > MAX_BODY_BYTES {
+            return Err(Problem::new(
+                StatusCode::PAYLOAD_TOO_LARGE,
+                format!("the body exceeds {MAX_BODY_BYTES} bytes"),
+            ));
+        }
+        bytes.extend_from_slice(&frame);
+    }
+    Ok(bytes)
 }
 
 impl JsonObject {
@@ -70,5 +82,27 @@ impl JsonObject {
     /// Deserializes the object. An error names the field.
     pub fn parse_fields<T: DeserializeOwned>(self) -> Result<T, Problem> {
         serde_path_to_error::deserialize(Value::Object(self.0)).map_err(Problem::unprocessable)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::convert::Infallible;
+    use std::sync::Arc;
+
+    use axum::body::Bytes;
+    use futures_util::stream;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn body_holds_none_of_its_earlier_frames() {
+        let read_buffer: Arc<[u8]> = Arc::new(*b" ");
+        let spaces = (0..1000).map(move |_| {
+            assert_eq!(Arc::strong_count(&read_buffer), 1);
+            Bytes::from_owner(Arc::clone(&read_buffer))
+        });
+        let frames = stream::iter(spaces.chain([Bytes::from("{}")]).map(Ok::<_, Infallible>));
+        assert!(JsonObject::from_request(Request::new(Body::from_stream(frames)), &()).await.unwrap().0.is_empty());
     }
 }

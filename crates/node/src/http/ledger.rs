@@ -1,5 +1,6 @@
 //! Reads of the current state.
 
+use axum::response::Response;
 use serde::Deserialize;
 use slotledger_crypto::NodeIndex;
 use slotledger_http_api::{
@@ -11,6 +12,7 @@ use utoipa::IntoParams;
 use super::extract::{PathParameter, QueryParameters};
 use super::problem::Problem;
 use super::reading::{ReadParameters, ReadReply, Reading};
+use super::row_stream::{own_rows, stream_rows};
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -37,8 +39,9 @@ impl DepotFilter {
 pub(super) async fn get_balances(
     QueryParameters(filter): QueryParameters<DepotFilter>,
     reading: Reading,
-) -> Result<ReadReply<Balances>, Problem> {
-    Ok(reading.create_reply(Balances { balances: reading.ledger.get_balances(filter.resolve_depot(&reading)?) }))
+) -> Result<Response, Problem> {
+    let (head, depot) = (reading.create_reply(Balances { balances: Vec::new() }), filter.resolve_depot(&reading)?);
+    stream_rows(head, "balances", own_rows!(reading.ledger.iter_balances(depot))).await
 }
 
 /// List the transfers in transit
@@ -49,8 +52,9 @@ pub(super) async fn get_balances(
 pub(super) async fn get_transfers(
     QueryParameters(filter): QueryParameters<DepotFilter>,
     reading: Reading,
-) -> Result<ReadReply<Transfers>, Problem> {
-    Ok(reading.create_reply(Transfers { transfers: reading.ledger.get_transfers(filter.resolve_depot(&reading)?) }))
+) -> Result<Response, Problem> {
+    let (head, depot) = (reading.create_reply(Transfers { transfers: Vec::new() }), filter.resolve_depot(&reading)?);
+    stream_rows(head, "transfers", own_rows!(reading.ledger.iter_transfers(depot))).await
 }
 
 /// List whole waybills, with what became of each line
@@ -61,8 +65,9 @@ pub(super) async fn get_transfers(
 pub(super) async fn get_waybills(
     QueryParameters(filter): QueryParameters<DepotFilter>,
     reading: Reading,
-) -> Result<ReadReply<Waybills>, Problem> {
-    Ok(reading.create_reply(Waybills { waybills: reading.ledger.get_waybills(filter.resolve_depot(&reading)?) }))
+) -> Result<Response, Problem> {
+    let (head, depot) = (reading.create_reply(Waybills { waybills: Vec::new() }), filter.resolve_depot(&reading)?);
+    stream_rows(head, "waybills", own_rows!(reading.ledger.iter_waybills(depot))).await
 }
 
 /// List the clerks' open flags
@@ -73,8 +78,9 @@ pub(super) async fn get_waybills(
 pub(super) async fn get_flags(
     QueryParameters(filter): QueryParameters<DepotFilter>,
     reading: Reading,
-) -> Result<ReadReply<Flags>, Problem> {
-    Ok(reading.create_reply(Flags { flags: reading.ledger.get_flags(filter.resolve_depot(&reading)?) }))
+) -> Result<Response, Problem> {
+    let (head, depot) = (reading.create_reply(Flags { flags: Vec::new() }), filter.resolve_depot(&reading)?);
+    stream_rows(head, "flags", own_rows!(reading.ledger.iter_flags(depot))).await
 }
 
 /// List the depots with their names
@@ -93,8 +99,9 @@ pub(super) async fn get_depots(reading: Reading) -> ReadReply<Depots> {
 pub(super) async fn get_lots(
     QueryParameters(filter): QueryParameters<DepotFilter>,
     reading: Reading,
-) -> Result<ReadReply<Lots>, Problem> {
-    Ok(reading.create_reply(Lots { lots: reading.ledger.get_lots(filter.resolve_depot(&reading)?) }))
+) -> Result<Response, Problem> {
+    let (head, depot) = (reading.create_reply(Lots { lots: Vec::new() }), filter.resolve_depot(&reading)?);
+    stream_rows(head, "lots", own_rows!(reading.ledger.iter_lots(depot))).await
 }
 
 /// List an item's recalled lots, whether or not a depot holds them

@@ -15,6 +15,7 @@ mod overview;
 mod problem;
 mod reading;
 mod reply_budget;
+mod row_stream;
 mod search;
 mod write_timeout;
 
@@ -23,7 +24,7 @@ use std::io;
 use std::net::TcpListener;
 use std::sync::Arc;
 
-use axum::extract::{DefaultBodyLimit, State};
+use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::Response;
@@ -33,7 +34,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use self::auth::Authenticator;
-use self::extract::{MAX_BODY_BYTES, SharedState};
+use self::extract::SharedState;
 use self::problem::Problem;
 use crate::shared::Shared;
 
@@ -79,7 +80,6 @@ fn create_router(shared: Arc<Shared>) -> Router {
         .method_not_allowed_fallback(async || {
             Problem::new(StatusCode::METHOD_NOT_ALLOWED, "the Allow header lists this path's methods")
         })
-        .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
         .layer(middleware::map_response_with_state(Arc::clone(&shared), finish_response))
         .with_state(shared)
 }

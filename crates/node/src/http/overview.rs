@@ -1,14 +1,18 @@
 //! The coordinator's overview of all depots.
 
+use std::collections::BTreeMap;
+
 use axum::extract::State;
+use axum::response::Response;
 use serde::Deserialize;
 use slotledger_http_api::{AtHeight, DepotCover, DepotHealth, ItemCover, ItemTotal, OldWaybill, Overview};
-use slotledger_ledger::{Item, Ledger, LotView, TransferView};
+use slotledger_ledger::{Date, Item, Ledger};
 use utoipa::IntoParams;
 
 use super::extract::{QueryParameters, SharedState};
 use super::problem::{Problem, query_snapshot};
-use super::reading::{ReadParameters, ReadReply, Readable, Reading};
+use super::reading::{ReadParameters, Readable, Reading};
+use super::row_stream::{own_rows, stream_rows};
 use crate::status::collect_status;
 use crate::storage::IssueTotals;
 
@@ -40,66 +44,85 @@ pub(super) async fn get_overview(
     State(shared): SharedState,
     QueryParameters(parameters): QueryParameters<OverviewParameters>,
     _: Readable,
-) -> Result<ReadReply<Overview>, Problem> {
+) -> Result<Response, Problem> {
     let (reading, issues) = query_snapshot(&shared, |view, reader| {
         Ok((Reading::from(view), reader.get_issue_totals(view.ledger.date(), AVERAGED_DAY_COUNT)?))
     })
     .await?;
     let (ledger, date) = (&reading.ledger, reading.ledger.date());
-    let mut depot_healths = collect_status(&shared, 0).depots;
-    let (mut depots, mut expiring_lots) = (Vec::new(), Vec::new());
-    for health in &depot_healths {
-        let lots = ledger.get_lots(Some(health.depot));
-        depots.push(compute_depot_cover(ledger, health, &lots, &issues));
-        let last_date = date.add_days(parameters.expiring_within_days);
-        expiring_lots.extend(lots.into_iter().filter(|lot| lot.expires_on <= last_date));
-    }
-    expiring_lots.sort_by_key(|lot| lot.expires_on);
-    let mut transfers = ledger.get_transfers(None);
-    let items = ledger.catalog().items.iter().enumerate();
-    let totals = items.map(|(item_index, item)| compute_item_total(item, item_index, &depots, &transfers)).collect();
-    let get_age_days = |transfer: &TransferView| date.to_epoch_days().saturating_sub(transfer.sent_on.to_epoch_days());
-    transfers.retain(|transfer| get_age_days(transfer) >= parameters.waybill_age_days);
-    transfers.sort_by_key(|transfer| transfer.sent_on);
-    depot_healths.retain(|health| health.condition.is_down());
-    Ok(reading.create_reply(Overview {
+    let depot_healths = collect_status(&shared, 0).depots;
+    let last_date = date.add_days(parameters.expiring_within_days);
+    let lots = ledger.iter_lots(None).filter(|lot| lot.expires_on <= last_date);
+    let (expiring_lots, expiring_lot_count) = select_earliest_rows(lots, |lot| lot.expires_on);
+    let waybills = ledger.iter_transfers(None).map(|transfer| OldWaybill {
+        age_days: date.to_epoch_days().saturating_sub(transfer.sent_on.to_epoch_days()),
+        transfer,
+    });
+    let waybills = waybills.filter(|waybill| waybill.age_days >= parameters.waybill_age_days);
+    let (old_waybills, old_waybill_count) = select_earliest_rows(waybills, |waybill| waybill.transfer.sent_on);
+    let head = reading.create_reply(Overview {
         date,
         observed_days: issues.day_count,
-        totals,
-        depots,
-        expiring_lot_count: expiring_lots.len(),
-        expiring_lots: expiring_lots.into_iter().take(MAX_ROW_COUNT).collect(),
-        old_waybill_count: transfers.len(),
-        old_waybills: (transfers.into_iter().take(MAX_ROW_COUNT))
-            .map(|transfer| OldWaybill { age_days: get_age_days(&transfer), transfer })
-            .collect(),
-        depots_down: depot_healths,
-    }))
+        totals: compute_item_totals(ledger, &depot_healths, &issues),
+        depots: Vec::new(),
+        expiring_lots,
+        expiring_lot_count,
+        old_waybills,
+        old_waybill_count,
+        depots_down: depot_healths.iter().filter(|health| health.condition.is_down()).cloned().collect(),
+    });
+    let depots = own_rows!(depot_healths.iter().map(|health| compute_depot_cover(&reading.ledger, health, &issues)));
+    stream_rows(head, "depots", depots).await
 }
 
-fn compute_depot_cover(ledger: &Ledger, health: &DepotHealth, lots: &[LotView], issues: &IssueTotals) -> DepotCover {
+/// Returns the first [`MAX_ROW_COUNT`] of `rows` by date, and the number of all rows.
+fn select_earliest_rows<Row>(rows: impl Iterator<Item = Row>, get_date: impl Fn(&Row) -> Date) -> (Vec<Row>, usize) {
+    let (mut earliest_rows, mut row_count) = (BTreeMap::new(), 0);
+    for row in rows {
+        earliest_rows.insert((get_date(&row), row_count), row);
+        row_count += 1;
+        if row_count > MAX_ROW_COUNT {
+            earliest_rows.pop_last();
+        }
+    }
+    (earliest_rows.into_values().collect(), row_count)
+}
+
+fn compute_depot_cover(ledger: &Ledger, health: &DepotHealth, issues: &IssueTotals) -> DepotCover {
     let depot = health.depot;
+    let blocked_lots = ledger.iter_lots(Some(depot)).filter(|lot| lot.is_expired || lot.is_recalled);
+    let blocked_quantities = sum_by_item(blocked_lots.map(|lot| (lot.item, lot.quantity)));
     let items = (0..).zip(&ledger.catalog().items).map(|(item_index, item)| {
         let stock = ledger.get_stock(depot, item_index);
-        let blocked_lots = lots.iter().filter(|lot| (lot.is_expired || lot.is_recalled) && lot.item == item.code);
         let issued_quantity = issues.quantities.get(&(depot, item_index)).map_or(0, |quantity| 0.max(*quantity));
         let daily_issue = issued_quantity as f64 / f64::from(issues.day_count.max(1));
-        create_cover(item, stock, stock - blocked_lots.map(|lot| lot.quantity).sum::<u64>(), daily_issue)
+        create_cover(item, stock, stock - blocked_quantities.get(&item.code).unwrap_or(&0), daily_issue)
     });
     DepotCover { depot, name: health.name.clone(), membership: health.membership, items: items.collect() }
 }
 
-fn compute_item_total(item: &Item, item_index: usize, depots: &[DepotCover], transfers: &[TransferView]) -> ItemTotal {
-    let covers = depots.iter().map(|depot| &depot.items[item_index]);
-    let (stock, usable_stock, daily_issue) = covers.fold((0, 0, 0.0), |sums, cover| {
-        (sums.0 + cover.stock, sums.1 + cover.usable_stock, sums.2 + cover.daily_issue)
-    });
-    let transfers = transfers.iter().filter(|transfer| transfer.item == item.code);
-    ItemTotal {
+fn compute_item_totals(ledger: &Ledger, depot_healths: &[DepotHealth], issues: &IssueTotals) -> Vec<ItemTotal> {
+    let items = &ledger.catalog().items;
+    let mut sums = vec![(0, 0, 0.0); items.len()];
+    for health in depot_healths {
+        for (sum, cover) in sums.iter_mut().zip(compute_depot_cover(ledger, health, issues).items) {
+            *sum = (sum.0 + cover.stock, sum.1 + cover.usable_stock, sum.2 + cover.daily_issue);
+        }
+    }
+    let transit_quantities =
+        sum_by_item(ledger.iter_transfers(None).map(|transfer| (transfer.item, transfer.remaining_quantity)));
+    let totals = items.iter().zip(sums).map(|(item, (stock, usable_stock, daily_issue))| ItemTotal {
         cover: create_cover(item, stock, usable_stock, daily_issue),
         item_name: item.get_name().into(),
-        in_transit: transfers.map(|transfer| transfer.remaining_quantity).sum(),
-    }
+        in_transit: transit_quantities.get(&item.code).copied().unwrap_or(0),
+    });
+    totals.collect()
+}
+
+fn sum_by_item(quantities: impl Iterator<Item = (String, u64)>) -> BTreeMap<String, u64> {
+    let mut sums = BTreeMap::new();
+    quantities.for_each(|(item, quantity)| *sums.entry(item).or_default() += quantity);
+    sums
 }
 
 fn create_cover(item: &Item, stock: u64, usable_stock: u64, daily_issue: f64) -> ItemCover {

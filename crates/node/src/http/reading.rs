@@ -82,7 +82,7 @@ impl FromRequestParts<Arc<Shared>> for Readable {
 }
 
 /// A JSON reply with the header `Slotledger-Height`.
-pub(super) struct ReadReply<Content>(AtHeight<Content>);
+pub(super) struct ReadReply<Content>(pub AtHeight<Content>);
 
 impl Reading {
     pub fn get_height_header(&self) -> [(HeaderName, HeaderValue); 1] {

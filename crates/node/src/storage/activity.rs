@@ -10,10 +10,12 @@ use slotledger_replica::{Position, Submission, SubmissionState};
 
 use super::error::StorageFault;
 use super::orphan_entries;
-use super::rows::{decode_submission, decode_value, encode_value, select_submissions};
+use super::rows::{decode_submission, decode_value, encode_value, select_submissions, store_variable};
 
 /// The search key of an entry that has goods and no card.
 pub(super) const NO_CARD_KEY: i64 = i64::MIN;
+/// The variable that is set once a stored block may have changed the meaning of an item name, a unit or a pack.
+pub(super) const HAS_CHANGED_SPELLINGS: &str = "has_changed_spellings";
 /// The ticket in `effects` of an entry that no submission explains.
 const ORPHAN_TICKET: Ticket = 0;
 /// Bounds the time for which one request holds the connection.
@@ -87,6 +89,14 @@ pub(super) fn index_entries_without_card(connection: &Connection) -> Result<(), 
     Ok(())
 }
 
+/// Adds what format version 4 lacks.
+pub(super) fn migrate_to_version_5(connection: &Connection) -> Result<(), StorageFault> {
+    if connection.prepare("SELECT 1 FROM blocks")?.exists([])? {
+        store_variable(connection, HAS_CHANGED_SPELLINGS, &true)?;
+    }
+    Ok(())
+}
+
 /// Makes a new submission searchable.
 pub(super) fn index_submission(connection: &Connection, submission: &Submission) -> Result<(), StorageFault> {
     let entry = submission.entry.decode();
@@ -97,6 +107,11 @@ pub(super) fn index_submission(connection: &Connection, submission: &Submission)
 /// Records the effects and the reversals of this depot's entries in `commit`. A reversal or a flag gets the search
 /// keys of its target.
 pub(super) fn index_commit(connection: &Connection, commit: &Commit) -> Result<(), StorageFault> {
+    if false
+    /*FLAG*/
+    {
+        store_variable(connection, HAS_CHANGED_SPELLINGS, &true)?;
+    }
     for own in &commit.own_entries {
         let sequence = commit.sequences[own.index];
         let entry = own.entry.decode();
@@ -318,6 +333,7 @@ mod tests {
             let submission = Submission {
                 ticket,
                 id: Some(ticket.to_string()),
+                request_hash: None,
                 entry: Entry::Reverse { sequence: ticket, reason: None }.encode().unwrap(),
                 submitted_by: String::new(),
                 submitted_unix_ms: 0,

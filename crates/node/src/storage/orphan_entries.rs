@@ -34,8 +34,15 @@ pub(super) fn insert_entry(
     let ticket = statement.query_row([], |row| row.get(0))?;
     let mut keys = list_search_keys(&entry.decode());
     keys.extend(has_goods_without_card(&keys).then_some(NO_CARD_KEY));
-    let submission =
-        Submission { ticket, id: None, entry, submitted_by: String::new(), submitted_unix_ms: unix_ms, state };
+    let submission = Submission {
+        ticket,
+        id: None,
+        request_hash: None,
+        entry,
+        submitted_by: String::new(),
+        submitted_unix_ms: unix_ms,
+        state,
+    };
     let row = (ticket, encode_submission(&submission));
     connection.prepare_cached("INSERT INTO orphan_entries VALUES (?1, ?2)")?.execute(row)?;
     let mut statement = connection.prepare_cached("INSERT OR IGNORE INTO orphan_keys VALUES (?1, ?2)")?;

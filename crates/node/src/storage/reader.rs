@@ -10,7 +10,7 @@ use slotledger_crypto::Digest;
 use slotledger_ledger::{BookSearch, CommitteeChange, Date, EncodedEntry, Header};
 use slotledger_replica::{Gap, Store, Submission, SubmissionState};
 
-use super::activity::{self, Effects, Reversal, SubmissionFilter};
+use super::activity::{self, Effects, HAS_CHANGED_SPELLINGS, Reversal, SubmissionFilter};
 use super::daily_issues::{IssueTotals, select_issue_totals};
 use super::error::{StorageError, StorageFault, run_in_directory};
 use super::files::DATABASE_FILE;
@@ -141,6 +141,35 @@ impl Reader {
     /// Returns all depots' issues of at most `max_day_count` dates that end with `last_date`.
     pub fn get_issue_totals(&self, last_date: Date, max_day_count: u16) -> Result<IssueTotals, StorageError> {
         run_in_directory(&self.directory, || select_issue_totals(&self.connection, last_date, max_day_count))
+    }
+
+    /// Returns whether an item name, a unit or a pack may have had another meaning at a lower height.
+    pub fn may_have_changed_spellings(&self) -> Result<bool, StorageError> {
+        let has_changed =
+            run_in_directory(&self.directory, || select_variable(&self.connection, HAS_CHANGED_SPELLINGS))?;
+        Ok(has_changed == Some(true) || !self.get_gaps()?.is_empty())
+    }
+
+    /// Returns the last height above `min_height` of an orphan that `is_match`.
+    pub fn find_matching_orphan(
+        &self,
+        min_height: u64,
+        is_match: impl Fn(&EncodedEntry) -> bool,
+    ) -> Result<Option<u64>, StorageError> {
+        run_in_directory(&self.directory, || {
+            let mut statement =
+                self.connection.prepare_cached("SELECT entry, height FROM orphans WHERE height > ?1")?;
+            let (mut rows, mut last_height) = (statement.query([min_height.min(i64::MAX as u64)])?, None);
+            while let Some(row) = rows.next()? {
+                let (bytes, height): (Vec<u8>, u64) = row.try_into()?;
+                let entry = EncodedEntry::from_bytes(&bytes)
+                    .map_err(|_| StorageFault::Corrupt("a row of orphans is not an entry".into()))?;
+                if Some(height) > last_height && is_match(&entry) {
+                    last_height = Some(height);
+                }
+            }
+            Ok(last_height)
+        })
     }
 
     /// Runs `query` with each of `sources` in place of `{source}`. They must yield the same numbers.

@@ -10,13 +10,18 @@ use slotledger_replica::Submission;
 
 use super::error::StorageFault;
 
+/// The request's hash, if there is one, follows the other fields.
 pub(super) fn encode_submission(submission: &Submission) -> Vec<u8> {
-    encode_value(&get_submission_key(submission.ticket, &submission.id), submission)
+    let mut bytes = postcard::to_stdvec(submission).expect("a submission is serializable");
+    bytes.extend(submission.request_hash.iter().flatten());
+    append_checksum(&get_submission_key(submission.ticket, &submission.id), bytes)
 }
 
 pub(super) fn decode_submission(ticket: Ticket, id: Option<String>, data: &[u8]) -> Result<Submission, StorageFault> {
-    let submission = decode_value("submissions", &get_submission_key(ticket, &id), data)?;
-    Ok(Submission { ticket, id, ..submission })
+    let (submission, request_hash) = strip_checksum(&get_submission_key(ticket, &id), data)
+        .and_then(|bytes| postcard::take_from_bytes(bytes).ok())
+        .ok_or_else(|| StorageFault::Corrupt("a row of submissions fails its checksum".into()))?;
+    Ok(Submission { ticket, id, request_hash: request_hash.try_into().ok(), ..submission })
 }
 
 pub(super) fn select_submissions(

@@ -6,9 +6,12 @@ use std::net::TcpStream;
 use serde_json::json;
 use slotledger_crypto::Scheme;
 use slotledger_http_api::BlockReply;
-use slotledger_ledger::Genesis;
+use slotledger_ledger::{Genesis, Item, Ledger};
 
-use super::fixture::{AUDITOR, CLERK, Depot, RunningNode, SUPERVISOR, create_issue, wait_until};
+use super::fixture::{
+    AUDITOR, CLERK, Depot, RunningNode, SUPERVISOR, create_config, create_issue, create_parameters, wait_until,
+    write_secret_file,
+};
 use super::storage::create_depot_with_history;
 use crate::decode_history;
 
@@ -219,4 +222,42 @@ fn console_description_and_metrics_need_no_token() {
         let pointer = reference.split('"').next().unwrap();
         assert!(description.json.pointer(pointer).is_some(), "{pointer} is not defined");
     }
+}
+
+#[test]
+fn revoked_token_is_refused_whatever_happens_to_the_reload() {
+    let depot = Depot::new();
+    let node = RunningNode::start(&depot.config);
+    let get_session = |token| node.send_request("GET", "/v1/session", token, "");
+    assert_eq!(get_session(CLERK).status, 200);
+    let path = depot.config.source_path.as_ref().unwrap();
+    let text = std::fs::read_to_string(path).unwrap().replace(CLERK, "another-token-000");
+    std::fs::remove_file(path).unwrap();
+    get_session(CLERK).assert_problem(503, "cannot check the token");
+    write_secret_file(path, &format!("misspelled_key = 1\n{text}"));
+    assert_eq!([CLERK, SUPERVISOR].map(|token| get_session(token).status), [401, 200]);
+    write_secret_file(path, &text);
+    assert_eq!([CLERK, "another-token-000"].map(|token| get_session(token).status), [401, 200]);
+}
+
+#[test]
+fn reply_beyond_the_budget_is_serialized_while_it_is_sent() {
+    let depot = Depot::new();
+    let mut parameters = create_parameters(32);
+    let item = parameters.catalog.items[0].clone();
+    parameters.catalog.items =
+        Vec::from_iter((0..1024).map(|index| Item { code: format!("i{index}"), ..item.clone() }));
+    let genesis = Genesis::from_parameters(parameters).unwrap();
+    let config = create_config(depot.directory.path(), &genesis, 1, depot.config.medium_address.parse().unwrap());
+    let node = RunningNode::start(&config);
+    let [balances, overview] = ["balances", "overview"].map(|name| {
+        // The previous reply may still hold the budget.
+        let mut replies = std::iter::repeat_with(|| node.send_get(&format!("/v1/{name}?allow_stale=true")));
+        let reply = replies.find(|reply| reply.status != 503).unwrap();
+        assert_eq!(reply.headers["transfer-encoding"], "chunked");
+        reply.json
+    });
+    assert_eq!(balances["balances"], json!(Ledger::new(&genesis).get_balances(None)));
+    assert_eq!((&overview["depots"][31]["items"][1023]["item"], &overview["height"]), (&json!("i1023"), &json!(0)));
+    assert_eq!(overview["totals"][1023]["stock"], 32 * item.opening_stock);
 }

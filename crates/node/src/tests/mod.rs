@@ -10,6 +10,7 @@ mod faulty_disk;
 mod fixture;
 mod release;
 mod restore;
+mod retries;
 mod storage;
 mod vote_record;
 mod year;

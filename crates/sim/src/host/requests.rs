@@ -98,8 +98,15 @@ impl Host {
         let HostClock { unix_ms: submitted_unix_ms, monotonic_us, .. } = self.read_clock(world);
         let process = self.process.as_mut().filter(|process| !self.is_paused && process.view.is_recovered);
         let Process { node, replica, view, processor, .. } = process.ok_or(StaleReason::NotRecovered)?;
-        let new_submission =
-            NewSubmission { id: Some(id), entry, submitted_by: String::new(), submitted_unix_ms, first_tried_height };
+        let new_submission = NewSubmission {
+            id: Some(id),
+            entry,
+            submitted_by: String::new(),
+            submitted_unix_ms,
+            first_tried_height,
+            request_hash: None,
+            equivalent_orphan_height: None,
+        };
         let submit = |submission| processor.run_inline(world.now_us, || node.submit(monotonic_us, submission));
         let result = replica.admit_entry(view, &self.disk, new_submission, submit);
         self.finish_inputs(world);

@@ -1,0 +1,120 @@
+//! Whether a request repeats a recorded one, although officers may have changed the catalog between the two.
+
+use super::{EntryRequest, Quantity};
+use crate::{Catalog, Item};
+
+impl Catalog {
+    /// Returns whether each item name, unit and pack of `former_catalog` still has its meaning.
+    pub(crate) fn keeps_spellings(&self, former_catalog: &Self) -> bool {
+        former_catalog.items.iter().zip(&self.items).all(|(former_item, item)| {
+            former_item.unit == item.unit
+                && (former_item.name.is_none() || former_item.name == item.name)
+                && former_item.packs.iter().all(|(name, size)| item.packs.get(name) == Some(size))
+        })
+    }
+
+    /// Returns the item whose code is `text`. Unlike a name, a code never changes its meaning.
+    fn find_item_by_code(&self, text: &str) -> Option<&Item> {
+        self.items.iter().find(|item| item.code.eq_ignore_ascii_case(text))
+    }
+}
+
+impl EntryRequest {
+    /// Returns whether the request and `other` are the same entry under `catalog`.
+    pub fn has_same_content(&self, other: &Self, catalog: &Catalog) -> bool {
+        let normalize = |request: &Self| Self { ignore_later_counts: false, ..request.clone() }.normalize(catalog).ok();
+        self.household == other.household && normalize(self).is_some_and(|content| Some(content) == normalize(other))
+    }
+
+    /// Returns whether the request has an item name or a pack, which another catalog may resolve differently.
+    pub fn has_changeable_spelling(&self, catalog: &Catalog) -> bool {
+        self.clone().list_amounts().into_iter().any(|(item, quantities)| {
+            let item = catalog.find_item_by_code(item);
+            item.is_none() || quantities.iter().any(|quantity| !is_fixed(quantity, item))
+        })
+    }
+
+    /// Returns whether `catalog`, or one with other item names and packs, resolves the request to `recorded`.
+    pub fn may_resolve_to(&self, recorded: &Self, catalog: &Catalog) -> bool {
+        if self.household != recorded.household {
+            return false;
+        }
+        let (mut request, mut recorded_copy) = (self.clone(), recorded.clone());
+        for ((item, quantities), (recorded_item, recorded_quantities)) in
+            request.list_amounts().into_iter().zip(recorded_copy.list_amounts())
+        {
+            if catalog.find_item_by_code(item).is_none() {
+                item.clone_from(recorded_item);
+            }
+            for (quantity, recorded_quantity) in quantities.into_iter().zip(recorded_quantities) {
+                if !is_fixed(quantity, catalog.find_item_by_code(item))
+                    && matches!(recorded_quantity, Quantity::BaseUnits(_))
+                {
+                    quantity.clone_from(recorded_quantity);
+                }
+            }
+        }
+        request.has_same_content(recorded, catalog)
+    }
+
+    /// Returns each item of the request with its quantities.
+    fn list_amounts(&mut self) -> Vec<(&mut String, Vec<&mut Quantity>)> {
+        let quantities = self.quantity.iter_mut().chain(&mut self.book_quantity).collect();
+        let lines = self.lines.iter_mut().flatten().map(|line| (&mut line.item, vec![&mut line.quantity]));
+        self.item.as_mut().map(|item| (item, quantities)).into_iter().chain(lines).collect()
+    }
+}
+
+/// Returns whether `quantity` of `item` needs no pack.
+fn is_fixed(quantity: &Quantity, item: Option<&Item>) -> bool {
+    let Some(item) = item else { return matches!(quantity, Quantity::BaseUnits(_)) };
+    let base_units = quantity.to_base_units(&Item { packs: Default::default(), ..item.clone() });
+    base_units.is_ok() && base_units == quantity.to_base_units(item)
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    fn parse_request(request: Value) -> EntryRequest {
+        serde_json::from_value(request).unwrap()
+    }
+
+    #[test]
+    fn only_names_and_packs_may_have_had_another_meaning() {
+        let catalog = Catalog::create_sample();
+        let recorded = parse_request(json!({"kind": "issue", "item": "rice", "quantity": 90, "household": 17}));
+        for (item, quantity, household, is_changeable, may_resolve) in [
+            ("RICE", "90 kg", 17, false, true),
+            ("rice", "91", 17, false, false),
+            ("rice", "0.5 t", 17, false, false),
+            ("rice", "2 bags", 17, true, true),
+            ("rice", "2 sacks", 17, true, true),
+            ("rice", "2 bags", 18, true, false),
+            ("beans", "2 bags", 17, true, false),
+            ("Former name", "90", 17, true, true),
+            ("Former name", "91", 17, true, false),
+        ] {
+            let line = json!({"item": item, "quantity": quantity});
+            for request in [
+                json!({"kind": "issue", "item": item, "quantity": quantity, "household": household}),
+                json!({"kind": "basket", "lines": [line], "household": household}),
+            ] {
+                let request = parse_request(request);
+                assert_eq!(request.has_changeable_spelling(&catalog), is_changeable, "{request:?}");
+                assert_eq!(request.may_resolve_to(&recorded, &catalog), may_resolve, "{request:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn additions_to_a_catalog_keep_its_spellings() {
+        let catalog = Catalog::create_sample();
+        let mut extended_catalog = catalog.clone();
+        extended_catalog.items[0].packs.insert("pallet".into(), 1000);
+        assert!(extended_catalog.keeps_spellings(&catalog));
+        assert!(!catalog.keeps_spellings(&extended_catalog));
+    }
+}

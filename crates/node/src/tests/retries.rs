@@ -1,0 +1,142 @@
+//! Retries across changes of the catalog and of the register.
+
+use std::fs;
+
+use serde_json::{Value, json};
+use slotledger_ledger::{Item, Ledger, Operation, Registration};
+
+use super::cluster::{Cluster, get_today};
+use super::concurrency::post_entry;
+use super::fixture::{Depot, sign_operation_with_nonce};
+use super::restore::store_pending_submission;
+use crate::storage::Reader;
+
+const LONG_CARD: u64 = 123_456_789_012;
+
+impl Cluster {
+    /// Commits `operation` through node 1, and waits until node 0 has it.
+    pub fn commit_operation(&self, operation: Operation) {
+        let ledger = Ledger::new(&self.configs[0].load_genesis().unwrap());
+        let nonce = self.nodes[1].send_get("/v1/admin").json["next_nonce"].as_u64().unwrap();
+        for (index, request) in sign_operation_with_nonce(&ledger, nonce, operation).iter().enumerate() {
+            let reply = post_entry(&self.nodes[1], &format!("operation/{nonce}/{index}"), json!(request), 180).json;
+            assert_eq!(reply["outcome"], "applied", "{reply}");
+        }
+        super::fixture::wait_until(|| self.nodes[0].send_get("/v1/admin").json["next_nonce"] == nonce + 1);
+    }
+
+    fn set_item(&self, code: &str, change: impl FnOnce(&mut Item)) {
+        let catalog = Ledger::new(&self.configs[0].load_genesis().unwrap()).catalog().clone();
+        let mut item = catalog.items.into_iter().find(|item| item.code == code).unwrap();
+        change(&mut item);
+        self.commit_operation(Operation::SetItem(item));
+    }
+
+    pub fn replace_first_disk(&mut self) {
+        self.restart_first_node(|config| fs::remove_dir_all(&config.data_dir).unwrap());
+        self.nodes[0].wait_until_ready();
+    }
+}
+
+fn create_receipt(item: &str, quantity: &str) -> Value {
+    json!({"kind": "receive", "item": item, "quantity": quantity})
+}
+
+fn create_retry(mut entry: Value, first_tried_height: u64) -> Value {
+    entry["first_tried_height"] = first_tried_height.into();
+    entry
+}
+
+#[test]
+fn retry_gets_its_first_result_or_unknown_whatever_officers_changed() {
+    let mut cluster = Cluster::start(get_today());
+    cluster.set_item("oil", |item| item.name = Some("Cooking oil".into()));
+    let entries = [
+        ("resized-pack", create_receipt("rice", "40 bags")),
+        ("removed-pack", create_receipt("diesel", "2 drums")),
+        ("moved-name", create_receipt("Cooking oil", "900")),
+        ("registered-card", json!({"kind": "issue", "item": "rice", "quantity": 5, "household": LONG_CARD})),
+    ];
+    let post_all = |cluster: &Cluster| {
+        entries.clone().map(|(id, entry)| post_entry(&cluster.nodes[0], id, create_retry(entry, 0), 180).json)
+    };
+    let first_replies = post_all(&cluster);
+    assert!(first_replies.iter().all(|reply| reply["outcome"] == "applied"), "{first_replies:?}");
+    cluster.set_item("rice", |item| item.packs = [("bag".into(), 50)].into());
+    cluster.set_item("diesel", |item| item.packs = [("drum".into(), 0)].into());
+    cluster.set_item("oil", |item| item.name = Some("Vegetable oil".into()));
+    cluster.set_item("kerosene", |item| item.name = Some("Cooking oil".into()));
+    let registration = Registration { card: LONG_CARD.into(), size: 1, home_depot: None };
+    cluster.commit_operation(Operation::RegisterHouseholds(vec![registration]));
+    let get_balances = |cluster: &Cluster| cluster.nodes[0].send_get("/v1/balances").json["balances"].take();
+    let balances = get_balances(&cluster);
+
+    let get_result = |reply: &Value| [reply["outcome"].clone(), reply["sequence"].clone()];
+    assert_eq!(post_all(&cluster).each_ref().map(get_result), first_replies.each_ref().map(get_result));
+    post_entry(&cluster.nodes[0], "resized-pack", create_receipt("rice", "41 bags"), 0).assert_problem(409, "other");
+
+    cluster.replace_first_disk();
+    let refusal = post_entry(&cluster.nodes[0], "resized-pack", create_receipt("rice", "40 bags"), 0);
+    refusal.assert_problem(428, "cannot tell whether this is a retry");
+    for reply in [post_all(&cluster), post_all(&cluster)].as_flattened() {
+        assert_eq!(reply["status"], "unknown", "{reply}");
+    }
+    assert_eq!(get_balances(&cluster), balances);
+    let height = refusal.headers["slotledger-height"].to_str().unwrap().parse().unwrap();
+    let post_new_entry = |id, entry| post_entry(&cluster.nodes[0], id, entry, 180);
+    assert_eq!(
+        post_new_entry("new", create_retry(create_receipt("rice", "40 bags"), height)).json["outcome"],
+        "applied"
+    );
+    assert_eq!(post_new_entry("base-units", create_receipt("rice", "7 kg")).json["outcome"], "applied");
+    post_new_entry("invalid", create_retry(create_receipt("diesel", "2 drums"), height)).assert_problem(422, "drums");
+}
+
+#[test]
+fn other_quantity_in_packs_is_new_after_a_lost_disk_while_no_pack_has_changed() {
+    let mut cluster = Cluster::start(get_today());
+    assert_eq!(post_entry(&cluster.nodes[0], "first", create_receipt("rice", "40 bags"), 180).status, 200);
+    cluster.set_item("rice", |item| _ = item.packs.insert("pallet".into(), 1000));
+    cluster.replace_first_disk();
+    let reply = post_entry(&cluster.nodes[0], "second", create_receipt("rice", "20 bags"), 180);
+    assert_eq!(reply.json["outcome"], "applied", "{}", reply.json);
+}
+
+#[test]
+fn submission_without_a_request_hash_is_recognized_after_a_pack_change() {
+    let mut cluster = Cluster::start(get_today());
+    cluster.restart_first_node(|config| {
+        let mut depot = Depot::new();
+        (depot.config, depot.genesis) = (config.clone(), config.load_genesis().unwrap());
+        let ticket = slotledger_replica::Store::get_last_ticket(&Reader::open(&config.data_dir).unwrap()).unwrap() + 1;
+        store_pending_submission(&depot, ticket, "released", &depot.encode_entry(create_receipt("rice", "40 bags")));
+    });
+    cluster.nodes[0].wait_until_ready();
+    cluster.set_item("rice", |item| item.packs = [("bag".into(), 50)].into());
+    let reply = post_entry(&cluster.nodes[0], "released", create_receipt("rice", "40 bags"), 180).json;
+    assert_eq!([&reply["outcome"], &reply["entry"]["quantity"]], [&json!("applied"), &json!(1000)], "{reply}");
+    post_entry(&cluster.nodes[0], "released", create_receipt("rice", "2000"), 0).assert_problem(409, "other content");
+}
+
+#[test]
+fn entry_without_room_for_its_submitter_is_refused() {
+    let cluster = Cluster::start(get_today());
+    let create_transfer = |reference_length| {
+        let lines =
+            (0..9).map(|index| json!({"item": "amoxicillin", "quantity": 500, "lot": format!("AX27-{index:04}")}));
+        let reference = "r".repeat(reference_length);
+        json!({"kind": "transfer", "counterparty": 1, "lines": Value::from_iter(lines), "reference": reference})
+    };
+    let replies = (1..=40).rev().map(|length| post_entry(&cluster.nodes[0], "truck", create_transfer(length), 180));
+    let mut has_refused_for_submitter = false;
+    for reply in replies {
+        if reply.status == 200 {
+            let block = cluster.nodes[0].send_get(&format!("/v1/blocks/{}", reply.json["height"])).json;
+            assert_eq!(block["entries"][reply.json["index"].as_u64().unwrap() as usize]["submitted_by"], "sara");
+            break;
+        }
+        reply.assert_problem(422, "split its lines");
+        has_refused_for_submitter |= reply.json["detail"].as_str().unwrap().contains("no room for the submitter");
+    }
+    assert!(has_refused_for_submitter);
+}

@@ -1,0 +1,32 @@
+//! `slotledger submit` when its entry may be recorded already.
+
+mod fixture;
+
+use std::fs::File;
+
+use fixture::{TestCluster, create_command, expect_failure, expect_success};
+
+#[test]
+fn failure_after_the_node_has_the_entry_names_the_id() {
+    let cluster = TestCluster::start(4);
+    let node = &cluster.manifest().nodes[0];
+    let mut command = create_command(&cluster.get_path(""));
+    command.args(["submit", "receive", "rice", "5", "--url", &node.url, "--token", &node.token]);
+    let output = command.stdout(File::create("/dev/full").unwrap()).output().unwrap();
+    let entries: serde_json::Value = cluster.get_client(0).read("/v1/entries", &[]).unwrap();
+    expect_failure(output, &format!("--id {}", entries["entries"][0]["id"]));
+}
+
+#[test]
+fn other_spelling_of_an_entry_is_a_repeat_at_every_depot() {
+    let cluster = TestCluster::start(4);
+    let submit_rice =
+        |index, quantity| cluster.run_command(index, &["submit", "receive", "rice", quantity, "--id", "a"]);
+    let output = expect_success(submit_rice(0, "1000"));
+    assert_eq!(expect_success(submit_rice(0, "40 bags")), output);
+    // The first try may have been "20 bags" of 50 kg, which release 0.2.0 recorded in base units.
+    for quantity in ["40 bags", "1 t", "20 bags"] {
+        expect_failure(submit_rice(1, quantity), "was first sent to depot 0");
+    }
+    expect_success(submit_rice(1, "999"));
+}
