@@ -16,6 +16,8 @@ use crate::metrics::Metrics;
 use crate::storage::{Checkpoints, Reader, StorageError};
 use crate::write_queue::WriteQueue;
 
+const LINK_KEY_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+
 /// The state that the threads share.
 pub(crate) struct Shared {
     pub config: Config,
@@ -50,8 +52,25 @@ impl Shared {
         }
     }
 
-    /// Calls [`Replica::review_state`] whenever it is due. Returns only on a failure.
+    /// Keeps the replica and the view up to date with the core. Returns only on a failure.
     pub async fn run_reviews(&self) -> Result<Infallible, StorageError> {
+        tokio::select! {
+            result = self.run_state_reviews() => result,
+            never = self.follow_link_key() => Ok(never),
+        }
+    }
+
+    async fn follow_link_key(&self) -> Infallible {
+        loop {
+            let is_missing = self.driver.get_status().is_some_and(|(status, _)| status.is_link_key_missing);
+            self.view
+                .send_if_modified(|view| std::mem::replace(&mut view.is_link_key_missing, is_missing) != is_missing);
+            tokio::time::sleep(LINK_KEY_CHECK_INTERVAL).await;
+        }
+    }
+
+    /// Calls [`Replica::review_state`] whenever it is due.
+    async fn run_state_reviews(&self) -> Result<Infallible, StorageError> {
         let mut views = self.view.subscribe();
         loop {
             let was_recovered = views.borrow().is_recovered;

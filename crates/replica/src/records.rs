@@ -30,6 +30,14 @@ pub struct Submission {
     pub state: SubmissionState,
 }
 
+impl Submission {
+    /// Returns the entry's index among all entries of this depot, if it is committed.
+    pub fn get_sequence(&self) -> Option<u64> {
+        let SubmissionState::Committed(position, _) = &self.state else { return None };
+        Some(position.sequence)
+    }
+}
+
 /// The progress of a submission.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum SubmissionState {

@@ -29,6 +29,9 @@ pub enum StaleReason {
     /// The depot was removed or suspended, has another key, or is not added yet.
     #[error("this node's key is not in the committee at its height")]
     NotAMember,
+    /// The depot missed a rotation, which may have evicted it.
+    #[error("the other depots use a link key that this node lacks, so it receives no blocks")]
+    LinkKeyMissing,
     /// The node has not passed its recovery point.
     #[error("the node has not caught up since it started")]
     NotRecovered,
@@ -47,6 +50,8 @@ pub struct View {
     pub last_ticket: Ticket,
     /// Whether another process with this depot's key has booted since the recovery point.
     pub is_superseded: bool,
+    /// Whether the core lacks the link key that the other depots use. Unlike the other fields, it is not on disk.
+    pub is_link_key_missing: bool,
     pub(crate) depot: NodeIndex,
     public_key: PublicKey,
     diverged_height: Option<u64>,
@@ -66,6 +71,7 @@ impl View {
             is_recovered: false,
             last_ticket: store.get_last_ticket()?,
             is_superseded: false,
+            is_link_key_missing: false,
             depot,
             public_key,
             diverged_height: None,
@@ -105,8 +111,10 @@ impl View {
             || committee.public_keys()[usize::from(self.depot)] != self.public_key
         {
             Some(StaleReason::NotAMember)
+        } else if !self.is_recovered {
+            Some(StaleReason::NotRecovered)
         } else {
-            (!self.is_recovered).then_some(StaleReason::NotRecovered)
+            self.is_link_key_missing.then_some(StaleReason::LinkKeyMissing)
         }
     }
 }

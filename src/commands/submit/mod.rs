@@ -81,6 +81,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             Some(sequence) => bail!("entry {id:?} was applied, but entry {sequence} reversed it"),
             None => bail!("entry {id:?} was applied, but officers undid it"),
         },
+        (EntryStatus::Committed, ..) if reply.stale => {
+            bail!("entry {id:?} was applied, but the node lacks later blocks and cannot tell whether it was reversed")
+        }
         _ => Ok(()),
     }
 }

@@ -101,6 +101,11 @@ impl Ledger {
         self.state.scan(ids).map(describe_flag)
     }
 
+    /// Returns whether the state still records how to undo `depot`'s entry `sequence`, or what reversed it.
+    pub fn has_undo_record(&self, depot: NodeIndex, sequence: u64) -> bool {
+        self.state.get::<UndoRecord>((depot, sequence)).is_some()
+    }
+
     /// Returns the entry that reversed `depot`'s entry `sequence`, while that is among the depot's last 2,000 or so.
     pub fn get_reversing_sequence(&self, depot: NodeIndex, sequence: u64) -> Option<u64> {
         let UndoRecord::Reversed { reversed_by } = self.state.get((depot, sequence))? else { return None };

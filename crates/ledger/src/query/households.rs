@@ -79,6 +79,13 @@ impl Ledger {
         self.create_executor().get_card(number)
     }
 
+    /// Returns the card that replaces `card`, and the depot that replaced it.
+    pub fn get_replacement(&self, card: Card) -> Option<(Card, NodeIndex)> {
+        let record = self.state.get(self.create_executor().find_card_id(card)?)?;
+        let CardRecord::Replaced { new_card, depot, .. } = record else { return None };
+        Some((self.get_card(new_card), depot))
+    }
+
     /// Returns the status and the allowances of `card`.
     pub fn get_household(&self, card: impl Into<Card>) -> HouseholdView {
         let (card, executor) = (card.into(), self.create_executor());

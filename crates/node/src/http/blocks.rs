@@ -8,12 +8,11 @@ use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use slotledger_http_api::{AtHeight, BlockEntry, BlockReply, CommitteeChangeReply, CommitteeChanges, Verdict};
 use slotledger_ledger::CommitProof;
-use slotledger_replica::Gap;
 use utoipa::IntoParams;
 
 use super::extract::{PathParameter, QueryParameters, SharedState};
 use super::problem::{Problem, query_storage};
-use super::reading::{ReadParameters, Reading};
+use super::reading::{ReadParameters, Reading, describe_gap};
 use super::row_stream::stream_rows;
 
 const MAX_HISTORY_BLOCKS: u64 = 10_000;
@@ -63,14 +62,8 @@ pub(super) async fn get_block(
 
 /// Refuses a `height` that the node skipped by installing a checkpoint.
 fn check_gaps(reading: &Reading, height: u64) -> Result<(), Problem> {
-    let Some(&Gap { first_height, last_height, .. }) = reading.gaps.iter().find(|gap| gap.contains(height)) else {
-        return Ok(());
-    };
-    let detail = format!(
-        "this node caught up from a checkpoint and lacks blocks {first_height} to {last_height}; ask another node, or \
-         fill the gap from an archive with `slotledger restore`"
-    );
-    Err(Problem::new(StatusCode::GONE, detail))
+    let gap = reading.gaps.iter().find(|gap| gap.contains(height));
+    gap.map_or(Ok(()), |gap| Err(Problem::new(StatusCode::GONE, describe_gap(gap))))
 }
 
 #[derive(Deserialize, IntoParams)]

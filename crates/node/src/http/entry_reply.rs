@@ -2,11 +2,11 @@
 
 use slotledger_crypto::NodeIndex;
 use slotledger_http_api::{EntryMovement, EntryReply, EntryStatus, ReversedBy, Verdict};
-use slotledger_ledger::{EntryRequest, Ledger, Movement};
+use slotledger_ledger::{EntryKind, EntryRequest, Ledger, Movement};
 use slotledger_replica::{Submission, SubmissionState};
 
 use super::reading::Reading;
-use crate::storage::{Reader, StorageError};
+use crate::storage::{Reader, StorageError, SubmissionFilter};
 
 /// Returns the reply for a pending `entry` that has neither a ticket nor a time.
 pub(super) fn create_reply(id: String, entry: EntryRequest, submitted_by: String, reading: &Reading) -> EntryReply {
@@ -38,6 +38,7 @@ pub(super) fn describe_submission(
 ) -> Result<EntryReply, StorageError> {
     let ledger = &reading.ledger;
     let entry = ledger.describe_entry(&submission.entry);
+    let effects = reader.get_effects(&submission)?;
     let submitted_by = match submission.id {
         Some(_) => submission.submitted_by,
         None => ledger.get_submitter(depot, &submission.entry).unwrap_or_default(),
@@ -52,14 +53,20 @@ pub(super) fn describe_submission(
             (reply.status, reply.verdict) = (EntryStatus::Committed, Verdict::new(&outcome, ledger.catalog()));
             (reply.height, reply.index) = (Some(position.height), Some(position.index as u64));
             reply.sequence = Some(position.sequence);
-            if let Some(effects) = reader.get_effects(position.sequence)? {
+            if let Some(effects) = effects {
                 let movements = effects.movements.into_iter().map(|movement| describe_movement(movement, ledger));
                 (reply.date, reply.movements) = (Some(effects.date), Some(movements.collect()));
             }
             reply.reversed_by = find_reversal(reader, ledger, depot, position.sequence)?;
-            if outcome.is_applied() && is_withdrawn_replacement(ledger, &reply.entry) {
+            if outcome.is_applied() && is_withdrawn_replacement(reader, ledger, depot, &reply)? {
                 reply.reversed_by.get_or_insert(ReversedBy { sequence: None, height: None, reason_code: None });
             }
+            // Only the state's bounded log can show that no reversal is in a later gap.
+            reply.stale |= outcome.is_applied()
+                && reply.reversed_by.is_none()
+                && !matches!(reply.entry.kind, EntryKind::Reverse | EntryKind::Admin)
+                && reading.find_gap_with_own_entries().is_some_and(|gap| gap.last_height > position.height)
+                && !ledger.has_undo_record(depot, position.sequence);
         }
         SubmissionState::Unknown => reply.status = EntryStatus::Unknown,
         SubmissionState::Pending => {}
@@ -88,10 +95,31 @@ fn find_reversal(
     })
 }
 
-/// Returns whether `entry` replaced a card, and that replacement no longer stands.
-fn is_withdrawn_replacement(ledger: &Ledger, entry: &EntryRequest) -> bool {
-    let cards = entry.household.zip(entry.new_card);
-    cards.is_some_and(|(old_card, new_card)| ledger.get_household(old_card).replaced_by != Some(new_card))
+/// Returns whether the applied entry of `reply` replaced a card, and that replacement no longer stands.
+fn is_withdrawn_replacement(
+    reader: &Reader,
+    ledger: &Ledger,
+    depot: NodeIndex,
+    reply: &EntryReply,
+) -> Result<bool, StorageError> {
+    let Some((old_card, new_card)) = reply.entry.household.zip(reply.entry.new_card) else { return Ok(false) };
+    if ledger.get_replacement(old_card) != Some((new_card, depot)) {
+        return Ok(true);
+    }
+    // A card is replaced again only after its earlier replacement was undone.
+    let is_later_replacement = |submission: Submission| {
+        let entry = ledger.describe_entry(&submission.entry);
+        matches!(&submission.state, SubmissionState::Committed(_, outcome) if outcome.is_applied())
+            && submission.get_sequence() > reply.sequence
+            && (entry.household, entry.new_card) == (Some(old_card), Some(new_card))
+    };
+    for is_without_id in [false, true] {
+        let filter = SubmissionFilter { is_without_id, ..SubmissionFilter::for_card(ledger, old_card) };
+        if reader.search_submissions(&filter)?.into_iter().any(is_later_replacement) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 fn describe_movement(movement: Movement, ledger: &Ledger) -> EntryMovement {

@@ -36,6 +36,8 @@ use utoipa_axum::routes;
 use self::auth::Authenticator;
 use self::extract::SharedState;
 use self::problem::Problem;
+#[cfg(test)]
+pub(crate) use self::search::search_entries;
 use crate::shared::Shared;
 
 const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; frame-ancestors 'none'; base-uri 'none'; form-action 'none'";

@@ -15,7 +15,7 @@ pub(super) const PROBLEM_MEDIA_TYPE: &str = "application/problem+json";
 
 /// An error reply.
 #[derive(Debug)]
-pub(super) struct Problem {
+pub(crate) struct Problem {
     pub document: ProblemDocument,
     retry_after_s: Option<u32>,
     height: Option<u64>,
@@ -86,7 +86,7 @@ impl IntoResponse for Problem {
 
 /// Why a query gave no result.
 #[derive(Debug)]
-pub(super) enum QueryError {
+pub(crate) enum QueryError {
     Refused(Problem),
     Storage(StorageError),
 }

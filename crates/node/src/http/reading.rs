@@ -11,7 +11,7 @@ use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
 use slotledger_http_api::AtHeight;
 use slotledger_ledger::Ledger;
-use slotledger_replica::{Gap, View};
+use slotledger_replica::{Gap, StaleReason, View};
 use utoipa::IntoParams;
 
 use super::extract::QueryParameters;
@@ -69,6 +69,9 @@ impl FromRequestParts<Arc<Shared>> for Readable {
         if !allow_stale && !views.borrow().is_recovered {
             return Err(Problem::not_recovered(shared));
         }
+        if !allow_stale && views.borrow().get_stale_reason() == Some(StaleReason::LinkKeyMissing) {
+            return Err(Problem::unavailable(StaleReason::LinkKeyMissing));
+        }
         let _ =
             tokio::time::timeout(MIN_HEIGHT_TIMEOUT, views.wait_for(|view| view.ledger.height() >= min_height)).await;
         let height = views.borrow().ledger.height();
@@ -84,7 +87,19 @@ impl FromRequestParts<Arc<Shared>> for Readable {
 /// A JSON reply with the header `Slotledger-Height`.
 pub(super) struct ReadReply<Content>(pub AtHeight<Content>);
 
+pub(super) fn describe_gap(Gap { first_height, last_height, .. }: &Gap) -> String {
+    format!(
+        "this node caught up from a checkpoint and lacks blocks {first_height} to {last_height}; ask another node, or \
+         fill the gap from an archive with `slotledger restore`"
+    )
+}
+
 impl Reading {
+    /// Returns the last gap that may have entries of this depot.
+    pub fn find_gap_with_own_entries(&self) -> Option<&Gap> {
+        self.gaps.iter().rfind(|gap| gap.has_own_entries)
+    }
+
     pub fn get_height_header(&self) -> [(HeaderName, HeaderValue); 1] {
         [(HEIGHT_HEADER, self.ledger.height().into())]
     }

@@ -4,13 +4,13 @@ use rusqlite::{Connection, OptionalExtension, named_params};
 use serde::{Deserialize, Serialize};
 use slotledger_core_api::{Commit, Ticket};
 use slotledger_ledger::{
-    Beneficiary, BookSearch, Card, Date, Entry, FlagTarget, ItemIndex, Line, Movement, Outcome, ReasonCode,
+    Beneficiary, BookSearch, Card, Date, Entry, FlagTarget, ItemIndex, Ledger, Line, Movement, Outcome, ReasonCode,
 };
 use slotledger_replica::{Position, Submission, SubmissionState};
 
 use super::error::StorageFault;
-use super::orphan_entries;
 use super::rows::{decode_submission, decode_value, encode_value, select_submissions, store_variable};
+use super::{daily_issues, orphan_entries};
 
 /// The search key of an entry that has goods and no card.
 pub(super) const NO_CARD_KEY: i64 = i64::MIN;
@@ -54,6 +54,29 @@ pub(crate) struct SubmissionFilter {
     pub limit: u32,
 }
 
+impl SubmissionFilter {
+    /// Returns the filter for every submission that names `card`.
+    pub fn for_card(ledger: &Ledger, card: Card) -> Self {
+        Self {
+            is_without_id: false,
+            is_pending_only: false,
+            card: Some(Self::list_card_forms(ledger, card)),
+            is_without_card: false,
+            item: None,
+            sequence: None,
+            id_prefix: None,
+            reversed_after_height: None,
+            before_ticket: Ticket::MAX,
+            limit: u32::MAX,
+        }
+    }
+
+    /// Returns the value of the field `card`.
+    pub fn list_card_forms(ledger: &Ledger, card: Card) -> [Card; 2] {
+        [card, ledger.find_card(card).map_or(card, Card::Number)]
+    }
+}
+
 /// Creates the tables, and fills them from the submissions that the database has.
 pub(super) fn create_tables(connection: &Connection) -> Result<(), StorageFault> {
     connection.execute_batch(include_str!("activity.sql"))?;
@@ -84,28 +107,36 @@ pub(super) fn index_entries_without_card(connection: &Connection) -> Result<(), 
     let mut rows = statement.query([])?;
     while let Some(row) = rows.next()? {
         let submission = decode_submission(row.get(0)?, row.get(1)?, &row.get::<_, Vec<u8>>(2)?)?;
-        insert_no_card_key(connection, &submission.entry.decode(), submission.ticket)?;
+        if has_goods_without_card(&list_search_keys(&submission.entry.decode())) {
+            insert_keys(connection, vec![NO_CARD_KEY], submission.ticket)?;
+        }
     }
     Ok(())
 }
 
 /// Adds what format version 4 lacks.
 pub(super) fn migrate_to_version_5(connection: &Connection) -> Result<(), StorageFault> {
+    connection.execute_batch(include_str!("activity_version_5.sql"))?;
     if connection.prepare("SELECT 1 FROM blocks")?.exists([])? {
         store_variable(connection, HAS_CHANGED_SPELLINGS, &true)?;
+    }
+    daily_issues::migrate_to_version_5(connection)?;
+    orphan_entries::index_sequences(connection)?;
+    let mut statement = connection.prepare("SELECT ticket, id, data FROM submissions")?;
+    let mut rows = statement.query([])?;
+    while let Some(row) = rows.next()? {
+        let submission = decode_submission(row.get(0)?, row.get(1)?, &row.get::<_, Vec<u8>>(2)?)?;
+        insert_keys(connection, list_target_keys(connection, &submission.entry.decode())?, submission.ticket)?;
     }
     Ok(())
 }
 
 /// Makes a new submission searchable.
 pub(super) fn index_submission(connection: &Connection, submission: &Submission) -> Result<(), StorageFault> {
-    let entry = submission.entry.decode();
-    insert_no_card_key(connection, &entry, submission.ticket)?;
-    insert_search_keys(connection, &entry, submission.ticket)
+    insert_keys(connection, list_all_keys(connection, &submission.entry.decode())?, submission.ticket)
 }
 
-/// Records the effects and the reversals of this depot's entries in `commit`. A reversal or a flag gets the search
-/// keys of its target.
+/// Records the effects and the reversals of this depot's entries in `commit`.
 pub(super) fn index_commit(connection: &Connection, commit: &Commit) -> Result<(), StorageFault> {
     if false
     /*FLAG*/
@@ -120,18 +151,15 @@ pub(super) fn index_commit(connection: &Connection, commit: &Commit) -> Result<(
         let effects = Effects { date: commit.date, movements: movements.cloned().collect() };
         if let Some(ticket) = own.ticket {
             insert_effects(connection, sequence, ticket, Some(effects))?;
-            if let Entry::Reverse { sequence: target, .. } | Entry::Flag(FlagTarget::Entry(target)) = entry {
-                let condition = "ticket = (SELECT ticket FROM effects WHERE sequence = ?1)";
-                for target in select_submissions(connection, condition, [target.min(i64::MAX as u64)])? {
-                    insert_search_keys(connection, &target.entry.decode(), ticket)?;
-                }
-            }
+            // The target may have committed after the submission.
+            insert_keys(connection, list_target_keys(connection, &entry)?, ticket)?;
         } else if !entry.is_system() {
             insert_effects(connection, sequence, ORPHAN_TICKET, Some(effects))?;
             let position = Position { height: commit.header.height, index: own.index, sequence };
             let state = SubmissionState::Committed(position, commit.outcomes[own.index].clone());
             let unix_ms = u64::from(commit.date.to_epoch_days()) * 86_400_000;
-            orphan_entries::insert_entry(connection, own.entry.clone(), state, unix_ms)?;
+            let ticket = orphan_entries::insert_entry(connection, own.entry.clone(), state, unix_ms)?;
+            orphan_entries::index_sequence(connection, ticket, sequence, &entry)?;
         }
     }
     Ok(())
@@ -160,7 +188,16 @@ pub(super) fn run_book_search(
     Ok(())
 }
 
-pub(super) fn select_effects(connection: &Connection, sequence: u64) -> Result<Option<Effects>, StorageFault> {
+/// Returns the effects of `submission`, unless it is not committed or format version 1 stored it.
+pub(super) fn select_effects(
+    connection: &Connection,
+    submission: &Submission,
+) -> Result<Option<Effects>, StorageFault> {
+    let Some(sequence) = submission.get_sequence() else { return Ok(None) };
+    let mut statement = connection.prepare_cached("SELECT 1 FROM effects WHERE sequence = ?1 AND ticket = ?2")?;
+    if submission.id.is_some() && !statement.exists((sequence, submission.ticket))? {
+        return Err(StorageFault::Corrupt(format!("submission {} has no row in effects", submission.ticket)));
+    }
     select_by_sequence(connection, "effects", sequence)
 }
 
@@ -173,9 +210,40 @@ pub(super) fn search_submissions(
     connection: &Connection,
     filter: &SubmissionFilter,
 ) -> Result<Vec<Submission>, StorageFault> {
-    if filter.is_without_id {
-        return orphan_entries::search_entries(connection, filter);
+    let search = if filter.is_without_id { orphan_entries::search_entries } else { select_matching_submissions };
+    let submissions = search(connection, filter)?;
+    // The indexes have no checksums, and the submissions do.
+    for submission in &submissions {
+        if !is_match(connection, submission, filter)? {
+            return Err(StorageFault::Corrupt(format!(
+                "submission {} differs from its search index",
+                submission.ticket
+            )));
+        }
     }
+    Ok(submissions)
+}
+
+/// Returns whether `submission` meets the conditions of `filter` that a search takes from an index.
+fn is_match(connection: &Connection, submission: &Submission, filter: &SubmissionFilter) -> Result<bool, StorageFault> {
+    let keys = list_all_keys(connection, &submission.entry.decode())?;
+    let sequence = submission.get_sequence();
+    let is_reversed_after = |height| {
+        let reversal = sequence.map(|sequence| select_reversal(connection, sequence)).transpose()?.flatten();
+        Ok::<_, StorageFault>(reversal.is_some_and(|reversal| reversal.height > height))
+    };
+    Ok(filter.card.is_none_or(|cards| cards.iter().any(|&card| keys.contains(&get_card_key(card))))
+        && filter.item.is_none_or(|item| keys.contains(&get_item_key(item)))
+        && (!filter.is_without_card || keys.contains(&NO_CARD_KEY))
+        && (!filter.is_pending_only || matches!(submission.state, SubmissionState::Pending))
+        && (filter.sequence.is_none() || filter.sequence == sequence)
+        && filter.reversed_after_height.map_or(Ok(true), is_reversed_after)?)
+}
+
+fn select_matching_submissions(
+    connection: &Connection,
+    filter: &SubmissionFilter,
+) -> Result<Vec<Submission>, StorageFault> {
     // The most selective condition yields the candidates through its index. Every condition then checks them.
     let candidates = match filter {
         SubmissionFilter { sequence: Some(_), .. } => "effects WHERE sequence = :sequence",
@@ -198,7 +266,7 @@ pub(super) fn search_submissions(
              SELECT ticket FROM (SELECT ticket FROM {candidates}) AS candidate CROSS JOIN submissions USING (ticket)
              WHERE candidate.ticket < :before AND +id NOT NULL
                  AND (is_pending OR NOT :is_pending_only)
-                 AND (:prefix IS NULL OR substr(id, 1, length(:prefix)) = :prefix)
+                 AND (:prefix IS NULL OR +id >= :prefix AND +id < :prefix || x'ff')
                  AND (:card IS NULL OR EXISTS (
                      SELECT 1 FROM search_keys WHERE key IN (:card, :card_index) AND ticket = candidate.ticket))
                  AND (:item IS NULL OR EXISTS (SELECT 1 FROM search_keys WHERE key = :item AND ticket = candidate.ticket))
@@ -265,18 +333,30 @@ pub(super) fn has_goods_without_card(search_keys: &[i64]) -> bool {
     search_keys.iter().max().is_some_and(|&key| key < 0)
 }
 
-fn insert_search_keys(connection: &Connection, entry: &Entry, ticket: Ticket) -> Result<(), StorageFault> {
-    let mut statement = connection.prepare_cached("INSERT OR IGNORE INTO search_keys VALUES (?1, ?2)")?;
-    Ok(list_search_keys(entry).into_iter().try_for_each(|key| statement.execute((key, ticket)).map(drop))?)
+/// Returns the search keys of the entry that `entry` reverses or flags, if this node has it.
+pub(super) fn list_target_keys(connection: &Connection, entry: &Entry) -> Result<Vec<i64>, StorageFault> {
+    let (Entry::Reverse { sequence, .. } | Entry::Flag(FlagTarget::Entry(sequence))) = *entry else {
+        return Ok(Vec::new());
+    };
+    let sequence = sequence.min(i64::MAX as u64);
+    let condition = "ticket = (SELECT ticket FROM effects WHERE sequence = ?1)";
+    let target = match select_submissions(connection, condition, [sequence])?.pop() {
+        None => orphan_entries::select_entry(connection, sequence)?,
+        submission => submission,
+    };
+    Ok(target.map_or_else(Vec::new, |target| list_search_keys(&target.entry.decode())))
 }
 
-fn insert_no_card_key(connection: &Connection, entry: &Entry, ticket: Ticket) -> Result<(), StorageFault> {
-    if has_goods_without_card(&list_search_keys(entry)) {
-        connection
-            .prepare_cached("INSERT OR IGNORE INTO search_keys VALUES (?1, ?2)")?
-            .execute((NO_CARD_KEY, ticket))?;
-    }
-    Ok(())
+fn list_all_keys(connection: &Connection, entry: &Entry) -> Result<Vec<i64>, StorageFault> {
+    let mut keys = list_search_keys(entry);
+    keys.extend(has_goods_without_card(&keys).then_some(NO_CARD_KEY));
+    keys.extend(list_target_keys(connection, entry)?);
+    Ok(keys)
+}
+
+fn insert_keys(connection: &Connection, keys: Vec<i64>, ticket: Ticket) -> Result<(), StorageFault> {
+    let mut statement = connection.prepare_cached("INSERT OR IGNORE INTO search_keys VALUES (?1, ?2)")?;
+    Ok(keys.into_iter().try_for_each(|key| statement.execute((key, ticket)).map(drop))?)
 }
 
 fn insert_effects(

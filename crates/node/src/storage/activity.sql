@@ -11,7 +11,7 @@ CREATE TABLE effects (sequence INTEGER PRIMARY KEY, ticket INTEGER NOT NULL, dat
 CREATE TABLE reversals (sequence INTEGER PRIMARY KEY, height INTEGER NOT NULL, data BLOB NOT NULL) STRICT;
 CREATE INDEX reversals_by_height ON reversals (height);
 
--- The net quantity of each item that a depot issued on a date, since the last gap.
+-- The net quantity of each item that a depot handed over on a date, as booked since the last gap.
 CREATE TABLE daily_issues (
     date INTEGER,
     depot INTEGER,

@@ -1,11 +1,13 @@
 //! This depot's committed entries that no submission explains, for search. `version_4.sql` has the tables.
 
-use rusqlite::{Connection, named_params};
-use slotledger_ledger::EncodedEntry;
+use rusqlite::{Connection, Row, named_params};
+use slotledger_core_api::Ticket;
+use slotledger_ledger::{EncodedEntry, Entry};
 use slotledger_replica::{Submission, SubmissionState};
 
 use super::activity::{
     NO_CARD_KEY, SubmissionFilter, get_card_key, get_item_key, has_goods_without_card, list_search_keys,
+    list_target_keys,
 };
 use super::error::StorageFault;
 use super::rows::{decode_submission, encode_submission};
@@ -23,13 +25,13 @@ pub(super) fn create_tables(connection: &Connection, unix_ms: u64) -> Result<(),
     Ok(())
 }
 
-/// `unix_ms` stands for the time of submission, which is lost.
+/// `unix_ms` stands for the time of submission, which is lost. Returns the ticket in `orphan_entries`.
 pub(super) fn insert_entry(
     connection: &Connection,
     entry: EncodedEntry,
     state: SubmissionState,
     unix_ms: u64,
-) -> Result<(), StorageFault> {
+) -> Result<Ticket, StorageFault> {
     let mut statement = connection.prepare_cached("SELECT coalesce(max(ticket), 0) + 1 FROM orphan_entries")?;
     let ticket = statement.query_row([], |row| row.get(0))?;
     let mut keys = list_search_keys(&entry.decode());
@@ -45,6 +47,46 @@ pub(super) fn insert_entry(
     };
     let row = (ticket, encode_submission(&submission));
     connection.prepare_cached("INSERT INTO orphan_entries VALUES (?1, ?2)")?.execute(row)?;
+    insert_keys(connection, keys, ticket).map(|()| ticket)
+}
+
+/// Makes the `entry` with `ticket` searchable by its `sequence`, and by the keys of the entry that it reverses or flags.
+pub(super) fn index_sequence(
+    connection: &Connection,
+    ticket: Ticket,
+    sequence: u64,
+    entry: &Entry,
+) -> Result<(), StorageFault> {
+    connection.prepare_cached("REPLACE INTO orphan_sequences VALUES (?1, ?2)")?.execute((sequence, ticket))?;
+    insert_keys(connection, list_target_keys(connection, entry)?, ticket)
+}
+
+/// Calls [`index_sequence`] for the entries that format version 4 stored.
+pub(super) fn index_sequences(connection: &Connection) -> Result<(), StorageFault> {
+    // A filled gap puts a target after its reversal, which only the second pass finds.
+    for _ in 0..2 {
+        let mut statement = connection.prepare("SELECT ticket, data FROM orphan_entries")?;
+        for submission in statement.query_and_then([], decode_row)? {
+            let submission = submission?;
+            if let Some(sequence) = submission.get_sequence() {
+                index_sequence(connection, submission.ticket, sequence, &submission.entry.decode())?;
+            }
+        }
+    }
+    Ok(())
+}
+
+pub(super) fn select_entry(connection: &Connection, sequence: u64) -> Result<Option<Submission>, StorageFault> {
+    let query =
+        "SELECT ticket, data FROM orphan_sequences CROSS JOIN orphan_entries USING (ticket) WHERE sequence = ?1";
+    connection.prepare_cached(query)?.query_and_then([sequence], decode_row)?.next().transpose()
+}
+
+fn decode_row(row: &Row) -> Result<Submission, StorageFault> {
+    decode_submission(row.get(0)?, None, &row.get::<_, Vec<u8>>(1)?)
+}
+
+fn insert_keys(connection: &Connection, keys: Vec<i64>, ticket: Ticket) -> Result<(), StorageFault> {
     let mut statement = connection.prepare_cached("INSERT OR IGNORE INTO orphan_keys VALUES (?1, ?2)")?;
     Ok(keys.into_iter().try_for_each(|key| statement.execute((key, ticket)).map(drop))?)
 }
@@ -55,6 +97,7 @@ pub(super) fn search_entries(
     filter: &SubmissionFilter,
 ) -> Result<Vec<Submission>, StorageFault> {
     let candidates = match filter {
+        SubmissionFilter { sequence: Some(_), .. } => "orphan_sequences WHERE sequence = :sequence",
         SubmissionFilter { card: Some(_), .. } => "orphan_keys WHERE key IN (:card, :card_index)",
         SubmissionFilter { is_without_card: true, .. } => "orphan_keys WHERE key = :no_card",
         SubmissionFilter { item: Some(_), .. } => "orphan_keys WHERE key = :item",
@@ -64,6 +107,7 @@ pub(super) fn search_entries(
         "SELECT ticket, data FROM orphan_entries WHERE ticket IN (
              SELECT ticket FROM (SELECT ticket FROM {candidates}) AS candidate
              WHERE ticket < :before
+                 AND (:sequence IS NULL OR ticket IN (SELECT ticket FROM orphan_sequences WHERE sequence = :sequence))
                  AND (:card IS NULL OR EXISTS (
                      SELECT 1 FROM orphan_keys WHERE key IN (:card, :card_index) AND ticket = candidate.ticket))
                  AND (:item IS NULL OR EXISTS (SELECT 1 FROM orphan_keys WHERE key = :item AND ticket = candidate.ticket))
@@ -78,18 +122,8 @@ pub(super) fn search_entries(
         ":card_index": filter.card.map(|[_, card]| get_card_key(card)),
         ":no_card": filter.is_without_card.then_some(NO_CARD_KEY),
         ":item": filter.item.map(get_item_key),
-        // No index has the sequence number, so it is compared after decoding.
-        ":limit": if filter.sequence.is_some() { -1 } else { i64::from(filter.limit) },
+        ":sequence": filter.sequence.map(|sequence| sequence.min(i64::MAX as u64)),
+        ":limit": filter.limit,
     };
-    connection
-        .prepare_cached(&query)?
-        .query_and_then(parameters, |row| decode_submission(row.get(0)?, None, &row.get::<_, Vec<u8>>(1)?))?
-        .filter(|result| match (result, filter.sequence) {
-            (Ok(Submission { state: SubmissionState::Committed(position, _), .. }), Some(sequence)) => {
-                position.sequence == sequence
-            }
-            (result, sequence) => result.is_err() || sequence.is_none(),
-        })
-        .take(filter.limit as usize)
-        .collect()
+    connection.prepare_cached(&query)?.query_and_then(parameters, decode_row)?.collect()
 }

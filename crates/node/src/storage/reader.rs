@@ -122,9 +122,9 @@ impl Reader {
         run_in_directory(&self.directory, || activity::search_submissions(&self.connection, filter))
     }
 
-    /// Returns the effects of this depot's entry with `sequence`, if they are stored.
-    pub fn get_effects(&self, sequence: u64) -> Result<Option<Effects>, StorageError> {
-        run_in_directory(&self.directory, || activity::select_effects(&self.connection, sequence))
+    /// Returns the effects of `submission`, if they are stored.
+    pub fn get_effects(&self, submission: &Submission) -> Result<Option<Effects>, StorageError> {
+        run_in_directory(&self.directory, || activity::select_effects(&self.connection, submission))
     }
 
     /// Adds this depot's entries below `end_sequence` to `search`, as far as they are stored.

@@ -12,7 +12,7 @@ use super::storage::open_storage;
 use crate::storage::Reader;
 
 /// Returns the state at `height` of the depot's chain.
-fn replay_state(depot: &Depot, height: usize) -> CertifiedState {
+pub fn replay_state(depot: &Depot, height: usize) -> CertifiedState {
     let mut ledger = Ledger::new(&depot.genesis);
     let mut parent = *ledger.header();
     for certified in &depot.blocks[..height] {

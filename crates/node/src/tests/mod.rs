@@ -8,6 +8,7 @@ mod diagnosis;
 mod disk_faults;
 mod faulty_disk;
 mod fixture;
+mod reads;
 mod release;
 mod restore;
 mod retries;

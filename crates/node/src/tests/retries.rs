@@ -140,3 +140,29 @@ fn entry_without_room_for_its_submitter_is_refused() {
     }
     assert!(has_refused_for_submitter);
 }
+
+#[test]
+#[should_panic(expected = "known bug: retry at another depot")]
+fn retry_at_another_depot_applies_once() {
+    let cluster = Cluster::start(get_today());
+    let retry = create_retry(create_receipt("rice", "7"), 0);
+    let [first_reply, second_reply] =
+        [0, 1].map(|index| post_entry(&cluster.nodes[index], "a", retry.clone(), 180).json);
+    assert_eq!(first_reply["outcome"], "applied");
+    assert!(
+        second_reply["outcome"] != "applied" || second_reply["height"] == first_reply["height"],
+        "known bug: retry at another depot"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known bug: ids are lost with a disk")]
+fn retry_after_a_lost_disk_gets_its_first_result() {
+    let mut cluster = Cluster::start(get_today());
+    let retry = create_retry(create_receipt("rice", "7"), 0);
+    assert_eq!(post_entry(&cluster.nodes[0], "a", retry.clone(), 180).json["outcome"], "applied");
+    cluster.replace_first_disk();
+    let reply = post_entry(&cluster.nodes[0], "a", retry, 180);
+    assert_eq!(reply.status, 200);
+    assert_eq!(reply.json["outcome"], "applied", "known bug: ids are lost with a disk");
+}

@@ -1,0 +1,235 @@
+//! Searches, reversals and days of cover after lost ids, gaps, damage and corrected dates.
+
+use axum::extract::Query;
+use rusqlite::Connection;
+use serde_json::{Value, json};
+use slotledger_core_api::{Commit, Installation, PendingQueue, Write};
+use slotledger_crypto::NodeIndex;
+use slotledger_http_api::{AtHeight, Entries};
+use slotledger_ledger::{LateIssuePolicy, Operation, Registration};
+use slotledger_replica::{StaleReason, View, WriteBatch};
+
+use super::activity::search_ids;
+use super::checkpoints::replay_state;
+use super::fixture::{Depot, RunningNode, create_issue};
+use super::restore::store_pending_submission;
+use super::storage::{create_depot_with_history, open_storage};
+use crate::http::search_entries;
+use crate::storage::Reader;
+
+impl Depot {
+    /// Appends a block with `requests` at depot `index`, and returns the sequence number of the first.
+    fn append_requests(&mut self, index: NodeIndex, requests: &[Value]) -> u64 {
+        let sequence = self.ledger.get_next_sequence(index);
+        let entries = requests.iter().map(|request| self.encode_entry(request.clone())).collect();
+        self.append_block(vec![(index, entries)]);
+        sequence
+    }
+
+    fn append_operation(&mut self, operation: Operation) {
+        self.append_block(vec![(3, self.encode_operation(operation))]);
+    }
+
+    fn set_day(&mut self, day: u16) {
+        self.append_operation(Operation::SetDate(self.genesis.parameters().start_date.add_days(day)));
+    }
+
+    /// Stores the blocks that the data directory lacks, as its node would.
+    fn store_blocks(&self) {
+        let mut storage = open_storage(self).unwrap();
+        let reader = Reader::open(&self.config.data_dir).unwrap();
+        let pending_entries = slotledger_replica::BootState::load(&reader).unwrap().pending_entries;
+        let mut queue = PendingQueue::new(self.config.index, &storage.ledger, pending_entries, true);
+        let mut batch = WriteBatch::default();
+        for block in &self.blocks[storage.ledger.height() as usize..] {
+            let execution = storage.ledger.execute(&block.block).unwrap();
+            let resolution = queue.resolve_block(&block.block, None, 0);
+            let commit = Commit::new(block.clone(), *storage.ledger.header(), &execution, resolution);
+            batch.push_write(1, Write::Commit(commit.into()));
+            storage.ledger.apply(execution);
+        }
+        storage.writer.write_batch(&batch).unwrap();
+    }
+
+    /// Skips the blocks that the data directory lacks.
+    fn install_checkpoint(&self) {
+        let (mut storage, state) = (open_storage(self).unwrap(), replay_state(self, self.blocks.len()));
+        storage.checkpoints.write_state(&state).unwrap();
+        let first_height = storage.ledger.height() + 1;
+        let (committee_changes, unknown_tickets) = (Vec::new(), Vec::new());
+        let installation =
+            Installation { state, first_height, committee_changes, has_own_entries: true, unknown_tickets };
+        let mut batch = WriteBatch::default();
+        batch.push_write(1, Write::Install(installation.into()));
+        storage.writer.write_batch(&batch).unwrap();
+    }
+
+    /// Starts the node, which has no radio, for one read.
+    fn read_path(&self, path_and_query: &str) -> Value {
+        let node = RunningNode::start(&self.config);
+        let reply = node.send_get(&format!("{path_and_query}&allow_stale=true"));
+        node.stop_node();
+        assert_eq!(reply.status, 200, "{}", reply.json);
+        reply.json
+    }
+
+    fn load_recovered_view(&self, reader: &Reader) -> View {
+        let public_key = self.ledger.committee().public_keys()[usize::from(self.config.index)];
+        let mut view = View::load(reader, self.ledger.clone(), self.config.index, public_key).unwrap();
+        view.is_recovered = true;
+        view
+    }
+
+    /// Returns what the node would answer to `GET /v1/entries` once it has caught up.
+    fn search_when_recovered(&self, query: &str) -> AtHeight<Entries> {
+        let reader = Reader::open(&self.config.data_dir).unwrap();
+        let Query(parameters) = Query::try_from_uri(&format!("/?{query}").parse().unwrap()).unwrap();
+        search_entries(parameters, self.config.index, &self.load_recovered_view(&reader), &reader).unwrap()
+    }
+
+    /// Returns the observed days and the diesel that depot 2 issued in them.
+    fn get_issued_diesel(&self) -> (u64, f64) {
+        let overview = self.read_path("/v1/overview?");
+        let cover = overview["depots"][2]["items"].as_array().unwrap().iter().find(|cover| cover["item"] == "diesel");
+        let day_count = overview["observed_days"].as_u64().unwrap();
+        (day_count, (cover.unwrap()["daily_issue"].as_f64().unwrap() * day_count as f64).round())
+    }
+}
+
+fn create_diesel_issue(quantity: u64) -> Value {
+    json!({"kind": "issue", "item": "diesel", "quantity": quantity, "recipient": "generator-1"})
+}
+
+fn create_reversal(target_sequence: u64) -> Value {
+    json!({"kind": "reverse", "target_sequence": target_sequence})
+}
+
+fn list_kinds(reply: &Value) -> Vec<&str> {
+    reply["entries"].as_array().unwrap().iter().map(|entry| entry["entry"]["kind"].as_str().unwrap()).collect()
+}
+
+#[test]
+fn search_finds_pending_and_orphaned_reversals_and_flags_of_an_orphan() {
+    let mut depot = Depot::new();
+    let sequence = depot.append_requests(1, &[create_issue(5)]);
+    depot.append_requests(1, &[json!({"kind": "flag", "target_sequence": sequence})]);
+    depot.store_blocks();
+    store_pending_submission(&depot, 1, "a\0b", &depot.encode_entry(create_reversal(sequence)));
+    for query in ["card=17", "item=rice"] {
+        assert_eq!(list_kinds(&depot.read_path(&format!("/v1/entries?{query}"))), ["reverse"]);
+        assert_eq!(list_kinds(&depot.read_path(&format!("/v1/entries?without_id=true&{query}"))), ["flag", "issue"]);
+    }
+    assert_eq!(list_kinds(&depot.read_path(&format!("/v1/entries?without_id=true&sequence={sequence}"))), ["issue"]);
+    assert_eq!(search_ids(&RunningNode::start(&depot.config), "id_prefix=a%00"), ["a\0b"]);
+}
+
+#[test]
+fn damaged_search_index_or_effects_row_stops_the_node_without_an_answer() {
+    for (damage, query) in [
+        ("UPDATE search_keys SET ticket = 2 WHERE key = 17", "card=17"),
+        ("UPDATE effects SET ticket = 3 - ticket", "sequence=0"),
+        ("DELETE FROM effects", "card=17"),
+    ] {
+        let mut depot = Depot::new();
+        let requests = [create_issue(5), create_diesel_issue(5)];
+        for (ticket, request) in (1..).zip(&requests) {
+            store_pending_submission(&depot, ticket, &ticket.to_string(), &depot.encode_entry(request.clone()));
+        }
+        depot.append_requests(1, &requests);
+        depot.store_blocks();
+        assert_eq!(depot.read_path(&format!("/v1/entries?{query}"))["entries"][0]["id"], "1");
+        Connection::open(depot.config.data_dir.join("ledger.db")).unwrap().execute_batch(damage).unwrap();
+        let node = RunningNode::start(&depot.config);
+        let request = ureq::get(format!("http://{}/v1/entries?allow_stale=true&{query}", node.address));
+        let request =
+            request.config().proxy(None).build().header("Authorization", format!("Bearer {}", super::fixture::AUDITOR));
+        assert!(request.call().is_err(), "{damage}");
+        assert!(node.wait_for_failure().to_string().contains("corrupt"), "{damage}");
+    }
+}
+
+#[test]
+fn undone_card_replacement_stays_undone_when_it_is_made_again() {
+    for second_depot in [1, 2] {
+        let mut depot = Depot::new();
+        let registration = Registration { card: 17.into(), size: 1, home_depot: None };
+        depot.append_operation(Operation::RegisterHouseholds(vec![registration]));
+        let replacement = [json!({"kind": "replace_card", "household": 17, "new_card": 18})];
+        depot.append_requests(1, &replacement);
+        depot.append_operation(Operation::RestoreCard { card: 17.into() });
+        depot.append_requests(second_depot, &replacement);
+        depot.store_blocks();
+        let reply = depot.read_path("/v1/entries?without_id=true");
+        let entries = reply["entries"].as_array().unwrap().iter().rev();
+        let are_standing = Vec::from_iter(entries.map(|entry| entry["reversed_by"].is_null()));
+        assert_eq!(are_standing, [false, true][..usize::from(3 - second_depot)]);
+    }
+}
+
+#[test]
+fn days_of_cover_use_the_date_of_each_handover() {
+    let mut depot = Depot::new();
+    depot.append_operation(Operation::SetLateIssues(Some(LateIssuePolicy::default())));
+    let sequence = depot.append_requests(2, &[create_diesel_issue(10_000)]);
+    depot.set_day(5);
+    depot.append_requests(2, &[create_reversal(sequence), create_diesel_issue(3000)]);
+    depot.set_day(30);
+    let mut late_issue = create_diesel_issue(500);
+    (late_issue["kind"], late_issue["issued_on"]) = ("late_issue".into(), json!(depot.genesis.parameters().start_date));
+    let sequence = depot.append_requests(2, &[late_issue.clone(), create_diesel_issue(7), late_issue]);
+    assert_eq!(depot.ledger.get_stock(2, depot.ledger.catalog().find_item("diesel").unwrap()), 20_000 - 4007);
+    depot.append_requests(2, &[create_reversal(sequence)]);
+    depot.store_blocks();
+    assert_eq!(depot.get_issued_diesel(), (30, 3007.0));
+
+    depot.set_day(395);
+    let sequence = depot.append_requests(2, &[create_diesel_issue(60), create_diesel_issue(600)]);
+    depot.set_day(30);
+    depot.set_day(31);
+    depot.append_requests(2, &[create_reversal(sequence)]);
+    depot.store_blocks();
+    assert_eq!(depot.get_issued_diesel(), (30, 3607.0));
+}
+
+#[test]
+fn days_of_cover_omit_the_date_that_a_gap_has_in_part() {
+    let mut depot = Depot::new();
+    let sequence = depot.append_requests(2, &[create_diesel_issue(15_000)]);
+    depot.install_checkpoint();
+    depot.append_requests(2, &[create_diesel_issue(10)]);
+    depot.store_blocks();
+    assert_eq!(depot.get_issued_diesel(), (0, 0.0));
+    depot.set_day(1);
+    depot.append_requests(2, &[create_diesel_issue(20), create_reversal(sequence)]);
+    depot.store_blocks();
+    assert_eq!(depot.get_issued_diesel(), (1, 20.0));
+}
+
+#[test]
+fn entry_that_a_gap_may_have_reversed_never_reads_as_standing() {
+    let mut depot = Depot::new();
+    let sequence = depot.append_requests(1, &[create_issue(5), create_issue(6)]);
+    depot.store_blocks();
+    depot.append_requests(1, &[create_reversal(sequence)]);
+    depot.install_checkpoint();
+    let describe_issues = |depot: &Depot| {
+        let reply = depot.search_when_recovered("without_id=true&card=17");
+        Vec::from_iter(reply.content.entries.iter().rev().map(|entry| (entry.reversed_by.is_some(), entry.stale)))
+    };
+    assert_eq!(describe_issues(&depot), [(true, false), (false, false)]);
+    let queries = ["without_id=true", "reversed_after=1", "reversed_after=2", "card=17"];
+    assert_eq!(queries.map(|query| depot.search_when_recovered(query).stale), [true, true, false, false]);
+    for _ in 0..10 {
+        depot.append_requests(1, &vec![create_diesel_issue(1); 1000]);
+    }
+    depot.store_blocks();
+    assert_eq!(describe_issues(&depot), [(false, true), (false, true)]);
+}
+
+#[test]
+fn missing_link_key_makes_a_recovered_view_stale() {
+    let depot = create_depot_with_history();
+    let mut view = depot.load_recovered_view(&Reader::open(&depot.config.data_dir).unwrap());
+    view.is_link_key_missing = true;
+    assert_eq!(view.get_stale_reason(), Some(StaleReason::LinkKeyMissing));
+}

@@ -1,0 +1,182 @@
+//! Concurrent clients send every kind of request to one node process while it commits and writes checkpoints.
+
+mod fixture;
+
+use std::time::{Duration, Instant};
+use std::{env, fs, thread};
+
+use fixture::{PROGRAM, TestCluster};
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use serde_json::{Value, json};
+use slotledger_ceremony::NODE_CONFIG_FILE;
+use slotledger_client::{Client, ClientError};
+use slotledger_cluster::ClusterOptions;
+use slotledger_ledger::Catalog;
+use slotledger_node::Config;
+
+const CLIENT_COUNT: u64 = 32;
+const CHECKPOINT_INTERVAL_BLOCKS: u64 = 8;
+/// The clients run until the node has committed this many blocks, and for `SLOTLEDGER_LOAD_DURATION_S` if that is set.
+const MIN_BLOCK_COUNT: u64 = 3 * CHECKPOINT_INTERVAL_BLOCKS;
+const MAX_MEMORY_KIB: u64 = 64 << 10;
+/// Only issues and their reversals change the stock of this item.
+const ISSUED_ITEM: &str = "beans";
+const OPENING_STOCK: f64 = 20_000_000.0;
+const READ_PATHS: [&str; 14] = [
+    "/v1/balances",
+    "/v1/transfers",
+    "/v1/waybills",
+    "/v1/flags",
+    "/v1/depots",
+    "/v1/lots",
+    "/v1/catalog",
+    "/v1/admin",
+    "/v1/committee",
+    "/v1/committee/changes",
+    "/v1/households/1",
+    "/v1/history",
+    "/v1/genesis",
+    "/v1/session",
+];
+
+struct LoadClient {
+    client: Client,
+    index: u64,
+    rng: StdRng,
+    entry_count: u64,
+    /// The sequence number of a recent entry of any client.
+    sequence: u64,
+}
+
+impl LoadClient {
+    fn create_entry(&mut self, date: &Value) -> Value {
+        let (quantity, card) = (self.rng.random_range(1..=9), self.rng.random_range(1..=5000));
+        let (sequence, lot) = (self.sequence, format!("L{quantity}"));
+        let line = json!({"item": ISSUED_ITEM, "quantity": quantity});
+        let entries = [
+            json!({"kind": "issue", "item": ISSUED_ITEM, "quantity": quantity, "household": card}),
+            json!({"kind": "basket", "lines": [line, {"item": "oil", "quantity": quantity}], "household": card}),
+            json!({"kind": "late_issue", "lines": [line], "household": card, "issued_on": date}),
+            json!({"kind": "late_issue", "item": "diesel", "quantity": 1, "recipient": "clinic-1", "issued_on": date}),
+            json!({"kind": "count", "item": "diesel", "quantity": 19_990 + quantity, "book_quantity": 20_000}),
+            json!({"kind": "receive", "item": "rice", "quantity": format!("{quantity} bags")}),
+            json!({"kind": "receive", "item": "amoxicillin", "quantity": 5, "lot": lot, "expires_on": "2099-01-31"}),
+            json!({"kind": "correct_expiry", "item": "amoxicillin", "lot": lot, "expires_on": "2099-02-28"}),
+            json!({"kind": "transfer", "item": "rice", "quantity": quantity, "counterparty": 1}),
+            json!({"kind": "confirm", "item": "rice", "quantity": quantity, "counterparty": 1}),
+            json!({"kind": "return", "waybill": sequence}),
+            json!({"kind": "write_off", "item": "kerosene", "quantity": 1}),
+            json!({"kind": "replace_card", "household": card, "new_card": card + 5000}),
+            json!({"kind": "flag", "target_sequence": sequence}),
+            json!({"kind": "reverse", "target_sequence": sequence}),
+        ];
+        entries.choose(&mut self.rng).unwrap().clone()
+    }
+
+    fn search_entries(&mut self, name: &str, value: impl ToString) -> Result<Vec<Value>, ClientError> {
+        let mut reply: Value = self.client.read("/v1/entries", &[(name, value.to_string())])?;
+        let entries: Vec<Value> = serde_json::from_value(reply["entries"].take())?;
+        for entry in &entries {
+            let last_height = entry["height"].as_u64().max(entry["reversed_by"]["height"].as_u64());
+            assert!(last_height <= reply["height"].as_u64(), "{entry} is above the height {}", reply["height"]);
+        }
+        self.sequence = entries.iter().find_map(|entry| entry["sequence"].as_u64()).unwrap_or(self.sequence);
+        Ok(entries)
+    }
+
+    fn send_request(&mut self, date: &Value) -> Result<(), ClientError> {
+        let (height, entry) = (self.client.get_highest_height()?, self.create_entry(date));
+        match self.rng.random_range(0..10) {
+            0..2 => {
+                self.entry_count += 1;
+                let id = format!("{}/{}", self.index, self.entry_count);
+                let ticket = self.client.submit_entry(&id, &entry, 0)?.ticket;
+                assert_eq!(self.client.submit_entry(&id, &entry, self.rng.random_range(0..2))?.ticket, ticket);
+            }
+            2 => _ = self.client.post::<Value>("/v1/predictions", &entry, 0)?,
+            3 => {
+                // The other client is at about the same count, so it may be submitting this id.
+                let id = format!("{}/{}", self.rng.random_range(0..CLIENT_COUNT), self.entry_count + 1);
+                self.client.get_entry(&id, 0)?;
+            }
+            4 => assert!(self.search_entries("status", "pending")?.iter().all(|entry| entry["status"] == "pending")),
+            5 => {
+                let entries = self.search_entries("reversed_after", height.saturating_sub(2))?;
+                assert!(entries.iter().all(|entry| entry["reversed_by"].is_object()), "{entries:?}");
+            }
+            6 => {
+                let conditions =
+                    [("item", "rice"), ("card", "7"), ("id_prefix", "1"), ("limit", "1000"), ("without_id", "true")];
+                let (name, value) = *conditions.choose(&mut self.rng).unwrap();
+                self.search_entries(name, value)?;
+            }
+            7 => {
+                let overview: Value = self.client.read("/v1/overview", &[])?;
+                let covers = overview["depots"][0]["items"].as_array().unwrap();
+                let cover = covers.iter().find(|cover| cover["item"] == ISSUED_ITEM).unwrap();
+                let [stock, daily_issue, day_count] =
+                    [&cover["stock"], &cover["daily_issue"], &overview["observed_days"]].map(|it| it.as_f64().unwrap());
+                assert_eq!(
+                    stock + (daily_issue * day_count).round(),
+                    OPENING_STOCK,
+                    "at height {}",
+                    overview["height"]
+                );
+            }
+            8 => _ = self.client.get_block::<Value>(self.rng.random_range(1..=height))?,
+            _ => {
+                let response = self.client.read_raw(READ_PATHS.choose(&mut self.rng).unwrap(), &[])?;
+                response.into_body().read_to_vec().unwrap();
+                self.client.get_status()?;
+            }
+        }
+        Ok(())
+    }
+}
+
+#[test]
+fn every_kind_of_request_at_once_stops_no_node_and_stays_within_its_memory() {
+    let mut cluster =
+        TestCluster::start_with(4, Catalog::create_sample(), &ClusterOptions::new(PROGRAM.into(), 0.1, 1.0));
+    cluster.kill_node(0).unwrap();
+    let config_path = cluster.directory().get_node_directory(0).join(NODE_CONFIG_FILE);
+    let options = format!("\n[options]\ncheckpoint_interval_blocks = {CHECKPOINT_INTERVAL_BLOCKS}\n");
+    fs::write(&config_path, fs::read_to_string(&config_path).unwrap() + &options).unwrap();
+    cluster.start_node(0).unwrap();
+    cluster.wait_until_ready(0);
+    let status = cluster.get_client(0).get_status().unwrap();
+    let duration_s = env::var("SLOTLEDGER_LOAD_DURATION_S").map_or(0, |text| text.parse().unwrap());
+    let (end_time, date) = (Instant::now() + Duration::from_secs(duration_s), json!(status.date));
+    let run_client = |index, client: Client| {
+        client.raise_height(status.height).unwrap();
+        let mut load = LoadClient { client, index, rng: StdRng::seed_from_u64(index), entry_count: 0, sequence: 0 };
+        let mut request_count = 0_u64;
+        while load.client.get_highest_height().unwrap() < status.height + MIN_BLOCK_COUNT || Instant::now() < end_time {
+            assert!(Instant::now() < end_time + 2 * fixture::TIMEOUT, "the ledger has stalled");
+            match load.send_request(&date) {
+                Ok(()) => request_count += 1,
+                Err(error) => assert!(matches!(error.get_http_status(), Some(422 | 429 | 503)), "{error:?}"),
+            }
+        }
+        request_count
+    };
+    let request_count: u64 = thread::scope(|scope| {
+        let clients = (0..CLIENT_COUNT).map(|index| (index, cluster.get_client(0)));
+        let threads = Vec::from_iter(clients.map(|(index, client)| scope.spawn(move || run_client(index, client))));
+        threads.into_iter().map(|thread| thread.join().unwrap()).sum()
+    });
+
+    cluster.ensure_no_exits().unwrap();
+    let mut file_names =
+        fs::read_dir(Config::load(&config_path).unwrap().data_dir).unwrap().map(|file| file.unwrap().file_name());
+    assert!(file_names.any(|name| name.to_string_lossy().starts_with("checkpoint-")));
+    let process_status =
+        fs::read_to_string(format!("/proc/{}/status", cluster.manifest().nodes[0].pid.unwrap())).unwrap();
+    let peak_line = process_status.lines().find(|line| line.starts_with("VmHWM")).unwrap();
+    let peak_memory_kib: u64 = peak_line.split_whitespace().nth(1).unwrap().parse().unwrap();
+    let height = cluster.get_client(0).get_status().unwrap().height;
+    println!("{request_count} answered requests, {} blocks, peak {peak_memory_kib} KiB", height - status.height);
+    assert!(peak_memory_kib < MAX_MEMORY_KIB, "the node's memory peaked at {peak_memory_kib} KiB");
+}
