@@ -21,4 +21,4 @@ the gap, as a restarted one did before.
 
 ## Tests
 
-`crates/node/src/tests/reads.rs`, `crates/consensus/src/mempool.rs`
+`crates/node/src/tests/reads.rs`

@@ -147,6 +147,8 @@ pub struct Commit {
     pub movements: Vec<slotledger_ledger::Movement>,
     /// The agreed date after the block.
     pub date: slotledger_ledger::Date,
+    /// See [`Execution::has_changed_spellings`].
+    pub has_changed_spellings: bool,
     /// This depot's entries in the block, without this boot's own boot entry.
     pub own_entries: Vec<OwnEntry>,
     /// See [`Resolution::unknown_tickets`].
@@ -169,6 +171,7 @@ impl Commit {
             sequences: execution.sequences.clone(),
             movements: execution.movements.clone(),
             date: execution.date(),
+            has_changed_spellings: execution.has_changed_spellings,
             own_entries,
             unknown_tickets,
             is_last_sender,

@@ -36,7 +36,7 @@ pub struct Installation {
     pub first_height: u64,
     /// The changes of the committee at the skipped heights, each with its result.
     pub committee_changes: Vec<(CommitteeChange, Committee)>,
-    /// Whether the skipped blocks may have entries of this depot that this disk never held. If so, a retry whose
+    /// Whether the skipped blocks have entries of this depot, which this disk may never have held. If so, a retry whose
     /// `first_tried_height` is below the state's height must be answered `unknown`.
     pub has_own_entries: bool,
     /// The pending entries that may be in the skipped blocks. The core has dropped them; answer `unknown` for them.

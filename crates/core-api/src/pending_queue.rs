@@ -126,14 +126,17 @@ impl PendingQueue {
     }
 
     /// Skips to the installed state `ledger`. Removes the entries that the skipped blocks may hold, and returns their
-    /// tickets. Before the recovery point the disk may be an old copy, so those are all entries.
-    pub fn resolve_gap(&mut self, ledger: &Ledger, is_recovered: bool) -> Vec<Ticket> {
+    /// tickets. Those are all entries unless this process `is_sole_sender`: before the recovery point the disk may be an
+    /// old copy, and under another key another node has served the depot.
+    pub fn resolve_gap(&mut self, ledger: &Ledger, is_sole_sender: bool) -> Vec<Ticket> {
         let skipped_count = ledger.get_next_sequence(self.depot) - self.first_sequence;
         self.first_sequence += skipped_count;
         if skipped_count == 0 {
             return Vec::new();
         }
-        let mut indexes = 0..if is_recovered && self.is_last_sender { skipped_count } else { u64::MAX };
+        // More entries than this queue holds are from another process, whose boot entry is in the gap.
+        self.is_last_sender &= is_sole_sender && skipped_count <= self.entries.len() as u64;
+        let mut indexes = 0..if self.is_last_sender { skipped_count } else { u64::MAX };
         self.remove_entries(|_| indexes.next().is_some())
     }
 

@@ -117,7 +117,9 @@ impl NodeReader<'_> {
 
     /// Returns the newest entries whose ids the node has lost, and each older one that names the goods of `entries`.
     fn find_orphans(&self, entries: &[ImportedEntry]) -> anyhow::Result<Submissions> {
-        let (mut orphans, scope) = (Submissions::new(), [("without_id", true.to_string())]);
+        // A gap in the history makes this search stale.
+        let (mut orphans, scope) =
+            (Submissions::new(), ["without_id", "allow_stale"].map(|name| (name, true.to_string())));
         if self.read_pages(&scope, None, RECENT_SUBMISSION_COUNT, &mut orphans)? == RECENT_SUBMISSION_COUNT {
             let lookups = entries.iter().flat_map(ImportedEntry::list_content_lookups).collect();
             self.run_lookups(lookups, &scope, orphans.keys().next().copied(), &mut orphans)?;

@@ -1,6 +1,7 @@
 //! Verifies the segments of a checkpoint, and installs it (rules S5 to S8).
 
 use slotledger_core_api::{Installation, Write};
+use slotledger_ledger::Committee;
 use slotledger_state_sync::{DownloadedState, Downloader, SegmentId, SegmentOutcome};
 
 use super::Node;
@@ -66,7 +67,10 @@ impl Node {
         let (previous, first_height) = (self.chain.ledger().clone(), self.chain.height() + 1);
         // Blocks may have committed while the job ran.
         committee_changes.retain(|(change, _)| change.proof.header.height >= first_height);
-        let (has_own_entries, unknown_tickets) = self.mempool.resolve_gap(&state.ledger);
+        let get_key = |committee: &Committee| committee.public_keys().get(usize::from(self.signer.index)).copied();
+        let key = get_key(self.chain.ledger().committee());
+        let has_kept_key = committee_changes.iter().all(|(_, committee)| get_key(committee) == key);
+        let (has_own_entries, unknown_tickets) = self.mempool.resolve_gap(&state.ledger, has_kept_key);
         tracing::info!(first_height, height = state.ledger.height(), has_own_entries, "installing a checkpoint");
         self.chain.install(state.ledger.clone());
         let installation = Installation { state, first_height, committee_changes, has_own_entries, unknown_tickets };

@@ -138,9 +138,7 @@ pub(super) fn index_submission(connection: &Connection, submission: &Submission)
 
 /// Records the effects and the reversals of this depot's entries in `commit`.
 pub(super) fn index_commit(connection: &Connection, commit: &Commit) -> Result<(), StorageFault> {
-    if false
-    /*FLAG*/
-    {
+    if commit.has_changed_spellings {
         store_variable(connection, HAS_CHANGED_SPELLINGS, &true)?;
     }
     for own in &commit.own_entries {

@@ -233,3 +233,19 @@ fn missing_link_key_makes_a_recovered_view_stale() {
     view.is_link_key_missing = true;
     assert_eq!(view.get_stale_reason(), Some(StaleReason::LinkKeyMissing));
 }
+
+#[test]
+fn gap_with_entries_of_another_process_leaves_no_pending_entry_to_confirm() {
+    let mut depot = Depot::new();
+    let (first_ledger, entry) = (depot.ledger.clone(), depot.encode_entry(create_issue(1)));
+    depot.append_requests(1, &[create_issue(1), create_issue(1)]);
+    let empty_block = slotledger_ledger::Block { height: 2, batches: Vec::new() };
+    for (pending_count, is_sole_sender, expected) in
+        [(3, true, (2, true)), (1, true, (1, false)), (3, false, (3, false))]
+    {
+        let mut queue =
+            PendingQueue::new(1, &first_ledger, (1..=pending_count).map(|ticket| (ticket, entry.clone())), true);
+        let unknown_count = queue.resolve_gap(&depot.ledger, is_sole_sender).len();
+        assert_eq!((unknown_count, queue.resolve_block(&empty_block, None, 0).is_last_sender), expected);
+    }
+}
