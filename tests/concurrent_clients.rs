@@ -14,7 +14,6 @@ use slotledger_ceremony::NODE_CONFIG_FILE;
 use slotledger_client::{Client, ClientError};
 use slotledger_cluster::ClusterOptions;
 use slotledger_ledger::Catalog;
-use slotledger_node::Config;
 
 const CLIENT_COUNT: u64 = 32;
 const CHECKPOINT_INTERVAL_BLOCKS: u64 = 8;
@@ -140,12 +139,14 @@ impl LoadClient {
 fn every_kind_of_request_at_once_stops_no_node_and_stays_within_its_memory() {
     let mut cluster =
         TestCluster::start_with(4, Catalog::create_sample(), &ClusterOptions::new(PROGRAM.into(), 0.1, 1.0));
-    cluster.kill_node(0).unwrap();
-    let config_path = cluster.directory().get_node_directory(0).join(NODE_CONFIG_FILE);
     let options = format!("\n[options]\ncheckpoint_interval_blocks = {CHECKPOINT_INTERVAL_BLOCKS}\n");
-    fs::write(&config_path, fs::read_to_string(&config_path).unwrap() + &options).unwrap();
-    cluster.start_node(0).unwrap();
-    cluster.wait_until_ready(0);
+    for index in cluster.get_node_indexes() {
+        cluster.kill_node(index).unwrap();
+        let config_path = cluster.directory().get_node_directory(index).join(NODE_CONFIG_FILE);
+        fs::write(&config_path, fs::read_to_string(&config_path).unwrap() + &options).unwrap();
+        cluster.start_node(index).unwrap();
+        cluster.wait_until_ready(index);
+    }
     let status = cluster.get_client(0).get_status().unwrap();
     let duration_s = env::var("SLOTLEDGER_LOAD_DURATION_S").map_or(0, |text| text.parse().unwrap());
     let (end_time, date) = (Instant::now() + Duration::from_secs(duration_s), json!(status.date));
@@ -170,7 +171,7 @@ fn every_kind_of_request_at_once_stops_no_node_and_stays_within_its_memory() {
 
     cluster.ensure_no_exits().unwrap();
     let mut file_names =
-        fs::read_dir(Config::load(&config_path).unwrap().data_dir).unwrap().map(|file| file.unwrap().file_name());
+        fs::read_dir(&cluster.manifest().nodes[0].data_dir).unwrap().map(|file| file.unwrap().file_name());
     assert!(file_names.any(|name| name.to_string_lossy().starts_with("checkpoint-")));
     let process_status =
         fs::read_to_string(format!("/proc/{}/status", cluster.manifest().nodes[0].pid.unwrap())).unwrap();

@@ -28,5 +28,5 @@ fn other_spelling_of_an_entry_is_a_repeat_at_every_depot() {
     for quantity in ["40 bags", "1 t", "20 bags"] {
         expect_failure(submit_rice(1, quantity), "was first sent to depot 0");
     }
-    expect_success(submit_rice(1, "999"));
+    expect_success(cluster.run_command(1, &["submit", "receive", "diesel", "1000", "--id", "a"]));
 }
