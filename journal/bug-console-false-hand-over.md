@@ -9,11 +9,11 @@
 | Green lasted 26 s without a check. | Cards were drawn only when a poll ended. | A timer draws them when the oldest check expires. |
 | With 150 cards and 150 ms of latency, no card turned green again after a short outage. | One poll looked every card up in sequence, and had expired when it ended. | Each card has its own check. A poll looks up 24 cards concurrently, the newest first. |
 
-A sibling: a card whose id the node has lost stayed green once the ledger's reversal log no longer had its entry. It now says
-"Ask a supervisor".
+Two siblings now say "Ask a supervisor": a card whose id the node has lost, once the ledger's reversal log no longer has its entry,
+and any card at a node that marks its replies stale. If only the list of reversals is stale, each card is checked against the state.
 
 **Rejected:** remembering on the device that a lot was recalled. It misses a recall and a write-off during one outage, and a release.
 
-**Tests:** `tests/console/revalidation.test.js`. Each of its five tests fails on 0.2.0.
+**Tests:** `tests/console/revalidation.test.js`. The tests of the four faults fail on 0.2.0.
 
 **Cost:** one lookup for each new card, beside a request that was made anyway, and three more reads per block while a card has an empty lot.

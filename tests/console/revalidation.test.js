@@ -10,6 +10,7 @@ import {
   holdRequests,
   locateRow,
   openPage,
+  patchReplies,
   scanCard,
   setBasket,
   submitDialog,
@@ -81,6 +82,20 @@ describe("revalidation", { concurrency: true }, () => {
     await page.waitForRequest(/status=pending/);
     await page.clock.runFor(20_000);
     assert.equal(await verdict.getByRole("heading").textContent(), "Ask a supervisor");
+  });
+
+  it("does not rely on a stale reply", async (test) => {
+    const [page, card, otherCard] = [await openCounter(test), createCard(), createCard()];
+    await patchReplies(page, /reversed_after/, () => ({ stale: true, entries: [] }));
+    await scanCard(page, card);
+    const verdict = await assertVerdict(page, `Card ${card}`, "Hand over");
+    const [{ sequence }] = (await node.sendRequest(`entries?card=${card}`)).entries;
+    await node.commitEntry({ kind: "reverse", target_sequence: sequence });
+    await waitForText(verdict, /do not hand over/i);
+
+    await patchReplies(page, /status=pending/, () => ({ stale: true }));
+    await scanCard(page, otherCard);
+    await assertVerdict(page, `Card ${otherCard}`, "Ask a supervisor");
   });
 
   it("turns 150 cards green again on a slow network", async (test) => {

@@ -140,7 +140,7 @@ export class Revalidation extends EventTarget {
   }
 
   /**
-   * @param {QueueEntry} entry One whose id the node lost with its disk.
+   * @param {QueueEntry} entry One whose reversal the node may not list.
    * @returns {Promise<boolean>} Whether the node can tell if it was reversed.
    */
   async #checkLostEntry({ id, request, submission }) {
@@ -159,15 +159,19 @@ export class Revalidation extends EventTarget {
     return this.#checks.get(id)?.height ?? Number(submission?.height) - 1;
   }
 
-  /** @param {QueueEntry[]} entries */
+  /**
+   * @param {QueueEntry[]} entries
+   * @returns {Promise<boolean>} Whether the node's list of reversals is complete. A gap in its history may hide some.
+   */
   async #checkListedEntries(entries) {
-    if (entries.length === 0) return;
+    if (entries.length === 0) return true;
     const height = Math.min(...entries.map((entry) => this.#getCheckedHeight(entry)));
     const reversed = await this.#api.read("entries", { reversed_after: height, limit: MAX_LIST_LENGTH });
     for (const submission of /** @type {Submission[]} */ (reversed.entries)) {
       const entry = entries.find((candidate) => candidate.submission?.id === submission.id);
       if (entry && submission.reversed_by) await this.#queue.updateEntry(entry.id, () => convertToChanges(submission));
     }
+    return !reversed.stale;
   }
 
   /** @param {QueueEntry[]} entries */
@@ -201,18 +205,21 @@ export class Revalidation extends EventTarget {
     );
     const deferredEntries = unknownEntries.splice(MAX_LOOKUP_COUNT);
     // Pending entries are read first, so a reversal that commits between two reads appears in at least one of them.
-    const [{ height, entries: pendingSubmissions }] = await Promise.all([
+    const [{ height, stale, entries: pendingSubmissions }] = await Promise.all([
       this.#api.read("entries", { status: "pending", limit: MAX_LIST_LENGTH }),
       ...unknownEntries.map((entry) => this.#lookUpEntry(entry)),
     ]);
+    if (stale) throw new Error("The depot's computer no longer follows the ledger.");
     const outdatedEntries = entries.filter(
       (entry) => !deferredEntries.includes(entry) && this.#getCheckedHeight(entry) !== height,
     );
     const ledger = outdatedEntries.length > 0 ? await this.#fetchLedger(entries) : this.#ledger;
+    const listedEntries = outdatedEntries.filter(({ id }) => this.#isListed.get(id) !== false);
+    if (!(await this.#checkListedEntries(listedEntries)))
+      listedEntries.forEach(({ id }) => this.#isListed.set(id, false));
     const lostEntries = outdatedEntries
       .filter(({ id }) => this.#isListed.get(id) === false)
       .sort((left, right) => this.#getCheckedHeight(left) - this.#getCheckedHeight(right));
-    await this.#checkListedEntries(outdatedEntries.filter((entry) => !lostEntries.includes(entry)));
     deferredEntries.push(...lostEntries.splice(MAX_LOOKUP_COUNT));
     const results = await Promise.all(lostEntries.map((entry) => this.#checkLostEntry(entry)));
 
