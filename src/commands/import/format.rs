@@ -9,7 +9,8 @@ use clap::ValueEnum;
 use encoding_rs::Encoding;
 use slotledger_ledger::{Catalog, Registration};
 use slotledger_records::import::{
-    Column, Content, DateOrder, DecimalMark, ImportOptions, MAX_FILE_BYTES, Messages, ParsedFile, parse_file,
+    Column, Content, DateOrder, DecimalMark, GroupedCards, ImportOptions, MAX_FILE_BYTES, Messages, ParsedFile,
+    parse_file,
 };
 
 use crate::output::print_diagnostic;
@@ -27,6 +28,9 @@ pub struct FormatArguments {
     /// How to read a number such as 1,250
     #[arg(long)]
     decimal_mark: Option<DecimalMark>,
+    /// How to read a card such as 412 007 310
+    #[arg(long)]
+    grouped_cards: Option<GroupedCards>,
     /// How to read a date such as 01/02/2027
     #[arg(long)]
     date_order: Option<DateOrder>,
@@ -69,6 +73,7 @@ impl FormatArguments {
         let options = ImportOptions {
             encoding: self.encoding,
             decimal_mark: self.decimal_mark,
+            grouped_cards: self.grouped_cards,
             date_order: self.date_order,
             column_overrides: columns.chain(self.ignored_columns.iter().map(|name| (name.clone(), None))).collect(),
             file_stem: path.file_stem().unwrap_or_default().to_string_lossy().into(),

@@ -33,7 +33,7 @@ pub(super) fn iter_rows(text: &str, delimiter: u8) -> impl Iterator<Item = Row> 
         start_offset += bytes[start_offset..].iter().take_while(|byte| b"\r\n".contains(byte)).count();
         line += (counted_offset..start_offset).filter(is_line_end).count() as u64;
         counted_offset = start_offset;
-        Row { line, record, number_indexes: Vec::new() }
+        Row { line, record, ..Row::default() }
     });
     rows.filter(|row| row.values().next().is_some())
 }

@@ -1,6 +1,6 @@
 //! Dates as spreadsheets format them. An ambiguous order of day and month is an error, never a guess.
 
-use chrono::{Month, Months, NaiveDate, Weekday};
+use chrono::{Month, Months, NaiveDate, NaiveTime, Timelike, Weekday};
 use slotledger_ledger::Date;
 
 use super::words::normalize_key;
@@ -42,6 +42,45 @@ pub(super) fn parse_date(text: &str, date_order: Option<DateOrder>) -> Result<Da
         }
         (first, second) => first.or(second).ok_or_else(invalid_date),
     }
+}
+
+/// As [`parse_date`], but returns the date in UTC if the time has an offset, as in `2027-03-01T18:30:00-06:00`.
+pub(super) fn parse_timestamp(text: &str, date_order: Option<DateOrder>) -> Result<Date, String> {
+    let date = parse_date(text, date_order)?;
+    let Some(time_start) = text.split_once(':').and_then(|(date_and_hour, _)| date_and_hour.rfind([' ', 'T'])) else {
+        return Ok(date);
+    };
+    let Some(sign_index) = text[time_start..].find(['+', '-']).map(|index| time_start + index) else { return Ok(date) };
+    let (time_text, offset_text) = (text[time_start + 1..sign_index].trim(), &text[sign_index..]);
+    let bare_time_text = time_text.trim_end_matches("GMT").trim_end_matches("UTC").trim_end();
+    // `08:00-12:00` is a range of hours.
+    let has_seconds = time_text.matches(':').count() > 1;
+    if offset_text.starts_with('-')
+        && !has_seconds
+        && bare_time_text == time_text
+        && !text[time_start..].starts_with('T')
+    {
+        return Ok(date);
+    }
+    let formats = ["%H:%M:%S%.f", "%H:%M", "%I:%M:%S %p", "%I:%M %p"];
+    let time = formats.iter().find_map(|format| NaiveTime::parse_from_str(bare_time_text, format).ok());
+    let utc_date = time.zip(parse_offset_minutes(offset_text)).and_then(|(time, offset_minutes)| {
+        let utc_minutes = (time.num_seconds_from_midnight() / 60) as i32 - offset_minutes;
+        let epoch_days = i32::from(date.to_epoch_days()) + utc_minutes.div_euclid(24 * 60);
+        Some(Date::from_epoch_days(epoch_days.try_into().ok()?))
+    });
+    utc_date.ok_or_else(|| "expected a time and its offset from UTC, such as 18:30:00-06:00".to_owned())
+}
+
+/// Parses `+05:30`, `-0600` or `+2`.
+fn parse_offset_minutes(text: &str) -> Option<i32> {
+    let (sign, digits) = (if text.starts_with('-') { -1 } else { 1 }, text[1..].split(' ').next()?);
+    let (hours, minutes) = match digits.split_once(':') {
+        None if digits.len() == 4 => digits.split_at_checked(2)?,
+        parts => parts.unwrap_or((digits, "0")),
+    };
+    let (hours, minutes) = (hours.parse::<u8>().ok()?, minutes.parse::<u8>().ok()?);
+    (hours <= 14 && minutes < 60).then(|| sign * (60 * i32::from(hours) + i32::from(minutes)))
 }
 
 /// Parses a date, or a month such as `07/2027`. Goods that are labelled with a month are usable through its last day.

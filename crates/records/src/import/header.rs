@@ -9,10 +9,10 @@ use strum::EnumCount;
 use super::{
     columns::{Column, OVERRIDE_RANK, Rank},
     messages::{ImportError, MAX_HEADER_ROW},
-    number::{DecimalMark, parse_integer},
+    number::{DecimalMark, GroupedCards, may_be_rounded, parse_integer, split_quantity},
     options::ImportOptions,
-    row::{Row, is_formula_error, is_hashtag},
-    units::{is_unit, split_unit},
+    row::{CellDisplay, Row, is_formula_error, is_hashtag},
+    units::{is_dash, is_unit, split_unit},
     words::{is_among, normalize_key, split_words},
 };
 
@@ -37,6 +37,8 @@ pub(super) struct HeaderCell {
     /// The name without its unit.
     stem: String,
     pub unit: Option<String>,
+    /// The HXL hashtag under the name, if the column has one.
+    pub hashtag: String,
     pub role: Role,
 }
 
@@ -179,15 +181,24 @@ impl<'a> Header<'a> {
         let cell = &self.cells[cell_index];
         let words = split_words(&cell.stem);
         let is_quantity = |value: &str| is_numeric(value) && !value.contains(['-', '/', ':']);
-        let has_values = || rows.iter().filter_map(|row| row.get_value(cell_index)).next().is_some_and(is_quantity);
-        !(words.is_empty() || cell.name.starts_with('_') || words.iter().any(|word| is_among(word, NON_ITEM_WORDS)))
-            && (cell.unit.as_ref().is_some_and(|unit| is_unit(unit, self.options.catalog.as_ref())) || has_values())
+        let is_bare_quantity = |value: &str| {
+            split_quantity(value, Some(DecimalMark::Point))
+                .is_ok_and(|(_, unit)| unit.is_none_or(|unit| is_unit(unit, self.options.catalog.as_ref())))
+        };
+        let has_values = || {
+            let mut values = rows.iter().filter_map(|row| row.get_value(cell_index)).filter(|value| !is_dash(value));
+            values.next().is_some_and(is_quantity) || values.any(is_bare_quantity)
+        };
+        let has_unit = cell.unit.as_ref().is_some_and(|unit| is_unit(unit, self.options.catalog.as_ref()));
+        // A name that is merged over two columns, such as those for kg and for bags, stands in the first.
+        let is_unnamed = words.is_empty() && !has_unit;
+        !(is_unnamed || cell.name.starts_with('_') || words.iter().any(|word| is_among(word, NON_ITEM_WORDS)))
+            && (has_unit || has_values())
     }
 
     /// Fails if two cells have the same meaning, or if an override names no cell.
     pub fn check_names(&self) -> Result<(), ImportError> {
-        let named_cells: Vec<_> =
-            self.cells.iter().filter(|cell| matches!(cell.role, Role::Field(..) | Role::Item(_))).collect();
+        let named_cells: Vec<_> = self.cells.iter().filter(|cell| cell.is_read()).collect();
         for (index, cell) in named_cells.iter().enumerate() {
             if let Some(first_cell) = named_cells[..index].iter().find(|other| other.role == cell.role) {
                 let (first_name, name) = (&first_cell.name, &cell.name);
@@ -267,14 +278,29 @@ impl<'a> Header<'a> {
             let mantissa = text.split_once("E+").or(text.split_once("e+")).map_or(text, |(mantissa, _)| mantissa);
             !mantissa.contains(|character: char| character.is_alphabetic() || "-/_".contains(character))
         };
+        let cell_index = self.get_index(column);
+        let is_stored_as_number = cell_index.is_some_and(|cell_index| row.number_indexes.contains(&cell_index));
         self.parse_cell(row, column, |text| {
-            let number =
-                is_number(text).then(|| parse_integer::<u64>(text, self.get_decimal_mark(row, self.get_index(column))));
-            let is_printed = |number: &Result<u64, String>| number.is_err() && text.contains(' ');
-            let number = number.filter(|number| !is_printed(number)).transpose()?;
-            number
-                .map_or_else(|| text.parse::<Card>(), |number| number.to_string().parse())
-                .map_err(|error| error.to_string())
+            let as_printed = text.parse::<Card>().map_err(|error| error.to_string());
+            let number = match parse_integer::<u64>(text, self.get_decimal_mark(row, cell_index)) {
+                _ if !is_number(text) => return as_printed,
+                Err(_) if text.contains(' ') => return as_printed,
+                number => number?,
+            };
+            if may_be_rounded(text, is_stored_as_number) {
+                return Err("the spreadsheet may have rounded the number; format the column as text".to_owned());
+            }
+            // Nobody types the other separators of thousands into a card.
+            let may_be_printed =
+                !is_stored_as_number && text.contains([' ', '.']) && matches!(as_printed, Ok(Card::Printed(_)));
+            match self.options.grouped_cards {
+                None if may_be_printed => Err(format!(
+                    "it may be the number {number}, or a card that is printed with these separators; pass \
+                     --grouped-cards number or printed"
+                )),
+                Some(GroupedCards::Printed) if may_be_printed => as_printed,
+                _ => number.to_string().parse::<Card>().map_err(|error| error.to_string()),
+            }
         })
     }
 
@@ -296,19 +322,62 @@ impl<'a> Header<'a> {
         }
     }
 
-    /// Fails if a cell that is read holds a formula's error, or if an unquoted delimiter has shifted the cells.
+    /// Fails if an unquoted delimiter has shifted the cells. `has_uniform_width` tells whether all rows are as long.
+    pub fn check_width(&self, row: &Row, has_uniform_width: bool) -> Result<(), String> {
+        let (cell_count, header_count) = (row.record.len(), self.cells.len());
+        // Further blank cells are harmless, unless the number in a column of figures may continue in the next cell.
+        let may_be_split = |cell_index: usize| {
+            let is_next_read = self.cells.get(cell_index + 1).is_some_and(HeaderCell::is_read);
+            [cell_index, cell_index + 1].iter().all(|&index| row.get_value(index).is_some_and(is_numeric))
+                && !(has_uniform_width && is_next_read)
+        };
+        let has_further_value = row.values().any(|(cell_index, _)| cell_index >= header_count);
+        if has_further_value || (cell_count > header_count && self.list_figure_indexes().into_iter().any(may_be_split))
+        {
+            return Err(format!(
+                "the row has {cell_count} cells and the header {header_count}; quote cells that contain the delimiter"
+            ));
+        }
+        Ok(())
+    }
+
+    /// Fails if a cell that is read holds a formula's error, or is not what the worksheet shows.
     pub fn check_cells(&self, row: &Row) -> Result<(), String> {
-        row.values().try_for_each(|(cell_index, value)| match self.cells.get(cell_index) {
-            None => Err(format!(
-                "the row has {} cells and the header {}; quote cells that contain the delimiter",
-                row.record.len(),
-                self.cells.len()
-            )),
-            Some(HeaderCell { name, role: Role::Field(..) | Role::Item(_), .. }) if is_formula_error(value) => {
+        if row.is_hidden {
+            return Err("the row is hidden or filtered out; show it to import it, or delete it".to_owned());
+        }
+        let get_read_cell = |cell_index: usize| self.cells.get(cell_index).filter(|cell| cell.is_read());
+        for &(cell_index, display) in row.displays.iter().filter(|(index, _)| row.get_value(*index).is_some()) {
+            let Some(HeaderCell { name, role, .. }) = get_read_cell(cell_index) else { continue };
+            let cause = match display {
+                CellDisplay::Uncalculated => {
+                    "holds a formula without a stored result (#UNCALCULATED!); recalculate the file in a spreadsheet"
+                }
+                CellDisplay::UnsupportedFormat => {
+                    "has a number format that scales or changes its value; use the format General or Text"
+                }
+                CellDisplay::HiddenColumn if matches!(role, Role::Item(_)) => {
+                    "is hidden; show it to import it, or pass --ignore-column"
+                }
+                CellDisplay::Merged(_) if self.list_figure_indexes().contains(&cell_index) => {
+                    "is merged with the row above, so its figure may be for each row or for all; unmerge it"
+                }
+                CellDisplay::HiddenColumn | CellDisplay::Merged(_) => continue,
+            };
+            return Err(format!("column {name:?} {cause}"));
+        }
+        row.values().try_for_each(|(cell_index, value)| match get_read_cell(cell_index) {
+            Some(HeaderCell { name, .. }) if is_formula_error(value) => {
                 Err(format!("column {name:?} holds the spreadsheet error {value}"))
             }
-            Some(_) => Ok(()),
+            _ => Ok(()),
         })
+    }
+}
+
+impl HeaderCell {
+    fn is_read(&self) -> bool {
+        matches!(self.role, Role::Field(..) | Role::Item(_))
     }
 }
 
@@ -340,16 +409,32 @@ fn read_cells(row: &Row, options: &ImportOptions) -> Vec<HeaderCell> {
         let text = if is_hashtag(name) { name.strip_prefix("#x_").unwrap_or(&name[1..]) } else { name };
         let text = text.strip_prefix("meta+").unwrap_or(text);
         // The console's tally sheet has the ration under each name, as in `10 kg per household`.
-        let text = text.split_once('\n').filter(|(_, note)| is_numeric(note)).map_or(text, |(text, _)| text.trim_end());
-        let (stem, unit) = split_unit(text, options.catalog.as_ref());
+        let is_ration =
+            |note: &str| is_numeric(note) && ["per household", "per person"].iter().any(|end| note.ends_with(end));
+        let text = text.split_once('\n').filter(|(_, note)| is_ration(note)).map_or(text, |(text, _)| text.trim_end());
+        let is_known_unit = |word: &&str| is_unit(word.trim(), options.catalog.as_ref());
+        let (stem, mut unit) = match text.split('+').skip(1).find(is_known_unit).filter(|_| is_hashtag(name)) {
+            // A hashtag's attributes have no order.
+            Some(unit) => (text.replacen(&format!("+{unit}"), "", 1), Some(unit.trim().to_owned())),
+            None => {
+                let (stem, unit) = split_unit(text, options.catalog.as_ref());
+                (stem.to_owned(), unit.map(str::to_owned))
+            }
+        };
         let key = normalize_key(name);
         let role = match options.column_overrides.iter().find(|(other_name, _)| normalize_key(other_name) == key) {
             Some((_, column)) => column.map_or(Role::Excluded, |column| Role::Field(column, OVERRIDE_RANK)),
-            None => ([text, stem].into_iter())
+            None => ([text, &stem].into_iter())
                 .find_map(|text| Column::from_name(text, is_kobo, is_group))
                 .map_or(Role::Unknown, |(column, rank)| Role::Field(column, rank)),
         };
-        HeaderCell { name: name.to_owned(), stem: stem.to_owned(), unit: unit.map(str::to_owned), role }
+        // A name that the user maps may have its unit anywhere, as in `Kg` or `Bags received`.
+        if unit.is_none() && matches!(role, Role::Field(_, OVERRIDE_RANK)) {
+            let words = split_words(text);
+            let units = Vec::from_iter(words.iter().map(String::as_str).filter(is_known_unit));
+            unit = (!units.is_empty()).then(|| units.join(" "));
+        }
+        HeaderCell { name: name.to_owned(), stem, unit, hashtag: String::new(), role }
     };
     names.iter().map(read_cell).collect()
 }
@@ -365,6 +450,7 @@ fn merge_hashtags(cells: &mut Vec<HeaderCell>, tag_cells: Vec<HeaderCell>) {
             Some(cell) if cell.name.is_empty() => *cell = tag_cell,
             Some(cell) => {
                 cell.unit = cell.unit.take().or(tag_cell.unit);
+                cell.hashtag = tag_cell.name;
                 if cell.role == Role::Unknown && is_new_field {
                     cell.role = tag_cell.role;
                 }

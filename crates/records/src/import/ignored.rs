@@ -9,7 +9,7 @@ use super::{
     messages::Messages,
     row::Row,
     table::{Table, VOID_STATUSES},
-    units::{is_base_unit, is_unit, normalize_unit},
+    units::{build_quantity, is_base_unit, is_unit, normalize_unit},
     words::{is_among, normalize_key, parse_kind, split_words},
 };
 
@@ -36,6 +36,9 @@ const VOID_WORDS: &str =
 const COMPLETION_WORDS: &str = "collected received delivered issued distributed served approved valid active confirmed";
 /// Words that make a column descriptive, as in `Unit price`.
 const DESCRIPTIVE_WORDS: &str = "price cost value by manager officer clerk phone note notes comment comments";
+/// Words in a title by which a bare number is not one of base units, whatever the item.
+const SCALING_WORDS: &str = "tons dozens hundreds thousand thousands 000s million millions bags sacks cartons boxes \
+                             cases crates tins cans jerrycans drums barrels bales pallets packs packets gallons lbs";
 const VOID_REMARKS: &str = "void voided cancelled canceled duplicate";
 const NEGATIVE_VALUES: &str = "no n false 0";
 /// The longest value that can be a unit, a kind or a status.
@@ -52,6 +55,12 @@ pub(super) fn report_ignored_parts(table: &Table, messages: &mut Messages) {
         && header.resolve_depot(name).is_ok_and(|index| index != depot.index)
     {
         messages.add_error(line, format!("depot is {name}, but the node is depot {}", depot.index));
+    }
+    for column in [Column::Lot, Column::ExpiresOn].into_iter().filter(|&column| !header.contains(column)) {
+        if let Some((line, value)) = find_labelled_value(&table.title_rows, column).filter(|_| has_lots(table)) {
+            messages
+                .add_error(line, format!("the title's {column} {value:?} is not read; put it in a column {column}"));
+        }
     }
     let mut names = Vec::new();
     for (cell_index, cell) in header.cells.iter().enumerate().filter(|(_, cell)| !is_read(cell, header)) {
@@ -74,6 +83,14 @@ pub(super) fn report_ignored_parts(table: &Table, messages: &mut Messages) {
     if !names.is_empty() {
         messages.add_notice(header.line, format!("ignored columns: {}", names.join(", ")));
     }
+}
+
+/// Returns whether `table` has an item that is tracked by lot.
+fn has_lots(table: &Table) -> bool {
+    let header = &table.header;
+    let codes = table.rows.iter().filter_map(|row| header.get_cell(row, Column::Item));
+    let mut codes = codes.chain(header.item_columns().map(|(_, code)| code));
+    codes.any(|code| header.options.find_item(code).is_some_and(|item| item.is_lot_tracked))
 }
 
 fn is_read(cell: &HeaderCell, header: &Header) -> bool {
@@ -104,7 +121,7 @@ fn find_contradiction(table: &Table, cell_index: usize, column: Column) -> Optio
 fn find_suspicious_value(table: &Table, cell_index: usize) -> Option<(u64, String)> {
     let (header, options) = (&table.header, table.header.options);
     let name = &header.cells[cell_index].name;
-    let words = split_words(name);
+    let words = split_words(&format!("{name} {}", header.cells[cell_index].hashtag));
     let has_word = |keywords| words.iter().any(|word| is_among(word, keywords));
     if name.starts_with('_') {
         return None;
@@ -203,7 +220,10 @@ fn is_direction(value: &str) -> bool {
 
 /// The units and dates that the titles mention.
 pub(super) struct TitleHints {
+    /// The words that are named as a unit, or that scale every quantity.
     units: Vec<String>,
+    /// The other words, which matter only if they are a unit of the row's item.
+    words: Vec<String>,
     dates: Vec<Date>,
 }
 
@@ -216,15 +236,33 @@ impl TitleHints {
             let pairs = words.windows(2).filter(|pair| is_among(&pair[0], "in unit units uom"));
             pairs.map(|pair| pair[1].clone()).collect::<Vec<_>>()
         });
+        let mut words = Vec::new();
+        for row in &table.title_rows {
+            let row_words = split_words(&row.join_values());
+            // An initial, `Mt Kenya` and `PO Box 12` name no unit.
+            let is_name = |index: usize| {
+                (row_words[index].len() <= 2 && row_words[index] != "kg")
+                    || row_words
+                        .get(index + 1)
+                        .is_some_and(|next| next.starts_with(char::is_numeric) && !row_words[index].ends_with('s'))
+            };
+            words.extend((0..row_words.len()).filter(|&index| !is_name(index)).map(|index| row_words[index].clone()));
+        }
+        let scaling_words = words.iter().filter(|word| is_among(word, SCALING_WORDS)).cloned();
         Self {
-            units: candidates.filter(|word| is_unit(word, options.catalog.as_ref())).collect(),
+            units: candidates.filter(|word| is_unit(word, options.catalog.as_ref())).chain(scaling_words).collect(),
+            words,
             dates: table.title_rows.iter().flat_map(|row| find_dates(&row.join_values(), options.date_order)).collect(),
         }
     }
 
     /// Returns a unit in a title that contradicts reading a bare number as base units of `item`.
     pub fn find_other_unit(&self, item: &Item) -> Option<&str> {
-        self.units.iter().map(String::as_str).find(|unit| !is_base_unit(unit, item))
+        let is_item_unit = |word: &&String| {
+            build_quantity("0", Some(word), Some(item)).is_ok_and(|quantity| quantity.to_base_units(item).is_ok())
+        };
+        let units = self.units.iter().chain(self.words.iter().filter(is_item_unit));
+        units.map(String::as_str).find(|unit| !is_base_unit(unit, item))
     }
 
     /// Returns the dates in the titles and in the unknown columns of `row`.

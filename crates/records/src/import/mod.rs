@@ -4,6 +4,7 @@
 //! column and row gets a notice. No event is booked twice: [`plan_import`] compares the rows with the node's submissions.
 
 mod cancellations;
+mod cell_format;
 mod chronology;
 mod columns;
 mod counts;
@@ -24,9 +25,11 @@ mod row;
 mod row_parser;
 mod submission;
 mod table;
+mod titles;
 mod totals;
 mod units;
 mod words;
+mod xlsx_display;
 mod xlsx_rows;
 
 pub use self::{
@@ -35,7 +38,7 @@ pub use self::{
     file::{Content, ParsedFile, parse_file},
     identity::ImportedEntry,
     messages::{ImportError, LineMessage, MAX_FILE_BYTES, Messages},
-    number::DecimalMark,
+    number::{DecimalMark, GroupedCards},
     options::{DepotState, ImportOptions},
     plan::{MatchingRows, Plan, PlanOptions, plan_import},
     submission::{Lookup, Submission, SubmissionState},

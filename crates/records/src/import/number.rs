@@ -14,6 +14,15 @@ pub enum DecimalMark {
     Comma,
 }
 
+/// What a card of digits in groups of three is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum GroupedCards {
+    /// A spreadsheet grouped the digits: 412 007 310 is card 412007310
+    Number,
+    /// The separators are a part of the card, as they are at the counter
+    Printed,
+}
+
 /// Parses a whole number, such as `0017`, `17.0` or `1 234`.
 pub(super) fn parse_integer<T: FromStr>(text: &str, decimal_mark: Option<DecimalMark>) -> Result<T, String> {
     let number = normalize_number(text, decimal_mark)?;
@@ -61,6 +70,19 @@ fn split_exponent(text: &str) -> Option<(&str, i8)> {
     let (mantissa, exponent) = text.split_once(['e', 'E'])?;
     Some((mantissa, exponent.parse().ok()?))
         .filter(|_| mantissa.ends_with(|character: char| character.is_ascii_digit()))
+}
+
+/// Returns whether a spreadsheet may have rounded the card number `text`. It keeps 15 significant digits, and its
+/// General format shortens a number of 12 or more digits to as little as `1E+11`.
+pub(super) fn may_be_rounded(text: &str, is_stored_as_number: bool) -> bool {
+    match split_exponent(text) {
+        Some((mantissa, exponent)) => {
+            let digit_count = mantissa.bytes().filter(u8::is_ascii_digit).count();
+            usize::try_from(exponent)
+                .is_ok_and(|exponent| digit_count <= exponent && (exponent >= 11 || text.contains('E')))
+        }
+        None => is_stored_as_number && text.bytes().filter(u8::is_ascii_digit).count() > 15 && text.ends_with('0'),
+    }
 }
 
 /// Statistics packages write round numbers exactly, as in `1e+05`. Spreadsheets round to a fixed number of digits, as

@@ -6,7 +6,11 @@ use encoding_rs::Encoding;
 use slotledger_crypto::NodeIndex;
 use slotledger_ledger::{Catalog, Date, EntryKind, Item, LotCode, WaybillView};
 
-use super::{columns::Column, date::DateOrder, number::DecimalMark};
+use super::{
+    columns::Column,
+    date::DateOrder,
+    number::{DecimalMark, GroupedCards},
+};
 
 /// The user's options, and what is known about the ledger.
 #[derive(Clone, Debug, Default)]
@@ -15,6 +19,8 @@ pub struct ImportOptions {
     pub encoding: Option<&'static Encoding>,
     /// Resolves numbers such as `1,250`.
     pub decimal_mark: Option<DecimalMark>,
+    /// Resolves cards such as `412 007 310`.
+    pub grouped_cards: Option<GroupedCards>,
     /// Resolves dates such as `01/02/2027`.
     pub date_order: Option<DateOrder>,
     /// Header cells with the field that each holds, or `None` for one to ignore.

@@ -10,6 +10,19 @@ pub(super) struct Row {
     pub record: StringRecord,
     /// The cells that a worksheet stores as numbers. Their decimal mark is a point in every locale.
     pub number_indexes: Vec<usize>,
+    /// Whether the worksheet hides the row, or a filter does.
+    pub is_hidden: bool,
+    /// By cell index, why the worksheet does not show what `record` has.
+    pub displays: Vec<(usize, CellDisplay)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum CellDisplay {
+    HiddenColumn,
+    UnsupportedFormat,
+    Uncalculated,
+    /// The cell is merged with the one above it on this line.
+    Merged(u64),
 }
 
 impl Row {
@@ -25,6 +38,13 @@ impl Row {
     /// Returns the trimmed cell at `cell_index`, unless it is blank.
     pub fn get_value(&self, cell_index: usize) -> Option<&str> {
         self.record.get(cell_index).map(trim_cell).filter(|cell| !cell.is_empty())
+    }
+
+    /// Gives the cell at `cell_index` the value that it has in `source`.
+    pub fn copy_cell(&mut self, source: &Self, cell_index: usize) {
+        let get_text = |index| if index == cell_index { source } else { &*self }.record.get(index).unwrap_or_default();
+        self.record = (0..self.record.len().max(cell_index + 1)).map(get_text).collect();
+        self.number_indexes.extend(source.number_indexes.iter().filter(|&&index| index == cell_index));
     }
 
     pub fn join_values(&self) -> String {

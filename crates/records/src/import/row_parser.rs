@@ -6,7 +6,7 @@ use strum::VariantArray;
 
 use super::{
     columns::Column,
-    date::{DateOrder, find_date_order, find_dates, parse_date, parse_expiry},
+    date::{DateOrder, find_date_order, find_dates, parse_date, parse_expiry, parse_timestamp},
     header::{Header, Layout, find_labelled_value},
     identity::ImportedEntry,
     ignored::TitleHints,
@@ -15,7 +15,7 @@ use super::{
     options::ImportOptions,
     row::Row,
     table::Table,
-    units::{build_quantity, has_small_base_unit, is_base_unit, normalize_unit},
+    units::{build_quantity, has_small_base_unit, is_base_unit, is_dash, normalize_unit},
     words::{normalize_key, parse_keyword, parse_kind},
 };
 
@@ -84,9 +84,8 @@ impl<'a> RowParser<'a> {
     ) -> Result<Vec<ImportedEntry>, String> {
         let mut entries = Vec::new();
         for (cell_index, code) in self.header.item_columns() {
-            let is_nothing = |text: &str| {
-                ["-", "–", "—"].contains(&text) || split_quantity(text, None).is_ok_and(|(number, _)| number == "0")
-            };
+            let is_nothing =
+                |text: &str| is_dash(text) || split_quantity(text, None).is_ok_and(|(number, _)| number == "0");
             let Some(text) = row.get_value(cell_index).filter(|text| !is_nothing(text)) else { continue };
             let quantity = self.parse_quantity_cell(row, cell_index, text, self.options.find_item(code));
             let quantity = quantity.map_err(|cause| format!("{code} {text:?}: {cause}"))?;
@@ -253,7 +252,7 @@ impl<'a> RowParser<'a> {
 
     fn get_date_order(&self, column: Column) -> Option<DateOrder> {
         let stated_order = find_date_order(&self.header.cells[self.header.get_index(column)?].name);
-        self.options.date_order.or(stated_order).or(self.header.is_openboxes.then_some(DateOrder::MonthFirst))
+        stated_order.or(self.options.date_order).or(self.header.is_openboxes.then_some(DateOrder::MonthFirst))
     }
 
     fn parse_event_date(
@@ -263,7 +262,7 @@ impl<'a> RowParser<'a> {
         messages: &mut Messages,
     ) -> Result<Option<Date>, String> {
         let result =
-            self.header.parse_cell(row, Column::Date, |text| parse_date(text, self.get_date_order(Column::Date)));
+            self.header.parse_cell(row, Column::Date, |text| parse_timestamp(text, self.get_date_order(Column::Date)));
         match result.map(|date| date.or(self.default_date)) {
             Err(_) if !is_issue(request) && request.kind != EntryKind::Count => {
                 messages.add_notice(

@@ -1,22 +1,26 @@
 //! Separates a file's data rows from its titles, comments, totals and cancelled rows.
 
+use slotledger_ledger::EntryKind;
+
 use super::{
     columns::Column,
     csv_rows,
-    header::{Header, Layout, find_labelled_value},
+    header::{Header, Layout},
     messages::{ImportError, MAX_FILE_BYTES, Messages},
-    number::split_quantity,
     options::ImportOptions,
-    row::{Row, is_formula_error},
+    row::{CellDisplay, Row, is_formula_error},
+    titles::{check_later_titles, check_titles},
     totals::remove_totals,
-    words::{is_among, normalize_key},
+    words::{is_among, normalize_key, parse_kind},
     xlsx_rows,
 };
 
 /// The number of leading rows from which the delimiter is chosen.
 const SAMPLE_ROW_COUNT: usize = 200;
 const COMPLETED_STATUSES: &str = "approved completed complete done ok valid active confirmed verified posted received \
-                                  delivered shipped sent dispatched issued collected distributed served counted";
+                                  delivered issued collected distributed served counted";
+/// The statuses of goods that have left their sender, and may not have arrived.
+const DEPARTED_STATUSES: &str = "shipped sent dispatched";
 /// The statuses of an event that did not take place, or has not yet.
 pub(super) const VOID_STATUSES: &str = "notapproved onhold cancelled canceled void voided rejected deleted draft \
                                         planned duplicate absent noshow notcollected";
@@ -52,9 +56,12 @@ impl<'a> Table<'a> {
         let mut rows = title_rows.split_off(header.row_indexes.end);
         let name_row = title_rows.remove(header.row_indexes.start);
         title_rows.pop_if(|row| row.line > name_row.line);
+        fill_merged_cells(&mut rows);
+        check_later_titles(&title_rows, &rows, &header, messages);
+        let has_uniform_width = rows.iter().all(|row| row.record.len() == rows[0].record.len());
         let mut cancelled_rows = Vec::new();
         for row in std::mem::take(&mut rows) {
-            match messages.record_result(row.line, classify_row(&row, &header, &name_row)) {
+            match messages.record_result(row.line, classify_row(&row, &header, &name_row, has_uniform_width)) {
                 Some(RowClass::Data) => rows.push(row),
                 Some(RowClass::Text(description)) => messages.add_notice(row.line, format!("ignored: {description}")),
                 Some(RowClass::Cancelled(cause)) => {
@@ -65,32 +72,21 @@ impl<'a> Table<'a> {
             }
         }
         remove_totals(&mut rows, &header, messages);
+        rows.retain(|row| messages.record_result(row.line, header.check_cells(row)).is_some());
         Ok(Self { header, title_rows, rows, cancelled_rows, file_hash: hasher.finalize() })
     }
 }
 
-/// Adds an error for each of `title_rows` that holds data: of an earlier table, or sorted above its own header.
-fn check_titles(title_rows: &[Row], header: &Header, messages: &mut Messages) {
-    let earlier_header = Header::find(title_rows, header.options);
-    for (row, header) in
-        title_rows.iter().flat_map(|row| earlier_header.iter().chain([header]).map(move |header| (row, header)))
-    {
-        let has_figure = header.list_figure_indexes().into_iter().any(|cell_index| {
-            row.get_value(cell_index)
-                .is_some_and(|value| split_quantity(value, header.get_decimal_mark(row, Some(cell_index))).is_ok())
-        });
-        let has_key = match header.get_cell(row, Column::Item) {
-            Some(code) => header.options.find_item(code).is_some(),
-            None => header
-                .parse_card(row, Column::Household)
-                .is_ok_and(|card| card.is_some_and(|card| card.to_string().contains(char::is_numeric))),
-        };
-        let has_date_label = find_labelled_value(std::slice::from_ref(row), Column::Date).is_some();
-        if has_figure && has_key && !has_date_label {
-            messages.add_error(
-                row.line,
-                "the row holds data, but is above the header; keep one table, with its header first",
-            );
+/// Gives each cell that is merged with one in an earlier of `rows` that cell's value.
+fn fill_merged_cells(rows: &mut [Row]) {
+    for index in 0..rows.len() {
+        let (earlier_rows, later_rows) = rows.split_at_mut(index);
+        for (cell_index, display) in later_rows[0].displays.clone() {
+            if let CellDisplay::Merged(line) = display
+                && let Ok(source_index) = earlier_rows.binary_search_by_key(&line, |row| row.line)
+            {
+                later_rows[0].copy_cell(&earlier_rows[source_index], cell_index);
+            }
         }
     }
 }
@@ -121,7 +117,7 @@ enum RowClass {
     Cancelled(String),
 }
 
-fn classify_row(row: &Row, header: &Header, name_row: &Row) -> Result<RowClass, String> {
+fn classify_row(row: &Row, header: &Header, name_row: &Row, has_uniform_width: bool) -> Result<RowClass, String> {
     let mut values = row.values();
     if let (Some((0, value)), None) = (values.next(), values.next())
         && value.starts_with('#')
@@ -132,7 +128,7 @@ fn classify_row(row: &Row, header: &Header, name_row: &Row) -> Result<RowClass, 
     if row.values().eq(name_row.values()) || row.is_hashtag_row() {
         return Ok(RowClass::Text("a repeated header"));
     }
-    header.check_cells(row)?;
+    header.check_width(row, has_uniform_width)?;
     for column in [Column::KoboValidationStatus, Column::Status] {
         // OpenBoxes' status is a stock level.
         let Some(status) = header.get_cell(row, column).filter(|_| !header.is_openboxes) else { continue };
@@ -142,7 +138,10 @@ fn classify_row(row: &Row, header: &Header, name_row: &Row) -> Result<RowClass, 
         if is_among(key, VOID_STATUSES) && (header.layout != Layout::Register || column != Column::Status) {
             return Ok(RowClass::Cancelled(format!("its {column} is {status:?}")));
         }
-        if !key.is_empty() && !is_among(key, COMPLETED_STATUSES) {
+        let kind = header.get_cell(row, Column::Kind).map_or(header.options.kind, |text| parse_kind(text).ok());
+        let is_arrival = matches!(kind, Some(EntryKind::Receive | EntryKind::Confirm));
+        let is_completed = is_among(key, COMPLETED_STATUSES) || (!is_arrival && is_among(key, DEPARTED_STATUSES));
+        if !key.is_empty() && !is_completed {
             return Err(format!(
                 "{column} {status:?} does not show that the row is valid; remove the row or pass --ignore-column"
             ));

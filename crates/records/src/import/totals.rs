@@ -49,6 +49,13 @@ pub(super) fn remove_totals(rows: &mut Vec<Row>, header: &Header, messages: &mut
             .filter_map(|&column| header.get_cell(row, column))
             .any(|value| !is_label(value, header) || has_digit(value))
     };
+    let has_label = |row: &Row, columns: &[Column]| {
+        columns.iter().filter_map(|&column| header.get_cell(row, column)).any(|value| is_label(value, header))
+    };
+    let may_be_event = |row: &Row| {
+        let is_stated = |column| header.get_cell(row, column).is_some() && !has_label(row, &[column]);
+        [Column::Id, Column::KoboId, Column::Date].into_iter().any(is_stated) || has_label(row, &[Column::Origin])
+    };
     let labels: Vec<_> = rows.iter().map(|row| find_label(row, header)).collect();
     let is_candidate = |row: &Row, label| label != Label::None || !has_key(row);
     if !rows.iter().zip(&labels).any(|(row, &label)| is_candidate(row, label)) {
@@ -86,8 +93,11 @@ pub(super) fn remove_totals(rows: &mut Vec<Row>, header: &Header, messages: &mut
             (Label::Weak, false) => Some(header.get_cell(row, Column::Kind).is_none() || count_summed_rows() > 0),
             (_, false) => Some(true),
             (Label::Weak, true) => (count_summed_rows() <= 1).then_some(false),
-            (Label::Leading, true) => (count_summed_rows() > 1).then_some(true),
-            (Label::InField, true) => (count_summed_rows() > 0).then_some(true),
+            // No entry has a label as its date or kind.
+            (Label::InField, true) if has_label(row, &[Column::Date, Column::Kind]) => {
+                (count_summed_rows() > 0).then_some(true)
+            }
+            (Label::Leading | Label::InField, true) => (count_summed_rows() > 1 && !may_be_event(row)).then_some(true),
         };
         match is_total {
             Some(false) => [&mut running_sums, &mut section_sums].into_iter().for_each(|sums| add_row(sums, row)),
@@ -123,7 +133,10 @@ fn find_label(row: &Row, header: &Header) -> Label {
 /// Returns whether `value` is like `Total`, `Sub-total`, `Total diesel` or `January total`, and names nothing else.
 fn is_label(value: &str, header: &Header) -> bool {
     let mut words = value.split(|character: char| !character.is_alphanumeric());
-    words.any(|word| word.len() > 2 && !has_digit(word) && is_among(word, LABEL_WORDS))
+    // A balance is carried forward, but a forward store holds goods.
+    let is_label_word =
+        |word: &str| is_among(word, LABEL_WORDS) && (!is_among(word, "forward") || is_only_label(value));
+    words.any(|word| word.len() > 2 && !has_digit(word) && is_label_word(word))
         && header.options.find_item(value).is_none()
         && header.options.find_depot(value).is_none()
         && header.options.catalog.as_ref().is_none_or(|catalog| catalog.find_recipient(value).is_none())

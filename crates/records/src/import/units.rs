@@ -39,6 +39,11 @@ pub(super) fn has_small_base_unit(item: &Item) -> bool {
     is_among(&normalize_unit(&item.unit), "mg g ml")
 }
 
+/// Returns whether `text` is a dash, which stands for no goods.
+pub(super) fn is_dash(text: &str) -> bool {
+    ["-", "–", "—"].contains(&text)
+}
+
 /// Splits a header cell such as `Rice (kg)`, `Quantity in kg` or `qty_kg` into the name and the unit.
 pub(super) fn split_unit<'a>(name: &'a str, catalog: Option<&Catalog>) -> (&'a str, Option<&'a str>) {
     if let (stem, Some(annotation)) = split_annotation(name) {

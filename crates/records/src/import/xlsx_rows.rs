@@ -2,12 +2,14 @@
 
 use std::{collections::HashMap, io::Cursor};
 
-use calamine::{Data, DataRef, Reader, SheetVisible, Xlsx};
+use calamine::{DataRef, Dimensions, Reader, SheetVisible, Xlsx};
 use zip::ZipArchive;
 
 use super::{
+    cell_format::{CellFormat, format_value},
     messages::{ImportError, MAX_FILE_BYTES, Messages},
-    row::Row,
+    row::{CellDisplay, Row},
+    xlsx_display::SheetDisplay,
 };
 
 /// Bounds the memory of a sparse sheet, whose blank cells take no space in the file.
@@ -31,6 +33,8 @@ pub(super) fn read_rows(bytes: &[u8], messages: &mut Messages) -> Result<Vec<Row
     for sheet in sheets.iter().filter(|sheet| sheet.name != *name) {
         messages.add_notice(1, format!("ignored sheet {:?}: only the first sheet, {name:?}, is read", sheet.name));
     }
+    let sheet_display = SheetDisplay::read(&mut archive, name).map_err(wrap_error)?;
+    let merged_ranges = workbook.merge_cells_by_sheet_name(name).map_err(wrap_error)?;
     let mut reader = workbook.worksheet_cells_reader(name).map_err(wrap_error)?;
     let formats: Vec<_> = reader
         .styles()
@@ -47,16 +51,19 @@ pub(super) fn read_rows(bytes: &[u8], messages: &mut Messages) -> Result<Vec<Row
     let (mut rows, mut cell_count) = (Vec::<Row>::new(), 0);
     while let Some(cell) = reader.next_cell_with_formula().map_err(wrap_error)? {
         let (line, cell_index) = (u64::from(cell.pos.0) + 1, cell.pos.1 as usize);
-        let text = match &cell.value {
-            // Libraries write formulas without their results. Such a cell is not blank.
-            DataRef::Empty if cell.formula.is_some() => "#UNCALCULATED!".to_owned(),
-            DataRef::Empty => continue,
-            value => {
-                formats_by_position.get(&cell.pos).map_or_else(|| format_value(value), |format| format.apply_to(value))
+        // Libraries write formulas without their results, or with 0 in their place. Such a cell is not blank.
+        let is_placeholder = sheet_display.is_uncalculated && cell.value == DataRef::Float(0.0);
+        let (text, display) = match (&cell.value, formats_by_position.get(&cell.pos)) {
+            (value, _) if cell.formula.is_some() && (is_placeholder || *value == DataRef::Empty) => {
+                ("#UNCALCULATED!".to_owned(), Some(CellDisplay::Uncalculated))
             }
+            (DataRef::Empty, _) => continue,
+            (value, None) => (format_value(value), None),
+            (value, Some(format)) => (format.apply_to(value))
+                .map_or_else(|| (format_value(value), Some(CellDisplay::UnsupportedFormat)), |text| (text, None)),
         };
         if rows.last().is_none_or(|row| row.line < line) {
-            rows.push(Row { line, ..Row::default() });
+            rows.push(Row { line, is_hidden: sheet_display.hidden_lines.contains(&line), ..Row::default() });
         }
         let row = rows.last_mut().filter(|row| row.line == line && row.record.len() <= cell_index);
         let row = row.ok_or_else(|| wrap_error(format!("the cells of row {line} are out of order")))?;
@@ -68,72 +75,23 @@ pub(super) fn read_rows(bytes: &[u8], messages: &mut Messages) -> Result<Vec<Row
         if matches!(cell.value, DataRef::Float(_)) {
             row.number_indexes.push(cell_index);
         }
+        let is_hidden = sheet_display.hidden_columns.iter().any(|numbers| numbers.contains(&(cell_index + 1)));
+        let displays = display.into_iter().chain(is_hidden.then_some(CellDisplay::HiddenColumn));
+        row.displays.extend(displays.map(|display| (cell_index, display)));
     }
     rows.retain(|row| row.values().next().is_some());
+    for Dimensions { start: (first_row, column), end: (last_row, _) } in merged_ranges {
+        let (first_line, last_line) = (u64::from(first_row) + 1, u64::from(last_row) + 1);
+        let start_index = rows.partition_point(|row| row.line <= first_line);
+        for row in rows[start_index..].iter_mut().take_while(|row| row.line <= last_line) {
+            cell_count += row.record.len().max(column as usize + 1);
+            if cell_count > MAX_CELL_COUNT {
+                return Err(ImportError::TooLarge);
+            }
+            row.displays.push((column as usize, CellDisplay::Merged(first_line)));
+        }
+    }
     Ok(rows)
-}
-
-fn format_value(value: &DataRef) -> String {
-    match value {
-        // A spreadsheet shows 15 significant digits, so the result of 0.1 + 0.2 is 0.3.
-        DataRef::Float(number) if number.fract() != 0.0 => {
-            format!("{number:.14e}").parse::<f64>().unwrap_or(*number).to_string()
-        }
-        DataRef::DateTime(time) => time.as_datetime().map_or_else(|| time.to_string(), |time| time.to_string()),
-        value => Data::from(value.clone()).to_string(),
-    }
-}
-
-/// A number format that gives a value another meaning. Formats that only round or group digits do not.
-enum CellFormat {
-    /// Such as `mmm-yy`. A spreadsheet stores a typed `07/2027` as the first day of that month.
-    Month,
-    /// Such as `00000` or `"SV-"0000`. `None` stands for a digit.
-    Code(Vec<Option<char>>),
-    /// Such as `0.0 "kg"`.
-    Unit(String),
-}
-
-impl CellFormat {
-    fn parse(format_code: &str) -> Option<Self> {
-        let (mut characters, mut symbols, mut template) = (format_code.chars(), String::new(), Vec::new());
-        while let Some(character) = characters.next().filter(|&character| character != ';') {
-            match character {
-                '"' => template.extend(characters.by_ref().take_while(|&character| character != '"').map(Some)),
-                '\\' => template.push(characters.next()),
-                '-' | ' ' => template.push(Some(character)),
-                '[' => _ = characters.find(|&character| character == ']'),
-                '_' | '*' => _ = characters.next(),
-                '0' => template.push(None),
-                _ => symbols.push(character.to_ascii_lowercase()),
-            }
-        }
-        if symbols.contains(['y', 'd', 'h']) {
-            return (symbols.contains('m') && !symbols.contains(['d', 'h'])).then_some(Self::Month);
-        }
-        let suffix: String = template.rsplit(Option::is_none).next()?.iter().flatten().collect();
-        if suffix.contains(char::is_alphabetic) {
-            return Some(Self::Unit(suffix));
-        }
-        (symbols.is_empty() && template.len() > 1).then_some(Self::Code(template))
-    }
-
-    fn apply_to(&self, value: &DataRef) -> String {
-        let mut text = format_value(value);
-        match (self, value) {
-            (Self::Month, DataRef::DateTime(_)) => text.strip_suffix("-01 00:00:00").unwrap_or(&text).to_owned(),
-            (Self::Unit(unit), DataRef::Float(_)) => text + unit,
-            (Self::Code(template), DataRef::Float(_)) if text.bytes().all(|byte| byte.is_ascii_digit()) => {
-                let first_digit_index = template.iter().position(Option::is_none).unwrap_or_default();
-                let mut characters: Vec<_> =
-                    template.iter().rev().map(|literal| literal.or_else(|| text.pop()).unwrap_or('0')).collect();
-                characters.reverse();
-                characters.splice(first_digit_index..first_digit_index, text.chars());
-                characters.into_iter().collect()
-            }
-            _ => text,
-        }
-    }
 }
 
 fn wrap_error(cause: impl ToString) -> ImportError {

@@ -3,9 +3,11 @@
 mod edits;
 mod forms;
 mod meaning;
+mod misreadings;
 mod node;
 mod repeats;
 mod sources;
+mod workbooks;
 
 use serde_json::Value;
 use slotledger_ledger::{Catalog, Date, Depot, EntryRequest, WaybillView};

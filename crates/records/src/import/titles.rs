@@ -1,0 +1,76 @@
+//! Refuses the titles that hold data, or that give the rows under them another meaning.
+
+use super::{
+    columns::Column,
+    date::find_dates,
+    header::{Header, find_labelled_value},
+    messages::Messages,
+    number::split_quantity,
+    row::Row,
+    words::parse_kind,
+};
+
+/// The fields that a title may state for all rows under it.
+const LABELLED_COLUMNS: [Column; 6] =
+    [Column::Date, Column::Depot, Column::Lot, Column::ExpiresOn, Column::Kind, Column::Unit];
+
+/// Adds an error for each of `title_rows` that holds data: of an earlier table, or sorted above its own header.
+pub(super) fn check_titles(title_rows: &[Row], header: &Header, messages: &mut Messages) {
+    let earlier_header = Header::find(title_rows, header.options);
+    for (row, header) in
+        title_rows.iter().flat_map(|row| earlier_header.iter().chain([header]).map(move |header| (row, header)))
+    {
+        let has_key = match header.get_cell(row, Column::Item) {
+            Some(code) => header.options.find_item(code).is_some(),
+            None => header
+                .parse_card(row, Column::Household)
+                .is_ok_and(|card| card.is_some_and(|card| card.to_string().contains(char::is_numeric))),
+        };
+        let has_date_label = find_labelled_value(std::slice::from_ref(row), Column::Date).is_some();
+        if has_figure(row, header) && has_key && !has_date_label {
+            messages.add_error(
+                row.line,
+                "the row holds data, but is above the header; keep one table, with its header first",
+            );
+        }
+    }
+}
+
+/// Adds an error for each title among `rows`, such as that of a second page, that `title_rows` do not have too.
+pub(super) fn check_later_titles(title_rows: &[Row], rows: &[Row], header: &Header, messages: &mut Messages) {
+    let list_dates = |row: &Row| find_dates(&row.join_values(), header.options.date_order);
+    let title_dates = Vec::from_iter(title_rows.iter().flat_map(list_dates));
+    // A line for the date and a signature may follow the last row.
+    let end_index = rows.iter().rposition(|row| has_figure(row, header)).unwrap_or(0);
+    for row in rows[..end_index].iter().filter(|row| !has_figure(row, header) && !is_entry(row, header)) {
+        let states_other_value = |&column: &Column| {
+            let value = find_labelled_value(std::slice::from_ref(row), column).map(|(_, value)| value);
+            let has_colon = row.values().any(|(_, cell)| cell.contains(':'));
+            has_colon && value.is_some() && value != find_labelled_value(title_rows, column).map(|(_, value)| value)
+        };
+        let has_other_date =
+            !header.contains(Column::Date) && list_dates(row).iter().any(|date| !title_dates.contains(date));
+        let column = LABELLED_COLUMNS.into_iter().find(states_other_value).or(has_other_date.then_some(Column::Date));
+        if let Some(column) = column {
+            let remedy = format!("add a column {column}, or save each part as a file of its own");
+            messages.add_error(row.line, format!("this title gives the rows under it another {column}; {remedy}"));
+        }
+    }
+}
+
+fn has_figure(row: &Row, header: &Header) -> bool {
+    header.list_figure_indexes().into_iter().any(|cell_index| {
+        row.get_value(cell_index)
+            .is_some_and(|value| split_quantity(value, header.get_decimal_mark(row, Some(cell_index))).is_ok())
+    })
+}
+
+/// Returns whether `row` names an item, a card or a kind, as a blank count or a reversal does.
+fn is_entry(row: &Row, header: &Header) -> bool {
+    header.get_cell(row, Column::Item).is_some_and(|code| header.options.find_item(code).is_some())
+        || header.get_cell(row, Column::Kind).is_some_and(|text| parse_kind(text).is_ok())
+        || header.parse_card(row, Column::Household).is_ok_and(|card| {
+            card.map(|card| card.to_string())
+                .is_some_and(|text| text.contains(char::is_numeric) && find_dates(&text, None).is_empty())
+        })
+}

@@ -1,0 +1,111 @@
+//! What a workbook's XML says about its display, and calamine does not report.
+
+use std::{
+    collections::HashSet,
+    error::Error,
+    io::{BufReader, Cursor},
+    ops::RangeInclusive,
+};
+
+use quick_xml::{
+    Reader, XmlVersion,
+    events::{BytesStart, Event},
+};
+use zip::ZipArchive;
+
+type Package<'a> = ZipArchive<Cursor<&'a [u8]>>;
+type ReadResult<T> = Result<T, Box<dyn Error>>;
+
+#[derive(Default)]
+pub(super) struct SheetDisplay {
+    /// Whether the writer has marked the stored results of formulas as placeholders.
+    pub is_uncalculated: bool,
+    /// The 1-based numbers of the rows that are hidden or filtered out.
+    pub hidden_lines: HashSet<u64>,
+    /// The 1-based numbers of the hidden columns.
+    pub hidden_columns: Vec<RangeInclusive<usize>>,
+}
+
+impl SheetDisplay {
+    pub fn read(package: &mut Package, sheet_name: &str) -> ReadResult<Self> {
+        let mut workbook_path = String::new();
+        visit_elements(package, "_rels/.rels", |element| {
+            if get_attribute(element, "Type")?.ends_with("/officeDocument") {
+                workbook_path = resolve_path("", &get_attribute(element, "Target")?);
+            }
+            Ok(())
+        })?;
+        let (mut display, mut sheet_id, mut sheet_path) = (Self::default(), String::new(), String::new());
+        visit_elements(package, &workbook_path, |element| {
+            match element.local_name().into_inner() {
+                "calcPr" => display.is_uncalculated = is_set(element, "fullCalcOnLoad")?,
+                "sheet" if get_attribute(element, "name")? == sheet_name => sheet_id = get_attribute(element, "id")?,
+                _ => {}
+            }
+            Ok(())
+        })?;
+        let (directory, file_name) = workbook_path.split_at(workbook_path.rfind('/').map_or(0, |index| index + 1));
+        visit_elements(package, &format!("{directory}_rels/{file_name}.rels"), |element| {
+            if get_attribute(element, "Id")? == sheet_id {
+                sheet_path = resolve_path(directory, &get_attribute(element, "Target")?);
+            }
+            Ok(())
+        })?;
+        let mut line = 0u64;
+        visit_elements(package, &sheet_path, |element| {
+            match element.local_name().into_inner() {
+                "row" => {
+                    line = get_attribute(element, "r")?.parse().unwrap_or(line.saturating_add(1));
+                    display.hidden_lines.extend(is_set(element, "hidden")?.then_some(line));
+                }
+                "col" if is_set(element, "hidden")? => {
+                    let (first, last) = (get_attribute(element, "min")?, get_attribute(element, "max")?);
+                    display.hidden_columns.push(first.parse()?..=last.parse()?);
+                }
+                _ => {}
+            }
+            Ok(())
+        })?;
+        Ok(display)
+    }
+}
+
+fn resolve_path(directory: &str, target: &str) -> String {
+    target.strip_prefix('/').map_or_else(|| format!("{directory}{target}"), str::to_owned)
+}
+
+/// Calls `visit` for each element of the part at `path`. The names of parts are not case-sensitive.
+fn visit_elements(
+    package: &mut Package,
+    path: &str,
+    mut visit: impl FnMut(&BytesStart) -> ReadResult<()>,
+) -> ReadResult<()> {
+    let has_path = |&index: &usize| {
+        package.name_for_index(index).is_some_and(|name| name.is_ok_and(|name| name.eq_ignore_ascii_case(path)))
+    };
+    let index = (0..package.len()).find(has_path).ok_or_else(|| format!("it lacks the part {path:?}"))?;
+    let (mut reader, mut buffer) = (Reader::from_reader(BufReader::new(package.by_index(index)?)), Vec::new());
+    loop {
+        buffer.clear();
+        match reader.read_event_into(&mut buffer)? {
+            Event::Start(element) | Event::Empty(element) => visit(&element)?,
+            Event::Eof => return Ok(()),
+            _ => {}
+        }
+    }
+}
+
+/// Returns the value of the attribute `name` in any namespace, or the empty string.
+fn get_attribute(element: &BytesStart, name: &str) -> ReadResult<String> {
+    for attribute in element.attributes() {
+        let attribute = attribute?;
+        if attribute.key.local_name().into_inner() == name {
+            return Ok(attribute.normalized_value(XmlVersion::Implicit1_0)?.into_owned());
+        }
+    }
+    Ok(String::new())
+}
+
+fn is_set(element: &BytesStart, name: &str) -> ReadResult<bool> {
+    Ok(matches!(get_attribute(element, name)?.as_str(), "1" | "true"))
+}

@@ -1,0 +1,109 @@
+//! A workbook's cell is read as the user sees it, or refused.
+
+use rust_xlsxwriter::{Format, Formula, Workbook, Worksheet};
+
+use crate::{assert_entries, assert_refused};
+
+/// Returns a workbook with the comma-separated `rows` after `edit`. Digits become numbers.
+fn build_workbook(rows: &[&str], edit: impl FnOnce(&mut Worksheet)) -> Vec<u8> {
+    let mut workbook = Workbook::new();
+    let sheet = workbook.add_worksheet().set_name("In & out").unwrap();
+    for (row_index, row) in (0..).zip(rows) {
+        for (column_index, cell) in (0..).zip(row.split(',')) {
+            match cell.parse::<f64>() {
+                Ok(number) => sheet.write(row_index, column_index, number).unwrap(),
+                Err(_) => sheet.write(row_index, column_index, cell).unwrap(),
+            };
+        }
+    }
+    edit(sheet);
+    workbook.save_to_buffer().unwrap()
+}
+
+/// Returns a workbook whose last cell has `format_code`.
+fn build_formatted_workbook(header: &str, row: &str, format_code: &str) -> Vec<u8> {
+    build_workbook(&[header, row], |sheet| {
+        let format = Format::new().set_num_format(format_code);
+        sheet.set_cell_format(1, row.matches(',').count() as u16, &format).unwrap();
+    })
+}
+
+#[test]
+fn merged_cell_holds_for_each_of_its_rows() {
+    let merge = |rows: &[&str], column, text: &str| {
+        build_workbook(rows, |sheet| _ = sheet.merge_range(1, column, 2, column, text, &Format::new()).unwrap())
+    };
+    let rows = ["kind,item,quantity,unit", "receive,diesel,2", "receive,diesel,3"];
+    assert_entries(merge(&rows, 3, "drums"), &["receive diesel 400", "receive diesel 600"]);
+    assert_entries(merge(&["kind,item,quantity,status", rows[1], rows[2]], 3, "Cancelled"), &[]);
+    let rows = ["kind,item,quantity", "receive,diesel", "receive,kerosene"];
+    assert_refused(merge(&rows, 2, "40"), 3, "merged with the row above");
+}
+
+#[test]
+fn header_cell_that_is_merged_over_the_row_of_units_stays_a_name() {
+    let file = build_workbook(&[",,quantity", ",,drums", "receive,diesel,2"], |sheet| {
+        sheet.merge_range(0, 0, 1, 0, "kind", &Format::new()).unwrap();
+        sheet.merge_range(0, 1, 1, 1, "item", &Format::new()).unwrap();
+    });
+    assert_entries(file, &["receive diesel 400"]);
+}
+
+#[test]
+fn format_that_scales_a_quantity_is_refused() {
+    let build = |format_code| build_formatted_workbook("kind,item,quantity", "receive,rice,12000", format_code);
+    for format_code in [r#"0.0," kg""#, "#,##0,", r#"[>=1000]0.0," t";0" kg""#, "0%", ";;;", r#""kg "0.0"#] {
+        assert_refused(build(format_code), 2, "number format");
+    }
+    for format_code in
+        ["#,##0.00", r#"#,##0" kg""#, r#"General" kg""#, r#"_(* #,##0_);_(* \(#,##0\);_(* "-"_);_(@_)"#, "@"]
+    {
+        assert_entries(build(format_code), &["receive rice 12000"]);
+    }
+}
+
+#[test]
+fn lot_has_the_literals_of_its_format() {
+    for (format_code, expected_lot) in [
+        ("\"LOT-\"#", "LOT-42"),
+        (r#""LOT-"0000"-A""#, "LOT-0042-A"),
+        (r#"0000"-A""#, "0042-A"),
+        (r#""B"General"#, "B42"),
+        (r#""B"@"#, "B42"),
+    ] {
+        let file = build_formatted_workbook("kind,item,quantity,lot", "write_off,amoxicillin,5,42", format_code);
+        assert_entries(file, &[&format!("write_off amoxicillin 5 lot={expected_lot}")]);
+    }
+}
+
+#[test]
+fn formula_with_a_placeholder_result_is_refused_unless_it_is_a_total() {
+    let build = |last_row: &str, formula: Formula| {
+        build_workbook(&["item,counted", "diesel,7", last_row], |sheet| _ = sheet.write(2, 1, formula).unwrap())
+    };
+    assert_refused(build("rice", Formula::new("=5+6")), 3, "without a stored result");
+    assert_entries(build("rice", Formula::new("=5+6").set_result("11")), &["count diesel 7", "count rice 11"]);
+    assert_entries(build("Total", Formula::new("=SUM(B2:B2)")), &["count diesel 7"]);
+}
+
+#[test]
+fn hidden_goods_are_refused() {
+    let rows = ["kind,item,quantity", "receive,diesel,40", "receive,diesel,4000"];
+    assert_refused(build_workbook(&rows, |sheet| _ = sheet.set_row_hidden(2).unwrap()), 3, "row is hidden");
+    let rows = ["household,rice,kerosene,note", "17,5,2,widow"];
+    assert_refused(build_workbook(&rows, |sheet| _ = sheet.set_column_hidden(2).unwrap()), 2, "\"kerosene\" is hidden");
+    let file = build_workbook(&rows, |sheet| _ = sheet.set_column_hidden(3).unwrap());
+    assert_entries(file, &["issue rice 5 household=17", "issue kerosene 2 household=17"]);
+}
+
+#[test]
+fn date_beyond_the_calendar_is_an_error_only_where_it_is_read() {
+    let build = |header| build_formatted_workbook(header, "count,rice,5,-200000000123", "dd/mm/yyyy");
+    assert_entries(build("kind,item,quantity,note"), &["count rice 5"]);
+    assert_refused(build("kind,item,quantity,date"), 2, "spreadsheet error");
+}
+
+#[test]
+fn card_of_16_digits_that_is_stored_as_a_number_is_refused() {
+    assert_refused(build_workbook(&["household,rice", "1234567890123450,5"], |_| ()), 2, "may have rounded");
+}

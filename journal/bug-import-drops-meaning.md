@@ -1,0 +1,25 @@
+# `import` dropped text that changed a row's meaning
+
+**Found by** models acting as testers, on real nodes. Each import exited with 0.
+
+**Cause.** Each check recognized one spelling, and treated whatever it did not recognize as harmless.
+
+| How it showed | Now |
+|---|---|
+| The second page of a tally file got the first page's date and depot. | A title between data rows is refused unless the first page has it too. |
+| `Rice` over `25 kg bags` booked 2 kg for 2 bags, and `--column Kg=quantity` 12 g for 12 kg. | Only a note "per household" or "per person" is cut from a name. A mapped name gives its unit wherever it stands. |
+| "All quantities in 25 kg bags" and `Lot: C2` were ignored as titles. | Any word of a title that is another unit of the item, a pack or a multiplier makes a bare number an error. So does a title's lot. |
+| `#indicator+kg+num` booked grams, and `#x_void` under a French name was ignored. | Attributes are a set, and a hashtag's words count like the name's. |
+| `1E+11` became card 100000000000. | A card whose exponent form may have lost digits is refused, and so is a 16-digit number that ends in 0 in a workbook. |
+| `412 007 310` was a number for `import` and a printed card for the API, so a suspension missed it. | It is refused until `--grouped-cards` decides. Separators that nobody types still mean a number. |
+| A delivery from the supplier `Total`, and the bin `Forward store`, were dropped as totals. | A complete row is a total only if it sums several rows and has no id, date or supplier of its own. |
+| A `receive` with the status `shipped` was booked. | That status completes only what leaves the depot. |
+| 18:30 at -06:00 counted for the day before its date in UTC, which gave a second ration. | The offset is applied. |
+| `--date-order` overrode `Expiry (mm/dd/yyyy)`. | The header wins. |
+| An unquoted `1,200` before a blank last cell booked 1. | A longer row is refused if a figure may continue in the next cell. |
+| A misspelt item's column was ignored if its first cell was a dash. | All of its cells are examined. |
+
+**Rejected:** reading a spaced card as the API does, with no question. A register that a spreadsheet had formatted would have been
+registered a second time, as printed cards.
+
+**Tests:** `crates/records/tests/import/misreadings.rs`.

@@ -1,0 +1,23 @@
+# `import` read a workbook's stored values, not what it shows
+
+**Found by** models acting as testers, with workbooks in the form that XlsxWriter and LibreOffice save. All but the panic exited with 0.
+
+**Cause.** A cell was read without its merge, its formula's state, its visibility and most of its number format.
+
+| How it showed | Now |
+|---|---|
+| `drums` merged over two rows gave 403 l for 1,000. A merged `Cancelled` or lot held for the first row only. | A merged cell fills its data rows. A merged quantity is refused, since it may be for each row or for all. |
+| 12500 in `0.0," kg"` was booked as 12,500 kg, and 500 under a conditional format as 500 t. | A format that scales, hides or has a condition is refused in a column that is read. |
+| `"LOT-"#` turned lot 41 into `41LOT-`. | `#`, `?`, `General` and `@` are placeholders, and a format with a prefix or leading zeros is a code. |
+| A formula with XlsxWriter's placeholder 0 counted the stock as 0. | With `fullCalcOnLoad`, a result of 0 is refused like an absent one. A totals row may have either. |
+| A hidden row was booked. | Hidden and filtered data rows are refused, and so are a tally sheet's hidden items. |
+| A date cell below -1.07e11 panicked inside calamine. | It reads as `########`, which is an error only where it is read. |
+
+calamine reports neither hidden rows nor `fullCalcOnLoad`, so `xlsx_display.rs` reads them with quick-xml.
+
+**Rejected:** skipping hidden rows. A filter that was left on would drop real rows. Filling merged cells before the header is found: a
+name that is merged over the row of units would hide that row, and the file's hash, which is in the ids of earlier imports, would change.
+
+**Tests:** `crates/records/tests/import/workbooks.rs`.
+
+**Cost:** two more passes over the sheet's XML. A formula whose true result is 0 needs a recalculation if a library wrote the file.
