@@ -4,13 +4,14 @@ use proptest::prelude::*;
 use serde_json::json;
 use slotledger_crypto::{Aggregate, LinkKey, NodeIndex, NodeSet, Scheme};
 use slotledger_ledger::{
-    Beneficiary, Certificate, CertificateError, CheckpointError, CommitProof, CommitteeChain, CommitteeChange, Entry,
-    Header, Ledger, Line, LinkKeyRotation, Operation, ProvenKey, StateDownload, get_finalize_message,
+    Beneficiary, Category, Certificate, CertificateError, CheckpointError, CommitProof, CommitteeChain,
+    CommitteeChange, Entry, Header, Item, Ledger, Line, LinkKeyRotation, MAX_ITEM_COUNT, MAX_QUANTITY,
+    MAX_RECIPIENT_COUNT, Operation, ProvenKey, Recipient, RecipientKind, StateDownload, get_finalize_message,
     upgrade_state_stream,
 };
 
 use crate::{
-    fixture::{DEPOT_COUNT, Fixture},
+    fixture::{DEPOT_COUNT, Fixture, create_parameters},
     workload::create_key,
 };
 
@@ -77,6 +78,28 @@ fn unit_with_padding_or_an_excessive_length_is_refused() {
     assert_eq!(download.append_bytes(&padded_unit, &mut Vec::new()), Err(CheckpointError::InvalidUnit));
     assert_eq!(download.append_bytes(&[0xff; 3], &mut Vec::new()), Err(CheckpointError::OversizedUnit));
     assert_eq!(download.get_offset(), 0);
+}
+
+#[test]
+fn catalog_at_all_its_limits_has_a_stream() {
+    let mut texts = (0_u32..).map(|index| blake3::hash(&index.to_le_bytes()));
+    let alphabet = Vec::from_iter(('a'..='z').chain('A'..='Z').chain('0'..='9'));
+    let mut create_code =
+        || String::from_iter(texts.next().unwrap().as_bytes().map(|byte| alphabet[usize::from(byte) % alphabet.len()]));
+    let mut parameters = create_parameters();
+    let create_item = |_| Item {
+        name: Some([create_code(), create_code(), create_code()].concat()[..80].into()),
+        packs: (0..8).map(|index| (create_code(), MAX_QUANTITY - index)).collect(),
+        ..Item::new(&create_code(), Category::Ration, &create_code(), MAX_QUANTITY).with_limit(MAX_QUANTITY, 366)
+    };
+    parameters.catalog.items = (0..MAX_ITEM_COUNT).map(create_item).collect();
+    let create_recipient = |_| Recipient { code: create_code(), kind: RecipientKind::Clinic, is_suspended: false };
+    parameters.catalog.recipients = (0..MAX_RECIPIENT_COUNT).map(create_recipient).collect();
+    let (ledger, mut stream) = (Fixture::from_parameters(parameters).ledger, Vec::new());
+    ledger.write_state_stream(&mut stream).unwrap();
+    let mut download = StateDownload::new(*ledger.header());
+    download.append_bytes(&stream, &mut Vec::new()).unwrap();
+    assert_eq!(download.build_ledger(&ledger).unwrap().catalog(), ledger.catalog());
 }
 
 proptest! {

@@ -21,9 +21,10 @@ use crate::state::Household;
 /// The uncompressed bytes of leaves after which a unit ends. Larger units need fewer hashes, and lose more to one wrong
 /// byte.
 const UNIT_BUDGET_BYTES: usize = 8 * 1024;
-/// These bound the memory and the time that a unit can cost before it is verified.
-const MAX_UNIT_BYTES: usize = 128 * 1024;
-const MAX_VALUE_BYTES: usize = 256 * 1024;
+/// These bound the memory and the time that a unit can cost before it is verified. The largest record is a catalog at
+/// all its limits.
+const MAX_UNIT_BYTES: usize = 768 * 1024;
+const MAX_VALUE_BYTES: usize = 768 * 1024;
 const MAX_DEPTH: u32 = Key::BITS / DIGIT_BITS;
 /// A unit starts with its length, little-endian.
 const LENGTH_BYTES: usize = 3;
