@@ -1,17 +1,17 @@
 //! `slotledger export archive`.
 
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::io::{self, BufReader, BufWriter, Read, Seek};
-use std::os::unix::fs::OpenOptionsExt as _;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt as _};
 use std::path::{Path, PathBuf, absolute};
 
 use anyhow::{Context, ensure};
 use atomic_write_file::AtomicWriteFile;
 use atomic_write_file::unix::OpenOptionsExt as _;
 use slotledger_client::Client;
-use slotledger_http_api::decode_history;
+use slotledger_http_api::{NodeStatus, decode_history};
 use slotledger_ledger::{CertifiedBlock, Genesis, Ledger};
-use slotledger_records::archive::{Archive, ArchiveWriter, CertificateCheck};
+use slotledger_records::archive::{Archive, ArchiveError, ArchiveWriter, CertificateCheck};
 
 use super::report::open_archive;
 use super::verify::{print_verified_archive, verify_with_progress};
@@ -48,33 +48,53 @@ pub fn run(arguments: &Arguments) -> anyhow::Result<()> {
     let genesis: Genesis = client.read("/v1/genesis", &[])?;
     let describe_failure = || format!("cannot write {}", arguments.archive_path.display());
     let path = resolve_links(&arguments.archive_path).with_context(describe_failure)?;
+    let _lock = ExportLock::acquire(&path).with_context(describe_failure)?;
     let staged_file = create_staged_file(&path).with_context(describe_failure)?;
     let output = BufWriter::new(&staged_file);
-    let mut writer = if path.exists() {
-        let archive = open_archive(&path)?;
+    let previous_archive = path.exists().then(|| open_archive(&path)).transpose()?;
+    let mut writer = if let Some(archive) = &previous_archive {
         ensure!(
             archive.genesis().chain_id() == genesis.chain_id(),
             "{} belongs to another ledger than the node",
             path.display()
         );
-        ArchiveWriter::resume(output, &archive)?
+        ArchiveWriter::resume(output, archive)?
     } else {
         ArchiveWriter::create(output, &genesis)?
     };
-    if client.get_status()?.stale {
-        let consequence = if arguments.allow_stale {
-            "the archive may lack the latest blocks"
-        } else {
-            "waiting, unless you pass --allow-stale"
-        };
-        print_diagnostic(format!("note: the node has not caught up; {consequence}"));
+    let status = client.get_status()?;
+    if arguments.allow_stale && status.stale {
+        print_diagnostic("note: the node has not caught up; the archive may lack the latest blocks");
+    } else if !status.is_recovered {
+        print_diagnostic("note: the node has not caught up; waiting, unless you pass --allow-stale");
     }
+    let previous_height = writer.ledger().height();
     // The node's height is the ledger's only once it answers a read.
-    let mut blocks = fetch_blocks(&client, writer.ledger().height() + 1, arguments)?;
-    let last_height = client.get_status()?.height;
+    let mut blocks = fetch_blocks(&client, previous_height + 1, arguments)?;
+    let NodeStatus { height: last_height, stale: is_stale, stale_reason, .. } = client.get_status()?;
+    ensure!(
+        arguments.allow_stale || !is_stale,
+        "the node may lack the latest blocks: {}; export at another node, or pass --allow-stale",
+        stale_reason.as_deref().unwrap_or("its height is below one that this client has seen")
+    );
+    let describe_other_history =
+        || format!("{} has another history than the node; export to a new file", path.display());
+    // A later block proves the common history by its parent's hash.
+    if let Some(archive) = previous_archive.filter(|_| (1..=previous_height).contains(&last_height)) {
+        let node_hash = fetch_blocks(&client, last_height, arguments)?.first().map(|block| block.block_hash);
+        ensure!(node_hash == Some(archive.read_block_hash(last_height)?), describe_other_history());
+    }
     let bar = create_progress_bar("exporting", last_height).with_position(writer.ledger().height());
     loop {
-        blocks.into_iter().try_for_each(|block| writer.append_block(block))?;
+        for block in blocks {
+            let follows_previous_archive = previous_height > 0 && block.block.height == previous_height + 1;
+            match writer.append_block(block) {
+                Err(error @ ArchiveError::InvalidBlock { .. }) if follows_previous_archive => {
+                    return Err(error).context(describe_other_history());
+                }
+                result => result?,
+            }
+        }
         let height = writer.ledger().height();
         if height >= last_height {
             break;
@@ -86,7 +106,8 @@ pub fn run(arguments: &Arguments) -> anyhow::Result<()> {
     drop(bar);
     writer.finish()?;
     (&staged_file).rewind()?;
-    let verified_archive = verify_with_progress(BufReader::new(&staged_file), &genesis, CertificateCheck::Checkpoints);
+    let verified_archive =
+        verify_with_progress(BufReader::new(&staged_file), &genesis, CertificateCheck::Above(previous_height));
     let verified_archive =
         verified_archive.with_context(|| format!("the new content of {} is invalid", path.display()))?;
     staged_file.commit().with_context(describe_failure)?;
@@ -111,6 +132,38 @@ fn resolve_links(path: &Path) -> io::Result<PathBuf> {
         }
         (Err(error), Err(_)) if error.kind() == io::ErrorKind::NotFound => absolute(path),
         (result, _) => result,
+    }
+}
+
+/// Makes the exports to one file take turns, so that none replaces a newer archive than the one that it read.
+struct ExportLock {
+    path: PathBuf,
+    _file: File,
+}
+
+impl ExportLock {
+    fn acquire(archive_path: &Path) -> io::Result<Self> {
+        let path =
+            archive_path.with_file_name(format!(".{}.lock", archive_path.file_name().unwrap_or_default().display()));
+        loop {
+            let file = File::options().append(true).create(true).open(&path)?;
+            if let Err(TryLockError::WouldBlock) = file.try_lock() {
+                print_diagnostic(format!("note: waiting for another export to {}", archive_path.display()));
+            }
+            file.lock()?;
+            // The previous holder deletes the file before it releases the lock.
+            let inode = file.metadata()?.ino();
+            if fs::metadata(&path).is_ok_and(|metadata| metadata.ino() == inode) {
+                return Ok(Self { path, _file: file });
+            }
+        }
+    }
+}
+
+impl Drop for ExportLock {
+    fn drop(&mut self) {
+        // A file that stays does no harm, and the next export deletes it.
+        let _ = fs::remove_file(&self.path);
     }
 }
 

@@ -31,7 +31,7 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let config = Config::load(&arguments.config_path)?;
-    verify_archive_file(&arguments.archive_path, &config.load_genesis()?, CertificateCheck::Checkpoints)?;
+    verify_archive_file(&arguments.archive_path, &config.load_genesis()?, CertificateCheck::All)?;
     let archive = open_archive(&arguments.archive_path)?;
     let bar = create_progress_bar("restoring", archive.get_height());
     let blocks = archive.segments().iter().flat_map(|segment| {

@@ -5,7 +5,7 @@ use std::io::{BufRead, BufReader, Read, Seek};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use slotledger_ceremony::files::read_json;
+use slotledger_ceremony::files::{read_json, read_text};
 use slotledger_ledger::Genesis;
 use slotledger_records::archive::{ArchiveError, CertificateCheck, VerifiedArchive, verify_archive};
 use slotledger_records::receipt::Receipt;
@@ -23,8 +23,12 @@ pub struct Arguments {
     /// Your own copy of genesis.json
     #[arg(long = "genesis", value_name = "FILE")]
     genesis_path: PathBuf,
-    /// Verify the signatures on every block of an archive, not only on checkpoints; this is much slower
+    /// Verify only the last certificate of each segment. That proves the entries much faster, but overlooks a bad
+    /// certificate on another block
     #[arg(long)]
+    checkpoint_certificates: bool,
+    /// Has no effect: every certificate is verified by default
+    #[arg(long, conflicts_with = "checkpoint_certificates")]
     all_certificates: bool,
     /// Print what the file proves as JSON
     #[arg(long)]
@@ -32,11 +36,12 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { file, genesis_path, all_certificates, json } = arguments;
+    let Arguments { file, genesis_path, checkpoint_certificates, json, .. } = arguments;
     let genesis: Genesis = read_json(&genesis_path)?;
     if open_file(&file)?.fill_buf()?.trim_ascii_start().starts_with(b"{") {
-        let receipt: Receipt = read_json(&file)?;
-        let claim = receipt.verify(&genesis).with_context(|| format!("{} is invalid", file.display()))?;
+        let describe_failure = || format!("{} is invalid", file.display());
+        let receipt = Receipt::from_json(&read_text(&file)?).with_context(describe_failure)?;
+        let claim = receipt.verify(&genesis).with_context(describe_failure)?;
         if json {
             return print_json(claim);
         }
@@ -47,7 +52,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             "valid: this entry of depot {depot} was {outcome} at height {height}, index {index}\n{entry}"
         ));
     }
-    let certificate_check = if all_certificates { CertificateCheck::All } else { CertificateCheck::Checkpoints };
+    let certificate_check = if checkpoint_certificates { CertificateCheck::Checkpoints } else { CertificateCheck::All };
     print_verified_archive(&verify_archive_file(&file, &genesis, certificate_check)?, json)
 }
 

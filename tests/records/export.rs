@@ -1,11 +1,16 @@
 //! `export archive` in adverse conditions, and imports at a node that was restored from its result.
 
-use std::fs;
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader};
 use std::os::unix::fs::{PermissionsExt, symlink};
+use std::process::Stdio;
 
 use serde_json::{Value, json};
+use slotledger_crypto::{Aggregate, NodeSet, Signature};
+use slotledger_ledger::{Block, Certificate, CertifiedBlock, Genesis};
+use slotledger_records::archive::{Archive, ArchiveWriter};
 
-use crate::fixture::{TestCluster, expect_failure, expect_success, wait_until};
+use crate::fixture::{TestCluster, create_command, expect_failure, expect_success, wait_until};
 
 #[test]
 fn an_export_follows_links_removes_its_temporary_files_and_needs_no_quorum() {
@@ -41,6 +46,76 @@ fn an_export_follows_links_removes_its_temporary_files_and_needs_no_quorum() {
         fs::read_dir(cluster.get_path("usb")).unwrap().map(|entry| entry.unwrap().file_name()).collect();
     file_names.sort();
     assert_eq!(file_names, [".ledger.archive.Readme", ".ledger.archive.copy", "ledger.archive"]);
+}
+
+/// Returns an archive of `blocks`, whose certificates it does not check.
+fn create_archive(genesis: &Genesis, blocks: impl Iterator<Item = (Block, Certificate)>) -> Vec<u8> {
+    let mut writer = ArchiveWriter::create(Vec::new(), genesis).unwrap();
+    for (block, certificate) in blocks {
+        let execution = writer.ledger().execute(&block).unwrap();
+        let (block_hash, state_root) = (execution.block_hash, execution.state_root);
+        writer.append_block(CertifiedBlock { block, block_hash, state_root, certificate }).unwrap();
+    }
+    writer.finish().unwrap()
+}
+
+#[test]
+fn another_history_a_bad_certificate_and_a_suspended_depot_are_refused() {
+    let mut cluster = TestCluster::start(5);
+    for id in ["first", "second"] {
+        cluster.commit_entry(0, id, &json!({"kind": "receive", "item": "diesel", "quantity": 1}));
+    }
+    expect_success(cluster.run_command_line(0, "export archive ledger.archive"));
+    let archive = Archive::open(File::open(cluster.get_path("ledger.archive")).unwrap()).unwrap();
+    let aggregate = Aggregate { signers: NodeSet::full(5), signature: Signature([0; Signature::BYTES]) };
+    let bad_certificate = Certificate { round: 0, child_hash: None, aggregate };
+    for last_height in [1, 1000] {
+        let blocks = (1..=last_height).map(|height| (Block { height, batches: Vec::new() }, bad_certificate));
+        let rehearsal = create_archive(archive.genesis(), blocks);
+        fs::write(cluster.get_path("rehearsal.archive"), &rehearsal).unwrap();
+        expect_failure(cluster.run_command_line(0, "export archive rehearsal.archive"), "has another history");
+        assert!(fs::read(cluster.get_path("rehearsal.archive")).unwrap() == rehearsal);
+    }
+
+    cluster.apply_operation("suspend", "suspend-depots 4");
+    let is_suspended = || cluster.get_client(4).get_status().ok().filter(|status| status.state == "not_a_member");
+    wait_until("node 4 knows of its suspension", is_suspended);
+    let export_command = "export archive suspended.archive --state-dir auditor --timeout-s 1";
+    expect_failure(cluster.run_command_line(4, export_command), "--allow-stale");
+    assert!(!cluster.get_path("suspended.archive").exists());
+    expect_success(cluster.run_command_line(4, &format!("{export_command} --allow-stale")));
+
+    let segment = archive.segments().iter().find(|segment| segment.summary.block_count > 1).unwrap();
+    let blocks = archive.segments().iter().flat_map(|segment| archive.read_blocks(segment).unwrap()).map(|block| {
+        let certificate =
+            if block.height() == segment.first_height { bad_certificate } else { block.certified.certificate };
+        (block.certified.block, certificate)
+    });
+    fs::write(cluster.get_path("altered.archive"), create_archive(archive.genesis(), blocks)).unwrap();
+    cluster.kill_node(0).unwrap();
+    let verify_command = format!("verify altered.archive --genesis {}", cluster.manifest().genesis.display());
+    let config_path = cluster.directory().get_node_directory(0).join("node.toml");
+    expect_success(cluster.run_offline(&format!("{verify_command} --checkpoint-certificates")));
+    for command in [verify_command, format!("restore altered.archive --config {}", config_path.display())] {
+        expect_failure(cluster.run_offline(&command), &format!("first bad height is {}", segment.first_height));
+    }
+}
+
+#[test]
+fn an_export_reads_the_archive_only_after_another_export_has_ended() {
+    let cluster = TestCluster::start(4);
+    fs::create_dir(cluster.get_path("usb")).unwrap();
+    let other_export_lock = File::create(cluster.get_path("usb/.ledger.archive.lock")).unwrap();
+    other_export_lock.lock().unwrap();
+    let (node, mut command) = (&cluster.manifest().nodes[0], create_command(&cluster.get_path("")));
+    command.args(["export", "archive", "usb/ledger.archive", "--url", &node.url, "--token", &node.token]);
+    let mut export = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(export.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(lines.any(|line| line.contains("waiting for another export")));
+    fs::write(cluster.get_path("usb/ledger.archive"), "the other export's file").unwrap();
+    drop(other_export_lock);
+    assert!(lines.any(|line| line.contains("invalid archive header")) && !export.wait().unwrap().success());
+    assert_eq!(fs::read_to_string(cluster.get_path("usb/ledger.archive")).unwrap(), "the other export's file");
 }
 
 #[test]

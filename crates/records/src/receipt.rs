@@ -3,6 +3,7 @@
 use std::io::{Read, Seek};
 
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 use slotledger_crypto::{Digest, NodeIndex, Scheme};
 use slotledger_ledger::{
     Block, BlockSalt, Certificate, CertificateError, Committee, EntryProof, EntryRequest, Genesis, Header,
@@ -140,6 +141,15 @@ impl Receipt {
         Ok(receipt)
     }
 
+    /// Parses `text`. It refuses a field that verification would ignore, since a reader could take it for proven.
+    pub fn from_json(text: &str) -> serde_json::Result<Self> {
+        let receipt: Self = serde_json::from_str(text)?;
+        match find_extra_field(&serde_json::from_str(text)?, &serde_json::to_value(&receipt)?) {
+            Some(path) => Err(serde::de::Error::custom(format!("the field {path} is no part of a receipt"))),
+            None => Ok(receipt),
+        }
+    }
+
     /// Follows the committee from the trusted `genesis` to the receipt's block, and returns what the receipt proves.
     pub fn verify(&self, genesis: &Genesis) -> Result<&Claim, ReceiptError> {
         if ![BLOCK_FORMAT_VERSION, ENTRY_FORMAT_VERSION].contains(&self.version) {
@@ -192,6 +202,20 @@ impl CertifiedHeader {
         let result =
             certificate.verify(&Scheme::bls(), committee, chain_id, header.height, &block_hash, &header.state_root);
         result.map(|()| header).map_err(|error| ReceiptError::InvalidCertificate(header.height, error))
+    }
+}
+
+/// Returns the path of a field that `input` has and `parsed` lacks. `null` stands for an absent field.
+fn find_extra_field(input: &Value, parsed: &Value) -> Option<String> {
+    match input {
+        Value::Object(fields) => fields.iter().find_map(|(name, value)| {
+            let is_extra = parsed[name].is_null() && !value.is_null();
+            let rest = if is_extra { String::new() } else { find_extra_field(value, &parsed[name])? };
+            Some(format!("/{name}{rest}"))
+        }),
+        Value::Array(items) => (items.iter().enumerate())
+            .find_map(|(index, item)| Some(format!("/{index}{}", find_extra_field(item, &parsed[index])?))),
+        _ => None,
     }
 }
 

@@ -148,7 +148,7 @@ fn a_consistent_history_without_signatures_fails_at_its_first_forged_block() {
 }
 
 #[test]
-fn only_checkpoint_certificates_are_verified_by_default() {
+fn each_check_verifies_its_certificates() {
     let genesis = create_genesis(4, Vec::new());
     let mut chain = Chain::new(Vec::new(), &genesis);
     for height in 1..=MAX_SEGMENT_BLOCKS + 1 {
@@ -156,7 +156,11 @@ fn only_checkpoint_certificates_are_verified_by_default() {
     }
     let archive = chain.writer.finish().unwrap();
     assert_eq!(verify_bytes(&archive, &genesis).unwrap().height, MAX_SEGMENT_BLOCKS + 1);
-    assert_eq!(get_bad_height(verify_archive(Cursor::new(archive), &genesis, CertificateCheck::All, |_, _| ())), 2);
+    let verify_with = |check| verify_archive(Cursor::new(&archive), &genesis, check, |_, _| ());
+    assert!(verify_with(CertificateCheck::Above(MAX_SEGMENT_BLOCKS - 1)).is_ok());
+    for check in [CertificateCheck::All, CertificateCheck::Above(MAX_SEGMENT_BLOCKS - 2)] {
+        assert_eq!(get_bad_height(verify_with(check)), 2);
+    }
 }
 
 #[test]

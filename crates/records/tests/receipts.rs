@@ -5,7 +5,7 @@ mod chain;
 use std::io::Cursor;
 
 use chain::{Chain, create_genesis};
-use serde_json::json;
+use serde_json::{Value, json};
 use slotledger_ledger::{Catalog, Category, EncodedEntry, EntryRequest, Genesis, GenesisParameters, Item};
 use slotledger_records::archive::Archive;
 use slotledger_records::receipt::{Disclosure, Receipt, ReceiptError, ReceiptSource, read_receipt_source};
@@ -32,7 +32,7 @@ fn create_source(rule_version: u32) -> (Genesis, ReceiptSource) {
 fn list_disclosed_indexes(rule_version: u32, disclosure: Disclosure) -> Result<Vec<u64>, ReceiptError> {
     let (genesis, source) = create_source(rule_version);
     let text = json!(Receipt::new(&genesis, source.clone(), 7, disclosure)?).to_string();
-    let claim = json!(serde_json::from_str::<Receipt>(&text).unwrap().verify(&genesis)?);
+    let claim = json!(Receipt::from_json(&text).unwrap().verify(&genesis)?);
     assert_eq!(claim["entry"]["household"], FIRST_CARD + 7);
     assert!(source.salt.is_none_or(|salt| !text.contains(&json!(salt).to_string())));
     let entries = (0..).zip(source.block.iter_entries());
@@ -53,4 +53,32 @@ fn a_receipt_under_rule_version_1_needs_consent_to_disclose_its_block() {
     let expected = ReceiptError::DisclosesBlock { height: 1, other_entry_count: 129 };
     assert_eq!(list_disclosed_indexes(1, Disclosure::SingleEntry), Err(expected));
     assert_eq!(list_disclosed_indexes(1, Disclosure::WholeBlock), Ok((0..ENTRY_COUNT).collect()));
+}
+
+/// Returns the JSON pointers of `value` and of its descendants that are objects.
+fn list_object_pointers(value: &Value, pointer: &str) -> Vec<String> {
+    let children: Vec<(String, &Value)> = match value {
+        Value::Object(fields) => fields.iter().map(|(name, child)| (name.clone(), child)).collect(),
+        Value::Array(items) => items.iter().enumerate().map(|(index, child)| (index.to_string(), child)).collect(),
+        _ => Vec::new(),
+    };
+    let descendants =
+        children.into_iter().flat_map(|(key, child)| list_object_pointers(child, &format!("{pointer}/{key}")));
+    value.is_object().then(|| pointer.to_owned()).into_iter().chain(descendants).collect()
+}
+
+#[test]
+fn a_field_that_is_added_to_any_object_of_a_receipt_is_refused() {
+    for rule_version in [1, 2] {
+        let (genesis, source) = create_source(rule_version);
+        let receipt = json!(Receipt::new(&genesis, source, 7, Disclosure::WholeBlock).unwrap());
+        let pointers = list_object_pointers(&receipt, "");
+        assert!(pointers.contains(&"/certified_header/header".to_owned()));
+        for pointer in pointers {
+            let mut altered_receipt = receipt.clone();
+            altered_receipt.pointer_mut(&pointer).unwrap()["approved_by"] = json!("another clerk");
+            let error = Receipt::from_json(&altered_receipt.to_string()).expect_err(&pointer);
+            assert!(error.to_string().contains("approved_by"), "{error}");
+        }
+    }
 }

@@ -91,6 +91,14 @@ impl<R: Read + Seek> Archive<R> {
         (segment.first_height..=segment.get_last_height()).map(take_block).collect()
     }
 
+    /// Returns the hash of the block at `height`.
+    pub fn read_block_hash(&self, height: u64) -> Result<Digest, ArchiveError> {
+        let segment =
+            self.segments.iter().find(|segment| (segment.first_height..=segment.get_last_height()).contains(&height));
+        let segment = segment.ok_or_else(|| ArchiveError::NotFound(format!("height {height}")))?;
+        Ok(self.read_blocks(segment)?[(height - segment.first_height) as usize].certified.block_hash)
+    }
+
     /// Returns the ledger after the last block, and checks that the file ends there.
     pub fn read_closing_state(&self) -> Result<Ledger, ArchiveError> {
         let create_error = |cause: &dyn ToString| ArchiveError::InvalidClosingState {

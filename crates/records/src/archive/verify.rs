@@ -1,13 +1,15 @@
 //! Offline verification by the hash chain and checkpoint certificates.
 //!
 //! A block hash covers the parent's hash, the entries, their outcomes and effects, and the next committee. One
-//! certificate on a segment's last block therefore proves every block before it, without executing any.
+//! certificate on a segment's last block therefore proves every block before it, without executing any. The other
+//! certificates matter to a node that serves those blocks, and to their receipts.
 
 use std::io::{Read, Seek};
 
+use rayon::prelude::*;
 use serde::Serialize;
 use slotledger_crypto::{Digest, Scheme};
-use slotledger_ledger::{Committee, Date, Genesis};
+use slotledger_ledger::{CertifiedBlock, Committee, Date, Genesis};
 
 use super::{
     error::ArchiveError,
@@ -18,11 +20,23 @@ use super::{
 /// The certificates whose signatures are verified.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CertificateCheck {
-    /// The last of each segment. Checksums protect the others, on which no conclusion depends.
+    /// The last of each segment. Only checksums protect the others.
     Checkpoints,
-    /// Every one. It is off by default because each takes two pairings, hundreds of times the cost of its block's
-    /// hashes; use it to detect a deliberately replaced certificate. See `journal/archive-format.md`.
+    /// The last of each segment, and every one above this height.
+    Above(u64),
+    /// Every one. Each takes two pairings, hundreds of times the cost of its block's hashes.
     All,
+}
+
+impl CertificateCheck {
+    /// Returns whether the certificate at `height` is verified, even if it does not end a segment.
+    fn includes_height(self, height: u64) -> bool {
+        match self {
+            Self::Checkpoints => false,
+            Self::Above(verified_height) => height > verified_height,
+            Self::All => true,
+        }
+    }
 }
 
 /// What a valid archive proves.
@@ -98,8 +112,29 @@ impl SegmentVerifier<'_> {
     fn verify_segment(
         &self,
         segment: &Segment,
-        mut bytes: &[u8],
+        bytes: &[u8],
         certificate_check: CertificateCheck,
+    ) -> Result<(), ArchiveError> {
+        let mut blocks = Vec::new();
+        let hash_result = self.verify_hashes(segment, bytes, |block| {
+            let height = block.block.height;
+            if height == segment.get_last_height() || certificate_check.includes_height(height) {
+                blocks.push(block);
+            }
+        });
+        let find_error = |block: &CertifiedBlock| {
+            let error = block.verify_certificate(&self.scheme, self.committee, &self.chain_id).err()?;
+            Some(ArchiveError::at_height(block.block.height, error))
+        };
+        blocks.par_iter().find_map_first(find_error).map_or(hash_result, Err)
+    }
+
+    /// Checks all but the certificates, and passes each block that matches its hash to `visit`.
+    fn verify_hashes(
+        &self,
+        segment: &Segment,
+        mut bytes: &[u8],
+        mut visit: impl FnMut(CertifiedBlock),
     ) -> Result<(), ArchiveError> {
         let Segment { first_height, parent_hash, summary, .. } = segment;
         let mut recomputed = Summary { last_block_hash: *parent_hash, ..Summary::default() };
@@ -111,11 +146,8 @@ impl SegmentVerifier<'_> {
             if header.compute_block_hash(&self.chain_id) != block.certified.block_hash {
                 return Err(ArchiveError::at_height(height, "the block does not match its hash"));
             }
-            if is_last || certificate_check == CertificateCheck::All {
-                let result = block.certified.verify_certificate(&self.scheme, self.committee, &self.chain_id);
-                result.map_err(|error| ArchiveError::at_height(height, error))?;
-            }
             recomputed.add_block(&block);
+            visit(block.certified);
         }
         if !bytes.is_empty()
             || (recomputed.last_block_hash, &recomputed.totals) != (summary.last_block_hash, &summary.totals)
