@@ -13,8 +13,7 @@ use slotledger_http_api::{NodeStatus, decode_history};
 use slotledger_ledger::{CertifiedBlock, Genesis, Ledger};
 use slotledger_records::archive::{Archive, ArchiveError, ArchiveWriter, CertificateCheck};
 
-use super::report::open_archive;
-use super::verify::{print_verified_archive, verify_with_progress};
+use super::verify::{open_blocks, print_verified_archive, verify_with_progress};
 use crate::bulk_submission::TimeoutArguments;
 use crate::connection::ConnectionArguments;
 use crate::output::print_diagnostic;
@@ -51,7 +50,7 @@ pub fn run(arguments: &Arguments) -> anyhow::Result<()> {
     let _lock = ExportLock::acquire(&path).with_context(describe_failure)?;
     let staged_file = create_staged_file(&path).with_context(describe_failure)?;
     let output = BufWriter::new(&staged_file);
-    let previous_archive = path.exists().then(|| open_archive(&path)).transpose()?;
+    let previous_archive = path.exists().then(|| open_blocks(&path)).transpose()?;
     let mut writer = if let Some(archive) = &previous_archive {
         ensure!(
             archive.genesis().chain_id() == genesis.chain_id(),
@@ -180,7 +179,7 @@ fn remove_abandoned_files(path: &Path, is_redundant: impl Fn(&Ledger) -> bool) -
         let (mut file, mut first_bytes) = (File::open(path)?, Vec::new());
         (&file).take(MAGIC_PREFIX.len() as u64).read_to_end(&mut first_bytes)?;
         file.rewind()?;
-        let read_state = || Archive::open(BufReader::new(&file))?.read_closing_state();
+        let read_state = || Archive::open_without_totals(BufReader::new(&file))?.read_closing_state();
         let is_unused_archive = MAGIC_PREFIX.starts_with(&first_bytes) && file.try_lock().is_ok();
         io::Result::Ok(is_unused_archive && read_state().ok().is_none_or(|ledger| is_redundant(&ledger)))
     };

@@ -5,8 +5,7 @@ use std::path::PathBuf;
 use slotledger_node::{Config, Loss, RestoreSummary, restore, restore_with_loss};
 use slotledger_records::archive::CertificateCheck;
 
-use super::report::open_archive;
-use super::verify::verify_archive_file;
+use super::verify::{open_blocks, verify_archive_file};
 use crate::output::{print_diagnostic, print_json, print_line};
 use crate::progress::create_progress_bar;
 
@@ -32,7 +31,7 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let config = Config::load(&arguments.config_path)?;
     verify_archive_file(&arguments.archive_path, &config.load_genesis()?, CertificateCheck::All)?;
-    let archive = open_archive(&arguments.archive_path)?;
+    let archive = open_blocks(&arguments.archive_path)?;
     let bar = create_progress_bar("restoring", archive.get_height());
     let blocks = archive.segments().iter().flat_map(|segment| {
         bar.set_position(segment.first_height);

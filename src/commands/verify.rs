@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use slotledger_ceremony::files::{read_json, read_text};
 use slotledger_ledger::Genesis;
-use slotledger_records::archive::{ArchiveError, CertificateCheck, VerifiedArchive, verify_archive};
+use slotledger_records::archive::{Archive, ArchiveError, CertificateCheck, VerifiedArchive, verify_archive};
 use slotledger_records::receipt::Receipt;
 
 use crate::output::{print_json, print_line};
@@ -58,6 +58,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
 
 pub(super) fn open_file(path: &Path) -> anyhow::Result<BufReader<File>> {
     Ok(BufReader::new(File::open(path).with_context(|| format!("cannot open {}", path.display()))?))
+}
+
+/// Opens the archive at `path` for reading its blocks.
+pub(super) fn open_blocks(path: &Path) -> anyhow::Result<Archive<BufReader<File>>> {
+    Archive::open_without_totals(open_file(path)?).with_context(|| format!("{} is invalid", path.display()))
 }
 
 /// Verifies the archive at `path` with a progress bar.

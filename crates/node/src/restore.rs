@@ -11,7 +11,9 @@ use slotledger_ledger::{CertifiedBlock, EncodedEntry, Ledger};
 use slotledger_replica::{ChainStep, Gap, Submission, SubmissionState, WriteBatch};
 
 use crate::config::{Config, ConfigError};
-use crate::storage::{Checkpoints, OldDatabase, Reader, Replacement, StorageError, Writer, write_snapshot};
+use crate::storage::{
+    Checkpoints, CommittedEntries, OldDatabase, Reader, Replacement, StorageError, Writer, write_snapshot,
+};
 
 /// The submissions, or the blocks plus entries, of one transaction, which costs one sync and one signature check.
 const BATCH_SIZE: usize = 5_000;
@@ -103,7 +105,8 @@ fn rebuild_database<E>(
     let mut old_database = OldDatabase::open(directory, &genesis, config.index)?;
     let (replacement, mut writer) = Replacement::create(directory, &genesis, config.index)?;
     let voting_state = old_database.read_voting_state()?;
-    let submissions = copy_submissions(&mut old_database, &mut writer)?;
+    let committed = replacement.create_committed_entries()?;
+    let submissions = copy_submissions(&mut old_database, &mut writer, &committed)?;
     let causes = old_database.losses.clone();
     if !causes.is_empty() && !accepts_loss {
         return Err(RestoreError::Loss(causes));
@@ -119,7 +122,7 @@ fn rebuild_database<E>(
         first_pending_height: if is_complete { previous_height + 1 } else { submissions.last_height },
         past_queue: PendingQueue::new(config.index, &ledger, [], false),
         queue: PendingQueue::new(config.index, &ledger, submissions.pending, is_last_sender),
-        committed: submissions.committed,
+        committed,
         is_last_sender,
     };
     let mut merger =
@@ -140,7 +143,7 @@ fn rebuild_database<E>(
                 RestoreError::OtherHistory(height)
             }
         })?;
-        resolver.resolve_entries(&mut commit).ok_or(RestoreError::OtherHistory(height))?;
+        resolver.resolve_entries(&mut commit)?;
         if is_checkpoint {
             checkpoint = Some(CertifiedState { ledger: ledger.clone(), proof: commit.get_proof() });
         }
@@ -154,9 +157,10 @@ fn rebuild_database<E>(
     if height < previous_height {
         return Err(RestoreError::DamagedBlock(height + 1));
     }
-    if let Some((_, entry)) = resolver.committed.first_key_value() {
+    if let Some(entry) = resolver.committed.find_entry_from(ledger.get_next_sequence(config.index))? {
         return Err(RestoreError::OtherHistory(entry.height));
     }
+    drop(resolver);
     let summary = RestoreSummary { previous_height, height, filled_block_count: merger.filled_count };
     write_batch(&mut writer, &mut WriteBatch { voting_state, ..WriteBatch::default() })?;
     let (_directory_lock, copy_directory) = replacement.commit(writer, old_database)?;
@@ -173,33 +177,26 @@ fn write_batch(writer: &mut Writer, batch: &mut WriteBatch) -> Result<(), Storag
     writer.run_due_wal_checkpoint()
 }
 
-/// A submission that the old database has as committed.
-struct CommittedEntry {
-    ticket: Ticket,
-    height: u64,
-    entry_checksum: u32,
-}
-
 #[derive(Default)]
 struct CopiedSubmissions {
-    /// By sequence number.
-    committed: BTreeMap<u64, CommittedEntry>,
     pending: BTreeMap<Ticket, EncodedEntry>,
-    /// The greatest height in `committed`.
+    /// The greatest height of a committed submission.
     last_height: u64,
 }
 
 /// Stores each committed submission as pending, so that its block resolves it as it did the first time.
-fn copy_submissions(old_database: &mut OldDatabase, writer: &mut Writer) -> Result<CopiedSubmissions, StorageError> {
+fn copy_submissions(
+    old_database: &mut OldDatabase,
+    writer: &mut Writer,
+    committed: &CommittedEntries,
+) -> Result<CopiedSubmissions, StorageError> {
     let (mut copied, mut batch) = (CopiedSubmissions::default(), WriteBatch::default());
     old_database.read_submissions(|mut submission| {
         let Submission { ticket, ref entry, .. } = submission;
         match submission.state {
             SubmissionState::Committed(position, _) => {
-                let entry_checksum = crc32fast::hash(entry.as_bytes());
-                let height = position.height;
-                copied.committed.insert(position.sequence, CommittedEntry { ticket, height, entry_checksum });
-                copied.last_height = copied.last_height.max(height);
+                committed.insert_entry(ticket, position, entry)?;
+                copied.last_height = copied.last_height.max(position.height);
                 submission.state = SubmissionState::Pending;
             }
             SubmissionState::Pending => drop(copied.pending.insert(ticket, entry.clone())),
@@ -240,7 +237,7 @@ impl<E, I: Iterator<Item = Result<CertifiedBlock, E>>> BlockMerger<'_, I> {
 
 /// Finds the submission of each of this depot's entries.
 struct OwnEntryResolver {
-    committed: BTreeMap<u64, CommittedEntry>,
+    committed: CommittedEntries,
     /// The first height whose block may have a pending submission.
     first_pending_height: u64,
     /// An empty queue, for the blocks below that height.
@@ -251,8 +248,8 @@ struct OwnEntryResolver {
 }
 
 impl OwnEntryResolver {
-    /// Returns `None` if a submission was committed as another entry than the one at its position in `commit`.
-    fn resolve_entries(&mut self, commit: &mut Commit) -> Option<()> {
+    /// Fails if a submission was committed as another entry than the one at its position in `commit`.
+    fn resolve_entries<E>(&mut self, commit: &mut Commit) -> Result<(), RestoreError<E>> {
         let (block, height) = (&commit.block.block, commit.header.height);
         Resolution {
             own_entries: commit.own_entries,
@@ -264,13 +261,17 @@ impl OwnEntryResolver {
             self.queue.resolve_block(block, None, 0)
         };
         for own in &mut commit.own_entries {
-            if let Some(committed) = self.committed.remove(&commit.sequences[own.index]) {
-                let is_equal =
-                    (committed.height, committed.entry_checksum) == (height, crc32fast::hash(own.entry.as_bytes()));
-                own.ticket = Some(is_equal.then_some(committed.ticket)?);
+            let sequence = commit.sequences[own.index];
+            if let Some(committed) =
+                self.committed.find_entry_from(sequence)?.filter(|found| found.sequence == sequence)
+            {
+                if (committed.height, &committed.entry_bytes[..]) != (height, own.entry.as_bytes()) {
+                    return Err(RestoreError::OtherHistory(height));
+                }
+                own.ticket = Some(committed.ticket);
             }
         }
-        Some(())
+        Ok(())
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod activity;
 mod checkpoints;
+mod committed_entries;
 mod counters;
 mod daily_issues;
 mod database;
@@ -23,6 +24,7 @@ use std::path::Path;
 
 pub(crate) use activity::SubmissionFilter;
 pub(crate) use checkpoints::Checkpoints;
+pub(crate) use committed_entries::CommittedEntries;
 pub(crate) use daily_issues::IssueTotals;
 use database::open_database;
 use error::run_in_directory;

@@ -40,11 +40,12 @@ impl OldDatabase {
             finish_replacement(directory)?;
             let mut losses = Vec::new();
             let check = check_counters(directory).and_then(|()| wal::check_frames(directory));
-            let ignores_log =
-                matches!(check, Err(StorageFault::MismatchedLog(_))) || get_file_bytes(&directory.join(WAL_FILE))? == 0;
+            let is_log_empty = get_file_bytes(&directory.join(WAL_FILE))? == 0;
+            let ignores_log = is_log_empty || matches!(check, Err(StorageFault::MismatchedLog(_)));
             record_damage(check, &mut losses)?;
             let open_file = || {
-                if get_file_bytes(&directory.join(DATABASE_FILE))? == 0 {
+                // An interrupted first start can leave one page, which has no table, and a rollback journal.
+                if ignores_log && get_file_bytes(&directory.join(DATABASE_FILE))? <= wal::PAGE_BYTES as u64 {
                     return Ok(None);
                 }
                 let connection = open_read_only(directory, ignores_log)?;

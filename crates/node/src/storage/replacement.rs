@@ -10,7 +10,7 @@ use slotledger_ledger::Genesis;
 use super::error::{StorageError, StorageFault, run_in_directory};
 use super::files::{COUNT_FILE, DATABASE_FILE, WAL_FILE, ignore_not_found, sync_directory};
 use super::old_database::OldDatabase;
-use super::{Storage, Writer};
+use super::{CommittedEntries, Storage, Writer};
 use crate::host_clock::get_unix_time;
 
 /// The subdirectory in which the new database is built.
@@ -18,6 +18,7 @@ const STAGING_DIRECTORY: &str = "restore.tmp";
 /// The complete new database. Once this file exists, it is the node's database.
 const RESTORED_FILE: &str = "ledger.db-restored";
 const SHARED_MEMORY_FILE: &str = "ledger.db-shm";
+const JOURNAL_FILE: &str = "ledger.db-journal";
 
 /// A new database inside a locked data directory. Dropping it deletes it.
 pub(crate) struct Replacement {
@@ -30,6 +31,11 @@ impl Replacement {
         let replacement = Self { staging_directory: directory.join(STAGING_DIRECTORY) };
         let writer = Storage::open(&replacement.staging_directory, genesis, depot)?.writer;
         Ok((replacement, writer))
+    }
+
+    /// Returns an empty table, which is deleted with the replacement.
+    pub fn create_committed_entries(&self) -> Result<CommittedEntries, StorageError> {
+        CommittedEntries::create(&self.staging_directory)
     }
 
     /// Makes the database of `writer` the node's. Returns the data directory's lock and, if `old_database` has losses,
@@ -58,10 +64,10 @@ impl Drop for Replacement {
 pub(super) fn finish_replacement(directory: &Path) -> Result<(), StorageFault> {
     if directory.join(RESTORED_FILE).try_exists()? {
         sync_directory(directory)?;
-        for name in [WAL_FILE, SHARED_MEMORY_FILE, COUNT_FILE] {
+        for name in [WAL_FILE, SHARED_MEMORY_FILE, JOURNAL_FILE, COUNT_FILE] {
             ignore_not_found(fs::remove_file(directory.join(name)))?;
         }
-        // SQLite would apply the old log to the new file.
+        // SQLite would apply the old log or journal to the new file.
         sync_directory(directory)?;
         fs::rename(directory.join(RESTORED_FILE), directory.join(DATABASE_FILE))?;
         sync_directory(directory)?;

@@ -15,7 +15,7 @@ use super::files::{BUFFER_BYTES, WAL_FILE};
 const HEADER_BYTES: usize = 32;
 const FRAME_HEADER_BYTES: usize = 24;
 /// SQLite's default, which every release has used.
-const PAGE_BYTES: usize = 4096;
+pub(super) const PAGE_BYTES: usize = 4096;
 /// The unit that a disk writes atomically.
 const SECTOR_BYTES: usize = 512;
 

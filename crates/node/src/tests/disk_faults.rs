@@ -20,7 +20,7 @@ use super::storage::open_storage;
 use crate::storage::{Reader, StorageError, StorageFault, write_snapshot};
 use crate::{RestoreError, restore, restore_with_loss};
 
-/// `DISK_FAULT_SEEDS` overrides it.
+/// The environment variable `DISK_FAULT_SEED` names another first seed than 0.
 const SEED_COUNT: u64 = 200;
 const ENTRY_COUNT: u64 = 80;
 const START_COUNT: usize = 8;
@@ -198,9 +198,9 @@ fn choose_fault(generator: &mut impl Rng, task: Task) -> Fault {
 #[test]
 fn random_faults_with_restarts_lose_nothing_and_damage_is_named() {
     let workload = Workload::new();
-    let seed_count = std::env::var("DISK_FAULT_SEEDS").map_or(SEED_COUNT, |text| text.parse().unwrap());
+    let first_seed = std::env::var("DISK_FAULT_SEED").map_or(0, |text| text.parse().unwrap());
     let mut event_counts = BTreeMap::<_, u64>::new();
-    for seed in 0..seed_count {
+    for seed in first_seed..first_seed + SEED_COUNT {
         println!("seed {seed}");
         let generator = &mut ChaCha8Rng::seed_from_u64(seed);
         let (mut disk, mut confirmed, mut has_failed) = (workload.create_disk(), Progress::default(), false);
@@ -229,7 +229,7 @@ fn random_faults_with_restarts_lose_nothing_and_damage_is_named() {
         *event_counts.entry("named damage").or_default() += u64::from(workload.damage_log(generator, confirmed));
     }
     println!("{event_counts:?}");
-    assert!(event_counts.values().all(|&count| count > seed_count / 4), "{event_counts:?}");
+    assert!(event_counts.values().all(|&count| count > SEED_COUNT / 4), "{event_counts:?}");
 }
 
 /// Fails each sync of two entries' writes, kills the restart at each of its syncs, and cuts the power.
@@ -257,6 +257,18 @@ fn failed_sync_then_restart_then_power_cut_leaves_one_history() {
             }
         }
     }
+}
+
+#[test]
+fn restore_follows_a_first_start_that_was_killed_with_a_rollback_journal() {
+    let workload = Workload::new();
+    let (mut disk, mut confirmed) = (workload.create_disk(), Progress::default());
+    let task = Task::Write { write_count: 0, stops_cleanly: false };
+    let fault = Fault { operation: Operation::ChangeEntry, skip_count: 0, errno: None };
+    workload.run_process(&mut disk, task, Some(fault), &mut confirmed);
+    assert!(workload.depot.config.data_dir.join("ledger.db-journal").exists());
+    workload.depot.restore_blocks().unwrap();
+    assert_eq!(open_storage(&workload.depot).unwrap().ledger.height(), ENTRY_COUNT);
 }
 
 #[test]

@@ -11,7 +11,7 @@ use slotledger_ledger::{Catalog, Genesis, Ledger};
 use super::{
     error::ArchiveError,
     frame::{Frame, FrameError, FrameKind, MAGIC, Prefix},
-    segment::{ArchivedBlock, MAX_SEGMENT_BLOCKS, Summary},
+    segment::{ArchivedBlock, MAX_SEGMENT_BLOCKS, Summary, Totals},
 };
 
 /// An archive whose summaries are in memory.
@@ -32,6 +32,7 @@ pub struct Segment {
     pub parent_hash: Digest,
     /// The summary.
     pub summary: Summary,
+    summary_offset: u64,
     blocks_offset: u64,
 }
 
@@ -45,16 +46,25 @@ impl Segment {
 impl<R: Read + Seek> Archive<R> {
     /// Reads the genesis and every summary.
     pub fn open(input: R) -> Result<Self, ArchiveError> {
-        let (archive, index_result) = Self::open_valid_prefix(input)?;
+        let (archive, index_result) = Self::open_valid_prefix(input, true)?;
+        index_result.map(|()| archive)
+    }
+
+    /// Like [`Archive::open`], but leaves the totals of each summary empty. Those of a year take hundreds of megabytes.
+    pub fn open_without_totals(input: R) -> Result<Self, ArchiveError> {
+        let (archive, index_result) = Self::open_valid_prefix(input, false)?;
         index_result.map(|()| archive)
     }
 
     /// Returns the archive up to its first unreadable summary, and the error at that summary.
-    pub(super) fn open_valid_prefix(mut input: R) -> Result<(Self, Result<(), ArchiveError>), ArchiveError> {
+    pub(super) fn open_valid_prefix(
+        mut input: R,
+        keeps_totals: bool,
+    ) -> Result<(Self, Result<(), ArchiveError>), ArchiveError> {
         let genesis = read_genesis(&mut input).map_err(ArchiveError::InvalidHeader)?;
         let end_offset = input.stream_position()?;
         let mut archive = Self { input: RefCell::new(input), genesis, segments: Vec::new(), end_offset };
-        let index_result = archive.index_segments();
+        let index_result = archive.index_segments(keeps_totals);
         let index_result = index_result.map_err(|error| ArchiveError::at_height(archive.get_height() + 1, error));
         Ok((archive, index_result))
     }
@@ -117,6 +127,14 @@ impl<R: Read + Seek> Archive<R> {
         Ok(ledger)
     }
 
+    /// Returns `segment` with its totals.
+    pub(super) fn read_whole_segment(&self, segment: &Segment) -> Result<Segment, ArchiveError> {
+        let summary =
+            self.read_frame(segment.summary_offset, FrameKind::Summary).and_then(|frame| frame.decode::<Summary>());
+        let totals = summary.map_err(|error| ArchiveError::at_height(segment.first_height, error))?.totals;
+        Ok(Segment { summary: Summary { totals, ..segment.summary.clone() }, ..*segment })
+    }
+
     pub(super) fn read_blocks_frame(&self, segment: &Segment) -> Result<Frame, ArchiveError> {
         let frame = self.read_blocks_body(segment, Vec::new()).map(|(prefix, body)| prefix.check_body(body));
         frame.map_err(|error| ArchiveError::at_height(segment.first_height, error))
@@ -147,22 +165,25 @@ impl<R: Read + Seek> Archive<R> {
         Frame::read(input, kind)
     }
 
-    fn index_segments(&mut self) -> Result<(), FrameError> {
+    fn index_segments(&mut self, keeps_totals: bool) -> Result<(), FrameError> {
         loop {
             let (first_height, parent_hash) = (self.get_height() + 1, self.get_last_block_hash());
-            let input = self.input.get_mut();
+            let (input, summary_offset) = (self.input.get_mut(), self.end_offset);
             let prefix = Prefix::read(input, &[FrameKind::Summary, FrameKind::ClosingState])?;
             if prefix.kind == FrameKind::ClosingState {
                 return Ok(());
             }
-            let summary: Summary = prefix.read_body(input)?.decode()?;
+            let mut summary: Summary = prefix.read_body(input)?.decode()?;
+            if !keeps_totals {
+                summary.totals = Totals::default();
+            }
             if !(1..=MAX_SEGMENT_BLOCKS).contains(&summary.block_count) {
                 return Err(FrameError::InvalidPrefix);
             }
             let blocks_offset = input.stream_position()?;
             let body_bytes = Prefix::read(input, &[FrameKind::Blocks])?.get_body_bytes();
             self.end_offset = input.seek(SeekFrom::Current(body_bytes as i64))?;
-            self.segments.push(Segment { first_height, parent_hash, summary, blocks_offset });
+            self.segments.push(Segment { first_height, parent_hash, summary, summary_offset, blocks_offset });
         }
     }
 }

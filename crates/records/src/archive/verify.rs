@@ -66,7 +66,7 @@ pub fn verify_archive(
     certificate_check: CertificateCheck,
     mut report_progress: impl FnMut(u64, u64),
 ) -> Result<VerifiedArchive, ArchiveError> {
-    let (archive, index_result) = Archive::open_valid_prefix(input)?;
+    let (archive, index_result) = Archive::open_valid_prefix(input, false)?;
     if archive.genesis().chain_id() != genesis.chain_id() {
         let [archive_chain, trusted_chain] =
             [archive.genesis(), genesis].map(|genesis| hex::encode(genesis.chain_id()));
@@ -76,7 +76,8 @@ pub fn verify_archive(
     let mut verifier =
         SegmentVerifier { chain_id: genesis.chain_id(), committee: genesis.committee(), scheme: Scheme::bls() };
     let (mut entry_count, mut committee_change_heights) = (0, Vec::new());
-    for segment in archive.segments() {
+    for indexed_segment in archive.segments() {
+        let segment = &archive.read_whole_segment(indexed_segment)?;
         let frame = archive.read_blocks_frame(segment)?;
         if frame.integrity.is_err() || verifier.verify_segment(segment, &frame.payload, certificate_check).is_err() {
             // Only the certificates can locate an altered certificate, or an altered block with recomputed hashes.
@@ -84,7 +85,7 @@ pub fn verify_archive(
             frame.integrity.map_err(|error| ArchiveError::at_height(segment.first_height, error))?;
         }
         entry_count += segment.summary.totals.entry_counts.values().sum::<u64>();
-        if let Some(committee) = &segment.summary.new_committee {
+        if let Some(committee) = &indexed_segment.summary.new_committee {
             verifier.committee = committee;
             committee_change_heights.push(segment.get_last_height());
         }
