@@ -4,7 +4,7 @@ use std::io;
 use std::path::PathBuf;
 
 use slotledger_medium::UdpConnector;
-use slotledger_node::Config;
+use slotledger_node::{Config, configure_allocator};
 use tracing::Level;
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 
@@ -28,6 +28,8 @@ pub struct Arguments {
 impl Arguments {
     /// Dropping the guard flushes the log.
     pub fn load_config_and_start_log(&self) -> anyhow::Result<(Config, WorkerGuard)> {
+        // The log has a thread, which would get a heap of its own.
+        configure_allocator();
         let mut config = Config::load(&self.config_path)?;
         config.options.resume_height = self.resume_height.or(config.options.resume_height);
         // The core logs while it holds its mutex, so a blocked stream must drop lines instead of delaying frames.

@@ -34,7 +34,7 @@ pub use config::{Config, ConfigError, Limits, Token};
 pub use error::NodeError;
 pub use link::{DirectLink, Link};
 pub use restore::{Loss, RestoreError, RestoreSummary, restore, restore_with_loss};
-pub use runtime::{Server, run, wait_for_signal};
+pub use runtime::{Server, configure_allocator, run, wait_for_signal};
 pub use slotledger_http_api::{Role, decode_history};
 pub use storage::{StorageError, StorageFault};
 pub use vote_record::{VoteRecordError, create_founding_marker, create_vote_record, move_founding_marker, record_join};

@@ -32,15 +32,14 @@ use crate::write_queue::WriteQueue;
 
 /// Runs an honest node until SIGTERM, SIGINT or a failure.
 pub fn run(config: Config, connector: &dyn RadioConnector) -> Result<(), NodeError> {
-    configure_allocator();
     Server::open(config)?.run_until(connector, Box::new(DirectLink), wait_for_signal())
 }
 
 /// Makes glibc keep one heap for all threads, and return large buffers to the system.
 ///
 /// The state is copied on write by whichever thread runs the core. With a heap for each thread, each heap grows
-/// towards the size of the whole state. See `journal/node-memory.md`.
-fn configure_allocator() {
+/// towards the size of the whole state. See `journal/node-memory.md`. Call it before any thread starts.
+pub fn configure_allocator() {
     // SAFETY: `mallopt` takes no pointers and locks the allocator's state.
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
     unsafe {
