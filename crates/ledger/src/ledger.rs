@@ -102,9 +102,10 @@ impl Ledger {
     }
 
     /// Returns the calendar entry that `depot` must submit if its own date is `date`: a report of a date after the
-    /// ledger's, or the withdrawal of a report that is no longer true.
+    /// ledger's, the withdrawal of a report that is no longer true, or the confirmation of a date that was set back.
     pub fn create_date_report(&self, depot: NodeIndex, date: Date) -> Option<EncodedEntry> {
-        (self.get_date_report(depot) != (date > self.date()).then_some(date))
+        let is_confirmation = date <= self.date() && self.create_executor().needs_confirmation(depot);
+        (is_confirmation || self.get_date_report(depot) != (date > self.date()).then_some(date))
             .then(|| Entry::Calendar { date }.encode().expect("every calendar entry is valid"))
     }
 

@@ -67,7 +67,8 @@ impl Rejection {
             Self::TooManyLots(limit) => format!("a depot holds at most {limit} lots of one item"),
             Self::NotReversible(sequence) => format!(
                 "entry {sequence} of this depot cannot be reversed: it is too old, was not applied, \
-                 is a closed transfer or is itself a reversal"
+                 is a closed transfer, is itself a reversal, or is a count, confirmation or card replacement of \
+                 rule version 1"
             ),
             Self::AlreadyReversed { sequence, reversed_by } => {
                 format!("entry {sequence} was already reversed by entry {reversed_by}")

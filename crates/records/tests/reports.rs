@@ -7,7 +7,7 @@ use std::io::Cursor;
 use chain::{Chain, create_genesis, create_key};
 use serde::Serialize;
 use serde_json::json;
-use slotledger_ledger::{Depot, Genesis, Ledger, Operation, Proposal, Registration};
+use slotledger_ledger::{Depot, Genesis, Ledger, Operation, Proposal, Registration, Update};
 use slotledger_records::archive::{Archive, ArchiveError};
 use slotledger_records::report::{
     EntryRow, ExceptionKind, Month, MonthlyRow, StockCardRow, build_distribution_report, build_exception_report,
@@ -247,7 +247,13 @@ fn a_distribution_counts_each_household_once_with_its_size_at_the_time() {
     let sequence =
         chain.apply_request(1, "bao", json!({"kind": "replace_card", "household": "B-2", "new_card": "C-3"}));
     reverse_entry(&mut chain, 1, sequence);
-    chain.append_operation(register_household("C-3", 5));
+    let (card, size, home_depot) = ("C-3".parse().unwrap(), Some(5), Some(1));
+    chain.append_operation(Operation::Update(Update::RegisterHouseholds {
+        card,
+        size,
+        home_depot,
+        is_existing: false,
+    }));
     issue_beans(&mut chain, 1, "C-3", 1);
     issue_beans(&mut chain, 1, "B-2", 20);
     chain.append_date(february);

@@ -77,6 +77,11 @@ pub fn describe_proposal(proposal: &Proposal) -> String {
             let person_count: usize = households.iter().map(|household| usize::from(household.size)).sum();
             format!("{} households with {person_count} persons", households.len())
         }
+        Operation::Update(update) => {
+            let mut parameters = json!(update)[proposal.operation.name()].take();
+            parameters.as_object_mut().into_iter().for_each(|fields| fields.retain(|_, value| !value.is_null()));
+            parameters.to_string()
+        }
         operation => {
             let mut parameters = json!(operation)[operation.name()].take();
             if let Some(rotation) = parameters.get_mut("rotation") {

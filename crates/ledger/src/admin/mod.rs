@@ -6,6 +6,7 @@
 mod keys;
 mod operation;
 mod proposal;
+mod update;
 
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +15,7 @@ pub use self::{
     keys::{LinkKeyRotation, Officers, ProvenKey},
     operation::{DepotLimits, DepotWeight, Operation, Registration},
     proposal::{MAX_OPERATION_BYTES, Proposal, SignedProposal},
+    update::{CurrentSettings, ItemUpdate, UPDATE_RULE_VERSION, Update},
 };
 use crate::{CatalogError, CommitteeError};
 

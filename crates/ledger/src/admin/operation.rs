@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use slotledger_crypto::NodeIndex;
 
-use super::{AdminError, LinkKeyRotation, MAX_OPERATION_BYTES, ProvenKey};
+use super::{AdminError, LinkKeyRotation, MAX_OPERATION_BYTES, ProvenKey, Update};
 use crate::{
     Card, Committee, Date, Item, LateIssuePolicy, LotCode, REGISTER_INDEX_BASE, Recipient, state::encode_value,
 };
@@ -84,7 +84,7 @@ pub enum Operation {
     },
     /// Adds a recipient, or changes the one with the same code.
     SetRecipient(Recipient),
-    /// Adds or updates households. The ledger's first registration makes the register required.
+    /// Adds or updates households, and leaves suspended ones as they are. The ledger's first registration makes the register required.
     RegisterHouseholds(Vec<Registration>),
     /// Sets whether issues to unregistered cards are rejected.
     SetRegisterRequired(bool),
@@ -209,12 +209,14 @@ pub enum Operation {
     SetLateIssues(Option<LateIssuePolicy>),
     /// Sets the daily limits of every depot.
     SetDepotLimits(DepotLimits),
+    /// Changes only the fields that it names. It needs rule version 3.
+    Update(Update),
 }
 
 impl Operation {
-    /// Returns the variant's name, as in JSON.
+    /// Returns the name of the variant, or of its [`Update`], as in JSON.
     pub fn name(&self) -> &'static str {
-        self.into()
+        if let Self::Update(update) = self { update.into() } else { self.into() }
     }
 
     /// Returns operations that register `registrations`, each of which fits in one proposal.
@@ -247,7 +249,8 @@ impl Operation {
             | Self::ClearHomeDepot { .. }
             | Self::SetDepotName { .. }
             | Self::SetLateIssues(_)
-            | Self::SetDepotLimits(_) => false,
+            | Self::SetDepotLimits(_)
+            | Self::Update(_) => false,
             _ => true,
         }
     }

@@ -107,7 +107,8 @@ impl Ledger {
                 ..view
             };
         }
-        let household = record.and_then(CardRecord::into_household).unwrap_or(Household::create_unregistered(0));
+        let household =
+            record.and_then(|record| executor.read_household(record)).unwrap_or(Household::create_unregistered(0));
         if executor.check_registered(id, Some(&household)).is_err() {
             return view;
         }

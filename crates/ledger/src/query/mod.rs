@@ -1,5 +1,6 @@
 //! Read-only views of the state, in the form that the HTTP API serves.
 
+mod dates;
 mod depots;
 mod households;
 mod waybills;

@@ -6,7 +6,7 @@ use slotledger_crypto::NodeIndex;
 use super::LotView;
 use crate::{
     Date, Ledger, ReasonCode,
-    state::{Shipment, ShipmentLine, Waybill, WaybillRoute, sum_quantities},
+    state::{RetainedShipments, Shipment, ShipmentLine, Waybill, WaybillRoute, sum_quantities},
 };
 
 /// An open or recently closed waybill.
@@ -78,6 +78,9 @@ impl Ledger {
             .chain(self.state.scan::<Shipment>(ids))
             .filter(move |((sender, _), shipment)| {
                 depot.is_none_or(|depot| depot == *sender || depot == shipment.receiver)
+            })
+            .filter(|((sender, number), _)| {
+                !self.state.get(*sender).is_some_and(|it: RetainedShipments| it.numbers.contains(number))
             })
             .map(|((sender, number), shipment)| self.describe_shipment(sender, number, shipment))
     }

@@ -8,6 +8,7 @@ mod resolve;
 use serde::{Deserialize, Serialize};
 use slotledger_crypto::NodeIndex;
 
+pub(crate) use self::quantity::matches_unit;
 pub use self::{
     quantity::{Quantity, QuantityError},
     resolve::RequestError,

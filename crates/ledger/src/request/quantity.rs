@@ -122,12 +122,15 @@ fn parse_quantity(text: &str, item: &Item) -> Result<u64, QuantityError> {
     quantity.ok_or_else(|| QuantityError::TooLarge(text.to_owned()))
 }
 
+/// Returns whether `unit` is `name` or its plural, in any letter case.
+pub(crate) fn matches_unit(unit: &str, name: &str) -> bool {
+    let suffix = unit.split_at_checked(name.len()).filter(|(stem, _)| stem.eq_ignore_ascii_case(name));
+    suffix.is_some_and(|(_, suffix)| ["", "s", "es"].iter().any(|plural| suffix.eq_ignore_ascii_case(plural)))
+}
+
 /// Returns the size of `unit` in `item`'s base unit, as a numerator and a denominator.
 fn get_unit_ratio(unit: &str, item: &Item) -> Option<(u128, u128)> {
-    let matches_name = |name: &str| {
-        let suffix = unit.split_at_checked(name.len()).filter(|(stem, _)| stem.eq_ignore_ascii_case(name));
-        suffix.is_some_and(|(_, suffix)| ["", "s", "es"].iter().any(|plural| suffix.eq_ignore_ascii_case(plural)))
-    };
+    let matches_name = |name: &str| matches_unit(unit, name);
     if unit.is_empty() || matches_name(&item.unit) {
         return Some((1, 1));
     }

@@ -1,8 +1,8 @@
 //! What a household has collected, and what it may still collect.
 
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
-use super::Executor;
+use super::{Executor, compaction::MAX_USAGE_COUNT};
 use crate::{
     Collection, Date, Item, ItemIndex,
     state::{Charge, Household, IssuedLine, Usage, sum_quantities},
@@ -12,8 +12,6 @@ use crate::{
 const RETENTION_DAYS: u16 = 31;
 /// A period's collections are kept this long after its end, in case officers set the date back into it.
 const CORRECTION_DAYS: u16 = 14;
-/// Beyond this number, a household's oldest usages are merged within their period.
-const MAX_USAGE_COUNT: usize = 40;
 
 /// A household's entitlement to one limited item in the current period.
 pub(crate) struct Allowance {
@@ -55,8 +53,30 @@ impl Executor<'_> {
             }
         }
         // A second ration that a wrong date allowed in the previous period was an advance on this one.
-        used = used.saturating_add(redated.min(previously_used.saturating_sub(limit)));
+        let previous_limit = match redated > 0 && self.has_version_3_rules() {
+            true => self.get_previous_limit(household, item, previous_start..period.start).unwrap_or(u64::MAX),
+            false => limit,
+        };
+        used = used.saturating_add(redated.min(previously_used.saturating_sub(previous_limit)));
         Some(Allowance { limit, used, period, last_collection: last_collection.filter(|_| used > 0) })
+    }
+
+    /// Returns the household's limit in `previous_period`. Its size then is unknown, but the limit was at least what it
+    /// collected under any one date.
+    fn get_previous_limit(&self, household: &Household, item: ItemIndex, previous_period: Range<Date>) -> Option<u64> {
+        let limit = match self.find_former_limit(item, previous_period.end) {
+            Some(former_limit) => former_limit.household_limit,
+            None => self.catalog.get_item(item)?.household_limit,
+        };
+        let mut sums = BTreeMap::<_, u64>::new();
+        for usage in household.usages.iter().filter(|usage| usage.item == item) {
+            if previous_period.contains(&self.settings.correct_date(usage)) {
+                let start = self.get_period(item, usage.collection.date)?.start;
+                let sum = sums.entry((start != previous_period.start).then_some((start, usage.epoch))).or_default();
+                *sum = sum.saturating_add(usage.quantity);
+            }
+        }
+        Some(sums.into_values().fold(limit? * u64::from(household.get_size()), u64::max))
     }
 
     pub(super) fn get_period(&self, item: ItemIndex, date: Date) -> Option<Range<Date>> {
@@ -88,85 +108,119 @@ impl Executor<'_> {
 
     /// Records that the depot handed `quantity` of `item` to `household` on `date`.
     pub(super) fn add_usage(&self, household: &mut Household, item: ItemIndex, quantity: u64, date: Date) -> Charge {
-        let (collection, epoch) = (Collection { depot: self.depot, date }, self.settings.date_corrections.len() as u32);
+        let (collection, epoch) = (Collection { depot: self.depot, date }, self.settings.get_epoch());
         let delay_days = self.globals.date.count_days_since(date);
         let is_same_collection =
             |usage: &Usage| (usage.item, usage.collection, usage.epoch) == (item, collection, epoch);
+        // Depots that take turns must not grow a full record without bound.
+        if self.has_version_3_rules()
+            && household.usages.len() >= MAX_USAGE_COUNT
+            && let Some(index) =
+                household.usages.iter().rposition(|usage| is_same_collection(usage) && usage.delay_days == delay_days)
+        {
+            household.usages[index..].rotate_left(1);
+        }
         if let Some(usage) = household.usages.iter_mut().rfind(|usage| usage.item == item)
             && is_same_collection(usage)
             && usage.quantity > 0
             && usage.delay_days == delay_days
+            && usage.get_span_days() == 0
+            && !usage.is_mixed_sum()
             && let Some(ordinal) = usage.ordinal
         {
             usage.quantity = usage.quantity.saturating_add(quantity);
             return Charge::Usage { epoch, ordinal };
         }
-        let ordinals =
-            household.usages.iter().filter(|usage| is_same_collection(usage)).filter_map(|usage| usage.ordinal);
-        let ordinal = ordinals.max().map_or(0, |ordinal| ordinal.saturating_add(1));
-        household.usages.push(Usage { item, quantity, collection, delay_days, epoch, ordinal: Some(ordinal) });
+        let new_usage = Usage { item, quantity, collection, delay_days, epoch, ordinal: None };
+        let usages = household.usages.iter().filter(|usage| usage.covers_collection(&new_usage));
+        let ordinals = usages.filter_map(Usage::get_last_ordinal);
+        let ordinal = u32::from(if self.has_version_3_rules() {
+            // The upper byte keeps collections of one date apart by their booking date, also after they are merged.
+            let [delay_byte, _] = delay_days.to_le_bytes();
+            let serials = ordinals.map(u16::to_be_bytes).filter(|&[other_byte, _]| other_byte == delay_byte);
+            u16::from_be_bytes([
+                delay_byte,
+                serials.map(|[_, serial]| serial.saturating_add(1)).max().unwrap_or(0).min(0xfe),
+            ])
+        } else {
+            ordinals.max().map_or(0, |last| last.saturating_add(1))
+        });
+        household.usages.push(Usage { ordinal: Some(ordinal), ..new_usage });
         Charge::Usage { epoch, ordinal }
     }
 
     /// Returns the allowance that the depot's `line` of `date` used.
     pub(super) fn refund_line(&self, household: &mut Household, line: &IssuedLine, date: Date) {
-        let Charge::Usage { epoch, ordinal } = line.charge else {
+        if !matches!(line.charge, Charge::Usage { .. }) {
             return self.refund_released_line(household, line, date);
-        };
-        let (item, quantity) = (line.item, sum_quantities(&line.parcels));
-        let charged = Usage {
-            item,
-            quantity,
-            collection: Collection { depot: self.depot, date },
-            delay_days: 0,
-            epoch,
-            ordinal: Some(ordinal),
-        };
-        let get_identity = |usage: &Usage| (usage.item, usage.collection, usage.epoch, usage.ordinal);
-        let usages = &mut household.usages;
-        let index = usages.iter().position(|usage| get_identity(usage) == get_identity(&charged)).or_else(|| {
-            usages.iter().position(|usage| usage.ordinal.is_none() && self.is_same_period(usage, &charged))
-        });
+        }
+        let mut quantity = sum_quantities(&line.parcels);
         // A usage that officers cleared stays, with quantity 0, so that no other one is refunded instead.
-        if let Some(index) = index.filter(|&index| usages[index].quantity > 0) {
-            usages[index].quantity = usages[index].quantity.saturating_sub(quantity);
-            if usages[index].quantity == 0 {
-                usages.remove(index);
+        while let Some(index) = self.find_charged_usage(household, line, date)
+            && let usage @ Usage { quantity: 1.., .. } = &mut household.usages[index]
+        {
+            (usage.quantity, quantity) =
+                (usage.quantity.saturating_sub(quantity), quantity.saturating_sub(usage.quantity));
+            // The dates of two sums may overlap, so the line may be in the other.
+            let may_continue = self.has_version_3_rules() && usage.is_mixed_sum() && quantity > 0;
+            if usage.quantity == 0 {
+                household.usages.remove(index);
+            }
+            if !may_continue {
+                break;
             }
         }
+    }
+
+    /// Returns whether the depot's `line` of `date` counts in a sum over several depots.
+    pub(super) fn is_in_mixed_sum(&self, household: &Household, line: &IssuedLine, date: Date) -> bool {
+        matches!(line.charge, Charge::FirstInPeriod | Charge::After(_))
+            || self
+                .find_charged_usage(household, line, date)
+                .is_some_and(|index| household.usages[index].is_mixed_sum())
+    }
+
+    /// Returns the index of the usage that has the depot's `line` of `date`: its own, or else a sum.
+    fn find_charged_usage(&self, household: &Household, line: &IssuedLine, date: Date) -> Option<usize> {
+        let Charge::Usage { epoch, ordinal } = line.charge else { return None };
+        let collection = Collection { depot: self.depot, date };
+        let charged = Usage { item: line.item, collection, epoch, ordinal: Some(ordinal), ..Usage::default() };
+        let usages = &household.usages;
+        let find_depot_sum = || {
+            let ordinals = ordinal as u16..=ordinal as u16 | 0xff;
+            let sums = usages.iter().enumerate().filter(|(_, usage)| {
+                usage.get_span_days() > 0
+                    && usage.covers_collection(&charged)
+                    && usage.get_last_ordinal().is_some_and(|last| ordinals.contains(&last))
+            });
+            sums.min_by_key(|(_, usage)| usage.get_last_ordinal())
+        };
+        let own_index =
+            usages.iter().position(|usage| usage.ordinal == charged.ordinal && usage.covers_collection(&charged));
+        own_index
+            .or_else(|| Some(find_depot_sum()?.0))
+            .or_else(|| {
+                usages.iter().position(|usage| {
+                    usage.ordinal.is_some() && usage.is_mixed_sum() && usage.covers_collection(&charged)
+                })
+            })
+            .or_else(|| usages.iter().position(|usage| usage.ordinal.is_none() && self.is_same_period(usage, &charged)))
     }
 
     /// Clears what counts against the current allowance of `item`.
     pub(super) fn clear_usage(&self, household: &mut Household, item: ItemIndex, period_start: Date) {
-        for usage in household.usages.iter_mut().filter(|usage| usage.item == item) {
-            if self.settings.correct_date(usage) >= period_start
-                || self.settings.correct_date(usage) != usage.collection.date
-            {
-                usage.quantity = 0;
-            }
+        let clear_usages = |household: &mut Household, is_cleared: &dyn Fn(&Usage, Date) -> bool| {
+            let usages = household.usages.iter_mut().filter(|usage| usage.item == item);
+            usages
+                .filter(|usage| is_cleared(usage, self.settings.correct_date(usage)))
+                .for_each(|usage| usage.quantity = 0);
+        };
+        clear_usages(household, &|_, date| date >= period_start);
+        // What still counts is an advance, which stems from collections under a wrong date.
+        if !self.has_version_3_rules()
+            || self.get_allowance(household, item).is_some_and(|allowance| allowance.used > 0)
+        {
+            clear_usages(household, &|usage, date| date != usage.collection.date);
         }
-    }
-
-    /// Bounds the size of a household's record without changing any period's sum.
-    pub(super) fn compact_usages(&self, usages: &mut Vec<Usage>) {
-        self.delete_expired_usages(usages);
-        let mut index = 0;
-        while usages.len() > MAX_USAGE_COUNT && index < usages.len() {
-            let earlier = usages[index];
-            let Some(later) = usages[index + 1..].iter_mut().find(|later| self.is_same_period(later, &earlier)) else {
-                index += 1;
-                continue;
-            };
-            let last =
-                std::cmp::max_by_key(earlier, *later, |usage| (usage.quantity > 0, self.settings.correct_date(usage)));
-            *later = Usage { quantity: earlier.quantity.saturating_add(later.quantity), ordinal: None, ..last };
-            usages.remove(index);
-        }
-    }
-
-    /// Returns whether two usages are of the same item and period. An item without a limit has one period.
-    fn is_same_period(&self, left: &Usage, right: &Usage) -> bool {
-        let get_period = |usage: &Usage| self.get_period(usage.item, self.settings.correct_date(usage));
-        left.item == right.item && get_period(left) == get_period(right)
     }
 }

@@ -6,8 +6,8 @@ use crate::{
     state::{FragmentRecord, ScheduledProposal},
 };
 
-const MAX_SCHEDULED_OPERATIONS: usize = 64;
-const RETAINED_RESULT_COUNT: u64 = 256;
+pub(super) const MAX_SCHEDULED_OPERATIONS: usize = 64;
+pub(super) const RETAINED_RESULT_COUNT: u64 = 256;
 
 impl Executor<'_> {
     pub(super) fn execute_fragment(&mut self, fragment: Fragment) -> Result<(), AdminError> {
@@ -55,7 +55,7 @@ impl Executor<'_> {
         let get_first_due = |executor: &Self| executor.transaction.scan(due_ids.clone()).next();
         while let Some((id, ScheduledProposal(proposal))) = get_first_due(self) {
             self.transaction.delete::<ScheduledProposal>(id);
-            let result = self.run_atomically(|executor| executor.apply_operation(&proposal.operation));
+            let result = self.run_atomically(|executor| executor.apply_proposal(&proposal));
             self.record_result(&proposal, result.err());
         }
     }
@@ -76,6 +76,10 @@ impl Executor<'_> {
             let officers: Officers = self.transaction.get(()).unwrap_or_default();
             officers.verify_aggregate(self.scheme, &Proposal::create_message(&self.chain_id, body), aggregate)
         })?;
+        // The software of earlier versions cannot decode it.
+        if !self.has_version_3_rules() && matches!(proposal.operation, Operation::Update(_)) {
+            return Err(AdminError::Malformed);
+        }
         if proposal.nonce != self.globals.next_nonce {
             return Err(AdminError::WrongNonce { expected: self.globals.next_nonce, actual: proposal.nonce });
         }
@@ -103,7 +107,7 @@ impl Executor<'_> {
         let is_date_reached =
             !self.has_released_rules() && proposal.get_effective_date().is_some_and(|date| date <= self.globals.date);
         if proposal.effective_height <= self.height || is_date_reached {
-            self.apply_operation(&proposal.operation)?;
+            self.apply_proposal(proposal)?;
             self.record_result(proposal, None);
         } else if matches!(proposal.operation, Operation::MoveStock { .. }) {
             // Every movement belongs to an entry.

@@ -11,21 +11,42 @@ use crate::{
 };
 
 /// One change of the date moves [`Settings::retention_date`] by at most this, so that a mistyped year deletes nothing.
-const MAX_RETENTION_STEP_DAYS: u16 = 7;
+pub(super) const MAX_RETENTION_STEP_DAYS: u16 = 7;
 
 impl Settings {
     /// Returns the date of a collection after the corrections that followed it.
     pub(super) fn correct_date(&self, usage: &Usage) -> Date {
-        let corrections = &self.date_corrections[usage.epoch as usize..];
-        corrections.iter().fold(usage.collection.date, |date, correction| match *correction {
+        self.correct_recorded_date(usage.collection.date, usage.epoch)
+    }
+
+    /// Returns a date that was recorded after `epoch` corrections, with the later ones applied.
+    pub(super) fn correct_recorded_date(&self, date: Date, epoch: u32) -> Date {
+        self.date_corrections[epoch as usize..].iter().fold(date, |date, correction| match *correction {
             DateCorrection::SetBack { to, is_undone: false, .. } => date.min(to),
-            DateCorrection::Undo { first_epoch, from, to } if usage.epoch >= first_epoch && date >= from => {
-                date.max(to)
-            }
+            DateCorrection::Undo { first_epoch, from, to } if epoch >= first_epoch && date >= from => date.max(to),
             _ => date,
         })
     }
 
+    pub(super) fn get_epoch(&self) -> u32 {
+        self.date_corrections.len() as u32
+    }
+
+    /// Marks the set-backs from `index` on as mistakes, which `new_date` corrects.
+    pub(super) fn undo_set_backs(&mut self, index: usize, old_date: Date, new_date: Date) {
+        let mut from = old_date;
+        for correction in &mut self.date_corrections[index..] {
+            if let DateCorrection::SetBack { to, is_undone, .. } = correction {
+                if !*is_undone {
+                    from = from.min(*to);
+                }
+                *is_undone = true;
+            }
+        }
+        self.date_corrections.push(DateCorrection::Undo { first_epoch: index as u32 + 1, from, to: new_date });
+    }
+
+    /// Follows a change of the date under rule version 2.
     fn record_date_change(&mut self, old_date: Date, new_date: Date, is_reported: bool) {
         let step_days = u32::from(new_date.count_days_since(old_date));
         // A jump to where the date was before it was set back shows that setting it back was the mistake.
@@ -40,16 +61,7 @@ impl Settings {
             let was_reported = old_date == self.last_reported_date;
             corrections.push(DateCorrection::SetBack { from: old_date, to: new_date, was_reported, is_undone: false });
         } else if let Some(index) = corrections.iter().position(is_undone_now) {
-            let mut from = old_date;
-            for correction in &mut corrections[index..] {
-                if let DateCorrection::SetBack { to, is_undone, .. } = correction {
-                    if !*is_undone {
-                        from = from.min(*to);
-                    }
-                    *is_undone = true;
-                }
-            }
-            corrections.push(DateCorrection::Undo { first_epoch: index as u32 + 1, from, to: new_date });
+            self.undo_set_backs(index, old_date, new_date);
         }
         if is_reported {
             self.last_reported_date = new_date;
@@ -64,6 +76,7 @@ impl Executor<'_> {
     pub(super) fn record_date_reports(&mut self, block: &Block) {
         for (depot, entry) in block.iter_entries().filter(|(_, entry)| entry.affects_date()) {
             let date = if let Entry::Calendar { date } = entry.decode() { date } else { Date::default() };
+            self.record_confirmation(depot, date);
             self.record_date_report(depot, date);
         }
     }
@@ -103,7 +116,9 @@ impl Executor<'_> {
 
     fn change_date(&mut self, date: Date, is_reported: bool) {
         let old_date = std::mem::replace(&mut self.globals.date, date);
-        if !self.has_released_rules() && date != old_date {
+        if self.has_version_3_rules() {
+            self.update_date_history(old_date, is_reported);
+        } else if !self.has_released_rules() && date != old_date {
             Arc::make_mut(&mut self.settings).record_date_change(old_date, date, is_reported);
         }
     }

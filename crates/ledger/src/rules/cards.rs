@@ -5,7 +5,7 @@ use slotledger_crypto::NodeIndex;
 use super::Executor;
 use crate::{
     AdminError, Card, CardNumber, Date, Rejection,
-    state::{CardRecord, Household, HouseholdStatus, Settings, UndoRecord, Usage},
+    state::{CardRecord, Household, HouseholdStatus, Reassignment, ReplacementOrigin, UndoRecord},
 };
 
 const MAX_REPLACEMENT_COUNT: u8 = 5;
@@ -34,7 +34,12 @@ impl Executor<'_> {
         self.acquire_card_quota()?;
         self.transaction
             .put(old_card, &CardRecord::Replaced { new_card: new_id, depot: self.depot, date: self.globals.date });
+        self.record_reassignment(new_id);
         self.put_household(new_id, household);
+        if self.has_version_3_rules() {
+            let (sequence, epoch) = (Some(self.depot_record.next_sequence), self.settings.get_epoch());
+            self.transaction.put(old_card, &ReplacementOrigin { sequence, epoch, is_undone: false });
+        }
         if !self.has_released_rules() {
             let limit = self.settings.depot_limits.daily_replacement_count;
             if self.increment_activity(|activity| &mut activity.replacement_count) > limit {
@@ -45,50 +50,86 @@ impl Executor<'_> {
         Ok(())
     }
 
-    pub(super) fn undo_replace_card(&mut self, old_card: CardNumber, new_card: CardNumber) -> Result<(), Rejection> {
-        if !self.iter_replacements(old_card).map(|(card, ..)| card).eq([new_card]) {
+    pub(super) fn undo_replace_card(
+        &mut self,
+        sequence: u64,
+        old_card: CardNumber,
+        new_card: CardNumber,
+    ) -> Result<(), Rejection> {
+        let is_same_entry = |depot| {
+            depot == self.depot && self.get_replacement_origin(old_card).sequence.is_none_or(|other| other == sequence)
+        };
+        let is_standing = matches!(Vec::from_iter(self.iter_replacements(old_card))[..],
+            [(card, depot, _)] if card == new_card && (!self.has_version_3_rules() || is_same_entry(depot)));
+        if !is_standing {
             return Err(Rejection::CardChanged(self.get_card(new_card)));
         }
         self.withdraw_replacements(old_card);
+        // Replacements that officers had undone stood only because of this one.
+        if let Some(card) = self.find_first_undone_card(old_card) {
+            self.withdraw_replacements(card);
+        }
         Ok(())
     }
 
     pub(super) fn restore_card(&mut self, card: Card) -> Result<(), AdminError> {
         let id = self.find_card_id(card).filter(|&id| self.find_current_card(id) != id);
-        self.withdraw_replacements(id.ok_or_else(|| AdminError::Invalid(format!("card {card} is not replaced")))?);
+        let id = id.ok_or_else(|| AdminError::Invalid(format!("card {card} is not replaced")))?;
+        self.withdraw_replacements(id);
+        for card in self.list_replaced_cards(id) {
+            if let origin @ ReplacementOrigin { is_undone: true, .. } = self.get_replacement_origin(card) {
+                self.transaction.put(card, &ReplacementOrigin { is_undone: false, ..origin });
+            }
+        }
         Ok(())
     }
 
-    /// Clears the collections that `depots` booked from `since` on, and returns each household to the card that it had before
-    /// them. A replacement stands if another depot has replaced the new card since, because that depot saw the household.
-    pub(super) fn undo_depots(&mut self, depots: &[NodeIndex], since: Date) -> Result<(), AdminError> {
-        let is_undone = |depot, date| depots.contains(&depot) && date >= since;
-        let is_undone_usage = |settings: &Settings, usage: &Usage| {
-            usage.quantity > 0
-                && is_undone(usage.collection.depot, settings.correct_date(usage).add_days(usage.delay_days))
+    /// Returns the card to which the household of the withdrawn `card` returned.
+    pub(super) fn get_withdrawal(&self, card: CardNumber) -> Option<CardNumber> {
+        if let CardRecord::Withdrawn { old_card } = self.transaction.get(card)? { Some(old_card) } else { None }
+    }
+
+    /// Records who held `card`, if it is withdrawn, before it passes to a household again.
+    pub(super) fn record_reassignment(&mut self, card: CardNumber) {
+        if let Some(old_card) = self.get_withdrawal(card).filter(|_| self.has_version_3_rules()) {
+            self.transaction
+                .put(card, &Reassignment { old_card, date: self.globals.date, epoch: self.settings.get_epoch() });
+        }
+    }
+
+    /// Returns the present card of the household that held `card` on `date`.
+    pub(super) fn find_holder_on(&self, card: CardNumber, date: Date) -> CardNumber {
+        if !self.has_version_3_rules() {
+            return self.find_current_card(card);
+        }
+        let reassignment = self
+            .transaction
+            .get::<Reassignment>(card)
+            .filter(|it| date < self.settings.correct_recorded_date(it.date, it.epoch));
+        self.find_former_holder(reassignment.map_or(card, |it| it.old_card)).map_or(card, |(card, _)| card)
+    }
+
+    pub(super) fn get_replacement_origin(&self, old_card: CardNumber) -> ReplacementOrigin {
+        self.transaction.get(old_card).unwrap_or_else(|| ReplacementOrigin {
+            sequence: None,
+            epoch: self.get_date_history().first_epoch,
+            is_undone: false,
+        })
+    }
+
+    /// Returns the earliest card of `card`'s household from which on officers have undone every replacement.
+    pub(super) fn find_first_undone_card(&self, card: CardNumber) -> Option<CardNumber> {
+        let cards = self.list_replaced_cards(card).into_iter().rev();
+        cards.take_while(|&card| self.get_replacement_origin(card).is_undone).last()
+    }
+
+    /// Returns the earlier cards of the household that holds `card`, oldest first.
+    fn list_replaced_cards(&self, card: CardNumber) -> Vec<CardNumber> {
+        let Some(first_card) = self.get_household(card).and_then(|household| household.first_card) else {
+            return Vec::new();
         };
-        let records = self.transaction.scan::<CardRecord>(0..=CardNumber::MAX);
-        let cards = Vec::from_iter(records.filter_map(|(card, record)| {
-            let is_affected = match record {
-                CardRecord::Replaced { .. } => {
-                    self.iter_replacements(card).all(|(_, depot, date)| is_undone(depot, date))
-                }
-                record => record.into_household()?.usages.iter().any(|usage| is_undone_usage(&self.settings, usage)),
-            };
-            is_affected.then_some(card)
-        }));
-        if cards.is_empty() {
-            return Err(AdminError::Invalid(format!("depots {depots:?} have changed no household since {since}")));
-        }
-        for &card in &cards {
-            if let Some(mut household) = self.get_household(card) {
-                let usages = household.usages.iter_mut().filter(|usage| is_undone_usage(&self.settings, usage));
-                usages.for_each(|usage| usage.quantity = 0);
-                self.put_household(card, household);
-            }
-        }
-        cards.into_iter().for_each(|card| self.withdraw_replacements(card));
-        Ok(())
+        let cards = [first_card].into_iter().chain(self.iter_replacements(first_card).map(|(card, ..)| card));
+        cards.take_while(|&other| other != card).collect()
     }
 
     /// Returns the household of `card`, or `None` if it has no record. Rejects a replaced or suspended card.
@@ -97,7 +138,7 @@ impl Executor<'_> {
         if let Some(CardRecord::Replaced { depot, date, .. }) = record {
             return Err(Rejection::ReplacedCard { card: self.get_card(card), depot, date });
         }
-        match record.and_then(CardRecord::into_household) {
+        match record.and_then(|record| self.read_household(record)) {
             Some(household) if household.get_size() == 0 => Err(Rejection::SuspendedCard(self.get_card(card))),
             household => Ok(household),
         }
@@ -116,13 +157,16 @@ impl Executor<'_> {
                 CardRecord::Replaced { new_card: next_card, .. } | CardRecord::Withdrawn { old_card: next_card } => {
                     card = next_card
                 }
-                record => return Some((card, record.into_household()?)),
+                record => return Some((card, self.read_household(record)?)),
             }
         }
     }
 
     /// Iterates over the cards that replaced `card` one after another, each with the depot and date.
-    fn iter_replacements(&self, mut card: CardNumber) -> impl Iterator<Item = (CardNumber, NodeIndex, Date)> {
+    pub(super) fn iter_replacements(
+        &self,
+        mut card: CardNumber,
+    ) -> impl Iterator<Item = (CardNumber, NodeIndex, Date)> {
         std::iter::from_fn(move || {
             let CardRecord::Replaced { new_card, depot, date } = self.transaction.get(card)? else { return None };
             card = new_card;
@@ -131,7 +175,7 @@ impl Executor<'_> {
     }
 
     /// Moves the household back to `old_card`, if that is replaced. The withdrawn cards' records keep their quota.
-    fn withdraw_replacements(&mut self, old_card: CardNumber) {
+    pub(super) fn withdraw_replacements(&mut self, old_card: CardNumber) {
         let cards = Vec::from_iter(self.iter_replacements(old_card).map(|(card, ..)| card));
         let Some(mut household) = cards.last().and_then(|&card| self.get_household(card)) else { return };
         for &card in &cards {

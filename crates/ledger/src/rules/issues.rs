@@ -44,7 +44,7 @@ impl Executor<'_> {
         }
         let mut first_card = None;
         let mut charges = vec![Charge::None; lines.len()];
-        if let Some(card) = self.resolve_beneficiary(beneficiary)?.map(|card| self.find_current_card(card)) {
+        if let Some(card) = self.resolve_beneficiary(beneficiary)?.map(|card| self.find_holder_on(card, date)) {
             let record = self.get_household(card);
             self.check_registered(card, record.as_ref())?;
             if policy.is_home_depot_only && record.as_ref().and_then(Household::get_home_depot) != Some(self.depot) {
@@ -88,7 +88,9 @@ impl Executor<'_> {
             parcels.iter().try_for_each(|parcel| self.check_usable(line.item, parcel))?;
             issued_lines.push(IssuedLine { item: line.item, parcels, charge });
         }
-        self.append_undo_record(&UndoRecord::Issue(Handover {
+        let create_record =
+            if self.has_version_3_rules() && lines.len() > 1 { UndoRecord::Basket } else { UndoRecord::Issue };
+        self.append_undo_record(&create_record(Handover {
             card: first_card,
             date: self.globals.date,
             lines: issued_lines,
@@ -116,9 +118,12 @@ impl Executor<'_> {
             if late_date.is_none() {
                 iter_distinct_items(lines)
                     .try_for_each(|line| self.check_allowance(&household, line, sum_requested(lines, line)))?;
-                self.count_served_household(&household, lines)?;
             }
             let date = late_date.unwrap_or(self.globals.date);
+            // A late issue of today makes the household count as served, like any issue.
+            if late_date.is_none() || self.has_version_3_rules() && date == self.globals.date {
+                self.count_served_household(&household, lines)?;
+            }
             charges.extend(lines.iter().map(|line| self.add_usage(&mut household, line.item, line.quantity, date)));
         }
         // Items without a limit are recorded in case officers add one, but never cause a rejection for lack of quota.
@@ -129,12 +134,13 @@ impl Executor<'_> {
         }
         if is_new_record {
             self.acquire_card_quota()?;
+            self.record_reassignment(card);
         }
         self.put_household(card, household);
         Ok(charges)
     }
 
-    fn has_limit(&self, item: ItemIndex) -> bool {
+    pub(super) fn has_limit(&self, item: ItemIndex) -> bool {
         self.catalog.get_item(item).is_some_and(|item| item.household_limit.is_some())
     }
 
@@ -149,14 +155,19 @@ impl Executor<'_> {
         }
     }
 
+    /// Returns whether the depot has spent an allowance of `household` today.
+    pub(super) fn is_served_today(&self, household: &Household) -> bool {
+        household.usages.iter().any(|usage| {
+            let date =
+                if self.has_version_3_rules() { self.settings.correct_date(usage) } else { usage.collection.date };
+            (usage.collection.depot, date) == (self.depot, self.globals.date) && self.has_limit(usage.item)
+        })
+    }
+
     /// Bounds the number of households whose allowance the depot spends in a day.
     fn count_served_household(&mut self, household: &Household, lines: &[Line]) -> Result<(), Rejection> {
-        let is_counted = household.usages.iter().any(|usage| {
-            (usage.collection.depot, usage.collection.date) == (self.depot, self.globals.date)
-                && self.has_limit(usage.item)
-        });
         let limit = self.settings.depot_limits.daily_household_count;
-        if !is_counted
+        if !self.is_served_today(household)
             && lines.iter().any(|line| self.has_limit(line.item))
             && self.increment_activity(|activity| &mut activity.household_count) > limit
         {
@@ -188,14 +199,16 @@ impl Executor<'_> {
             let (requested, stock) = (sum_requested(lines, line), usable_parcels.map(|parcel| parcel.quantity).sum());
             let allowance = household.as_ref().and_then(|household| self.get_allowance(household, line.item));
             let allowance = allowance.map(|allowance| allowance.get_remaining());
+            let obtainable =
+                if self.has_version_3_rules() { self.sum_obtainable(lines, line.item, true) } else { stock };
             // The failing line saw the stock after the basket's earlier lines, which were not issued.
             if let InsufficientStock(amount) = &mut cause
                 && amount.item == item.code
-                && stock < requested
+                && obtainable < requested
             {
-                amount.quantity = stock;
+                amount.quantity = obtainable;
             }
-            let available = requested.min(stock).min(allowance.unwrap_or(u64::MAX));
+            let available = requested.min(obtainable).min(allowance.unwrap_or(u64::MAX));
             remainders.push(Remainder {
                 item: item.code.clone(),
                 unit: item.unit.clone(),

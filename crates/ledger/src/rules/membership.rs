@@ -14,7 +14,7 @@ use crate::{
 };
 
 impl Executor<'_> {
-    /// Moves the stock of the departed depot `from` to the member `to`, with what other departed depots have sent to it.
+    /// Moves the stock of the departed depot `from` to the member `to`, with what removed depots have sent to it.
     pub(super) fn move_stock(&mut self, from: NodeIndex, to: NodeIndex) -> Result<(), AdminError> {
         let members = self.committee.members();
         if usize::from(from) >= self.committee.node_count() || members.contains(from) || !members.contains(to) {
@@ -24,8 +24,13 @@ impl Executor<'_> {
         }
         let mut stocks = BTreeMap::from_iter(self.transaction.scan::<Stock>((from, 0)..=(from, ItemIndex::MAX)));
         let shipments = self.transaction.scan::<Shipment>((0, 0)..=(NodeIndex::MAX, u64::MAX));
+        // A suspended sender can take its goods back after it resumes.
+        let may_return = |sender| {
+            members.contains(sender)
+                || self.has_version_3_rules() && self.transaction.get::<SuspendedDepot>(sender).is_some()
+        };
         let shipments =
-            Vec::from_iter(shipments.filter(|((sender, _), it)| it.receiver == from && !members.contains(*sender)));
+            Vec::from_iter(shipments.filter(|((sender, _), it)| it.receiver == from && !may_return(*sender)));
         let submitting_depot = std::mem::replace(&mut self.depot, from);
         for ((sender, number), shipment) in shipments {
             for Cargo { item, parcels, .. } in self.take_remainder(sender, number, &shipment, |_, _| true) {
@@ -81,6 +86,14 @@ impl Executor<'_> {
     }
 
     pub(super) fn change_committee(&mut self, operation: &Operation) -> Result<(), AdminError> {
+        // The state has the error of a dropped operation, so the first rule version keeps its order of checks.
+        if let Operation::ReplaceKey { depot, key, .. } = operation
+            && self.has_released_rules()
+            && !self.committee.members().contains(*depot)
+        {
+            key.verify()?;
+            return Err(CommitteeError::NotMember(*depot).into());
+        }
         let committee = operation.derive_committee(&self.committee)?;
         if !self.has_released_rules() && committee.public_keys() != self.committee.public_keys() {
             check_no_negation(committee.public_keys(), "depot")?;

@@ -5,10 +5,14 @@ mod authorization;
 mod book_search;
 mod calendar;
 mod cards;
+mod compaction;
 mod count_conflicts;
 mod counts;
+mod date_history;
+mod dated_operations;
 mod expiry;
 mod flags;
+mod history;
 mod issues;
 mod membership;
 mod operations;
@@ -18,6 +22,7 @@ mod released;
 mod reversal;
 mod stock;
 mod transfers;
+mod undo_depots;
 mod version;
 mod waybills;
 
@@ -203,8 +208,12 @@ impl<'a> Executor<'a> {
     }
 
     fn execute_entry(&mut self, entry: &EncodedEntry) -> Outcome {
+        let date = self.globals.date;
         let result = self.run_atomically(|executor| executor.dispatch_entry(entry));
         self.consume_rejected_nonce();
+        if self.has_version_3_rules() && self.globals.date > date {
+            self.apply_dated_operations();
+        }
         self.entry_index += 1;
         self.depot_record.next_sequence += 1;
         result.map_or_else(Outcome::Rejected, |()| Outcome::Applied)

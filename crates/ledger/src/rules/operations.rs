@@ -6,9 +6,10 @@ use slotledger_crypto::NodeIndex;
 
 use super::Executor;
 use crate::{
-    AdminError, Catalog, Depot, Item, ItemIndex, Officers, Operation,
+    AdminError, Catalog, CurrentSettings, Depot, Item, ItemIndex, LateIssuePolicy, Officers, Operation, Update,
     admin::check_no_negation,
-    state::{RecalledLots, Stock},
+    request::matches_unit,
+    state::{DisabledLateIssues, RecalledLots, Stock},
 };
 
 const MAX_RECALLED_LOTS: usize = 256;
@@ -33,13 +34,13 @@ impl Executor<'_> {
                 }
                 self.replace_catalog(catalog)?;
             }
-            Operation::RegisterHouseholds(registrations) => {
-                for registration in registrations {
-                    registration.validate(&self.committee)?;
-                    let id = self.ensure_card_id(registration.card);
-                    self.register_household(id, registration);
+            Operation::RegisterHouseholds(registrations) => self.apply_register(registrations)?,
+            Operation::Update(update) => match self.resolve_update(update)? {
+                Operation::RegisterHouseholds(registrations) => {
+                    registrations.iter().try_for_each(|registration| self.apply_registration(registration))?
                 }
-            }
+                operation => self.apply_operation(&operation)?,
+            },
             Operation::SetRegisterRequired(is_required) => self.set_register_required(*is_required),
             Operation::RestoreAllowance { card, item } => self.restore_allowance(*card, self.find_item(item)?)?,
             Operation::RestoreCard { card } => self.restore_card(*card)?,
@@ -48,6 +49,9 @@ impl Executor<'_> {
             Operation::MoveStock { from, to } => self.move_stock(*from, *to)?,
             Operation::SetDepotName { depot, name } => self.set_depot_name(*depot, name)?,
             Operation::SetLateIssues(policy) => {
+                if self.has_version_3_rules() && policy.is_none() {
+                    self.transaction.put((), &DisabledLateIssues(self.get_late_issue_caps()));
+                }
                 self.replace_catalog(Catalog { late_issues: *policy, ..Catalog::clone(&self.catalog) })?
             }
             Operation::SetDepotLimits(limits) => Arc::make_mut(&mut self.settings).depot_limits = *limits,
@@ -80,10 +84,46 @@ impl Executor<'_> {
         Ok(())
     }
 
+    /// Applies an operation that was scheduled under the first rule version, where an omitted field means none.
+    pub(super) fn apply_released_operation(&mut self, operation: &Operation) -> Result<(), AdminError> {
+        match operation {
+            Operation::SetItem(item) => self.set_item(item),
+            Operation::RegisterHouseholds(registrations) => {
+                let is_current = |card| self.find_card_id(card).is_none_or(|id| self.find_current_card(id) == id);
+                let registrations = Vec::from_iter(registrations.iter().copied().filter(|it| is_current(it.card)));
+                self.apply_register(&registrations)?;
+                for registration in registrations.iter().filter(|registration| registration.home_depot.is_none()) {
+                    // It fails only if there is no home depot.
+                    _ = self.clear_home_depot(registration.card);
+                }
+                Ok(())
+            }
+            _ => self.apply_operation(operation),
+        }
+    }
+
+    pub(super) fn resolve_update(&self, update: &Update) -> Result<Operation, AdminError> {
+        let (mut update, mut household) = (update.clone(), None);
+        if let Update::RegisterHouseholds { card, is_existing, .. } = &mut update {
+            if *is_existing && let Some((id, _)) = self.find_card_id(*card).and_then(|id| self.find_former_holder(id)) {
+                *card = self.get_card(id);
+            }
+            household = self.find_registered_household(*card);
+        }
+        update.resolve_fields(CurrentSettings {
+            catalog: &self.catalog,
+            late_issues: self.get_late_issue_caps(),
+            depot_limits: self.settings.depot_limits,
+            household_size: household.map(|household| household.get_size()),
+        })
+    }
+
+    pub(super) fn get_late_issue_caps(&self) -> LateIssuePolicy {
+        self.catalog.late_issues.unwrap_or_else(|| self.transaction.get::<DisabledLateIssues>(()).unwrap_or_default().0)
+    }
+
     fn find_item(&self, code: &str) -> Result<ItemIndex, AdminError> {
-        self.catalog
-            .find_operation_item(code)
-            .ok_or_else(|| AdminError::Invalid(format!("item {code:?} is not in the catalog")))
+        self.catalog.require_operation_item(code)
     }
 
     /// Returns `item` with the values that it omits taken from the catalog.
@@ -104,26 +144,6 @@ impl Executor<'_> {
         }
     }
 
-    /// Rejects a change that ignores a field, or whose period would have to count collections that are not recorded.
-    fn check_item_change(&self, old_item: &Item, item: &Item) -> Result<(), AdminError> {
-        if ![0, old_item.opening_stock].contains(&item.opening_stock) {
-            return Err(AdminError::Invalid(format!("opening_stock of {} cannot change", old_item.code)));
-        }
-        let get_period = |item: &Item| item.get_period(self.globals.start_date, self.globals.date);
-        let history_start = self.get_retention_start(old_item).max(self.settings.history_start);
-        let history_start = get_period(old_item).map_or(history_start, |period| period.start.min(history_start));
-        match get_period(item) {
-            Some(period) if period.start.max(self.globals.start_date) < history_start => {
-                Err(AdminError::Invalid(format!(
-                    "the new period of {} began on {}, and collections are recorded only from {history_start}; \
-                 make the change effective on {}",
-                    old_item.code, period.start, period.end
-                )))
-            }
-            _ => Ok(()),
-        }
-    }
-
     /// Returns whether an item's unit and lot tracking can no longer be corrected, because a depot has held it.
     fn is_item_fixed(&self, item: ItemIndex) -> bool {
         let mut depots = 0..self.committee.node_count() as NodeIndex;
@@ -140,19 +160,51 @@ impl Executor<'_> {
         self.replace_catalog(catalog)
     }
 
+    /// Rejects a new or changed pack that a request could not tell from another unit of `item`.
+    fn check_pack_names(&self, item: &Item) -> Result<(), AdminError> {
+        let old_item = self.catalog.find_operation_item(&item.code).and_then(|index| self.catalog.get_item(index));
+        for (name, _) in
+            item.packs.iter().filter(|&(name, size)| old_item.is_none_or(|old| old.packs.get(name) != Some(size)))
+        {
+            let mut others = item.packs.keys().filter(|&other| other != name).chain([&item.unit]);
+            if let Some(other) = others.find(|other| matches_unit(name, other) || matches_unit(other, name)) {
+                return Err(AdminError::Invalid(format!(
+                    "pack {name} of {} is another spelling of {other}",
+                    item.code
+                )));
+            }
+        }
+        Ok(())
+    }
+
     fn set_item(&mut self, item: &Item) -> Result<(), AdminError> {
+        if self.has_version_3_rules() {
+            self.check_pack_names(item)?;
+        }
         let mut catalog = Catalog::clone(&self.catalog);
         if let Some(index) = catalog.find_operation_item(&item.code) {
             let old_item = &mut catalog.items[usize::from(index)];
+            // An entry has base units, and one may be pending at any depot.
+            if old_item.unit != item.unit && self.has_version_3_rules() {
+                return Err(AdminError::Invalid(format!(
+                    "unit of {} cannot change; add an item with another code, or a pack for {}",
+                    old_item.code, item.unit
+                )));
+            }
             if (&old_item.unit, old_item.is_lot_tracked) != (&item.unit, item.is_lot_tracked)
                 && self.is_item_fixed(index)
             {
                 return Err(AdminError::Invalid(format!("unit and is_lot_tracked of {} cannot change", old_item.code)));
             }
             if !self.has_released_rules() {
-                self.check_item_change(old_item, item)?;
+                if ![0, old_item.opening_stock].contains(&item.opening_stock) {
+                    return Err(AdminError::Invalid(format!("opening_stock of {} cannot change", old_item.code)));
+                }
+                self.check_period_change(index, item)?;
             }
             *old_item = Item { code: old_item.code.clone(), opening_stock: old_item.opening_stock, ..item.clone() };
+            catalog.validate()?;
+            self.record_ration_change(index, item);
         } else if item.opening_stock > 0 {
             return Err(AdminError::Invalid(format!("opening_stock of new item {} must be 0", item.code)));
         } else {

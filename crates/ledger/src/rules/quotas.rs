@@ -5,7 +5,7 @@ use slotledger_crypto::NodeIndex;
 use super::Executor;
 use crate::{
     CardNumber, Rejection,
-    state::{CardRecord, DepotActivity, Household, HouseholdStatus, QuotaUsage},
+    state::{CardRecord, DepotActivity, FormerActivity, Household, HouseholdStatus, QuotaUsage},
 };
 
 /// Any depot may create card records while all depots together have created fewer than this.
@@ -46,17 +46,46 @@ impl Executor<'_> {
 
     /// Increments one of the depot's counters of the current day or month, and returns its new value.
     pub(super) fn increment_activity(&mut self, select_count: fn(&mut DepotActivity) -> &mut u32) -> u32 {
-        let (mut activity, date) =
-            (self.transaction.get::<DepotActivity>(self.depot).unwrap_or_default(), self.globals.date);
-        if activity.date != date {
-            let is_same_month = activity.date.to_month_index() == date.to_month_index();
-            let monthly_late_issue_count = if is_same_month { activity.monthly_late_issue_count } else { 0 };
-            activity = DepotActivity { date, monthly_late_issue_count, ..DepotActivity::default() };
-        }
+        let mut activity = self.roll_activity();
         let count = select_count(&mut activity).saturating_add(1);
         *select_count(&mut activity) = count;
         self.transaction.put(self.depot, &activity);
         count
+    }
+
+    /// Returns the depot's counters for the ledger's date. The caller must store them.
+    pub(super) fn roll_activity(&mut self) -> DepotActivity {
+        let date = self.globals.date;
+        let select_current = |activity: DepotActivity| {
+            if activity.date == date {
+                return activity;
+            }
+            let is_same_month = activity.date.to_month_index() == date.to_month_index();
+            let monthly_late_issue_count = if is_same_month { activity.monthly_late_issue_count } else { 0 };
+            DepotActivity { date, monthly_late_issue_count, ..DepotActivity::default() }
+        };
+        let activity: DepotActivity = self.transaction.get(self.depot).unwrap_or_default();
+        if !self.has_version_3_rules() || activity.date <= date {
+            if self.has_version_3_rules() && activity.date.add_days(1) < date {
+                self.transaction.put(self.depot, &FormerActivity(activity));
+            }
+            return select_current(activity);
+        }
+        // The date was set back, so what the depot did under the wrong date adds to what it had done before.
+        let former = self.transaction.get(self.depot).map(|FormerActivity(former)| former).unwrap_or_default();
+        self.transaction.delete::<FormerActivity>(self.depot);
+        let has_carried_count = former.date.to_month_index() == activity.date.to_month_index();
+        let former = select_current(former);
+        DepotActivity {
+            date,
+            household_count: activity.household_count.saturating_add(former.household_count),
+            replacement_count: activity.replacement_count.saturating_add(former.replacement_count),
+            monthly_late_issue_count: activity.monthly_late_issue_count.saturating_add(if has_carried_count {
+                0
+            } else {
+                former.monthly_late_issue_count
+            }),
+        }
     }
 
     /// Deletes unregistered households whose collections no longer matter, examining a few cards per entry.
@@ -68,7 +97,7 @@ impl Executor<'_> {
         let wrapped_cards = parent.scan::<CardRecord>(0..=cursor).take_while(|(card, _)| *card < cursor);
         let mut cards = parent.scan::<CardRecord>(cursor..=CardNumber::MAX).chain(wrapped_cards);
         for (card, record) in cards.by_ref().take(entry_count * COLLECTED_CARDS_PER_ENTRY) {
-            if let Some(household) = record.into_household()
+            if let Some(household) = self.read_household(record)
                 && let HouseholdStatus::Unregistered { sponsor } = household.status
                 && self.is_expired(household)
             {

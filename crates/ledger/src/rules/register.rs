@@ -63,6 +63,43 @@ impl Executor<'_> {
         Ok(())
     }
 
+    /// Applies the lines of a register. One that was written before a suspension must not end it.
+    pub(super) fn apply_register(&mut self, registrations: &[Registration]) -> Result<(), AdminError> {
+        for registration @ Registration { card, size, .. } in registrations {
+            if self.has_version_3_rules()
+                && self.find_card_id(*card).is_some_and(|id| self.get_withdrawal(id).is_some())
+            {
+                return Err(AdminError::Invalid(format!(
+                    "card {card} was withdrawn from its household; name that household's present card, or give the card \
+                     to a new household with `set-household`"
+                )));
+            }
+            let is_skipped = self.has_version_3_rules()
+                && *size > 0
+                && self.find_registered_household(*card).is_some_and(|household| household.get_size() == 0);
+            if !is_skipped {
+                self.apply_registration(registration)?;
+            } else if registrations.len() == 1 {
+                return Err(AdminError::Invalid(format!(
+                    "card {card} is suspended; a new proposal of `set-household {card} {size}` ends that"
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn apply_registration(&mut self, registration: &Registration) -> Result<(), AdminError> {
+        registration.validate(&self.committee)?;
+        let id = self.ensure_card_id(registration.card);
+        self.record_reassignment(id);
+        self.register_household(id, registration);
+        Ok(())
+    }
+
+    pub(super) fn find_registered_household(&self, card: Card) -> Option<Household> {
+        self.find_household(card).ok().map(|(_, household)| household).filter(Household::is_registered)
+    }
+
     /// Adds a household with the record identifier `card`, or updates the one that holds or held that card.
     pub(super) fn register_household(&mut self, card: CardNumber, registration: &Registration) {
         let Registration { size, mut home_depot, .. } = *registration;
@@ -133,7 +170,24 @@ impl Executor<'_> {
     }
 
     pub fn get_household(&self, card: CardNumber) -> Option<Household> {
-        self.transaction.get(card).and_then(CardRecord::into_household)
+        self.read_household(self.transaction.get(card)?)
+    }
+
+    /// Returns the household of `record`, with the dates of the first rule version corrected.
+    pub fn read_household(&self, record: CardRecord) -> Option<Household> {
+        let is_released = matches!(record, CardRecord::Released(_));
+        let mut household = record.into_household()?;
+        household.usages.retain_mut(|usage| {
+            // In a converted record, only a usage of that version can have a date in the future.
+            let is_future =
+                || (usage.ordinal, usage.epoch) == (None, 0) && self.settings.correct_date(usage) > self.globals.date;
+            !(is_released || is_future())
+                || self
+                    .correct_released_date(usage.item, usage.collection.date)
+                    .map(|date| usage.collection.date = date)
+                    .is_some()
+        });
+        Some(household)
     }
 
     pub(super) fn put_household(&mut self, card: CardNumber, mut household: Household) {

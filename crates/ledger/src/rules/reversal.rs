@@ -10,6 +10,9 @@ use crate::{
 
 /// The size of one depot's undo log: about 2,000 issues.
 const MAX_UNDO_LOG_BYTES: usize = 54 * 1024;
+/// From rule version 3, the log grows up to [`MAX_EXTENDED_UNDO_LOG_BYTES`] to hold this many entries.
+const MIN_UNDO_LOG_ENTRIES: u64 = 2000;
+const MAX_EXTENDED_UNDO_LOG_BYTES: usize = 128 * 1024;
 const RELEASED_MAX_UNDO_LOG_BYTES: usize = 48 * 1024;
 /// What the trie spends on a record beside its value.
 const RECORD_OVERHEAD_BYTES: usize = 10;
@@ -43,7 +46,9 @@ impl Executor<'_> {
     fn undo_entry(&mut self, sequence: u64, record: UndoRecord) -> Result<(), Rejection> {
         match record {
             UndoRecord::Reversed { reversed_by } => Err(Rejection::AlreadyReversed { sequence, reversed_by }),
-            UndoRecord::Issue(handover) => self.undo_handover(sequence, &handover, MovementKind::Issue),
+            UndoRecord::Issue(handover) | UndoRecord::Basket(handover) => {
+                self.undo_handover(sequence, &handover, MovementKind::Issue)
+            }
             UndoRecord::LateIssue(handover) => self.undo_handover(sequence, &handover, MovementKind::LateIssue),
             UndoRecord::WriteOff { item, parcels } => {
                 self.restore_stock(sequence, item, &parcels, MovementKind::WriteOff)
@@ -58,7 +63,7 @@ impl Executor<'_> {
                 let parcels = self.apply_expiry_changes(sequence, item, &parcels)?;
                 self.undo_count(sequence, item, &parcels, is_surplus)
             }
-            UndoRecord::ReplaceCard { old_card, new_card } => self.undo_replace_card(old_card, new_card),
+            UndoRecord::ReplaceCard { old_card, new_card } => self.undo_replace_card(sequence, old_card, new_card),
             UndoRecord::CorrectExpiry { item, old_parcels, new_lot } => {
                 self.undo_correct_expiry(sequence, item, old_parcels, &new_lot)
             }
@@ -70,7 +75,17 @@ impl Executor<'_> {
         let Handover { card, date, lines } = handover;
         lines.iter().try_for_each(|line| self.restore_stock(sequence, line.item, &line.parcels, kind))?;
         if let Some((card, mut household)) = card.and_then(|card| self.find_former_holder(card)) {
-            lines.iter().rev().for_each(|line| self.refund_line(&mut household, line, *date));
+            let was_served = self.is_served_today(&household);
+            for line in lines.iter().rev() {
+                if !self.is_refunded(&household, sequence, line, *date) {
+                    self.refund_line(&mut household, line, *date);
+                }
+            }
+            if self.has_version_3_rules() && was_served && !self.is_served_today(&household) {
+                let mut activity = self.roll_activity();
+                activity.household_count = activity.household_count.saturating_sub(1);
+                self.transaction.put(self.depot, &activity);
+            }
             self.put_household(card, household);
         }
         Ok(())
@@ -78,6 +93,10 @@ impl Executor<'_> {
 
     fn put_undo_record(&mut self, sequence: u64, record: &UndoRecord) {
         let max_bytes = if self.has_released_rules() { RELEASED_MAX_UNDO_LOG_BYTES } else { MAX_UNDO_LOG_BYTES };
+        let first_kept_sequence = match self.has_version_3_rules() {
+            true => self.depot_record.next_sequence.saturating_sub(MIN_UNDO_LOG_ENTRIES),
+            false => u64::MAX,
+        };
         let DepotRecord { undo_log_bytes: log_bytes, undo_log_start: log_start, .. } = &mut self.depot_record;
         *log_start = sequence.min(*log_start);
         *log_bytes += self.transaction.put((self.depot, sequence), record) + RECORD_OVERHEAD_BYTES;
@@ -86,6 +105,9 @@ impl Executor<'_> {
         }
         let mut evicted_ids = Vec::new();
         for (id, _) in self.transaction.scan::<UndoRecord>((self.depot, *log_start)..=(self.depot, u64::MAX)) {
+            if id.1 >= first_kept_sequence && *log_bytes <= MAX_EXTENDED_UNDO_LOG_BYTES {
+                break;
+            }
             *log_bytes -= self.transaction.get_size::<UndoRecord>(id) + RECORD_OVERHEAD_BYTES;
             *log_start = id.1;
             evicted_ids.push(id);

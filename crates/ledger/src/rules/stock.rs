@@ -82,7 +82,9 @@ impl Executor<'_> {
 
     /// Adds non-empty `parcels` to the depot's stock.
     pub(super) fn add_stock(&mut self, item: ItemIndex, parcels: &[Parcel], cause: Cause) -> Result<(), Rejection> {
-        self.add_stock_within(item, parcels, cause, MAX_LOTS_PER_ITEM)
+        // A reversal may bring back a lot after the depot has reached the limit with others.
+        let factor = if cause.is_reversal && self.has_version_3_rules() { 2 } else { 1 };
+        self.add_stock_within(item, parcels, cause, factor * MAX_LOTS_PER_ITEM)
     }
 
     pub(super) fn add_stock_within(
@@ -123,6 +125,34 @@ impl Executor<'_> {
         self.take_stock(line, cause, line.lot.is_some(), |executor, parcel| {
             is_loss || executor.check_usable(line.item, parcel).is_ok()
         })
+    }
+
+    /// Returns how much of `item` the stock has for `lines` together. Only an issue needs a named lot to be usable.
+    pub(super) fn sum_obtainable(&self, lines: &[Line], item: ItemIndex, is_issue: bool) -> u64 {
+        let mut parcels = self.get_stock(item).parcels;
+        let take_line = |line: &Line| {
+            sum_quantities(&take_parcels(&mut parcels, line.quantity, |parcel| {
+                line.allows_parcel(parcel)
+                    && (!is_issue && line.lot.is_some() || self.check_usable(item, parcel).is_ok())
+            }))
+        };
+        lines.iter().filter(|line| line.item == item).map(take_line).sum()
+    }
+
+    /// Discards the entry's writes, and makes an `InsufficientStock` in `cause` state what all of `lines` could have had.
+    pub(super) fn correct_available_stock(
+        &mut self,
+        mut cause: Rejection,
+        lines: &[Line],
+        item: ItemIndex,
+    ) -> Rejection {
+        if let Rejection::InsufficientStock(amount) = &mut cause
+            && self.has_version_3_rules()
+        {
+            self.transaction.roll_back();
+            amount.quantity = self.sum_obtainable(lines, item, false);
+        }
+        cause
     }
 
     /// Removes the goods of a late issue: from the lots that were usable on `date`, and then from any.

@@ -36,7 +36,9 @@ impl Executor<'_> {
         self.check_counterparty(receiver)?;
         let mut cargos = Vec::with_capacity(lines.len());
         for line in lines {
-            let parcels = self.remove_stock(line, create_cause(TransferOut, receiver, false))?;
+            let parcels = self
+                .remove_stock(line, create_cause(TransferOut, receiver, false))
+                .map_err(|cause| self.correct_available_stock(cause, lines, line.item))?;
             cargos.push(Cargo { waybill: self.depot_record.next_sequence, item: line.item, parcels });
         }
         self.open_shipment(Shipment { receiver, reference, ..Shipment::default() }, &cargos)
@@ -110,7 +112,10 @@ impl Executor<'_> {
             self.get_open_shipment(self.depot, number, None).ok().filter(|shipment| shipment.return_of.is_none());
         let mut shipment = shipment.ok_or(Rejection::NotReversible(number))?;
         let cargos = self.take_remainder(self.depot, number, &shipment, |_, _| true);
-        if self.has_released_rules() || self.committee.members().contains(shipment.receiver) {
+        // The record of an earlier reversal of the remainder may be evicted, but the returned goods show it.
+        let may_be_reversed =
+            self.has_version_3_rules() && shipment.lines.iter().any(|line| line.returned_quantity > 0);
+        if self.has_released_rules() || self.committee.members().contains(shipment.receiver) || may_be_reversed {
             check_complete(number, &shipment, &cargos)?;
         }
         if self.has_released_rules() {
@@ -161,12 +166,17 @@ impl Executor<'_> {
             self.record_parcels(cargo.item, &cargo.parcels, 1, create_cause(TransitLoss, sender, true))
         });
         for (number, saved_shipment) in shipments {
-            let mut shipment = self.get_shipment(sender, number).unwrap_or(saved_shipment);
+            let mut shipment =
+                self.recover_shipment(sender, number, saved_shipment).ok_or(Rejection::NotReversible(sequence))?;
             for (cargos, is_lost) in [(delivered, false), (lost, true)] {
                 for cargo in cargos.iter().filter(|cargo| cargo.waybill == number) {
                     let (line, quantity) = (shipment.ensure_line(cargo.item), sum_quantities(&cargo.parcels));
                     if is_lost {
                         line.lost_quantity = line.lost_quantity.saturating_sub(quantity);
+                        if self.has_version_3_rules() {
+                            let find_reason = || self.find_loss_reason(sequence, sender, cargo);
+                            line.loss_reason = (line.lost_quantity > 0).then(find_reason).flatten();
+                        }
                     } else if destination != Destination::ReceiverStock {
                         line.returned_quantity = line.returned_quantity.saturating_sub(quantity);
                     }
@@ -176,6 +186,20 @@ impl Executor<'_> {
             self.put_shipment(sender, number, &shipment);
         }
         Ok(())
+    }
+
+    /// Returns the reason of the depot's last loss of `cargo`'s item and waybill, apart from `reversed_sequence`.
+    fn find_loss_reason(&self, reversed_sequence: u64, sender: NodeIndex, cargo: &Cargo) -> Option<ReasonCode> {
+        let reasons = self.scan_undo_log(self.depot).filter_map(|(sequence, record)| {
+            let UndoRecord::Settlement { settlement, shipments } = record else { return None };
+            let has_loss = settlement.lost.iter().any(|lost| (lost.waybill, lost.item) == (cargo.waybill, cargo.item));
+            let (_, mut shipment) = shipments.into_iter().find(|(number, _)| *number == cargo.waybill)?;
+            shipment
+                .ensure_line(cargo.item)
+                .loss_reason
+                .filter(|_| has_loss && settlement.sender == sender && sequence != reversed_sequence)
+        });
+        reasons.last()
     }
 
     fn check_counterparty(&self, depot: NodeIndex) -> Result<(), Rejection> {

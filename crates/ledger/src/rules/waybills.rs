@@ -5,13 +5,18 @@ use slotledger_crypto::NodeIndex;
 use super::{Executor, stock::take_parcels};
 use crate::{
     Amount, ItemIndex, Line, Rejection,
-    state::{Cargo, ClosedShipments, Parcel, Route, Shipment, Waybill, WaybillRoute, merge_parcels, sum_quantities},
+    state::{
+        Cargo, ClosedShipments, DepotRecord, Parcel, RetainedShipments, Route, Shipment, Waybill, WaybillRoute,
+        merge_parcels, sum_quantities,
+    },
 };
 
 /// Bounds the work of one confirmation that names no waybill.
 const MAX_CONFIRMED_WAYBILLS: usize = 64;
 /// The number of each sender's closed waybills that stay visible.
 const MAX_CLOSED_SHIPMENTS: usize = 64;
+/// The number of older ones that stay because they have a loss or a return.
+const MAX_RETAINED_SHIPMENTS: usize = 256;
 
 impl Executor<'_> {
     /// Returns an open or recently closed waybill. The first rule version stores only the route of an open one.
@@ -29,14 +34,73 @@ impl Executor<'_> {
     pub(super) fn put_shipment(&mut self, sender: NodeIndex, number: u64, shipment: &Shipment) {
         self.transaction.put((sender, number), shipment);
         let ClosedShipments(mut numbers) = self.transaction.get(sender).unwrap_or_default();
+        let was_full = numbers.len() == MAX_CLOSED_SHIPMENTS;
         numbers.retain(|&other| other != number);
         if !self.is_open(sender, number, shipment) {
             numbers.push(number);
         }
-        if numbers.len() > MAX_CLOSED_SHIPMENTS {
-            self.transaction.delete::<Shipment>((sender, numbers.remove(0)));
-        }
+        let evicted_number = (numbers.len() > MAX_CLOSED_SHIPMENTS).then(|| numbers.remove(0));
         self.transaction.put(sender, &ClosedShipments(numbers));
+        if self.has_version_3_rules() {
+            self.update_retained_shipments(sender, number, evicted_number, was_full);
+        } else if let Some(number) = evicted_number {
+            self.transaction.delete::<Shipment>((sender, number));
+        }
+    }
+
+    /// Keeps an evicted shipment with a loss or a return, whose figures a reversal that reopens it needs.
+    fn update_retained_shipments(
+        &mut self,
+        sender: NodeIndex,
+        changed_number: u64,
+        evicted_number: Option<u64>,
+        was_full: bool,
+    ) {
+        let mut retained = self.transaction.get(sender).unwrap_or_else(|| {
+            // Rule version 2 may have deleted any earlier shipment.
+            let record = if sender == self.depot {
+                Some(self.depot_record)
+            } else {
+                self.transaction.get::<DepotRecord>(sender)
+            };
+            RetainedShipments {
+                numbers: Vec::new(),
+                horizon: record.filter(|_| was_full).map_or(0, |record| record.next_sequence),
+            }
+        });
+        retained.numbers.retain(|&number| number != changed_number);
+        if let Some(number) = evicted_number {
+            let lines = self.get_shipment(sender, number).unwrap_or_default().lines;
+            if lines.iter().any(|line| line.lost_quantity > 0 || line.returned_quantity > 0) {
+                retained.numbers.push(number);
+            } else {
+                self.transaction.delete::<Shipment>((sender, number));
+            }
+        }
+        if retained.numbers.len() > MAX_RETAINED_SHIPMENTS {
+            let number = retained.numbers.remove(0);
+            self.transaction.delete::<Shipment>((sender, number));
+            retained.horizon = retained.horizon.max(number + 1);
+        }
+        self.transaction.put(sender, &retained);
+    }
+
+    /// Returns the present state of a waybill of which an undo record has `saved_shipment`, if that is known.
+    pub(super) fn recover_shipment(
+        &self,
+        sender: NodeIndex,
+        number: u64,
+        mut saved_shipment: Shipment,
+    ) -> Option<Shipment> {
+        let shipment = self.get_shipment(sender, number);
+        if shipment.is_some() || !self.has_version_3_rules() {
+            return shipment.or(Some(saved_shipment));
+        }
+        self.transaction.get::<RetainedShipments>(sender).filter(|retained| number >= retained.horizon)?;
+        for line in &mut saved_shipment.lines {
+            (line.lost_quantity, line.loss_reason, line.returned_quantity) = (0, None, 0);
+        }
+        Some(saved_shipment)
     }
 
     pub(super) fn is_open(&self, sender: NodeIndex, number: u64, shipment: &Shipment) -> bool {
@@ -66,7 +130,12 @@ impl Executor<'_> {
         let (mut missing_quantity, mut cargos) = (line.quantity, Vec::<Cargo>::new());
         while missing_quantity > 0 || cargos.is_empty() {
             let first_number = cargos.last().map_or(named_waybill.unwrap_or(0), |cargo| cargo.waybill + 1);
-            let next_waybill = self.transaction.scan::<Waybill>((route, first_number)..=(route, u64::MAX)).next();
+            let next_waybill =
+                self.transaction.scan::<Waybill>((route, first_number)..=(route, u64::MAX)).find(|(_, waybill)| {
+                    named_waybill.is_some()
+                        || !self.has_version_3_rules()
+                        || waybill.parcels.iter().any(|parcel| line.allows_parcel(parcel))
+                });
             let Some((id, mut waybill)) =
                 next_waybill.filter(|(id, _)| named_waybill.is_none_or(|number| number == id.1))
             else {

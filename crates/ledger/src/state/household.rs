@@ -14,6 +14,8 @@ const DAY_ORDER: u32 = 2;
 const DEPOT_ORDER: u32 = 7;
 const ITEM_ORDER: u32 = 2;
 const QUANTITY_ORDER: u32 = 7;
+/// Marks a sum over several depots.
+const MIXED_SUM_ORDINAL: u16 = u16::MAX;
 
 /// Identified by the card's number, or by the register index of a printed card.
 #[derive(Debug, Serialize, Deserialize)]
@@ -68,9 +70,58 @@ pub(crate) struct Usage {
     #[serde(skip)]
     pub epoch: u32,
     /// Distinguishes usages with the same item, collection and epoch. `None` marks a sum of several collections in one
-    /// period, of which `collection` is the last.
+    /// period, at any depots, of which `collection` is the last. From rule version 3, a sum has its
+    /// [`Usage::get_span_days`] in the upper half, and its last ordinal or [`MIXED_SUM_ORDINAL`] in the lower.
     #[serde(skip)]
     pub ordinal: Option<u32>,
+}
+
+impl Usage {
+    /// Returns the days from the first to the last collection of a sum, or 0 if they are unknown.
+    pub fn get_span_days(&self) -> u16 {
+        self.ordinal.map_or(0, |ordinal| (ordinal >> u16::BITS) as u16)
+    }
+
+    pub fn get_first_date(&self) -> Date {
+        self.collection.date.subtract_days(self.get_span_days())
+    }
+
+    /// Returns the highest ordinal of the collections in this usage, if their depot is known.
+    pub fn get_last_ordinal(&self) -> Option<u16> {
+        self.ordinal.map(|ordinal| ordinal as u16).filter(|&ordinal| ordinal != MIXED_SUM_ORDINAL)
+    }
+
+    /// Returns whether the usage may have collections at several depots.
+    pub fn is_mixed_sum(&self) -> bool {
+        self.get_last_ordinal().is_none()
+    }
+
+    /// Returns whether the usage may include a collection with the item, depot, date and epoch of `other`.
+    pub fn covers_collection(&self, other: &Self) -> bool {
+        (self.item, self.epoch) == (other.item, other.epoch)
+            && (self.is_mixed_sum() || self.collection.depot == other.collection.depot)
+            && (self.get_first_date()..=self.collection.date).contains(&other.collection.date)
+    }
+
+    /// Returns the sum of two usages if it loses only the dates between its first and its last.
+    pub fn sum_within_depot(&self, other: &Self) -> Option<Self> {
+        let get_key = |usage: &Self| (usage.item, usage.collection.depot, usage.epoch, usage.delay_days);
+        let last_ordinal = self.get_last_ordinal()?.max(other.get_last_ordinal()?);
+        let sum = self.create_sum(other, self.get_first_date().min(other.get_first_date()), last_ordinal);
+        (get_key(self) == get_key(other) && sum.get_span_days() > 0).then_some(sum)
+    }
+
+    /// Returns the sum of two usages at any depots, of which no collection is before `first_date`.
+    pub fn sum_across_depots(&self, other: &Self, first_date: Date) -> Self {
+        self.create_sum(other, first_date, MIXED_SUM_ORDINAL)
+    }
+
+    fn create_sum(&self, other: &Self, first_date: Date, last_ordinal: u16) -> Self {
+        let last = std::cmp::max_by_key(self, other, |usage| usage.collection.date);
+        let span_days = last.collection.date.count_days_since(first_date);
+        let ordinal = Some(u32::from(span_days) << u16::BITS | u32::from(last_ordinal));
+        Self { quantity: self.quantity.saturating_add(other.quantity), ordinal, ..*last }
+    }
 }
 
 impl CardRecord {

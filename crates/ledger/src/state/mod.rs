@@ -1,5 +1,6 @@
 //! The ledger's state: typed records in one authenticated trie.
 
+mod history;
 mod household;
 mod records;
 mod transaction;
@@ -12,6 +13,7 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use self::trie::Key;
 pub(crate) use self::{
+    history::*,
     household::*,
     records::*,
     transaction::Transaction,

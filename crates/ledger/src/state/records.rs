@@ -5,10 +5,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use slotledger_crypto::NodeIndex;
 
-use super::{CardRecord, Record, UndoRecord};
+use super::{
+    CardRecord, DateHistory, FormerActivity, ItemHistory, Reassignment, Record, RefundedRanges, ReplacementOrigin,
+    UndoRecord,
+};
 use crate::{
-    CardNumber, Catalog, Committee, Date, DepotLimits, ItemIndex, LinkKeyRotation, LotCode, Officers, OperationResult,
-    Proposal, ReasonCode,
+    CardNumber, Catalog, Committee, Date, DepotLimits, ItemIndex, LateIssuePolicy, LinkKeyRotation, LotCode, Officers,
+    Operation, OperationResult, Proposal, ReasonCode,
 };
 
 /// The receiving depot, the sending depot and the item of a transfer.
@@ -60,6 +63,16 @@ define_tables! {
     CardHash: (u32, u32),
     SaltSeed: (),
     ExpiryLog: NodeIndex,
+    DisabledLateIssues: (),
+    ReleasedProposalCount: (),
+    AppliedProposal: (u64, u32),
+    DateHistory: (),
+    ItemHistory: ItemIndex,
+    ReplacementOrigin: CardNumber,
+    RefundedRanges: NodeIndex,
+    RetainedShipments: NodeIndex,
+    Reassignment: CardNumber,
+    FormerActivity: NodeIndex,
 }
 
 /// The secret from which [`crate::BlockSalt`]s are derived. It is absent until the first salted block.
@@ -108,7 +121,7 @@ pub(crate) enum DateCorrection {
 }
 
 /// What a depot has done on `date`, or in its month.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct DepotActivity {
     pub date: Date,
     pub household_count: u32,
@@ -307,6 +320,14 @@ impl Shipment {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ClosedShipments(pub Vec<u64>);
 
+/// The closed [`Shipment`]s with a loss or a return that have left a sender's [`ClosedShipments`], oldest first.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct RetainedShipments {
+    pub numbers: Vec<u64>,
+    /// A deleted shipment with this number or a higher one had neither a loss nor a return.
+    pub horizon: u64,
+}
+
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct RecalledLots(pub BTreeSet<LotCode>);
 
@@ -329,3 +350,21 @@ pub(crate) struct FragmentRecord(pub Vec<u8>);
 /// An authorized proposal, identified by its effective height and the low half of its nonce.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct ScheduledProposal(pub Proposal);
+
+/// The caps that late issues had when they were last disabled.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct DisabledLateIssues(pub LateIssuePolicy);
+
+/// A [`ScheduledProposal`] with a lower nonce was signed for the first rule version.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ReleasedProposalCount(pub u64);
+
+/// A proposal whose effective date was reached, with the identifier of its [`ScheduledProposal`].
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct AppliedProposal {
+    pub proposal: Proposal,
+    /// The operations that give the affected settings their values from before the proposal.
+    pub old_settings: Vec<Operation>,
+    /// The same for their values after it.
+    pub new_settings: Vec<Operation>,
+}

@@ -1,10 +1,16 @@
 //! What a reversal needs to know about an entry.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use slotledger_crypto::NodeIndex;
 
 use super::{Lot, Parcel, Shipment};
-use crate::{CardNumber, Collection, Date, ItemIndex};
+use crate::{
+    CardNumber, Collection, Date, DecodeError, ItemIndex,
+    entry::{FieldReader, FieldWriter},
+};
+
+/// The order of the exponential-Golomb code of an item.
+const ITEM_ORDER: u32 = 2;
 
 /// What `reverse` needs to undo the entry with this depot and sequence number.
 #[derive(Debug, Serialize, Deserialize)]
@@ -41,6 +47,17 @@ pub(crate) enum UndoRecord {
         settlement: Settlement,
         shipments: Vec<(u64, Shipment)>,
     },
+    /// An issue of several lines, from rule version 3.
+    Basket(#[serde(serialize_with = "serialize_packed", deserialize_with = "deserialize_packed")] Handover),
+}
+
+impl UndoRecord {
+    pub fn into_handover(self) -> Option<Handover> {
+        match self {
+            Self::Issue(handover) | Self::LateIssue(handover) | Self::Basket(handover) => Some(handover),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -96,4 +113,52 @@ pub(crate) struct Cargo {
     pub waybill: u64,
     pub item: ItemIndex,
     pub parcels: Vec<Parcel>,
+}
+
+/// Codes a line without a lot in about 2 bytes, so that the undo logs of all depots fit in a node's memory.
+fn serialize_packed<S: Serializer>(handover: &Handover, serializer: S) -> Result<S::Ok, S::Error> {
+    let mut writer = FieldWriter::new();
+    let mut previous_epoch = 0;
+    writer.write_golomb(0, handover.lines.len() as u64);
+    for IssuedLine { item, parcels, charge } in &handover.lines {
+        writer.write_golomb(ITEM_ORDER, (*item).into());
+        writer.write_golomb(0, parcels.len() as u64 - 1);
+        for Parcel { lot, quantity } in parcels {
+            writer.write_quantity(*quantity);
+            writer.write_option(lot.as_ref(), |writer, lot| {
+                writer.write_date(lot.expires_on);
+                writer.write_lot(&lot.code);
+            });
+        }
+        let usage = if let Charge::Usage { epoch, ordinal } = *charge { Some((epoch, ordinal)) } else { None };
+        writer.write_option(usage, |writer, (epoch, ordinal)| {
+            writer.write_golomb(0, (epoch ^ std::mem::replace(&mut previous_epoch, epoch)).into());
+            writer.write_golomb(0, ordinal.into());
+        });
+    }
+    (handover.card, handover.date, writer.into_bytes()).serialize(serializer)
+}
+
+fn deserialize_packed<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Handover, D::Error> {
+    let (card, date, bytes) = Deserialize::deserialize(deserializer)?;
+    Ok(Handover { card, date, lines: read_lines(&mut FieldReader::new(bytes)).map_err(de::Error::custom)? })
+}
+
+fn read_lines(reader: &mut FieldReader) -> Result<Vec<IssuedLine>, DecodeError> {
+    let (mut lines, mut epoch) = (Vec::new(), 0);
+    for _ in 0..reader.read_golomb::<u8>(0, "line count")? {
+        let (item, mut parcels) = (reader.read_golomb(ITEM_ORDER, "item")?, Vec::new());
+        for _ in 0..=reader.read_golomb::<u32>(0, "parcel count")? {
+            let quantity = reader.read_quantity()?;
+            let lot =
+                reader.read_option(|reader| Ok(Lot { expires_on: reader.read_date()?, code: reader.read_lot()? }))?;
+            parcels.push(Parcel { lot, quantity });
+        }
+        let charge = reader.read_option(|reader| {
+            epoch ^= reader.read_golomb::<u32>(0, "epoch")?;
+            Ok(Charge::Usage { epoch, ordinal: reader.read_golomb(0, "ordinal")? })
+        })?;
+        lines.push(IssuedLine { item, parcels, charge: charge.unwrap_or(Charge::None) });
+    }
+    Ok(lines)
 }

@@ -201,3 +201,25 @@ fn depots_are_added_and_removed() {
         "invalid_counterparty",
     );
 }
+
+#[test]
+fn pack_that_is_another_spelling_of_a_unit_is_rejected() {
+    let mut fixture = Fixture::new();
+    let create_update = |packs| json!({"update": {"set_item": {"code": "rice", "packs": packs}}});
+    for name in ["bags", "KGs"] {
+        let error =
+            fixture.submit_operation(serde_json::from_value(create_update(json!({name: 50}))).unwrap()).unwrap_err();
+        assert!(error.contains("is another spelling of"), "{error}");
+    }
+    fixture.apply_operation(create_update(json!({"bag": 0, "bags": 50})));
+}
+
+#[test]
+fn rule_version_1_drops_a_key_for_a_removed_depot_with_the_error_of_its_release() {
+    let mut fixture = Fixture::with_released_rules();
+    let rotation = seal_rotation(&fixture.ledger.committee().remove_depot(4).unwrap());
+    fixture.submit_operation(Operation::RemoveDepot { depot: 4, rotation: rotation.clone() }).unwrap();
+    let error =
+        fixture.submit_operation(Operation::ReplaceKey { depot: 4, key: ProvenKey::new(&create_key(0)), rotation });
+    assert_eq!(error.unwrap_err(), "depot 4 is not a committee member");
+}

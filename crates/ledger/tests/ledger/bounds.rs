@@ -3,7 +3,7 @@
 use serde_json::json;
 use slotledger_ledger::{AdminError, Beneficiary, Entry, Fragment, Line, MAX_QUANTITY, MAX_STOCK, Outcome, Rejection};
 
-use crate::fixture::{Fixture, count_applied, create_issue, create_reverse};
+use crate::fixture::{Fixture, count_applied, create_issue, create_lot_receive, create_reverse};
 
 fn create_beans_line(quantity: u64) -> Line {
     Line { item: 1, quantity, lot: None }
@@ -70,4 +70,40 @@ fn depot_gets_one_failed_authorization_per_block() {
     let execution = Fixture::new().commit_entries([0, 0, 1].map(|depot| (depot, entry.clone())));
     let expected_errors = [AdminError::Malformed, AdminError::EarlierFailure, AdminError::Malformed];
     assert_eq!(execution.outcomes, expected_errors.map(|error| Outcome::Rejected(Rejection::Admin(error))));
+}
+
+#[test]
+fn daily_household_cap_counts_exactly_the_households_served_today() {
+    let mut fixture = Fixture::new();
+    fixture.apply_operation(json!({"set_depot_limits": {"daily_household_count": 2, "daily_replacement_count": 1}}));
+    let sequence = fixture.assert_applied(0, create_issue(1, 5));
+    fixture.assert_applied(0, create_reverse(sequence));
+    fixture.assert_applied(0, create_issue(1, 50));
+    let create_late_issue = |card| json!({"kind": "late_issue", "item": "oil", "quantity": 1, "household": card, "issued_on": "2027-03-01"});
+    fixture.assert_applied(0, create_late_issue(2));
+    fixture.assert_rejected(0, create_late_issue(3), "daily_household_limit");
+    fixture.assert_rejected(0, create_issue(3, 1), "daily_household_limit");
+}
+
+#[test]
+fn lot_limit_does_not_block_a_reversal() {
+    let mut fixture = Fixture::new();
+    fixture.assert_applied(0, create_lot_receive("FIRST", Some("2029-01-01")));
+    let sequence =
+        fixture.assert_applied(0, json!({"kind": "issue", "item": "amoxicillin", "quantity": 10, "household": 1}));
+    (0..32)
+        .for_each(|index| _ = fixture.assert_applied(0, create_lot_receive(&format!("L{index}"), Some("2029-01-01"))));
+    fixture.assert_applied(0, create_reverse(sequence));
+    fixture.assert_rejected(0, create_lot_receive("NEW", Some("2029-01-01")), "too_many_lots");
+}
+
+#[test]
+fn confirmation_spans_only_the_waybills_of_its_lot() {
+    let mut fixture = Fixture::new();
+    let create_request = |kind, lot, counterparty| json!({"kind": kind, "item": "amoxicillin", "quantity": 1, "lot": lot, "counterparty": counterparty});
+    for lot in ["A"; 64].into_iter().chain(["B"]) {
+        fixture.assert_applied(0, create_lot_receive(lot, Some("2029-01-01")));
+        fixture.assert_applied(0, create_request("transfer", lot, 1));
+    }
+    fixture.assert_applied(1, create_request("confirm", "B", 0));
 }

@@ -81,3 +81,13 @@ fn setting_the_date_back_by_a_period_grants_no_second_ration() {
     fixture.apply_operation(json!({"set_date": "2027-03-30"}));
     fixture.assert_rejected(0, create_issue(1, 1), "household_limit");
 }
+
+#[test]
+#[should_panic(expected = "known bug: half of the clocks start a period early")]
+fn half_of_the_clocks_grant_no_second_ration() {
+    let mut fixture = Fixture::with_depot_count(4);
+    fixture.assert_applied(0, create_issue(1, 50));
+    fixture.report_date(2..4, "2027-03-31");
+    let execution = fixture.submit_request(0, create_issue(1, 50));
+    assert!(!execution.outcomes[0].is_applied(), "known bug: half of the clocks start a period early");
+}

@@ -1,9 +1,9 @@
 //! Waybills with several lines, their remainders, and departed depots' goods.
 
 use serde_json::{Value, json};
-use slotledger_ledger::{DepotStatus, Operation};
+use slotledger_ledger::{DepotStatus, Operation, WaybillLineView};
 
-use crate::fixture::{Fixture, create_lot_receive, create_reverse, create_transfer};
+use crate::fixture::{Fixture, create_lot_receive, create_reverse, create_transfer, seal_link_key};
 
 const WAYBILL: u64 = 2;
 
@@ -98,6 +98,8 @@ fn departed_depot_freezes_neither_stock_nor_waybills() {
         fixture.suspend_depots(&[1, 2]).unwrap();
         fixture.assert_rejected(0, create_transfer(1, 1), "invalid_counterparty");
         fixture.assert_applied(0, take_back);
+        let rotation = seal_link_key(&fixture.ledger.committee().remove_depot(2).unwrap());
+        fixture.submit_operation(Operation::RemoveDepot { depot: 2, rotation }).unwrap();
         fixture.apply_operation(json!({"move_stock": {"from": 1, "to": 3}}));
         assert_eq!([0, 1, 3].map(|depot| fixture.get_stock(depot, "rice")), [99_925, 0, 200_082]);
         assert_eq!((fixture.list_lots(3), fixture.ledger.get_transfers(None)), (vec!["B 10".to_owned()], Vec::new()));
@@ -143,4 +145,76 @@ fn mistyped_expiry_date_affects_only_its_own_doses_and_can_be_corrected() {
     fixture.assert_rejected(2, correction, "unknown_lot");
     fixture.assert_applied(0, create_reverse(sequence));
     assert_eq!(fixture.ledger.get_lots(None), lots);
+}
+
+fn get_first_line(fixture: &Fixture, waybill: u64) -> WaybillLineView {
+    fixture.ledger.get_waybills(Some(1)).into_iter().find(|view| view.waybill == waybill).unwrap().lines.remove(0)
+}
+
+#[test]
+fn reopened_waybill_keeps_its_loss_or_is_not_reversible() {
+    // Later waybills that are reversed are retained too, and finally displace this one.
+    for (later_waybill_count, expected_quantities) in [(70, Some([0, 40, 60])), (330, None)] {
+        let mut fixture = Fixture::new();
+        let waybill = fixture.assert_applied(0, create_transfer(100, 1));
+        let mut request =
+            json!({"kind": "confirm", "item": "rice", "quantity": 60, "counterparty": 0, "waybill": waybill});
+        let confirmation = fixture.assert_applied(1, request.clone());
+        (request["quantity"], request["loss_reason"]) = (json!(0), json!("stolen"));
+        fixture.assert_applied(1, request);
+        for _ in 0..later_waybill_count {
+            let transfer = fixture.assert_applied(0, create_transfer(1, 2));
+            fixture.assert_applied(0, create_reverse(transfer));
+        }
+        let is_applied = fixture.submit_request(1, create_reverse(confirmation)).outcomes[0].is_applied();
+        let line = is_applied.then(|| get_first_line(&fixture, waybill));
+        let quantities = line.map(|line| [line.confirmed_quantity, line.lost_quantity, line.remaining_quantity]);
+        assert_eq!(quantities, expected_quantities);
+    }
+}
+
+#[test]
+fn reversed_loss_leaves_the_reason_of_the_standing_one() {
+    for reversed_index in [0, 1] {
+        let mut fixture = Fixture::new();
+        ["A", "B"]
+            .into_iter()
+            .for_each(|lot| _ = fixture.assert_applied(0, create_lot_receive(lot, Some("2029-01-01"))));
+        let waybill = fixture
+            .assert_applied(0, json!({"kind": "transfer", "item": "amoxicillin", "quantity": 20, "counterparty": 1}));
+        let losses = [("A", "damaged"), ("B", "stolen")];
+        for (lot, reason) in losses {
+            fixture.assert_applied(1, json!({"kind": "confirm", "item": "amoxicillin", "lot": lot, "quantity": 0, "counterparty": 0, "waybill": waybill, "loss_reason": reason}));
+        }
+        fixture.assert_applied(1, create_reverse(reversed_index as u64));
+        assert_eq!(json!(get_first_line(&fixture, waybill).loss_reason), losses[1 - reversed_index].1);
+    }
+}
+
+#[test]
+fn move_stock_leaves_a_suspended_sender_its_goods_in_transit() {
+    let mut fixture = Fixture::new();
+    let waybill = fixture.assert_applied(2, create_transfer(7, 1));
+    fixture.suspend_depots(&[1, 2]).unwrap();
+    fixture.apply_operation(json!({"move_stock": {"from": 1, "to": 3}}));
+    fixture.resume_depots(&fixture.ledger.get_admin_view().suspended_depots[1..]).unwrap();
+    fixture.assert_applied(2, json!({"kind": "return", "waybill": waybill}));
+    assert_eq!([2, 3].map(|depot| fixture.get_stock(depot, "rice")), [100_000, 200_000]);
+}
+
+#[test]
+fn transfer_is_reversed_once_although_the_first_reversal_is_evicted() {
+    let mut fixture = Fixture::new();
+    let waybill = fixture.assert_applied(0, create_transfer(100, 1));
+    let confirmation =
+        fixture.assert_applied(1, json!({"kind": "confirm", "item": "rice", "quantity": 60, "counterparty": 0}));
+    fixture.suspend_depots(&[1]).unwrap();
+    fixture.assert_applied(0, create_reverse(waybill));
+    let receipt = serde_json::from_value(json!({"kind": "receive", "item": "rice", "quantity": 1})).unwrap();
+    fixture.commit_requests(0, &vec![receipt; 5000]);
+    fixture.resume_depots(&fixture.ledger.get_admin_view().suspended_depots).unwrap();
+    fixture.assert_applied(1, create_reverse(confirmation));
+    fixture.suspend_depots(&[1]).unwrap();
+    fixture.assert_rejected(0, create_reverse(waybill), "transfer_confirmed");
+    fixture.assert_applied(0, json!({"kind": "return", "waybill": waybill}));
 }

@@ -184,6 +184,32 @@ impl Fixture {
         self.submit_operation(serde_json::from_value(operation).unwrap()).unwrap();
     }
 
+    /// Schedules `operation` for `day_index` days after the genesis.
+    #[track_caller]
+    pub fn schedule_operation(&mut self, day_index: u16, operation: Value) {
+        let effective_height = Proposal::encode_effective_date(self.get_date(day_index));
+        let proposal =
+            Proposal { effective_height, ..self.create_proposal(serde_json::from_value(operation).unwrap()) };
+        self.submit_proposal(&self.sign_proposal(proposal, &[0, 1])).unwrap();
+    }
+
+    /// Returns the date `day_index` days after the genesis.
+    pub fn get_date(&self, day_index: u16) -> Date {
+        self.genesis.parameters().start_date.add_days(day_index)
+    }
+
+    #[track_caller]
+    pub fn set_day(&mut self, day_index: u16) {
+        self.apply_operation(json!({"set_date": self.get_date(day_index)}));
+    }
+
+    /// Commits the calendar entries of depots whose own date is `day_index` days after the genesis.
+    pub fn report_day(&mut self, day_index: u16) {
+        let create_report =
+            |depot| Some((depot, self.ledger.create_date_report(depot, self.get_date(day_index))?.decode()));
+        self.commit_entries(Vec::from_iter(self.ledger.committee().members().iter().filter_map(create_report)));
+    }
+
     pub fn report_date(&mut self, depots: std::ops::Range<NodeIndex>, date: &str) {
         self.commit_entries(depots.map(|depot| (depot, Entry::Calendar { date: parse_date(date) })));
     }

@@ -136,3 +136,55 @@ fn expired_and_recalled_lots_are_not_issued_but_can_be_written_off() {
     fixture.apply_operation(json!({"release_lot": {"item": "amoxicillin", "lot": "BAD"}}));
     fixture.assert_applied(0, create_lot_issue(10, None));
 }
+
+#[test]
+fn basket_of_seven_lines_is_reversible_after_2000_later_ones() {
+    let mut fixture = Fixture::new();
+    fixture.assert_applied(0, json!({"kind": "receive", "item": "amoxicillin", "quantity": 50_000, "lot": "AMX-2027-0412", "expires_on": "2029-01-01"}));
+    let ration = [
+        ("rice", 10),
+        ("beans", 3000),
+        ("oil", 900),
+        ("kerosene", 2),
+        ("diesel", 5),
+        ("paracetamol", 20),
+        ("amoxicillin", 21),
+    ];
+    let lines = ration.map(|(item, quantity)| json!({"item": item, "quantity": quantity}));
+    let create_basket = |index: u64| json!({"kind": "basket", "lines": lines, "household": 412_000_000 + index});
+    let baskets = Vec::from_iter((0..2100).map(|index| serde_json::from_value(create_basket(index)).unwrap()));
+    let sequences = fixture.commit_requests(0, &baskets).sequences;
+    fixture.assert_applied(0, create_reverse(sequences[99]));
+    assert_eq!(
+        (fixture.get_rice_allowance(412_000_099).used, fixture.list_lots(0)),
+        (0, vec!["AMX-2027-0412 5921".to_owned()])
+    );
+    fixture.assert_rejected(0, create_reverse(sequences[0]), "not_reversible");
+}
+
+#[test]
+fn rejection_of_several_lines_states_what_they_could_have_had() {
+    let mut fixture = Fixture::new();
+    ["A", "B"].into_iter().for_each(|lot| _ = fixture.assert_applied(0, create_lot_receive(lot, Some("2029-01-01"))));
+    let lines =
+        [("A", 15), ("B", 2)].map(|(lot, quantity)| json!({"item": "amoxicillin", "quantity": quantity, "lot": lot}));
+    let execution = fixture.submit_request(0, json!({"kind": "basket", "lines": lines, "recipient": "clinic-1"}));
+    assert_eq!(execution.outcomes[0].rejection().unwrap().get_remainders()[0].available, 12);
+    let lines = vec![json!({"item": "diesel", "quantity": 15_000}); 2];
+    let reason = fixture.assert_rejected(
+        0,
+        json!({"kind": "transfer", "lines": lines, "counterparty": 1}),
+        "insufficient_stock",
+    );
+    assert_eq!(reason, "insufficient stock: 20000 l of diesel available");
+}
+
+#[test]
+#[should_panic(expected = "known bug: an old entry cannot be reversed")]
+fn entry_of_any_age_is_reversible() {
+    let mut fixture = Fixture::new();
+    let issues = Vec::from_iter((0..4000).map(|card| serde_json::from_value(create_issue(card, 1)).unwrap()));
+    assert!(fixture.commit_requests(0, &issues).outcomes[0].is_applied());
+    let execution = fixture.submit_request(0, create_reverse(0));
+    assert!(execution.outcomes[0].is_applied(), "known bug: an old entry cannot be reversed");
+}

@@ -10,7 +10,7 @@ use serde::Serialize;
 use slotledger_crypto::NodeIndex;
 use slotledger_ledger::{
     Beneficiary, Card, Catalog, Date, Entry, EntryKind, EntryRequest, ItemIndex, Ledger, LotCode, Movement,
-    MovementKind, Operation, Proposal, ReasonCode,
+    MovementKind, Operation, Proposal, ReasonCode, Update,
 };
 
 use super::{
@@ -264,6 +264,7 @@ fn get_card(operation: &Operation) -> Option<Card> {
         Operation::RegisterHouseholds(households) if households.len() == 1 => Some(households[0].card),
         Operation::RestoreAllowance { card, .. }
         | Operation::RestoreCard { card }
+        | Operation::Update(Update::RegisterHouseholds { card, .. })
         | Operation::ClearHomeDepot { card } => Some(*card),
         _ => None,
     }

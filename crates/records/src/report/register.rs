@@ -3,7 +3,7 @@
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use slotledger_crypto::NodeIndex;
-use slotledger_ledger::{Card, CardNumber, Genesis, Ledger, Operation, Proposal, Registration};
+use slotledger_ledger::{Card, CardNumber, Genesis, Ledger, Operation, Proposal, Registration, Update};
 
 use super::{
     fields::EntryPosition,
@@ -38,6 +38,8 @@ pub(super) struct RegisterHistory<'a> {
     holders: FxHashMap<Card, Vec<(Time, Option<usize>)>>,
     /// The standing replacement of each replaced card.
     replacements: FxHashMap<Card, Replacement>,
+    /// By withdrawn card, the card to which its household returned.
+    withdrawals: FxHashMap<Card, Card>,
     /// By the time of a replacement, the nonce of the operation that undid it.
     undoing_nonces: FxHashMap<Time, u64>,
 }
@@ -50,6 +52,7 @@ impl<'a> RegisterHistory<'a> {
             households: Vec::new(),
             holders: FxHashMap::default(),
             replacements: FxHashMap::default(),
+            withdrawals: FxHashMap::default(),
             undoing_nonces: FxHashMap::default(),
         };
         history.holders.reserve(genesis.parameters().households.len());
@@ -117,6 +120,18 @@ impl<'a> RegisterHistory<'a> {
             Operation::RegisterHouseholds(registrations) => {
                 registrations.iter().for_each(|registration| self.register_household(time, registration));
             }
+            &Operation::Update(Update::RegisterHouseholds { mut card, size, home_depot, is_existing }) => {
+                while is_existing
+                    && self.find_household(card, time).is_none()
+                    && let Some(&old_card) = self.withdrawals.get(&card)
+                {
+                    card = old_card;
+                }
+                // Without a size, the ledger drops the update of an unregistered card.
+                if let Some(size) = size.or_else(|| Some(self.find_household(card, time)?.size)) {
+                    self.register_household(time, &Registration { card, size, home_depot });
+                }
+            }
             Operation::ClearHomeDepot { card } => {
                 if let Some(household) = self.find_household(*card, time) {
                     self.households[household.id as usize].push((time, Household { home_depot: None, ..household }));
@@ -154,6 +169,7 @@ impl<'a> RegisterHistory<'a> {
         while let Some(replacement) = self.replacements.remove(&card) {
             let EntryPosition { height, index, .. } = replacement.position;
             self.undoing_nonces.extend(nonce.map(|nonce| ((height, index), nonce)));
+            self.withdrawals.insert(replacement.new_card, card);
             card = replacement.new_card;
             self.holders.entry(card).or_default().push((time, None));
         }

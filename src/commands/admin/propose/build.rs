@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use serde_json::{Map, Value, json};
 use slotledger_ceremony::files::{Access, create_file, format_json, read_json};
 use slotledger_ceremony::{SealedLinkKey, compute_fingerprint};
@@ -10,15 +10,15 @@ use slotledger_client::{Client, encode_path_segment};
 use slotledger_crypto::{LinkKey, NodeIndex, SecretKey};
 use slotledger_http_api::Signers;
 use slotledger_ledger::{
-    AdminView, Card, CardStatus, Catalog, Committee, DepotLimits, DepotWeight, HouseholdView, Item, LateIssuePolicy,
-    LinkKeyRotation, Operation, ProvenKey, Quantity, Recipient, Registration,
+    AdminError, AdminView, Card, CardStatus, Catalog, Committee, CurrentSettings, DepotWeight, FIRST_RULE_VERSION,
+    HouseholdView, LinkKeyRotation, Operation, ProvenKey, Quantity, UPDATE_RULE_VERSION, Update,
 };
 
 use super::{change::Change, fetch_chain_id};
 use crate::output::print_diagnostic;
 
 /// Checks what it can against the node's state, so that officers do not sign an operation that must fail.
-pub fn build_operation(change: Change, client: &Client) -> anyhow::Result<Operation> {
+pub fn build_operation(change: Change, client: &Client, is_scheduled: bool) -> anyhow::Result<Operation> {
     let catalog: Catalog = client.read("/v1/catalog", &[])?;
     let find_item = |code: &str| {
         let item = catalog.find_item(code).and_then(|index| catalog.get_item(index));
@@ -46,47 +46,35 @@ pub fn build_operation(change: Change, client: &Client) -> anyhow::Result<Operat
         Ok(depot)
     };
     let operation = match change {
-        Change::SetItem { file } => Operation::SetItem(read_item(&file, &catalog)?),
+        Change::SetItem { file } => read_item_change(&file, &catalog)?,
         Change::SetRation { item, limit: None, period_days: None, period_months: None } => {
             Operation::SetRation { item: find_item(&item)?.code.clone(), household_limit: None, period_days: None }
         }
         Change::SetRation { item, limit, period_days, period_months } => {
             let item = find_item(&item)?;
-            let limit = limit.map(|limit| Quantity::from(&*limit).to_base_units(item)).transpose()?;
-            let (code, household_limit, period_days) =
-                (item.code.clone(), limit.or(item.household_limit), period_days.or(item.period_days));
-            ensure!(
-                household_limit.is_some() && (period_days.is_some() || period_months.or(item.period_months).is_some()),
-                "{code} has no limit yet; pass --limit, and --period-days or --period-months"
-            );
-            match period_months {
-                Some(_) => Operation::SetItem(Item {
-                    household_limit,
-                    period_months,
-                    is_lot_tracked: item.is_lot_tracked,
-                    ..Item::new(&code, item.category, &item.unit, 0)
-                }),
-                None => Operation::SetRation { item: code, household_limit, period_days },
-            }
+            let household_limit = limit.map(|limit| Quantity::from(&*limit).to_base_units(item)).transpose()?;
+            Operation::Update(Update::SetRation {
+                item: item.code.clone(),
+                household_limit,
+                period_days,
+                period_months,
+            })
         }
         Change::SetRecipient { code, kind, suspended, active } => {
             let old_recipient = catalog.find_recipient(&code).map(|index| &catalog.recipients[usize::from(index)]);
             // With the same kind and no option, ending the suspension is the only change that can be meant.
-            let stays_suspended = !active && old_recipient.is_some_and(|old| old.is_suspended && old.kind != kind);
+            let is_suspension_named = suspended || active || old_recipient.is_some_and(|old| old.kind == kind);
             let code = old_recipient.map_or(code, |old| old.code.clone());
-            Operation::SetRecipient(Recipient { code, kind, is_suspended: suspended || stays_suspended })
+            Operation::Update(Update::SetRecipient {
+                code,
+                kind,
+                is_suspended: is_suspension_named.then_some(suspended),
+            })
         }
         Change::SetHousehold { card, size, home_depot } => {
-            let size = match (size, fetch_household(client, card)?) {
-                (Some(size), _)
-                | (None, HouseholdView { status: CardStatus::Registered | CardStatus::Suspended, size, .. }) => size,
-                (None, _) => bail!("card {card} is not registered, so SIZE is required"),
-            };
-            Operation::RegisterHouseholds(vec![Registration {
-                card,
-                size,
-                home_depot: home_depot.as_deref().map(find_depot).transpose()?,
-            }])
+            let home_depot = home_depot.as_deref().map(find_depot).transpose()?;
+            let is_existing = fetch_registered_household(client, card)?.is_some();
+            Operation::Update(Update::RegisterHouseholds { card, size, home_depot, is_existing })
         }
         Change::ClearHomeDepot { card } => Operation::ClearHomeDepot { card },
         Change::RestoreCard { card } => {
@@ -99,16 +87,12 @@ pub fn build_operation(change: Change, client: &Client) -> anyhow::Result<Operat
                 is_enabled || (max_age_days, max_monthly_count, home_depot_only) == (None, None, None),
                 "disabled late issues take no options"
             );
-            let old_policy = catalog.late_issues.unwrap_or_default();
-            Operation::SetLateIssues(is_enabled.then_some(LateIssuePolicy {
-                max_age_days: max_age_days.unwrap_or(old_policy.max_age_days),
-                max_monthly_count: max_monthly_count.unwrap_or(old_policy.max_monthly_count),
-                is_home_depot_only: home_depot_only.unwrap_or(old_policy.is_home_depot_only),
-            }))
+            let update = Update::SetLateIssues { max_age_days, max_monthly_count, is_home_depot_only: home_depot_only };
+            if is_enabled { Operation::Update(update) } else { Operation::SetLateIssues(None) }
         }
-        Change::SetDepotLimits { daily_households, daily_replacements } => Operation::SetDepotLimits(DepotLimits {
-            daily_household_count: daily_households.unwrap_or(view.depot_limits.daily_household_count),
-            daily_replacement_count: daily_replacements.unwrap_or(view.depot_limits.daily_replacement_count),
+        Change::SetDepotLimits { daily_households, daily_replacements } => Operation::Update(Update::SetDepotLimits {
+            daily_household_count: daily_households,
+            daily_replacement_count: daily_replacements,
         }),
         Change::SetDepotName { depot, name } => {
             Operation::SetDepotName { depot: find_depot(&depot)?, name: name.trim().to_owned() }
@@ -173,7 +157,42 @@ pub fn build_operation(change: Change, client: &Client) -> anyhow::Result<Operat
             Operation::RotateLinkKey { rotation: rotate_link_key(client, committee, link_keys_path.as_deref())? }
         }
     };
-    Ok(operation)
+    let Operation::Update(update) = &operation else { return Ok(operation) };
+    let complete_operation = resolve_update(client, &catalog, &view, update)?;
+    if view.rule_version >= UPDATE_RULE_VERSION {
+        return Ok(operation);
+    }
+    // The first rule version removes the fields that an item omits.
+    ensure!(
+        view.rule_version > FIRST_RULE_VERSION || !matches!(update, Update::SetItem(_)),
+        AdminError::NewerRulesRequired
+    );
+    ensure!(
+        !is_scheduled,
+        "scheduling this change needs rule version {UPDATE_RULE_VERSION}, which starts once a quorum of the depots has \
+         upgraded; under version {} it would revert other changes that are made before it applies",
+        view.rule_version
+    );
+    Ok(complete_operation)
+}
+
+/// Returns what `update` amounts to in the node's present state.
+fn resolve_update(client: &Client, catalog: &Catalog, view: &AdminView, update: &Update) -> anyhow::Result<Operation> {
+    let household = match *update {
+        Update::RegisterHouseholds { card, .. } => fetch_registered_household(client, card)?,
+        _ => None,
+    };
+    Ok(update.resolve_fields(CurrentSettings {
+        catalog,
+        late_issues: catalog.late_issues.unwrap_or_default(),
+        depot_limits: view.depot_limits,
+        household_size: household.map(|household| household.size),
+    })?)
+}
+
+fn fetch_registered_household(client: &Client, card: Card) -> anyhow::Result<Option<HouseholdView>> {
+    let household = fetch_household(client, card)?;
+    Ok(matches!(household.status, CardStatus::Registered | CardStatus::Suspended).then_some(household))
 }
 
 /// Returns the household that holds `card`, or that held it before a replacement.
@@ -187,21 +206,21 @@ pub fn fetch_household(client: &Client, mut card: Card) -> anyhow::Result<Househ
 }
 
 /// Reads an item. If `catalog` has it, the file needs only `code` and the fields to change.
-fn read_item(path: &Path, catalog: &Catalog) -> anyhow::Result<Item> {
+fn read_item_change(path: &Path, catalog: &Catalog) -> anyhow::Result<Operation> {
     let mut fields: Map<String, Value> = read_json(path)?;
     let code = fields.get("code").and_then(Value::as_str);
-    if let Some(item) = code.and_then(|code| catalog.get_item(catalog.find_item(code)?)) {
+    let operation = if let Some(item) = code.and_then(|code| catalog.get_item(catalog.find_item(code)?)) {
         ensure!(
             item.household_limit.is_none() || fields.get("household_limit") != Some(&Value::Null),
             "to remove the limit, propose `set-ration {}` without options",
             item.code
         );
         fields.insert("code".to_owned(), json!(item.code));
-        for name in ["category", "unit", "is_lot_tracked"] {
-            fields.entry(name).or_insert(json!(item)[name].take());
-        }
-    }
-    serde_json::from_value(fields.into()).with_context(|| format!("{} is not an item", path.display()))
+        serde_json::from_value(fields.into()).map(|update| Operation::Update(Update::SetItem(update)))
+    } else {
+        serde_json::from_value(fields.into()).map(Operation::SetItem)
+    };
+    operation.with_context(|| format!("{} is not an item", path.display()))
 }
 
 /// Seals a new random link key to `committee`. The key itself is never written.

@@ -14,7 +14,11 @@ use slotledger_client::Client;
 use slotledger_crypto::Digest;
 use slotledger_ledger::{AdminError, AdminView, Date, FIRST_RULE_VERSION, Operation, Proposal};
 
-use self::{build::build_operation, change::Change, warnings::collect_warnings};
+use self::{
+    build::{build_operation, fetch_household},
+    change::Change,
+    warnings::collect_warnings,
+};
 use super::documents::{FORMAT_VERSION, ProposalFile};
 use crate::connection::ConnectionArguments;
 use crate::output::print_diagnostic;
@@ -48,23 +52,27 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     ensure!(!output_path.exists(), "{} exists already", output_path.display());
     let client = connection.connect()?;
     let effective_height = effective_date.map(Proposal::encode_effective_date).or(effective_height);
-    write_proposals(&client, vec![build_operation(change, &client)?], effective_height.unwrap_or(0), &output_path, json)
+    let operation = build_operation(change, &client, effective_height.is_some_and(|height| height > 0))?;
+    write_proposals(&client, vec![operation], effective_height.unwrap_or(0), &output_path, json)
 }
 
 /// Creates a proposal file in which `operations` have the ledger's next nonces, and prints it.
 pub fn write_proposals(
     client: &Client,
-    operations: Vec<Operation>,
+    mut operations: Vec<Operation>,
     effective_height: u64,
     output_path: &Path,
     is_json: bool,
 ) -> anyhow::Result<()> {
     let view: AdminView = client.read("/v1/admin", &[])?;
     ensure!(!view.officers.public_keys.is_empty(), "the ledger has no officers, so its settings cannot change");
-    ensure!(
-        view.rule_version > FIRST_RULE_VERSION || operations.iter().all(Operation::is_released),
-        AdminError::NewerRulesRequired
-    );
+    if view.rule_version <= FIRST_RULE_VERSION {
+        let is_dated = effective_height >= Proposal::encode_effective_date(Date::default());
+        ensure!(!is_dated && operations.iter().all(Operation::is_released), AdminError::NewerRulesRequired);
+        if view.registered_count > 0 {
+            operations.iter_mut().try_for_each(|operation| fill_home_depots(client, operation))?;
+        }
+    }
     let mut warnings = BTreeSet::new();
     for operation in &operations {
         warnings.extend(collect_warnings(client, &view, operation)?);
@@ -76,6 +84,15 @@ pub fn write_proposals(
         ProposalFile { version: FORMAT_VERSION, chain_id: fetch_chain_id(client)?, proposals: proposals.collect() };
     create_file(output_path, &format_json(&file)?, Access::Public)?;
     file.print(is_json)
+}
+
+/// The first rule version removes the home depot that a registration omits.
+fn fill_home_depots(client: &Client, operation: &mut Operation) -> anyhow::Result<()> {
+    let Operation::RegisterHouseholds(registrations) = operation else { return Ok(()) };
+    for registration in registrations.iter_mut().filter(|registration| registration.home_depot.is_none()) {
+        registration.home_depot = fetch_household(client, registration.card)?.home_depot;
+    }
+    Ok(())
 }
 
 fn fetch_chain_id(client: &Client) -> anyhow::Result<Digest> {

@@ -5,7 +5,7 @@ use std::time::SystemTime;
 use slotledger_client::Client;
 use slotledger_crypto::NodeIndex;
 use slotledger_http_api::{Lots, Transfers};
-use slotledger_ledger::{AdminView, CardStatus, Date, LotCode, Operation, Registration};
+use slotledger_ledger::{AdminView, CardStatus, Date, LotCode, Operation, Registration, Update};
 
 use super::build::fetch_household;
 
@@ -15,6 +15,11 @@ pub fn collect_warnings(client: &Client, view: &AdminView, operation: &Operation
     match operation {
         Operation::RecallLot { item, lot } if !is_lot_held(client, item, lot)? => {
             warnings.push(format!("no depot holds lot {lot} of {item}, and none is in transit; check the code"));
+        }
+        &Operation::Update(Update::RegisterHouseholds { card, size, home_depot, .. }) => {
+            let size = size.map_or_else(|| fetch_household(client, card).map(|household| household.size), Ok)?;
+            let operation = Operation::RegisterHouseholds(vec![Registration { card, size, home_depot }]);
+            return collect_warnings(client, view, &operation);
         }
         Operation::RegisterHouseholds(registrations) => {
             if view.registered_count == 0 && registrations.iter().any(|registration| registration.size > 0) {

@@ -137,6 +137,10 @@ impl Generator {
             23 => json!({"set_depot_name": {"depot": depot, "name": format!("Site {depot}")}}),
             24 => json!({"set_late_issues": rng.random_bool(0.7).then(|| json!({"max_age_days": 12}))}),
             25 => json!({"set_depot_limits": {"daily_household_count": 1000, "daily_replacement_count": 1000}}),
+            26 => {
+                let (size, home_depot) = (rng.random::<bool>().then_some(2), rng.random::<bool>().then_some(depot));
+                json!({"update": {"register_households": {"card": card, "size": size, "home_depot": home_depot}}})
+            }
             _ => {
                 json!({"register_households": [{"card": card, "size": rng.random_range(0..4), "home_depot": rng.random::<bool>().then_some(depot)}]})
             }

@@ -152,7 +152,7 @@ impl Comparison {
         let mut model = self.model.clone();
         let result = model.apply_operation(operation.clone(), self.fixture.ledger.committee().node_count() as u16);
         let execution = self.commit_operation(operation.clone());
-        self.compare_step(operation.name(), &format!("{operation:?}"), &execution, result.map(|()| model));
+        self.compare_step((&operation).into(), &format!("{operation:?}"), &execution, result.map(|()| model));
     }
 
     fn compare_step(

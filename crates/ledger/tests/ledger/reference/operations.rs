@@ -1,6 +1,6 @@
 //! The model's rules for officers' operations.
 
-use slotledger_ledger::{Collection, Operation};
+use slotledger_ledger::{Collection, Operation, Update};
 
 use super::{
     model::{Model, require},
@@ -25,8 +25,10 @@ impl Model {
             Operation::SetRegisterRequired(is_required) => self.is_register_required = is_required,
             Operation::RegisterHouseholds(registrations) => {
                 for registration in registrations {
+                    require(self.find_former_holder(registration.card, self.date).is_none())?;
                     let index = self.ensure_household(registration.card);
                     let household = &mut self.households[index];
+                    require(household.size != Some(0) || registration.size == 0)?;
                     (household.size, household.home_depot) =
                         (Some(registration.size), registration.home_depot.or(household.home_depot));
                 }
@@ -48,9 +50,7 @@ impl Model {
             }
             Operation::RestoreCard { card } => {
                 let index = self.find_household(card)?;
-                let cards = &mut self.households[index].cards;
-                require(cards.last()?.0 != card)?;
-                while cards.pop_if(|(other, _)| *other != card).is_some() {}
+                require(self.households[index].withdraw_cards(|(other, _)| *other != card))?;
             }
             Operation::UndoDepots { depots, since } => {
                 let is_undone =
@@ -64,9 +64,7 @@ impl Model {
                         })
                         .count()
                         > 0;
-                    while household.cards.pop_if(|(_, replacement)| is_undone(replacement)).is_some() {
-                        is_changed = true;
-                    }
+                    is_changed |= household.withdraw_cards(|(_, replacement)| is_undone(replacement));
                 }
                 require(is_changed)?;
             }
@@ -81,20 +79,30 @@ impl Model {
                 self.reports.clear();
             }
             Operation::AddDepot { .. } => self.members.extend([node_count]),
-            Operation::RemoveDepot { depot, .. } => self.members.retain(|&member| member != depot),
+            Operation::RemoveDepot { depot, .. } => {
+                self.members.remove(&depot);
+                self.removed_depots.insert(depot);
+            }
             Operation::SuspendDepots { depots, .. } => self.members.retain(|member| !depots.contains(member)),
             Operation::ResumeDepots { depots, .. } => self.members.extend(depots.iter().map(|it| it.depot)),
             Operation::MoveStock { from, to } => {
                 self.stock.moves.clear();
                 require(!self.members.contains(&from) && self.members.contains(&to))?;
                 for location in
-                    self.find_waybills(|receiver, sender, _| receiver == from && !self.members.contains(&sender))
+                    self.find_waybills(|receiver, sender, _| receiver == from && self.removed_depots.contains(&sender))
                 {
                     self.stock.move_all(location, Depot(from))?;
                 }
                 self.stock.move_all(Depot(from), Depot(to))?;
                 self.operation_moves.append(&mut self.stock.moves);
             }
+            Operation::Update(Update::RegisterHouseholds { card, size, home_depot, .. }) => {
+                let index = self.ensure_household(card);
+                let household = &mut self.households[index];
+                (household.size, household.home_depot) =
+                    (Some(size.or(household.size)?), home_depot.or(household.home_depot));
+            }
+            Operation::Update(update) => unreachable!("the generator does not produce {update:?}"),
             // The generator schedules nothing.
             Operation::CancelScheduled { .. } => return None,
             Operation::SetOfficers { .. }

@@ -1,0 +1,63 @@
+//! Whether the result of an entry depends on a date that the ledger has not reached yet.
+
+use slotledger_crypto::NodeIndex;
+
+use crate::{
+    Beneficiary, Date, EncodedEntry, Entry, ItemIndex, Ledger, Line, Proposal,
+    state::{CalendarRecord, Parcel, ScheduledProposal, Stock, Waybill},
+};
+
+impl Ledger {
+    /// Returns whether `depot`'s `entry` may have another result on `date` than on the ledger's earlier date.
+    pub fn is_date_dependent(&self, depot: NodeIndex, entry: &EncodedEntry, date: Date) -> bool {
+        let passed_dates = self.date()..date;
+        if passed_dates.is_empty() {
+            return false;
+        }
+        let [first_height, last_height] = [self.date(), date].map(Proposal::encode_effective_date);
+        let is_operation_due =
+            || self.state.scan::<ScheduledProposal>((first_height, 0)..=(last_height, u32::MAX)).next().is_some();
+        let has_expiring_lot = |line: &Line| {
+            self.iter_parcels(depot, line.item)
+                .filter_map(|parcel| parcel.lot)
+                .any(|lot| passed_dates.contains(&lot.expires_on))
+        };
+        let is_period_ending = |line: &Line| {
+            let item = self.catalog().get_item(line.item);
+            let period = item.and_then(|item| item.get_period(self.state.globals.start_date, self.date()));
+            period.is_some_and(|period| period.end <= date)
+        };
+        match entry.decode() {
+            Entry::Issue { beneficiary, lines } => {
+                let is_household = matches!(beneficiary, Beneficiary::Household(_));
+                lines.iter().any(|line| is_household && is_period_ending(line) || has_expiring_lot(line))
+                    || is_operation_due()
+            }
+            Entry::LateIssue { issued_on, .. } => issued_on > self.date() || is_operation_due(),
+            Entry::Transfer { line, .. } => has_expiring_lot(&line),
+            Entry::Convoy { lines, .. } => lines.iter().any(has_expiring_lot),
+            // An issue that is queued behind these would not find their lot in the state.
+            Entry::Receive { expires_on: Some(expires_on), .. } | Entry::CorrectExpiry { expires_on, .. } => {
+                passed_dates.contains(&expires_on)
+            }
+            // The date of a count decides which late issues it includes.
+            Entry::Count { .. } => true,
+            Entry::ReplaceCard { .. } => is_operation_due(),
+            _ => false,
+        }
+    }
+
+    /// Returns the number of members that have reported a date after the ledger's.
+    pub fn count_date_reports(&self) -> usize {
+        self.state.get::<CalendarRecord>(()).map_or(0, |record| record.reports.len())
+    }
+
+    /// Iterates over the parcels of `item` at `depot` and in transit to it.
+    fn iter_parcels(&self, depot: NodeIndex, item: ItemIndex) -> impl Iterator<Item = Parcel> {
+        let waybills =
+            self.state.scan::<Waybill>((((depot, 0), 0), 0)..=(((depot, NodeIndex::MAX), ItemIndex::MAX), u64::MAX));
+        let transit_parcels =
+            waybills.filter(move |(((_, other), _), _)| *other == item).flat_map(|(_, waybill)| waybill.parcels);
+        self.state.get::<Stock>((depot, item)).unwrap_or_default().parcels.into_iter().chain(transit_parcels)
+    }
+}

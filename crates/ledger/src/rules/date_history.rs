@@ -1,0 +1,176 @@
+//! Decides whether officers set the date back rightly or by mistake.
+//!
+//! A set-back stands if it cancels a forward jump, or once most depots' own dates agree with it. It was a mistake if the
+//! depots overrule it first, or if the date returns to where it was.
+
+use std::{cmp::Ordering, sync::Arc};
+
+use slotledger_crypto::NodeIndex;
+
+use super::{Executor, calendar::MAX_RETENTION_STEP_DAYS};
+use crate::{
+    Date, DepotCalendar,
+    state::{DateCorrection, DateHistory, OpenSetBack},
+};
+
+/// A forward jump is taken to be right after this many one-day steps. Until then, no collection expires because of it.
+const JUMP_SETTLING_DAYS: u16 = 45;
+const MAX_JUMP_ORIGINS: usize = 8;
+
+/// A forward change of the date.
+#[derive(Clone, Copy)]
+struct DateAdvance {
+    old_date: Date,
+    new_date: Date,
+    is_reported: bool,
+    /// Whether the depots had confirmed the last set-back.
+    is_confirmed: bool,
+}
+
+impl DateAdvance {
+    fn get_day_count(self) -> u16 {
+        self.new_date.count_days_since(self.old_date)
+    }
+
+    /// Returns whether the advance shows `set_back` to have been a mistake.
+    fn refutes_set_back(self, OpenSetBack { from, to, is_to_origin, overshot_date }: OpenSetBack) -> bool {
+        let Self { old_date, new_date, is_reported, is_confirmed } = self;
+        let (is_jump, is_overshoot) = (self.get_day_count() > 1, overshot_date.is_some());
+        let is_return_to = |date: Date| (date..=date.add_days(1)).contains(&new_date);
+        if old_date <= to {
+            let is_refuted = if is_reported {
+                !is_confirmed && (!is_to_origin || new_date >= from)
+            } else {
+                let is_return = is_return_to(from) || overshot_date.is_some_and(is_return_to);
+                is_return && (is_jump || !is_confirmed) || is_overshoot && is_jump && !is_confirmed
+            };
+            if is_refuted {
+                return true;
+            }
+        }
+        // Depots that find their clocks implausible confirm any date, so a mistake can last for days.
+        let set_back_days = from.count_days_since(to);
+        let is_same_distance = set_back_days > 1 && self.get_day_count().abs_diff(set_back_days) <= 1;
+        is_overshoot
+            && is_jump
+            && (old_date < from && from <= new_date)
+            && (is_same_distance || !DepotCalendar::is_plausible(from, to))
+    }
+}
+
+impl Executor<'_> {
+    /// Follows the change of the ledger's date from `old_date`.
+    pub(super) fn update_date_history(&mut self, old_date: Date, is_reported: bool) {
+        let (mut history, new_date) = (self.get_date_history(), self.globals.date);
+        match new_date.cmp(&old_date) {
+            Ordering::Equal => {}
+            Ordering::Greater => {
+                let is_confirmed = self.is_set_back_confirmed(&history);
+                self.record_advance(&mut history, DateAdvance { old_date, new_date, is_reported, is_confirmed });
+            }
+            Ordering::Less => self.record_set_back(&mut history, old_date, new_date),
+        }
+        self.transaction.put((), &history);
+    }
+
+    /// Returns whether `depot` must report its own date although that is not after the ledger's.
+    pub fn needs_confirmation(&self, depot: NodeIndex) -> bool {
+        let history = self.get_date_history();
+        history.open_set_backs.last().is_some_and(|set_back| set_back.to == self.globals.date)
+            && !self.is_set_back_confirmed(&history)
+            && !history.confirming_depots.contains(&depot)
+    }
+
+    /// `date` is the default for a boot entry, which confirms nothing.
+    pub(super) fn record_confirmation(&mut self, depot: NodeIndex, date: Date) {
+        if date != Date::default() && date <= self.globals.date && self.needs_confirmation(depot) {
+            let mut history = self.get_date_history();
+            history.confirming_depots.insert(depot);
+            self.transaction.put((), &history);
+        }
+    }
+
+    pub(super) fn get_date_history(&self) -> DateHistory {
+        self.transaction.get(()).unwrap_or_else(|| DateHistory {
+            first_epoch: self.settings.get_epoch(),
+            // A lag of the retention date stems from a jump under rule version 2, which may still be corrected.
+            jump_origins: Vec::from_iter(
+                Some(self.settings.retention_date).filter(|&date| date < self.parent.globals.date),
+            ),
+            ..DateHistory::default()
+        })
+    }
+
+    /// More than half, so that the other members are too few to advance the date.
+    fn is_set_back_confirmed(&self, history: &DateHistory) -> bool {
+        2 * history.confirming_depots.len() > self.committee.members().len()
+    }
+
+    fn record_advance(&mut self, history: &mut DateHistory, advance: DateAdvance) {
+        let (DateAdvance { old_date, new_date, .. }, settings) = (advance, Arc::make_mut(&mut self.settings));
+        let set_backs = &mut history.open_set_backs;
+        if let Some(index) = set_backs.iter().position(|&set_back| advance.refutes_set_back(set_back)) {
+            settings.undo_set_backs(settings.date_corrections.len() - set_backs.len() + index, old_date, new_date);
+            let OpenSetBack { from, is_to_origin, .. } = set_backs[index];
+            if from > new_date {
+                settings.date_corrections.push(create_set_back(from, new_date));
+            }
+            set_backs.clear();
+            // A repeated jump may be wrong again. Otherwise the origin only delays the retention date until this one settles.
+            if advance.get_day_count() > 1 {
+                history.jump_origins.push(if is_to_origin { old_date } else { new_date });
+                history.step_count = 0;
+            }
+        } else if advance.get_day_count() > 1 {
+            set_backs.clear();
+            history.jump_origins.push(old_date);
+            history.step_count = 0;
+        } else {
+            if set_backs.iter().all(|set_back| set_back.from <= new_date) {
+                set_backs.clear();
+            }
+            history.step_count = history.step_count.saturating_add(1);
+            history.jump_origins.iter_mut().for_each(|date| *date = date.add_days(1));
+            if history.step_count >= JUMP_SETTLING_DAYS {
+                history.jump_origins.clear();
+            }
+        }
+        history.jump_origins.drain(..history.jump_origins.len().saturating_sub(MAX_JUMP_ORIGINS));
+        let retention_step_days = if history.jump_origins.is_empty() { MAX_RETENTION_STEP_DAYS } else { 1 };
+        settings.retention_date = settings.retention_date.add_days(retention_step_days).min(new_date);
+    }
+
+    fn record_set_back(&mut self, history: &mut DateHistory, from: Date, to: Date) {
+        let last_origin = history.jump_origins.last().map_or(from, |&date| date.min(from));
+        let is_to_origin = history.jump_origins.last() == Some(&to);
+        let cancels_jump =
+            to >= last_origin || history.jump_origins.iter().any(|&date| (date..=date.add_days(1)).contains(&to));
+        if history.open_set_backs.last().is_some_and(|set_back| set_back.to < from) {
+            history.open_set_backs.clear();
+        }
+        history.open_set_backs.push(OpenSetBack {
+            from,
+            to,
+            is_to_origin,
+            overshot_date: (!cancels_jump).then_some(last_origin),
+        });
+        history.confirming_depots.clear();
+        if cancels_jump {
+            history.jump_origins.retain(|&date| date <= to);
+        }
+        if to < self.settings.retention_date {
+            (0..self.catalog.items.len()).for_each(|item| self.record_horizon(item as crate::ItemIndex));
+        }
+        let settings = Arc::make_mut(&mut self.settings);
+        settings.date_corrections.push(create_set_back(from, to));
+        settings.retention_date = settings.retention_date.min(to);
+        // Clocks that are one day ahead cause no jump. A longer overshoot must not end a recall or a suspension.
+        if cancels_jump || to.add_days(1) == last_origin {
+            self.reschedule_dated_operations();
+        }
+    }
+}
+
+fn create_set_back(from: Date, to: Date) -> DateCorrection {
+    DateCorrection::SetBack { from, to, was_reported: false, is_undone: false }
+}

@@ -1,0 +1,174 @@
+//! Undoes what stolen depots did to households.
+
+use slotledger_crypto::NodeIndex;
+
+use super::Executor;
+use crate::{
+    AdminError, CardNumber, Date,
+    state::{
+        CardRecord, Charge, DepotRecord, Handover, Household, IssuedLine, RefundedRanges, ReplacementOrigin, Usage,
+    },
+};
+
+/// The entries to undo.
+#[derive(Clone, Copy)]
+struct Scope<'a> {
+    depots: &'a [NodeIndex],
+    since: Date,
+}
+
+impl Executor<'_> {
+    /// Clears the collections that `depots` booked from `since` on, and returns each household to the card that it had before
+    /// them. A replacement stands while another depot's replacement of the new card does, because that depot saw the household.
+    pub(super) fn undo_depots(&mut self, depots: &[NodeIndex], since: Date) -> Result<(), AdminError> {
+        let scope = Scope { depots, since };
+        let (mut charged_cards, mut replaced_cards, mut mixed_sum_card) = (Vec::new(), Vec::new(), None);
+        for (card, record) in self.transaction.scan::<CardRecord>(0..=CardNumber::MAX) {
+            if self.is_replacement_in_scope(scope, card, &record) {
+                replaced_cards.push(card);
+            } else if let Some(household) = self.read_household(record) {
+                self.check_sums_not_split(scope, card, &household)?;
+                if household.usages.iter().any(|usage| self.is_usage_in_scope(scope, usage)) {
+                    charged_cards.push(card);
+                }
+                let is_recent_mixed_sum = |usage: &Usage| {
+                    usage.is_mixed_sum()
+                        && usage.quantity > 0
+                        && self.has_limit(usage.item)
+                        && self.get_booking_date(usage, usage.collection.date) >= since
+                };
+                mixed_sum_card = mixed_sum_card.or(household.usages.iter().any(is_recent_mixed_sum).then_some(card));
+            }
+        }
+        let mut is_changed = !charged_cards.is_empty();
+        for card in charged_cards {
+            if let Some(mut household) = self.get_household(card) {
+                let usages = household.usages.iter_mut().filter(|usage| self.is_usage_in_scope(scope, usage));
+                usages.for_each(|usage| usage.quantity = 0);
+                self.put_household(card, household);
+            }
+        }
+        if self.has_version_3_rules() {
+            for &depot in depots {
+                mixed_sum_card.map_or(Ok(()), |card| self.check_undo_log_complete(depot, since, card))?;
+                is_changed |= self.refund_mixed_sums(depot, since);
+            }
+            for &card in &replaced_cards {
+                let origin = self.get_replacement_origin(card);
+                is_changed |= !origin.is_undone;
+                self.transaction.put(card, &ReplacementOrigin { is_undone: true, ..origin });
+            }
+            let find_card = |&card| self.find_first_undone_card(self.find_current_card(card));
+            replaced_cards = replaced_cards.iter().filter_map(find_card).collect();
+        } else {
+            replaced_cards.retain(|&card| {
+                self.iter_replacements(card).all(|(_, depot, date)| depots.contains(&depot) && date >= since)
+            });
+        }
+        if !is_changed && replaced_cards.is_empty() {
+            return Err(AdminError::Invalid(format!("depots {depots:?} have changed no household since {since}")));
+        }
+        replaced_cards.into_iter().for_each(|card| self.withdraw_replacements(card));
+        Ok(())
+    }
+
+    /// Returns whether officers have already returned what the depot's entry `sequence` of `date` added to a sum.
+    pub(super) fn is_refunded(&self, household: &Household, sequence: u64, line: &IssuedLine, date: Date) -> bool {
+        let RefundedRanges(ranges) = self.transaction.get(self.depot).unwrap_or_default();
+        let corrected_date = self.correct_line_date(line, date);
+        ranges.iter().any(|&(since, end_sequence)| corrected_date >= since && sequence < end_sequence)
+            && self.is_in_mixed_sum(household, line, date)
+    }
+
+    fn correct_line_date(&self, line: &IssuedLine, date: Date) -> Date {
+        match line.charge {
+            Charge::Usage { epoch, .. } => self.settings.correct_recorded_date(date, epoch),
+            _ => self.settings.correct_recorded_date(date.min(self.settings.history_start), 0),
+        }
+    }
+
+    fn is_replacement_in_scope(&self, scope: Scope, card: CardNumber, record: &CardRecord) -> bool {
+        let &CardRecord::Replaced { depot, date, .. } = record else { return false };
+        let correct_date = || {
+            self.settings.correct_recorded_date(date, self.get_replacement_origin(card).epoch).min(self.globals.date)
+        };
+        scope.depots.contains(&depot) && if self.has_version_3_rules() { correct_date() } else { date } >= scope.since
+    }
+
+    fn is_usage_in_scope(&self, scope: Scope, usage: &Usage) -> bool {
+        usage.quantity > 0
+            && scope.depots.contains(&usage.collection.depot)
+            && (!usage.is_mixed_sum() || !self.has_version_3_rules())
+            && self.get_booking_date(usage, usage.collection.date) >= scope.since
+    }
+
+    /// Returns the date on which `usage`'s collection of `date` was booked.
+    fn get_booking_date(&self, usage: &Usage, date: Date) -> Date {
+        if self.has_version_3_rules() {
+            self.settings.correct_recorded_date(date.add_days(usage.delay_days), usage.epoch)
+        } else {
+            self.settings.correct_date(usage).add_days(usage.delay_days)
+        }
+    }
+
+    fn check_sums_not_split(&self, scope: Scope, card: CardNumber, household: &Household) -> Result<(), AdminError> {
+        for usage in
+            household.usages.iter().filter(|usage| self.has_limit(usage.item) && self.is_usage_in_scope(scope, usage))
+        {
+            let [first_date, last_date] =
+                [usage.get_first_date(), usage.collection.date].map(|date| self.get_booking_date(usage, date));
+            if first_date < scope.since {
+                return Err(AdminError::Invalid(format!(
+                    "what depot {} booked for card {} from {first_date} to {last_date} is recorded only as a sum; \
+                     undo since {first_date} or {}",
+                    usage.collection.depot,
+                    self.get_card(card),
+                    last_date.add_days(1)
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    /// Only `depot`'s undo log tells its share of a sum over several depots, such as that of `card`.
+    fn check_undo_log_complete(&self, depot: NodeIndex, since: Date, card: CardNumber) -> Result<(), AdminError> {
+        let is_evicted = self.transaction.get::<DepotRecord>(depot).is_some_and(|record| record.undo_log_start > 0);
+        let first_date = self.scan_undo_log(depot).find_map(|(_, record)| Some(record.into_handover()?.date));
+        if is_evicted && first_date.is_none_or(|date| date >= since) {
+            return Err(AdminError::Invalid(format!(
+                "the collections of card {} are recorded only as a sum over all depots, and the issues of depot {depot} \
+                 only after {}; undo since a later date, or restore that card's allowances first",
+                self.get_card(card),
+                first_date.unwrap_or(self.globals.date)
+            )));
+        }
+        Ok(())
+    }
+
+    /// Takes what `depot` has issued from `since` on out of the sums over several depots. Returns whether any changed.
+    fn refund_mixed_sums(&mut self, depot: NodeIndex, since: Date) -> bool {
+        let handovers =
+            self.scan_undo_log(depot).filter_map(|(sequence, record)| Some((sequence, record.into_handover()?)));
+        let handovers = Vec::from_iter(handovers);
+        let (submitting_depot, mut is_changed) = (std::mem::replace(&mut self.depot, depot), false);
+        for &(sequence, Handover { card, date, ref lines }) in handovers.iter().rev() {
+            let Some((card, old_household)) = card.and_then(|card| self.find_former_holder(card)) else { continue };
+            let mut household = old_household.clone();
+            for line in lines.iter().rev().filter(|line| self.correct_line_date(line, date) >= since) {
+                if self.is_in_mixed_sum(&household, line, date) && !self.is_refunded(&household, sequence, line, date) {
+                    self.refund_line(&mut household, line, date);
+                }
+            }
+            if household != old_household {
+                self.put_household(card, household);
+                is_changed = true;
+            }
+        }
+        self.depot = submitting_depot;
+        let RefundedRanges(mut ranges) = self.transaction.get(depot).unwrap_or_default();
+        ranges.retain(|&(date, _)| date < since);
+        ranges.extend(handovers.last().map(|&(sequence, _)| (since, sequence + 1)));
+        self.transaction.put(depot, &RefundedRanges(ranges));
+        is_changed
+    }
+}

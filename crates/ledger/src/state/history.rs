@@ -1,0 +1,76 @@
+//! What corrections of dates and allowances need to know about the past.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use slotledger_crypto::NodeIndex;
+
+use super::DepotActivity;
+use crate::{CardNumber, Date};
+
+/// The evidence by which a change of the date is related to earlier ones. It exists from the first under version 3.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct DateHistory {
+    /// The number of date corrections under rule version 2.
+    pub first_epoch: u32,
+    /// For each recent forward jump, oldest first, what the date would be without it.
+    pub jump_origins: Vec<Date>,
+    /// The number of one-day steps since the last forward jump.
+    pub step_count: u16,
+    /// The last date corrections, while they may still prove to be mistakes.
+    pub open_set_backs: Vec<OpenSetBack>,
+    /// The members whose own date has agreed with the last of those.
+    pub confirming_depots: BTreeSet<NodeIndex>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct OpenSetBack {
+    pub from: Date,
+    pub to: Date,
+    /// Whether `to` is exactly the date without the last forward jump.
+    pub is_to_origin: bool,
+    /// The date from before the last forward jump, if `to` is earlier than that and cancels no earlier jump either.
+    pub overshot_date: Option<Date>,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ItemHistory {
+    /// Collections before this date may have been deleted, under an earlier period or date.
+    pub horizon: Date,
+    pub former_limit: Option<FormerLimit>,
+}
+
+/// The limit before the first change in the period of `date`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct FormerLimit {
+    pub household_limit: Option<u64>,
+    pub date: Date,
+    pub epoch: u32,
+}
+
+/// Supplements the record of the replaced card with this identifier.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct ReplacementOrigin {
+    /// The entry's sequence number; unknown before rule version 3.
+    pub sequence: Option<u64>,
+    /// The number of date corrections before the replacement.
+    pub epoch: u32,
+    /// Whether officers have undone it while another depot's later replacement stood.
+    pub is_undone: bool,
+}
+
+/// Officers have returned the allowances that a depot charged from each date on and before each sequence number.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct RefundedRanges(pub Vec<(Date, u64)>);
+
+/// The card with this identifier was withdrawn from the household of `old_card`, and given out again on `date`.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Reassignment {
+    pub old_card: CardNumber,
+    pub date: Date,
+    pub epoch: u32,
+}
+
+/// A depot's counters from before the date last skipped a day, in case that was a mistake.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct FormerActivity(pub DepotActivity);

@@ -1,0 +1,191 @@
+//! Allowances and cards after officers have corrected the date.
+
+use serde_json::json;
+
+use crate::fixture::{Fixture, create_issue, create_lot_receive};
+
+#[test]
+fn midnight_does_not_undo_a_confirmed_correction() {
+    for is_collected_before_correction in [false, true] {
+        let mut fixture = Fixture::new();
+        fixture.advance_days(30);
+        if is_collected_before_correction {
+            fixture.assert_applied(0, create_issue(1, 50));
+        }
+        fixture.set_day(29);
+        fixture.report_day(29);
+        assert_eq!(fixture.ledger.create_date_report(0, fixture.get_date(29)), None);
+        assert_eq!(
+            fixture.submit_request(0, create_issue(1, 50)).outcomes[0].is_applied(),
+            !is_collected_before_correction
+        );
+        fixture.report_day(30);
+        fixture.assert_applied(0, create_issue(1, 50));
+    }
+}
+
+#[test]
+fn minority_of_depots_cannot_confirm_a_mistaken_correction() {
+    let mut fixture = Fixture::new();
+    fixture.advance_days(30);
+    fixture.assert_applied(0, create_issue(1, 50));
+    fixture.set_day(29);
+    fixture.report_date(0..3, "2027-03-30");
+    fixture.report_date(3..7, "2027-03-31");
+    fixture.assert_rejected(0, create_issue(1, 1), "household_limit");
+}
+
+#[test]
+fn second_wrong_jump_does_not_undo_the_first_correction() {
+    let mut fixture = Fixture::new();
+    for day_index in [20, 32] {
+        fixture.report_day(day_index);
+        fixture.report_day(day_index + 30);
+        fixture.set_day(day_index);
+        fixture.assert_applied(0, create_issue(1, 50));
+    }
+}
+
+#[test]
+fn mistyped_correction_moves_no_collection_into_an_earlier_period() {
+    for (wrong_day, is_reported) in [(2, false), (2, true), (29, true)] {
+        let mut fixture = Fixture::new();
+        fixture.advance_days(30);
+        fixture.assert_applied(0, create_issue(1, 50));
+        fixture.set_day(70);
+        fixture.assert_applied(0, create_issue(2, 50));
+        fixture.set_day(wrong_day);
+        fixture.assert_applied(0, create_issue(3, 50));
+        if is_reported {
+            fixture.report_day(30)
+        } else {
+            fixture.set_day(30)
+        }
+        assert_eq!([1, 2, 3].map(|card| fixture.get_rice_allowance(card).used), [50; 3]);
+        fixture.advance_days(30);
+        assert_eq!([1, 2, 3].map(|card| fixture.get_rice_allowance(card).used), [0; 3]);
+    }
+}
+
+#[test]
+fn advance_is_measured_against_the_previous_period_limit() {
+    // The quantities before and under the wrong date, the next period's limit, and the expected advance.
+    for (quantities, new_limit, expected_usage) in [([1, 49], 20, 0), ([25, 25], 20, 0), ([50, 50], 120, 50)] {
+        let mut fixture = Fixture::new();
+        fixture.assert_applied(0, create_issue(1, quantities[0]));
+        fixture.set_day(365);
+        fixture.assert_applied(0, create_issue(1, quantities[1]));
+        fixture.set_day(0);
+        fixture.schedule_operation(30, json!({"set_ration": {"item": "rice", "household_limit": new_limit}}));
+        fixture.advance_days(30);
+        assert_eq!(fixture.get_rice_allowance(1).used, expected_usage, "{quantities:?}");
+    }
+}
+
+#[test]
+fn smaller_household_is_charged_no_advance_for_its_only_ration() {
+    let mut fixture = Fixture::new();
+    fixture.apply_operation(json!({"register_households": [{"card": 1, "size": 3}]}));
+    fixture.set_day(365);
+    fixture.assert_applied(0, create_issue(1, 150));
+    fixture.set_day(0);
+    fixture.advance_days(30);
+    fixture.apply_operation(json!({"register_households": [{"card": 1, "size": 1}]}));
+    fixture.assert_applied(0, create_issue(1, 50));
+}
+
+#[test]
+fn lasting_wrong_date_deletes_no_current_collection() {
+    let mut fixture = Fixture::new();
+    fixture.assert_applied(0, create_issue(1, 50));
+    fixture.report_day(60);
+    fixture.advance_days(25);
+    fixture.assert_applied(0, json!({"kind": "issue", "item": "oil", "quantity": 1, "household": 1}));
+    fixture.set_day(25);
+    fixture.assert_rejected(0, create_issue(1, 1), "household_limit");
+}
+
+#[test]
+fn undo_depots_uses_the_corrected_dates() {
+    let mut fixture = Fixture::new();
+    fixture.apply_operation(json!({"register_households": [{"card": 1, "size": 1}, {"card": 3, "size": 1}]}));
+    fixture.set_day(30);
+    fixture.assert_applied(3, json!({"kind": "replace_card", "household": 1, "new_card": 2}));
+    fixture.assert_applied(
+        3,
+        json!({"kind": "late_issue", "item": "rice", "quantity": 50, "household": 2, "issued_on": "2027-03-01"}),
+    );
+    fixture.set_day(0);
+    fixture.advance_days(10);
+    fixture.assert_applied(3, create_issue(3, 50));
+    fixture.apply_operation(json!({"undo_depots": {"depots": [3], "since": fixture.get_date(9)}}));
+    fixture.assert_rejected(0, create_issue(1, 1), "replaced_card");
+    assert_eq!([2, 3].map(|card| fixture.get_rice_allowance(card).used), [50, 0]);
+}
+
+#[test]
+fn deleted_collections_stay_missing_after_another_period_or_date() {
+    let changes: [fn(&mut Fixture); 2] = [
+        |fixture| {
+            fixture
+                .apply_operation(json!({"set_ration": {"item": "kerosene", "household_limit": 10, "period_days": 30}}))
+        },
+        |fixture| [1, 40].into_iter().for_each(|day_index| fixture.set_day(day_index)),
+    ];
+    for change_ledger in changes {
+        let mut fixture = Fixture::new();
+        fixture.advance_days(40);
+        change_ledger(&mut fixture);
+        let operation = json!({"set_ration": {"item": "kerosene", "household_limit": 10, "period_days": 60}});
+        let error = fixture.submit_operation(serde_json::from_value(operation).unwrap()).unwrap_err();
+        assert!(error.contains("recorded only from 2027-03-10"), "{error}");
+    }
+}
+
+#[test]
+fn collection_under_a_mistyped_year_of_rule_version_1_counts_in_no_later_period() {
+    let mut fixture = Fixture::with_released_rules();
+    fixture.set_day(365);
+    fixture.assert_applied(0, create_issue(1, 50));
+    fixture.set_day(1);
+    fixture.announce_latest_rules();
+    for day_index in [1, 30, 365] {
+        fixture.report_day(day_index);
+        assert_eq!(fixture.get_rice_allowance(1).used, 0);
+    }
+}
+
+#[test]
+fn only_entries_whose_result_changes_depend_on_the_date() {
+    let mut fixture = Fixture::new();
+    fixture.assert_applied(0, create_lot_receive("A", Some("2027-03-03")));
+    fixture.schedule_operation(20, json!({"set_register_required": true}));
+    let find_first_dependent_day = |request| {
+        let entry = fixture.resolve_request(request);
+        (0..40).find(|&day_index| fixture.ledger.is_date_dependent(0, &entry, fixture.get_date(day_index)))
+    };
+    let requests = [
+        json!({"kind": "count", "item": "rice", "quantity": 5}),
+        json!({"kind": "issue", "item": "amoxicillin", "quantity": 1, "recipient": "clinic-1"}),
+        json!({"kind": "issue", "item": "kerosene", "quantity": 1, "household": 1}),
+        create_issue(1, 1),
+        json!({"kind": "receive", "item": "rice", "quantity": 5}),
+    ];
+    assert_eq!(requests.map(find_first_dependent_day), [Some(1), Some(3), Some(7), Some(20), None]);
+}
+
+#[test]
+fn depot_caps_hold_across_a_corrected_date() {
+    let mut fixture = Fixture::new();
+    fixture.apply_operation(json!({"set_late_issues": {"max_monthly_count": 1}}));
+    fixture.apply_operation(json!({"set_depot_limits": {"daily_household_count": 2, "daily_replacement_count": 1}}));
+    let late_issue = json!({"kind": "late_issue", "item": "diesel", "quantity": 5, "recipient": "generator-1", "issued_on": "2027-03-01"});
+    fixture.assert_applied(0, late_issue.clone());
+    fixture.assert_applied(0, create_issue(1, 1));
+    fixture.set_day(365);
+    fixture.assert_applied(0, create_issue(2, 1));
+    fixture.set_day(0);
+    fixture.assert_rejected(0, late_issue, "late_issue_limit");
+    fixture.assert_rejected(0, create_issue(3, 1), "daily_household_limit");
+    fixture.assert_applied(0, create_issue(2, 1));
+}

@@ -1,0 +1,198 @@
+//! An operation has the effect that the officers signed, whenever it applies.
+
+use serde_json::{Value, json};
+use slotledger_ledger::{CardStatus, Operation, Proposal};
+
+use crate::fixture::{Fixture, create_issue, create_lot_receive, create_reverse};
+
+fn get_settings(fixture: &Fixture) -> Value {
+    let (ledger, view) = (&fixture.ledger, fixture.ledger.get_admin_view());
+    json!({
+        "catalog": ledger.catalog(),
+        "household": [json!(ledger.get_household(1).size), json!(ledger.get_household(1).home_depot)],
+        "limits": view.depot_limits,
+        "lots": ledger.get_lots(None),
+        "is_register_required": view.is_register_required,
+    })
+}
+
+fn create_fixture() -> Fixture {
+    let mut fixture = Fixture::new();
+    fixture.apply_operation(json!({"register_households": [{"card": 1, "size": 2}]}));
+    fixture.assert_applied(0, create_lot_receive("A", Some("2029-01-01")));
+    fixture
+}
+
+/// Returns pairs of updates that name different fields of one object.
+fn list_updates() -> [[Value; 2]; 7] {
+    [
+        ("set_ration", json!({"item": "rice", "period_months": 1}), json!({"item": "rice", "household_limit": 20})),
+        ("set_ration", json!({"item": "rice", "period_days": 15}), json!({"item": "rice", "household_limit": 20})),
+        ("set_item", json!({"code": "rice", "packs": {"sack": 50}}), json!({"code": "rice", "category": "fuel"})),
+        ("register_households", json!({"card": 1, "home_depot": 2}), json!({"card": 1, "size": 0})),
+        ("set_late_issues", json!({"max_age_days": 10}), json!({"max_monthly_count": 7})),
+        ("set_depot_limits", json!({"daily_household_count": 9}), json!({"daily_replacement_count": 3})),
+        (
+            "set_recipient",
+            json!({"code": "clinic-1", "kind": "vehicle"}),
+            json!({"code": "clinic-1", "kind": "clinic", "is_suspended": true}),
+        ),
+    ]
+    .map(|(name, first, second)| [first, second].map(|fields| json!({"update": {name: fields}})))
+}
+
+#[test]
+fn scheduled_update_keeps_the_fields_that_changed_meanwhile() {
+    let mut fixture = create_fixture();
+    for [scheduled_update, immediate_update] in list_updates() {
+        fixture.schedule_operation(1, scheduled_update);
+        fixture.apply_operation(immediate_update);
+    }
+    fixture.report_day(1);
+    let settings = get_settings(&fixture);
+    for (pointer, expected) in [
+        ("/catalog/items/0/household_limit", json!(20)),
+        ("/catalog/items/0/period_days", json!(15)),
+        ("/catalog/items/0/category", json!("fuel")),
+        ("/catalog/items/0/packs", json!({"bag": 25, "sack": 50})),
+        ("/catalog/recipients/0", json!({"code": "clinic-1", "kind": "vehicle", "is_suspended": true})),
+        ("/catalog/late_issues", json!({"max_age_days": 10, "max_monthly_count": 7, "is_home_depot_only": false})),
+        ("/household", json!([0, 2])),
+        ("/limits", json!({"daily_household_count": 9, "daily_replacement_count": 3})),
+    ] {
+        assert_eq!(settings.pointer(pointer), Some(&expected), "{pointer}");
+    }
+}
+
+#[test]
+fn rule_version_2_rejects_an_update_as_its_software_does() {
+    let [[update, _], ..] = list_updates();
+    let error = Fixture::with_rule_version(2).submit_operation(serde_json::from_value(update).unwrap()).unwrap_err();
+    assert_eq!(error, "the fragments do not form an operation of a supported version");
+}
+
+#[test]
+fn corrected_date_takes_back_the_operations_that_it_applied() {
+    let other_operations = [
+        json!({"recall_lot": {"item": "amoxicillin", "lot": "A"}}),
+        json!({"set_late_issues": null}),
+        json!({"set_register_required": false}),
+        json!({"set_ration": {"item": "rice"}}),
+    ];
+    for operation in list_updates().into_iter().flatten().chain(other_operations) {
+        let mut fixture = create_fixture();
+        fixture.schedule_operation(30, operation.clone());
+        let (old_settings, old_view) = (get_settings(&fixture), fixture.ledger.get_admin_view());
+        fixture.report_day(30);
+        let new_settings = get_settings(&fixture);
+        assert_ne!(new_settings, old_settings, "{operation}");
+        fixture.set_day(0);
+        assert_eq!(get_settings(&fixture), old_settings, "{operation}");
+        assert_eq!(fixture.ledger.get_admin_view().scheduled, old_view.scheduled, "{operation}");
+        fixture.advance_days(30);
+        assert_eq!(get_settings(&fixture), new_settings, "{operation}");
+    }
+}
+
+#[test]
+fn mistyped_past_date_ends_no_suspension() {
+    let mut fixture = create_fixture();
+    fixture.schedule_operation(5, json!({"register_households": [{"card": 1, "size": 0}]}));
+    fixture.advance_days(10);
+    fixture.set_day(1);
+    fixture.assert_rejected(0, create_issue(1, 1), "suspended_card");
+}
+
+#[test]
+fn entries_after_a_new_date_in_its_block_follow_the_operations_that_it_makes_due() {
+    let mut fixture = create_fixture();
+    fixture.schedule_operation(5, json!({"register_households": [{"card": 1, "size": 0}]}));
+    let proposal = fixture.sign_proposal(fixture.create_proposal(Operation::SetDate(fixture.get_date(10))), &[0, 1]);
+    let mut requests = proposal.to_requests().unwrap();
+    requests.push(serde_json::from_value(create_issue(1, 1)).unwrap());
+    let execution = fixture.commit_requests(0, &requests);
+    assert_eq!(execution.outcomes.last().unwrap().rejection().unwrap().code(), "suspended_card");
+}
+
+#[test]
+fn register_ends_no_suspension() {
+    let mut fixture = create_fixture();
+    fixture.apply_operation(json!({"register_households": [{"card": 1, "size": 0}]}));
+    fixture.apply_operation(json!({"register_households": [{"card": 1, "size": 4}, {"card": 2, "size": 3}]}));
+    let operation = serde_json::from_value(json!({"register_households": [{"card": 1, "size": 4}]})).unwrap();
+    assert!(fixture.submit_operation(operation).unwrap_err().starts_with("card 1 is suspended"));
+    assert_eq!([1, 2].map(|card| fixture.ledger.get_household(card).size), [0, 3]);
+    fixture.apply_operation(json!({"update": {"register_households": {"card": 1, "size": 4}}}));
+    fixture.assert_applied(0, create_issue(1, 200));
+}
+
+#[test]
+fn late_issues_keep_their_caps_while_disabled() {
+    let mut fixture = Fixture::new();
+    fixture.apply_operation(json!({"update": {"set_late_issues": {"max_age_days": 3, "is_home_depot_only": true}}}));
+    let expected_policy = fixture.ledger.catalog().late_issues;
+    (0..2).for_each(|_| fixture.apply_operation(json!({"set_late_issues": null})));
+    fixture.apply_operation(json!({"update": {"set_late_issues": {}}}));
+    assert_eq!(fixture.ledger.catalog().late_issues, expected_policy);
+}
+
+#[test]
+fn unit_cannot_change_under_a_pending_receipt() {
+    let mut fixture = Fixture::new();
+    let create_item = |unit| json!({"set_item": {"code": "sugar", "category": "ration", "unit": unit}});
+    fixture.apply_operation(create_item("g"));
+    let error = fixture.submit_operation(serde_json::from_value(create_item("kg")).unwrap()).unwrap_err();
+    assert!(error.starts_with("unit of sugar cannot change"), "{error}");
+}
+
+#[test]
+fn operations_scheduled_under_rule_version_1_keep_their_meaning() {
+    let mut fixture = Fixture::with_released_rules();
+    fixture.apply_operation(json!({"register_households": [{"card": 1, "size": 2, "home_depot": 3}]}));
+    for operation in [
+        json!({"set_item": {"code": "rice", "category": "ration", "unit": "kg", "packs": {"sack": 50}}}),
+        json!({"register_households": [{"card": 1, "size": 3}]}),
+    ] {
+        let proposal = fixture.create_proposal(serde_json::from_value(operation).unwrap());
+        fixture.submit_proposal(&fixture.sign_proposal(Proposal { effective_height: 6, ..proposal }, &[0, 1])).unwrap();
+    }
+    fixture.announce_latest_rules();
+    fixture.commit_entries([]);
+    let settings = get_settings(&fixture);
+    let item = &settings["catalog"]["items"][0];
+    assert_eq!(
+        json!([item["household_limit"], item["packs"], settings["household"]]),
+        json!([null, {"sack": 50}, [3, null]])
+    );
+}
+
+#[test]
+fn undone_replacement_falls_with_the_replacement_that_followed_it() {
+    for is_reversed in [false, true] {
+        let mut fixture = create_fixture();
+        let create_undo = |depot| json!({"undo_depots": {"depots": [depot], "since": "2027-03-01"}});
+        fixture.assert_applied(2, json!({"kind": "replace_card", "household": 1, "new_card": 900}));
+        let sequence = fixture.assert_applied(3, json!({"kind": "replace_card", "household": 900, "new_card": 901}));
+        fixture.apply_operation(create_undo(2));
+        assert_eq!(fixture.ledger.get_household(901).status, CardStatus::Registered);
+        if is_reversed {
+            fixture.assert_applied(3, create_reverse(sequence));
+        } else {
+            fixture.apply_operation(create_undo(3));
+        }
+        let statuses = [1, 900, 901].map(|card| fixture.ledger.get_household(card).status);
+        assert_eq!(statuses, [CardStatus::Registered, CardStatus::Unknown, CardStatus::Unknown]);
+    }
+}
+
+#[test]
+fn reversal_undoes_no_later_replacement_with_the_same_card() {
+    for depot in [2, 3] {
+        let mut fixture = create_fixture();
+        let replacement = json!({"kind": "replace_card", "household": 1, "new_card": 900});
+        let sequence = fixture.assert_applied(2, replacement.clone());
+        fixture.apply_operation(json!({"restore_card": {"card": 1}}));
+        fixture.assert_applied(depot, replacement);
+        fixture.assert_rejected(2, create_reverse(sequence), "card_changed");
+    }
+}

@@ -1,0 +1,31 @@
+# Corrected dates gave two rations or none
+
+Found by models acting as testers, on real processes.
+
+## Symptom
+
+- An ordinary midnight, or a second wrong jump, undid the officers' correction.
+- A mistyped correction left collections in an earlier period.
+- A smaller ration in the next period looked like an advance.
+- A wrong date that lasted a week deleted current collections.
+- `undo-depots` and the depots' caps used uncorrected dates.
+- A collection under a year that was mistyped under 0.1.0 counted in every period after the upgrade.
+- A mistyped past date, or two changes of period, disabled the check for deleted collections.
+
+## Cause
+
+The ledger judged a correction by the size of the next jump alone, and derived what it had deleted from its present settings.
+
+## Fix
+
+Nodes confirm a date that was set back with one calendar entry each, and `rules/date_history.rs` judges by those and by the
+dates that recent jumps started from. Collections expire one day per day for 45 days after a jump. Each item keeps its horizon
+and its former limit.
+
+Never undoing a correction by a step of one day was rejected: it gives a second ration if that correction was the mistake.
+Half of the clocks still move the date. Requiring more would stop it when half of the hosts lose their time in a power cut, which
+looks the same to the ledger.
+
+## Test
+
+`date_corrections.rs`, and the seeded histories of `rations.rs`, which fail under rule version 2.
