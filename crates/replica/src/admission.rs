@@ -36,7 +36,7 @@ pub enum Refusal {
     /// It could not commit through this node.
     #[error(transparent)]
     Stale(#[from] StaleReason),
-    /// After an outage, it would execute under the date from before the outage.
+    /// It could execute under an earlier date than this node's own.
     #[error("the node waits for the depots to agree on today's date")]
     DateUnsettled,
     /// This node could not tell its entries from those of the other process.

@@ -8,6 +8,7 @@ mod admission;
 mod batch;
 mod batching_core;
 mod calendar;
+mod date_gate;
 mod records;
 mod replica;
 mod store;

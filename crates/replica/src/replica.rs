@@ -5,6 +5,7 @@ use slotledger_ledger::{Date, EncodedEntry, RuleAnnouncer};
 
 use crate::admission::{Admission, AdmissionError, NewSubmission, Refusal};
 use crate::calendar::{Calendar, DateAlarm, HostClock};
+use crate::date_gate::DateGate;
 use crate::records::Submission;
 use crate::store::Store;
 use crate::view::{StaleReason, View};
@@ -66,6 +67,7 @@ pub struct Replica {
     calendar: Calendar,
     announcer: RuleAnnouncer,
     date_wait: DateWait,
+    date_gate: DateGate,
     logged_state: Option<State>,
     /// The number of consecutive reviews in which lost disks seemed to prevent a quorum.
     disk_lack_count: i64,
@@ -79,6 +81,7 @@ impl Replica {
             calendar: Calendar::new(view.ledger.date()),
             announcer: RuleAnnouncer::default(),
             date_wait: DateWait::default(),
+            date_gate: DateGate::default(),
             logged_state: None,
             disk_lack_count: 0,
         }
@@ -98,7 +101,9 @@ impl Replica {
         {
             return Ok(submission.ticket);
         }
-        if view.get_stale_reason().is_none() && !self.is_date_settled(view) {
+        let NewSubmission { entry, submitted_unix_ms, .. } = &new_submission;
+        let is_blocked = || self.date_gate.blocks_entry(&view.ledger, view.depot, entry, *submitted_unix_ms);
+        if view.get_stale_reason().is_none() && (!self.is_date_settled(view) || is_blocked()) {
             return Err(Refusal::DateUnsettled.into());
         }
         self.admission.create_submission(view, store, new_submission, submit)
@@ -139,6 +144,7 @@ impl Replica {
         }
         let (ledger, now_us) = (&*view.ledger, clock.monotonic_us);
         let dates = self.calendar.estimate_dates(ledger, &status.peers, clock);
+        self.date_gate.update_state(ledger, view.depot, dates.own, !is_stalled, clock);
         self.date_wait = match self.date_wait {
             _ if dates.own <= ledger.date() => DateWait::Ended,
             DateWait::Unchecked => DateWait::Waiting { date: dates.own, deadline_us: now_us + DATE_TIMEOUT_US },
