@@ -21,7 +21,7 @@ An operation was completed from the state at its proposal, and applied to anothe
 ## Fix
 
 `Operation::Update` has optional fields, which the ledger fills when it applies it. Before version 3, `propose` fills them and
-refuses to schedule. A register skips suspended households in the ledger, and is rejected for a withdrawn card. A unit never
+refuses to schedule such a change. A register skips suspended households in the ledger, and is rejected for a withdrawn card. A unit never
 changes: binding each entry to its unit would have changed the format of every entry. A dated operation records the settings
 that it replaces (`rules/dated_operations.rs`). Changes of the committee or the officers, new catalog entries and first
 registrations are not taken back. An operation that went through rule version 2 while it was scheduled keeps that version's

@@ -86,6 +86,10 @@ fn officers_schedule_cancel_remove_a_depot_and_hand_over() {
     assert_eq!(get_status()["scheduled"][0]["operation"]["set_ration"]["household_limit"], 12_500);
     cluster.apply_operation("cancel", "cancel 0");
     assert_eq!(get_status()["scheduled"], json!([]));
+    let command_line = "admin propose set-ration beans --period-days 9 --output period.json --json";
+    let file: Value = expect_success(cluster.run_command_line(0, command_line)).parse().unwrap();
+    let expected_fields = json!({"item": "beans", "household_limit": null, "period_days": 9, "period_months": null});
+    assert_eq!(file["proposals"][0]["operation"], json!({"update": {"set_ration": expected_fields}}));
 
     let sign_and_submit = |name: &str| {
         for (officer, path) in cluster.manifest().officer_keys.iter().enumerate() {

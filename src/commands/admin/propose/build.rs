@@ -159,7 +159,25 @@ pub fn build_operation(change: Change, client: &Client, is_scheduled: bool) -> a
     };
     let Operation::Update(update) = &operation else { return Ok(operation) };
     let complete_operation = resolve_update(client, &catalog, &view, update)?;
-    if view.rule_version >= UPDATE_RULE_VERSION {
+    let has_updates = view.rule_version >= UPDATE_RULE_VERSION;
+    let copies_nothing = match *update {
+        Update::SetRation { household_limit: Some(_), period_days: Some(_), .. }
+        | Update::SetRecipient { is_suspended: Some(_), .. }
+        | Update::SetLateIssues { max_age_days: Some(_), max_monthly_count: Some(_), is_home_depot_only: Some(_) }
+        | Update::SetDepotLimits { daily_household_count: Some(_), daily_replacement_count: Some(_) } => true,
+        Update::SetRation { ref item, household_limit: household_limit @ Some(_), period_months: None, .. }
+            if view.rule_version > FIRST_RULE_VERSION =>
+        {
+            return Ok(Operation::SetRation { item: item.clone(), household_limit, period_days: None });
+        }
+        // A register ends no suspension under the rules that have updates.
+        Update::RegisterHouseholds { size: Some(_), .. } => !has_updates,
+        _ => false,
+    };
+    if copies_nothing {
+        return Ok(complete_operation);
+    }
+    if has_updates {
         return Ok(operation);
     }
     // The first rule version removes the fields that an item omits.
