@@ -7,7 +7,7 @@ use anyhow::{Context, bail, ensure};
 use serde_json::json;
 use slotledger_client::{Client, EntryReply, EntryStatus};
 use slotledger_crypto::{Digest, PublicKey, Scheme, Signature};
-use slotledger_ledger::{AdminView, OperationResult, Proposal};
+use slotledger_ledger::{AdminView, Proposal};
 
 use super::documents::{ProposalFile, SignatureFile, describe_effective_time};
 use crate::bulk_submission::{TimeoutArguments, commit_in_order};
@@ -103,10 +103,6 @@ fn commit_proposal(
         }
     }
     let next_nonce = view.next_nonce;
-    let result = view.results.iter().find(|result| result.nonce == proposal.nonce);
-    if let Some(OperationResult { operation, error: Some(error), .. }) = result {
-        bail!("{operation} has used that nonce and was dropped ({error}); propose again if needed");
-    }
     ensure!(
         proposal.nonce == next_nonce,
         "the ledger expects nonce {next_nonce}; see `admin status`, and propose again if needed"
