@@ -14,7 +14,7 @@ pub enum EntryStatus {
     Pending,
     /// A quorum signed the entry's block.
     Committed,
-    /// The node lost the disk that could tell whether an earlier try was recorded. This is final.
+    /// The node lost the disk that could tell whether an earlier try was recorded, or its depot was removed. This is final.
     Unknown,
 }
 
@@ -23,7 +23,7 @@ pub enum EntryStatus {
 pub struct Verdict {
     /// `applied` or `rejected`; null before the commit.
     pub outcome: Option<String>,
-    /// The cause of a rejection, in words.
+    /// The cause of a rejection, or of the status `unknown` at a removed depot, in words.
     pub reason: Option<String>,
     /// The cause of a rejection as a stable identifier, such as `household_limit`.
     pub rejection_code: Option<String>,

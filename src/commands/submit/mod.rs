@@ -75,6 +75,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         .with_context(|| format!("the node has the entry; repeat the command with --id {id:?} to learn its outcome"))?;
     match (reply.status, reply.verdict.reason, reply.reversed_by) {
         (EntryStatus::Pending, ..) if !arguments.no_wait => bail!(retry_hint),
+        (EntryStatus::Unknown, Some(reason), _) => bail!("entry {id:?} was not recorded: {reason}"),
         (EntryStatus::Unknown, ..) => bail!("the node lost its disk and cannot tell whether entry {id:?} was recorded"),
         (_, Some(reason), _) => bail!("entry rejected: {reason}"),
         (_, _, Some(reversal)) => match reversal.sequence {

@@ -2,11 +2,19 @@
 
 use slotledger_crypto::NodeIndex;
 use slotledger_http_api::{EntryMovement, EntryReply, EntryStatus, ReversedBy, Verdict};
-use slotledger_ledger::{EntryKind, EntryRequest, Ledger, Movement};
+use slotledger_ledger::{DepotStatus, EntryKind, EntryRequest, Ledger, Movement};
 use slotledger_replica::{Submission, SubmissionState};
 
 use super::reading::Reading;
 use crate::storage::{Reader, StorageError, SubmissionFilter};
+
+const REMOVAL_REASON: &str = "officers removed this depot before the entry committed, so it is not in the ledger";
+
+/// Returns whether `depot` can never commit another entry.
+pub(super) fn is_removed(ledger: &Ledger, depot: NodeIndex) -> bool {
+    !ledger.committee().members().contains(depot)
+        && ledger.get_depots().get(usize::from(depot)).is_some_and(|view| view.status == DepotStatus::Removed)
+}
 
 /// Returns the reply for a pending `entry` that has neither a ticket nor a time.
 pub(super) fn create_reply(id: String, entry: EntryRequest, submitted_by: String, reading: &Reading) -> EntryReply {
@@ -69,6 +77,9 @@ pub(super) fn describe_submission(
                 && !ledger.has_undo_record(depot, position.sequence);
         }
         SubmissionState::Unknown => reply.status = EntryStatus::Unknown,
+        SubmissionState::Pending if is_removed(ledger, depot) => {
+            (reply.status, reply.verdict.reason) = (EntryStatus::Unknown, Some(REMOVAL_REASON.into()));
+        }
         SubmissionState::Pending => {}
     }
     Ok(reply)

@@ -11,7 +11,7 @@ use tokio_util::io::ReaderStream;
 
 use super::auth::Holder;
 use super::extract::{QueryParameters, SharedState};
-use super::problem::Problem;
+use super::problem::{HEIGHT_HEADER, Problem};
 use super::reading::ReadParameters;
 use crate::status::collect_status;
 
@@ -44,8 +44,9 @@ pub(super) async fn record_device_time(
 pub(super) async fn get_status(
     State(shared): SharedState,
     QueryParameters(parameters): QueryParameters<ReadParameters>,
-) -> Result<Json<NodeStatus>, Problem> {
-    Ok(Json(collect_status(&shared, parameters.min_height)))
+) -> impl IntoResponse {
+    let status = collect_status(&shared, parameters.min_height);
+    ([(HEIGHT_HEADER, status.height)], Json(status))
 }
 
 /// Get the holder of the request's token

@@ -9,8 +9,8 @@ use slotledger_ledger::{
 use slotledger_replica::{Position, Submission, SubmissionState};
 
 use super::error::StorageFault;
+use super::orphan_entries;
 use super::rows::{decode_submission, decode_value, encode_value, select_submissions, store_variable};
-use super::{daily_issues, orphan_entries};
 
 /// The search key of an entry that has goods and no card.
 pub(super) const NO_CARD_KEY: i64 = i64::MIN;
@@ -120,7 +120,6 @@ pub(super) fn migrate_to_version_5(connection: &Connection) -> Result<(), Storag
     if connection.prepare("SELECT 1 FROM blocks")?.exists([])? {
         store_variable(connection, HAS_CHANGED_SPELLINGS, &true)?;
     }
-    daily_issues::migrate_to_version_5(connection)?;
     orphan_entries::index_sequences(connection)?;
     let mut statement = connection.prepare("SELECT ticket, id, data FROM submissions")?;
     let mut rows = statement.query([])?;

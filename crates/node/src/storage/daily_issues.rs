@@ -41,10 +41,8 @@ pub(super) fn add_issues(connection: &Connection, commit: &Commit) -> Result<(),
         let date = match entries[entry_index].decode() {
             Entry::Reverse { sequence, .. } => match select_issue_date(connection, depot, sequence)? {
                 Some(date) => date,
-                // The issue is from before a gap, and so is not in the table.
-                None if !select_gaps(connection)?.is_empty() => continue,
-                // Format version 4 stored the issue without its date.
-                None => block_date,
+                // The issue is older than the table's content.
+                None => continue,
             },
             entry => {
                 let date = match entry {
@@ -74,11 +72,18 @@ pub(super) fn delete_issues(connection: &Connection) -> Result<(), StorageFault>
     store_variable(connection, FIRST_WHOLE_DATE, &u16::MAX)
 }
 
-/// Fixes the first observed date, which a later late issue must not lower.
-pub(super) fn migrate_to_version_5(connection: &Connection) -> Result<(), StorageFault> {
-    let first_whole_date = match (select_first_date(connection)?, select_gaps(connection)?.is_empty()) {
-        (date, true) => date,
-        (date, false) => Some(date.map_or(u16::MAX, |date| date.saturating_add(1))),
+/// Fixes the first observed date, which a later late issue must not lower. Format `version` 1 stored no issues, and the
+/// later ones did not store their dates.
+pub(super) fn migrate_to_version_5(connection: &Connection, version: u32) -> Result<(), StorageFault> {
+    let mut statement = connection.prepare("SELECT depot, max(date) FROM daily_issues GROUP BY depot")?;
+    for row in statement.query_map([], |row| row.try_into())? {
+        let (depot, last_date) = row?;
+        store_issue_date(connection, depot, 0, last_date)?;
+    }
+    let is_complete = version != 1 && select_gaps(connection)?.is_empty();
+    let first_whole_date = match select_first_date(connection)? {
+        date if is_complete => date,
+        date => Some(date.map_or(u16::MAX, |date| date.saturating_add(1))),
     };
     first_whole_date.map_or(Ok(()), |date| store_variable(connection, FIRST_WHOLE_DATE, &date))
 }

@@ -102,7 +102,7 @@ fn migrate_database(
     if version < 4 {
         orphan_entries::create_tables(connection, get_unix_time().as_millis() as u64)?;
     }
-    version_5::migrate(connection)?;
+    version_5::migrate(connection, version)?;
     Ok(connection.pragma_update(None, "user_version", FORMAT_VERSION)?)
 }
 

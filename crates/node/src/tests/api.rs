@@ -50,6 +50,7 @@ fn reads_before_recovery_are_refused_unless_marked_stale() {
         assert_eq!(reply.headers["slotledger-height"], "3");
     }
     node.send_get("/v1/balances?allow_stale=true&min_height=4").assert_problem(503, "height 3, below min_height 4");
+    assert_eq!(node.send_get("/v1/status").headers["slotledger-height"], "3");
     let status = node.send_get("/v1/status?min_height=4").json;
     assert_eq!([&status["state"], &status["height"], &status["stale"]], [&json!("no_radio"), &json!(3), &json!(true)]);
 }

@@ -4,14 +4,14 @@ use axum::extract::Query;
 use rusqlite::Connection;
 use serde_json::{Value, json};
 use slotledger_core_api::{Commit, Installation, PendingQueue, Write};
-use slotledger_crypto::NodeIndex;
+use slotledger_crypto::{LinkKey, NodeIndex};
 use slotledger_http_api::{AtHeight, Entries};
-use slotledger_ledger::{LateIssuePolicy, Operation, Registration};
+use slotledger_ledger::{Committee, LateIssuePolicy, LinkKeyRotation, Operation, ProvenKey, Registration};
 use slotledger_replica::{StaleReason, View, WriteBatch};
 
 use super::activity::search_ids;
 use super::checkpoints::replay_state;
-use super::fixture::{Depot, RunningNode, create_issue};
+use super::fixture::{Depot, RunningNode, copy_directory, create_config, create_issue, create_key};
 use super::restore::store_pending_submission;
 use super::storage::{create_depot_with_history, open_storage};
 use crate::http::search_entries;
@@ -248,4 +248,67 @@ fn gap_with_entries_of_another_process_leaves_no_pending_entry_to_confirm() {
         let unknown_count = queue.resolve_gap(&depot.ledger, is_sole_sender).len();
         assert_eq!((unknown_count, queue.resolve_block(&empty_block, None, 0).is_last_sender), expected);
     }
+}
+
+/// Returns the reply for an entry that was pending at depot 1 when the operation from `create_operation` committed.
+fn read_entry_after_eviction(create_operation: impl FnOnce(&Committee) -> Operation) -> Value {
+    let mut depot = Depot::new();
+    store_pending_submission(&depot, 1, "a", &depot.encode_entry(create_issue(1)));
+    depot.append_operation(Operation::AddDepot {
+        key: ProvenKey::new(&create_key(4)),
+        rotation: seal_link_key(&depot.ledger.committee().add_depot(create_key(4).public_key()).unwrap()),
+    });
+    depot.append_operation(create_operation(depot.ledger.committee()));
+    assert!(depot.ledger.get_admin_view().results.len() == 2 && depot.ledger.committee().node_count() == 5);
+    depot.store_blocks();
+    let reply = depot.read_path("/v1/entries/a?");
+    assert_eq!(list_kinds(&depot.read_path("/v1/entries?status=pending")).is_empty(), reply["status"] != "pending");
+    reply
+}
+
+fn seal_link_key(committee: &Committee) -> LinkKeyRotation {
+    LinkKeyRotation::seal(&LinkKey([7; 16]), &create_key(2000), committee)
+}
+
+#[test]
+fn pending_entry_gets_a_final_status_at_a_removed_depot_and_waits_at_a_suspended_one() {
+    let reply = read_entry_after_eviction(|committee| Operation::RemoveDepot {
+        depot: 1,
+        rotation: seal_link_key(&committee.remove_depot(1).unwrap()),
+    });
+    assert_eq!(reply["status"], "unknown");
+    assert!(reply["reason"].as_str().unwrap().contains("not in the ledger"));
+    let reply = read_entry_after_eviction(|committee| Operation::SuspendDepots {
+        depots: vec![1],
+        rotation: seal_link_key(&committee.suspend_depots(&[1]).unwrap()),
+    });
+    assert_eq!(reply["status"], "pending");
+}
+
+#[test]
+#[should_panic(expected = "known bug: pending entry at a replaced node")]
+fn pending_entry_gets_a_final_status_at_a_node_whose_key_was_replaced() {
+    let key = ProvenKey::new(&create_key(60));
+    let reply = read_entry_after_eviction(|committee| Operation::ReplaceKey {
+        depot: 1,
+        key,
+        rotation: seal_link_key(&committee.replace_key(1, key.public_key).unwrap()),
+    });
+    assert_ne!(reply["status"], "pending", "known bug: pending entry at a replaced node");
+}
+
+#[test]
+fn days_of_cover_omit_the_date_of_the_upgrade_from_release_0_1_0() {
+    let mut depot = Depot::new();
+    let source = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("testdata/release-0.1.0");
+    depot.genesis = serde_json::from_slice(&std::fs::read(source.join("genesis.json")).unwrap()).unwrap();
+    depot.config =
+        create_config(depot.directory.path(), &depot.genesis, 0, depot.config.medium_address.parse().unwrap());
+    copy_directory(&source.join("data"), &depot.config.data_dir);
+    depot.ledger = open_storage(&depot).unwrap().ledger;
+    let reader = Reader::open(&depot.config.data_dir).unwrap();
+    depot.blocks = (1..=depot.ledger.height()).map(|height| reader.get_existing_block(height).unwrap().block).collect();
+    depot.append_requests(2, &[create_diesel_issue(10)]);
+    depot.store_blocks();
+    assert_eq!(depot.get_issued_diesel(), (0, 0.0));
 }
