@@ -115,6 +115,37 @@ fn ceremony_refuses_forged_duplicate_and_foreign_keys_and_overwrites_nothing() {
     expect_failure(run_command(directory, &join_command), "belongs to no depot");
 }
 
+#[test]
+fn link_keys_that_give_a_depot_another_index_have_another_fingerprint() {
+    let temporary_directory = generate_keys();
+    let directory = temporary_directory.path();
+    let genesis_result = run_json_command(directory, &format!("{CREATE_COMMAND} depot-3/node.pub"));
+    let path = directory.join("public/link-keys.json");
+    let mut link_keys: Value = read_json(&path).unwrap();
+    link_keys["committee"]["public_keys"].as_array_mut().unwrap().swap(0, 1);
+    let ciphertexts = link_keys["rotation"]["ciphertexts"].as_str().unwrap();
+    link_keys["rotation"]["ciphertexts"] =
+        [&ciphertexts[32..64], &ciphertexts[..32], &ciphertexts[64..]].concat().into();
+    fs::write(path, link_keys.to_string()).unwrap();
+    let options = "--secret-key depot-0/node.key --medium-address 127.0.0.1:1 --output depot-0";
+    let result = run_json_command(directory, &format!("{JOIN_COMMAND} {options}"));
+    assert_eq!(result["depot"], 1);
+    assert_ne!(result["fingerprint"], genesis_result["fingerprint"]);
+}
+
+#[test]
+fn files_can_be_created_and_edited_in_a_locked_data_directory() {
+    let temporary_directory = generate_keys();
+    let directory = temporary_directory.path();
+    expect_success(run_command(directory, &format!("{CREATE_COMMAND} depot-3/node.pub")));
+    let lock = fs::File::open(directory.join("depot-0")).unwrap();
+    lock.lock().unwrap();
+    let options = "--secret-key depot-0/node.key --medium-address 127.0.0.1:1 --data-dir depot-0 --output depot-0";
+    expect_success(run_command(directory, &format!("{JOIN_COMMAND} {options}")));
+    expect_success(run_command(directory, "token revoke clerk --config depot-0/node.toml"));
+    assert_eq!(Config::load(&directory.join("depot-0/node.toml")).unwrap().tokens.len(), 2);
+}
+
 /// Depot 0 of a new ledger, configured for a medium that never answers.
 struct LoneDepot {
     directory: TempDir,

@@ -1,9 +1,9 @@
 //! Reading and durably writing files, with the path in every error.
 
-use std::fs::{self, File};
+use std::fs::{self, File, OpenOptions};
 use std::io::ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem};
 use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt as _;
+use std::os::unix::fs::{MetadataExt as _, OpenOptionsExt as _};
 use std::path::Path;
 
 use anyhow::Context;
@@ -52,10 +52,26 @@ pub fn check_absent(path: &Path) -> anyhow::Result<()> {
 /// Atomically and durably creates the file at `path` and its directory. Fails if the file exists.
 pub fn create_file(path: &Path, text: &str, access: Access) -> anyhow::Result<()> {
     // The lock keeps a concurrent command from creating the file between the check and the rename.
-    let lock = create_parent_directory(path).and_then(|directory| directory.lock().map(|()| directory));
+    let lock_path = path.with_added_extension("lock");
+    let lock =
+        create_parent_directory(path).and_then(|_| lock_file(&lock_path, File::options().append(true).create(true)));
     let _lock = lock.with_context(|| format!("cannot create {}", path.display()))?;
-    check_absent(path)?;
-    replace_file(path, text, access)
+    let result = check_absent(path).and_then(|()| replace_file(path, text, access));
+    fs::remove_file(&lock_path).with_context(|| format!("cannot remove {}", lock_path.display()))?;
+    result
+}
+
+/// Opens and locks the file at `path`. Its directory may be a data directory, which a running node keeps locked.
+pub(crate) fn lock_file(path: &Path, options: &OpenOptions) -> io::Result<File> {
+    loop {
+        let file = options.open(path)?;
+        file.lock()?;
+        // The previous holder may have replaced or removed the file.
+        let inode = file.metadata()?.ino();
+        if fs::metadata(path).is_ok_and(|metadata| metadata.ino() == inode) {
+            return Ok(file);
+        }
+    }
 }
 
 /// Atomically and durably creates or replaces the file at `path`, or the target of a symbolic link there. A replaced

@@ -45,6 +45,11 @@ impl SealedLinkKey {
         Self { version: SEALED_LINK_KEY_VERSION, committee, rotation }
     }
 
+    /// Returns the committee to which the key is sealed.
+    pub fn committee(&self) -> &Committee {
+        &self.committee
+    }
+
     /// Returns the depot index of `secret_key` and the link key.
     pub fn open(&self, secret_key: &SecretKey) -> anyhow::Result<(NodeIndex, LinkKey)> {
         let version = self.version;
@@ -111,8 +116,10 @@ pub fn publish_genesis(genesis: &Genesis, output_directory: &Path) -> anyhow::Re
 }
 
 /// Returns a short digest that a depot and the coordinator compare by voice, to detect a substituted file.
-pub fn compute_fingerprint(chain_id: &Digest, link_key: &LinkKey) -> String {
-    let digest = blake3::derive_key("slotledger 1 ceremony fingerprint", &[&chain_id[..], &link_key.0].concat());
+/// `committee` is that of the [`SealedLinkKey`], which gives the depot its index.
+pub fn compute_fingerprint(chain_id: &Digest, committee: &Committee, link_key: &LinkKey) -> String {
+    let input = [&chain_id[..], &committee.hash(), &link_key.0].concat();
+    let digest = blake3::derive_key("slotledger 2 ceremony fingerprint", &input);
     digest[..16].chunks(2).map(hex::encode).collect::<Vec<_>>().join("-")
 }
 

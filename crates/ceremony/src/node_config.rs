@@ -1,13 +1,13 @@
 //! Changes to an existing `node.toml`. They keep its other settings, its comments and its owner.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
 use slotledger_node::{Config, Role, Token};
 use toml_edit::{ArrayOfTables, DocumentMut, Item};
 
-use crate::files::{Access, read_text, replace_file};
+use crate::files::{Access, lock_file, read_text, replace_file};
 
 /// Returns a token with a new random secret.
 pub(crate) fn generate_token(name: &str, role: Role) -> Token {
@@ -59,9 +59,8 @@ pub(crate) fn edit_config(
     path: &Path,
     edit: impl FnOnce(&Config, &mut DocumentMut) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
-    let directory = fs::canonicalize(path).and_then(|path| File::open(path.with_file_name("")));
-    let directory = directory.with_context(|| format!("cannot read {}", path.display()))?;
-    directory.lock()?;
+    let _lock =
+        lock_file(path, File::options().read(true)).with_context(|| format!("cannot read {}", path.display()))?;
     let config = Config::load(path)?;
     let mut document: DocumentMut = read_text(path)?.parse()?;
     edit(&config, &mut document)?;

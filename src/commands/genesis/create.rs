@@ -81,7 +81,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         )
     })?;
     let link_key = publish_genesis(&genesis, &arguments.output_directory)?;
-    let fingerprint = compute_fingerprint(&genesis.chain_id(), &link_key);
+    let fingerprint = compute_fingerprint(&genesis.chain_id(), genesis.committee(), &link_key);
     let (chain_id, quorum) = (hex::encode(genesis.chain_id()), genesis.committee().quorum());
     let depot_files: Vec<_> = arguments.depot_key_paths.iter().map(|path| path.display().to_string()).collect();
     if arguments.json {

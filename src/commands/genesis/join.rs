@@ -77,7 +77,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         create_node_directory(&arguments.output_directory, index, &link_key, settings)?;
     }
     record_join(&Config::load(&config_path)?, &secret_key.public_key(), genesis.chain_id())?;
-    let fingerprint = compute_fingerprint(&genesis.chain_id(), &link_key);
+    let fingerprint = compute_fingerprint(&genesis.chain_id(), sealed_link_key.committee(), &link_key);
     let config_file = config_path.display().to_string();
     if arguments.json {
         return print_json(&json!({"depot": index, "fingerprint": fingerprint, "config_file": config_file}));

@@ -250,10 +250,10 @@ fn rotate_link_key(
     let link_key = LinkKey(rand::random());
     let rotation = LinkKeyRotation::seal(&link_key, &SecretKey::from_seed(&rand::random()), &committee);
     if let Some(path) = link_keys_path {
-        create_file(path, &format_json(&SealedLinkKey::new(committee, rotation.clone()))?, Access::Public)?;
+        create_file(path, &format_json(&SealedLinkKey::new(committee.clone(), rotation.clone()))?, Access::Public)?;
         print_diagnostic(format!(
             "`genesis join` must print the fingerprint {}",
-            compute_fingerprint(&fetch_chain_id(client)?, &link_key)
+            compute_fingerprint(&fetch_chain_id(client)?, &committee, &link_key)
         ));
     }
     Ok(rotation)
