@@ -169,7 +169,6 @@ fn block_that_release_0_2_0_locked_commits() {
 }
 
 #[test]
-#[should_panic(expected = "timed out waiting until the node is ready")]
 fn partial_download_of_release_0_2_0_completes() {
     let cluster = UpgradedCluster::start("release-0.2.0/checkpoint");
     cluster.check_ids();

@@ -9,7 +9,6 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use slotledger_client::Client;
-use slotledger_core_api::Options;
 use slotledger_crypto::NodeIndex;
 use slotledger_medium::{ChannelConfig, MAX_NODE_COUNT, MediumConfig, MediumServer};
 use slotledger_node::{Config, Role};
@@ -112,7 +111,6 @@ impl Cluster {
                 medium_address: manifest.medium_address.to_string(),
                 radio: options.radio,
                 commit_log_file: options.is_recorded.then(|| COMMIT_LOG_FILE.into()),
-                options: Options::default(),
                 ..read_toml(&config_path)?
             };
             replace_file(&config_path, &toml::to_string(&config)?, Access::Secret)?;

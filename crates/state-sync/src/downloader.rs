@@ -5,7 +5,7 @@ use slotledger_core_api::{CertifiedState, DownloadStatus, Options, Write};
 use slotledger_crypto::Scheme;
 use slotledger_ledger::{CheckpointError, CommitProof, Committee, CommitteeChain, CommitteeChange, Ledger};
 
-use crate::serving::{Offer, encode_value};
+use crate::serving::{Offer, TRUNCATION_SUFFIX, encode_value};
 use crate::stream::StreamReceiver;
 use crate::{SEGMENT_BYTES, SegmentId};
 
@@ -91,7 +91,8 @@ impl Downloader {
     pub fn resume(stored: &[u8], ledger: &Ledger, scheme: Scheme, options: Options, now_us: i64) -> Self {
         let read_download = || {
             let (header, units) = postcard::take_from_bytes::<StoredHeader>(stored).ok()?;
-            (header.version == STORED_DOWNLOAD_VERSION).then_some(())?;
+            (header.version == STORED_DOWNLOAD_VERSION && options.is_checkpoint_height(header.proof.header.height))
+                .then_some(())?;
             let mut chain = CommitteeChain::new(ledger);
             extend_chain(&scheme, &mut chain, header.committee_changes, &header.proof).ok()?;
             let mut stream = StreamReceiver::new(header.proof);
@@ -145,7 +146,7 @@ impl Downloader {
         ledger: &Ledger,
         now_us: i64,
     ) -> Result<Option<Write>, SegmentError> {
-        let Offer { committee_changes, proof, served_heights } = postcard::from_bytes(bytes)?;
+        let (Offer { committee_changes, proof, served_heights }, suffix) = postcard::take_from_bytes(bytes)?;
         let height = proof.header.height;
         if !self.options.is_checkpoint_height(height) {
             return Err(SegmentError::NotCheckpointHeight(height));
@@ -166,11 +167,16 @@ impl Downloader {
             return Ok(None);
         }
         let result = extend_chain(&self.scheme, &mut chain, committee_changes, &proof);
-        // If the chain grew, the other changes may not have fitted in the offer.
-        if chain.height() == known_height {
+        let is_truncated = suffix == TRUNCATION_SUFFIX;
+        // After a part of the changes, the node asks for an offer from the height that it has reached.
+        let has_more_changes = chain.height() > known_height || is_truncated && base_height < known_height;
+        if !has_more_changes {
             result.clone()?;
+            if is_truncated {
+                return Ok(None);
+            }
         }
-        let stream = result.is_ok().then(|| StreamReceiver::new(proof));
+        let stream = (result.is_ok() && !is_truncated).then(|| StreamReceiver::new(proof));
         let write = stream.is_some().then(|| {
             tracing::info!(height, "downloading a checkpoint");
             let committee_changes = chain.changes().to_vec();

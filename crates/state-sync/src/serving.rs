@@ -16,6 +16,9 @@ pub struct Offer {
     pub served_heights: Vec<u64>,
 }
 
+/// Follows an offer that lacks changes. Its proof may verify all the same, since a committee can return.
+pub const TRUNCATION_SUFFIX: [u8; 1] = [1];
+
 pub fn encode_value(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("proofs are serializable")
 }
@@ -30,7 +33,7 @@ pub fn choose_checkpoint(store: &dyn BlockStore, laggard_height: u64) -> Option<
 /// Returns the segment `id`, if `store` has it.
 pub fn get_segment(store: &dyn BlockStore, id: SegmentId) -> Option<Vec<u8>> {
     if id.is_offer() {
-        return build_offer(store, id.height).map(|offer| encode_value(&offer));
+        return build_offer(store, id.height);
     }
     let checkpoint = store.get_checkpoints().into_iter().find(|checkpoint| checkpoint.height() == id.height)?;
     let offset = (id.index as usize - 1).checked_mul(SEGMENT_BYTES)?;
@@ -39,7 +42,7 @@ pub fn get_segment(store: &dyn BlockStore, id: SegmentId) -> Option<Vec<u8>> {
 }
 
 /// Returns an offer with at least one of the changes above `known_height`, and more up to the segment size.
-fn build_offer(store: &dyn BlockStore, known_height: u64) -> Option<Offer> {
+fn build_offer(store: &dyn BlockStore, known_height: u64) -> Option<Vec<u8>> {
     let checkpoints = store.get_checkpoints();
     let latest = checkpoints.last().filter(|checkpoint| checkpoint.height() > known_height)?;
     let served_heights = checkpoints.iter().map(|checkpoint| checkpoint.height()).collect();
@@ -47,10 +50,12 @@ fn build_offer(store: &dyn BlockStore, known_height: u64) -> Option<Offer> {
     let (mut total_bytes, mut changed_height) = (encode_value(&offer).len(), known_height);
     while let Some(change) = store.get_committee_change(changed_height) {
         (total_bytes, changed_height) = (total_bytes + encode_value(&change).len(), change.proof.header.height);
-        if changed_height >= latest.height() || total_bytes > SEGMENT_BYTES && !offer.committee_changes.is_empty() {
+        if changed_height >= latest.height() {
             break;
+        } else if total_bytes >= SEGMENT_BYTES && !offer.committee_changes.is_empty() {
+            return Some([encode_value(&offer), TRUNCATION_SUFFIX.into()].concat());
         }
         offer.committee_changes.push(change);
     }
-    Some(offer)
+    Some(encode_value(&offer))
 }

@@ -45,7 +45,7 @@ fn create_key(index: NodeIndex) -> SecretKey {
     SecretKey::from_seed(&[index as u8; 32])
 }
 
-/// The first blocks change a weight, and the others issue to 100 households each.
+/// The first blocks change a weight between 2 and 3, so the committee returns to the checkpoint's, and the others issue to 100 households each.
 fn create_entries(ledger: &Ledger) -> Vec<EncodedEntry> {
     let (height, view, chain_id) = (ledger.height() + 1, ledger.get_admin_view(), ledger.chain_id());
     if height > CHANGE_COUNT as u64 {
@@ -55,7 +55,7 @@ fn create_entries(ledger: &Ledger) -> Vec<EncodedEntry> {
         };
         return (0..100).map(|index| create_issue(index).encode().unwrap()).collect();
     }
-    let operation = Operation::SetWeight { depot: 1, weight: height as u16 + 1 };
+    let operation = Operation::SetWeight { depot: 1, weight: 2 + height as u16 % 2 };
     let proposal = Proposal { nonce: view.next_nonce, effective_height: 0, operation };
     let officer_key = create_key(OFFICER);
     let signature = (officer_key.public_key(), Scheme::bls().sign(&officer_key, &proposal.get_message(&chain_id)));
