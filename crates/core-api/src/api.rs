@@ -271,6 +271,9 @@ pub enum SubmitError {
     /// The node has no synchronized clock or seems to have missed blocks, so it cannot send entries (HTTP 503).
     #[error("the node is catching up or its clock is not synchronized")]
     OutOfSync,
+    /// The disk has completed no write for a long time (HTTP 503).
+    #[error("the node's disk does not complete its writes")]
+    DiskBlocked,
     /// The queue holds all that the depot's share of airtime can commit in time (HTTP 429).
     #[error("the depot's share of airtime is used up; retry after {retry_after_s} s")]
     QueueFull {

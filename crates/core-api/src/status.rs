@@ -25,7 +25,7 @@ pub enum State {
     NoQuorum,
     /// The leader failed and no successor is elected yet.
     Electing,
-    /// A quorum is heard and a leader is known, but nothing commits.
+    /// A quorum is heard and a leader is known, but nothing commits; or the node has a [`LocalFault`].
     Stalled,
     /// This software cannot execute the next block, or computes another state root than the quorum.
     Diverged,
@@ -33,11 +33,23 @@ pub enum State {
     DisksLost,
 }
 
+/// Why a node's own entries do not commit, although those of other depots may.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LocalFault {
+    /// The disk completes no write.
+    DiskBlocked,
+    /// Certificates arrive, but no block has had an entry of this depot within the deadline.
+    LeftOut,
+}
+
 /// A snapshot of the core for `/v1/status`, `/metrics` and the console.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Status {
     /// The summary.
     pub state: State,
+    /// A cause of [`State::Stalled`] at this node.
+    pub local_fault: Option<LocalFault>,
     /// Whether the node passed its recovery point. Until then it must not answer reads.
     pub is_recovered: bool,
     /// Whether the node's clock follows the slot grid.

@@ -1,4 +1,4 @@
-//! Beacons and key grants: the frames that a node can read without the time or the link key.
+//! Beacons, key grants and cleartext frames: the frames that a node can read without the time or the link key.
 
 use slotledger_crypto::{Digest, MAX_NODE_COUNT, NodeIndex, Signature};
 
@@ -10,7 +10,12 @@ use crate::keys::{Attestation, Setting};
 pub const MAX_LINK_PAYLOAD_BYTES: usize = MARKER_BYTES + 22 + Signature::BYTES + OWNER_OVERHEAD_BYTES;
 pub const MAX_GRANT_RECIPIENT_COUNT: usize = (MAX_LINK_PAYLOAD_BYTES - MARKER_BYTES - 10) / GRANT_ITEM_BYTES;
 
+/// The largest body of a cleartext frame.
+pub const MAX_CLEARTEXT_BODY_BYTES: usize = MAX_LINK_PAYLOAD_BYTES - MARKER_BYTES - CLEARTEXT_PREFIX.len();
+
 const MARKER_BYTES: usize = 3;
+/// The other control frames have their sender here, and no node has this index.
+const CLEARTEXT_PREFIX: [u8; 2] = [0xff; 2];
 const GRANT_ITEM_BYTES: usize = 18;
 const BEACON_DOMAIN: &[u8] = b"slotledger/2/beacon";
 
@@ -105,6 +110,11 @@ impl KeyGrant {
 pub enum ControlFrame {
     Beacon(BeaconFrame),
     KeyGrant(KeyGrant),
+    Cleartext(Vec<u8>),
+}
+
+pub fn encode_cleartext(chain_id: &Digest, body: &[u8]) -> Vec<u8> {
+    [&get_marker(chain_id)[..], &CLEARTEXT_PREFIX, body].concat()
 }
 
 impl ControlFrame {
@@ -112,6 +122,9 @@ impl ControlFrame {
     pub fn decode(chain_id: &Digest, payload: &[u8]) -> Option<Self> {
         let input = &mut payload.strip_prefix(&get_marker(chain_id))?;
         match payload.len() {
+            ..=MAX_LINK_PAYLOAD_BYTES if let Some(body) = input.strip_prefix(&CLEARTEXT_PREFIX) => {
+                Some(Self::Cleartext(body.into()))
+            }
             MAX_LINK_PAYLOAD_BYTES => BeaconFrame::decode(input).map(Self::Beacon),
             ..MAX_LINK_PAYLOAD_BYTES => KeyGrant::decode(input).map(Self::KeyGrant),
             _ => None,
@@ -153,6 +166,10 @@ mod tests {
         for (payload, expected) in [
             (frame.encode(&chain_id, &cipher), ControlFrame::Beacon(frame)),
             (grant.encode(&chain_id), ControlFrame::KeyGrant(grant)),
+            (
+                encode_cleartext(&chain_id, &[5; MAX_CLEARTEXT_BODY_BYTES]),
+                ControlFrame::Cleartext(vec![5; MAX_CLEARTEXT_BODY_BYTES]),
+            ),
         ] {
             assert_eq!(ControlFrame::decode(&chain_id, &payload), Some(expected));
             assert_eq!(ControlFrame::decode(&[2; 32], &payload), None);

@@ -43,6 +43,11 @@ impl ForeignSenders {
         }
     }
 
+    /// Records a beacon of `sender` in this radio format. In a stall it may send no other frame for minutes.
+    pub fn record_beacon(&mut self, sender: NodeIndex) {
+        self.reports.retain(|&node, (cause, _)| node != sender || !matches!(cause, ForeignCause::RadioFormat(_)));
+    }
+
     pub fn list_causes(&self, now: LocalTime) -> Vec<(NodeIndex, ForeignCause)> {
         let reports = self.reports.iter().filter(|(_, (_, time))| now - *time < REPORT_LIFETIME_US);
         reports.map(|(sender, (cause, _))| (*sender, *cause)).collect()

@@ -6,6 +6,7 @@ mod cipher;
 mod clock;
 mod control_frame;
 mod diagnostics;
+mod epoch_claims;
 mod keys;
 mod link;
 mod membership;
@@ -15,7 +16,7 @@ mod signatures;
 mod time;
 
 pub use cipher::{LENT_OVERHEAD_BYTES, OWNER_OVERHEAD_BYTES};
-pub use control_frame::MAX_LINK_PAYLOAD_BYTES;
+pub use control_frame::{MAX_CLEARTEXT_BODY_BYTES, MAX_LINK_PAYLOAD_BYTES};
 pub use diagnostics::ForeignCause;
 pub use link::{Link, Reception, SlotUse};
 pub use owner_window::Demand;

@@ -8,8 +8,9 @@ use slotledger_ledger::{Committee, Ledger};
 use slotledger_radio::RadioParameters;
 
 use crate::clock::{GridClock, Sample};
-use crate::control_frame::{Beacon, BeaconFrame, ControlFrame, KeyGrant};
+use crate::control_frame::{Beacon, BeaconFrame, ControlFrame, KeyGrant, encode_cleartext};
 use crate::diagnostics::{ForeignCause, ForeignSenders, find_version_1_sender};
+use crate::epoch_claims::EpochClaims;
 use crate::keys::{Attestation, LinkKeys, Setting};
 use crate::membership::Membership;
 use crate::owner_window::{BeaconNeed, Demand, is_beacon_slot, is_grant_slot};
@@ -41,6 +42,11 @@ pub enum Reception {
         /// The sender, if the frame was in its owner window on this node's grid.
         owner: Option<NodeIndex>,
     },
+    /// A frame of [`Link::encode_cleartext`]. Nothing authenticates it.
+    Cleartext {
+        /// The body.
+        body: Vec<u8>,
+    },
     /// A frame at the start of a slot.
     Owner {
         /// The slot.
@@ -68,7 +74,11 @@ pub enum Reception {
 pub struct Link {
     index: NodeIndex,
     chain_id: Digest,
+    /// The latest committee that the node knows.
     committee: Committee,
+    /// The height after which `committee` signs, while that is above the ledger's (K8).
+    proven_height: Option<u64>,
+    epoch_claims: EpochClaims,
     tolerance_us: i64,
     clock: GridClock,
     keys: LinkKeys,
@@ -108,6 +118,8 @@ impl Link {
                 ChaCha8Rng::from_seed(rng.random()),
             ),
             committee,
+            proven_height: None,
+            epoch_claims: EpochClaims::default(),
             keys: LinkKeys::new(index, secret_key.clone(), installed_link_key, ledger, now),
             ring: Ring::new(chain_id),
             signatures: BeaconSignatures::new(chain_id, scheme, secret_key, now),
@@ -142,6 +154,22 @@ impl Link {
         self.keys.is_key_missing()
     }
 
+    /// Returns the ledger's committee, or the later one of [`follow_committee`](Self::follow_committee).
+    pub fn committee(&self) -> &Committee {
+        &self.committee
+    }
+
+    /// Returns the greatest rotation height in a recent beacon. It is unverified, because a node with an old ledger may
+    /// know the key of none of the senders.
+    pub fn get_claimed_epoch(&self, now: LocalTime) -> u64 {
+        self.epoch_claims.get_latest_claim(now).map_or(0, |claim| claim.epoch.into())
+    }
+
+    /// Returns whether a recent, verified beacon of `member` shows that it lacks a rotation of this node's ledger.
+    pub fn has_lagging_beacon(&self, now: LocalTime, member: NodeIndex) -> bool {
+        self.epoch_claims.get_member_epoch(now, member).is_some_and(|epoch| epoch < self.keys.attestation().epoch)
+    }
+
     /// Returns a number that changes whenever the node joins, founds or leaves a grid.
     pub fn generation(&self) -> u64 {
         self.clock.generation()
@@ -157,6 +185,18 @@ impl Link {
         self.ring.get_owner(slot, self.keys.ring_size())
     }
 
+    /// Returns whether the node uses `slot` for a beacon or a cleartext frame, as its owner in the larger ring that a
+    /// beacon claims (K8). In its own ring, it owns no slot, or only slots in which its frames collide.
+    pub fn is_guest_slot(&self, now: LocalTime, slot: u32) -> bool {
+        let (claim, ring_size) = (self.epoch_claims.get_latest_claim(now), self.keys.ring_size());
+        claim.is_some_and(|Attestation { epoch, setting }| {
+            epoch > self.keys.attestation().epoch
+                && setting.ring_size > ring_size
+                && (self.index >= ring_size || !self.keys.is_ring_in_use(now))
+                && self.ring.get_owner(slot, setting.ring_size) == self.index
+        })
+    }
+
     /// Returns the nodes that transmitted within the last ten minutes and cannot take part, by ascending index.
     pub fn list_foreign_senders(&self, now: LocalTime) -> Vec<(NodeIndex, ForeignCause)> {
         self.foreign_senders.list_causes(now)
@@ -164,16 +204,30 @@ impl Link {
 
     /// Picks up the committee and the link key of `ledger`, after a commit or the installation of a checkpoint.
     pub fn follow_ledger(&mut self, ledger: &Ledger, now: LocalTime) {
-        if ledger.committee().hash() != self.committee.hash() {
-            let key_pairs = self.committee.public_keys().iter().zip(ledger.committee().public_keys());
+        self.proven_height.take_if(|height| *height <= ledger.height());
+        if self.proven_height.is_none() {
+            self.set_committee(ledger.committee());
+        }
+        self.keys.follow_ledger(ledger, now);
+    }
+
+    /// Trusts the members of `committee`, which is proven to sign after `height`, until the ledger gets there (K8).
+    pub fn follow_committee(&mut self, height: u64, committee: &Committee, now: LocalTime) {
+        self.proven_height = Some(height);
+        self.set_committee(committee);
+        self.keys.review_setting(now);
+    }
+
+    fn set_committee(&mut self, committee: &Committee) {
+        if committee.hash() != self.committee.hash() {
+            let key_pairs = self.committee.public_keys().iter().zip(committee.public_keys());
             for (index, _) in (0..).zip(key_pairs).filter(|(_, (previous, next))| previous != next) {
                 self.keys.remove_peer(index);
             }
-            self.committee = ledger.committee().clone();
-            self.clock.set_membership(Membership::new(&self.committee));
+            self.committee = committee.clone();
+            self.clock.set_membership(Membership::new(committee));
+            self.keys.set_membership(Membership::new(committee));
         }
-
-        self.keys.follow_ledger(ledger, now);
     }
 
     /// Records a current certificate of a quorum, such as a lease, which shows that the node's grid works. Before the
@@ -214,12 +268,17 @@ impl Link {
         self.prepare_beacon(now, slot.saturating_add(SIGNING_LEAD_SLOTS), need);
         // Without the key, a node sees only the beacons of its grid, which therefore seems small.
         let is_extra_beacon = !self.keys.needs_grant() && self.clock.draw_extra_beacon(now.0);
+        if !is_extra_beacon && demand == Demand::Cleartext {
+            return SlotUse::Free;
+        }
+        let is_extra_beacon = is_extra_beacon || self.is_guest_slot(now, slot);
         if !is_extra_beacon && self.get_owner(slot) != self.index {
             return SlotUse::Foreign;
         }
         let demand = if self.is_key_missing() { Demand::Idle } else { demand };
         if !is_extra_beacon
             && is_grant_slot(slot, demand)
+            && self.proven_height.is_none()
             && let Some(grant) = self.keys.create_grant(now, &self.committee, &mut self.rng)
         {
             return SlotUse::Link(grant.encode(&self.chain_id));
@@ -247,6 +306,12 @@ impl Link {
         self.keys.get_transmit_cipher().seal_lent(start, self.tolerance_us, body)
     }
 
+    /// Returns the payload of an owner frame that anybody can read. `body` has at most
+    /// [`MAX_CLEARTEXT_BODY_BYTES`](crate::MAX_CLEARTEXT_BODY_BYTES).
+    pub fn encode_cleartext(&self, body: &[u8]) -> Vec<u8> {
+        encode_cleartext(&self.chain_id, body)
+    }
+
     /// Returns the body of an owner frame or lent frame that starts at `start`, and changes no state. Simulated faulty
     /// nodes use it to rewrite frames.
     pub fn peek_body(&self, start: GridTime, payload: &[u8]) -> Option<Vec<u8>> {
@@ -268,6 +333,7 @@ impl Link {
         match ControlFrame::decode(&self.chain_id, payload) {
             Some(ControlFrame::Beacon(frame)) => return self.handle_beacon(now, frame_start, frame, payload),
             Some(ControlFrame::KeyGrant(grant)) => return self.handle_grant(&grant),
+            Some(ControlFrame::Cleartext(body)) => return Reception::Cleartext { body },
             None => {}
         }
         let reception = self.to_grid(frame_start).and_then(|start| match self.find_starting_slot(start) {
@@ -370,6 +436,7 @@ impl Link {
 
     fn handle_beacon(&mut self, now: LocalTime, start: LocalTime, frame: BeaconFrame, payload: &[u8]) -> Reception {
         let Beacon { sender, attestation, .. } = frame.beacon;
+        self.epoch_claims.record_claim(now, attestation);
         let key_id = self
             .keys
             .iter_ciphers()
@@ -415,6 +482,8 @@ impl Link {
         // A beacon of another grid may be a recording from before the sender's last rotation.
         let is_outdated = self.keys.get_attestation(sender).is_some_and(|known| known.epoch > attestation.epoch);
         self.keys.record_request(now, sender, attestation, received.used_setting);
+        self.foreign_senders.record_beacon(sender);
+        self.epoch_claims.record_member_epoch(now, sender, attestation.epoch);
         if is_outdated && !self.clock.is_on_own_grid(&received.to_sample()) {
             return;
         }

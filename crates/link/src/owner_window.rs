@@ -10,6 +10,8 @@ pub enum Demand {
     Normal,
     /// The core keeps the window unless the link layer would starve.
     Urgent,
+    /// The core keeps the window, an own or a guest one, for a frame that needs no link key.
+    Cleartext,
 }
 
 /// How much the other nodes need this node's beacons, in ascending order.

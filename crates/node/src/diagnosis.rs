@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use slotledger_core_api::{PeerProblem, State, Status};
+use slotledger_core_api::{LocalFault, PeerProblem, State, Status};
 use slotledger_crypto::NodeIndex;
 use slotledger_http_api::{DepotCondition, DepotHealth, DownloadProgress, Membership, NodeStatus};
 use slotledger_ledger::{DepotView, Ledger, RULE_VERSION};
@@ -104,13 +104,13 @@ fn describe_condition(condition: DepotCondition) -> Option<(&'static str, &'stat
 }
 
 /// Returns `state` in words, with the depots to call. `state` is `None` while the radio does not answer.
-/// `lost_vote_height` is the height of the key's latest known vote, if the node's disk is lost.
-pub(crate) fn explain_state(state: Option<State>, status: &NodeStatus, lost_vote_height: Option<u64>) -> String {
+/// `local_cause` is the result of [`describe_local_cause`].
+pub(crate) fn explain_state(state: Option<State>, status: &NodeStatus, local_cause: Option<String>) -> String {
     let Some(state) = state else {
         return "The radio does not answer. Check medium_address and that the medium is running.".into();
     };
-    let mut sentences = vec![summarize_state(state, status)];
-    sentences.extend(lost_vote_height.map(|voted_height| describe_lost_disk(status.height, voted_height)));
+    let summary = (state != State::Stalled || local_cause.is_none()).then(|| summarize_state(state, status));
+    let mut sentences = Vec::from_iter(summary.into_iter().chain(local_cause));
     if let Some(DownloadProgress { height, received_bytes }) = status.core.download {
         sentences.push(format!("It has {} kB of the checkpoint at height {height}.", received_bytes / 1000));
     }
@@ -130,13 +130,26 @@ pub(crate) fn explain_state(state: Option<State>, status: &NodeStatus, lost_vote
     sentences.join(" ")
 }
 
-fn describe_lost_disk(height: u64, voted_height: u64) -> String {
-    let cause = "This node does not vote until the others commit its restart, because its data directory";
-    if voted_height > height + 1 {
-        format!("{cause} ends at height {height} although its key has committed height {}.", voted_height - 1)
-    } else {
-        format!("{cause} is new or does not match the vote record beside its key.")
-    }
+/// Returns why the node with `status`, whose disk has `height`, takes no part in commits.
+pub(crate) fn describe_local_cause(status: &Status, height: u64) -> Option<String> {
+    let no_vote = "This node does not vote until the others commit its restart, because its data directory";
+    Some(match status.local_fault {
+        Some(LocalFault::DiskBlocked) => {
+            "This node's disk does not complete its writes, so the node takes no part. Check or replace the disk."
+                .into()
+        }
+        Some(LocalFault::LeftOut) => "Entries wait: the other depots commit, but take none of this depot's entries. \
+                                      Check this node's transmitter and antenna."
+            .into(),
+        None if !status.is_disk_lost => return None,
+        None if status.voted_height > height + 1 => {
+            format!(
+                "{no_vote} ends at height {height} although its key has committed height {}.",
+                status.voted_height - 1
+            )
+        }
+        None => format!("{no_vote} is new or does not match the vote record beside its key."),
+    })
 }
 
 fn summarize_state(state: State, status: &NodeStatus) -> String {

@@ -5,7 +5,7 @@ use serde::de::DeserializeOwned;
 use slotledger_core_api::Status;
 use slotledger_http_api::{CoreStatus, HistoryGap, NodeStatus, RadioHealth};
 
-use crate::diagnosis::{diagnose_depots, explain_state};
+use crate::diagnosis::{describe_local_cause, diagnose_depots, explain_state};
 use crate::shared::Shared;
 
 const NO_RADIO_STATE: &str = "no_radio";
@@ -16,7 +16,7 @@ pub(crate) fn collect_status(shared: &Shared, min_height: u64) -> NodeStatus {
     let driver_status = shared.driver.get_status();
     let core_status = driver_status.as_ref().and_then(|(status, radio)| radio.is_connected.then_some(status));
     let depots = diagnose_depots(ledger, shared.config.index, core_status);
-    let lost_vote_height = core_status.filter(|status| status.is_disk_lost).map(|status| status.voted_height);
+    let local_cause = core_status.and_then(|status| describe_local_cause(status, ledger.height()));
     let (state, core, radio) = match driver_status {
         None => (None, CoreStatus::default(), RadioHealth::default()),
         Some((status, radio)) => {
@@ -62,7 +62,7 @@ pub(crate) fn collect_status(shared: &Shared, min_height: u64) -> NodeStatus {
         core,
         radio,
     };
-    NodeStatus { explanation: explain_state(state, &status, lost_vote_height), ..status }
+    NodeStatus { explanation: explain_state(state, &status, local_cause), ..status }
 }
 
 fn describe_core(status: Status) -> CoreStatus {

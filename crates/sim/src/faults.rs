@@ -12,13 +12,27 @@ use crate::Simulation;
 use crate::disk::Disk;
 use crate::queue::{Event, EventQueue};
 
+/// What a wipe or a rollback of a node's data directory does to the vote record beside its key.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum RecordFault {
+    /// The record survives.
+    #[default]
+    None,
+    /// Only the key is restored.
+    Missing,
+    /// The key's directory is restored from a backup that predates the first vote.
+    FirstBackup,
+    /// The record returns to the same moment as the data directory, as with an image of the machine.
+    Image,
+}
+
 /// The progress of one fault.
 pub struct FaultState {
     /// Empty until a `"proposer"` is resolved.
     pub nodes: Vec<NodeIndex>,
     is_active: bool,
-    /// For a rollback, the disks to restore.
-    snapshots: BTreeMap<NodeIndex, Disk>,
+    /// For a rollback, the disks to restore, each with the vote record of that moment.
+    snapshots: BTreeMap<NodeIndex, (Disk, Option<Vec<u8>>)>,
 }
 
 impl FaultState {
@@ -59,7 +73,7 @@ impl Simulation<'_> {
         let state = &mut self.faults[index];
         state.snapshots = ((0..).zip(&self.hosts))
             .filter(|(node, _)| state.nodes.is_empty() || state.nodes.contains(node))
-            .map(|(node, host)| (node, host.disk.take_snapshot()))
+            .map(|(node, host)| (node, (host.disk.take_snapshot(), host.vote_record.clone())))
             .collect();
     }
 
@@ -86,7 +100,15 @@ impl Simulation<'_> {
                 self.update_process(node);
             }
             if is_active && kind.loses_disk() {
-                self.hosts[usize::from(node)].disk = snapshots.remove(&node).unwrap_or_default();
+                let (host, (disk, old_record)) =
+                    (&mut self.hosts[usize::from(node)], snapshots.remove(&node).unwrap_or_default());
+                host.disk = disk;
+                host.vote_record = match host.record_fault {
+                    RecordFault::None => host.vote_record.take(),
+                    RecordFault::Missing => None,
+                    RecordFault::FirstBackup => Some(Vec::new()),
+                    RecordFault::Image => old_record,
+                };
             }
         }
     }
@@ -100,6 +122,11 @@ impl Simulation<'_> {
     fn list_coalitions(&self) -> BTreeMap<NodeIndex, NodeSet> {
         let nodes = self.get_active_faults().filter(|(kind, _)| kind.is_hostile()).flat_map(|(_, nodes)| nodes);
         nodes.map(|&node| (node, select_coalition(node, self.get_active_faults()))).collect()
+    }
+
+    /// Sets what the later disk faults of `node` do to its vote record.
+    pub fn set_record_fault(&mut self, node: NodeIndex, fault: RecordFault) {
+        self.hosts[usize::from(node)].record_fault = fault;
     }
 
     /// Cuts the power of `node`, and restores it at once unless a fault keeps it off.

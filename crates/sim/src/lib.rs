@@ -17,6 +17,7 @@ mod selection;
 mod simulation;
 mod world;
 
+pub use faults::RecordFault;
 pub use safety::Violation;
 pub use selection::select_hostile_nodes;
 pub use simulation::{Run, Settings, SetupError, Simulation, simulate};

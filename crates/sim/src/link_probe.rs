@@ -27,6 +27,7 @@ pub(crate) fn uses_link_key(link: &Link, link_key: &LinkKey, genesis_ledger: &Le
 pub(crate) fn get_frame_kind(link: &Link, start: LocalTime, payload: &[u8]) -> &'static str {
     match link.to_grid(start).and_then(|start| link.peek_body(start, payload)) {
         Some(body) => Frame::from_bytes(&body).map_or("empty", |frame| get_kind_name(&frame)),
+        None if payload.starts_with(&link.encode_cleartext(&[])) => "proof",
         None if payload.len() == MAX_LINK_PAYLOAD_BYTES => "beacon",
         None => "key_grant",
     }

@@ -40,12 +40,14 @@ pub struct Officers {
     /// Each change with its earliest time.
     changes: VecDeque<(i64, Change)>,
     open_operation: Option<OpenOperation>,
+    /// The greatest height that the officers have seen.
+    height: u64,
 }
 
 impl Officers {
-    /// `depot` must stay honest and keep its disk.
+    /// `depot` must stay honest. If it loses its disk, an operation may never apply.
     pub fn new(depot: NodeIndex, changes: &[(i64, Change)]) -> Self {
-        Self { depot, changes: changes.iter().copied().collect(), open_operation: None }
+        Self { depot, changes: changes.iter().copied().collect(), open_operation: None, height: 0 }
     }
 
     /// Returns the first change that has not been applied.
@@ -55,7 +57,9 @@ impl Officers {
 
     /// Makes the next requests. Call it about once a second.
     pub fn advance(&mut self, simulation: &mut Simulation) -> Result<(), AdminError> {
-        let Some(ledger) = simulation.get_ledger(self.depot).cloned() else { return Ok(()) };
+        let ledger = simulation.get_ledger(self.depot).filter(|ledger| ledger.height() >= self.height);
+        let Some(ledger) = ledger.cloned() else { return Ok(()) };
+        self.height = ledger.height();
         if let Some(applied) = self.open_operation.take_if(|open| open.nonce < ledger.get_admin_view().next_nonce) {
             self.changes.pop_front();
             if let Some((depot, secret_key)) = applied.replacement {

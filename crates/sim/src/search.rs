@@ -5,6 +5,7 @@
 //! nodes remain: every other node must catch up and commit every entry of its client. Throughout, clients repeat
 //! committed entries, up to f wall clocks are wrong, and officers rotate the link key and change the committee.
 
+mod disks;
 mod draws;
 
 use std::any::Any;
@@ -23,7 +24,8 @@ use slotledger_scenario::{
 };
 
 use crate::officers::{Change, Officers};
-use crate::{Run, Settings, SetupError, Simulation};
+use crate::{RecordFault, Run, Settings, SetupError, Simulation};
+pub use disks::Statement;
 use draws::*;
 
 /// Clients go on submitting for this long into the liveness phase.
@@ -31,13 +33,15 @@ const LIVENESS_LOAD_S: u32 = 60;
 const LIVENESS_PHASE_S: u32 = 240;
 const MAX_SAFETY_LOSS: f64 = 0.9;
 
-/// The cluster sizes of a search.
+/// The cluster sizes and faults of a search.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Size {
     /// 4 to 16 nodes, with stand-in signatures.
     Small,
     /// 150 nodes, with BLS signatures.
     Large,
+    /// 4 to 13 honest nodes, any number of which lose or roll back their disks, while the committee grows and shrinks.
+    Disks,
 }
 
 /// The run that one seed draws.
@@ -54,12 +58,21 @@ pub struct Case {
     pub officers_depot: NodeIndex,
     /// The nodes whose wall clocks are wrong, each with the error in days.
     pub clock_errors: Vec<(NodeIndex, i64)>,
+    /// By node, what a fault of its disk does to its vote record.
+    pub record_faults: Vec<RecordFault>,
+    /// What the operators of lost disks state after the last fault.
+    pub statement: Option<Statement>,
+    /// Whether the case is of [`Size::Disks`], in which the ledger may halt.
+    pub has_disk_faults_only: bool,
 }
 
 impl Case {
     /// Draws the case of `seed`.
     pub fn draw(size: Size, seed: u64) -> Self {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        if size == Size::Disks {
+            return disks::draw_case(seed, rng);
+        }
         let node_count = if size == Size::Small { rng.random_range(4..=16) } else { 150 };
         let mut scenario = Scenario {
             node_count,
@@ -118,7 +131,19 @@ impl Case {
             outside_node_count: has_outside_node.into(),
             ..Settings::default()
         };
-        Self { scenario, settings, safety_phase_loss, changes, officers_depot, clock_errors }
+        let record_faults =
+            (0..node_count).map(|_| if rng.random() { RecordFault::Image } else { RecordFault::None }).collect();
+        Self {
+            scenario,
+            settings,
+            safety_phase_loss,
+            changes,
+            officers_depot,
+            clock_errors,
+            record_faults,
+            statement: None,
+            has_disk_faults_only: false,
+        }
     }
 
     /// Plays the case. Returns its run, unless it panicked, and its failures.
@@ -136,6 +161,7 @@ impl Case {
         for &(node, error_days) in &self.clock_errors {
             simulation.set_clock_error(node, error_days);
         }
+        (0..).zip(&self.record_faults).for_each(|(node, &fault)| simulation.set_record_fault(node, fault));
         simulation.hosts.iter_mut().for_each(|host| host.notices_losses_late = simulation.world.rng.random_ratio(3, 4));
         let mut officers = Officers::new(self.officers_depot, &self.changes);
         let extra_loss = 1.0 - (1.0 - self.safety_phase_loss) / (1.0 - scenario.medium.loss);
@@ -144,13 +170,20 @@ impl Case {
             simulation.run_until(until_us);
             officers.advance(&mut simulation).expect("the drawn changes are valid");
             repeat_confirmed_row(&mut simulation);
+            if let Some(statement) = self.statement.filter(|_| until_us == disks::RESUME_US) {
+                disks::state_resume_height(&mut simulation, statement);
+            }
         }
-        check_final_state(&mut simulation, &officers);
+        let recovery_failure = self.has_disk_faults_only.then(|| disks::check_recovery(&simulation));
+        if !self.has_disk_faults_only {
+            check_final_state(&mut simulation, &officers);
+        }
         let node_summaries: Vec<_> =
             (0..scenario.node_count as NodeIndex).map(|node| describe_node(&simulation, node)).collect();
         let run = simulation.finish();
         let mut failures: Vec<_> = match &run.violation {
             Some(violation) => vec![violation.to_string()],
+            None if let Some(failure) = recovery_failure => failure.into_iter().collect(),
             None => check_liveness(scenario, &run).into_iter().chain(check_ledger(scenario, &run.record)).collect(),
         };
         if let Some(first_failure) = failures.first_mut() {

@@ -19,6 +19,11 @@ fn small_clusters_survive_random_faults() {
 }
 
 #[test]
+fn no_number_of_lost_or_old_disks_forks_the_ledger() {
+    check_seeds(Size::Disks, 0..60);
+}
+
+#[test]
 fn large_cluster_survives_random_faults() {
     check_seeds(Size::Large, [0]);
 }

@@ -32,9 +32,7 @@ impl Node {
     /// Derives the key that this node shares with `peer` within `timeout_us`, unless it is known or on its way.
     pub(super) fn request_pair_key(&mut self, peer: NodeIndex, timeout_us: i64) {
         let is_needed = self.prepared.pair_keys.get(&peer).is_none_or(|key| key.is_none() && timeout_us == 0);
-        if let Some(&public_key) =
-            self.chain.ledger().committee().public_keys().get(usize::from(peer)).filter(|_| is_needed)
-        {
+        if let Some(&public_key) = self.link.committee().public_keys().get(usize::from(peer)).filter(|_| is_needed) {
             self.prepared.pair_keys.insert(peer, None);
             let signer = self.signer.clone();
             self.outbox.request_job(self.now + timeout_us, move || {
@@ -124,8 +122,8 @@ impl Node {
         parent_hash: Option<Digest>,
         rows: Vec<u8>,
     ) -> impl FnOnce() -> Vec<u8> + use<> {
-        let ledger = self.chain.ledger();
-        let (chain_id, leader_key) = (ledger.chain_id(), ledger.committee().public_keys()[usize::from(leader)]);
+        let (chain_id, leader_key) =
+            (self.chain.ledger().chain_id(), self.link.committee().public_keys()[usize::from(leader)]);
         let (signer, pair_key) = (self.signer.clone(), self.prepared.pair_keys.get(&leader).copied().flatten());
         move || {
             let signature = is_signed

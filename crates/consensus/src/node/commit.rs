@@ -22,6 +22,9 @@ impl Node {
         let was_recovered = self.mempool.is_recovered();
         let (resolution, is_disk_confirmed) =
             self.mempool.resolve_block(&candidate.block, self.outbox.get_next_write_id());
+        if !resolution.own_entries.is_empty() {
+            self.health.service_time = self.now;
+        }
         let block = self.chain.commit(candidate, certificate);
         let commit = Box::new(Commit::new(block, *candidate.parent.header(), &candidate.execution, resolution));
         let is_committee_changed = commit.header.next_committee_hash != commit.parent_header.next_committee_hash;

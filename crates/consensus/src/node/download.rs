@@ -13,6 +13,8 @@ use crate::wire::{CheckpointSegment, Position, Segment, decode};
 impl Node {
     /// A forged segment discards the incomplete unit before it, so only those count that the plan announces.
     pub(super) fn handle_checkpoint_segment(&mut self, segment: CheckpointSegment) {
+        // No commit may follow, and a segment that has no effect now has the same bytes when it is repeated.
+        self.dissemination.discard_segments();
         let position = Position::Checkpoint(segment.height, segment.index);
         let is_served = |duty| matches!(duty, Duty::Serve(served, _) if served == position);
         let is_announced = self.schedule().is_some_and(|schedule| !schedule.get_senders(is_served).is_empty());

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use slotledger_core_api::{Event, Job, Output, Write, WriteId};
 use slotledger_crypto::{Aggregate, NodeIndex, Signature};
+use slotledger_ledger::{Certificate, CommitteeChain};
 use slotledger_link::{GridTime, LocalTime};
 use slotledger_state_sync::{Downloader, SegmentOutcome};
 
@@ -12,6 +13,7 @@ use super::batches::BatchKey;
 
 use crate::ballot::{Ballot, ProposalError};
 use crate::batch::{OfferedBatch, PairKey};
+use crate::chain::Candidate;
 use crate::divergence::Mismatch;
 use crate::erasure::Encoder;
 use crate::segment::VerifiedSegment;
@@ -30,6 +32,9 @@ pub enum Computed {
     /// The votes of the plan with this start.
     Sum(GridTime, Summation),
     Segment(Box<VerifiedSegment>),
+    CommitteeChain(Option<Box<CommitteeChain>>),
+    /// A block with its certificate.
+    Commit(Option<(Arc<Candidate>, Certificate)>),
     Download(Box<Downloader>, Box<SegmentOutcome>),
     /// A member that has signed another result for the mismatch.
     OtherResult(Option<(Mismatch, NodeIndex)>),

@@ -16,7 +16,13 @@ impl Node {
             Some(Frame::Bulletin(report, _)) if report.has_complaint || report.progress.is_lagging() => Demand::Urgent,
             _ => Demand::Normal,
         };
+        let may_transmit = frame.is_some() || self.link.is_guest_slot(self.now, slot);
+        let proof_body = may_transmit.then(|| self.build_proof_body(slot, demand)).flatten();
+        let demand = if proof_body.is_some() { Demand::Cleartext } else { demand };
         match (self.link.poll_slot(self.now, slot, demand), frame) {
+            (SlotUse::Free, _) if let Some(body) = proof_body => {
+                self.transmit_payload(start, self.link.encode_cleartext(&body))
+            }
             (SlotUse::Link(payload), _) => self.transmit_payload(start, payload),
             (SlotUse::Free, Some(frame)) => {
                 self.transmit_payload(start, self.link.seal_owner(slot, &frame.to_bytes()));

@@ -65,3 +65,22 @@ fn a_node_asks_for_a_block_whose_hash_prefix_equals_that_of_its_own() {
     script.serve_tip(&finalized, attestation);
     assert_eq!(script.poll_proposal(id), Ok(()));
 }
+
+#[test]
+fn an_offer_that_came_without_its_plan_counts_when_it_is_repeated() {
+    let mut script = Script::new();
+    let [block, _] = Script::create_siblings(&script.get_ledger());
+    let votes = Votes(script.sign_aggregate(&PEERS, &Script::get_commit_message(&block)));
+    let served = ServedBlock { rows: script.create_body(&block).rows, round: 1, child_hash: None, votes };
+    let blocks = encode(&Segment::Chain { base_height: 1, blocks: vec![served.into()], tip: None });
+    let offer = encode(&Segment::Checkpoint(CheckpointSegment { height: 1, index: 0, blocks, bytes: Vec::new() }));
+    script.ensure_lease();
+    script.send_plan(Plan::default(), LEADER);
+    script.send_object(ObjectKind::Segment, &offer);
+    assert_eq!(script.get_ledger().height(), 1);
+    let serve =
+        Section::Serve { position: Position::Checkpoint(1, 0), block_count: 1, senders: vec![LEADER], symbol_count: 4 };
+    script.send_plan(Plan { sections: vec![serve], ..Plan::default() }, LEADER);
+    script.send_object(ObjectKind::Segment, &offer);
+    assert_eq!(script.get_ledger().height(), 2);
+}

@@ -95,6 +95,11 @@ impl CommitteeChain {
         self.height
     }
 
+    /// Returns the committee after the last change.
+    pub fn committee(&self) -> &Committee {
+        &self.committee
+    }
+
     /// Returns the changes by ascending height.
     pub fn changes(&self) -> &[CommitteeChange] {
         &self.changes

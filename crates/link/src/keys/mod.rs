@@ -102,6 +102,12 @@ impl LinkKeys {
         self.fallback_ring_size.unwrap_or(self.setting().ring_size)
     }
 
+    /// Returns whether a recent member uses the node's ring.
+    pub fn is_ring_in_use(&self, now: LocalTime) -> bool {
+        let mut usages = self.membership.members.iter().filter_map(|member| self.peers.get_peer(member).usage);
+        usages.any(|(setting, time)| setting.ring_size == self.ring_size() && now - time < self.membership.recent_us)
+    }
+
     pub fn is_contested(&self) -> bool {
         self.election.is_contested
     }
@@ -129,8 +135,15 @@ impl LinkKeys {
             .expect("the keyring holds the attested key")
     }
 
+    pub fn set_membership(&mut self, membership: Membership) {
+        self.membership = membership;
+    }
+
+    pub fn review_setting(&mut self, now: LocalTime) {
+        self.run_election(now, self.setting());
+    }
+
     pub fn follow_ledger(&mut self, ledger: &Ledger, now: LocalTime) {
-        self.membership = Membership::new(ledger.committee());
         self.keyring.retain_key(self.setting().key_id);
         let Attestation { epoch, setting } = self.attestation;
         let (epoch, key_id) = self.keyring.open_envelope(ledger, epoch).unwrap_or((epoch, setting.key_id));
@@ -138,7 +151,10 @@ impl LinkKeys {
             Attestation { epoch, setting: Setting { key_id, ring_size: ledger.committee().node_count() as u16 } };
 
         if self.attestation.setting != setting {
-            let switch_time = now + SWITCH_DELAY_US;
+            // A further rotation must not prolong the use of a revoked key.
+            let open_transition =
+                self.transition.filter(|transition| !transition.has_switched && transition.previous != setting);
+            let switch_time = open_transition.map_or(now + SWITCH_DELAY_US, |transition| transition.switch_time);
             self.transition = Some(Transition { previous: self.setting(), switch_time, has_switched: false });
             self.run_election(now, self.setting());
         }
@@ -150,10 +166,15 @@ impl LinkKeys {
         {
             transition.has_switched = true;
             self.run_election(now, self.attestation.setting);
-        } else if now >= self.next_election_time && !(self.election.is_unanimous && self.transition.is_none()) {
+        } else if now >= self.next_election_time && !self.is_settled() {
             self.transition.take_if(|transition| now - transition.switch_time >= SWITCH_DELAY_US);
             self.run_election(now, self.setting());
         }
+    }
+
+    /// Returns whether time alone cannot change the setting or the ring.
+    fn is_settled(&self) -> bool {
+        self.election.is_unanimous && self.transition.is_none() && self.lag_start.is_none()
     }
 
     /// Returns the ciphers under which lent frames are accepted. Each further one adds to the rate of forgeries.

@@ -71,6 +71,11 @@ fn beacon_of_radio_format_1_names_its_sender() {
     }
     let senders = network.get_node(0).link.list_foreign_senders(network.get_local_time(0));
     assert_eq!(senders, [(3, ForeignCause::RadioFormat(1))]);
+
+    // The depot has been upgraded, and sends only beacons so far.
+    let payload = network.get_node(3).link.seal_beacon(slot + 1);
+    open_frame(&mut network, GridTime::of_slot(slot + 1), &payload);
+    assert_eq!(network.get_node(0).link.list_foreign_senders(network.get_local_time(0)), []);
 }
 
 /// A node that has just booted joins the grid of any member's beacon, and times before slot 0 have no slot number.

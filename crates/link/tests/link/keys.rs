@@ -221,3 +221,35 @@ fn random_rotations_restarts_wipes_and_partitions_end_under_the_last_key() {
         assert_eq!(network.get_node(1).opened_count, opened_count, "seed {seed}: the evicted node read a frame");
     }
 }
+
+#[test]
+fn node_that_is_cut_off_just_after_a_new_depot_returns_to_the_new_ring() {
+    for seed in list_seeds(5) {
+        let mut network = start_network(4, seed);
+        network.run_for(20 * SECOND_US);
+        let index = network.history.add_depot();
+        network.channel.set_partitions(&[vec![0]]);
+        (0..4).for_each(|index| network.commit_history(index));
+        network.run_for(20 * SECOND_US);
+        network.channel.set_partitions(&[]);
+        network.start_node(index, 1, 1);
+        wait_until_caught_up(&mut network, 30);
+        network.history.rotate_key();
+        network.commit_history(1);
+        wait_until_caught_up(&mut network, 30);
+        assert_eq!(network.get_node(0).link.ring_size(), 5, "seed {seed}");
+    }
+}
+
+#[test]
+fn quick_rotations_do_not_prolong_the_use_of_a_revoked_key() {
+    let mut network = start_network(5, 0);
+    network.history.remove_depot(4);
+    let opened_counts = Vec::from_iter((0..8).map(|_| {
+        (0..4).for_each(|index| network.commit_history(index));
+        network.run_for(3 * SECOND_US);
+        network.history.rotate_key();
+        network.get_node(4).opened_count
+    }));
+    assert_eq!(opened_counts[1], opened_counts[7], "{opened_counts:?}");
+}

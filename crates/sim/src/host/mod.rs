@@ -19,6 +19,7 @@ use slotledger_scenario::{DepotClient, Reply, to_seconds};
 use tracing::span::EnteredSpan;
 
 use crate::disk::{Disk, WriteBuffer};
+use crate::faults::RecordFault;
 use crate::link_probe::{get_frame_kind, uses_link_key};
 use crate::queue::Event;
 use crate::world::World;
@@ -60,8 +61,9 @@ pub struct Host {
     index: NodeIndex,
     pub secret_key: SecretKey,
     pub disk: Disk,
-    /// The record beside the secret key, which a fault of the data directory does not affect.
+    /// The record beside the secret key.
     pub vote_record: Option<Vec<u8>>,
+    pub record_fault: RecordFault,
     pub client: DepotClient,
     /// The time of the queued submit event.
     armed_submit_us: Option<i64>,
@@ -87,6 +89,7 @@ impl Host {
             secret_key,
             disk: Disk::create_founding(),
             vote_record: Some(Vec::new()),
+            record_fault: RecordFault::None,
             client,
             armed_submit_us: None,
             unanswered_row: None,

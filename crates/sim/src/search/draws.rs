@@ -117,7 +117,7 @@ fn draw_kind(at_us: i64, all_nodes: &[NodeIndex], rng: &mut impl Rng) -> FaultKi
 }
 
 /// Returns all of `nodes` a quarter of the time, and otherwise a non-empty subset of uniform size.
-fn draw_subset(nodes: &[NodeIndex], rng: &mut impl Rng) -> Vec<NodeIndex> {
+pub fn draw_subset(nodes: &[NodeIndex], rng: &mut impl Rng) -> Vec<NodeIndex> {
     let count = if rng.random_ratio(1, 4) { nodes.len() } else { rng.random_range(1..=nodes.len()) };
     let mut subset: Vec<_> = nodes.choose_multiple(rng, count).copied().collect();
     subset.sort_unstable();

@@ -1,0 +1,120 @@
+//! The proofs that reach a laggard without the link key, and the requests for them (rules K8 and K9).
+//!
+//! A node trusts only the keys of its own committee. Once those are out of use, it can verify no beacon, key grant or
+//! plan, and so cannot get the blocks that would tell it the present keys.
+
+use rand::Rng;
+use serde::{Deserialize, Serialize};
+use slotledger_crypto::{NodeIndex, NodeSet};
+use slotledger_ledger::{Certificate, CommitteeChain, CommitteeChange, Ledger};
+use slotledger_link::{GridTime, MAX_CLEARTEXT_BODY_BYTES};
+
+use crate::chain::Chain;
+use crate::dissemination::Dissemination;
+use crate::erasure::{Encoder, get_repair_index};
+use crate::timing::Slot;
+use crate::wire::{Frame, ObjectKind, SYMBOL_HEADER_BYTES, decode, encode};
+
+/// Owners serve each proof for this long, in which it decodes at 30% loss even if a third of them are silent.
+const SLOTS_PER_PROOF: Slot = 60;
+/// One request yields this many proofs. They last longer than a laggard waits for its next request.
+const PROOFS_PER_REQUEST: Slot = 16;
+/// The variant and the length of [`ProofFrame::Symbol`].
+const FRAME_HEADER_BYTES: usize = 2;
+
+/// The body of a cleartext frame.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum ProofFrame {
+    /// The sender knows the committee after this height.
+    Request(NodeIndex, u64),
+    /// An encoded [`Frame::Symbol`] of a [`Proof`].
+    Symbol(Vec<u8>),
+}
+
+/// What a laggard lacks next.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Proof {
+    /// A change of the committee.
+    Change(Box<CommitteeChange>),
+    /// The certificate of the block at this height, which the laggard probably holds.
+    Commit(u64, Certificate),
+}
+
+#[derive(Clone, Copy)]
+struct Request {
+    sender: NodeIndex,
+    /// Since when the requests of `sender` are served.
+    turn_slot: Slot,
+    slot: Slot,
+    height: u64,
+}
+
+/// Chooses the proof that the owners transmit.
+#[derive(Default)]
+pub struct ProofServer {
+    request: Option<Request>,
+}
+
+impl ProofServer {
+    /// Serves `sender` from `slot` on, unless another node has not had one proof yet.
+    pub fn record_request(&mut self, sender: NodeIndex, height: u64, slot: Slot) {
+        let turn_slot = match self.request {
+            Some(request) if request.sender == sender => request.turn_slot,
+            Some(request) if slot.wrapping_sub(request.turn_slot) < SLOTS_PER_PROOF => return,
+            _ => slot,
+        };
+        self.request = Some(Request { sender, turn_slot, slot, height });
+    }
+
+    /// Returns the frame for the owner window of `slot`, if a proof is due.
+    pub fn build_frame(&self, chain: &Chain, slot: Slot) -> Option<ProofFrame> {
+        let request = self.request?;
+        let proof_index =
+            Some(slot.checked_sub(request.slot)? / SLOTS_PER_PROOF).filter(|&n| n < PROOFS_PER_REQUEST)?;
+        let proof = if chain.height().checked_sub(request.height)? == 1 {
+            Proof::Commit(chain.height(), chain.get_block(chain.height())?.certificate)
+        } else {
+            let get_next = |change: &CommitteeChange| chain.store().get_committee_change(change.proof.header.height);
+            let mut changes = std::iter::successors(chain.store().get_committee_change(request.height), get_next);
+            Proof::Change(changes.nth(proof_index as usize)?.into())
+        };
+        let symbol_bytes = MAX_CLEARTEXT_BODY_BYTES - FRAME_HEADER_BYTES - SYMBOL_HEADER_BYTES;
+        let encoder = Encoder::new(ObjectKind::Segment, &encode(&proof), symbol_bytes)?;
+        let symbol = encoder.encode_symbol(get_repair_index(GridTime::of_slot(slot)));
+        Some(ProofFrame::Symbol(Frame::Symbol(symbol).to_bytes()))
+    }
+}
+
+/// The changes of the committee that a laggard has verified beyond its ledger.
+#[derive(Default)]
+pub struct ProofReceiver {
+    /// Anybody can send these symbols, so they are kept apart from those under the link key.
+    dissemination: Dissemination,
+    committee_chain: Option<CommitteeChain>,
+    pub is_verifying: bool,
+}
+
+impl ProofReceiver {
+    /// Returns the proof that the encoded symbol completes.
+    pub fn handle_symbol(&mut self, bytes: &[u8], rng: &mut impl Rng) -> Option<Proof> {
+        let Ok(Frame::Symbol(symbol)) = Frame::from_bytes(bytes) else { return None };
+        let object = self.dissemination.handle_symbol(None, symbol, &NodeSet::new(), rng).object?;
+        self.dissemination.discard_segments();
+        decode(object.object()).ok()
+    }
+
+    /// Returns the height of the last verified change, or 0.
+    pub fn get_proven_height(&self) -> u64 {
+        self.committee_chain.as_ref().map_or(0, CommitteeChain::height)
+    }
+
+    /// Returns the chain that the next change must extend.
+    pub fn get_committee_chain(&self, ledger: &Ledger) -> CommitteeChain {
+        let chain = self.committee_chain.as_ref().filter(|chain| chain.height() > ledger.height());
+        chain.cloned().unwrap_or_else(|| CommitteeChain::new(ledger))
+    }
+
+    pub fn set_committee_chain(&mut self, chain: CommitteeChain) {
+        self.committee_chain = Some(chain);
+    }
+}

@@ -1,0 +1,86 @@
+//! Asks for, serves and verifies the cleartext proofs of later blocks (rules K8 and K9).
+
+use slotledger_ledger::{Certificate, CertifiedBlock, CommitteeChain, CommitteeChange};
+use slotledger_link::Demand;
+
+use super::Node;
+use super::outbox::Computed;
+use crate::change_proofs::{Proof, ProofFrame};
+use crate::timing::{SLOT_US, Slot};
+use crate::wire::{decode, encode};
+
+impl Node {
+    /// Returns the height after which this node knows the committee.
+    pub(super) fn get_proven_height(&self) -> u64 {
+        self.chain.height().max(self.proof_receiver.get_proven_height())
+    }
+
+    /// Returns whether a beacon has recently claimed a rotation that this node can neither prove nor fetch.
+    fn needs_proofs(&self) -> bool {
+        let progress_time = self.health.quorum_time.max(self.health.commit_time);
+        self.link.get_claimed_epoch(self.now) > self.get_proven_height()
+            && self.count_slots_since(progress_time) > self.timing.get_appeal_slots() / 2
+            && self.state_sync.get_request(self.now).is_none()
+    }
+
+    /// Returns the cleartext body for this node's owner window in `slot`, in place of a frame with `demand`. Beacons and
+    /// key grants keep the first two of every four slots.
+    pub(super) fn build_proof_body(&self, slot: Slot, demand: Demand) -> Option<Vec<u8>> {
+        let may_serve = if demand == Demand::Urgent { slot % 8 == 3 } else { slot % 4 >= 2 };
+        let request = ProofFrame::Request(self.signer.index, self.get_proven_height());
+        let symbol = may_serve.then(|| self.proof_server.build_frame(&self.chain, slot)).flatten();
+        symbol.or((slot % 4 == 3 && self.needs_proofs()).then_some(request)).map(|frame| encode(&frame))
+    }
+
+    /// Handles the `body` of a cleartext frame, which anybody may have sent.
+    pub(super) fn handle_proof_frame(&mut self, body: &[u8]) {
+        let Ok(frame) = decode(body) else { return };
+        match frame {
+            ProofFrame::Request(sender, height) if self.link.has_lagging_beacon(self.now, sender) => {
+                self.proof_server.record_request(sender, height, self.get_slot());
+            }
+            ProofFrame::Symbol(bytes)
+                if self.link.get_claimed_epoch(self.now) > self.chain.height() && !self.proof_receiver.is_verifying =>
+            {
+                match self.proof_receiver.handle_symbol(&bytes, &mut self.rng) {
+                    Some(Proof::Change(change)) => self.request_change_check(*change),
+                    Some(Proof::Commit(height, certificate)) => self.request_commit_check(height, certificate),
+                    None => {}
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn request_change_check(&mut self, change: CommitteeChange) {
+        let (mut chain, signer) = (self.proof_receiver.get_committee_chain(self.chain.ledger()), self.signer.clone());
+        self.proof_receiver.is_verifying = true;
+        self.outbox.request_job(self.now + SLOT_US, move || {
+            Computed::CommitteeChain(chain.append_change(&signer.scheme, change).is_ok().then(|| chain.into()))
+        });
+    }
+
+    pub(super) fn apply_committee_chain(&mut self, chain: Option<Box<CommitteeChain>>) {
+        self.proof_receiver.is_verifying = false;
+        if let Some(chain) = chain.filter(|chain| chain.height() > self.get_proven_height()) {
+            tracing::info!(height = chain.height(), "verified a later committee");
+            self.link.follow_committee(chain.height(), chain.committee(), self.now);
+            self.prepared.pair_keys.clear();
+            self.proof_receiver.set_committee_chain(*chain);
+        }
+    }
+
+    fn request_commit_check(&mut self, height: u64, certificate: Certificate) {
+        let tip = self.chain.view().tip().filter(|tip| tip.candidate.block.height == height);
+        let Some(candidate) = tip.map(|tip| tip.candidate.clone()) else { return };
+        let signer = self.signer.clone();
+        self.proof_receiver.is_verifying = true;
+        self.outbox.request_job(self.now + SLOT_US, move || {
+            let (block_hash, state_root) = (candidate.hash(), candidate.ledger.state_root());
+            let certified = CertifiedBlock { block: candidate.block.clone(), block_hash, state_root, certificate };
+            let (committee, chain_id) = (candidate.parent.committee(), candidate.parent.chain_id());
+            let is_valid = certified.verify_certificate(&signer.scheme, committee, &chain_id).is_ok();
+            Computed::Commit(is_valid.then_some((candidate, certificate)))
+        });
+    }
+}

@@ -1,0 +1,121 @@
+//! Members that return after changes of the committee, and the state that a node reports meanwhile.
+
+#[allow(dead_code, reason = "these tests need other settings than `play_checked` has")]
+mod common;
+
+use common::{create_fault, create_scenario, create_settings};
+use slotledger_core_api::{LocalFault, State};
+use slotledger_scenario::*;
+use slotledger_sim::officers::{Change, Officers};
+use slotledger_sim::{RecordFault, Settings, Simulation};
+
+/// Returns a scenario in which only depot 0 submits entries, one every 2 s.
+fn create_quiet_scenario(node_count: usize, duration_s: i64, faults: Vec<Fault>) -> Scenario {
+    let mut scenario = Scenario { node_count, duration_us: duration_s * SECOND_US, ..create_scenario(faults) };
+    let row = scenario.workload.iter().find(|row| row.counterparty.is_none()).unwrap().clone();
+    let create_row = |time_s| WorkloadRow { time_us: time_s * SECOND_US, depot: 0, ..row.clone() };
+    scenario.workload = (20..duration_s).step_by(2).map(create_row).collect();
+    scenario
+}
+
+/// Makes `changes` at depot 0, from 20 s on and `interval_s` apart, and then plays up to `until_s`.
+fn play_changes(simulation: &mut Simulation, changes: &[Change], interval_s: i64, until_s: i64) {
+    let times_us = (0..).map(|index| (20 + index * interval_s) * SECOND_US);
+    let mut officers = Officers::new(0, &Vec::from_iter(times_us.zip(changes.iter().copied())));
+    for time_s in 1..=until_s {
+        simulation.run_until(time_s * SECOND_US);
+        officers.advance(simulation).unwrap();
+    }
+    assert_eq!(officers.get_open_change(), None);
+}
+
+fn start_simulation(scenario: &Scenario, outside_node_count: usize, seed: u64) -> Simulation<'_> {
+    Simulation::new(scenario, &Settings { has_officer: true, outside_node_count, ..create_settings(seed) }).unwrap()
+}
+
+#[track_caller]
+fn assert_recovered(simulation: Simulation, nodes: &[NodeIndex], seed: u64) {
+    let statuses = Vec::from_iter(nodes.iter().map(|&node| (node, simulation.get_status(node).unwrap())));
+    assert_eq!(simulation.finish().violation, None, "seed {seed}");
+    for (node, (status, height)) in statuses {
+        assert!(status.is_recovered, "seed {seed}: node {node} is {:?} at height {height}", status.state);
+    }
+}
+
+#[test]
+fn wiped_member_catches_up_after_all_other_keys_were_replaced() {
+    let scenario = create_quiet_scenario(4, 400, vec![create_fault(FaultKind::Wipe, &[3], 200, 210)]);
+    for seed in 0..5 {
+        let mut simulation = start_simulation(&scenario, 0, seed);
+        play_changes(&mut simulation, &[1, 2, 0].map(Change::ReplaceKey), 50, 400);
+        assert_recovered(simulation, &[3], seed);
+    }
+}
+
+#[test]
+fn wiped_added_depot_catches_up_although_it_knows_only_one_key_and_owns_no_slot() {
+    let scenario = create_quiet_scenario(5, 500, vec![create_fault(FaultKind::Wipe, &[4], 250, 260)]);
+    let changes = [Change::AddDepot, Change::ReplaceKey(1), Change::ReplaceKey(2), Change::ReplaceKey(3)];
+    for seed in 0..5 {
+        let mut simulation = start_simulation(&scenario, 1, seed);
+        play_changes(&mut simulation, &changes, 50, 500);
+        assert_recovered(simulation, &[4], seed);
+    }
+}
+
+#[test]
+fn returning_member_does_not_follow_suspended_nodes() {
+    let faults = vec![create_fault(FaultKind::Crash, &[6], 15, 200), create_fault(FaultKind::Crash, &[1], 200, 999)];
+    let scenario = create_quiet_scenario(7, 400, faults);
+    let changes = [Change::RotateLinkKey, Change::Suspend(3), Change::Suspend(4), Change::Suspend(5)];
+    for seed in 0..5 {
+        let mut simulation = start_simulation(&scenario, 0, seed);
+        play_changes(&mut simulation, &changes, 40, 400);
+        assert_recovered(simulation, &[6], seed);
+    }
+}
+
+#[test]
+fn old_images_of_the_founders_catch_up_with_a_grown_committee_that_they_hear() {
+    let rollback = FaultKind::Rollback { snapshot_at_us: 18 * SECOND_US };
+    let scenario = create_quiet_scenario(10, 500, vec![create_fault(rollback, &[1, 2, 3], 250, 255)]);
+    for seed in 0..10 {
+        let mut simulation = start_simulation(&scenario, 6, seed);
+        (1..4).for_each(|node| simulation.set_record_fault(node, RecordFault::Image));
+        play_changes(&mut simulation, &[Change::AddDepot; 6], 25, 500);
+        assert_recovered(simulation, &[1, 2, 3], seed);
+    }
+}
+
+#[test]
+fn node_whose_frames_reach_nobody_is_not_ready() {
+    let silence = create_fault(FaultKind::Byzantine(Strategy::Silent), &[0], 40, 140);
+    let scenario = create_quiet_scenario(4, 240, vec![silence]);
+    let mut simulation = start_simulation(&scenario, 0, 1);
+    for (time_s, expected) in
+        [(39, (State::Ready, None)), (139, (State::Stalled, Some(LocalFault::LeftOut))), (200, (State::Ready, None))]
+    {
+        simulation.run_until(time_s * SECOND_US);
+        let (status, _) = simulation.get_status(0).unwrap();
+        assert_eq!((status.state, status.local_fault), expected, "at {time_s} s");
+    }
+}
+
+#[test]
+fn new_grid_does_not_make_a_node_without_a_quorum_ready() {
+    // Nodes 1 and 2 found a later grid while they are cut off, and node 0 then moves to it.
+    let faults = vec![
+        create_fault(FaultKind::Crash, &[3, 4, 5, 6], 40, 999),
+        create_fault(FaultKind::Crash, &[1, 2], 80, 81),
+        create_fault(FaultKind::Partition, &[1, 2], 80, 120),
+    ];
+    let scenario = create_quiet_scenario(7, 300, faults);
+    let mut simulation = start_simulation(&scenario, 0, 1);
+    let slots = Vec::from_iter((80..300).map(|time_s| {
+        simulation.run_until(time_s * SECOND_US);
+        let (status, _) = simulation.get_status(0).unwrap();
+        assert_ne!(status.state, State::Ready, "at {time_s} s");
+        status.slot.unwrap().0
+    }));
+    assert!(slots.windows(2).any(|pair| pair[1] > pair[0] + 1000), "node 0 has kept its grid");
+}

@@ -1,0 +1,14 @@
+# `ready` while nothing of the depot could commit
+
+Models that acted as testers found three ways, on unchanged processes.
+
+| Trigger | Cause | Fix |
+|---|---|---|
+| A dead transmitter | The state followed only the certificates of others. | `stalled` once entries have waited for 45 s while the ledger ran and took none of this depot's |
+| A sync that never returns | The state followed the core, which advances in memory. | After 20 s without a completed write: `stalled`, refusals, and no frames, so that the others name the depot |
+| A new slot grid without a quorum | Joining a grid counted as a certificate, for 19 s. | A recovered node counts from its last real certificate. |
+
+A certificate holds only a quorum's votes, so the absence of a node's vote shows nothing. A dead transmitter therefore shows only once
+the depot has an entry.
+
+Tests: `crates/sim/tests/rejoin.rs`, `crates/consensus/tests/safety/diagnosis.rs`.
