@@ -65,3 +65,12 @@ fn officers_are_warned_and_can_move_a_suspended_depots_stock() {
     assert_eq!([0, 5].map(|depot| cluster.get_stock(0, depot, "rice", height)), [200_000, 0]);
     assert_eq!(cluster.apply_and_read("resume", "resume-depots 5", "/v1/committee")["nodes"][5]["is_member"], true);
 }
+
+#[test]
+fn depots_are_resumed_together_only_if_the_other_members_make_the_new_quorum() {
+    let cluster = TestCluster::start(7);
+    cluster.apply_operation("suspend", "suspend-depots 4 5 6");
+    let output = cluster.run_command_line(0, "admin propose resume-depots 4 5 6 --output all.json");
+    expect_failure(output, "raises the quorum to 5");
+    assert_eq!(cluster.apply_and_read("resume", "resume-depots 5", "/v1/committee")["nodes"][5]["is_member"], true);
+}

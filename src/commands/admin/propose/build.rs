@@ -8,7 +8,7 @@ use slotledger_ceremony::files::{Access, create_file, format_json, read_json};
 use slotledger_ceremony::{SealedLinkKey, compute_fingerprint};
 use slotledger_client::{Client, encode_path_segment};
 use slotledger_crypto::{LinkKey, NodeIndex, SecretKey};
-use slotledger_http_api::Signers;
+use slotledger_http_api::{DepotCondition, Signers};
 use slotledger_ledger::{
     AdminError, AdminView, Card, CardStatus, Catalog, Committee, CurrentSettings, DepotWeight, FIRST_RULE_VERSION,
     HouseholdView, LinkKeyRotation, Operation, ProvenKey, Quantity, UPDATE_RULE_VERSION, Update,
@@ -106,7 +106,9 @@ pub fn build_operation(change: Change, client: &Client, is_scheduled: bool) -> a
         }
         Change::ResumeDepots { depots, link_keys_path } => {
             let depots = find_depots(&depots)?.into_iter().map(find_suspension).collect::<Result<Vec<_>, _>>()?;
-            let rotation = rotate_link_key(client, committee.resume_depots(&depots)?, link_keys_path.as_deref())?;
+            let next_committee = committee.resume_depots(&depots)?;
+            check_resumption(client, depots.len(), next_committee.quorum())?;
+            let rotation = rotate_link_key(client, next_committee, link_keys_path.as_deref())?;
             Operation::ResumeDepots { depots, rotation }
         }
         Change::MoveStock { from, to } => {
@@ -239,6 +241,19 @@ fn read_item_change(path: &Path, catalog: &Catalog) -> anyhow::Result<Operation>
         serde_json::from_value(fields.into()).map(Operation::SetItem)
     };
     operation.with_context(|| format!("{} is not an item", path.display()))
+}
+
+/// A suspended node cannot catch up beforehand, so the present members must make the new `quorum` alone. One depot is
+/// always allowed, since there is no smaller step.
+fn check_resumption(client: &Client, depot_count: usize, quorum: usize) -> anyhow::Result<()> {
+    let depots = client.get_status()?.depots;
+    let working_count = depots.iter().filter(|health| health.condition == DepotCondition::Ok).count();
+    ensure!(
+        depot_count == 1 || working_count >= quorum,
+        "resuming {depot_count} depots raises the quorum to {quorum}, but only {working_count} members take part, so \
+         nothing would commit until the resumed nodes have caught up; resume fewer at a time, and wait until they are ready"
+    );
+    Ok(())
 }
 
 /// Seals a new random link key to `committee`. The key itself is never written.
