@@ -26,7 +26,8 @@ The evidence now lives outside the data directory (rules V6 and R3).
   the node first catches up to the recorded height, and the recorded votes bind it there. With an earlier record, none, or no voting
   state, the disk is lost, and the node votes only after its boot entry has committed.
 - **The founding marker** covers a backup of the key's directory from before the first vote. Only a key's first `genesis join`
-  writes it, which the record of `keygen` shows. It is in the data directory, so it is lost with the votes.
+  writes it, which the record of `keygen` shows. A later tester restored a backup from between those two commands and forked again, so
+  the record names its own inode and creation time, and a copy gets no marker. The marker is in the data directory, so it is lost with the votes.
 - **`resume_height`** holds neither below that height nor below the recorded vote, and the recorded lock binds the node again. A
   height that is too low therefore stalls the ledger instead of forking it, wherever the records have survived.
 - **An image of the whole machine** has a matching record. Such a node withholds its early vote for 120 s if any beacon claims a later
@@ -55,7 +56,10 @@ Likewise, let more than f nodes lose both their data directory and their record.
 off, the others see the same as if that block had never committed. Waiting for every depot would let one destroyed depot halt the
 ledger for good. So an operator states the height, and a false statement can fork.
 
-Both need the vote record to be lost or rolled back. Keeping the key's directory on another device than the data directory makes
+One more case is accepted for the sake of liveness: a backup of the record beside an even older copy of the data directory looks like
+a current record beside an old copy. It forks only if a quorum of such nodes also has the blocks up to the recorded height, and hears of none after it.
+
+All three need the vote record to be lost or rolled back. Keeping the key's directory on another device than the data directory makes
 that independent of a disk fault.
 
 ## Tests

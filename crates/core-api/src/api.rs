@@ -286,7 +286,7 @@ pub enum SubmitError {
 #[derive(Debug, thiserror::Error)]
 pub enum SetupError {
     /// The disk lacks the committed block at this height, which is after the last checkpoint.
-    #[error("block {0} is missing from the data directory; restore the directory from an archive, or empty it")]
+    #[error("block {0} is missing from the data directory; run `slotledger restore` with a recent archive")]
     MissingRecentBlock(u64),
     /// The voting state is from a later release.
     #[error("the stored voting state has format version {0}, which this release cannot read")]
@@ -295,7 +295,10 @@ pub enum SetupError {
     #[error("the stored voting state is corrupt")]
     CorruptVotingState(#[source] Box<dyn std::error::Error + Send + Sync>),
     /// The voting state is ahead of the blocks, so blocks are missing from the disk.
-    #[error("the stored voting state is for height {voting_height}, but the stored ledger ends at {ledger_height}")]
+    #[error(
+        "the stored voting state is for height {voting_height}, but the stored ledger ends at {ledger_height}; \
+         run `slotledger restore` with a recent archive"
+    )]
     MissingBlocks {
         /// The height of the stored votes.
         voting_height: u64,

@@ -5,8 +5,9 @@
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Read};
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{self, Path, PathBuf};
+use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 use slotledger_core_api::BlockStore;
@@ -46,12 +47,17 @@ pub enum VoteRecordError {
     },
 }
 
+/// A file's inode number and, if the file system has it, its creation time. A copy has another.
+type FileId = (u64, Option<SystemTime>);
+
 #[derive(Serialize, Deserialize)]
 struct Slot {
     version: u8,
     /// The number of earlier writes.
     sequence: u64,
     key_hash: Digest,
+    /// The file to which the slot was written.
+    file_id: FileId,
     /// The ledgers that the key has joined.
     chain_ids: Vec<Digest>,
     /// The core's record in the last of them; empty before the first vote.
@@ -78,26 +84,31 @@ struct RecordFile {
     key_hash: Digest,
     next_sequence: u64,
     chain_ids: Vec<Digest>,
+    /// Whether the latest slot was valid and written to this very file, when it was opened.
+    is_original: bool,
 }
 
 impl RecordFile {
     /// Creates the file if it is missing. Returns it with its latest content, if that is valid and of `public_key`.
     fn open(secret_key_file: &Path, public_key: &PublicKey) -> Result<(Self, Option<Vec<u8>>), VoteRecordError> {
         let (path, key_hash) = (get_record_path(secret_key_file), blake3::hash(&public_key.to_bytes()).into());
-        let mut record_file = Self { path, key_hash, next_sequence: 0, chain_ids: Vec::new() };
-        let bytes = record_file.run_with_file(|file| {
+        let mut record_file = Self { path, key_hash, next_sequence: 0, chain_ids: Vec::new(), is_original: false };
+        let (bytes, file_id) = record_file.run_with_file(|file| {
             let mut bytes = Vec::new();
             file.take((SLOT_COUNT * SLOT_BYTES) as u64).read_to_end(&mut bytes)?;
             // After a failed sync, the page cache may hold a record that the disk lacks.
             file.write_all_at(&bytes, 0)?;
             file.sync_all()?;
             sync_parent_directory(&record_file.path)?;
-            Ok(bytes)
+            Ok((bytes, get_file_id(file)?))
         })?;
         let slot = bytes.chunks(SLOT_BYTES).filter_map(Slot::from_bytes).max_by_key(|slot| slot.sequence);
         record_file.next_sequence = slot.as_ref().map_or(0, |slot| slot.sequence + 1);
         let Some(slot) = slot.filter(|slot| slot.key_hash == key_hash) else { return Ok((record_file, None)) };
-        Ok((Self { chain_ids: slot.chain_ids, ..record_file }, Some(slot.content)))
+        Ok((
+            Self { chain_ids: slot.chain_ids, is_original: slot.file_id == file_id, ..record_file },
+            Some(slot.content),
+        ))
     }
 
     fn write_content(&mut self, chain_id: Digest, content: Vec<u8>) -> Result<(), VoteRecordError> {
@@ -110,7 +121,8 @@ impl RecordFile {
         let (sequence, key_hash, chain_ids) = (self.next_sequence, self.key_hash, self.chain_ids.clone());
         self.next_sequence += 1;
         self.run_with_file(|file| {
-            let bytes = Slot { version: FORMAT_VERSION, sequence, key_hash, chain_ids, content }.to_bytes()?;
+            let file_id = get_file_id(file)?;
+            let bytes = Slot { version: FORMAT_VERSION, sequence, key_hash, file_id, chain_ids, content }.to_bytes()?;
             file.write_all_at(&bytes, sequence % SLOT_COUNT as u64 * SLOT_BYTES as u64)?;
             file.sync_data()
         })
@@ -167,20 +179,23 @@ pub fn create_vote_record(secret_key_file: &Path, public_key: &PublicKey) -> Res
     RecordFile::open(secret_key_file, public_key)?.0.write_slot(Vec::new())
 }
 
-/// Records that the key of `config` joins the ledger `chain_id`. Creates the founding marker if the vote record shows
-/// that the key has not joined it before.
-pub fn record_join(config: &Config, public_key: &PublicKey, chain_id: Digest) -> Result<(), VoteRecordError> {
+/// Records that the key of `config` joins the ledger `chain_id`. Creates the founding marker if the vote record is no
+/// copy, and shows that the key has not joined that ledger before. Returns whether the data directory has the marker.
+pub fn record_join(config: &Config, public_key: &PublicKey, chain_id: Digest) -> Result<bool, VoteRecordError> {
+    let path = get_record_path(&config.secret_key_file);
     // The node creates a missing record, so that it is the owner.
-    if !get_record_path(&config.secret_key_file).exists() {
-        return Ok(());
-    }
-    let (mut record_file, content) = RecordFile::open(&config.secret_key_file, public_key)?;
-    if content.is_some() && !record_file.chain_ids.contains(&chain_id) {
+    if path.exists()
+        && let (RecordFile { is_original: true, chain_ids, .. }, _) =
+            RecordFile::open(&config.secret_key_file, public_key)?
+        && !chain_ids.contains(&chain_id)
+    {
         create_founding_marker(&config.data_dir)?;
-        // Both slots are replaced, so that damage to one does not make the key unused again.
-        (0..SLOT_COUNT).try_for_each(|_| record_file.write_content(chain_id, Vec::new()))?;
+        // A backup that is later copied over the file must not become the original again.
+        fs::remove_file(&path).map_err(|cause| VoteRecordError::Record { path, cause })?;
+        let (record_file, _) = RecordFile::open(&config.secret_key_file, public_key)?;
+        RecordFile { chain_ids, ..record_file }.write_content(chain_id, Vec::new())?;
     }
-    Ok(())
+    run_with_marker(&config.data_dir, Path::try_exists)
 }
 
 /// Durably creates the founding marker, and `directory` if it is missing.
@@ -202,6 +217,10 @@ pub fn move_founding_marker(old_directory: &Path, new_directory: &Path) -> Resul
         remove_founding_marker(old_directory)?;
     }
     Ok(())
+}
+
+fn get_file_id(file: &File) -> io::Result<FileId> {
+    file.metadata().map(|metadata| (metadata.ino(), metadata.created().ok()))
 }
 
 fn get_record_path(secret_key_file: &Path) -> PathBuf {

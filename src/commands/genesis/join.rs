@@ -13,7 +13,7 @@ use slotledger_ceremony::{
 use slotledger_ledger::Genesis;
 use slotledger_node::{Config, record_join};
 
-use crate::output::{print_json, print_table};
+use crate::output::{print_diagnostic, print_json, print_table};
 
 /// At a depot, decrypt the link key and write node.toml with a new token for each role
 ///
@@ -56,7 +56,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let (genesis_file, secret_key_file) = (absolute(&arguments.genesis_path)?, absolute(&arguments.secret_key_path)?);
     let data_directory = arguments.data_directory.map(absolute).transpose()?;
     let config_path = arguments.output_directory.join(NODE_CONFIG_FILE);
-    if config_path.exists() {
+    let is_new_config = !config_path.exists();
+    if !is_new_config {
         let settings = [
             ("genesis_file", Some(genesis_file.display().to_string())),
             ("secret_key_file", Some(secret_key_file.display().to_string())),
@@ -76,7 +77,13 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         };
         create_node_directory(&arguments.output_directory, index, &link_key, settings)?;
     }
-    record_join(&Config::load(&config_path)?, &secret_key.public_key(), genesis.chain_id())?;
+    if !record_join(&Config::load(&config_path)?, &secret_key.public_key(), genesis.chain_id())? && is_new_config {
+        print_diagnostic(
+            "note: this key may have been used before, because its .votes file is missing, is a copy or names this \
+             ledger. With an empty data directory, the node votes only after the others have committed its start. If no \
+             node of this ledger has ever run, start each with `--resume-height 0`.",
+        );
+    }
     let fingerprint = compute_fingerprint(&genesis.chain_id(), sealed_link_key.committee(), &link_key);
     let config_file = config_path.display().to_string();
     if arguments.json {

@@ -59,6 +59,25 @@ fn a_key_without_its_own_record_gets_no_marker() {
 }
 
 #[test]
+fn a_backup_from_before_the_first_join_gets_no_marker() {
+    let Depot { config, directory: _directory, .. } = Depot::new();
+    let path = config.secret_key_file.with_extension("votes");
+    create_vote_record(&config.secret_key_file, &create_key(1).public_key()).unwrap();
+    // The open file keeps its inode number in use, as the time between two installations changes the creation time.
+    let (_original, backup) = (fs::File::open(&path).unwrap(), fs::read(&path).unwrap());
+    join_ledger(&config, CHAIN_ID);
+    fs::remove_dir_all(&config.data_dir).unwrap();
+    for is_overwritten in [true, false] {
+        if !is_overwritten {
+            fs::remove_file(&path).unwrap();
+        }
+        fs::write(&path, &backup).unwrap();
+        join_ledger(&config, CHAIN_ID);
+        assert!(!read_files(&config, CHAIN_ID).1, "is_overwritten: {is_overwritten}");
+    }
+}
+
+#[test]
 fn the_marker_follows_a_changed_data_directory() {
     let Depot { config, directory, .. } = create_joined_depot();
     move_founding_marker(&config.data_dir, &config.data_dir.join(".")).unwrap();
