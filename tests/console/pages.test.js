@@ -190,6 +190,37 @@ describeOnDevices("pages", 3, ({ depot, node, openAs }) => {
     });
   });
 
+  it("counts from a recurring stock without a question, and reverses across a count only on request", async (test) => {
+    const { balances } = await node.sendRequest(`balances?depot=${depot}`);
+    const { stock } = balances.find((/** @type {{item: string}} */ { item }) => item === "diesel");
+    await node.commitEntry({ kind: "count", item: "diesel", quantity: stock - 13 });
+    const { sequence } = await node.commitEntry({ kind: "receive", item: "diesel", quantity: 13 });
+    const page = await openAs(test, "supervisor", "Stock");
+    await clickButton(locateRow(page, "Stock", "diesel"), "Count");
+    await submitDialog(page, { "Counted quantity": String(stock - 2) });
+    await waitUntil(async () => {
+      const { entries } = await node.sendRequest("entries?item=diesel&limit=1");
+      assert.deepEqual([entries[0].entry.book_quantity, entries[0].outcome], [stock, "applied"]);
+    });
+
+    await openPage(page, "Entries");
+    await clickButton(
+      page
+        .getByRole("row")
+        .filter({ hasText: /13 L diesel/ })
+        .filter({ hasText: /Receive/ }),
+      "Reverse",
+    );
+    const dialog = await fillDialog(page, { Reason: "other" });
+    await clickButton(dialog, "Submit");
+    await waitForText(dialog.getByRole("alert"), /may already have made this change/);
+    await submitDialog(page, { "Ignore later counts": true });
+    await waitUntil(async () => {
+      const { entries } = await node.sendRequest(`entries?sequence=${sequence}`);
+      assert.ok(entries[0].reversed_by);
+    });
+  });
+
   it("lets a clerk flag a card, and a supervisor dismiss the flag", async (test) => {
     const [page, card] = [await openAs(test, "clerk", "Households"), createCard()];
     await scanCard(page, card);

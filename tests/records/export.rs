@@ -154,7 +154,10 @@ fn a_restored_node_does_not_book_a_file_again_from_another_machine() {
     expect_success(cluster.run_command_line(0, "import february.csv --matching-rows book"));
 
     // Only the lost entries tell which of these figures the ledger has shown since the count.
-    expect_failure(cluster.run_command_line(0, "submit count rice 100300 --book-quantity 100300"), "book_quantity");
-    expect_success(cluster.run_command_line(0, "submit count rice 100490 --book-quantity 100492"));
+    let output = cluster.run_command_line(0, "submit count rice 100300 --book-quantity 100300");
+    expect_failure(output, "has not shown book_quantity");
+    let submit = "submit count rice 100490 --book-quantity 100492";
+    expect_failure(cluster.run_command_line(0, submit), "was booked after the ledger showed book_quantity");
+    expect_success(cluster.run_command_line(0, &format!("{submit} --ignore-later-counts")));
     assert_eq!(cluster.get_stock(0, 0, "rice", 0), 99_992 + 550 + 500 - 2);
 }

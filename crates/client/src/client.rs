@@ -275,7 +275,9 @@ impl Client {
     /// Refuses an entry that was tried with the same `id` and content at another depot.
     fn check_depot(&self, id: &str, entry: &impl Serialize) -> Result<(), ClientError> {
         let mut content = serde_json::to_value(entry)?;
-        content.as_object_mut().map(|fields| fields.remove("ignore_later_counts"));
+        for field in ["ignore_later_counts", "after_sequence"] {
+            content.as_object_mut().map(|fields| fields.remove(field));
+        }
         content.sort_all_objects();
         // An officers' operation has a nonce, so it applies once wherever it is submitted.
         if content["kind"] == "admin" {

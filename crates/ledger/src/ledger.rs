@@ -159,22 +159,20 @@ impl Ledger {
         self.create_executor().predict_outcome(depot, entry)
     }
 
-    /// Starts the search for the `book_quantity` of `entry`, if it is a count that has one.
-    pub fn start_book_search(&self, depot: NodeIndex, entry: &EncodedEntry) -> Option<BookSearch> {
-        self.create_executor().start_book_search(depot, entry)
-    }
-
     /// Checks that no count has already made the change that `entry` would make after `depot`'s `pending_entries`.
-    /// A node calls this before it admits an entry; the result of a block does not depend on it. Without a
-    /// successful `book_search`, every `book_quantity` that the state cannot relate to the counts is a conflict.
-    pub fn check_later_counts(
+    /// A node calls this before it admits an entry; the result of a block does not depend on it.
+    ///
+    /// `after_sequence` is that of the request. For a count with a `book_quantity`, `read_history` must add the
+    /// depot's committed entries to the search, newest first.
+    pub fn check_later_counts<E: From<CountConflict>>(
         &self,
         depot: NodeIndex,
         pending_entries: &[EncodedEntry],
         entry: &EncodedEntry,
-        book_search: Option<&BookSearch>,
-    ) -> Result<(), CountConflict> {
-        self.create_executor().check_later_counts(depot, pending_entries, entry, book_search)
+        after_sequence: Option<u64>,
+        read_history: impl FnOnce(&mut BookSearch) -> Result<(), E>,
+    ) -> Result<(), E> {
+        self.create_executor().check_later_counts(depot, pending_entries, entry, after_sequence, read_history)
     }
 
     fn validate_block(&self, block: &Block) -> Result<(), BlockError> {

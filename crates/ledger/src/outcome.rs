@@ -133,6 +133,9 @@ pub enum Rejection {
     TooManyFlags(usize),
     UnknownSubmitter(u8),
     ExpiryHistoryIncomplete(u64),
+    OutdatedBookQuantity(u64),
+    SeveralExpiryDates(LotCode),
+    LotUncertain(String),
 }
 
 impl Rejection {

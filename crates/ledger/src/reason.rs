@@ -74,7 +74,19 @@ impl Rejection {
                 format!("entry {sequence} was already reversed by entry {reversed_by}")
             }
             Self::CorrectedByCount(sequence) => format!(
-                "the count in entry {sequence} has already corrected this stock; if it has not, reverse that count first"
+                "the count in entry {sequence} may already have made this change; reverse that count first and count \
+                 again, or set ignore_later_counts if the goods moved after it or will be booked again unchanged"
+            ),
+            Self::OutdatedBookQuantity(sequence) => format!(
+                "the ledger has not shown book_quantity since the count in entry {sequence}, which is too old to be \
+                 replaced; count again, or omit book_quantity if the count is current"
+            ),
+            Self::SeveralExpiryDates(lot) => {
+                format!("the depot holds lot {lot} with several expiry dates; count all of it, and omit expires_on")
+            }
+            Self::LotUncertain(item) => format!(
+                "the depot's usable lots of {} have changed since the handover; name the lot that was handed over",
+                name_item(item)
             ),
             Self::TransferConfirmed(waybill) => {
                 format!("transfer {waybill} has been confirmed in part; return its remainder instead")

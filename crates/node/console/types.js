@@ -45,6 +45,7 @@
  * @property {string} [reason_code]
  * @property {Quantity} [book_quantity]
  * @property {boolean} [ignore_later_counts]
+ * @property {number} [after_sequence]
  * @property {number} [target_sequence]
  * @property {Card} [new_card]
  * @property {string} [issued_on]

@@ -75,7 +75,11 @@ fn draw_entry(rng: &mut impl Rng, ledger: &Ledger, depot: NodeIndex, card: CardN
         }
         4 => match rng.random_range(0..100) {
             0 => Entry::ReplaceCard { old_card: card, new_card: rng.random_range(0..1 << 32).into() },
-            1..10 => Entry::Reverse { sequence: ledger.get_next_sequence(depot).saturating_sub(3), reason: None },
+            1..10 => Entry::Reverse {
+                sequence: ledger.get_next_sequence(depot).saturating_sub(3),
+                reason: None,
+                ignores_later_counts: false,
+            },
             10..30 => Entry::LateIssue { beneficiary, lines: vec![line], issued_on: date },
             30..60 => Entry::WriteOff { line, reason: None },
             _ => Entry::Receive {

@@ -52,9 +52,12 @@ pub struct EntryArguments {
     /// The ledger's stock at the time of the count
     #[arg(long, value_name = "QUANTITY")]
     book_quantity: Option<String>,
-    /// Submit a late issue, or a count with --book-quantity, although a later count may have made its change
+    /// State that no later count has made the change of this late issue, reversal, return or count with --book-quantity
     #[arg(long)]
     ignore_later_counts: bool,
+    /// State that the goods of a late issue left, or that --book-quantity was read, after this depot's entry NUMBER
+    #[arg(long, value_name = "NUMBER")]
+    after_sequence: Option<u64>,
     /// The number of this depot's entry to reverse or flag
     #[arg(long, value_name = "NUMBER")]
     target_sequence: Option<u64>,
@@ -92,6 +95,7 @@ impl EntryArguments {
             fragment: self.fragment,
             date: None,
             ignore_later_counts: self.ignore_later_counts,
+            after_sequence: self.after_sequence,
         })
     }
 }

@@ -45,6 +45,9 @@ const SUBTAG_RETURN: u64 = 3;
 const SUBTAG_FLAG: u64 = 4;
 const SUBTAG_CORRECT_EXPIRY: u64 = 5;
 const SUBTAG_REPLACE_CARD: u64 = 6;
+// The forms with `ignores_later_counts`, of rule version 3.
+const SUBTAG_UNCHECKED_REVERSE: u64 = 7;
+const SUBTAG_UNCHECKED_RETURN: u64 = 8;
 
 /// Encodes an entry that is valid.
 pub(super) fn encode_entry(entry: &Entry) -> Vec<u8> {
@@ -105,8 +108,11 @@ fn write_tagged_entry(writer: &mut FieldWriter, entry: &Entry) {
             writer.write_option(*expires_on, FieldWriter::write_date);
             writer.write_option(*reason, FieldWriter::write_reason);
         }
-        Entry::Reverse { sequence, reason } => {
-            writer.write_fixed(TAG_BITS, TAG_REVERSE);
+        Entry::Reverse { sequence, reason, ignores_later_counts } => {
+            match ignores_later_counts {
+                false => writer.write_fixed(TAG_BITS, TAG_REVERSE),
+                true => write_subtag(writer, SUBTAG_UNCHECKED_REVERSE),
+            }
             writer.write_golomb(SEQUENCE_ORDER, *sequence);
             writer.write_option(*reason, FieldWriter::write_reason);
         }
@@ -136,8 +142,8 @@ fn write_tagged_entry(writer: &mut FieldWriter, entry: &Entry) {
             writer.write_golomb(SEQUENCE_ORDER, *waybill);
             writer.write_option(*loss_reason, FieldWriter::write_reason);
         }
-        Entry::Return { counterparty, waybill, reason } => {
-            write_subtag(writer, SUBTAG_RETURN);
+        Entry::Return { counterparty, waybill, reason, ignores_later_counts } => {
+            write_subtag(writer, if *ignores_later_counts { SUBTAG_UNCHECKED_RETURN } else { SUBTAG_RETURN });
             writer.write_option(*counterparty, |writer, depot| writer.write_golomb(DEPOT_ORDER, depot.into()));
             writer.write_golomb(SEQUENCE_ORDER, *waybill);
             writer.write_option(*reason, FieldWriter::write_reason);
@@ -263,10 +269,7 @@ fn read_tagged_entry(reader: &mut FieldReader) -> Result<Entry, DecodeError> {
             expires_on: reader.read_option(FieldReader::read_date)?,
             reason: reader.read_option(FieldReader::read_reason)?,
         },
-        TAG_REVERSE => Entry::Reverse {
-            sequence: reader.read_golomb(SEQUENCE_ORDER, "sequence")?,
-            reason: reader.read_option(FieldReader::read_reason)?,
-        },
+        TAG_REVERSE => read_reverse(reader, false)?,
         TAG_REPLACE_CARD => Entry::ReplaceCard {
             old_card: reader.read_golomb(CARD_ORDER, "household")?,
             new_card: Card::Number(reader.read_golomb(CARD_ORDER, "new_card")?),
@@ -306,10 +309,12 @@ fn read_extended_entry(reader: &mut FieldReader) -> Result<Entry, DecodeError> {
                 loss_reason: reader.read_option(FieldReader::read_reason)?,
             }
         }
-        SUBTAG_RETURN => Entry::Return {
+        SUBTAG_UNCHECKED_REVERSE => read_reverse(reader, true)?,
+        subtag @ (SUBTAG_RETURN | SUBTAG_UNCHECKED_RETURN) => Entry::Return {
             counterparty: reader.read_option(|reader| reader.read_golomb(DEPOT_ORDER, "counterparty"))?,
             waybill: reader.read_golomb(SEQUENCE_ORDER, "waybill")?,
             reason: reader.read_option(FieldReader::read_reason)?,
+            ignores_later_counts: subtag == SUBTAG_UNCHECKED_RETURN,
         },
         SUBTAG_FLAG => Entry::Flag(match reader.read_flag()? {
             false => FlagTarget::Entry(reader.read_golomb(SEQUENCE_ORDER, "sequence")?),
@@ -326,6 +331,14 @@ fn read_extended_entry(reader: &mut FieldReader) -> Result<Entry, DecodeError> {
                 .map_err(|_| DecodeError::OutOfRange("new_card"))?,
         },
         _ => return Err(DecodeError::OutOfRange("kind")),
+    })
+}
+
+fn read_reverse(reader: &mut FieldReader, ignores_later_counts: bool) -> Result<Entry, DecodeError> {
+    Ok(Entry::Reverse {
+        sequence: reader.read_golomb(SEQUENCE_ORDER, "sequence")?,
+        reason: reader.read_option(FieldReader::read_reason)?,
+        ignores_later_counts,
     })
 }
 

@@ -179,6 +179,8 @@ pub enum Entry {
         sequence: u64,
         /// The cause.
         reason: Option<ReasonCode>,
+        /// Whether the submitter states that no later count has made the reversal's change.
+        ignores_later_counts: bool,
     },
     /// Blocks a card and moves its household, with the allowance that it used, to a new card.
     ReplaceCard {
@@ -236,6 +238,8 @@ pub enum Entry {
         waybill: u64,
         /// The cause.
         reason: Option<ReasonCode>,
+        /// Whether the submitter states that no count has included the returned goods.
+        ignores_later_counts: bool,
     },
     /// Asks a supervisor to look at an entry or a card.
     Flag(FlagTarget),
@@ -251,8 +255,23 @@ pub enum Entry {
 }
 
 impl Entry {
-    /// Returns whether the first rule version has this entry.
-    pub(crate) fn is_released(&self) -> bool {
+    /// Returns the earliest rule version that has this entry.
+    pub(crate) fn get_rule_version(&self) -> u32 {
+        match self {
+            _ if self.ignores_later_counts() => 3,
+            _ if self.is_released() => 1,
+            _ => 2,
+        }
+    }
+
+    pub(crate) fn ignores_later_counts(&self) -> bool {
+        matches!(
+            self,
+            Self::Reverse { ignores_later_counts: true, .. } | Self::Return { ignores_later_counts: true, .. }
+        )
+    }
+
+    fn is_released(&self) -> bool {
         match *self {
             Self::Issue { beneficiary: Beneficiary::Household(card), .. } => Card::Number(card).is_released(),
             Self::ReplaceCard { old_card, new_card } => Card::Number(old_card).is_released() && new_card.is_released(),

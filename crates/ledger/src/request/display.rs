@@ -74,9 +74,13 @@ impl EntryRequest {
                 loss_reason,
                 ..with_lines(EntryKind::Confirm, lines)
             },
-            Entry::Return { counterparty, waybill, reason } => {
-                Self { counterparty, waybill: Some(waybill), reason_code: reason, ..Self::new(EntryKind::Return) }
-            }
+            Entry::Return { counterparty, waybill, reason, ignores_later_counts } => Self {
+                counterparty,
+                waybill: Some(waybill),
+                reason_code: reason,
+                ignore_later_counts: ignores_later_counts,
+                ..Self::new(EntryKind::Return)
+            },
             Entry::Flag(FlagTarget::Entry(sequence)) => {
                 Self { target_sequence: Some(sequence), ..Self::new(EntryKind::Flag) }
             }
@@ -99,9 +103,12 @@ impl EntryRequest {
                 reason_code: reason,
                 ..with_line(EntryKind::Count, line)
             },
-            Entry::Reverse { sequence, reason } => {
-                Self { target_sequence: Some(sequence), reason_code: reason, ..Self::new(EntryKind::Reverse) }
-            }
+            Entry::Reverse { sequence, reason, ignores_later_counts } => Self {
+                target_sequence: Some(sequence),
+                reason_code: reason,
+                ignore_later_counts: ignores_later_counts,
+                ..Self::new(EntryKind::Reverse)
+            },
             Entry::ReplaceCard { old_card, new_card } => {
                 Self { household: Some(old_card.into()), new_card: Some(new_card), ..Self::new(EntryKind::ReplaceCard) }
             }

@@ -20,9 +20,14 @@ impl Catalog {
 }
 
 impl EntryRequest {
+    /// Returns the request without its statements about counts, which a repeat may change.
+    pub fn to_content(&self) -> Self {
+        Self { ignore_later_counts: false, after_sequence: None, ..self.clone() }
+    }
+
     /// Returns whether the request and `other` are the same entry under `catalog`.
     pub fn has_same_content(&self, other: &Self, catalog: &Catalog) -> bool {
-        let normalize = |request: &Self| Self { ignore_later_counts: false, ..request.clone() }.normalize(catalog).ok();
+        let normalize = |request: &Self| request.to_content().normalize(catalog).ok();
         self.household == other.household && normalize(self).is_some_and(|content| Some(content) == normalize(other))
     }
 

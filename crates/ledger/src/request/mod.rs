@@ -144,9 +144,14 @@ pub struct EntryRequest {
     /// The sender's own name for a waybill.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reference: Option<String>,
-    /// Admits a late issue or a count although a later count may have made its change. It is not part of the entry.
+    /// States that no later count has made the change of a late issue, a count with `book_quantity`, a reversal or a
+    /// sender's return. It is part of the entry only for the last two.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub ignore_later_counts: bool,
+    /// States that the goods of a late issue left, or that `book_quantity` was read, after this depot's entry with this
+    /// sequence number. Only later entries can then conflict. It is not part of the entry.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub after_sequence: Option<u64>,
 }
 
 impl EntryRequest {
@@ -173,6 +178,7 @@ impl EntryRequest {
             issued_on: None,
             reference: None,
             ignore_later_counts: false,
+            after_sequence: None,
         }
     }
 
@@ -186,7 +192,7 @@ impl EntryRequest {
         }
     }
 
-    /// Returns whether the request describes the stock of an earlier time, so that `ignore_later_counts` applies.
+    /// Returns whether the request describes the stock of an earlier time, so that admission checks it against counts.
     pub fn is_backdated(&self) -> bool {
         self.kind == EntryKind::LateIssue || self.book_quantity.is_some()
     }

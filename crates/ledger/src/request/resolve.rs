@@ -1,10 +1,7 @@
 //! Conversion of a request to an entry.
 
 use super::{EntryKind, EntryRequest, LineRequest, QuantityError};
-use crate::{
-    Beneficiary, Card, CardNumber, Catalog, EncodeError, EncodedEntry, Entry, FIRST_RULE_VERSION, FlagTarget, Ledger,
-    Line,
-};
+use crate::{Beneficiary, Card, CardNumber, Catalog, EncodeError, EncodedEntry, Entry, FlagTarget, Ledger, Line};
 
 /// Returns the number by which entries name a card.
 type FindCard<'a> = &'a dyn Fn(Card) -> Option<CardNumber>;
@@ -33,9 +30,9 @@ pub enum RequestError {
     /// A card that is not a number must be registered.
     #[error("card {0} is not in the household register")]
     UnregisteredCard(Card),
-    /// The ledger still runs the first rule version.
-    #[error("this {0} entry needs rule version 2, which starts once a quorum of the depots has upgraded")]
-    NewerRulesRequired(EntryKind),
+    /// The ledger still runs a rule version before this one.
+    #[error("this {0} entry needs rule version {1}, which starts once a quorum of the depots has upgraded")]
+    NewerRulesRequired(EntryKind, u32),
     /// A quantity is invalid.
     #[error(transparent)]
     Quantity(#[from] QuantityError),
@@ -48,8 +45,9 @@ impl Ledger {
     /// Resolves the codes, units and cards of `request` and encodes the entry.
     pub fn resolve_request(&self, request: &EntryRequest) -> Result<EncodedEntry, RequestError> {
         let entry = request.resolve_with(self.catalog(), &|card| self.find_card(card))?;
-        if self.rule_version() == FIRST_RULE_VERSION && !entry.decode().is_released() {
-            return Err(RequestError::NewerRulesRequired(request.kind));
+        let rule_version = entry.decode().get_rule_version();
+        if rule_version > self.rule_version() {
+            return Err(RequestError::NewerRulesRequired(request.kind, rule_version));
         }
         Ok(entry)
     }
@@ -64,14 +62,16 @@ impl EntryRequest {
     /// Checks everything but the register, and returns the request with `catalog`'s codes and in base units.
     pub fn normalize(&self, catalog: &Catalog) -> Result<Self, RequestError> {
         let entry = self.resolve_with(catalog, &|_| Some(0))?;
-        let Self { household, ignore_later_counts, .. } = *self;
-        Ok(Self { household, ignore_later_counts, ..Self::from_entry(&entry, catalog) })
+        let Self { household, ignore_later_counts, after_sequence, .. } = *self;
+        Ok(Self { household, ignore_later_counts, after_sequence, ..Self::from_entry(&entry, catalog) })
     }
 
     fn resolve_with(&self, catalog: &Catalog, find_card: FindCard) -> Result<EncodedEntry, RequestError> {
         // Each field that the kind uses is taken out of the copy, so that any field left in it is unexpected.
         let mut remainder = self.clone();
-        remainder.ignore_later_counts &= !self.is_backdated();
+        if self.is_backdated() {
+            (remainder.ignore_later_counts, remainder.after_sequence) = (false, None);
+        }
         let entry = remainder.take_entry(catalog, find_card)?;
         if remainder != Self::new(self.kind) {
             let fields = serde_json::to_value(&remainder).expect("a request is representable in JSON");
@@ -112,6 +112,8 @@ impl EntryRequest {
                 issued_on: take_field(&mut self.issued_on, kind, "issued_on")?,
             },
             EntryKind::Return => Entry::Return {
+                // The receiver's return takes nothing into stock.
+                ignores_later_counts: self.counterparty.is_none() && std::mem::take(&mut self.ignore_later_counts),
                 counterparty: self.counterparty.take(),
                 waybill: take_field(&mut self.waybill, kind, "waybill")?,
                 reason: self.reason_code.take(),
@@ -156,6 +158,7 @@ impl EntryRequest {
             EntryKind::Reverse => Entry::Reverse {
                 sequence: take_field(&mut self.target_sequence, kind, "target_sequence")?,
                 reason: self.reason_code.take(),
+                ignores_later_counts: std::mem::take(&mut self.ignore_later_counts),
             },
             EntryKind::ReplaceCard => Entry::ReplaceCard {
                 old_card: self.take_card(find_card, "household")?,

@@ -1,52 +1,151 @@
-//! Finds when the ledger last showed the `book_quantity` of a count. The state keeps only a summary of past quantities,
-//! so a node feeds the search with its depot's stored movements.
+//! Finds when the ledger showed the `book_quantity` of a count, and what has been booked since. The state keeps only a
+//! summary of past quantities, so a node feeds the search with its depot's stored movements.
+
+use std::collections::BTreeMap;
 
 use slotledger_crypto::NodeIndex;
 
-use super::Executor;
-use crate::{Date, EncodedEntry, Entry, Line, Movement, MovementKind};
+use super::counts::MAX_SHARED_BOOK_AGE_DAYS;
+use crate::{Date, Line, Movement, MovementKind, state::StockMove};
+
+/// A search ends when it has covered both this many entries and [`MAX_SHARED_BOOK_AGE_DAYS`].
+const MIN_SEARCH_ENTRIES: u64 = 50_000;
+
+/// The entries after a reading of the stock that may not have happened after it.
+#[derive(Clone, Debug, Default)]
+pub(super) struct LaterEntries {
+    /// The sum of the differences of the counts and their reversals.
+    pub count_difference: i64,
+    /// The sequence number and date of the latest count with a difference.
+    pub last_count: Option<(u64, Date)>,
+    /// The sequence number and date of the latest standing count from another book quantity.
+    pub other_count: Option<(u64, Date)>,
+    /// The dates of the standing late issues, and of the reversals of entries before the reading.
+    pub backdated_entries: BTreeMap<u64, Date>,
+}
 
 /// A search from the latest entry of a depot backwards.
 #[derive(Clone, Debug)]
 pub struct BookSearch {
-    depot: NodeIndex,
-    line: Line,
-    /// The stock before the entries that were added, minus the `book_quantity`.
-    offset: i64,
-    /// The sum of the differences of the counts among those entries.
-    pub(super) count_difference: i64,
-    /// The sequence number and date of the latest of those counts.
-    pub(super) last_count: Option<(u64, Date)>,
+    pub(super) depot: NodeIndex,
+    pub(super) line: Line,
+    pub(super) book_quantity: u64,
+    /// The stock before the entries that were added.
+    pub(super) level: i64,
+    pub(super) today: Date,
+    /// Without `after_sequence`, a reading before the latest one is possible only from this date on.
+    pub(super) first_date: Date,
+    /// The submitter states that the reading followed this entry.
+    pub(super) after_sequence: Option<u64>,
+    /// By sequence number, the book quantities of the logged counts.
+    pub(super) logged_book_quantities: BTreeMap<u64, u64>,
+    /// The sequence numbers of the pending reversals, by their targets.
+    pub(super) pending_reversals: BTreeMap<u64, u64>,
+    /// The moves that are not yet subtracted from `level`, oldest first.
+    pub(super) stock_moves: Vec<StockMove>,
+    /// The sequence number after the depot's last entry.
+    pub(super) end_sequence: u64,
+    /// The sequence number of the last entry that was added.
+    pub(super) first_sequence: u64,
+    pub(super) added_entries: LaterEntries,
+    /// What follows the latest time at which the stock was `book_quantity`.
+    pub(super) latest_reading: Option<LaterEntries>,
+    /// An entry between that time and an earlier one, if the count's result depends on which one is meant.
+    pub(super) ambiguous_entry: Option<(u64, Date)>,
+    pub(super) is_finished: bool,
 }
 
 impl BookSearch {
-    /// Returns whether the stock before the entries that were added equals the `book_quantity`.
-    pub fn is_found(&self) -> bool {
-        self.offset == 0
+    /// Returns whether the search needs no earlier entry.
+    pub fn is_finished(&self) -> bool {
+        self.is_finished
     }
 
-    /// Adds the entry that precedes those already added.
-    pub fn add_entry(&mut self, sequence: u64, date: Date, movements: &[Movement]) {
-        let Line { item, lot, .. } = &self.line;
-        let is_relevant = |movement: &&Movement| {
-            (movement.depot, movement.item, &movement.lot) == (self.depot, *item, lot)
-                && movement.kind != MovementKind::TransitLoss
-        };
-        for movement in movements.iter().filter(is_relevant) {
-            self.offset -= movement.quantity;
-            if movement.kind == MovementKind::CountAdjustment && movement.quantity != 0 {
-                self.count_difference += movement.quantity;
-                self.last_count.get_or_insert((sequence, date));
+    /// Ends the search because the next earlier entry is not stored.
+    pub fn stop_at_gap(&mut self) {
+        self.is_finished = true;
+    }
+
+    /// Adds the entry that precedes those already added. `reversed_by` is the sequence number of its reversal.
+    pub fn add_entry(&mut self, sequence: u64, date: Date, movements: &[Movement], reversed_by: Option<u64>) {
+        self.subtract_stock_moves(sequence + 1);
+        self.is_finished |= self.latest_reading.is_some() && !self.may_follow_reading(sequence, date)
+            || self.end_sequence - sequence > MIN_SEARCH_ENTRIES
+                && self.today.count_days_since(date) > MAX_SHARED_BOOK_AGE_DAYS;
+        if self.is_finished {
+            return;
+        }
+        self.first_sequence = sequence;
+        let reversed_by = reversed_by.or(self.pending_reversals.get(&sequence).copied());
+        let movements = Vec::from_iter(movements.iter().filter(|movement| self.is_relevant(movement, sequence)));
+        let Some(&&Movement { kind, is_reversal, .. }) = movements.first() else { return };
+        let change: i64 = movements.iter().map(|movement| movement.quantity).sum();
+        self.level -= change;
+        let entries = &mut self.added_entries;
+        if kind == MovementKind::CountAdjustment {
+            entries.count_difference += change;
+            entries.last_count = entries.last_count.or((change != 0).then_some((sequence, date)));
+            let book_quantity = self.logged_book_quantities.get(&sequence).copied().unwrap_or(self.level as u64);
+            if !is_reversal && reversed_by.is_none() && book_quantity != self.book_quantity {
+                entries.other_count.get_or_insert((sequence, date));
             }
+        } else if let Some(reversing_sequence) = reversed_by {
+            entries.backdated_entries.remove(&reversing_sequence);
+        } else if change != 0 && (is_reversal || kind == MovementKind::LateIssue) {
+            entries.backdated_entries.insert(sequence, date);
+        }
+        self.check_level();
+    }
+
+    /// Returns whether an entry may have followed the reading, if the ledger has also shown `book_quantity` after it.
+    pub(super) fn may_follow_reading(&self, sequence: u64, date: Date) -> bool {
+        self.after_sequence.map_or(date >= self.first_date, |after_sequence| sequence > after_sequence)
+    }
+
+    /// Subtracts the goods that officers moved here in or after the entry `first_sequence`.
+    pub(super) fn subtract_stock_moves(&mut self, first_sequence: u64) {
+        while let Some(stock_move) = self.stock_moves.pop_if(|stock_move| stock_move.sequence >= first_sequence) {
+            self.level -= stock_move.quantity as i64;
+            self.check_level();
         }
     }
-}
 
-impl Executor<'_> {
-    pub fn start_book_search(mut self, depot: NodeIndex, entry: &EncodedEntry) -> Option<BookSearch> {
-        let Entry::Count { line, book_quantity: Some(book_quantity), .. } = entry.decode() else { return None };
-        self.start_batch(depot);
-        let offset = self.get_stock(line.item).get_lot_quantity(line.lot.as_ref()) as i64 - book_quantity as i64;
-        Some(BookSearch { depot, line, offset, count_difference: 0, last_count: None })
+    /// Records a possible reading if the stock before the added entries is `book_quantity`.
+    pub(super) fn check_level(&mut self) {
+        if self.is_finished || self.level != self.book_quantity as i64 {
+            return;
+        }
+        let Some(later) = &self.latest_reading else {
+            self.latest_reading = Some(self.added_entries.clone());
+            return;
+        };
+        let earlier = &self.added_entries;
+        self.ambiguous_entry = if earlier.count_difference != later.count_difference {
+            earlier.last_count
+        } else {
+            let mut entries = self.iter_backdated_entries(earlier);
+            entries.find(|(sequence, _)| !later.backdated_entries.contains_key(sequence)).map(|(&it, &date)| (it, date))
+        };
+        self.is_finished = self.ambiguous_entry.is_some();
+    }
+
+    /// Iterates over the backdated ones of `entries`, unless the count matched and replaces no difference.
+    pub(super) fn iter_backdated_entries<'a>(
+        &self,
+        entries: &'a LaterEntries,
+    ) -> impl DoubleEndedIterator<Item = (&'a u64, &'a Date)> {
+        let is_correction = self.line.quantity != self.book_quantity || entries.count_difference != 0;
+        entries.backdated_entries.iter().filter(move |_| is_correction)
+    }
+
+    /// Returns whether `movement` of the entry `sequence` changed the counted stock, and is not one of `stock_moves`.
+    fn is_relevant(&self, movement: &Movement, sequence: u64) -> bool {
+        let is_stock_move = |stock_move: &StockMove| {
+            (stock_move.sequence, Some(stock_move.from), stock_move.quantity as i64)
+                == (sequence, movement.counterparty, movement.quantity)
+        };
+        (movement.depot, movement.item, &movement.lot) == (self.depot, self.line.item, &self.line.lot)
+            && movement.kind != MovementKind::TransitLoss
+            && !self.stock_moves.iter().any(is_stock_move)
     }
 }

@@ -1,146 +1,196 @@
 //! Entries that describe the stock of an earlier time, and whose change a later count may have made.
 //!
 //! A count has no date of its own, and its difference may have another cause. Only the submitter can tell, so a node
-//! refuses such an entry at admission unless the request has `ignore_later_counts`.
+//! refuses such an entry at admission unless the request has `ignore_later_counts` or a late enough `after_sequence`.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use slotledger_crypto::NodeIndex;
 
-use super::{
-    BookSearch, Executor,
-    counts::{MAX_BOOK_AGE_DAYS, MAX_COUNTS_PER_ITEM, MAX_COUNTS_PER_LOT},
+use super::{BookSearch, Executor, book_search::LaterEntries, counts::get_max_age_days};
+use crate::{
+    Date, EncodedEntry, Entry, Line, Movement,
+    state::{CountHistory, LoggedCount},
 };
-use crate::{Date, EncodedEntry, Entry, Line, state::CountLog};
 
-/// An entry would repeat the correction of the depot's count with this `sequence` number and `date`.
+/// An entry may repeat or undo the change of the depot's entry with this `sequence` number and `date`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "each variant is documented by its message")]
 pub enum CountConflict {
     #[error(
         "the count of {date}, entry {sequence}, may already have taken these goods from the stock; reverse it, submit \
-         this entry and count again, or set ignore_later_counts if its difference had another cause"
+         this entry and count again, or set ignore_later_counts if the goods left after that count"
     )]
     CountedGoods { sequence: u64, date: Date },
     #[error(
         "the ledger has not shown book_quantity since the count of {date}, entry {sequence}, whose difference would \
-         apply twice; count again, or set ignore_later_counts if book_quantity includes that count"
+         apply twice; count again from the ledger's present stock, or omit book_quantity if the count is current"
     )]
     OutdatedBookQuantity { sequence: u64, date: Date },
     #[error(
-        "book_quantity may have been read before or after the count of {date}, entry {sequence}, whose difference \
-         could apply twice; count again from the ledger's present stock, or omit book_quantity if the count is current"
+        "book_quantity may have been read before or after entry {sequence} of {date}, whose change could apply twice; \
+         count again, omit book_quantity if the count is current, or set ignore_later_counts if it was read after"
     )]
     AmbiguousBookQuantity { sequence: u64, date: Date },
+    #[error(
+        "entry {sequence} of {date}, a late issue, reversal or return, was booked after the ledger showed \
+         book_quantity, and this count may include its goods; count again, omit book_quantity if the count is \
+         current, or set ignore_later_counts if those goods moved after the count"
+    )]
+    BackdatedEntry { sequence: u64, date: Date },
+    #[error(
+        "the count of {date}, entry {sequence}, has another result and may be newer than this one; count again, or \
+         set ignore_later_counts to replace it"
+    )]
+    NewerCount { sequence: u64, date: Date },
+    #[error(
+        "this node's records of the depot's entries do not reach back to a time at which the ledger showed \
+         book_quantity; count again, omit book_quantity if the count is current, or set ignore_later_counts if no \
+         count, late issue or reversal of these goods has been booked since"
+    )]
+    UnknownBookQuantity,
+}
+
+/// A pending entry with the movements that it would cause now.
+struct PendingEntry {
+    sequence: u64,
+    reversed_sequence: Option<u64>,
+    movements: Vec<Movement>,
 }
 
 impl Executor<'_> {
-    pub fn check_later_counts(
+    pub fn check_later_counts<E: From<CountConflict>>(
         mut self,
         depot: NodeIndex,
         pending_entries: &[EncodedEntry],
         entry: &EncodedEntry,
-        book_search: Option<&BookSearch>,
-    ) -> Result<(), CountConflict> {
+        after_sequence: Option<u64>,
+        read_history: impl FnOnce(&mut BookSearch) -> Result<(), E>,
+    ) -> Result<(), E> {
         self.start_batch(depot);
         let first_pending_sequence = self.depot_record.next_sequence;
-        // Only these kinds depend on the log or change it, and an import may have a full queue of other entries.
-        let uses_log = |entry: &EncodedEntry| matches!(entry.decode(), Entry::Count { .. } | Entry::Reverse { .. });
-        if uses_log(entry) || pending_entries.iter().any(uses_log) {
-            for pending_entry in pending_entries {
-                self.execute_entry(pending_entry);
-            }
-        }
         let conflict = match entry.decode() {
-            Entry::LateIssue { lines, issued_on, .. } => lines
-                .iter()
-                .find_map(|line| self.find_including_count(line, issued_on))
-                .map(|(sequence, date)| CountConflict::CountedGoods { sequence, date }),
-            Entry::Count { line, book_quantity: Some(book_quantity), .. } => {
-                match book_search.filter(|search| search.is_found()) {
-                    Some(search) => self.compare_with_history(&line, book_quantity, search, first_pending_sequence),
-                    None => self.compare_with_log(&line, book_quantity),
+            Entry::LateIssue { lines, issued_on, .. } => {
+                // Only these kinds change the history, and an import may have a full queue of other entries.
+                let is_logged = |it: &EncodedEntry| matches!(it.decode(), Entry::Count { .. } | Entry::Reverse { .. });
+                if pending_entries.iter().any(is_logged) {
+                    self.execute_pending_entries(pending_entries);
                 }
-                .or_else(|| self.find_ambiguous_count(&line, book_quantity))
+                // The ledger's date may lag at this node, so a pending count follows every handover.
+                let may_include = |sequence, date| {
+                    Some(sequence) > after_sequence && (sequence >= first_pending_sequence || date >= issued_on)
+                };
+                let count = lines.iter().filter_map(|line| self.find_correction(line, may_include)).max();
+                count.map(|(sequence, date)| CountConflict::CountedGoods { sequence, date })
+            }
+            Entry::Count { line, book_quantity: Some(book_quantity), .. } => {
+                let pending_entries = self.execute_pending_entries(pending_entries);
+                let mut search = self.start_book_search(line, book_quantity, after_sequence, &pending_entries);
+                read_history(&mut search)?;
+                search.subtract_stock_moves(0);
+                self.find_book_conflict(&search)
             }
             _ => None,
         };
-        conflict.map_or(Ok(()), Err)
+        conflict.map_or(Ok(()), |conflict| Err(conflict.into()))
     }
 
-    /// Returns a conflict unless the count would replace exactly the counts since the ledger last showed `book_quantity`.
-    fn compare_with_history(
+    fn execute_pending_entries(&mut self, entries: &[EncodedEntry]) -> Vec<PendingEntry> {
+        let execute = |entry: &EncodedEntry| {
+            let sequence = self.depot_record.next_sequence;
+            let reversed_sequence = match (self.execute_entry(entry).is_applied(), entry.decode()) {
+                (true, Entry::Reverse { sequence, .. }) => Some(sequence),
+                _ => None,
+            };
+            PendingEntry { sequence, reversed_sequence, movements: std::mem::take(&mut self.movements) }
+        };
+        entries.iter().map(execute).collect()
+    }
+
+    /// Returns the sequence number and date of the last correction of `line`'s goods that meets `is_match`.
+    fn find_correction(&self, line: &Line, is_match: impl Fn(u64, Date) -> bool) -> Option<(u64, Date)> {
+        let history = self.get_count_history(line.item);
+        let bounds = history.iter_bounds(line.lot.as_ref(), LoggedCount::is_correction);
+        bounds.map(|(sequence, date)| (sequence, self.resolve_date(date))).filter(|it| is_match(it.0, it.1)).max()
+    }
+
+    fn start_book_search(
         &self,
-        line: &Line,
+        line: Line,
         book_quantity: u64,
-        search: &BookSearch,
-        first_pending_sequence: u64,
-    ) -> Option<CountConflict> {
-        let get_counts = || self.get_counts(line.item, line.lot.as_ref());
-        let pending_counts = get_counts().filter(|count| count.sequence >= first_pending_sequence);
-        let expected_sum = search.count_difference + pending_counts.map(|count| count.difference).sum::<i64>();
-        if expected_sum == self.sum_differences_since(line.item, line.lot.as_ref(), book_quantity) {
-            return None;
-        }
-        let last_count = get_counts().next_back().map(|count| (count.sequence, count.date));
-        let (sequence, date) = search.last_count.or(last_count)?;
-        Some(match expected_sum {
-            0 => CountConflict::AmbiguousBookQuantity { sequence, date },
-            _ => CountConflict::OutdatedBookQuantity { sequence, date },
-        })
+        after_sequence: Option<u64>,
+        pending_entries: &[PendingEntry],
+    ) -> BookSearch {
+        let (history, lot, today) = (self.get_count_history(line.item), line.lot.as_ref(), self.globals.date);
+        let is_repeat = history.iter_counts(lot).any(|count| {
+            count.is_correction() && (count.quantity, count.book_quantity) == (line.quantity, book_quantity)
+        });
+        let reversals = pending_entries.iter().filter_map(|entry| Some((entry.reversed_sequence?, entry.sequence)));
+        let mut search = BookSearch {
+            depot: self.depot,
+            book_quantity,
+            level: self.get_stock(line.item).get_lot_quantity(lot) as i64,
+            today,
+            first_date: today.subtract_days(get_max_age_days(is_repeat)),
+            after_sequence,
+            logged_book_quantities: BTreeMap::from_iter(
+                history.counts.iter().map(|it| (it.sequence, it.book_quantity)),
+            ),
+            pending_reversals: reversals.collect(),
+            stock_moves: history.stock_moves.iter().filter(|it| it.lot.as_ref() == lot).cloned().collect(),
+            end_sequence: self.depot_record.next_sequence,
+            first_sequence: self.depot_record.next_sequence,
+            added_entries: LaterEntries::default(),
+            latest_reading: None,
+            ambiguous_entry: None,
+            is_finished: false,
+            line,
+        };
+        search.check_level();
+        pending_entries.iter().rev().for_each(|it| search.add_entry(it.sequence, today, &it.movements, None));
+        search
     }
 
-    /// Without the history, returns a conflict unless the log proves which counts are later than `book_quantity`.
-    fn compare_with_log(&self, line: &Line, book_quantity: u64) -> Option<CountConflict> {
-        if book_quantity == self.get_stock(line.item).get_lot_quantity(line.lot.as_ref()) {
-            return None;
+    /// Returns a conflict unless all possible readings give the count one result, and execution would give it too.
+    fn find_book_conflict(&self, search: &BookSearch) -> Option<CountConflict> {
+        let BookSearch { line, book_quantity, .. } = search;
+        let (history, lot) = (self.get_count_history(line.item), line.lot.as_ref());
+        let found_difference = line.quantity as i64 - *book_quantity as i64;
+        let find_backdated_entry = |entries: &LaterEntries| {
+            let (&sequence, &date) = search.iter_backdated_entries(entries).next_back()?;
+            Some(CountConflict::BackdatedEntry { sequence, date })
+        };
+        let last_change = history.iter_bounds(lot, |count| count.difference != 0).max_by_key(|(sequence, _)| *sequence);
+        let last_change = last_change.map(|(sequence, date)| (sequence, self.resolve_date(date)));
+        let replaced_difference = self.sum_replaced_differences(line.item, lot, *book_quantity).ok();
+        let Some(entries) = &search.latest_reading else {
+            // The figure is from other books, or from before the entries that the node has.
+            return match last_change {
+                Some((sequence, date)) if !search.is_finished || replaced_difference != Some(0) => {
+                    Some(CountConflict::OutdatedBookQuantity { sequence, date })
+                }
+                _ if search.is_finished => Some(CountConflict::UnknownBookQuantity),
+                _ => find_backdated_entry(&search.added_entries),
+            };
+        };
+        if replaced_difference != Some(entries.count_difference) {
+            let (sequence, date) = entries.last_count.or(last_change)?;
+            return Some(CountConflict::OutdatedBookQuantity { sequence, date });
         }
-        let (mut expected_sum, mut last_count, mut is_found) = (0, None, false);
-        for count in self.get_counts(line.item, line.lot.as_ref()).rev() {
-            // Only the bounds of a joined range are quantities that the ledger has shown.
-            is_found = count.levels.iter().any(|&(first, last)| [first, last].contains(&book_quantity));
-            if is_found {
-                break;
-            }
-            expected_sum += count.difference;
-            last_count.get_or_insert((count.sequence, count.date));
-            is_found = count.book_quantity == book_quantity;
-            if is_found {
-                break;
-            }
+        if let Some((sequence, date)) = search.ambiguous_entry.or_else(|| self.find_unsearched_count(&history, search))
+        {
+            return Some(CountConflict::AmbiguousBookQuantity { sequence, date });
         }
-        let applied_sum = self.sum_differences_since(line.item, line.lot.as_ref(), book_quantity);
-        let is_exact = expected_sum == applied_sum && (is_found || expected_sum == 0);
-        let (sequence, date) = last_count.filter(|_| !is_exact)?;
-        Some(CountConflict::OutdatedBookQuantity { sequence, date })
+        let other_count = entries.other_count.filter(|_| found_difference != entries.count_difference);
+        find_backdated_entry(entries)
+            .or(other_count.map(|(sequence, date)| CountConflict::NewerCount { sequence, date }))
     }
 
-    /// Returns a conflict if a recent count started from `book_quantity` too, and the stock has since returned to it.
-    fn find_ambiguous_count(&self, line: &Line, book_quantity: u64) -> Option<CountConflict> {
-        let count = self.get_counts(line.item, line.lot.as_ref()).next_back()?;
-        let is_same_start = !count.is_reversed
-            && count.book_quantity == book_quantity
-            && self.globals.date.count_days_since(count.date) <= MAX_BOOK_AGE_DAYS;
-        let is_replaced = self.sum_differences_since(line.item, line.lot.as_ref(), book_quantity) != 0;
-        // A count from the present stock sets that stock, which is wrong only if it restates an earlier count.
-        let is_current = book_quantity == self.get_stock(line.item).get_lot_quantity(line.lot.as_ref());
-        let repeats_surplus = count.difference > 0 && line.quantity as i64 == book_quantity as i64 + count.difference;
-        (is_same_start && !is_replaced && (!is_current || repeats_surplus))
-            .then_some(CountConflict::AmbiguousBookQuantity { sequence: count.sequence, date: count.date })
-    }
-
-    /// Returns the sequence number and date of a count that may have seen the stock without the goods of `line`: one that
-    /// changed the stock after `issued_on`, found a shortage on that date, or follows a count that the log has dropped.
-    fn find_including_count(&self, line: &Line, issued_on: Date) -> Option<(u64, Date)> {
-        let CountLog(mut counts) = self.transaction.get((self.depot, line.item)).unwrap_or_default();
-        counts.retain(|count| count.date >= issued_on);
-        let mut is_log_incomplete = counts.len() == MAX_COUNTS_PER_ITEM;
-        counts.retain(|count| line.lot.is_none() || line.lot == count.lot);
-        for lot in BTreeSet::from_iter(counts.iter().map(|count| &count.lot)) {
-            is_log_incomplete |= counts.iter().filter(|count| count.lot == *lot).count() == MAX_COUNTS_PER_LOT;
-        }
-        let mut counts = counts.iter().filter(|count| !count.is_reversed);
-        let count = counts.rfind(|count| is_log_incomplete || count.difference < 0 || count.date > issued_on)?;
-        Some((count.sequence, count.date))
+    /// Returns a count that the search has missed at a gap, and that the reading may precede.
+    fn find_unsearched_count(&self, history: &CountHistory, search: &BookSearch) -> Option<(u64, Date)> {
+        let counts = history.iter_counts(search.line.lot.as_ref());
+        let counts = counts.filter(|count| count.difference != 0 && count.sequence < search.first_sequence);
+        let mut counts = counts.map(|count| (count.sequence, self.resolve_date(count.date)));
+        counts.rfind(|&(sequence, date)| search.may_follow_reading(sequence, date))
     }
 }

@@ -1,39 +1,43 @@
-//! Physical counts, and the log that keeps a later entry from repeating a count's correction.
+//! Physical counts, and the checks that keep a later entry from repeating a count's correction.
+//!
+//! The [`CountLog`] serves rule version 2. Stored blocks must give their recorded results, so that code keeps its faults.
 
-use super::{Executor, stock::Cause};
+use super::{Executor, count_history::CountCheck, stock::Cause};
 use crate::{
     Date, ItemIndex, Line, LotCode, MovementKind, Rejection,
-    state::{CountLog, CountRecord, Parcel, Stock, UndoRecord, sum_quantities},
+    state::{CountLog, CountRecord, LoggedCount, Parcel, Stock, StockLevels, UndoRecord, sum_quantities},
 };
 
 pub(super) const MAX_COUNTS_PER_LOT: usize = 8;
 pub(super) const MAX_COUNTS_PER_ITEM: usize = 48;
 const MAX_LEVEL_RANGES: usize = 16;
 /// A book quantity is taken to be at most this old if it equals that of an earlier count.
-const MAX_SHARED_BOOK_AGE_DAYS: u16 = 35;
+pub(super) const MAX_SHARED_BOOK_AGE_DAYS: u16 = 35;
 /// A book quantity that equals that of no earlier count is taken to be at most this old.
 pub const MAX_BOOK_AGE_DAYS: u16 = 7;
 
-impl CountRecord {
-    /// Adds `level`, and joins the two closest ranges if there are too many.
-    fn insert_level(&mut self, level: u64) {
-        let ranges = &mut self.levels;
-        let index = ranges.partition_point(|&(_, last)| last < level);
-        if ranges.get(index).is_none_or(|&(first, _)| level < first) {
-            ranges.insert(index, (level, level));
-        }
-        if ranges.len() > MAX_LEVEL_RANGES
-            && let Some(index) = (1..ranges.len()).min_by_key(|&index| ranges[index].0 - ranges[index - 1].1)
-        {
-            ranges[index - 1].1 = ranges.remove(index).1;
-        }
-    }
+/// Returns the age up to which a count is replaced by one that has the same book quantity if `is_same_start`.
+pub(super) fn get_max_age_days(is_same_start: bool) -> u16 {
+    if is_same_start { MAX_SHARED_BOOK_AGE_DAYS } else { MAX_BOOK_AGE_DAYS }
+}
 
+/// Adds `level`, and joins the two closest `ranges` if there are too many.
+pub(super) fn insert_level(ranges: &mut StockLevels, level: u64) {
+    let index = ranges.partition_point(|&(_, last)| last < level);
+    if ranges.get(index).is_none_or(|&(first, _)| level < first) {
+        ranges.insert(index, (level, level));
+    }
+    if ranges.len() > MAX_LEVEL_RANGES
+        && let Some(index) = (1..ranges.len()).min_by_key(|&index| ranges[index].0 - ranges[index - 1].1)
+    {
+        ranges[index - 1].1 = ranges.remove(index).1;
+    }
+}
+
+impl CountRecord {
     /// Returns whether a count from `book_quantity` on `date` may replace this one.
     fn is_replaceable(&self, book_quantity: u64, date: Date) -> bool {
-        let max_age_days =
-            if self.book_quantity == book_quantity { MAX_SHARED_BOOK_AGE_DAYS } else { MAX_BOOK_AGE_DAYS };
-        date.count_days_since(self.date) <= max_age_days
+        date.count_days_since(self.date) <= get_max_age_days(self.book_quantity == book_quantity)
     }
 
     /// Returns whether the ledger has shown `book_quantity` since this count. Within a joined range that is uncertain,
@@ -58,12 +62,17 @@ impl Executor<'_> {
         if !self.has_released_rules() && expires_on.is_some() {
             self.resolve_lot(line, expires_on)?;
         }
-        let held_quantity = self.get_stock(item).get_lot_quantity(lot);
-        let book_quantity = book_quantity.unwrap_or(held_quantity);
-        let applied_difference = self.sum_differences_since(item, lot, book_quantity);
+        let stock = self.get_stock(item);
+        if let Some(code) = lot.filter(|_| self.has_version_3_rules() && expires_on.is_some())
+            && stock.parcels.iter().filter(|parcel| line.allows_parcel(parcel)).count() > 1
+        {
+            return Err(Rejection::SeveralExpiryDates(code.clone()));
+        }
+        let book_quantity = book_quantity.unwrap_or(stock.get_lot_quantity(lot));
+        let applied_difference = self.sum_replaced_differences(item, lot, book_quantity)?;
         let difference = line.quantity as i64 - book_quantity as i64 - applied_difference;
         let (quantity, cause) = (difference.unsigned_abs(), MovementKind::CountAdjustment.into());
-        self.log_count(item, lot, book_quantity, difference, None);
+        self.log_count(item, lot, (line.quantity, book_quantity), difference, None);
         let mut parcels = Vec::new();
         if difference == 0 {
             self.record_movement(item, lot, 0, cause);
@@ -91,18 +100,28 @@ impl Executor<'_> {
         parcels: &[Parcel],
         is_surplus: bool,
     ) -> Result<(), Rejection> {
-        let Some(lot) = parcels.first().map(Parcel::lot_code) else { return Ok(()) };
-        if let Some(count) = self.get_counts_after(sequence, item, lot).last() {
+        let Some(lot) = parcels.first().map(Parcel::lot_code) else {
+            if self.has_version_3_rules() {
+                self.withdraw_count(item, sequence);
+            }
+            return Ok(());
+        };
+        if self.has_version_3_rules() {
+            // A later count that matched has confirmed this one's correction.
+            self.check_no_count_since(sequence, item, lot, |count| !count.is_reversed)?;
+        } else if let Some(count) = self.get_counts_after(sequence, item, lot).last() {
             return Err(Rejection::CorrectedByCount(count.sequence));
         }
         let difference = sum_quantities(parcels) as i64 * if is_surplus { -1 } else { 1 };
-        self.log_count(item, lot, self.get_stock(item).get_lot_quantity(lot), difference, Some(sequence));
+        let held_quantity = self.get_stock(item).get_lot_quantity(lot);
+        let quantities = (held_quantity.saturating_add_signed(difference), held_quantity);
+        self.log_count(item, lot, quantities, difference, Some(sequence));
         let cause = Cause::create_reversal(MovementKind::CountAdjustment);
         if is_surplus { self.remove_parcels(item, parcels, cause) } else { self.add_stock(item, parcels, cause) }
     }
 
     /// Rejects the reversal of entry `sequence`, which would add `parcels` to the stock if `is_increase` and otherwise
-    /// remove them, if later counts have made more than half of that change to one of their lots.
+    /// remove them, if a later count of one of their lots may have made that change.
     pub(super) fn check_not_counted(
         &self,
         sequence: u64,
@@ -110,6 +129,17 @@ impl Executor<'_> {
         parcels: &[Parcel],
         is_increase: bool,
     ) -> Result<(), Rejection> {
+        if self.has_version_3_rules() {
+            let is_relevant = |count: &LoggedCount| {
+                count.is_correction()
+                    && (self.count_check != CountCheck::Surplus
+                        || count.difference > 0
+                        || count.quantity > count.book_quantity)
+            };
+            return parcels
+                .iter()
+                .try_for_each(|it| self.check_no_count_since(sequence, item, it.lot_code(), is_relevant));
+        }
         for parcel in parcels {
             let counts = self.get_counts_after(sequence, item, parcel.lot_code());
             let difference =
@@ -122,6 +152,7 @@ impl Executor<'_> {
     }
 
     /// The first rule version recorded only the direction of a count, so any such count may have corrected the entry.
+    /// From version 3, [`Self::check_not_counted`] covers those counts.
     pub(super) fn check_not_counted_by_released_rules(
         &self,
         sequence: u64,
@@ -130,13 +161,18 @@ impl Executor<'_> {
     ) -> Result<(), Rejection> {
         let stock = self.get_stock(item);
         match if is_increase { stock.surplus_sequence } else { stock.shortage_sequence } {
-            Some(count_sequence) if count_sequence > sequence => Err(Rejection::CorrectedByCount(count_sequence)),
+            Some(count_sequence) if count_sequence > sequence && !self.has_version_3_rules() => {
+                Err(Rejection::CorrectedByCount(count_sequence))
+            }
             _ => Ok(()),
         }
     }
 
     /// Records the quantities of `stock` with the latest recent count of each lot.
     pub(super) fn record_levels(&mut self, item: ItemIndex, stock: &Stock) {
+        if self.has_version_3_rules() {
+            return self.update_levels(item, stock);
+        }
         let Some(CountLog(mut counts)) = self.transaction.get((self.depot, item)) else { return };
         let mut is_changed = false;
         for index in 0..counts.len() {
@@ -144,7 +180,7 @@ impl Executor<'_> {
             if self.globals.date.count_days_since(count.date) <= MAX_SHARED_BOOK_AGE_DAYS
                 && later_counts.iter().all(|later| later.lot != count.lot)
             {
-                count.insert_level(stock.get_lot_quantity(count.lot.as_ref()));
+                insert_level(&mut count.levels, stock.get_lot_quantity(count.lot.as_ref()));
                 is_changed = true;
             }
         }
@@ -155,9 +191,17 @@ impl Executor<'_> {
 
     /// Sums the differences of the counts since the ledger last showed `book_quantity`. A count that starts from that
     /// figure has seen the same goods, so those differences are part of its own.
-    pub(super) fn sum_differences_since(&self, item: ItemIndex, lot: Option<&LotCode>, book_quantity: u64) -> i64 {
+    pub(super) fn sum_replaced_differences(
+        &self,
+        item: ItemIndex,
+        lot: Option<&LotCode>,
+        book_quantity: u64,
+    ) -> Result<i64, Rejection> {
         if book_quantity == self.get_stock(item).get_lot_quantity(lot) {
-            return 0;
+            return Ok(0);
+        }
+        if self.has_version_3_rules() {
+            return self.sum_logged_differences(item, lot, book_quantity);
         }
         let (mut sum, mut accepted_sum) = (0, 0);
         for count in self.get_counts(item, lot).rev().take_while(|count| !count.has_level(book_quantity)) {
@@ -166,14 +210,10 @@ impl Executor<'_> {
                 accepted_sum = sum;
             }
         }
-        accepted_sum
+        Ok(accepted_sum)
     }
 
-    pub(super) fn get_counts(
-        &self,
-        item: ItemIndex,
-        lot: Option<&LotCode>,
-    ) -> impl DoubleEndedIterator<Item = CountRecord> {
+    fn get_counts(&self, item: ItemIndex, lot: Option<&LotCode>) -> impl DoubleEndedIterator<Item = CountRecord> {
         let CountLog(counts) = self.transaction.get((self.depot, item)).unwrap_or_default();
         counts.into_iter().filter(move |count| count.lot.as_ref() == lot)
     }
@@ -187,10 +227,13 @@ impl Executor<'_> {
         &mut self,
         item: ItemIndex,
         lot: Option<&LotCode>,
-        book_quantity: u64,
+        (quantity, book_quantity): (u64, u64),
         difference: i64,
         reversed_sequence: Option<u64>,
     ) {
+        if self.has_version_3_rules() {
+            return self.record_count(item, lot, (quantity, book_quantity), difference, reversed_sequence);
+        }
         if self.has_released_rules() || difference == 0 {
             return;
         }

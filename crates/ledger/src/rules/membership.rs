@@ -52,6 +52,7 @@ impl Executor<'_> {
             if result.is_err() {
                 break;
             }
+            self.record_stock_move(submitting_depot, from, item, &parcels);
         }
         self.depot = submitting_depot;
         result

@@ -7,6 +7,7 @@ mod calendar;
 mod cards;
 mod compaction;
 mod count_conflicts;
+mod count_history;
 mod counts;
 mod date_history;
 mod dated_operations;
@@ -14,6 +15,7 @@ mod expiry;
 mod flags;
 mod history;
 mod issues;
+mod lot_history;
 mod membership;
 mod operations;
 mod quotas;
@@ -31,6 +33,7 @@ use std::sync::Arc;
 use slotledger_crypto::{Digest, NodeIndex, Scheme};
 
 pub(crate) use self::allowances::Allowance;
+use self::count_history::CountCheck;
 pub use self::{book_search::BookSearch, count_conflicts::CountConflict, counts::MAX_BOOK_AGE_DAYS};
 use crate::{
     Block, Catalog, Committee, Date, EncodedEntry, Entry, FIRST_RULE_VERSION, Genesis, Item, ItemIndex, Movement,
@@ -75,6 +78,8 @@ pub(crate) struct Executor<'a> {
     depot_record: DepotRecord,
     /// The date that the depot has reported, if it is after the ledger's.
     reported_date: Date,
+    /// Which later counts reject the executing entry, if it is a reversal or a return.
+    count_check: CountCheck,
     /// Whether an operation in the executing batch has failed authorization.
     has_failed_authorization: bool,
     /// Whether an entry of the block has announced a rule version.
@@ -154,6 +159,7 @@ impl<'a> Executor<'a> {
             depot: 0,
             depot_record: DepotRecord::default(),
             reported_date: Date::default(),
+            count_check: CountCheck::Difference,
             has_failed_authorization: false,
             has_announcement: false,
             rejected_operation: None,
@@ -221,9 +227,10 @@ impl<'a> Executor<'a> {
 
     fn dispatch_entry(&mut self, encoded_entry: &EncodedEntry) -> Result<(), Rejection> {
         let (entry, submitter) = (encoded_entry.decode(), encoded_entry.get_submitter());
-        if self.has_released_rules() && (submitter.is_some() || !entry.is_released()) {
+        if self.has_released_rules() && submitter.is_some() || entry.get_rule_version() > self.parent.rule_version {
             return Err(Rejection::NewerRulesRequired);
         }
+        self.count_check = CountCheck::from(&entry);
         let submitter_name = submitter.map(|submitter| self.record_submitter(submitter)).transpose()?;
         match entry {
             Entry::Receive { line, expires_on } => self.execute_receive(&line, expires_on),

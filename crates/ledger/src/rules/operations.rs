@@ -6,7 +6,8 @@ use slotledger_crypto::NodeIndex;
 
 use super::Executor;
 use crate::{
-    AdminError, Catalog, CurrentSettings, Depot, Item, ItemIndex, LateIssuePolicy, Officers, Operation, Update,
+    AdminError, Catalog, CurrentSettings, Depot, Item, ItemIndex, LateIssuePolicy, LotCode, Officers, Operation,
+    Update,
     admin::check_no_negation,
     request::matches_unit,
     state::{DisabledLateIssues, RecalledLots, Stock},
@@ -55,8 +56,10 @@ impl Executor<'_> {
                 self.replace_catalog(Catalog { late_issues: *policy, ..Catalog::clone(&self.catalog) })?
             }
             Operation::SetDepotLimits(limits) => Arc::make_mut(&mut self.settings).depot_limits = *limits,
-            Operation::RecallLot { item, lot } => self.update_recalled_lots(item, |lots| lots.0.insert(lot.clone()))?,
-            Operation::ReleaseLot { item, lot } => self.update_recalled_lots(item, |lots| lots.0.remove(lot))?,
+            Operation::RecallLot { item, lot } => {
+                self.update_recalled_lots(item, lot, |lots| lots.0.insert(lot.clone()))?
+            }
+            Operation::ReleaseLot { item, lot } => self.update_recalled_lots(item, lot, |lots| lots.0.remove(lot))?,
             Operation::SetDate(date) => self.set_date(*date)?,
             Operation::SetOfficers { threshold, keys } => {
                 let public_keys = keys.iter().map(|key| key.verify()).collect::<Result<_, _>>()?;
@@ -223,6 +226,7 @@ impl Executor<'_> {
     fn update_recalled_lots(
         &mut self,
         code: &str,
+        lot: &LotCode,
         change: impl FnOnce(&mut RecalledLots) -> bool,
     ) -> Result<(), AdminError> {
         let index = self.find_item(code)?;
@@ -236,6 +240,7 @@ impl Executor<'_> {
         if lots.0.len() > MAX_RECALLED_LOTS {
             return Err(AdminError::Invalid(format!("{code} already has {MAX_RECALLED_LOTS} recalled lots")));
         }
+        self.record_recall_date(index, lot, &lots);
         self.transaction.put(index, &lots);
         Ok(())
     }

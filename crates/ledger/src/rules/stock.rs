@@ -96,6 +96,7 @@ impl Executor<'_> {
     ) -> Result<(), Rejection> {
         let mut stock = self.get_stock(item);
         let previous_lot_count = stock.parcels.len();
+        self.record_lot_events(item, parcels, &stock.parcels, true, cause);
         for mut parcel in parcels.iter().cloned() {
             // The first rule version gives all stock of a lot code the earlier of two expiry dates.
             if self.has_released_rules()
@@ -157,9 +158,13 @@ impl Executor<'_> {
 
     /// Removes the goods of a late issue: from the lots that were usable on `date`, and then from any.
     pub(super) fn remove_issued_stock(&mut self, line: &Line, date: Date) -> Result<Vec<Parcel>, Rejection> {
-        self.take_stock(line, MovementKind::LateIssue.into(), true, |executor, parcel| {
+        let parcels = self.take_stock(line, MovementKind::LateIssue.into(), true, |executor, parcel| {
             executor.check_usable_on(line.item, parcel, date).is_ok()
-        })
+        })?;
+        if line.lot.is_none() {
+            self.check_lot_order(line.item, &parcels, date)?;
+        }
+        Ok(parcels)
     }
 
     /// Removes what an earlier entry added. A lot whose expiry date has been corrected since still matches.
@@ -197,6 +202,7 @@ impl Executor<'_> {
             return Err(Rejection::InsufficientStock(Amount::new(available_quantity, self.get_item(line.item)?)));
         }
         self.record_parcels(line.item, &parcels, -1, cause);
+        self.record_lot_events(line.item, &parcels, &stock.parcels, false, cause);
         self.put_stock(line.item, &stock);
         Ok(parcels)
     }

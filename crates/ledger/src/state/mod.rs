@@ -1,5 +1,6 @@
 //! The ledger's state: typed records in one authenticated trie.
 
+mod counts;
 mod history;
 mod household;
 mod records;
@@ -13,6 +14,7 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use self::trie::Key;
 pub(crate) use self::{
+    counts::*,
     history::*,
     household::*,
     records::*,

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use slotledger_crypto::NodeIndex;
 
 use super::{
-    CardRecord, DateHistory, FormerActivity, ItemHistory, Reassignment, Record, RefundedRanges, ReplacementOrigin,
-    UndoRecord,
+    CardRecord, CountHistory, DateHistory, FormerActivity, ItemHistory, LotHistory, Reassignment, RecallDates, Record,
+    RefundedRanges, ReplacementOrigin, UndoRecord,
 };
 use crate::{
     CardNumber, Catalog, Committee, Date, DepotLimits, ItemIndex, LateIssuePolicy, LinkKeyRotation, LotCode, Officers,
@@ -73,6 +73,9 @@ define_tables! {
     RetainedShipments: NodeIndex,
     Reassignment: CardNumber,
     FormerActivity: NodeIndex,
+    CountHistory: (NodeIndex, ItemIndex),
+    LotHistory: (NodeIndex, ItemIndex),
+    RecallDates: ItemIndex,
 }
 
 /// The secret from which [`crate::BlockSalt`]s are derived. It is absent until the first salted block.
@@ -256,7 +259,7 @@ pub(crate) struct ExpiryChange {
     pub was_date_held: bool,
 }
 
-/// The latest counts that changed a depot's stock of an item, oldest first.
+/// The latest counts that changed a depot's stock of an item under rule version 2, oldest first.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct CountLog(pub Vec<CountRecord>);
 

@@ -3,16 +3,11 @@
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
-use slotledger_ledger::{CountConflict, Date, Movement};
+use slotledger_ledger::CountConflict;
 
 use crate::counts::get_count_sequence;
-use crate::fixture::Fixture;
-
-/// Depot 0, with the movements that its node stores.
-struct Depot {
-    fixture: Fixture,
-    history: Vec<(u64, Date, Vec<Movement>)>,
-}
+use crate::depot::Depot;
+use crate::fixture::{Fixture, create_issue, create_reverse};
 
 fn create_count(quantity: u64, book_quantity: u64) -> Value {
     json!({"kind": "count", "item": "rice", "quantity": quantity, "book_quantity": book_quantity})
@@ -23,30 +18,12 @@ fn create_movement(change: i64) -> Value {
 }
 
 impl Depot {
-    fn new() -> Self {
-        Self { fixture: Fixture::new(), history: Vec::new() }
-    }
-
     fn get_stock(&self) -> u64 {
         self.fixture.get_stock(0, "rice")
     }
 
-    fn apply_request(&mut self, request: Value) {
-        let execution = self.fixture.submit_request(0, request);
-        assert!(execution.outcomes[0].is_applied());
-        self.history.push((execution.sequences[0], self.fixture.ledger.date(), execution.movements));
-    }
-
     fn check_count(&self, pending_requests: &[Value], count: &Value, has_history: bool) -> Result<(), CountConflict> {
-        let (ledger, entry) = (&self.fixture.ledger, self.fixture.resolve_request(count.clone()));
-        let mut search = ledger.start_book_search(0, &entry).unwrap();
-        for (sequence, date, movements) in self.history.iter().rev().filter(|_| has_history) {
-            if !search.is_found() {
-                search.add_entry(*sequence, *date, movements);
-            }
-        }
-        let pending_entries = pending_requests.iter().map(|request| self.fixture.resolve_request(request.clone()));
-        ledger.check_later_counts(0, &Vec::from_iter(pending_entries), &entry, Some(&search))
+        self.check_request(pending_requests, count, if has_history { 0 } else { self.history.len() })
     }
 }
 
@@ -77,7 +54,7 @@ fn book_quantity_from_before_a_count_either_replaces_it_or_conflicts() {
         let count = create_count(book_quantity - shortage, book_quantity);
         assert_eq!(
             depot.check_count(&[], &count, true).err().map(get_count_sequence),
-            has_conflict.then_some(depot.history[1].0),
+            has_conflict.then_some(depot.history[1].sequence),
             "{book_quantity} after {age_days} days"
         );
         if !has_conflict {
@@ -93,11 +70,10 @@ fn book_quantity_within_a_joined_range_conflicts_unless_the_ledger_has_shown_it(
     depot.apply_request(create_movement(-5));
     depot.apply_request(create_count(100_495, 99_995));
     // The stock falls from 100,495 to 99,795 and skips 100,000.
-    (0..100).for_each(|_| depot.apply_request(create_movement(-7)));
-    for has_history in [true, false] {
-        let result = depot.check_count(&[], &create_count(100_500, 100_000), has_history);
-        assert!(matches!(result, Err(CountConflict::OutdatedBookQuantity { sequence: 1, .. })), "{result:?}");
-    }
+    (0..100).for_each(|_| _ = depot.apply_request(create_movement(-7)));
+    let result = depot.check_count(&[], &create_count(100_500, 100_000), true);
+    assert!(matches!(result, Err(CountConflict::OutdatedBookQuantity { sequence: 1, .. })), "{result:?}");
+    assert_eq!(depot.check_count(&[], &create_count(100_500, 100_000), false), Err(CountConflict::UnknownBookQuantity));
     assert_eq!(depot.check_count(&[], &create_count(100_005, 100_005), true), Ok(()));
 }
 
@@ -123,6 +99,127 @@ fn book_quantity_may_include_pending_entries() {
 }
 
 #[test]
+fn book_quantity_that_recurs_across_a_count_conflicts_unless_after_sequence_excludes_that_count() {
+    // The stock returns to 100,000 after a count of -100, and then stays there or falls.
+    for (earlier_change, later_change) in [(0, 0), (-50, 0), (-50, -10)] {
+        let mut depot = Depot::new();
+        let apply_change =
+            |depot: &mut Depot, change| (change != 0).then(|| depot.apply_request(create_movement(change)));
+        apply_change(&mut depot, earlier_change);
+        let sequence = depot.apply_request(create_count(depot.get_stock() - 100, depot.get_stock()));
+        apply_change(&mut depot, 100 - earlier_change);
+        apply_change(&mut depot, later_change);
+        let mut count = create_count(99_900, 100_000);
+        let expected = CountConflict::AmbiguousBookQuantity { sequence, date: depot.fixture.ledger.date() };
+        assert_eq!(depot.check_count(&[], &count, true), Err(expected));
+        assert!(depot.check_count(&[], &count, false).is_err());
+        count["after_sequence"] = sequence.into();
+        assert_eq!(depot.check_count(&[], &count, true), Ok(()));
+        depot.fixture.advance_days(8);
+        assert_eq!(depot.check_count(&[], &create_count(99_990, 100_000), true), Ok(()));
+    }
+}
+
+#[test]
+fn count_conflicts_with_a_late_issue_or_a_reversal_since_its_book_quantity() {
+    let late_issue =
+        json!({"kind": "late_issue", "item": "rice", "quantity": 20, "household": 1, "issued_on": "2027-03-01"});
+    for request in [late_issue, create_reverse(0)] {
+        let mut depot = Depot::new();
+        depot.apply_request(create_movement(20));
+        let count = create_count(100_000, 100_020);
+        let expected = Err(CountConflict::BackdatedEntry { sequence: 1, date: depot.fixture.ledger.date() });
+        assert_eq!(depot.check_count(std::slice::from_ref(&request), &count, true), expected);
+        depot.apply_request(request);
+        assert_eq!(depot.check_count(&[], &count, true), expected);
+    }
+}
+
+#[test]
+fn count_passes_an_entry_that_was_booked_and_reversed_since_its_book_quantity() {
+    let (mut depot, count) = (Depot::new(), create_count(99_990, 100_000));
+    depot.apply_request(create_issue(1, 5));
+    let reversal = create_reverse(depot.apply_request(create_issue(2, 7)));
+    assert_eq!(depot.check_count(std::slice::from_ref(&reversal), &count, true), Ok(()));
+    depot.apply_request(reversal);
+    assert_eq!(depot.check_count(&[], &count, true), Ok(()));
+}
+
+#[test]
+fn count_conflicts_with_a_count_from_a_later_book_quantity_that_has_another_result() {
+    let mut depot = Depot::new();
+    depot.apply_request(create_movement(-50));
+    let sequence = depot.apply_request(create_count(99_840, 99_950));
+    let expected = CountConflict::NewerCount { sequence, date: depot.fixture.ledger.date() };
+    assert_eq!(depot.check_count(&[], &create_count(99_990, 100_000), true), Err(expected));
+    assert_eq!(depot.check_count(&[], &create_count(99_890, 100_000), true), Ok(()));
+    assert_eq!(depot.check_count(&[], &create_count(99_900, 99_950), true), Ok(()));
+}
+
+#[test]
+fn count_conflicts_with_a_pending_count_that_the_log_will_evict() {
+    let counts = Vec::from_iter((0..10).map(|index| create_count(99_500 - index, 100_000)));
+    assert_eq!(Depot::new().check_count(&counts[..8], &counts[8], true), Ok(()));
+    assert!(Depot::new().check_count(&counts[..9], &counts[9], true).is_err());
+}
+
+#[test]
+fn admitted_count_that_waits_until_it_cannot_replace_another_is_rejected() {
+    for wait_days in [8, 40] {
+        let (mut depot, count) = (Depot::new(), create_count(99_900, 100_000));
+        depot.apply_request(create_movement(-50));
+        depot.apply_request(create_count(99_850, 99_950));
+        assert_eq!(depot.check_count(&[], &count, true), Ok(()));
+        depot.fixture.advance_days(wait_days);
+        depot.fixture.assert_rejected(0, count, "outdated_book_quantity");
+    }
+}
+
+#[test]
+fn count_conflicts_with_a_count_of_the_first_rule_version() {
+    let (mut depot, count) = (Depot::from(Fixture::with_released_rules()), create_count(99_990, 100_000));
+    depot.apply_request(count.clone());
+    for _ in 0..2 {
+        for has_history in [true, false] {
+            assert!(depot.check_count(&[], &count, has_history).is_err());
+            assert_eq!(depot.check_count(&[], &create_count(99_980, 99_990), has_history), Ok(()));
+        }
+        depot.fixture.announce_latest_rules();
+    }
+}
+
+#[test]
+fn search_passes_stock_that_officers_have_moved_to_the_depot() {
+    for submitting_depot in [0, 1] {
+        let mut depot = Depot::new();
+        depot.fixture.suspend_depots(&[6]).unwrap();
+        depot.apply_request(create_count(99_990, 100_000));
+        depot.apply_request(create_movement(-5));
+        depot.apply_request(create_movement(-5));
+        let operation = serde_json::from_value(json!({"move_stock": {"from": 6, "to": 0}})).unwrap();
+        let proposal = depot.fixture.sign_proposal(depot.fixture.create_proposal(operation), &[0, 1]);
+        let execution = depot.fixture.commit_requests(submitting_depot, &proposal.to_requests().unwrap());
+        if submitting_depot == 0 {
+            depot.store_entries(&execution);
+        }
+        depot.apply_request(create_movement(-5));
+        for book_quantity in [99_985, 99_980, 199_980] {
+            assert_eq!(depot.check_count(&[], &create_count(book_quantity - 3, book_quantity), true), Ok(()));
+        }
+    }
+}
+
+#[test]
+fn search_finds_a_recent_book_quantity_behind_any_number_of_entries() {
+    let mut depot = Depot::new();
+    depot.apply_request(create_count(99_990, 100_000));
+    let write_off = serde_json::from_value(create_movement(-1)).unwrap();
+    let execution = depot.fixture.commit_requests(0, &vec![write_off; 60_000]);
+    depot.store_entries(&execution);
+    assert_eq!(depot.check_count(&[], &create_count(99_000, 99_005), true), Ok(()));
+}
+
+#[test]
 fn every_admitted_count_gives_the_physical_stock() {
     let (mut admitted_count, mut refused_count) = (0, 0);
     for seed in 0..200 {
@@ -142,9 +239,14 @@ fn every_admitted_count_gives_the_physical_stock() {
                     if levels[level_index + 1..].contains(&book_quantity) {
                         continue;
                     }
-                    let count = create_count(quantity, book_quantity);
+                    let mut count = create_count(quantity, book_quantity);
                     if depot.check_count(&[], &count, seed % 4 > 0).is_err() {
-                        assert_ne!(book_quantity, depot.get_stock(), "seed {seed}");
+                        if book_quantity == depot.get_stock() {
+                            // Only a figure that the ledger may have shown before can need after_sequence.
+                            assert!(seed % 4 == 0 || levels[..level_index].contains(&book_quantity), "seed {seed}");
+                            count["after_sequence"] = depot.history.last().map(|entry| entry.sequence).into();
+                            assert_eq!(depot.check_count(&[], &count, seed % 4 > 0), Ok(()), "seed {seed}");
+                        }
                         refused_count += 1;
                         continue;
                     }

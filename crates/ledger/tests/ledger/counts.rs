@@ -3,10 +3,16 @@
 use serde_json::{Value, json};
 use slotledger_ledger::CountConflict;
 
+use crate::depot::Depot;
 use crate::fixture::{Fixture, create_issue, create_lot_receive, create_reverse, create_transfer};
 
 fn create_count(quantity: u64, book_quantity: Option<u64>) -> Value {
     json!({"kind": "count", "item": "rice", "quantity": quantity, "book_quantity": book_quantity})
+}
+
+fn ignore_later_counts(mut request: Value) -> Value {
+    request["ignore_later_counts"] = true.into();
+    request
 }
 
 /// Returns depot 0's rice after `requests`, from an opening stock of 100,000.
@@ -49,9 +55,96 @@ fn book_quantity_that_was_read_after_a_count_keeps_that_count() {
 }
 
 #[test]
-fn small_surplus_or_another_lot_does_not_block_a_reversal() {
-    assert_eq!(compute_final_stock([create_transfer(500, 1), create_count(99_502, None), create_reverse(0)]), 100_002);
-    assert_eq!(compute_final_stock([create_issue(1, 50), create_count(99_952, None), create_reverse(0)]), 100_002);
+fn reversal_across_any_count_difference_needs_ignore_later_counts() {
+    let receive = json!({"kind": "receive", "item": "rice", "quantity": 900});
+    for (request, change) in [(create_transfer(500, 1), -500), (create_issue(1, 50), -50), (receive, 900)] {
+        for difference in [-400, -2, 2, 400] {
+            let (mut fixture, quantity) = (Fixture::new(), 100_000u64.strict_add_signed(change + difference));
+            fixture.assert_applied(0, request.clone());
+            fixture.assert_applied(0, create_count(quantity, None));
+            assert!(
+                fixture.assert_rejected(0, create_reverse(0), "corrected_by_count").contains("ignore_later_counts")
+            );
+            fixture.assert_applied(0, ignore_later_counts(create_reverse(0)));
+            assert_eq!(fixture.get_stock(0, "rice"), quantity.strict_add_signed(-change));
+        }
+    }
+}
+
+#[test]
+fn return_across_a_surplus_needs_ignore_later_counts() {
+    let request = json!({"kind": "return", "waybill": 0});
+    assert_eq!(compute_final_stock([create_transfer(500, 1), create_count(99_498, None), request.clone()]), 99_998);
+    let mut fixture = Fixture::new();
+    fixture.assert_applied(0, create_transfer(500, 1));
+    fixture.assert_applied(0, create_count(99_502, None));
+    fixture.assert_rejected(0, request.clone(), "corrected_by_count");
+    fixture.assert_applied(0, ignore_later_counts(request));
+    assert_eq!(fixture.get_stock(0, "rice"), 100_002);
+}
+
+#[test]
+fn reversal_that_ignores_later_counts_needs_rule_version_3() {
+    let (mut fixture, request) = (Fixture::with_rule_version(2), ignore_later_counts(create_reverse(0)));
+    fixture.assert_applied(0, create_issue(1, 50));
+    assert!(fixture.ledger.resolve_request(&serde_json::from_value(request.clone()).unwrap()).is_err());
+    let execution = fixture.commit_entries([(0, Fixture::new().resolve_request(request).decode())]);
+    assert_eq!(execution.outcomes[0].rejection().map(|rejection| rejection.code()), Some("newer_rules_required"));
+}
+
+#[test]
+fn evicted_count_and_count_of_an_earlier_rule_version_block_a_reversal() {
+    for mut fixture in [Fixture::with_released_rules(), Fixture::with_rule_version(2), Fixture::new()] {
+        let transfer = fixture.assert_applied(0, create_transfer(500, 1));
+        fixture.assert_applied(0, create_count(100_000, None));
+        for _ in 0..if fixture.ledger.rule_version() > 1 { 4 } else { 0 } {
+            let mistake = fixture.assert_applied(0, create_count(10_000, None));
+            fixture.assert_applied(0, create_reverse(mistake));
+        }
+        fixture.announce_latest_rules();
+        let today = fixture.ledger.date();
+        for _ in 0..2 {
+            fixture.assert_rejected(0, create_reverse(transfer), "corrected_by_count");
+            fixture.assert_rejected(0, json!({"kind": "return", "waybill": transfer}), "corrected_by_count");
+            assert!(find_conflict(&fixture, &[], create_late_issue(20, &today.to_string())).is_some());
+            assert_eq!(find_conflict(&fixture, &[], create_late_issue(20, &today.add_days(1).to_string())), None);
+            // The first movement under version 3 converts the log.
+            let later_transfer = fixture.assert_applied(0, create_transfer(5, 1));
+            fixture.assert_applied(0, create_reverse(later_transfer));
+        }
+    }
+}
+
+#[test]
+fn counts_of_other_lots_evict_no_evidence() {
+    let mut fixture = Fixture::new();
+    let count = |lot: &str, quantity| json!({"kind": "count", "item": "amoxicillin", "lot": lot, "quantity": quantity, "expires_on": "2028-01-01"});
+    let receive = fixture.assert_applied(0, create_lot_receive("A", Some("2028-01-01")));
+    fixture.assert_applied(0, count("A", 12));
+    for index in 0..70 {
+        for quantity in [5, 0] {
+            fixture.assert_applied(0, count(&format!("B{index}"), quantity));
+        }
+        fixture.assert_rejected(0, create_reverse(receive), "corrected_by_count");
+    }
+}
+
+#[test]
+fn count_that_a_later_one_has_confirmed_is_reversed_after_it() {
+    for book_quantity in [None, Some(100_000)] {
+        let mut fixture = Fixture::new();
+        let [first_count, second_count] =
+            [(); 2].map(|()| fixture.assert_applied(0, create_count(99_900, book_quantity)));
+        fixture.assert_rejected(0, create_reverse(first_count), "corrected_by_count");
+        fixture.assert_applied(0, create_reverse(second_count));
+        fixture.assert_applied(0, create_reverse(first_count));
+        assert_eq!(fixture.get_stock(0, "rice"), 100_000);
+    }
+}
+
+#[test]
+fn matching_count_or_another_lot_does_not_block_a_reversal() {
+    assert_eq!(compute_final_stock([create_issue(1, 50), create_count(99_950, None), create_reverse(0)]), 100_000);
     let mut fixture = Fixture::new();
     fixture.assert_applied(0, create_lot_receive("A", Some("2028-01-01")));
     let transfer =
@@ -89,22 +182,39 @@ fn count_never_ignores_its_expiry_date() {
     );
 }
 
+#[test]
+fn count_cannot_name_one_of_two_expiry_dates() {
+    let mut fixture = Fixture::new();
+    fixture.assert_applied(0, create_lot_receive("A", Some("2028-01-01")));
+    fixture.assert_applied(1, create_lot_receive("A", Some("2029-01-01")));
+    fixture.assert_applied(1, json!({"kind": "transfer", "item": "amoxicillin", "quantity": 10, "counterparty": 0}));
+    fixture.assert_applied(0, json!({"kind": "confirm", "item": "amoxicillin", "quantity": 10, "counterparty": 1}));
+    let mut count =
+        json!({"kind": "count", "item": "amoxicillin", "quantity": 9, "lot": "A", "expires_on": "2029-01-01"});
+    fixture.assert_rejected(0, count.clone(), "several_expiry_dates");
+    (count["quantity"], count["expires_on"]) = (19.into(), Value::Null);
+    fixture.assert_applied(0, count);
+    assert_eq!(fixture.list_lots(0), ["A 9", "A 10"]);
+}
+
 fn create_late_issue(quantity: u64, issued_on: &str) -> Value {
     json!({"kind": "late_issue", "item": "rice", "quantity": quantity, "household": 1, "issued_on": issued_on})
 }
 
 /// Returns the sequence number of the count for which depot 0 refuses `request` after `pending_requests`.
 fn find_conflict(fixture: &Fixture, pending_requests: &[Value], request: Value) -> Option<u64> {
-    let pending_entries = Vec::from_iter(pending_requests.iter().map(|it| fixture.resolve_request(it.clone())));
-    let result = fixture.ledger.check_later_counts(0, &pending_entries, &fixture.resolve_request(request), None);
-    result.err().map(get_count_sequence)
+    let depot = Depot::from(Fixture { genesis: fixture.genesis.clone(), ledger: fixture.ledger.clone() });
+    depot.check_request(pending_requests, &request, 0).err().map(get_count_sequence)
 }
 
 /// Returns the sequence number of the count that `conflict` names.
 pub fn get_count_sequence(conflict: CountConflict) -> u64 {
     let (CountConflict::CountedGoods { sequence, .. }
     | CountConflict::OutdatedBookQuantity { sequence, .. }
-    | CountConflict::AmbiguousBookQuantity { sequence, .. }) = conflict;
+    | CountConflict::AmbiguousBookQuantity { sequence, .. }) = conflict
+    else {
+        panic!("{conflict:?} names no count")
+    };
     sequence
 }
 
@@ -130,18 +240,52 @@ fn late_issue_conflicts_with_a_shortage_of_its_date_or_later() {
     fixture.assert_applied(1, create_count(99_990, None));
     assert_eq!(find_conflict(&fixture, &[], late_issue.clone()), None);
     let todays_issue = create_late_issue(10, "2027-03-03");
-    assert_eq!(find_conflict(&fixture, &[create_count(100_010, None)], todays_issue), None);
     let next_sequence = fixture.ledger.get_next_sequence(0);
+    assert_eq!(find_conflict(&fixture, &[create_count(100_010, None)], todays_issue.clone()), Some(next_sequence));
+    assert_eq!(find_conflict(&fixture, &[create_count(100_000, None)], todays_issue), None);
     assert_eq!(find_conflict(&fixture, &[create_count(99_990, None)], late_issue), Some(next_sequence));
 }
 
 #[test]
-fn late_issue_conflicts_with_a_surplus_of_a_later_date() {
+fn late_issue_conflicts_with_a_surplus_of_its_date_or_later() {
     let mut fixture = Fixture::new();
     fixture.advance_days(1);
     let count = fixture.assert_applied(0, create_count(100_490, None));
     assert_eq!(find_conflict(&fixture, &[], create_late_issue(10, "2027-03-01")), Some(count));
-    assert_eq!(find_conflict(&fixture, &[], create_late_issue(10, "2027-03-02")), None);
+    assert_eq!(find_conflict(&fixture, &[], create_late_issue(10, "2027-03-02")), Some(count));
+    assert_eq!(find_conflict(&fixture, &[], create_late_issue(10, "2027-03-03")), None);
+}
+
+#[test]
+fn after_sequence_excludes_only_the_counts_up_to_it() {
+    let (mut fixture, mut late_issue) = (Fixture::new(), create_late_issue(10, "2027-03-01"));
+    late_issue["after_sequence"] = fixture.assert_applied(0, create_count(100_490, None)).into();
+    assert_eq!(find_conflict(&fixture, &[], late_issue.clone()), None);
+    assert_eq!(find_conflict(&fixture, &[create_count(100_480, None)], late_issue), Some(1));
+}
+
+#[test]
+fn late_issue_conflicts_with_a_count_while_the_ledgers_date_lags() {
+    let (mut fixture, count) = (Fixture::new(), create_count(99_980, None));
+    let late_issue = create_late_issue(20, "2027-03-02");
+    assert_eq!(find_conflict(&fixture, std::slice::from_ref(&count), late_issue.clone()), Some(0));
+    fixture.report_date(0..1, "2027-03-02");
+    let sequence = fixture.assert_applied(0, count);
+    fixture.advance_days(1);
+    assert_eq!(find_conflict(&fixture, &[], late_issue), Some(sequence));
+}
+
+#[test]
+fn count_under_a_mistyped_date_moves_to_the_corrected_one() {
+    for mut fixture in [Fixture::with_rule_version(2), Fixture::new()] {
+        fixture.apply_operation(json!({"set_date": "2028-03-01"}));
+        let count = fixture.assert_applied(0, create_count(99_990, None));
+        fixture.apply_operation(json!({"set_date": "2027-03-02"}));
+        fixture.advance_date("2027-03-02");
+        fixture.advance_days(2);
+        assert_eq!(find_conflict(&fixture, &[], create_late_issue(20, "2027-03-02")), Some(count));
+        assert_eq!(find_conflict(&fixture, &[], create_late_issue(20, "2027-03-03")), None);
+    }
 }
 
 #[test]
@@ -152,7 +296,7 @@ fn late_issue_conflicts_with_a_shortage_of_each_lot_that_it_may_take() {
         fixture.assert_applied(0, create_lot_receive(lot, Some("2028-01-01")));
     }
     let sequence = fixture.assert_applied(0, count("A", 6));
-    fixture.assert_applied(0, count("B", 50));
+    fixture.assert_applied(0, count("B", 10));
     for (lot, expected) in [(Some("A"), Some(sequence)), (None, Some(sequence)), (Some("B"), None)] {
         let lines = json!([{"item": "rice", "quantity": 1}, {"item": "amoxicillin", "quantity": 4, "lot": lot}]);
         let late_issue = json!({"kind": "late_issue", "household": 1, "issued_on": "2027-03-01", "lines": lines});

@@ -43,8 +43,14 @@ fn generate_entry() -> impl Strategy<Value = Entry> {
                 loss_reason
             }
         ),
-        (option::of(index.clone()), generate_integer(64), reason.clone())
-            .prop_map(|(counterparty, waybill, reason)| Entry::Return { counterparty, waybill, reason }),
+        (option::of(index.clone()), generate_integer(64), reason.clone(), any::<bool>()).prop_map(
+            |(counterparty, waybill, reason, ignores_later_counts)| Entry::Return {
+                counterparty,
+                waybill,
+                reason,
+                ignores_later_counts
+            }
+        ),
         prop_oneof![generate_integer(64).prop_map(FlagTarget::Entry), card.clone().prop_map(FlagTarget::Card)]
             .prop_map(Entry::Flag),
         (index.clone(), date.clone()).prop_map(|(item, expires_on)| Entry::CorrectExpiry {
@@ -65,7 +71,9 @@ fn generate_entry() -> impl Strategy<Value = Entry> {
         (line, option::of(quantity), option::of(date.clone()), reason.clone()).prop_map(
             |(line, book_quantity, expires_on, reason)| Entry::Count { line, book_quantity, expires_on, reason }
         ),
-        (generate_integer(64), reason).prop_map(|(sequence, reason)| Entry::Reverse { sequence, reason }),
+        (generate_integer(64), reason, any::<bool>()).prop_map(|(sequence, reason, ignores_later_counts)| {
+            Entry::Reverse { sequence, reason, ignores_later_counts }
+        }),
         (card, new_card).prop_map(|(old_card, new_card)| Entry::ReplaceCard { old_card, new_card }),
         date.prop_map(|date| Entry::Calendar { date }),
         any::<u64>().prop_map(|boot_id| Entry::Boot { boot_id }),

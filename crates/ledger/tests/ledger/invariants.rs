@@ -111,7 +111,7 @@ fn generate_entry(rng: &mut ChaCha8Rng, ledger: &Ledger) -> (u16, Entry) {
             expires_on,
             reason: None,
         },
-        8 => Entry::Reverse { sequence: generate_sequence(rng, depot), reason: None },
+        8 => Entry::Reverse { sequence: generate_sequence(rng, depot), reason: None, ignores_later_counts: false },
         9 => Entry::ReplaceCard { old_card: card, new_card: other_card.into() },
         10 => Entry::Calendar { date: ledger.date().add_days(rng.random_range(0..3)) },
         _ => Entry::Admin(Fragment { index: rng.random_range(0..3), last_index: 2, data: vec![1; 40] }),

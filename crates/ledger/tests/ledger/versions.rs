@@ -129,7 +129,7 @@ fn announcement_waits_for_an_incomplete_operation_until_the_timeout() {
 fn first_version_refuses_what_the_released_software_cannot_read() {
     let mut fixture = Fixture::with_released_rules();
     let request = serde_json::from_value(create_issue(1_u64 << 32, 1)).unwrap();
-    assert!(matches!(fixture.ledger.resolve_request(&request), Err(RequestError::NewerRulesRequired(_))));
+    assert!(matches!(fixture.ledger.resolve_request(&request), Err(RequestError::NewerRulesRequired(_, 2))));
     let outcome = fixture.ledger.predict_outcome(0, &request.resolve(fixture.ledger.catalog()).unwrap());
     assert_eq!(outcome.rejection().unwrap().code(), "newer_rules_required");
     assert!(fixture.suspend_depots(&[6]).unwrap_err().contains("needs rule version 2"));

@@ -3,7 +3,7 @@
 import { createAmountInput } from "../amount-input.js";
 import { createElement, createField, createHint } from "../dom.js";
 import { formatDate, formatQuantity, getItem, getItemName } from "../format.js";
-import { LOSS_REASONS, createChoiceSelect, createReasonSelect } from "../forms.js";
+import { LOSS_REASONS, createChoiceSelect, createIgnoreCountsInput, createReasonSelect } from "../forms.js";
 import { checkChosenLot } from "../lot-order.js";
 import { createScannableInput } from "../scanner.js";
 import { openEntryDialog } from "./entry-dialog.js";
@@ -73,8 +73,10 @@ export function openSupplyDialog(context, goods, lots) {
  * @param {Context} context
  * @param {Balance | Lot} goods
  * @param {Lot[]} lots This depot's lots. A count covers a lot code with all its expiry dates.
+ * @param {number} [afterSequence] An entry of this depot that had committed before `goods` and `lots` were read.
  */
-export function openCountDialog(context, goods, lots) {
+export function openCountDialog(context, goods, lots, afterSequence) {
+  const ignoreCounts = createIgnoreCountsInput();
   const reason = createReasonSelect(["opening", "found", "scooping_loss", "entry_error", ...LOSS_REASONS]);
   reason.required = false;
   const rows = lots.filter(({ item, lot }) => "lot" in goods && item === goods.item && lot === goods.lot);
@@ -88,8 +90,14 @@ export function openCountDialog(context, goods, lots) {
       createField("Reason for a difference", reason),
       rows.length > 1 && createHint(`Count the whole lot, with the expiry dates ${expiryDates}.`),
       createHint(`The difference from ${bookText} is applied, so entries made from now on are kept.`),
+      ignoreCounts.element,
     ],
-    getFields: () => ({ book_quantity: bookQuantity, reason_code: reason.value || undefined }),
+    getFields: () => ({
+      book_quantity: bookQuantity,
+      after_sequence: afterSequence,
+      reason_code: reason.value || undefined,
+      ignore_later_counts: ignoreCounts.getValue(),
+    }),
   });
 }
 

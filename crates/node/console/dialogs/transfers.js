@@ -4,7 +4,7 @@ import { createAmountInput } from "../amount-input.js";
 import { createButton, createElement, createField, createHint, createSelect, updateText } from "../dom.js";
 import { describeLine } from "../entry-text.js";
 import { formatDate, formatIdentifier, formatQuantity, getDepotName, getItem, getItemName } from "../format.js";
-import { LOSS_REASONS, createChoiceSelect } from "../forms.js";
+import { LOSS_REASONS, createChoiceSelect, createIgnoreCountsInput } from "../forms.js";
 import { STOCK_ADVICE, checkLotOrder } from "../lot-order.js";
 import { convertToAmount } from "../quantity.js";
 import { createScannableInput } from "../scanner.js";
@@ -198,8 +198,11 @@ export function openConfirmDialog(context, waybill) {
 export function openTakeBackDialog(context, waybill) {
   const goods = listRemainingLines(waybill).map((line) => describeLine(context.catalog, line));
   const hint = createHint(`Only if the goods are back at this depot: ${goods.join(", ")}.`);
-  openEntryDialog(context, `Take back waybill ${waybill.sender}-${waybill.waybill}`, [hint], () => ({
+  const ignoreCounts = createIgnoreCountsInput();
+  const title = `Take back waybill ${waybill.sender}-${waybill.waybill}`;
+  openEntryDialog(context, title, [hint, ignoreCounts.element], () => ({
     kind: "return",
     waybill: waybill.waybill,
+    ignore_later_counts: ignoreCounts.getValue(),
   }));
 }

@@ -14,7 +14,9 @@ import { findItem, formatDate, formatIdentifier, getDepotName, getItemName } fro
 import { createLedgerPage } from "../ledger-page.js";
 
 /** @import { Column } from "../dom.js" */
-/** @import { Balance, Context, Lot } from "../types.js" */
+/** @import { Balance, Context, Lot, Submission } from "../types.js" */
+
+const RECENT_ENTRY_COUNT = 20;
 
 /**
  * @param {Context} context
@@ -24,6 +26,16 @@ export function createStockPage(context) {
   const { api, catalog, statusFeed, hasRole } = context;
   /** @type {Lot[]} */
   let lots = [];
+  /** @type {number | undefined} An entry of this depot that precedes the displayed stock. */
+  let afterSequence;
+
+  /** @returns {Promise<number | undefined>} The number of the last committed one of the depot's latest entries. */
+  async function fetchLastSequence() {
+    if (!hasRole("supervisor")) return undefined;
+    /** @type {{entries: Submission[]}} */
+    const { entries } = await api.read("entries", { limit: RECENT_ENTRY_COUNT, allow_stale: true });
+    return entries.find(({ status }) => status === "committed")?.sequence ?? undefined;
+  }
 
   /** @param {Balance | Lot} goods */
   function renderActions(goods) {
@@ -36,7 +48,8 @@ export function createStockPage(context) {
       createButton("Transfer", () => openTransferDialog(context, lots, goods)),
       catalog.recipients.length > 0 && createButton("Supply", () => openSupplyDialog(context, goods, lots)),
       // A count records its difference from the displayed stock.
-      isCorrectable && createButton("Count", () => openCountDialog(context, goods, lots), "needs-current-data"),
+      isCorrectable &&
+        createButton("Count", () => openCountDialog(context, goods, lots, afterSequence), "needs-current-data"),
       isCorrectable && createButton("Write off", () => openWriteOffDialog(context, goods, lots)),
       isCorrectable && isLot && createButton("Correct expiry", () => openExpiryDialog(context, goods)),
     ];
@@ -73,9 +86,11 @@ export function createStockPage(context) {
 
   const page = createLedgerPage(context, panels, async (read) => {
     const depot = depotSelect.value;
+    const lastSequence = await fetchLastSequence();
     const [{ balances }, lotReply] = await Promise.all([read("balances", { depot }), read("lots", { depot })]);
     if (depot !== depotSelect.value) return;
     lots = lotReply.lots;
+    afterSequence = lastSequence;
     balanceTable.update(balances);
     lotTable.update(lots);
   });

@@ -4,7 +4,8 @@ import { createBasketInput, getBasketLines, loadBasket } from "../basket.js";
 import { openEntryDialog } from "../dialogs/entry-dialog.js";
 import { createButton, createElement, createField, createHint, createNote, createPanel, updateText } from "../dom.js";
 import { MAX_LINE_COUNT, normalizeCard } from "../entry.js";
-import { findItem, formatCount, formatDate, getDepotName } from "../format.js";
+import { findItem, formatCount, formatDate, getDepotName, getItemName } from "../format.js";
+import { createIgnoreCountsInput } from "../forms.js";
 import { createLedgerPage } from "../ledger-page.js";
 import { convertToAmount, convertToBaseUnits, formatInputNumber } from "../quantity.js";
 import { createScannableInput } from "../scanner.js";
@@ -95,7 +96,7 @@ function createSheet(context) {
 /**
  * Opens the dialog for one row, and again for the next row after each Submit.
  * @param {Context} context
- * @param {{card: string, date: string, ignoresLaterCounts: boolean}} [previousRow]
+ * @param {{card: string, date: string, ignoresLaterCounts?: boolean}} [previousRow]
  */
 function openRowDialog(context, previousRow) {
   const { catalog, statusFeed } = context;
@@ -107,8 +108,11 @@ function openRowDialog(context, previousRow) {
   });
   const card = Object.assign(createScannableInput(), { autofocus: previousRow !== undefined });
   const goods = createBasketInput(catalog, [...new Set([...listSheetItems(context), ...catalog.items])]);
-  const ignoreInput = createElement("input", { type: "checkbox", checked: previousRow?.ignoresLaterCounts ?? false });
-  const ignoreField = createElement("label", { className: "checkbox" }, ignoreInput, "Ignore later counts");
+  const lotInputs = new Map(
+    catalog.items.filter((item) => item.is_lot_tracked).map(({ code }) => [code, createElement("input")]),
+  );
+  const lotFields = [...lotInputs].map(([item, input]) => createField(`Lot of ${getItemName(catalog, item)}`, input));
+  const ignoreCounts = createIgnoreCountsInput(previousRow?.ignoresLaterCounts);
   const hint = previousRow
     ? `Card ${previousRow.card} of ${formatDate(previousRow.date)} is saved. Enter the next row, or cancel to see the results.`
     : "Enter what the household took. It is recorded even if it is over the allowance.";
@@ -120,16 +124,20 @@ function openRowDialog(context, previousRow) {
       createField("Date on the sheet", date),
       createField("Card number", card),
       goods.element,
-      ignoreField,
+      ...lotFields,
+      ignoreCounts.element,
     ],
     () => ({
       kind: "late_issue",
       household: normalizeCard(card.value),
       issued_on: date.value,
-      lines: getBasketLines(catalog, { lines: goods.getLines() }),
-      ignore_later_counts: ignoreInput.checked || undefined,
+      lines: getBasketLines(catalog, { lines: goods.getLines() }).map((line) => ({
+        ...line,
+        lot: lotInputs.get(line.item)?.value.trim() || undefined,
+      })),
+      ignore_later_counts: ignoreCounts.getValue(),
     }),
-    () => openRowDialog(context, { card: card.value, date: date.value, ignoresLaterCounts: ignoreInput.checked }),
+    () => openRowDialog(context, { card: card.value, date: date.value, ignoresLaterCounts: ignoreCounts.getValue() }),
   );
 }
 

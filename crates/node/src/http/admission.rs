@@ -6,7 +6,7 @@
 use axum::http::StatusCode;
 use slotledger_core_api::{SubmitError, Ticket};
 use slotledger_http_api::Role;
-use slotledger_ledger::{EncodedEntry, EntryRequest, Ledger, MAX_ENTRY_BYTES, RequestError};
+use slotledger_ledger::{CountConflict, EncodedEntry, EntryRequest, Ledger, MAX_ENTRY_BYTES, RequestError};
 use slotledger_replica::{AdmissionError, NewSubmission, Refusal, RequestHash, Store, Submission, View};
 
 use super::auth::Holder;
@@ -88,7 +88,7 @@ impl Attempt {
 
     /// Stored hashes depend on the JSON form of [`EntryRequest`], which omits absent fields.
     fn hash_request(&self) -> RequestHash {
-        let mut content = serde_json::json!(EntryRequest { ignore_later_counts: false, ..self.request.clone() });
+        let mut content = serde_json::json!(self.request.to_content());
         content.sort_all_objects();
         *blake3::hash(content.to_string().as_bytes()).as_bytes().first_chunk().expect("a hash has 32 bytes")
     }
@@ -156,13 +156,15 @@ pub(super) fn check_later_counts(
     }
     let (ledger, depot) = (&view.ledger, shared.config.index);
     let queued_entries = shared.replica.lock().list_queued_entries(reader)?;
-    let mut book_search = ledger.start_book_search(depot, entry);
-    if let Some(search) = &mut book_search {
-        reader.run_book_search(search, ledger.get_next_sequence(depot))?;
+    ledger.check_later_counts(depot, &queued_entries, entry, request.after_sequence, |search| {
+        Ok(reader.run_book_search(search, ledger.get_next_sequence(depot))?)
+    })
+}
+
+impl From<CountConflict> for QueryError {
+    fn from(conflict: CountConflict) -> Self {
+        Problem::unprocessable(conflict).into()
     }
-    Ok(ledger
-        .check_later_counts(depot, &queued_entries, entry, book_search.as_ref())
-        .map_err(Problem::unprocessable)?)
 }
 
 fn describe_refusal(view: &View, refusal: Refusal) -> Problem {

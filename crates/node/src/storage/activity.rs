@@ -18,8 +18,6 @@ pub(super) const NO_CARD_KEY: i64 = i64::MIN;
 pub(super) const HAS_CHANGED_SPELLINGS: &str = "has_changed_spellings";
 /// The ticket in `effects` of an entry that no submission explains.
 const ORPHAN_TICKET: Ticket = 0;
-/// Bounds the time for which one request holds the connection.
-const MAX_BOOK_SEARCH_ENTRIES: u32 = 50_000;
 
 /// What only the execution of a committed entry could tell.
 #[derive(Serialize, Deserialize)]
@@ -162,7 +160,7 @@ pub(super) fn index_commit(connection: &Connection, commit: &Commit) -> Result<(
     Ok(())
 }
 
-/// Adds this depot's entries below `end_sequence` to `search`, newest first, until it succeeds or the history ends.
+/// Adds this depot's entries below `end_sequence` to `search`, newest first, until it is finished or the history ends.
 /// If the history `has_gap`, any missing sequence number ends it; otherwise those are the numbers of boot entries.
 pub(super) fn run_book_search(
     connection: &Connection,
@@ -170,17 +168,27 @@ pub(super) fn run_book_search(
     mut end_sequence: u64,
     has_gap: bool,
 ) -> Result<(), StorageFault> {
-    let query = "SELECT sequence, data FROM effects WHERE sequence < ?1 ORDER BY sequence DESC LIMIT ?2";
+    let query = "SELECT sequence, effects.data, reversals.data FROM effects LEFT JOIN reversals USING (sequence)
+         WHERE sequence < ?1 ORDER BY sequence DESC";
     let mut statement = connection.prepare_cached(query)?;
-    let mut rows = statement.query((end_sequence, MAX_BOOK_SEARCH_ENTRIES))?;
-    while !search.is_found()
+    let mut rows = statement.query([end_sequence])?;
+    while !search.is_finished()
         && let Some(row) = rows.next()?
     {
-        let (sequence, data): (u64, Option<Vec<u8>>) = row.try_into()?;
-        let Some(data) = data.filter(|_| !has_gap || sequence + 1 == end_sequence) else { break };
-        let Effects { date, movements } = decode_value("effects", &sequence.to_le_bytes(), &data)?;
-        search.add_entry(sequence, date, &movements);
+        let (sequence, data, reversal_data): (u64, Option<Vec<u8>>, Option<Vec<u8>>) = row.try_into()?;
+        let Some(data) = data.filter(|_| !has_gap || sequence + 1 == end_sequence) else {
+            search.stop_at_gap();
+            break;
+        };
+        let key = sequence.to_le_bytes();
+        let Effects { date, movements } = decode_value("effects", &key, &data)?;
+        let reversal: Option<Reversal> =
+            reversal_data.map(|data| decode_value("reversals", &key, &data)).transpose()?;
+        search.add_entry(sequence, date, &movements, reversal.map(|reversal| reversal.sequence));
         end_sequence = sequence;
+    }
+    if has_gap && end_sequence > 0 {
+        search.stop_at_gap();
     }
     Ok(())
 }
@@ -376,7 +384,7 @@ fn insert_reversal(
     sequence: u64,
     height: u64,
 ) -> Result<(), StorageFault> {
-    if let (&Entry::Reverse { sequence: target, reason }, Outcome::Applied) = (entry, outcome) {
+    if let (&Entry::Reverse { sequence: target, reason, .. }, Outcome::Applied) = (entry, outcome) {
         let data = encode_value(&target.to_le_bytes(), &Reversal { sequence, height, reason });
         let statement = "INSERT INTO reversals VALUES (?1, ?2, ?3)
              ON CONFLICT DO UPDATE SET height = ?2, data = ?3 WHERE ?2 < height";
@@ -411,7 +419,7 @@ mod tests {
                 ticket,
                 id: Some(ticket.to_string()),
                 request_hash: None,
-                entry: Entry::Reverse { sequence: ticket, reason: None }.encode().unwrap(),
+                entry: Entry::Reverse { sequence: ticket, reason: None, ignores_later_counts: false }.encode().unwrap(),
                 submitted_by: String::new(),
                 submitted_unix_ms: 0,
                 state: SubmissionState::Committed(Position { height: 7, index: 0, sequence: 10 + ticket }, outcome),
@@ -430,7 +438,7 @@ mod tests {
         let connection = Connection::open_in_memory().unwrap();
         connection.execute_batch(include_str!("activity.sql")).unwrap();
         for (sequence, height) in [(20, 8), (10, 5), (30, 9)] {
-            let entry = Entry::Reverse { sequence: 1, reason: None };
+            let entry = Entry::Reverse { sequence: 1, reason: None, ignores_later_counts: false };
             insert_reversal(&connection, &entry, &Outcome::Applied, sequence, height).unwrap();
         }
         let Reversal { sequence, height, .. } = select_reversal(&connection, 1).unwrap().unwrap();

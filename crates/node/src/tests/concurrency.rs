@@ -67,3 +67,30 @@ fn late_issue_is_never_queued_behind_a_count_that_may_include_it() {
         }
     }
 }
+
+#[test]
+fn count_is_checked_against_the_stored_entries_since_its_book_quantity() {
+    let cluster = Cluster::start(get_today());
+    let node = &cluster.nodes[0];
+    let apply_entry = |id: &str, entry: Value| {
+        let reply = post_entry(node, id, entry, 60);
+        assert_eq!(reply.json["outcome"], "applied", "{id}: {}", reply.json);
+        reply.json["sequence"].clone()
+    };
+    let create_entry = |kind: &str, quantity: u64| json!({"kind": kind, "item": "rice", "quantity": quantity});
+    let mut count = json!({"kind": "count", "item": "rice", "quantity": 100_480, "book_quantity": 100_500});
+    let duplicate = apply_entry("duplicate", create_entry("receive", 500));
+    apply_entry("write-off", create_entry("write_off", 3));
+    let mistake = apply_entry("mistake", create_entry("write_off", 7));
+    apply_entry("undo-mistake", json!({"kind": "reverse", "target_sequence": mistake}));
+    let sequence = apply_entry("count", count.clone());
+
+    let mut reversal = json!({"kind": "reverse", "target_sequence": duplicate});
+    assert_eq!(post_entry(node, "undo", reversal.clone(), 60).json["rejection_code"], "corrected_by_count");
+    reversal["ignore_later_counts"] = true.into();
+    apply_entry("undo-again", reversal);
+    assert_eq!(post_entry(node, "recount", count.clone(), 60).status, 422);
+    // Neither statement is part of a count's content.
+    count["after_sequence"] = duplicate;
+    assert_eq!(apply_entry("count", count), sequence);
+}

@@ -56,7 +56,10 @@ fn generate_block(ledger: &Ledger, block_index: usize, rng: &mut ChaCha8Rng) -> 
         entries.extend((0..DEPOT_COUNT).map(|depot| (depot, Entry::Receive { line: line.clone(), expires_on })));
     }
     if block_index < BUSY_BLOCKS_PER_DAY && block_index % 100 == 99 {
-        entries.push((0, Entry::Reverse { sequence: ledger.get_next_sequence(0) - 1, reason: None }));
+        entries.push((
+            0,
+            Entry::Reverse { sequence: ledger.get_next_sequence(0) - 1, reason: None, ignores_later_counts: false },
+        ));
     }
     while block_index < BUSY_BLOCKS_PER_DAY && entries.len() < ENTRIES_PER_BLOCK {
         entries.extend(generate_entries(rng));

@@ -113,7 +113,10 @@ impl Comparison {
         let (expected_views, sequence) =
             (is_reversed.then(|| self.get_views()), self.fixture.ledger.get_next_sequence(depot));
         if self.submit_entry(depot, entry) && is_reversed && !matches!(entry, Entry::Reverse { .. }) {
-            assert!(self.submit_entry(depot, &Entry::Reverse { sequence, reason: None }), "{entry:?}");
+            assert!(
+                self.submit_entry(depot, &Entry::Reverse { sequence, reason: None, ignores_later_counts: false }),
+                "{entry:?}"
+            );
             assert_eq!(Some(self.get_views()), expected_views, "{entry:?}");
         }
     }

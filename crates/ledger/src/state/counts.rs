@@ -1,0 +1,89 @@
+//! What rule version 3 needs to know about a depot's past counts and lots.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use slotledger_crypto::NodeIndex;
+
+use super::Lot;
+use crate::{Date, LotCode};
+
+/// A date of the ledger, to which later corrections apply.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct RecordedDate {
+    pub date: Date,
+    /// The number of date corrections before it.
+    pub epoch: u32,
+}
+
+/// The counts of one depot and item. It replaces the [`super::CountLog`] when it is first written.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct CountHistory {
+    /// The latest counts and reversals of counts, oldest first.
+    pub counts: Vec<LoggedCount>,
+    /// Upper bounds for the corrections that `counts` lacks, oldest first.
+    pub horizons: Vec<CountHorizon>,
+    /// The latest goods that officers moved here, oldest first. No entry of the depot needs to show them.
+    pub stock_moves: Vec<StockMove>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct LoggedCount {
+    pub lot: Option<LotCode>,
+    pub sequence: u64,
+    pub date: RecordedDate,
+    pub quantity: u64,
+    pub book_quantity: u64,
+    /// The change of the stock, which excludes the differences of the counts that this one replaced.
+    pub difference: i64,
+    /// Whether this is a reversed count or the reversal of one.
+    pub is_reversed: bool,
+    pub levels: StockLevels,
+}
+
+impl LoggedCount {
+    /// Returns whether the count stands, and disagreed with the ledger.
+    pub fn is_correction(&self) -> bool {
+        !self.is_reversed && (self.difference != 0 || self.quantity != self.book_quantity)
+    }
+}
+
+/// Ascending inclusive ranges that cover every quantity that a lot has had between two counts.
+pub(crate) type StockLevels = Vec<(u64, u64)>;
+
+/// A count that is not logged may have corrected `lot`, or else any lot, at `sequence` and `date` or earlier.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct CountHorizon {
+    pub lot: Option<LotCode>,
+    pub sequence: u64,
+    pub date: RecordedDate,
+}
+
+/// The stock of the depot `from` arrived before or in the receiver's entry `sequence`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct StockMove {
+    pub sequence: u64,
+    pub from: NodeIndex,
+    pub lot: Option<LotCode>,
+    pub quantity: u64,
+}
+
+/// The latest changes of the set of lots that a depot holds of an item, oldest first.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct LotHistory {
+    pub events: Vec<LotEvent>,
+    /// The date of the last event that was evicted.
+    pub horizon: Option<RecordedDate>,
+}
+
+/// The first goods of `lot` arrived, or the last ones left.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct LotEvent {
+    pub lot: Lot,
+    pub date: RecordedDate,
+    pub is_arrival: bool,
+}
+
+/// When the lots of an item were last recalled or released, as far as that happened under rule version 3.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct RecallDates(pub BTreeMap<LotCode, RecordedDate>);
