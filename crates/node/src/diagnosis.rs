@@ -144,7 +144,7 @@ pub(crate) fn describe_local_cause(status: &Status, height: u64) -> Option<Strin
         None if !status.is_disk_lost => return None,
         None if status.voted_height > height + 1 => {
             format!(
-                "{no_vote} ends at height {height} although its key has committed height {}.",
+                "{no_vote} ends at height {height} although its key has committed at least height {}.",
                 status.voted_height - 1
             )
         }
