@@ -40,6 +40,16 @@ pub enum Proof {
     Commit(u64, Certificate),
 }
 
+impl Proof {
+    /// Returns the frame with this proof's symbol for `slot`.
+    pub fn build_frame(&self, slot: Slot) -> Option<ProofFrame> {
+        let symbol_bytes = MAX_CLEARTEXT_BODY_BYTES - FRAME_HEADER_BYTES - SYMBOL_HEADER_BYTES;
+        let encoder = Encoder::new(ObjectKind::Segment, &encode(self), symbol_bytes)?;
+        let symbol = encoder.encode_symbol(get_repair_index(GridTime::of_slot(slot)));
+        Some(ProofFrame::Symbol(Frame::Symbol(symbol).to_bytes()))
+    }
+}
+
 #[derive(Clone, Copy)]
 struct Request {
     sender: NodeIndex,
@@ -71,17 +81,9 @@ impl ProofServer {
         let request = self.request?;
         let proof_index =
             Some(slot.checked_sub(request.slot)? / SLOTS_PER_PROOF).filter(|&n| n < PROOFS_PER_REQUEST)?;
-        let proof = if chain.height().checked_sub(request.height)? == 1 {
-            Proof::Commit(chain.height(), chain.get_block(chain.height())?.certificate)
-        } else {
-            let get_next = |change: &CommitteeChange| chain.store().get_committee_change(change.proof.header.height);
-            let mut changes = std::iter::successors(chain.store().get_committee_change(request.height), get_next);
-            Proof::Change(changes.nth(proof_index as usize)?.into())
-        };
-        let symbol_bytes = MAX_CLEARTEXT_BODY_BYTES - FRAME_HEADER_BYTES - SYMBOL_HEADER_BYTES;
-        let encoder = Encoder::new(ObjectKind::Segment, &encode(&proof), symbol_bytes)?;
-        let symbol = encoder.encode_symbol(get_repair_index(GridTime::of_slot(slot)));
-        Some(ProofFrame::Symbol(Frame::Symbol(symbol).to_bytes()))
+        let get_next = |change: &CommitteeChange| chain.store().get_committee_change(change.proof.header.height);
+        let mut changes = std::iter::successors(chain.store().get_committee_change(request.height), get_next);
+        Proof::Change(changes.nth(proof_index as usize)?.into()).build_frame(slot)
     }
 }
 

@@ -1,13 +1,17 @@
 //! Asks for, serves and verifies the cleartext proofs of later blocks (rules K8 and K9).
 
+use rand::Rng;
 use slotledger_ledger::{Certificate, CertifiedBlock, CommitteeChain, CommitteeChange};
-use slotledger_link::Demand;
+use slotledger_link::{Demand, GridTime};
 
 use super::Node;
 use super::outbox::Computed;
 use crate::change_proofs::{Proof, ProofFrame};
 use crate::timing::{SLOT_US, Slot};
 use crate::wire::{decode, encode};
+
+/// The nodes that repeat a rotation's certificate together send one symbol in this many slots.
+const CERTIFICATE_INTERVAL_SLOTS: u32 = 10;
 
 impl Node {
     /// Returns the height after which this node knows the committee.
@@ -32,16 +36,33 @@ impl Node {
         symbol.or((slot % 4 == 3 && self.needs_proofs()).then_some(request)).map(|frame| encode(&frame))
     }
 
+    /// Repeats the certificate of the last block in the lent time of `slot`, if that block has rotated the link key and
+    /// the ledger has stalled since (rule K9). The members that lack it cannot read this node's other frames.
+    pub(super) fn repeat_rotation_certificate(&mut self, slot: Slot) {
+        let (ledger, height) = (self.chain.ledger(), self.chain.height());
+        let is_due = self.count_slots_since(self.health.quorum_time) > self.timing.get_appeal_slots()
+            && self.link.is_synchronized()
+            && ledger.get_link_key_envelope(self.signer.index).is_some_and(|(epoch, _)| epoch == height)
+            && ledger.committee().members().iter().any(|member| self.link.has_lagging_beacon(self.now, member));
+        if is_due
+            && self.rng.random_ratio(1, CERTIFICATE_INTERVAL_SLOTS * (self.count_peers_at_height() as u32 + 1))
+            && let Some(block) = self.chain.get_block(height)
+            && let Some(frame) = Proof::Commit(height, block.certificate).build_frame(slot)
+        {
+            self.transmit_payload(GridTime::of_slot(slot) + SLOT_US / 2, self.link.encode_cleartext(&encode(&frame)));
+        }
+    }
+
     /// Handles the `body` of a cleartext frame, which anybody may have sent.
     pub(super) fn handle_proof_frame(&mut self, body: &[u8]) {
         let Ok(frame) = decode(body) else { return };
+        let may_lack_rotation = self.link.get_claimed_epoch(self.now) > self.chain.height()
+            || self.count_slots_since(self.health.quorum_time) > self.timing.get_appeal_slots();
         match frame {
             ProofFrame::Request(sender, height) if self.link.has_lagging_beacon(self.now, sender) => {
                 self.proof_server.record_request(sender, height, self.get_slot());
             }
-            ProofFrame::Symbol(bytes)
-                if self.link.get_claimed_epoch(self.now) > self.chain.height() && !self.proof_receiver.is_verifying =>
-            {
+            ProofFrame::Symbol(bytes) if may_lack_rotation && !self.proof_receiver.is_verifying => {
                 match self.proof_receiver.handle_symbol(&bytes, &mut self.rng) {
                     Some(Proof::Change(change)) => self.request_change_check(*change),
                     Some(Proof::Commit(height, certificate)) => self.request_commit_check(height, certificate),
