@@ -69,3 +69,11 @@ fn lone_committer_passes_on_a_rotation_or_a_new_depot() {
         }
     }
 }
+
+#[test]
+fn lone_committer_of_151_members_passes_on_its_block_within_a_minute() {
+    for change in [Change::RotateLinkKey, Change::AddDepot] {
+        let duration_s = measure_completion_s(151, change, 0);
+        assert!(duration_s.is_some_and(|duration_s| duration_s < 60), "{change:?}: {duration_s:?} s");
+    }
+}
