@@ -20,6 +20,7 @@ mod membership;
 mod operations;
 mod quotas;
 mod register;
+mod register_history;
 mod released;
 mod reversal;
 mod stock;
@@ -34,7 +35,12 @@ use slotledger_crypto::{Digest, NodeIndex, Scheme};
 
 pub(crate) use self::allowances::Allowance;
 use self::count_history::CountCheck;
-pub use self::{book_search::BookSearch, count_conflicts::CountConflict, counts::MAX_BOOK_AGE_DAYS};
+pub use self::{
+    book_search::BookSearch,
+    count_conflicts::CountConflict,
+    counts::MAX_BOOK_AGE_DAYS,
+    register_history::{EntryTime, HouseholdState, RegisterEntry, RegisterHistory},
+};
 use crate::{
     Block, Catalog, Committee, Date, EncodedEntry, Entry, FIRST_RULE_VERSION, Genesis, Item, ItemIndex, Movement,
     OperationResult, Outcome, Rejection,
@@ -167,7 +173,12 @@ impl<'a> Executor<'a> {
     }
 
     /// Executes a block whose structure is valid.
-    pub fn execute_block(mut self, block: &Block) -> BlockResult {
+    pub fn execute_block(self, block: &Block) -> BlockResult {
+        self.execute_observed_block(block, |_, _| ())
+    }
+
+    /// Calls `observe` with a rising index: before each entry, after the last, and after the operations that are due.
+    fn execute_observed_block(mut self, block: &Block, mut observe: impl FnMut(&mut Self, usize)) -> BlockResult {
         let entry_count = block.count_entries();
         let (mut outcomes, mut sequences) = (Vec::with_capacity(entry_count), Vec::with_capacity(entry_count));
         self.collect_expired_households(entry_count);
@@ -178,11 +189,13 @@ impl<'a> Executor<'a> {
         for batch in &block.batches {
             self.start_batch(batch.depot);
             for entry in &batch.entries {
+                observe(&mut self, outcomes.len());
                 sequences.push(self.depot_record.next_sequence);
                 outcomes.push(self.execute_entry(entry));
             }
             self.transaction.put(batch.depot, &self.depot_record);
         }
+        observe(&mut self, entry_count);
         self.apply_scheduled_operations();
         let is_committee_changed = !Arc::ptr_eq(&self.committee, &self.parent.committee);
         if !self.has_released_rules() {
@@ -194,6 +207,7 @@ impl<'a> Executor<'a> {
         if self.has_announcement || is_committee_changed {
             self.activate_announced_rules();
         }
+        observe(&mut self, entry_count + 1);
         let movements = std::mem::take(&mut self.movements);
         BlockResult { state: self.commit_state(), outcomes, sequences, movements }
     }

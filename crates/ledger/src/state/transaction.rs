@@ -40,6 +40,12 @@ impl<'a> Transaction<'a> {
         decode_range(merge_writes(records, writes), *ids.end())
     }
 
+    /// As [`Transaction::scan`], but only over the records that this transaction has stored.
+    pub fn scan_writes<R: Record>(&self, ids: RangeInclusive<R::Id>) -> impl Iterator<Item = (R::Id, R)> {
+        let writes = self.writes.range(R::to_key(*ids.start())..=R::to_key(*ids.end()));
+        decode_range(writes.filter_map(|(&key, value)| Some((key, value.as_deref()?))), *ids.end())
+    }
+
     /// Stores `record` and returns the length of its encoding.
     pub fn put<R: Record>(&mut self, id: R::Id, record: &R) -> usize {
         let bytes = encode_value(record);

@@ -10,13 +10,12 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use serde::Serialize;
 use serde_json::Number;
 use slotledger_crypto::NodeIndex;
-use slotledger_ledger::{Beneficiary, Entry, ItemIndex, Movement, MovementKind};
+use slotledger_ledger::{Beneficiary, Entry, HouseholdState, ItemIndex, Movement, MovementKind};
 
 use super::{
     fields::{Goods, convert_quantity},
-    operations::list_events,
+    operations::History,
     period::{Month, MonthReport, Period},
-    register::{Household, RegisterHistory},
     scan::{CommittedEntry, EntryKey, Scanner},
 };
 use crate::archive::{Archive, ArchiveError};
@@ -47,7 +46,7 @@ struct Handover {
     key: EntryKey,
     item: ItemIndex,
     quantity: u64,
-    household: Option<Household>,
+    household: Option<HouseholdState>,
     is_late: bool,
 }
 
@@ -72,9 +71,15 @@ pub fn build_distribution_report(
     month: Month,
     depot: Option<NodeIndex>,
 ) -> Result<MonthReport<DistributionRow>, ArchiveError> {
-    let period = Period::select(archive, Some(month))?;
+    // Goods may have been handed out on paper before the ledger began.
+    let is_before_genesis = month < archive.genesis().parameters().start_date.into();
+    let period =
+        if is_before_genesis { Period::select_before_genesis(archive) } else { Period::select(archive, Some(month))? };
     period.check_depot(depot)?;
     let mut handovers = list_handovers(&Scanner::new(archive)?, &period, month)?;
+    if is_before_genesis && handovers.is_empty() {
+        return Err(ArchiveError::NotFound(format!("handover in {month}, which is before its genesis")));
+    }
     // The sort is stable, so each sum takes a household's size from its first handover.
     handovers.par_sort_by_key(|handover| handover.household.map(|household| household.id));
     // The valley's row, with the depot `NodeIndex::MAX`, follows those of its item.
@@ -107,25 +112,26 @@ fn list_handovers(
     period: &Period,
     month: Month,
 ) -> Result<Vec<Handover>, ArchiveError> {
-    let (ledger, segments) = (&scanner.ledger, scanner.archive.segments());
-    let register = RegisterHistory::new(scanner.archive.genesis(), ledger, segments, &list_events(scanner)?);
+    let (history, segments) = (History::read(scanner)?, scanner.archive.segments());
     let closing_height = period.get_closing_height();
     let read_records = |entry: &CommittedEntry, records: &mut Vec<Record>| {
         if entry.movements.is_empty() {
             return;
         }
+        let is_booked_in_month = entry.position.height <= closing_height;
         let (beneficiary, lines, is_late) = match entry.entry {
-            Entry::Issue { beneficiary, ref lines } if entry.position.height <= closing_height => {
-                (beneficiary, lines, false)
-            }
-            Entry::LateIssue { beneficiary, ref lines, issued_on } if Month::from(issued_on) == month => {
+            Entry::Issue { beneficiary, ref lines } if is_booked_in_month => (beneficiary, lines, false),
+            // A handover precedes its booking, so a later month is that of a date that officers have set back.
+            Entry::LateIssue { beneficiary, ref lines, issued_on }
+                if Month::from(issued_on) == month || (Month::from(issued_on) > month && is_booked_in_month) =>
+            {
                 (beneficiary, lines, true)
             }
             Entry::Reverse { sequence, .. } => return records.push(Record::Reversal((entry.depot, sequence))),
             _ => return,
         };
         let household = match beneficiary {
-            Beneficiary::Household(number) => Some(register.get_household(number, entry.position)),
+            Beneficiary::Household(number) => Some(history.get_household(number, entry)),
             Beneficiary::Recipient(_) => None,
         };
         let key = (entry.depot, (entry.get_sequence)());

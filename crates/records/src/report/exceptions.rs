@@ -15,9 +15,8 @@ use slotledger_ledger::{
 
 use super::{
     fields::{EntryPosition, Goods, Parties},
-    operations::{Action, Event, list_events, may_have_event},
+    operations::{History, may_have_event},
     period::{Month, MonthReport, Period},
-    register::RegisterHistory,
     scan::{CommittedEntry, EntryKey, Scanner},
 };
 use crate::archive::{Archive, ArchiveError};
@@ -97,9 +96,7 @@ pub fn build_exception_report(
 ) -> Result<MonthReport<ExceptionRow>, ArchiveError> {
     let (scanner, period) = (Scanner::new(archive)?, Period::select(archive, Some(month))?);
     period.check_depot(depot)?;
-    let events = list_events(&scanner)?;
-    let register = RegisterHistory::new(archive.genesis(), &scanner.ledger, archive.segments(), &events);
-    let classifier = Classifier { ledger: &scanner.ledger, events, register, describe_proposal };
+    let classifier = Classifier { ledger: &scanner.ledger, history: History::read(&scanner)?, describe_proposal };
     let mut rows = scanner.collect(period.get_segment_indexes(), None, |entry, rows| {
         if entry.is_applied && depot.is_none_or(|depot| depot == entry.depot) {
             classifier.add_rows(entry, rows);
@@ -128,7 +125,9 @@ fn find_later_reversals(
 ) -> Result<Vec<(EntryKey, u64)>, ArchiveError> {
     let keys = FxHashSet::from_iter(rows.iter().map(|row| (row.parties.depot, row.sequence)));
     let may_have_reversal = |applied_flags: &[bool], movements: &[Movement]| {
-        movements.iter().any(|movement| movement.is_reversal) || may_have_event(applied_flags, movements)
+        // A sender's return undoes a transfer, so the reversal of that return looks like a transfer.
+        movements.iter().any(|movement| movement.is_reversal || movement.kind == MovementKind::TransferOut)
+            || may_have_event(applied_flags, movements)
     };
     scanner.collect(
         first_segment_index..scanner.archive.segments().len(),
@@ -163,8 +162,7 @@ pub fn sum_exceptions(rows: &[ExceptionRow], catalog: &Catalog) -> Vec<Exception
 
 struct Classifier<'a> {
     ledger: &'a Ledger,
-    events: Vec<Event>,
-    register: RegisterHistory<'a>,
+    history: History,
     describe_proposal: fn(&Proposal) -> String,
 }
 
@@ -172,6 +170,7 @@ impl Classifier<'_> {
     fn add_rows(&self, entry: &CommittedEntry, rows: &mut Vec<ExceptionRow>) {
         use ExceptionKind::*;
         let has_loss = entry.movements.iter().any(|movement| movement.kind == MovementKind::TransitLoss);
+        let time = (entry.position.height, entry.position.index);
         let (mut detail, mut operation_card) = (None, None);
         let exception = match entry.entry {
             Entry::Issue { beneficiary, .. } => {
@@ -184,7 +183,7 @@ impl Classifier<'_> {
                 LateIssue
             }
             Entry::Admin(_) => {
-                let Some(proposal) = self.find_proposal(entry.position) else { return };
+                let Some(proposal) = self.history.proposals.get(&time) else { return };
                 (detail, operation_card) = (Some((self.describe_proposal)(proposal)), get_card(&proposal.operation));
                 ExceptionKind::Operation
             }
@@ -209,6 +208,8 @@ impl Classifier<'_> {
             let is_signed = matches!(exception, CountDifference | Reversal);
             let amount = movement.map(|movement| (movement.item, i128::from(movement.quantity)));
             let amount = amount.map(|(item, change)| (item, if is_signed { change } else { change.abs() }));
+            let is_undone_loss =
+                exception == Reversal && movement.is_some_and(|it| it.kind == MovementKind::TransitLoss);
             rows.push(ExceptionRow {
                 exception,
                 position: entry.position,
@@ -222,8 +223,9 @@ impl Classifier<'_> {
                 submitted_by: submitter.clone(),
                 target_sequence: request.target_sequence,
                 reversed_by: None,
-                reversed_by_operation: self.register.find_undoing_nonce(entry.position),
-                amount,
+                reversed_by_operation: self.history.register.find_undoing_nonce(time),
+                // The total of reversals is one of stock, which an undone loss in transit does not change.
+                amount: amount.map(|(item, quantity)| (item, if is_undone_loss { 0 } else { quantity })),
             });
         }
     }
@@ -231,15 +233,9 @@ impl Classifier<'_> {
     /// Names the household's home depot at the time of `entry`, if it has one and that is another depot.
     fn describe_other_home(&self, entry: &CommittedEntry, beneficiary: Beneficiary) -> Option<String> {
         let Beneficiary::Household(number) = beneficiary else { return None };
-        let home_depot = self.register.get_household(number, entry.position).home_depot?;
+        let home_depot = self.history.get_household(number, entry).home_depot?;
         (home_depot != entry.depot)
             .then(|| format!("the home depot is {}", self.ledger.catalog().get_depot_name(home_depot)))
-    }
-
-    fn find_proposal(&self, position: EntryPosition) -> Option<&Proposal> {
-        let get_key = |position: EntryPosition| (position.height, position.index);
-        let index = self.events.binary_search_by_key(&get_key(position), |event| get_key(event.position)).ok()?;
-        if let Action::Proposal(proposal) = &self.events[index].action { Some(proposal) } else { None }
     }
 }
 

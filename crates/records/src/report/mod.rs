@@ -8,7 +8,6 @@ mod monthly;
 mod operations;
 mod period;
 mod recall;
-mod register;
 mod scan;
 mod stock_card;
 

@@ -1,13 +1,19 @@
-//! The opening-to-closing report of one month. It reads only summaries.
+//! The opening-to-closing report of one month. It reads blocks only to tell counts from their reversals.
 
-use std::io::{Read, Seek};
+use std::{
+    collections::{BTreeMap, HashMap},
+    io::{Read, Seek},
+};
 
 use serde::Serialize;
 use slotledger_crypto::NodeIndex;
-use slotledger_ledger::{Catalog, Date, Item, ItemIndex, MovementKind};
+use slotledger_ledger::{Catalog, Date, Entry, Item, ItemIndex, Movement, MovementKind};
 
-use super::period::{Month, MonthReport, Period};
-use crate::archive::{Archive, ArchiveError, Totals};
+use super::{
+    period::{Month, MonthReport, Period},
+    scan::Scanner,
+};
+use crate::archive::{Archive, ArchiveError, Segment, Totals};
 
 /// One item at one depot, in base units and net of reversals:
 /// `opening + received + transfer_in - transfer_out - issued - written_off + count_adjustment = closing`.
@@ -55,24 +61,62 @@ pub fn build_monthly_report(
     let totals = Totals::sum(period.segments.iter().map(|segment| &segment.summary.totals));
     let mut selections = Vec::from_iter((0..period.count_depots()).map(Some).chain([None]));
     selections.retain(|selection| depot.is_none() || *selection == depot);
-    let builder = RowBuilder { month, period: &period, totals, catalog: archive.get_catalog() };
+    let count_dates = find_count_dates(archive, &period, &totals)?;
+    let builder = RowBuilder { month, period: &period, totals, count_dates, catalog: archive.get_catalog() };
     let items = (0..=ItemIndex::MAX).zip(&archive.get_catalog().items);
     let rows = items.flat_map(|(index, item)| selections.iter().map(move |&depot| (index, item, depot)));
     let rows = rows.map(|(index, item, depot)| builder.build_row(index, item, depot)).collect();
     Ok(MonthReport { is_complete: period.is_complete, rows })
 }
 
+/// Returns by depot and item the date of the last count in `period` that the period does not reverse.
+fn find_count_dates(
+    archive: &Archive<impl Read + Seek>,
+    period: &Period,
+    totals: &Totals,
+) -> Result<HashMap<(NodeIndex, ItemIndex), Date>, ArchiveError> {
+    let list_counts = |segment: &Segment| {
+        let keys =
+            segment.summary.totals.movements.keys().filter(|(_, _, kind)| *kind == MovementKind::CountAdjustment);
+        Vec::from_iter(keys.map(|&(depot, item, _)| ((depot, item), segment.summary.date)))
+    };
+    let may_be_reversed = |key: &(NodeIndex, ItemIndex)| totals.reversal_counts.contains_key(key);
+    let mut dates = HashMap::from_iter(period.segments.iter().flat_map(list_counts));
+    if !dates.keys().any(may_be_reversed) {
+        return Ok(dates);
+    }
+    dates.retain(|key, _| !may_be_reversed(key));
+    let scanner = Scanner::new(archive)?;
+    let has_doubtful_count = |segment: &Segment| list_counts(segment).iter().any(|(key, _)| may_be_reversed(key));
+    let segment_indexes = scanner.select_segments(period.get_segment_indexes(), has_doubtful_count);
+    let is_count = |movement: &Movement| movement.kind == MovementKind::CountAdjustment;
+    let has_count = |_: &[bool], movements: &[Movement]| movements.iter().any(is_count);
+    // A count has its date, and a reversal the sequence number of its target and no date.
+    let records = scanner.collect(segment_indexes, Some(&has_count), |entry, records| {
+        let Some(movement) = entry.movements.iter().find(|movement| is_count(movement)) else { return };
+        let (sequence, date) = match entry.entry {
+            Entry::Reverse { sequence, .. } => (sequence, None),
+            _ => ((entry.get_sequence)(), Some(entry.position.date)),
+        };
+        records.push((((entry.depot, movement.item), sequence), date));
+    })?;
+    let standing_counts = BTreeMap::from_iter(records).into_iter().filter_map(|((key, _), date)| Some((key, date?)));
+    dates.extend(standing_counts.filter(|(key, _)| may_be_reversed(key)));
+    Ok(dates)
+}
+
 struct RowBuilder<'a> {
     month: Month,
     period: &'a Period<'a>,
     totals: Totals,
+    count_dates: HashMap<(NodeIndex, ItemIndex), Date>,
     catalog: &'a Catalog,
 }
 
 impl RowBuilder<'_> {
     fn build_row(&self, index: ItemIndex, item: &Item, depot: Option<NodeIndex>) -> MonthlyRow {
         use MovementKind::*;
-        let Self { month, period, totals, catalog } = self;
+        let Self { month, period, totals, count_dates, catalog } = self;
         let depots = depot.map_or(0..period.count_depots(), |depot| depot..depot + 1);
         let sum_depots = |get_value: &dyn Fn(NodeIndex) -> Option<i128>| sum(depots.clone().filter_map(get_value));
         let sum_movements =
@@ -85,10 +129,6 @@ impl RowBuilder<'_> {
         };
         let opening = sum_depots(&|depot| Some(period.get_opening_stock(depot, index)));
         let changes = [Receive, TransferIn, TransferOut, Issue, LateIssue, WriteOff, CountAdjustment].map(get_increase);
-        let last_count = depot.and_then(|depot| {
-            let key = (depot, index, CountAdjustment);
-            period.segments.iter().rfind(|segment| segment.summary.totals.movements.contains_key(&key))
-        });
         MonthlyRow {
             month: *month,
             depot,
@@ -105,7 +145,7 @@ impl RowBuilder<'_> {
             transit_loss: get_decrease(TransitLoss),
             in_transit: sum([&period.earlier_totals, totals].map(get_transit_change)),
             reversal_count: sum_depots(&|depot| totals.reversal_counts.get(&(depot, index)).map(|&count| count.into())),
-            last_counted_on: last_count.map(|segment| segment.summary.date),
+            last_counted_on: depot.and_then(|depot| count_dates.get(&(depot, index)).copied()),
             closing_height: period.get_closing_height(),
             issued_late: get_decrease(LateIssue),
             depot_name: depot.map(|depot| catalog.get_depot_name(depot)),

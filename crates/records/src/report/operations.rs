@@ -1,4 +1,4 @@
-//! The history of officers' operations and card replacements.
+//! The history of officers' operations and of the household register.
 
 use std::{
     collections::HashMap,
@@ -6,66 +6,76 @@ use std::{
 };
 
 use slotledger_crypto::NodeIndex;
-use slotledger_ledger::{Card, Entry, Movement, Proposal, SignedProposal};
+use slotledger_ledger::{
+    CardNumber, Date, Entry, EntryTime, HouseholdState, Movement, Proposal, RegisterEntry, RegisterHistory,
+    SignedProposal,
+};
 
-use super::{fields::EntryPosition, scan::Scanner};
+use super::scan::{CommittedEntry, Scanner};
 use crate::archive::ArchiveError;
 
-pub(super) enum Action {
-    /// The ledger accepted the proposal, and applied or scheduled it.
-    Proposal(Box<Proposal>),
-    ReplaceCard {
-        old_card: Card,
-        new_card: Card,
-    },
-    /// A depot reversed the replacement of this card.
-    RestoreCard(Card),
+pub(super) struct History {
+    pub register: RegisterHistory,
+    /// The proposals that the ledger applied or scheduled, by the position of their last fragment.
+    pub proposals: HashMap<EntryTime, Proposal>,
+    /// For each segment, its first height and the earliest date that the ledger has had from there on.
+    dates: Vec<(u64, Date)>,
 }
 
-pub(super) struct Event {
-    pub position: EntryPosition,
-    pub depot: NodeIndex,
-    pub action: Action,
-}
-
-/// Returns all events in ledger order.
-pub(super) fn list_events(scanner: &Scanner<impl Read + Seek>) -> Result<Vec<Event>, ArchiveError> {
-    let entries =
-        scanner.collect(0..scanner.archive.segments().len(), Some(&may_have_event), |committed, entries| {
-            let entry = &committed.entry;
+impl History {
+    pub fn read(scanner: &Scanner<impl Read + Seek>) -> Result<Self, ArchiveError> {
+        let segments = scanner.archive.segments();
+        let mut entries = scanner.collect(0..segments.len(), Some(&may_have_event), |committed, entries| {
+            let &CommittedEntry { position, depot, ref entry, is_applied, movements, .. } = committed;
             let is_event = match entry {
-                Entry::Reverse { .. } => committed.movements.is_empty(),
-                _ => matches!(entry, Entry::Admin(_) | Entry::ReplaceCard { .. }),
+                Entry::Reverse { .. } => movements.is_empty(),
+                _ => matches!(
+                    entry,
+                    Entry::Admin(_) | Entry::ReplaceCard { .. } | Entry::Calendar { .. } | Entry::Boot { .. }
+                ),
             };
-            entries.extend(
-                (committed.is_applied && is_event).then(|| (committed.position, committed.depot, entry.clone())),
-            );
+            if is_applied && is_event {
+                let time = (position.height, position.index);
+                entries.push(RegisterEntry { time, depot, entry: entry.clone(), nonce: None, target_time: None });
+            }
         })?;
-    let targets = scanner.find_requests(entries.iter().filter_map(|(_, depot, entry)| match entry {
-        Entry::Reverse { sequence, .. } => Some((*depot, *sequence)),
-        _ => None,
-    }))?;
-    let mut fragments_by_depot = HashMap::<NodeIndex, Vec<Vec<u8>>>::new();
-    let events = entries.into_iter().filter_map(|(position, depot, entry)| {
-        let action = match entry {
-            Entry::ReplaceCard { old_card, new_card } => {
-                Action::ReplaceCard { old_card: scanner.ledger.get_card(old_card), new_card }
-            }
-            Entry::Reverse { sequence, .. } => Action::RestoreCard(
-                targets.get(&(depot, sequence)).filter(|target| target.new_card.is_some())?.household?,
-            ),
-            Entry::Admin(fragment) => {
-                let fragments = fragments_by_depot.entry(depot).or_default();
-                fragments.truncate(fragment.index.into());
-                fragments.push(fragment.data);
-                let bytes = (fragment.index == fragment.last_index).then(|| fragments.concat())?;
-                Action::Proposal(Box::new(SignedProposal::from_bytes(&bytes).ok()?.proposal))
-            }
-            _ => return None,
+        let get_target_key = |entry: &RegisterEntry| match entry.entry {
+            Entry::Reverse { sequence, .. } => Some((entry.depot, sequence)),
+            _ => None,
         };
-        Some(Event { position, depot, action })
-    });
-    Ok(events.collect())
+        let target_times = scanner.find_entries(entries.iter().filter_map(get_target_key), |target| {
+            (target.position.height, target.position.index)
+        })?;
+        let (mut fragments_by_depot, mut proposals) = (HashMap::<NodeIndex, Vec<Vec<u8>>>::new(), HashMap::new());
+        for entry in &mut entries {
+            entry.target_time = get_target_key(entry).and_then(|key| target_times.get(&key).copied());
+            let Entry::Admin(fragment) = &entry.entry else { continue };
+            let fragments = fragments_by_depot.entry(entry.depot).or_default();
+            fragments.truncate(fragment.index.into());
+            fragments.push(fragment.data.clone());
+            if fragment.index == fragment.last_index
+                && let Ok(SignedProposal { proposal, .. }) = SignedProposal::from_bytes(&fragments.concat())
+            {
+                entry.nonce = Some(proposal.nonce);
+                proposals.insert(entry.time, proposal);
+            }
+        }
+        let mut dates = Vec::from_iter(segments.iter().map(|segment| (segment.first_height, segment.summary.date)));
+        (1..dates.len()).rev().for_each(|index| dates[index - 1].1 = dates[index - 1].1.min(dates[index].1));
+        let register = RegisterHistory::new(scanner.archive.genesis(), &entries, scanner.ledger.height());
+        Ok(Self { register, proposals, dates })
+    }
+
+    /// Returns the household of the card `number` in the issue `entry`, as it was at the handover.
+    pub fn get_household(&self, number: CardNumber, entry: &CommittedEntry) -> HouseholdState {
+        let time = (entry.position.height, entry.position.index);
+        let Entry::LateIssue { issued_on, .. } = entry.entry else { return self.register.get_holder(number, time) };
+        let next_day = self.dates.get(self.dates.partition_point(|&(_, date)| date <= issued_on));
+        let handover_time = next_day.map_or(time, |&(height, _)| time.min((height.saturating_sub(1), usize::MAX)));
+        // A household that was registered after the handover had that size all along.
+        let household = [handover_time, time].into_iter().find_map(|time| self.register.find_household(number, time));
+        household.unwrap_or_else(|| self.register.get_holder(number, time))
+    }
 }
 
 /// Returns whether an applied entry moved no stock, or that of two depots as only officers can.

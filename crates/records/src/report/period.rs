@@ -103,6 +103,12 @@ impl<'a> Period<'a> {
         })
     }
 
+    /// Returns the period before the first block.
+    pub fn select_before_genesis(archive: &'a Archive<impl Read + Seek>) -> Self {
+        let (genesis, earlier_totals) = (archive.genesis(), Totals::default());
+        Self { genesis, segments: &[], earlier_segments: &[], earlier_totals, is_complete: true }
+    }
+
     pub fn get_segment_indexes(&self) -> Range<usize> {
         self.earlier_segments.len()..self.earlier_segments.len() + self.segments.len()
     }

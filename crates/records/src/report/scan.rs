@@ -117,14 +117,24 @@ impl<'a, R: Read + Seek> Scanner<'a, R> {
         &self,
         keys: impl IntoIterator<Item = EntryKey>,
     ) -> Result<HashMap<EntryKey, EntryRequest>, ArchiveError> {
-        let (keys, ledger) = (FxHashSet::from_iter(keys), &self.ledger);
+        let ledger = &self.ledger;
+        self.find_entries(keys, |entry| entry.describe(ledger).0)
+    }
+
+    /// Returns the result of `map` for each entry with one of `keys`.
+    pub fn find_entries<T: Send>(
+        &self,
+        keys: impl IntoIterator<Item = EntryKey>,
+        map: impl Fn(&CommittedEntry) -> T + Sync,
+    ) -> Result<HashMap<EntryKey, T>, ArchiveError> {
+        let keys = FxHashSet::from_iter(keys);
         let mut segment_indexes: BTreeSet<_> = keys.iter().map(|&key| self.find_segment(key)).collect();
         segment_indexes.remove(&self.archive.segments().len());
-        let requests = self.collect(segment_indexes, None, |entry, requests| {
+        let results = self.collect(segment_indexes, None, |entry, results| {
             let key = (entry.depot, (entry.get_sequence)());
-            requests.extend(keys.contains(&key).then(|| (key, entry.describe(ledger).0)));
+            results.extend(keys.contains(&key).then(|| (key, map(entry))));
         });
-        requests.map(HashMap::from_iter)
+        results.map(HashMap::from_iter)
     }
 
     /// Returns those of `segment_indexes` whose summaries pass `is_relevant`.

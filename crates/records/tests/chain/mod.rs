@@ -101,6 +101,13 @@ impl<W: Write> Chain<W> {
     }
 
     pub fn append_proposal(&mut self, operation: Operation, effective_height: u64) {
+        let nonce = self.ledger().get_admin_view().next_nonce;
+        self.submit_proposal(operation, effective_height);
+        assert_eq!(self.ledger().get_admin_view().next_nonce, nonce + 1, "the operation was rejected");
+    }
+
+    /// As [`Chain::append_proposal`], but the ledger may reject it.
+    pub fn submit_proposal(&mut self, operation: Operation, effective_height: u64) {
         let (view, chain_id) = (self.ledger().get_admin_view(), self.ledger().chain_id());
         let proposal = Proposal { nonce: view.next_nonce, effective_height, operation };
         let officer_key = create_key(OFFICER_SEED);
@@ -109,7 +116,6 @@ impl<W: Write> Chain<W> {
             proposal.attach_signatures(&chain_id, &view.officers, &[signature]).unwrap().to_requests().unwrap();
         let entries = requests.iter().map(|request| (0, request.resolve(self.ledger().catalog()).unwrap())).collect();
         self.append_entries(entries, true);
-        assert_eq!(self.ledger().get_admin_view().next_nonce, view.next_nonce + 1, "the operation was rejected");
     }
 
     /// Replaces `depot`'s key in the ledger, but not in `secret_keys`.

@@ -1,0 +1,212 @@
+//! Reports use the register and the dates that the ledger had, whatever officers and depots did to them.
+
+mod chain;
+
+use std::{collections::BTreeMap, io::Cursor};
+
+use chain::{Chain, create_genesis};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde_json::{Value, json};
+use slotledger_ledger::{
+    Card, Date, EncodedEntry, Genesis, LateIssuePolicy, Operation, Proposal, RULE_VERSION, Registration, Update,
+};
+use slotledger_records::{
+    archive::Archive,
+    report::{
+        DistributionRow, ExceptionKind, ExceptionRow, Month, build_distribution_report, build_exception_report,
+        build_monthly_report, sum_exceptions,
+    },
+};
+
+type TestArchive = Archive<Cursor<Vec<u8>>>;
+
+fn create_chain(rule_version: u32) -> Chain<Vec<u8>> {
+    let mut parameters = create_genesis(4, Vec::new()).parameters().clone();
+    parameters.rule_version = rule_version;
+    if rule_version == 1 {
+        parameters.proofs_of_possession.clear();
+        (parameters.catalog.late_issues, parameters.catalog.depots) = (None, Vec::new());
+    }
+    Chain::new(Vec::new(), &Genesis::from_parameters(parameters).unwrap())
+}
+
+fn open_archive(chain: Chain<Vec<u8>>) -> TestArchive {
+    Archive::open(Cursor::new(chain.writer.finish().unwrap())).unwrap()
+}
+
+fn parse_date(text: &str) -> Date {
+    text.parse().unwrap()
+}
+
+fn create_registration(card: u64, size: u8, home_depot: Option<u16>) -> Operation {
+    Operation::RegisterHouseholds(vec![Registration { card: Card::Number(card), size, home_depot }])
+}
+
+/// Returns the valley's households, persons and quantity of the one item that was handed over in `month`.
+fn get_distribution(archive: &TestArchive, month: &str) -> Option<(u64, u64, String)> {
+    let rows = build_distribution_report(archive, month.parse().unwrap(), None).unwrap().rows;
+    let describe_row = |row: &DistributionRow| (row.households, row.persons, json!(row)["quantity"].to_string());
+    rows.last().map(describe_row)
+}
+
+fn list_exceptions(archive: &TestArchive, month: Month) -> Vec<ExceptionRow> {
+    build_exception_report(archive, month, None, |proposal| proposal.operation.name().to_owned()).unwrap().rows
+}
+
+fn create_late_issue(issued_on: &str) -> Value {
+    json!({"kind": "late_issue", "item": "rice", "quantity": 20, "household": 18, "issued_on": issued_on})
+}
+
+#[test]
+fn household_that_is_registered_within_the_month_counts_once() {
+    let mut chain = create_chain(RULE_VERSION);
+    let issue = json!({"kind": "issue", "item": "rice", "quantity": 10, "household": 17});
+    chain.apply_request(0, "amina", issue.clone());
+    chain.append_operation(create_registration(17, 5, None));
+    chain.apply_request(0, "amina", issue);
+    assert_eq!(get_distribution(&open_archive(chain), "2025-01"), Some((1, 1, "20".into())));
+}
+
+#[test]
+fn late_issue_has_the_size_at_its_handover() {
+    let mut chain = create_chain(RULE_VERSION);
+    chain.append_operation(create_registration(18, 2, None));
+    chain.append_date(parse_date("2025-02-02"));
+    chain.append_operation(create_registration(18, 7, None));
+    chain.apply_request(0, "bao", create_late_issue("2025-01-20"));
+    assert_eq!(get_distribution(&open_archive(chain), "2025-01"), Some((1, 2, "20".into())));
+}
+
+#[test]
+fn late_issue_counts_in_one_month_whatever_its_date() {
+    let mut chain = create_chain(RULE_VERSION);
+    chain.append_operation(Operation::SetLateIssues(Some(LateIssuePolicy { max_age_days: 90, ..Default::default() })));
+    chain.apply_request(0, "bao", create_late_issue("2024-12-31"));
+    chain.append_operation(Operation::SetDate(parse_date("2025-02-02")));
+    chain.apply_request(0, "bao", create_late_issue("2025-02-02"));
+    for date in ["2025-01-01", "2025-02-02", "2025-03-02"] {
+        chain.append_operation(Operation::SetDate(parse_date(date)));
+    }
+    let archive = open_archive(chain);
+    let expected_row = Some((1, 1, "20".to_owned()));
+    let rows = ["2024-12", "2025-01", "2025-02"].map(|month| get_distribution(&archive, month));
+    assert_eq!(rows, [expected_row.clone(), expected_row, None]);
+    assert!(build_distribution_report(&archive, "2024-11".parse().unwrap(), None).is_err());
+}
+
+#[test]
+fn reversal_is_not_a_count() {
+    let mut chain = create_chain(RULE_VERSION);
+    let count = |chain: &mut Chain<_>, item, quantity: u64| {
+        chain.apply_request(0, "bao", json!({"kind": "count", "item": item, "quantity": quantity}))
+    };
+    let january_count = count(&mut chain, "diesel", 19_000);
+    chain.append_date(parse_date("2025-02-02"));
+    count(&mut chain, "rice", 99_000);
+    chain.append_date(parse_date("2025-02-03"));
+    let wrong_count = count(&mut chain, "rice", 9_900);
+    for sequence in [january_count, wrong_count] {
+        chain.apply_request(0, "bao", json!({"kind": "reverse", "target_sequence": sequence}));
+    }
+    let rows = build_monthly_report(&open_archive(chain), "2025-02".parse().unwrap(), Some(0)).unwrap().rows;
+    let dates = rows.iter().filter_map(|row| Some((row.item.as_str(), row.last_counted_on?)));
+    assert_eq!(Vec::from_iter(dates), [("rice", parse_date("2025-02-02"))]);
+}
+
+#[test]
+fn exceptions_follow_the_reversal_of_a_return_and_of_a_loss() {
+    let mut chain = create_chain(RULE_VERSION);
+    let transfer = json!({"kind": "transfer", "item": "diesel", "quantity": 100, "counterparty": 1});
+    let waybills = [0; 2].map(|depot| chain.apply_request(depot, "amina", transfer.clone()));
+    let return_sequence = chain.apply_request(0, "bao", json!({"kind": "return", "waybill": waybills[0]}));
+    let confirmation = json!({
+        "kind": "confirm", "item": "diesel", "quantity": 60, "counterparty": 0, "waybill": waybills[1], "loss_reason": "stolen",
+    });
+    let sequence = chain.apply_request(1, "amina", confirmation);
+    chain.apply_request(1, "bao", json!({"kind": "reverse", "target_sequence": sequence}));
+    chain.append_date(parse_date("2025-02-02"));
+    let reversal = chain.apply_request(0, "bao", json!({"kind": "reverse", "target_sequence": return_sequence}));
+    let archive = open_archive(chain);
+
+    let rows = list_exceptions(&archive, "2025-01".parse().unwrap());
+    assert_eq!((rows[0].exception, rows[0].reversed_by), (ExceptionKind::Return, Some(reversal)));
+    let totals = json!(sum_exceptions(&rows, archive.get_catalog()));
+    assert_eq!((totals.as_array().unwrap().len(), &totals[0]["quantity"]), (1, &json!(-60)));
+}
+
+/// Appends one random change of the register, the date or the rule version. The ledger may reject it.
+fn append_random_event(chain: &mut Chain<Vec<u8>>, random: &mut ChaCha8Rng) {
+    let (card, other_card) = (random.random_range(1..6u64), random.random_range(1..6u64));
+    let (size, depot) = (random.random_range(0..9), random.random_range(1..4));
+    let home_depot = random.random_bool(0.6).then_some(depot);
+    let date = parse_date("2025-01-01").add_days(random.random_range(0..28));
+    let is_existing = random.random();
+    let operation = match random.random_range(0..16) {
+        0..3 => create_registration(card, size, home_depot),
+        3..5 => Operation::Update(Update::RegisterHouseholds {
+            card: Card::Number(card),
+            size: Some(size),
+            home_depot,
+            is_existing,
+        }),
+        5 => Operation::ClearHomeDepot { card: Card::Number(card) },
+        6 => Operation::RestoreCard { card: Card::Number(card) },
+        7 => Operation::UndoDepots { depots: vec![depot], since: date },
+        8 => Operation::SetDate(date),
+        9 => Operation::RestoreAllowance { card: Card::Number(card), item: "beans".into() },
+        10 => return chain.append_date(date),
+        11..14 => {
+            return drop(
+                chain.append_request(depot, json!({"kind": "replace_card", "household": card, "new_card": other_card})),
+            );
+        }
+        14 => {
+            let sequence = chain.ledger().get_next_sequence(depot).saturating_sub(random.random_range(1..3));
+            return drop(chain.append_request(depot, json!({"kind": "reverse", "target_sequence": sequence})));
+        }
+        _ => {
+            let announcement = EncodedEntry::announce_rule_version(random.random_range(2..=RULE_VERSION as u8));
+            return drop(chain.append_entries(vec![(depot, announcement)], false));
+        }
+    };
+    let effective_height = match random.random_range(0..4) {
+        0 => chain.ledger().height() + random.random_range(2..12),
+        1 => Proposal::encode_effective_date(date),
+        _ => 0,
+    };
+    chain.submit_proposal(operation, effective_height);
+}
+
+/// Each issue has an item of its own at depot 0, so the reports show the household that it went to.
+#[test]
+fn reports_have_the_ledgers_size_and_home_depot_at_every_issue() {
+    let mut issue_count = 0;
+    for seed in 0..60 {
+        let (mut chain, mut random) = (create_chain(1 + seed % RULE_VERSION), ChaCha8Rng::seed_from_u64(seed.into()));
+        let items = ["rice", "beans", "oil", "kerosene", "diesel", "paracetamol"];
+        let (mut expected_sizes, mut expected_away_heights) = (BTreeMap::new(), Vec::new());
+        for item in items {
+            (0..15).for_each(|_| append_random_event(&mut chain, &mut random));
+            let mut households = (1..6).map(|card| chain.ledger().get_household(Card::Number(card)));
+            let Some(household) = households.rfind(|household| household.size > 0) else { continue };
+            let issue = json!({"kind": "issue", "item": item, "quantity": 1, "household": household.card});
+            let stock = chain.ledger().get_balances(Some(0));
+            let height = chain.append_request(0, issue).block.height;
+            if chain.ledger().get_balances(Some(0)) != stock {
+                expected_sizes.insert(item.to_owned(), u64::from(household.size));
+                expected_away_heights.extend(household.home_depot.map(|_| height));
+            }
+        }
+        let (archive, month) = (open_archive(chain), "2025-01".parse().unwrap());
+        let rows = build_distribution_report(&archive, month, Some(0)).unwrap().rows;
+        let sizes =
+            BTreeMap::from_iter(rows.iter().map(|row| (json!(row)["item"].as_str().unwrap().to_owned(), row.persons)));
+        assert_eq!(sizes, expected_sizes, "seed {seed}");
+        let mut rows = list_exceptions(&archive, month);
+        rows.retain(|row| row.exception == ExceptionKind::AwayFromHome);
+        assert_eq!(Vec::from_iter(rows.iter().map(|row| row.position.height)), expected_away_heights, "seed {seed}");
+        issue_count += sizes.len();
+    }
+    assert!(issue_count > 250, "only {issue_count} issues applied");
+}

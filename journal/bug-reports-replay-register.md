@@ -1,0 +1,24 @@
+# Reports disagreed with the ledger about households, months and reversals
+
+**Found by** models acting as testers, who compared the reports of real nodes' archives with the nodes' replies.
+
+**Main cause.** `distribution` and `exceptions` rebuilt the register with their own copy of the rules. It replayed registrations of
+0.1.0 under version 2 (9 persons for 3), ordered operations that were due together by commit instead of by date (2 persons for 7), and
+gave a card another id once it was registered (2 households for 1). Rule version 3 would have added five more differences.
+
+**Fix.** The copy is deleted. `RegisterHistory` runs the entries that can change the register through the ledger's executor, and records each
+card that they write. It skips stock entries, so it sets the nonce before each operation and renumbers the targets of reversals.
+One difference remains: a scheduled `undo-depots` that the ledger dropped because of collections applies here, since this state has none.
+
+**Abandoned attempt.** Patching the copy needed each height's rule version, which an archive does not store, and the conditions under
+which `set-date` reschedules an operation. Executing every entry would take as long as exporting the archive.
+
+| Also found | Fix |
+|---|---|
+| A late issue had the household's size at its booking. | It has that at the end of its date. |
+| A late issue under a date that was set back, or from before the genesis month, was in no month. | It counts in the earlier of its own month and its booking's. A month before the genesis has a report if it has handovers. |
+| `last_counted_on` showed the date of a count's reversal. | Where a month has both, `monthly` reads the blocks of its counts. |
+| `exceptions` missed the later reversal of a sender's `return`, and `--summary` added an undone loss in transit to the stock. | Later blocks with transfers are scanned too, and that loss counts as 0. |
+
+**Tests:** `crates/records/tests/report_history.rs`. Its seeded test compares the reports with the ledger after random operations, dates,
+replacements and upgrades from each rule version.
