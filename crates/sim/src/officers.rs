@@ -21,6 +21,8 @@ pub enum Change {
     ReplaceKey(NodeIndex),
     /// Suspend this depot.
     Suspend(NodeIndex),
+    /// Suspend the depots from the first index to the second, in one operation.
+    SuspendRange(NodeIndex, NodeIndex),
     /// Resume this depot.
     Resume(NodeIndex),
     /// Add the first node that is outside the committee.
@@ -100,8 +102,9 @@ fn sign_change(simulation: &mut Simulation, ledger: &Ledger, change: Change) -> 
             replacement = Some((depot, new_key));
             Operation::ReplaceKey { depot, key, rotation: seal_key(committee.replace_key(depot, key.public_key)?) }
         }
-        Change::Suspend(depot) => {
-            Operation::SuspendDepots { depots: vec![depot], rotation: seal_key(committee.suspend_depots(&[depot])?) }
+        Change::Suspend(first @ last) | Change::SuspendRange(first, last) => {
+            let depots = Vec::from_iter(first..=last);
+            Operation::SuspendDepots { rotation: seal_key(committee.suspend_depots(&depots)?), depots }
         }
         Change::Resume(depot) => {
             let depots = vec![DepotWeight { depot, weight: 1 }];

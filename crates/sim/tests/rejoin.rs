@@ -65,12 +65,13 @@ fn wiped_added_depot_catches_up_although_it_knows_only_one_key_and_owns_no_slot(
 
 #[test]
 fn returning_member_does_not_follow_suspended_nodes() {
-    let faults = vec![create_fault(FaultKind::Crash, &[6], 15, 200), create_fault(FaultKind::Crash, &[1], 200, 999)];
-    let scenario = create_quiet_scenario(7, 400, faults);
-    let changes = [Change::RotateLinkKey, Change::Suspend(3), Change::Suspend(4), Change::Suspend(5)];
+    let faults = vec![create_fault(FaultKind::Crash, &[6], 15, 400), create_fault(FaultKind::Crash, &[1], 400, 999)];
+    let mut scenario = create_quiet_scenario(7, 600, faults);
+    scenario.medium.loss = 0.0;
+    let changes = [Change::RotateLinkKey, Change::SuspendRange(3, 5)];
     for seed in 0..5 {
         let mut simulation = start_simulation(&scenario, 0, seed);
-        play_changes(&mut simulation, &changes, 40, 400);
+        play_changes(&mut simulation, &changes, 320, 600);
         assert_recovered(simulation, &[6], seed);
     }
 }

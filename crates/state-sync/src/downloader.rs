@@ -206,8 +206,11 @@ impl Downloader {
         let result = stream.add_segment(id.index, bytes, &mut verified_units);
         if let Some(downloaded) = stream.state.build_ledger(ledger) {
             let state = CertifiedState { ledger: downloaded, proof: stream.proof };
-            let committee_changes = list_skipped_changes(ledger, chain, &state)?;
-            (outcome.finished, self.download) = (Some(Box::new(DownloadedState { state, committee_changes })), None);
+            let committee_changes = list_skipped_changes(ledger, chain, &state);
+            // With incomplete changes, the download starts again from a new offer.
+            self.download = None;
+            outcome.write = committee_changes.is_err().then(|| Write::StartDownload(Vec::new()));
+            outcome.finished = Some(Box::new(DownloadedState { state, committee_changes: committee_changes? }));
         } else if !verified_units.is_empty() {
             (*progress_us, outcome.write) = (now_us, Some(Write::ExtendDownload(verified_units)));
         }
@@ -242,5 +245,6 @@ fn list_skipped_changes(
     if *last_committee != committee {
         changes.push((CommitteeChange::new(state.proof, &committee, last_committee), last_committee.clone()));
     }
+    state.ledger.check_committee_changes(previous, changes.iter().map(|(change, _)| change.proof.header.height))?;
     Ok(changes)
 }

@@ -45,7 +45,7 @@ fn create_key(index: NodeIndex) -> SecretKey {
     SecretKey::from_seed(&[index as u8; 32])
 }
 
-/// The first blocks change a weight between 2 and 3, so the committee returns to the checkpoint's, and the others issue to 100 households each.
+/// The first blocks change a weight between 2 and 4, so the committee returns to the checkpoint's, and the others issue to 100 households each.
 fn create_entries(ledger: &Ledger) -> Vec<EncodedEntry> {
     let (height, view, chain_id) = (ledger.height() + 1, ledger.get_admin_view(), ledger.chain_id());
     if height > CHANGE_COUNT as u64 {
@@ -55,7 +55,7 @@ fn create_entries(ledger: &Ledger) -> Vec<EncodedEntry> {
         };
         return (0..100).map(|index| create_issue(index).encode().unwrap()).collect();
     }
-    let operation = Operation::SetWeight { depot: 1, weight: 2 + height as u16 % 2 };
+    let operation = Operation::SetWeight { depot: 1, weight: 2 + height as u16 % 3 };
     let proposal = Proposal { nonce: view.next_nonce, effective_height: 0, operation };
     let officer_key = create_key(OFFICER);
     let signature = (officer_key.public_key(), Scheme::bls().sign(&officer_key, &proposal.get_message(&chain_id)));
@@ -219,6 +219,17 @@ fn offer_without_a_valid_proof_starts_no_download() {
     let error = laggard.handle_segment(SegmentId { height: 0, index: 0 }, &[255; 9]);
     assert!(matches!(error, Some(SegmentError::MalformedOffer(_))));
     assert_eq!(laggard.downloader.get_request(0), None);
+}
+
+#[test]
+fn state_is_refused_if_its_offer_omitted_changes_that_cancel_each_other() {
+    let mut hostile_store = STORE.clone();
+    hostile_store.changes.drain(3..6);
+    let mut laggard = Laggard::boot(Vec::new());
+    let error = (0..1000).find_map(|_| laggard.fetch_segment(&hostile_store));
+    assert_eq!(error, Some(CheckpointError::MissingChanges { count: 6, expected_count: 9 }.into()));
+    assert!(laggard.finished.is_none() && laggard.disk.is_empty());
+    laggard.finish_download(&STORE);
 }
 
 #[test]

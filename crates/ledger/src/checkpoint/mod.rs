@@ -7,7 +7,7 @@ use std::io;
 pub use self::proof::{CommitProof, CommitteeChain, CommitteeChange};
 use crate::{
     CertificateError, Header, Ledger,
-    state::{State, StreamDecoder},
+    state::{CommitteeChangeCount, State, StreamDecoder},
 };
 
 /// A part of a checkpoint, or of its proof, is refused.
@@ -30,6 +30,14 @@ pub enum CheckpointError {
     /// The changed keys and weights do not give the new committee that the header at this height names.
     #[error("the committee change at height {0} does not match its header")]
     InvalidChange(u64),
+    /// The state counts more changes of the committee than were proven.
+    #[error("the checkpoint follows {expected_count} changes of the committee, but {count} were proven")]
+    MissingChanges {
+        /// The number of proven changes.
+        count: u64,
+        /// The number that the state has.
+        expected_count: u64,
+    },
     /// A unit or one of its records exceeds the size limit.
     #[error("a unit of the state stream exceeds the size limit")]
     OversizedUnit,
@@ -39,6 +47,19 @@ pub enum CheckpointError {
 }
 
 impl Ledger {
+    /// Checks that `heights` has every change of the committee since `previous`, as far as rule version 3 counts them.
+    pub fn check_committee_changes(
+        &self,
+        previous: &Self,
+        heights: impl Iterator<Item = u64>,
+    ) -> Result<(), CheckpointError> {
+        let Some(CommitteeChangeCount { first_height, count }) = self.state.get(()) else { return Ok(()) };
+        let previous_count = previous.state.get::<CommitteeChangeCount>(()).map_or(0, |previous| previous.count);
+        let expected_count = count.saturating_sub(previous_count);
+        let count = heights.filter(|&height| height >= first_height).count() as u64;
+        (count >= expected_count).then_some(()).ok_or(CheckpointError::MissingChanges { count, expected_count })
+    }
+
     /// Writes the compressed stream of the state, which a [`StateDownload`] reads. Equal states give equal bytes.
     ///
     /// It fails with [`io::ErrorKind::InvalidData`] if a record, such as a very large catalog, does not fit in a unit.

@@ -10,7 +10,7 @@ use crate::{
     MovementKind::{TransferIn, TransferOut},
     Operation,
     admin::check_no_negation,
-    state::{Cargo, LinkKeyRecord, Shipment, Stock, SuspendedDepot, merge_parcels},
+    state::{Cargo, CommitteeChangeCount, LinkKeyRecord, Shipment, Stock, SuspendedDepot, merge_parcels},
 };
 
 impl Executor<'_> {
@@ -84,6 +84,16 @@ impl Executor<'_> {
             _ => {}
         }
         Ok(())
+    }
+
+    /// Counts this block if it ends with another committee. A committee can return to an earlier value, so the proofs
+    /// alone do not show a laggard that it has been told every change.
+    pub(super) fn count_committee_change(&mut self) {
+        if self.has_version_3_rules() && self.committee.hash() != self.parent.committee.hash() {
+            let first_count = CommitteeChangeCount { first_height: self.height, count: 0 };
+            let previous = self.transaction.get(()).unwrap_or(first_count);
+            self.transaction.put((), &CommitteeChangeCount { count: previous.count + 1, ..previous });
+        }
     }
 
     pub(super) fn change_committee(&mut self, operation: &Operation) -> Result<(), AdminError> {

@@ -204,6 +204,7 @@ impl<'a> Executor<'a> {
             }
             self.apply_dated_operations();
         }
+        self.count_committee_change();
         if self.has_announcement || is_committee_changed {
             self.activate_announced_rules();
         }

@@ -76,6 +76,7 @@ define_tables! {
     CountHistory: (NodeIndex, ItemIndex),
     LotHistory: (NodeIndex, ItemIndex),
     RecallDates: ItemIndex,
+    CommitteeChangeCount: (),
 }
 
 /// The secret from which [`crate::BlockSalt`]s are derived. It is absent until the first salted block.
@@ -148,6 +149,14 @@ pub(crate) struct SubmitterName(pub String);
 pub(crate) struct SuspendedDepot {
     /// The weight before the suspension.
     pub weight: u16,
+}
+
+/// The number of blocks under rule version 3 that have changed the committee.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct CommitteeChangeCount {
+    /// The height of the first of them.
+    pub first_height: u64,
+    pub count: u64,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]

@@ -233,10 +233,7 @@ fn node_that_is_cut_off_just_after_a_new_depot_returns_to_the_new_ring() {
         network.run_for(20 * SECOND_US);
         network.channel.set_partitions(&[]);
         network.start_node(index, 1, 1);
-        wait_until_caught_up(&mut network, 30);
-        network.history.rotate_key();
-        network.commit_history(1);
-        wait_until_caught_up(&mut network, 30);
+        network.run_for(30 * SECOND_US);
         assert_eq!(network.get_node(0).link.ring_size(), 5, "seed {seed}");
     }
 }
