@@ -17,6 +17,10 @@ use crate::storage::{Checkpoints, Reader, StorageError};
 use crate::write_queue::WriteQueue;
 
 const LINK_KEY_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+const DISK_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// The number of checks that one write must outlast for the disk to count as blocked. Unlike a duration, it ignores a
+/// pause of the whole process.
+const BLOCKED_DISK_CHECK_COUNT: u32 = 20;
 
 /// The state that the threads share.
 pub(crate) struct Shared {
@@ -57,6 +61,22 @@ impl Shared {
         tokio::select! {
             result = self.run_state_reviews() => result,
             never = self.follow_link_key() => Ok(never),
+            never = self.follow_disk() => Ok(never),
+        }
+    }
+
+    async fn follow_disk(&self) -> Infallible {
+        let (mut previous_id, mut check_count) = (None, 0);
+        loop {
+            let batch_id = self.write_queue.get_active_batch_id();
+            check_count = if batch_id.is_some() && batch_id == previous_id { check_count + 1 } else { 0 };
+            previous_id = batch_id;
+            if check_count == BLOCKED_DISK_CHECK_COUNT {
+                tracing::error!("a write to the disk does not return");
+            }
+            let is_blocked = check_count >= BLOCKED_DISK_CHECK_COUNT;
+            self.view.send_if_modified(|view| std::mem::replace(&mut view.is_disk_blocked, is_blocked) != is_blocked);
+            tokio::time::sleep(DISK_CHECK_INTERVAL).await;
         }
     }
 

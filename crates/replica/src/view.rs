@@ -32,6 +32,9 @@ pub enum StaleReason {
     /// The depot missed a rotation, which may have evicted it.
     #[error("the other depots use a link key that this node lacks, so it receives no blocks")]
     LinkKeyMissing,
+    /// The storage thread cannot finish a write.
+    #[error("a write to this node's disk has not returned for 10 s, so it stores no blocks; check the disk")]
+    DiskBlocked,
     /// The node has not passed its recovery point.
     #[error("the node has not caught up since it started")]
     NotRecovered,
@@ -52,6 +55,8 @@ pub struct View {
     pub is_superseded: bool,
     /// Whether the core lacks the link key that the other depots use. Unlike the other fields, it is not on disk.
     pub is_link_key_missing: bool,
+    /// Whether the view stands still because a write does not return. It is not on disk either.
+    pub is_disk_blocked: bool,
     pub(crate) depot: NodeIndex,
     public_key: PublicKey,
     diverged_height: Option<u64>,
@@ -72,6 +77,7 @@ impl View {
             last_ticket: store.get_last_ticket()?,
             is_superseded: false,
             is_link_key_missing: false,
+            is_disk_blocked: false,
             depot,
             public_key,
             diverged_height: None,
@@ -111,6 +117,8 @@ impl View {
             || committee.public_keys()[usize::from(self.depot)] != self.public_key
         {
             Some(StaleReason::NotAMember)
+        } else if self.is_disk_blocked {
+            Some(StaleReason::DiskBlocked)
         } else if !self.is_recovered {
             Some(StaleReason::NotRecovered)
         } else {

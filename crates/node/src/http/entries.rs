@@ -8,9 +8,10 @@ use axum::response::IntoResponse;
 use axum::{Extension, Json};
 use serde::Deserialize;
 use serde_json::json;
+use slotledger_core_api::Ticket;
 use slotledger_http_api::{AtHeight, EntryReply, EntryStatus, Verdict};
 use slotledger_ledger::EntryRequest;
-use slotledger_replica::Store;
+use slotledger_replica::{StaleReason, Store};
 use tokio::time::Instant;
 use utoipa::openapi::{RefOr, Schema};
 use utoipa::{IntoParams, PartialSchema, ToSchema};
@@ -89,6 +90,7 @@ impl WaitParameters {
     (status = 409, description = "The id was used with other content"),
     (status = 422, description = "The entry is invalid, or a later count may already have made its change"),
     (status = 428, description = "The node lost a disk, and needs `first_tried_height` to tell whether this is a retry"),
+    (status = 504, description = "The node's disk does not answer. The entry may still commit; repeat it with the same id"),
 ))]
 pub(super) async fn submit_entry(
     State(shared): SharedState,
@@ -105,7 +107,7 @@ pub(super) async fn submit_entry(
     let (reading, reply) =
         match query_snapshot(&shared, |view, reader| attempt.admit_request(&shared, view, reader)).await? {
             Admitted::Submission(ticket) => {
-                let _ = shared.view.subscribe().wait_for(|view| view.last_ticket >= ticket).await;
+                wait_for_sync(&shared, ticket).await?;
                 wait_for_commit(&shared, &attempt.id, deadline).await?
             }
             Admitted::Unknown => {
@@ -132,6 +134,15 @@ pub(super) async fn get_submission(
 ) -> Result<impl IntoResponse, Problem> {
     let (reading, reply) = wait_for_commit(&shared, &id, wait.get_deadline()?).await?;
     Ok((reading.get_height_header(), Json(reply)))
+}
+
+async fn wait_for_sync(shared: &Shared, ticket: Ticket) -> Result<(), Problem> {
+    let mut views = shared.view.subscribe();
+    let view = views.wait_for(|view| view.last_ticket >= ticket || view.is_disk_blocked).await;
+    view.is_ok_and(|view| view.last_ticket >= ticket).then_some(()).ok_or_else(|| {
+        let detail = format!("{}. The entry may still commit; repeat it with the same id", StaleReason::DiskBlocked);
+        Problem::new(StatusCode::GATEWAY_TIMEOUT, detail)
+    })
 }
 
 async fn wait_for_commit(shared: &Shared, id: &str, deadline: Instant) -> Result<(Reading, EntryReply), Problem> {

@@ -4,7 +4,7 @@ use axum::Json;
 use axum::http::{HeaderName, HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use slotledger_http_api::ProblemDocument;
-use slotledger_replica::View;
+use slotledger_replica::{StaleReason, View};
 
 use crate::shared::Shared;
 use crate::status::collect_status;
@@ -108,7 +108,13 @@ pub(super) async fn query_snapshot<T>(
     shared: &Shared,
     query: impl FnOnce(&View, &Reader) -> Result<T, QueryError>,
 ) -> Result<T, Problem> {
-    match shared.query_snapshot(query).await {
+    let mut views = shared.view.subscribe();
+    let result = tokio::select! {
+        biased;
+        result = shared.query_snapshot(query) => result,
+        _ = views.wait_for(|view| view.is_disk_blocked) => return Err(Problem::unavailable(StaleReason::DiskBlocked)),
+    };
+    match result {
         Ok(Ok(value)) => Ok(value),
         Ok(Err(QueryError::Refused(problem))) => Err(problem),
         Ok(Err(QueryError::Storage(error))) | Err(error) => Err(Problem::from_storage_failure(shared, error)),

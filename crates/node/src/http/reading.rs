@@ -69,8 +69,9 @@ impl FromRequestParts<Arc<Shared>> for Readable {
         if !allow_stale && !views.borrow().is_recovered {
             return Err(Problem::not_recovered(shared));
         }
-        if !allow_stale && views.borrow().get_stale_reason() == Some(StaleReason::LinkKeyMissing) {
-            return Err(Problem::unavailable(StaleReason::LinkKeyMissing));
+        let stale_reason = views.borrow().get_stale_reason().filter(|_| !allow_stale);
+        if let Some(reason @ (StaleReason::LinkKeyMissing | StaleReason::DiskBlocked)) = stale_reason {
+            return Err(Problem::unavailable(reason));
         }
         let _ =
             tokio::time::timeout(MIN_HEIGHT_TIMEOUT, views.wait_for(|view| view.ledger.height() >= min_height)).await;

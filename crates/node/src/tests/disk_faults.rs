@@ -13,8 +13,9 @@ use slotledger_core_api::{Commit, PendingQueue};
 use slotledger_ledger::Ledger;
 use slotledger_replica::{ChainStep, Store, SubmissionState, WriteBatch};
 
-use super::faulty_disk::{Fault, FaultyDisk, Operation, run_without_disk};
-use super::fixture::{Depot, assert_error_contains};
+use super::cluster::{Cluster, get_today};
+use super::faulty_disk::{Fault, FaultyDisk, Operation, run_with_blocked_syncs, run_without_disk};
+use super::fixture::{Depot, assert_error_contains, wait_until};
 use super::restore::create_pending_submission;
 use super::storage::open_storage;
 use crate::storage::{Reader, StorageError, StorageFault, write_snapshot};
@@ -281,4 +282,22 @@ fn every_start_syncs_the_ancestors_that_an_interrupted_start_may_have_created() 
     for name in ["", "var", "var/lib", "var/lib/data"] {
         assert!(disk.synced_directories.contains(&root.join(name)), "{name:?}");
     }
+}
+
+#[test]
+fn node_whose_sync_blocks_answers_with_the_cause_and_resumes() {
+    let cluster = Cluster::start(get_today());
+    let node = &cluster.nodes[0];
+    run_with_blocked_syncs(&cluster.configs[0].data_dir, || {
+        let reply = cluster.submit_issue("unsynced", 1, 0, None);
+        assert!([503, 504].contains(&reply.status), "{}", reply.json);
+        assert!(reply.json["detail"].as_str().unwrap().contains("disk"), "{}", reply.json);
+        wait_until(|| node.send_get("/v1/status").json["stale"] == true);
+        assert_ne!(node.send_get("/v1/status").json["state"], "ready");
+        assert_eq!(cluster.submit_issue("refused", 2, 0, None).status, 503);
+        node.send_get("/v1/balances").assert_problem(503, "check the disk");
+        assert_eq!(node.send_get("/v1/balances?allow_stale=true").json["stale"], true);
+    });
+    wait_until(|| cluster.submit_issue("unsynced", 1, 5, None).json["status"] == "committed");
+    assert_eq!(node.send_get("/v1/entries/refused").status, 404);
 }

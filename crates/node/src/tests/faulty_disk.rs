@@ -9,12 +9,30 @@ use std::ffi::{OsString, c_char, c_int, c_long, c_void};
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
+use parking_lot::Mutex;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
 const PAGE_BYTES: usize = 4096;
 const SECTOR_BYTES: usize = 512;
+
+/// No sync of a file below these directories returns, on any thread.
+static BLOCKED_DIRECTORIES: Mutex<Vec<PathBuf>> = Mutex::new(Vec::new());
+
+/// Blocks the syncs below `directory` while `task` runs.
+pub fn run_with_blocked_syncs(directory: &Path, task: impl FnOnce()) {
+    let directory = directory.canonicalize().unwrap();
+    BLOCKED_DIRECTORIES.lock().push(directory.clone());
+    task();
+    BLOCKED_DIRECTORIES.lock().retain(|other| *other != directory);
+}
+
+fn is_sync_blocked(descriptor: c_int) -> bool {
+    let is_below = |directory| fs::read_link(format!("/proc/self/fd/{descriptor}")).unwrap().starts_with(directory);
+    BLOCKED_DIRECTORIES.lock().iter().any(is_below)
+}
 
 thread_local! {
     static ACTIVE_DISK: Cell<Option<*mut FaultyDisk>> = const { Cell::new(None) };
@@ -204,6 +222,9 @@ fn run_operation(
     offset: Option<i64>,
     call: impl FnOnce() -> c_long,
 ) -> c_long {
+    while operation == Operation::Sync && descriptor.is_some_and(is_sync_blocked) {
+        std::thread::sleep(Duration::from_millis(10));
+    }
     let Some(disk) = ACTIVE_DISK.get() else { return call() };
     // SAFETY: `run_with_disk` holds the disk's only other reference, and does not use it meanwhile.
     let disk = unsafe { &mut *disk };
