@@ -119,6 +119,11 @@ pub(super) fn migrate_to_version_5(connection: &Connection) -> Result<(), Storag
         store_variable(connection, HAS_CHANGED_SPELLINGS, &true)?;
     }
     orphan_entries::index_sequences(connection)?;
+    index_targets(connection)
+}
+
+/// Gives each submission the keys of the entry that it reverses or flags.
+pub(super) fn index_targets(connection: &Connection) -> Result<(), StorageFault> {
     let mut statement = connection.prepare("SELECT ticket, id, data FROM submissions")?;
     let mut rows = statement.query([])?;
     while let Some(row) = rows.next()? {
@@ -126,6 +131,18 @@ pub(super) fn migrate_to_version_5(connection: &Connection) -> Result<(), Storag
         insert_keys(connection, list_target_keys(connection, &submission.entry.decode())?, submission.ticket)?;
     }
     Ok(())
+}
+
+/// Records an orphan of a format version below 4, whose effects are unknown.
+pub(super) fn index_old_orphan(
+    connection: &Connection,
+    entry: &Entry,
+    position: Position,
+    outcome: &Outcome,
+) -> Result<(), StorageFault> {
+    let statement = "INSERT OR IGNORE INTO effects (sequence, ticket) VALUES (?1, ?2)";
+    connection.prepare_cached(statement)?.execute((position.sequence, ORPHAN_TICKET))?;
+    insert_reversal(connection, entry, outcome, position.sequence, position.height)
 }
 
 /// Makes a new submission searchable.

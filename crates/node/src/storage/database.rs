@@ -6,15 +6,14 @@ use rusqlite::config::DbConfig;
 use rusqlite::{Connection, OptionalExtension};
 use slotledger_core_api::Ticket;
 use slotledger_crypto::NodeIndex;
-use slotledger_ledger::Genesis;
+use slotledger_ledger::{Genesis, Ledger};
 use slotledger_replica::Transaction;
 
 use super::counters::check_counters;
 use super::error::StorageFault;
 use super::files::{DATABASE_FILE, sync_directory};
 use super::transaction::{SqlTransaction, insert_committee};
-use super::{activity, orphan_entries, version_5, wal};
-use crate::host_clock::get_unix_time;
+use super::{activity, version_5, wal};
 
 /// The version of the database's schema and row encodings.
 const FORMAT_VERSION: u32 = 5;
@@ -24,7 +23,7 @@ const APPLICATION_ID: u32 = 0x534c_4447;
 const CHECKED_ENTRY_COUNT: u32 = 10_000;
 pub(super) const SCHEMA: &str = include_str!("schema.sql");
 
-/// Checks what the last process left, makes it durable and migrates it. The log is empty afterwards.
+/// Checks what the last process left, and makes it durable. A new database gets format version 1.
 pub(super) fn open_database(directory: &Path, genesis: &Genesis, depot: NodeIndex) -> Result<Connection, StorageFault> {
     check_counters(directory)?;
     wal::check_frames(directory)?;
@@ -44,16 +43,38 @@ pub(super) fn open_database(directory: &Path, genesis: &Genesis, depot: NodeInde
     // SQLite has created the log by now, and ignores a failed sync of its directory.
     sync_directory(directory)?;
     wal::truncate_log(directory, &connection)?;
-    if version < FORMAT_VERSION {
+    if version == 0 {
         let transaction = connection.transaction()?;
-        migrate_database(&transaction, version, genesis, depot)?;
+        transaction.execute_batch(SCHEMA)?;
+        transaction.pragma_update(None, "application_id", APPLICATION_ID)?;
+        transaction.pragma_update(None, "user_version", 1)?;
+        transaction.execute("INSERT INTO identity VALUES (?1, ?2)", (genesis.chain_id(), depot))?;
+        insert_committee(&transaction, None, genesis.committee())?;
         transaction.commit()?;
-        wal::truncate_log(directory, &connection)?;
-    }
-    if let Some(ticket) = find_committed_pending_ticket(&connection)? {
-        return Err(StorageFault::Corrupt(format!("submission {ticket} is both pending and in a block")));
     }
     Ok(connection)
+}
+
+/// Migrates the database, whose state is `ledger`, and empties the log.
+///
+/// It follows the replay, so that an earlier release can still open a database that this one cannot replay.
+pub(super) fn finish_opening(
+    directory: &Path,
+    connection: &mut Connection,
+    ledger: &Ledger,
+    depot: NodeIndex,
+) -> Result<(), StorageFault> {
+    let version = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
+    if version < FORMAT_VERSION {
+        let transaction = connection.transaction()?;
+        migrate_database(&transaction, version, ledger, depot)?;
+        transaction.commit()?;
+        wal::truncate_log(directory, connection)?;
+    }
+    match find_committed_pending_ticket(connection)? {
+        Some(ticket) => Err(StorageFault::Corrupt(format!("submission {ticket} is both pending and in a block"))),
+        None => Ok(()),
+    }
 }
 
 /// Returns the format version, or 0 for an empty database. Fails unless the database is that of `depot`.
@@ -80,17 +101,10 @@ pub(super) fn read_version(connection: &Connection, genesis: &Genesis, depot: No
 fn migrate_database(
     connection: &Connection,
     version: u32,
-    genesis: &Genesis,
+    ledger: &Ledger,
     depot: NodeIndex,
 ) -> Result<(), StorageFault> {
-    if version == 0 {
-        connection.execute_batch(SCHEMA)?;
-        connection.pragma_update(None, "application_id", APPLICATION_ID)?;
-        connection.execute("INSERT INTO identity VALUES (?1, ?2)", (genesis.chain_id(), depot))?;
-        insert_committee(connection, None, genesis.committee())?;
-    } else {
-        tracing::info!(version, "migrating the database");
-    }
+    tracing::info!(version, "migrating the database");
     if version < 2 {
         activity::create_tables(connection)?;
         connection.execute_batch(include_str!("version_2.sql"))?;
@@ -100,9 +114,9 @@ fn migrate_database(
         activity::index_entries_without_card(connection)?;
     }
     if version < 4 {
-        orphan_entries::create_tables(connection, get_unix_time().as_millis() as u64)?;
+        connection.execute_batch(include_str!("version_4.sql"))?;
     }
-    version_5::migrate(connection, version)?;
+    version_5::migrate(connection, version, ledger, depot)?;
     Ok(connection.pragma_update(None, "user_version", FORMAT_VERSION)?)
 }
 

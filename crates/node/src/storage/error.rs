@@ -34,6 +34,11 @@ pub enum StorageFault {
     /// A statement failed for a reason that proves no damage.
     #[error("a database statement failed ({0}); start the node again. If it stops again, {RESTORE_ADVICE}")]
     Statement(String),
+    /// The block at this height passes its checksum, and executing it gives another hash.
+    #[error(
+        "this release computes another hash for the stored block {0}; keep the directory, and run the release that wrote it"
+    )]
+    ReplayMismatch(u64),
     /// The open database is no longer the one in the directory, so further writes would be lost.
     #[error("its database was deleted, moved or replaced while the node ran; start the node again")]
     Removed,

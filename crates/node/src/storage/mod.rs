@@ -9,6 +9,7 @@ mod database;
 mod error;
 mod files;
 mod gaps;
+mod merged_orphans;
 mod old_database;
 mod orphan_entries;
 mod reader;
@@ -26,7 +27,7 @@ pub(crate) use activity::SubmissionFilter;
 pub(crate) use checkpoints::Checkpoints;
 pub(crate) use committed_entries::CommittedEntries;
 pub(crate) use daily_issues::IssueTotals;
-use database::open_database;
+use database::{finish_opening, open_database};
 use error::run_in_directory;
 pub use error::{StorageError, StorageFault};
 use files::lock_directory;
@@ -65,7 +66,7 @@ impl Storage {
         depot: NodeIndex,
         options: &Options,
     ) -> Result<Self, StorageError> {
-        let (lock, connection) = run_in_directory(directory, || {
+        let (lock, mut connection) = run_in_directory(directory, || {
             let lock = lock_directory(directory)?;
             replacement::finish_replacement(directory)?;
             Ok((lock, open_database(directory, genesis, depot)?))
@@ -91,8 +92,7 @@ impl Storage {
             let stored = reader.get_existing_block(ledger.height() + 1)?.block;
             let execution = ledger.execute(&stored.block).ok().filter(|result| result.block_hash == stored.block_hash);
             ledger.apply(run_in_directory(directory, || {
-                let height = stored.block.height;
-                execution.ok_or_else(|| StorageFault::Corrupt(format!("block {height} does not yield its own hash")))
+                execution.ok_or(StorageFault::ReplayMismatch(stored.block.height))
             })?);
             snapshot_schedule.record_block(&stored.block);
             if options.is_checkpoint_height(ledger.height()) {
@@ -102,6 +102,7 @@ impl Storage {
                 due_checkpoint = is_missing.then(|| Box::new(CertifiedState { ledger: ledger.clone(), proof }));
             }
         }
+        run_in_directory(directory, || finish_opening(directory, &mut connection, &ledger, depot))?;
         let writer = Writer::new(directory, lock, connection, &ledger)?;
         Ok(Self { writer, ledger, snapshot_schedule, checkpoints, due_checkpoint })
     }

@@ -12,19 +12,6 @@ use super::activity::{
 use super::error::StorageFault;
 use super::rows::{decode_submission, encode_submission};
 
-/// Creates the tables, and adds the orphans that an earlier format version stored without their positions and outcomes.
-pub(super) fn create_tables(connection: &Connection, unix_ms: u64) -> Result<(), StorageFault> {
-    connection.execute_batch(include_str!("version_4.sql"))?;
-    let mut statement = connection.prepare("SELECT entry FROM orphans ORDER BY height")?;
-    let mut rows = statement.query([])?;
-    while let Some(row) = rows.next()? {
-        let entry = EncodedEntry::from_bytes(&row.get::<_, Vec<u8>>(0)?)
-            .map_err(|_| StorageFault::Corrupt("a row of orphans is not an entry".into()))?;
-        insert_entry(connection, entry, SubmissionState::Unknown, unix_ms)?;
-    }
-    Ok(())
-}
-
 /// `unix_ms` stands for the time of submission, which is lost. Returns the ticket in `orphan_entries`.
 pub(super) fn insert_entry(
     connection: &Connection,

@@ -40,7 +40,12 @@ impl Replacement {
 
     /// Makes the database of `writer` the node's. Returns the data directory's lock and, if `old_database` has losses,
     /// the directory that has a copy of its files.
-    pub fn commit(self, writer: Writer, old_database: OldDatabase) -> Result<(File, Option<PathBuf>), StorageError> {
+    pub fn commit(
+        self,
+        mut writer: Writer,
+        old_database: OldDatabase,
+    ) -> Result<(File, Option<PathBuf>), StorageError> {
+        writer.index_targets()?;
         writer.close_database()?;
         let has_losses = !old_database.losses.is_empty();
         let (directory, lock) = old_database.close_database();

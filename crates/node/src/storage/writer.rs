@@ -11,7 +11,7 @@ use super::counters::{CountFile, Counters};
 use super::error::{StorageError, StorageFault, run_in_directory};
 use super::files::{DATABASE_FILE, FileStamp, WAL_FILE};
 use super::transaction::SqlTransaction;
-use super::wal;
+use super::{activity, wal};
 
 /// The number of changed rows after which the write-ahead log, about 3 MB by then, is moved into the database file.
 const WAL_CHECKPOINT_INTERVAL_ROWS: u64 = 250;
@@ -106,6 +106,16 @@ impl Writer {
             })?;
         }
         Ok(())
+    }
+
+    /// Completes the search index of submissions that were stored before the entries that they name.
+    pub(super) fn index_targets(&mut self) -> Result<(), StorageError> {
+        run_in_directory(&self.directory, || {
+            let transaction = self.connection.transaction()?;
+            activity::index_targets(&transaction)?;
+            transaction.commit()?;
+            self.wal_stamp.record_write(&self.directory, WAL_FILE)
+        })
     }
 
     /// Moves the whole log into the database file, for a clean stop. Dropping the writer leaves the log as it is.

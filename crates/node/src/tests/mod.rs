@@ -8,6 +8,7 @@ mod diagnosis;
 mod disk_faults;
 mod faulty_disk;
 mod fixture;
+mod migration;
 mod reads;
 mod release;
 mod restore;

@@ -93,8 +93,12 @@ fn restore_replaces_damaged_blocks_or_fails() {
 /// Returns a depot with votes, the committed submissions `issue` and `reversal`, an orphan and the pending `unsent`.
 fn create_depot_with_submissions() -> Depot {
     let mut depot = Depot::new();
-    let requests =
-        [create_issue(1), json!({"kind": "reverse", "target_sequence": 0}), create_issue(2), create_issue(3)];
+    let requests = [
+        create_issue(1),
+        json!({"kind": "reverse", "target_sequence": 0}),
+        create_issue(2),
+        json!({"kind": "reverse", "target_sequence": 2}),
+    ];
     let [issue, reversal, orphan, unsent] = requests.map(|request| depot.encode_entry(request));
     store_pending_submission(&depot, 1, "issue", &issue);
     store_pending_submission(&depot, 2, "reversal", &reversal);
