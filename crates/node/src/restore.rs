@@ -5,9 +5,9 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use slotledger_core_api::{CertifiedState, Commit, PendingQueue, Resolution, Ticket};
-use slotledger_crypto::Scheme;
-use slotledger_ledger::{CertifiedBlock, EncodedEntry, Ledger};
+use slotledger_core_api::{CertifiedState, Commit, OwnEntry, PendingQueue, Resolution, Ticket};
+use slotledger_crypto::{NodeIndex, Scheme};
+use slotledger_ledger::{Batch, Block, CertifiedBlock, EncodedEntry, Ledger};
 use slotledger_replica::{ChainStep, Gap, Submission, SubmissionState, WriteBatch};
 
 use crate::config::{Config, ConfigError};
@@ -106,28 +106,32 @@ fn rebuild_database<E>(
     let (replacement, mut writer) = Replacement::create(directory, &genesis, config.index)?;
     let voting_state = old_database.read_voting_state()?;
     let committed = replacement.create_committed_entries()?;
-    let submissions = copy_submissions(&mut old_database, &mut writer, &committed)?;
+    let mut submissions = copy_submissions(&mut old_database, &mut writer, &committed)?;
     let causes = old_database.losses.clone();
     if !causes.is_empty() && !accepts_loss {
         return Err(RestoreError::Loss(causes));
     }
-    let extent = old_database.get_extent()?;
-    let is_complete = causes.is_empty() && extent.is_some();
-    let (stored_height, gaps) = extent.unwrap_or_default();
-    let previous_height = stored_height.max(submissions.last_height);
+    let (stored_height, gaps) = (old_database.get_height()?, old_database.get_gaps()?);
+    let is_complete = causes.is_empty() && stored_height.is_some();
+    let previous_height = stored_height.unwrap_or(0).max(submissions.last_height);
+    let mut batch = WriteBatch::default();
+    if !is_complete {
+        // Submissions commit in order, so one that is pending before a committed one is from an older page.
+        let later_entries = submissions.pending.split_off(&submissions.last_ticket);
+        batch.abandoned_tickets = std::mem::replace(&mut submissions.pending, later_entries).into_keys().collect();
+    }
     let mut ledger = Ledger::new(&genesis);
     let is_last_sender = is_complete && old_database.is_last_sender()?;
     let mut resolver = OwnEntryResolver {
-        // In an incomplete database, a pending entry may be in any block after the last one that is known to commit.
-        first_pending_height: if is_complete { previous_height + 1 } else { submissions.last_height },
-        past_queue: PendingQueue::new(config.index, &ledger, [], false),
+        // In an incomplete database, any entry after the last committed submission may be a pending one.
+        first_pending_height: if is_complete { previous_height + 1 } else { 0 },
+        first_pending_sequence: submissions.end_sequence,
         queue: PendingQueue::new(config.index, &ledger, submissions.pending, is_last_sender),
         committed,
-        is_last_sender,
     };
     let mut merger =
         BlockMerger { old_database: &old_database, blocks: blocks.into_iter(), gaps, previous_height, filled_count: 0 };
-    let (mut batch, mut batch_size, mut checkpoint, scheme) = (WriteBatch::default(), 0, None, Scheme::bls());
+    let (mut batch_size, mut checkpoint, scheme) = (0, None, Scheme::bls());
     let mut next_block = merger.take_block(1)?;
     while let Some((block, is_from_archive)) = next_block {
         let height = ledger.height() + 1;
@@ -143,7 +147,7 @@ fn rebuild_database<E>(
                 RestoreError::OtherHistory(height)
             }
         })?;
-        resolver.resolve_entries(&mut commit)?;
+        resolver.resolve_entries(&mut commit, config.index)?;
         if is_checkpoint {
             checkpoint = Some(CertifiedState { ledger: ledger.clone(), proof: commit.get_proof() });
         }
@@ -180,8 +184,11 @@ fn write_batch(writer: &mut Writer, batch: &mut WriteBatch) -> Result<(), Storag
 #[derive(Default)]
 struct CopiedSubmissions {
     pending: BTreeMap<Ticket, EncodedEntry>,
-    /// The greatest height of a committed submission.
+    /// The greatest ticket and height of a committed submission.
+    last_ticket: Ticket,
     last_height: u64,
+    /// The sequence number after that of the last committed submission.
+    end_sequence: u64,
 }
 
 /// Stores each committed submission as pending, so that its block resolves it as it did the first time.
@@ -196,7 +203,9 @@ fn copy_submissions(
         match submission.state {
             SubmissionState::Committed(position, _) => {
                 committed.insert_entry(ticket, position, entry)?;
+                copied.last_ticket = copied.last_ticket.max(ticket);
                 copied.last_height = copied.last_height.max(position.height);
+                copied.end_sequence = copied.end_sequence.max(position.sequence + 1);
                 submission.state = SubmissionState::Pending;
             }
             SubmissionState::Pending => drop(copied.pending.insert(ticket, entry.clone())),
@@ -238,39 +247,39 @@ impl<E, I: Iterator<Item = Result<CertifiedBlock, E>>> BlockMerger<'_, I> {
 /// Finds the submission of each of this depot's entries.
 struct OwnEntryResolver {
     committed: CommittedEntries,
-    /// The first height whose block may have a pending submission.
+    /// The lowest height and sequence number at which an entry may be a pending submission.
     first_pending_height: u64,
-    /// An empty queue, for the blocks below that height.
-    past_queue: PendingQueue,
+    first_pending_sequence: u64,
     queue: PendingQueue,
-    /// The value for the blocks below that height.
-    is_last_sender: bool,
 }
 
 impl OwnEntryResolver {
     /// Fails if a submission was committed as another entry than the one at its position in `commit`.
-    fn resolve_entries<E>(&mut self, commit: &mut Commit) -> Result<(), RestoreError<E>> {
+    fn resolve_entries<E>(&mut self, commit: &mut Commit, depot: NodeIndex) -> Result<(), RestoreError<E>> {
         let (block, height) = (&commit.block.block, commit.header.height);
-        Resolution {
-            own_entries: commit.own_entries,
-            unknown_tickets: commit.unknown_tickets,
-            is_last_sender: commit.is_last_sender,
-        } = if height < self.first_pending_height {
-            Resolution { is_last_sender: self.is_last_sender, ..self.past_queue.resolve_block(block, None, 0) }
-        } else {
-            self.queue.resolve_block(block, None, 0)
-        };
-        for own in &mut commit.own_entries {
-            let sequence = commit.sequences[own.index];
-            if let Some(committed) =
-                self.committed.find_entry_from(sequence)?.filter(|found| found.sequence == sequence)
+        let (mut first_index, entries) = (block.get_first_entry_index(depot), block.find_batch(depot));
+        let mut entries = entries.map_or(&[][..], |batch| &batch.entries);
+        while let [entry, later_entries @ ..] = entries
+            && (height < self.first_pending_height || commit.sequences[first_index] < self.first_pending_sequence)
+        {
+            let sequence = commit.sequences[first_index];
+            let committed = self.committed.find_entry_from(sequence)?.filter(|found| found.sequence == sequence);
+            if committed
+                .as_ref()
+                .is_some_and(|found| (found.height, &found.entry_bytes[..]) != (height, entry.as_bytes()))
             {
-                if (committed.height, &committed.entry_bytes[..]) != (height, own.entry.as_bytes()) {
-                    return Err(RestoreError::OtherHistory(height));
-                }
-                own.ticket = Some(committed.ticket);
+                return Err(RestoreError::OtherHistory(height));
             }
+            let ticket = committed.map(|found| found.ticket);
+            commit.own_entries.push(OwnEntry { index: first_index, entry: entry.clone(), ticket });
+            (first_index, entries) = (first_index + 1, later_entries);
         }
+        let remainder = Block { height, batches: vec![Batch { depot, entries: entries.to_vec() }] };
+        let Resolution { own_entries, unknown_tickets, is_last_sender } = self.queue.resolve_block(&remainder, None, 0);
+        commit
+            .own_entries
+            .extend(own_entries.into_iter().map(|own| OwnEntry { index: first_index + own.index, ..own }));
+        (commit.unknown_tickets, commit.is_last_sender) = (unknown_tickets, is_last_sender);
         Ok(())
     }
 }

@@ -17,8 +17,9 @@ use super::error::StorageFault;
 use super::files::{COUNT_FILE, DATABASE_FILE, WAL_FILE, get_file_bytes, open_read_only};
 use super::rows::{append_checksum, select_variable, store_variable, strip_checksum};
 
-pub(super) const GENERATION: &str = "wal_generation";
-pub(super) const TRANSACTION_COUNT: &str = "transaction_count";
+const GENERATION: &str = "wal_generation";
+const TRANSACTION_COUNT: &str = "transaction_count";
+const HEIGHT: &str = "height";
 /// The first format version whose counters have a fixed width, so that their rows stay at one offset in their page.
 const FIXED_WIDTH_VERSION: u32 = 5;
 
@@ -51,6 +52,15 @@ impl Counters {
         store_variable(connection, GENERATION, &self.generation.to_le_bytes())?;
         store_variable(connection, TRANSACTION_COUNT, &self.transaction_count.to_le_bytes())
     }
+}
+
+/// Stores a copy of the height, which `restore` needs if the table of the blocks is damaged.
+pub(super) fn store_height(connection: &Connection, height: u64) -> Result<(), StorageFault> {
+    store_variable(connection, HEIGHT, &height.to_le_bytes())
+}
+
+pub(super) fn select_height(connection: &Connection) -> Result<Option<u64>, StorageFault> {
+    Ok(select_variable(connection, HEIGHT)?.map(u64::from_le_bytes))
 }
 
 /// The copy of the transaction count. It is written after the transaction's sync, so it never exceeds the database's.

@@ -9,7 +9,7 @@ use slotledger_crypto::NodeIndex;
 use slotledger_ledger::{CertifiedBlock, Genesis};
 use slotledger_replica::{Gap, Submission};
 
-use super::counters::check_counters;
+use super::counters::{check_counters, select_height};
 use super::database::{SCHEMA, find_committed_pending_ticket, read_version};
 use super::error::{StorageError, StorageFault, run_in_directory};
 use super::files::{DATABASE_FILE, WAL_FILE, get_file_bytes, lock_directory, open_read_only};
@@ -25,7 +25,8 @@ const MAX_NAMED_SUBMISSIONS: usize = 20;
 pub(crate) struct OldDatabase {
     directory: PathBuf,
     connection: Connection,
-    version: u32,
+    /// `None` if the database is absent, or damage hides its identity.
+    version: Option<u32>,
     /// The damage found so far that no archive can repair.
     pub losses: Vec<String>,
     /// Whether confirmed transactions may be missing, so that the votes may be old.
@@ -43,21 +44,20 @@ impl OldDatabase {
             let is_log_empty = get_file_bytes(&directory.join(WAL_FILE))? == 0;
             let ignores_log = is_log_empty || matches!(check, Err(StorageFault::MismatchedLog(_)));
             record_damage(check, &mut losses)?;
-            let open_file = || {
-                // An interrupted first start can leave one page, which has no table, and a rollback journal.
-                if ignores_log && get_file_bytes(&directory.join(DATABASE_FILE))? <= wal::PAGE_BYTES as u64 {
-                    return Ok(None);
-                }
-                let connection = open_read_only(directory, ignores_log)?;
-                let version = read_version(&connection, genesis, depot)?;
-                Ok((version > 0).then_some((connection, version)))
-            };
-            let (connection, version) = match record_damage(open_file(), &mut losses)?.flatten() {
-                Some(database) => database,
+            // An interrupted first start can leave one page, which has no table, and a rollback journal.
+            let is_empty = ignores_log && get_file_bytes(&directory.join(DATABASE_FILE))? <= wal::PAGE_BYTES as u64;
+            let file = if is_empty { None } else { skip_damage(open_file(directory, ignores_log))? };
+            if file.is_none() && !is_empty {
+                losses.push(format!("{DATABASE_FILE} cannot be opened, so all its submissions and ids are lost"));
+            }
+            let read_file_version = |connection| record_damage(read_version(connection, genesis, depot), &mut losses);
+            let version = file.as_ref().map(read_file_version).transpose()?.flatten();
+            let connection = match file.filter(|_| version != Some(0)) {
+                Some(connection) => connection,
                 None => {
                     let connection = Connection::open_in_memory()?;
                     connection.execute_batch(SCHEMA)?;
-                    (connection, 0)
+                    connection
                 }
             };
             // Only that finding counts: the table `effects` is rebuilt, so its own damage does not matter.
@@ -84,9 +84,14 @@ impl OldDatabase {
         Ok(run_in_directory(&self.directory, || skip_damage(select_block()))?.flatten().map(|stored| stored.block))
     }
 
-    /// Returns the node's height and its gaps, or `None` if damage hides them.
-    pub fn get_extent(&self) -> Result<Option<(u64, Vec<Gap>)>, StorageError> {
-        let select_extent = || {
+    /// Returns no gaps if their table is damaged.
+    pub fn get_gaps(&self) -> Result<Vec<Gap>, StorageError> {
+        Ok(run_in_directory(&self.directory, || skip_damage(select_gaps(&self.connection)))?.unwrap_or_default())
+    }
+
+    /// Returns the node's height, or `None` if damage hides it.
+    pub fn get_height(&self) -> Result<Option<u64>, StorageError> {
+        let derive_height = || {
             let gaps = select_gaps(&self.connection)?;
             // The key of a damaged row may be wrong too, so such rows are counted.
             let mut statement = self.connection.prepare("SELECT height, data FROM blocks ORDER BY height DESC")?;
@@ -100,9 +105,12 @@ impl OldDatabase {
                 }
                 block_height += 1;
             }
-            Ok::<_, StorageFault>((block_height.max(gaps.last().map_or(0, |gap| gap.last_height)), gaps))
+            Ok::<_, StorageFault>(block_height.max(gaps.last().map_or(0, |gap| gap.last_height)))
         };
-        run_in_directory(&self.directory, || skip_damage(select_extent()))
+        run_in_directory(&self.directory, || match skip_damage(select_height(&self.connection))?.flatten() {
+            None => skip_damage(derive_height()),
+            height => Ok(height),
+        })
     }
 
     /// Returns `None` if the votes are absent, damaged or possibly old. The node then starts as after a lost disk.
@@ -125,7 +133,7 @@ impl OldDatabase {
     pub fn is_last_sender(&self) -> Result<bool, StorageError> {
         let value =
             run_in_directory(&self.directory, || skip_damage(select_variable(&self.connection, IS_LAST_SENDER)));
-        Ok(self.version == 1 || value?.flatten() == Some(true))
+        Ok(self.version == Some(1) || value?.flatten() == Some(true))
     }
 
     /// Calls `visit` once for each intact submission, and adds the others to `losses`.
@@ -167,8 +175,9 @@ impl OldDatabase {
                 result?;
                 break;
             } else if !is_ascending {
-                let ticket = unread_tickets.start;
-                losses.push(format!("the page with the submissions from ticket {ticket} on is damaged"));
+                losses.push(format!(
+                    "the table of the submissions is damaged, and only {row_count} of them are readable"
+                ));
             }
         }
         losses.extend(damaged_ids.iter().take(MAX_NAMED_SUBMISSIONS).map(|id| format!("submission {id} is damaged")));
@@ -187,6 +196,14 @@ impl OldDatabase {
         }
         Ok(())
     }
+}
+
+/// Opens the database and reads its schema.
+fn open_file(directory: &Path, ignores_log: bool) -> Result<Connection, StorageFault> {
+    let connection = open_read_only(directory, ignores_log)?;
+    // With this setting SQLite skips a damaged definition, so that the other tables stay readable.
+    connection.execute_batch("PRAGMA writable_schema = ON; SELECT 1 FROM sqlite_schema WHERE false")?;
+    Ok(connection)
 }
 
 /// Returns `None` after damage, which it adds to `losses`. A failed disk operation remains an error.

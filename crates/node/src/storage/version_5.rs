@@ -4,7 +4,7 @@ use rusqlite::Connection;
 use slotledger_crypto::NodeIndex;
 use slotledger_ledger::Ledger;
 
-use super::counters::Counters;
+use super::counters::{Counters, store_height};
 use super::error::StorageFault;
 use super::merged_orphans::expand_orphans;
 use super::{activity, daily_issues};
@@ -19,5 +19,6 @@ pub(super) fn migrate(
     expand_orphans(connection, ledger, depot)?;
     activity::migrate_to_version_5(connection)?;
     daily_issues::migrate_to_version_5(connection, version)?;
+    store_height(connection, ledger.height())?;
     Counters::select(connection)?.store(connection)
 }

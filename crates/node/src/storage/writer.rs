@@ -7,7 +7,7 @@ use rusqlite::Connection;
 use slotledger_ledger::{Committee, Ledger};
 use slotledger_replica::WriteBatch;
 
-use super::counters::{CountFile, Counters};
+use super::counters::{CountFile, Counters, store_height};
 use super::error::{StorageError, StorageFault, run_in_directory};
 use super::files::{DATABASE_FILE, FileStamp, WAL_FILE};
 use super::transaction::SqlTransaction;
@@ -68,6 +68,7 @@ impl Writer {
             self.counters.generation += u64::from(std::mem::take(&mut self.is_wal_empty));
             self.counters.transaction_count += 1;
             self.counters.store(&transaction)?;
+            batch.chain_steps.last().map_or(Ok(()), |step| store_height(&transaction, step.header().height))?;
             batch.write_to(&mut SqlTransaction(&transaction), &mut self.committee)?;
             transaction.commit()?;
             self.wal_stamp.record_write(&self.directory, WAL_FILE)?;

@@ -182,6 +182,34 @@ fn restore_after_any_flipped_bit_gives_the_intact_database_or_names_the_loss() {
     assert!(repair_count > 100 && loss_count > 10, "{repair_count} repairs and {loss_count} losses");
 }
 
+/// Overwrites the root page of `table` with zeros.
+fn erase_table(depot: &Depot, table: &str) {
+    let (path, query) = (depot.config.data_dir.join("ledger.db"), "SELECT rootpage FROM sqlite_schema WHERE name = ?1");
+    let page: usize = Connection::open(&path).unwrap().query_row(query, [table], |row| row.get(0)).unwrap();
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[(page - 1) * 4096..][..4096].fill(0);
+    fs::write(path, bytes).unwrap();
+}
+
+#[test]
+fn erased_page_of_any_other_table_keeps_pending_entries_that_equal_earlier_ones() {
+    let tables = dump_tables(&create_depot_with_submissions()).into_keys().filter(|table| table != "submissions");
+    for table in tables {
+        let depot = create_depot_with_submissions();
+        let is_derived = !PRIMARY_TABLES.contains(&table.as_str());
+        let committed_request = json!({"kind": "reverse", "target_sequence": 0});
+        store_pending_submission(&depot, 4, "like-committed", &depot.encode_entry(committed_request));
+        store_pending_submission(&depot, 5, "like-orphan", &depot.encode_entry(create_issue(2)));
+        erase_table(&depot, &table);
+        let blocks = depot.blocks.iter().cloned().map(Ok::<_, Infallible>);
+        assert_eq!(restore_with_loss(&depot.config, blocks).unwrap().1.is_none(), is_derived, "{table}");
+        let pending = Reader::open(&depot.config.data_dir).unwrap().get_pending_submissions().unwrap();
+        // If transactions may be lost, the orphan may be the pending entry.
+        let expected_tickets = if is_derived { &[3, 4, 5][..] } else { &[3, 4] };
+        assert_eq!(Vec::from_iter(pending.iter().map(|pending| pending.ticket)), expected_tickets, "{table}");
+    }
+}
+
 #[test]
 fn accepted_loss_keeps_the_intact_submissions_and_a_copy() {
     let depot = create_depot_with_submissions();
