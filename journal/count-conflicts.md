@@ -32,3 +32,5 @@ between two quantities of a joined range. Both applied a difference twice.
 The search ends after 50,000 entries, which bounds a request's time. A figure that the ledger showed both before and after
 a count means the later time, unless it is the book quantity of a count of the last 7 days; then it is refused as ambiguous.
 `every_admitted_count_gives_the_physical_stock` compares random readings and counts with a model of the shelf.
+
+`bug-count-corrects-twice.md` describes the rules that replaced the threshold, the same-day exception and this search's end.

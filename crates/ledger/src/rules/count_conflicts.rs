@@ -76,11 +76,9 @@ impl Executor<'_> {
                 if pending_entries.iter().any(is_logged) {
                     self.execute_pending_entries(pending_entries);
                 }
-                // The ledger's date may lag at this node, so a pending count follows every handover.
-                let may_include = |sequence, date| {
-                    Some(sequence) > after_sequence && (sequence >= first_pending_sequence || date >= issued_on)
-                };
-                let count = lines.iter().filter_map(|line| self.find_correction(line, may_include)).max();
+                let counts =
+                    lines.iter().flat_map(|line| self.list_including_counts(line, issued_on, first_pending_sequence));
+                let count = counts.max().filter(|&(sequence, _)| Some(sequence) > after_sequence);
                 count.map(|(sequence, date)| CountConflict::CountedGoods { sequence, date })
             }
             Entry::Count { line, book_quantity: Some(book_quantity), .. } => {
@@ -107,11 +105,18 @@ impl Executor<'_> {
         entries.iter().map(execute).collect()
     }
 
-    /// Returns the sequence number and date of the last correction of `line`'s goods that meets `is_match`.
-    fn find_correction(&self, line: &Line, is_match: impl Fn(u64, Date) -> bool) -> Option<(u64, Date)> {
+    /// Returns the sequence number and date of each count that may have seen the stock without the goods of `line`: one
+    /// of a later date than `issued_on`, whatever it found, or one of that date that found a difference.
+    fn list_including_counts(&self, line: &Line, issued_on: Date, first_pending_sequence: u64) -> Vec<(u64, Date)> {
         let history = self.get_count_history(line.item);
-        let bounds = history.iter_bounds(line.lot.as_ref(), LoggedCount::is_correction);
-        bounds.map(|(sequence, date)| (sequence, self.resolve_date(date))).filter(|it| is_match(it.0, it.1)).max()
+        let is_relevant = |count: &LoggedCount| {
+            count.is_correction() || !count.is_reversed && self.resolve_date(count.date) > issued_on
+        };
+        let counts = history
+            .iter_bounds(line.lot.as_ref(), is_relevant)
+            .map(|(sequence, date)| (sequence, self.resolve_date(date)));
+        // The ledger's date may lag at this node, so a pending count follows every handover.
+        counts.filter(|&(sequence, date)| sequence >= first_pending_sequence || date >= issued_on).collect()
     }
 
     fn start_book_search(

@@ -121,6 +121,20 @@ fn book_quantity_that_recurs_across_a_count_conflicts_unless_after_sequence_excl
 }
 
 #[test]
+#[should_panic(expected = "known bug: old book quantity that recurs")]
+fn book_quantity_that_is_older_than_7_days_and_recurs_does_not_repeat_a_count() {
+    let (mut depot, old_count) = (Depot::new(), create_count(99_900, 100_000));
+    depot.apply_request(create_movement(-50));
+    depot.apply_request(create_count(99_850, 99_950));
+    depot.apply_request(create_movement(150));
+    depot.fixture.advance_days(8);
+    if depot.check_count(&[], &old_count, true).is_ok() {
+        depot.apply_request(old_count);
+    }
+    assert_eq!(depot.get_stock(), 100_000, "known bug: old book quantity that recurs");
+}
+
+#[test]
 fn count_conflicts_with_a_late_issue_or_a_reversal_since_its_book_quantity() {
     let late_issue =
         json!({"kind": "late_issue", "item": "rice", "quantity": 20, "household": 1, "issued_on": "2027-03-01"});

@@ -257,6 +257,26 @@ fn late_issue_conflicts_with_a_surplus_of_its_date_or_later() {
 }
 
 #[test]
+fn late_issue_conflicts_with_a_matching_count_only_of_a_later_date() {
+    let mut fixture = Fixture::new();
+    fixture.advance_days(1);
+    let count = fixture.assert_applied(0, create_count(100_000, None));
+    assert_eq!(find_conflict(&fixture, &[], create_late_issue(10, "2027-03-01")), Some(count));
+    assert_eq!(find_conflict(&fixture, &[], create_late_issue(10, "2027-03-02")), None);
+}
+
+#[test]
+#[should_panic(expected = "known bug: reversal across a matching count")]
+fn reversal_keeps_the_stock_of_a_count_in_which_two_errors_cancelled() {
+    // The issue never happened, and 50 kg are lost, so the count matches.
+    let mut fixture = Fixture::new();
+    let issue = fixture.assert_applied(0, create_issue(1, 50));
+    fixture.assert_applied(0, create_count(99_950, None));
+    fixture.submit_request(0, create_reverse(issue));
+    assert_eq!(fixture.get_stock(0, "rice"), 99_950, "known bug: reversal across a matching count");
+}
+
+#[test]
 fn after_sequence_excludes_only_the_counts_up_to_it() {
     let (mut fixture, mut late_issue) = (Fixture::new(), create_late_issue(10, "2027-03-01"));
     late_issue["after_sequence"] = fixture.assert_applied(0, create_count(100_490, None)).into();

@@ -1,0 +1,18 @@
+# A late issue or a count changed the wrong lot
+
+**Found by** a model acting as tester, on real processes.
+
+- A paper issue of lot A1 was imported after A1 had been recalled and B2 had arrived. It was booked from B2, so `recall`
+  omitted the household. The ledger applied today's lots and recalls to `issued_on`.
+- A count that named one of a lot code's two expiry dates was compared with both, and deleted the other stock.
+
+**Fix.** Rule version 3 records when each lot arrives, runs out, and is recalled or released. A late issue without `lot` is
+rejected with `lot_uncertain` if another lot may have been the first usable one on its date. The console's tally row has a
+field for the lot. A count that names one of several dates is rejected with `several_expiry_dates`.
+
+Requiring `lot` whenever the depot holds two lots would refuse most tally sheets. Choosing among the lots of that date is
+a guess, because a receipt may be booked late too. Arrivals before version 3 have no date and count as old.
+
+**Tests.** `late_lots.rs`, `count_cannot_name_one_of_two_expiry_dates`, and the lots in `physical_stock.rs`.
+
+**Cost.** At most 64 events per depot and item, written only when a lot arrives or runs out. Not timed.
