@@ -23,8 +23,9 @@ dates that recent jumps started from. Collections expire one day per day for 45 
 and its former limit.
 
 Never undoing a correction by a step of one day was rejected: it gives a second ration if that correction was the mistake.
-Half of the clocks still move the date. Requiring more would stop it when half of the hosts lose their time in a power cut, which
-looks the same to the ledger.
+Half of the clocks still move the date, and start a period early if they are wrong. Two of four clocks that are a week ahead commit
+the same entries as two right ones beside two that lost a week in a power cut, so no rule can refuse the first ration and grant
+the second.
 
 ## Test
 

@@ -17,7 +17,8 @@ A node answers 503 to an entry whose result depends on the days between the ledg
 `crates/replica`). This holds under every rule version. Rejecting such entries in the rules was the alternative; it would have
 turned the seconds after each midnight into final rejections, and stopped a depot with a wrong clock for good.
 
-The cost is that these entries get 503 from midnight until the ledger's date follows, and for 30 s a day at a depot whose clock is ahead.
+The cost is that these entries get 503 from midnight until the ledger's date follows, and for about 35 s a day at a depot whose
+clock is ahead. On four processes at the end of a period, the last 503 came 2.8 to 3.8 s after midnight, in three runs.
 
 ## Test
 

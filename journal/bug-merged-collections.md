@@ -21,6 +21,9 @@ would split a sum, or needs an evicted part of that log, is rejected with a date
 The seeded model found several faults in the first attempt, such as sums across a correction that was later undone, and a depot's
 sum that spanned a collection which another sum held. A household's record can now be about twice as large.
 
+In one run each of `measure_state 30` on a loaded host, all of version 3 took 12.3 µs per entry against 10.4 with `registered`, and
+11.5 against 10.9 with `hostile`. Memory did not grow.
+
 ## Test
 
 `sums.rs` and `rations.rs` in the ledger's tests.

@@ -3,7 +3,7 @@
 //! Blocks carry no time, and after a stall the first ones may precede the date reports of the other depots.
 
 use slotledger_crypto::NodeIndex;
-use slotledger_ledger::{Date, EncodedEntry, Ledger};
+use slotledger_ledger::{Date, DepotCalendar, EncodedEntry, Ledger};
 
 use crate::calendar::HostClock;
 
@@ -15,6 +15,8 @@ const SHARED_REPORT_TIMEOUT_US: i64 = 300_000_000;
 #[derive(Default)]
 pub(crate) struct DateGate {
     own_date: Date,
+    /// The ledger's date at the last update.
+    ledger_date: Date,
     /// Whether `own_date` is that of the wall clock.
     follows_wall_clock: bool,
     /// The monotonic time since which the ledger has been running with the report of `own_date`.
@@ -35,6 +37,7 @@ impl DateGate {
         if own_date != self.own_date || own_date <= ledger.date() {
             *self = Self { own_date, ..Self::default() };
         }
+        self.ledger_date = ledger.date();
         self.follows_wall_clock = own_date == get_wall_date(clock.unix_ms);
         if !is_running || ledger.get_date_report(depot) != Some(own_date) {
             self.report_time_us = None;
@@ -47,10 +50,15 @@ impl DateGate {
 
     /// Returns whether `entry`, which is submitted at `unix_ms`, must wait for the ledger's date to advance.
     pub fn blocks_entry(&self, ledger: &Ledger, depot: NodeIndex, entry: &EncodedEntry, unix_ms: u64) -> bool {
-        // Midnight may have passed since the last update.
-        let next_date = self.own_date.add_days(1);
-        let date =
-            if self.follows_wall_clock && get_wall_date(unix_ms) == next_date { next_date } else { self.own_date };
+        // Since the last update, midnight may have passed, or officers may have set back the date that the node counts from.
+        let wall_date = get_wall_date(unix_ms);
+        let date = if self.follows_wall_clock && DepotCalendar::is_plausible(wall_date, ledger.date()) {
+            wall_date
+        } else if ledger.date() < self.ledger_date {
+            ledger.date()
+        } else {
+            self.own_date
+        };
         !self.is_overruled && ledger.is_date_dependent(depot, entry, date)
     }
 }
@@ -128,6 +136,15 @@ mod tests {
         depot.advance_time(29, true);
         assert!(depot.blocks_ration());
         depot.commit_reports(1..4);
+        assert!(!depot.blocks_ration());
+    }
+
+    #[test]
+    fn date_counted_from_the_ledger_blocks_nothing_after_a_set_back() {
+        let (mut depot, mut wrong_depot) = (Depot::new(), Depot::new());
+        wrong_depot.clock.unix_ms += 365 * DAY_MS;
+        wrong_depot.commit_reports(0..7);
+        depot.gate.update_state(&wrong_depot.ledger, 0, wrong_depot.ledger.date(), true, depot.clock);
         assert!(!depot.blocks_ration());
     }
 

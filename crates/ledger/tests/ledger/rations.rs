@@ -190,3 +190,15 @@ fn allowances_equal_the_true_collections() {
 fn model_finds_the_wrong_allowances_of_rule_version_2() {
     assert!((0..4).all(|seed| Simulation::new(seed, 2).find_wrong_step().is_some()));
 }
+
+/// The hash is from release 0.2.0. These histories merge collections and undo corrections of the date.
+#[test]
+fn histories_under_rule_version_2_give_their_recorded_hash() {
+    let mut hasher = blake3::Hasher::new();
+    for seed in 0..2 {
+        let mut simulation = Simulation::new(seed, 2);
+        (0..STEP_COUNT).for_each(|_| simulation.run_step());
+        hasher.update(&simulation.fixture.ledger.block_hash());
+    }
+    assert_eq!(hasher.finalize().to_string(), "780dce05def9f10035f89bd723353a4c33ebca9fe4fd4ca65a88f2886e4a8e54");
+}

@@ -196,3 +196,30 @@ fn reversal_undoes_no_later_replacement_with_the_same_card() {
         fixture.assert_rejected(2, create_reverse(sequence), "card_changed");
     }
 }
+
+#[test]
+#[should_panic(expected = "known bug: an operation rejected before the upgrade applies later")]
+fn operation_that_rule_version_2_rejected_never_applies_later() {
+    let mut fixture = Fixture::with_rule_version(2);
+    fixture.schedule_operation(1, json!({"recall_lot": {"item": "amoxicillin", "lot": "A"}}));
+    let release = serde_json::from_value(json!({"release_lot": {"item": "amoxicillin", "lot": "A"}})).unwrap();
+    let proposal = fixture.sign_proposal(fixture.create_proposal(release), &[0, 1]);
+    fixture.submit_proposal(&proposal).unwrap_err();
+    fixture.announce_latest_rules();
+    fixture.report_day(1);
+    assert!(
+        fixture.submit_proposal(&proposal).is_err(),
+        "known bug: an operation rejected before the upgrade applies later"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known bug: a corrected date leaves a first registration")]
+fn corrected_date_takes_back_a_first_registration() {
+    let mut fixture = create_fixture();
+    fixture.schedule_operation(30, json!({"register_households": [{"card": 7, "size": 3}]}));
+    fixture.report_day(30);
+    fixture.set_day(0);
+    let status = fixture.ledger.get_household(7).status;
+    assert!(status == CardStatus::Unknown, "known bug: a corrected date leaves a first registration");
+}
