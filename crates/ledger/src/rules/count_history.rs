@@ -11,7 +11,7 @@ use crate::{
     Date, Entry, ItemIndex, LotCode, Rejection,
     state::{
         CountHistory, CountHorizon, CountLog, CountRecord, DateCorrection, DepotRecord, LoggedCount, Parcel,
-        RecordedDate, Stock, StockMove,
+        RecordedDate, Stock, StockMove, UndoRecord,
     },
 };
 
@@ -227,6 +227,27 @@ impl Executor<'_> {
                 Err(Rejection::CorrectedByCount(count_sequence))
             }
             _ => Ok(()),
+        }
+    }
+
+    /// Rejects the reversal of the count `sequence` if a later one stands. Even one that matched has confirmed it.
+    pub(super) fn check_last_count(
+        &self,
+        sequence: u64,
+        item: ItemIndex,
+        lot: Option<&LotCode>,
+    ) -> Result<(), Rejection> {
+        self.check_no_count_since(sequence, item, lot, |count| !count.is_reversed)?;
+        // Only the undo log has a matching count that is evicted or of rule version 2, and without its lot.
+        let history = self.get_count_history(item);
+        let unlogged_count = self.scan_undo_log(self.depot).find(|(later_sequence, record)| {
+            *later_sequence > sequence
+                && matches!(record, UndoRecord::Count { item: counted_item, parcels, .. } if *counted_item == item && parcels.is_empty())
+                && history.counts.iter().all(|count| count.sequence != *later_sequence)
+        });
+        match unlogged_count.filter(|_| self.count_check != CountCheck::Ignore) {
+            Some((later_sequence, _)) => Err(Rejection::CorrectedByCount(later_sequence)),
+            None => Ok(()),
         }
     }
 

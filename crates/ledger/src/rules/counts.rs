@@ -107,8 +107,7 @@ impl Executor<'_> {
             return Ok(());
         };
         if self.has_version_3_rules() {
-            // A later count that matched has confirmed this one's correction.
-            self.check_no_count_since(sequence, item, lot, |count| !count.is_reversed)?;
+            self.check_last_count(sequence, item, lot)?;
         } else if let Some(count) = self.get_counts_after(sequence, item, lot).last() {
             return Err(Rejection::CorrectedByCount(count.sequence));
         }

@@ -131,10 +131,11 @@ fn counts_of_other_lots_evict_no_evidence() {
 
 #[test]
 fn count_that_a_later_one_has_confirmed_is_reversed_after_it() {
-    for book_quantity in [None, Some(100_000)] {
-        let mut fixture = Fixture::new();
+    for (rule_version, book_quantity) in [(2, None), (2, Some(100_000)), (3, None), (3, Some(100_000))] {
+        let mut fixture = Fixture::with_rule_version(rule_version);
         let [first_count, second_count] =
             [(); 2].map(|()| fixture.assert_applied(0, create_count(99_900, book_quantity)));
+        fixture.announce_latest_rules();
         fixture.assert_rejected(0, create_reverse(first_count), "corrected_by_count");
         fixture.assert_applied(0, create_reverse(second_count));
         fixture.assert_applied(0, create_reverse(first_count));
