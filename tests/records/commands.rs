@@ -121,22 +121,21 @@ fn no_interface_takes_counted_goods_from_the_stock_again() {
     let count = json!({"kind": "count", "item": "rice", "quantity": 99_984});
     let first_reply = cluster.commit_entry(0, "before", &late_issue(16));
     cluster.write_file("late.csv", &format!("kind,item,quantity,household,date\nlate_issue,rice,8,18,{date}\n"));
-    let assert_refused = |cluster: &TestCluster, import_error| {
+    let assert_refused = |cluster: &TestCluster| {
         let expected = "may already have taken these goods";
         let error = cluster.get_client(0).submit_entry("late", &late_issue(17), 0).unwrap_err();
         assert!(error.to_string().contains(expected), "{error}");
         expect_failure(cluster.run_command_line(0, &submit), expected);
-        // The import knows the difference of a committed count, and leaves a pending one to the node.
-        expect_failure(cluster.run_command_line(0, "import late.csv"), import_error);
+        expect_failure(cluster.run_command_line(0, "import late.csv"), "line 2: the row may precede");
     };
 
     // Without a quorum, the count stays pending.
     (2..4).for_each(|index| cluster.kill_node(index).unwrap());
     cluster.get_client(0).submit_entry("count", &count, 0).unwrap();
-    assert_refused(&cluster, "may already have taken these goods");
+    assert_refused(&cluster);
     (2..4).for_each(|index| cluster.start_node(index).unwrap());
     let sequence = cluster.commit_entry(0, "count", &count).sequence;
-    assert_refused(&cluster, "line 2: the row may precede entry");
+    assert_refused(&cluster);
     assert_eq!(cluster.commit_entry(0, "before", &late_issue(16)).sequence, first_reply.sequence);
     assert_eq!(cluster.get_stock(0, 0, "rice", 0), 99_984);
 

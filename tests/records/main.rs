@@ -6,6 +6,7 @@ mod export;
 #[path = "../fixture/mod.rs"]
 mod fixture;
 mod host;
+mod imports;
 mod month;
 mod proposals;
 mod story;

@@ -36,6 +36,8 @@ pub struct Client {
     /// The depot of the node, once it has answered.
     depot: Arc<OnceLock<u16>>,
     earlier_tries: EarlierTries,
+    /// The query parameters of each `POST`.
+    parameters: Vec<(&'static str, String)>,
     deadline: Option<Instant>,
 }
 
@@ -44,7 +46,8 @@ pub struct Client {
 enum EarlierTries {
     Excluded,
     Possible,
-    Assumed,
+    /// The caller has compared the entry with all of the depot's up to this height.
+    ExcludedUpTo(u64),
 }
 
 #[derive(Serialize)]
@@ -84,6 +87,7 @@ impl Client {
             history: Arc::new(History::open(Path::new(History::IN_MEMORY_PATH), String::new())?),
             depot: Arc::default(),
             earlier_tries: EarlierTries::Excluded,
+            parameters: Vec::new(),
             deadline: None,
         })
     }
@@ -121,10 +125,11 @@ impl Client {
         Ok(Self { history: Arc::clone(&self.history), ..Self::new(url, token)? })
     }
 
-    /// With `true`, returns a client that submits each id as one that another client may have tried at any height.
-    pub fn assume_earlier_tries(&self, assumes_earlier_tries: bool) -> Self {
-        let earlier_tries = if assumes_earlier_tries { EarlierTries::Assumed } else { EarlierTries::Excluded };
-        Self { earlier_tries, ..self.clone() }
+    /// Returns a client that submits an entry with `source` and `previous_id`. The caller has compared it with all of the
+    /// depot's entries up to `height`, and found it new.
+    pub fn continue_series(&self, source: &str, previous_id: &str, height: u64) -> Self {
+        let parameters = vec![("source", source.to_owned()), ("previous_id", previous_id.to_owned())];
+        Self { earlier_tries: EarlierTries::ExcludedUpTo(height), parameters, ..self.clone() }
     }
 
     /// Returns a client for ids that another client may have tried. If a node that lost its disk cannot rule that out, it
@@ -182,6 +187,7 @@ impl Client {
     /// Posts `body` as JSON. Use [`Client::submit_entry`] for entries.
     pub fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize, wait_s: u64) -> Result<T, ClientError> {
         let request = self.configure_request(self.agent.post(format!("{}{path}", self.url)), wait_s);
+        let request = request.query_pairs(self.parameters.iter().map(|(name, value)| (name, value)));
         let result = request.content_type("application/json").send(serde_json::to_vec(body)?);
         self.parse_reply(self.check_response(result)?, 0)
     }
@@ -191,8 +197,8 @@ impl Client {
         self.check_depot(id, entry)?;
         let post_entry =
             |first_tried_height| self.post("/v1/entries", &Submission { id, first_tried_height, entry }, wait_s);
-        if self.earlier_tries == EarlierTries::Assumed {
-            return post_entry(Some(0));
+        if let EarlierTries::ExcludedUpTo(height) = self.earlier_tries {
+            return post_entry(Some(height));
         }
         let recorded_height = self.history.record_try(id)?;
         // Another client's try may have preceded the recorded height.
@@ -285,7 +291,7 @@ impl Client {
         }
         let depot = self.get_depot()?;
         // Only release 0.1.0 records a try without binding its entry first.
-        if self.earlier_tries != EarlierTries::Assumed
+        if !matches!(self.earlier_tries, EarlierTries::ExcludedUpTo(_))
             && self.history.has_try(id)?
             && self.history.list_bound_entries(id)?.is_empty()
             && self.get_entry(id, 0)?.is_none()

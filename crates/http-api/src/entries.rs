@@ -56,6 +56,9 @@ impl Verdict {
 pub struct EntryReply {
     /// The client's name for the entry; empty if the node lost it with a disk.
     pub id: String,
+    /// The `source` that the entry was submitted with.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub source: Option<String>,
     /// The entry's progress.
     pub status: EntryStatus,
     /// The entry's effect.
@@ -132,4 +135,7 @@ pub struct ReversedBy {
 pub struct Entries {
     /// The submissions, newest first.
     pub entries: Vec<EntryReply>,
+    /// With `without_id`, if a gap in the history may hold such entries: the last date on which they may have committed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub gap_end_date: Option<Date>,
 }

@@ -15,6 +15,8 @@ pub struct NewSubmission {
     pub id: Option<String>,
     /// The hash of the client's request.
     pub request_hash: Option<RequestHash>,
+    /// The client's note on where the entry came from.
+    pub source: Option<String>,
     /// The entry.
     pub entry: EncodedEntry,
     /// The name of the token's holder.
@@ -71,6 +73,8 @@ impl<E> From<Refusal> for AdmissionError<E> {
 pub(crate) struct Admission {
     /// The submissions that the store may not show yet.
     unsynced: VecDeque<Submission>,
+    /// The ticket of the last submission with a source since the node started, or 0.
+    pub last_source_ticket: Ticket,
 }
 
 impl Admission {
@@ -113,6 +117,7 @@ impl Admission {
         let NewSubmission {
             id,
             request_hash,
+            source,
             entry,
             submitted_by,
             submitted_unix_ms,
@@ -134,8 +139,11 @@ impl Admission {
             _ => SubmissionState::Pending,
         };
         let ticket = self.unsynced.back().map_or(0, |submission| submission.ticket).max(view.last_ticket) + 1;
-        let submission = Submission { ticket, id, request_hash, entry, submitted_by, submitted_unix_ms, state };
+        let submission = Submission { ticket, id, request_hash, source, entry, submitted_by, submitted_unix_ms, state };
         submit(submission.clone()).map_err(Refusal::Core)?;
+        if submission.source.is_some() {
+            self.last_source_ticket = ticket;
+        }
         self.unsynced.push_back(submission);
         Ok(ticket)
     }

@@ -20,6 +20,9 @@ pub struct Submission {
     /// The hash of the client's request, before the catalog resolved it. Database format versions below 5 lack it.
     #[serde(skip)]
     pub request_hash: Option<RequestHash>,
+    /// The client's note on where the entry came from. Only a submission with a `request_hash` has one.
+    #[serde(skip)]
+    pub source: Option<String>,
     /// The entry.
     pub entry: EncodedEntry,
     /// The name of the token's holder.

@@ -109,6 +109,11 @@ impl Replica {
         self.admission.create_submission(view, store, new_submission, submit)
     }
 
+    /// Returns the ticket of the last submission with a source since the node started, or 0.
+    pub fn get_last_source_ticket(&self) -> Ticket {
+        self.admission.last_source_ticket
+    }
+
     /// Returns the submission with `id`. It is durable once the view's `last_ticket` reaches its ticket.
     pub fn find_submission<S: Store>(
         &mut self,
@@ -160,6 +165,7 @@ impl Replica {
             let new_submission = NewSubmission {
                 id: None,
                 request_hash: None,
+                source: None,
                 entry,
                 submitted_by: String::new(),
                 submitted_unix_ms,

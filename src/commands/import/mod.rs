@@ -2,26 +2,33 @@
 
 mod format;
 mod node_state;
+mod submitter;
 
-use std::collections::HashSet;
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use serde_json::json;
 use slotledger_ceremony::files::read_json;
-use slotledger_client::EntryStatus;
-use slotledger_http_api::{Role, Session};
-use slotledger_ledger::{Date, EntryKind, EntryRequest, Genesis, Operation, Registration};
+use slotledger_http_api::EntryStatus;
+use slotledger_ledger::{Date, EntryKind, Genesis, Operation, Registration};
 use slotledger_records::import::{
-    Content, ImportOptions, ImportedEntry, MatchingRows, Messages, ParsedFile, PlanOptions, parse_kind, plan_import,
+    Content, ImportOptions, MatchingRows, Messages, ParsedFile, PlanOptions, parse_kind, plan_import,
 };
 
 pub use self::format::FormatArguments;
-use self::{format::check_messages, node_state::NodeReader};
+use self::{
+    format::{Spreadsheet, check_messages},
+    node_state::NodeReader,
+    submitter::{OutdatedPlan, RowResult, Submitter},
+};
 use super::admin::write_proposals;
-use crate::bulk_submission::{BulkReply, TimeoutArguments, commit_in_order};
+use crate::bulk_submission::TimeoutArguments;
 use crate::connection::ConnectionArguments;
 use crate::output::{print_diagnostic, print_json, print_line};
+
+/// The time that another import gets before this one compares its file again.
+const REPLAN_DELAY: Duration = Duration::from_secs(1);
 
 /// Import entries, counts, a tally sheet or a household register from a CSV or .xlsx file
 ///
@@ -54,7 +61,7 @@ pub struct Arguments {
     /// What rows are that equal earlier entries [default: such a row is an error]
     #[arg(long)]
     matching_rows: Option<MatchingRows>,
-    /// What rows are that may be edited forms of earlier rows; skip also keeps cancelled rows booked [default: such a row is an error]
+    /// What rows are that may be edited forms of earlier rows; either keeps removed rows booked, and skip cancelled ones too [default: such a row is an error]
     #[arg(long)]
     changed_rows: Option<MatchingRows>,
     /// Book rows that are older than a count, although that count may include them
@@ -95,85 +102,100 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     }
     let client = arguments.connection.connect()?;
     let node = NodeReader { client: &client, timeout: &arguments.timeout };
-    let catalog = node.read("/v1/catalog", &[])?;
-    let mut depot = node.read_depot_state(&catalog)?;
-    file.options.catalog = Some(catalog);
-    // The node reports ration periods with a household's allowances, so a first pass finds the cards.
-    let ParsedFile { content, cancelled_entries, .. } = file.parse_rows()?;
-    let unknown_cards = match content {
-        Content::Entries(entries) => node.read_households(&entries, &mut depot)?,
-        Content::Register(_) => Messages::default(),
-    };
-    file.options.depot = Some(depot);
-    let content = file.read_content();
-    match check_messages(&arguments.file, &unknown_cards).and(content)? {
-        Content::Entries(entries) => import_entries(&arguments, &node, &entries, &cancelled_entries, &file.options),
-        Content::Register(households) => propose_register(&arguments, &node, &households),
+    let mut submitter = Submitter::new(&node);
+    let (mut deadline, mut is_first_plan) = (arguments.timeout.compute_deadline(), true);
+    loop {
+        let submitted_count = submitter.count_submitted_rows();
+        let error = match import_file(&arguments, &node, &mut file, &mut submitter, is_first_plan) {
+            Err(error) if error.is::<OutdatedPlan>() => error,
+            result => return result,
+        };
+        if submitter.count_submitted_rows() > submitted_count {
+            deadline = arguments.timeout.compute_deadline();
+        }
+        if Instant::now() >= deadline {
+            return Err(error);
+        }
+        if std::mem::take(&mut is_first_plan) {
+            print_diagnostic(format!("note: {}; comparing the file again", error.root_cause()));
+        }
+        std::thread::sleep(REPLAN_DELAY);
     }
 }
 
-fn import_entries(
+/// Compares `file` with the node's entries, and submits its new rows.
+fn import_file(
     arguments: &Arguments,
     node: &NodeReader,
-    entries: &[ImportedEntry],
-    cancelled_entries: &[ImportedEntry],
-    file_options: &ImportOptions,
+    file: &mut Spreadsheet,
+    submitter: &mut Submitter,
+    is_first_plan: bool,
 ) -> anyhow::Result<()> {
+    let submitted_count = submitter.count_submitted_rows();
+    let report_messages = |mut messages: Messages| {
+        messages.notices.retain(|_| is_first_plan);
+        if submitted_count == 0 || messages.errors.is_empty() {
+            return check_messages(&arguments.file, &messages);
+        }
+        messages.errors.iter().for_each(|message| print_diagnostic(message.to_string()));
+        bail!("stopped after {submitted_count} entries, because the node's entries changed during the import")
+    };
+    let catalog = node.read("/v1/catalog", &[])?;
+    file.options.depot = Some(node.read_depot_state(&catalog)?);
+    file.options.catalog = Some(catalog);
+    let ParsedFile { content, identity, mut messages } = file.parse_rows()?;
+    let entries = match content {
+        Content::Entries(entries) => entries,
+        Content::Register(households) => {
+            return report_messages(messages).and_then(|()| propose_register(arguments, node, &households));
+        }
+    };
+    messages.errors.extend(node.check_cards(&entries)?.errors);
+    report_messages(messages)?;
     ensure!(arguments.proposal_path.is_none(), "--proposal applies to a register, and the file holds entries");
-    let earlier_submissions = node.find_submissions(&[entries, cancelled_entries].concat())?;
+
+    let mut history = node.read_history(file.options.depot.as_mut().context("the depot's state is missing")?)?;
+    submitter.hide_own_rejections(&mut history);
     let options = PlanOptions {
         matching_rows: arguments.matching_rows,
         changed_rows: arguments.changed_rows,
         ignore_later_counts: arguments.ignore_later_counts,
         retry_rejected: arguments.retry_rejected,
     };
-    let mut plan = plan_import(entries, &earlier_submissions, file_options, options);
-    if arguments.changed_rows != Some(MatchingRows::Skip) {
-        plan.check_cancelled_rows(cancelled_entries, &earlier_submissions, file_options);
-    }
-    check_messages(&arguments.file, &plan.messages)?;
-    let owned_requests = Vec::from_iter(plan.submissions.iter().map(|&(entry, _, request)| EntryRequest {
-        ignore_later_counts: (arguments.ignore_later_counts || plan.lines_after_counts.contains(&entry.line))
-            && request.is_backdated(),
-        ..request.clone()
-    }));
-    let entries = Vec::from_iter(plan.submissions.iter().map(|(entry, ..)| *entry));
-    let requests: Vec<_> = plan.submissions.iter().map(|(_, id, _)| id.as_str()).zip(&owned_requests).collect();
-    let role = node.read::<Session>("/v1/session", &[])?.role;
-    let known_ids: HashSet<_> = earlier_submissions.iter().map(|submission| submission.id.as_str()).collect();
-    if let Some(index) = requests.iter().position(|(id, request)| request.needs_supervisor() && !known_ids.contains(id))
-    {
-        let (line, kind) = (entries[index].line, requests[index].1.kind);
-        ensure!(role >= Role::Supervisor, "line {line}: kind {kind} requires a supervisor token; nothing was imported");
-    }
-    // A file may have been imported from another machine, which this client's history does not show.
-    let client = node.client.assume_earlier_tries(options.matching_rows != Some(MatchingRows::Book));
-    let describe_entry = |index: usize| format!("line {}", entries[index].line);
-    let replies = commit_in_order(&client, &requests, node.timeout, describe_entry)?;
-    let mut failure_count = 0;
-    for (entry, BulkReply { reply, .. }) in
-        entries.iter().zip(&replies).filter(|(_, result)| !result.reply.is_applied())
-    {
-        failure_count += 1;
-        print_diagnostic(match reply.status {
-            EntryStatus::Unknown => format!(
-                "line {}: unknown: the node lost the ids of entries that may include this one; if `export entries` \
-                 shows that it is new, pass --matching-rows book",
-                entry.line
-            ),
-            _ => format!("line {}: rejected: {}", entry.line, reply.verdict.reason.as_deref().unwrap_or_default()),
+    let plan = plan_import(&entries, &identity, &history.submissions, &file.options, options);
+    report_messages(plan.messages)?;
+    report_messages(submitter.check_steps(&plan.steps)?)?;
+    print_results(&submitter.submit_steps(&plan.steps, &history, &file.options)?, arguments.json)
+}
+
+fn print_results(results: &[RowResult], is_json: bool) -> anyhow::Result<()> {
+    let (mut applied_count, mut repeat_count, mut failure_count) = (0, 0, 0);
+    for RowResult { line, reply, is_repeat, is_in_later_period } in results {
+        let failure = reply.as_ref().and_then(|reply| match reply.status {
+            EntryStatus::Unknown => Some("unknown: the node lost the result; import the file again".to_owned()),
+            _ if !reply.is_applied() => {
+                Some(format!("rejected: {}", reply.verdict.reason.as_deref().unwrap_or_default()))
+            }
+            _ => reply.sequence.filter(|_| *is_in_later_period).map(|sequence| {
+                format!("entry {sequence} was charged to the next ration period; reverse it and import again")
+            }),
         });
+        match failure {
+            Some(failure) => {
+                failure_count += 1;
+                print_diagnostic(format!("line {line}: {failure}"));
+            }
+            None if *is_repeat => repeat_count += 1,
+            None => applied_count += 1,
+        }
     }
-    if replies.iter().any(|result| result.reply.verdict.reason.is_some()) {
+    let replies = Vec::from_iter(results.iter().filter_map(|result| result.reply.as_ref()));
+    if replies.iter().any(|reply| reply.verdict.reason.is_some()) {
         print_diagnostic(
             "note: --retry-rejected submits rejected rows again; add --late for goods that are already gone",
         );
     }
-    let repeat_count = replies.iter().filter(|result| result.is_repeat && result.reply.is_applied()).count();
-    let applied_count = replies.len() - repeat_count - failure_count;
-    let repeat_count = repeat_count + plan.orphan_count;
-    if arguments.json {
-        let replies: Vec<_> = replies.iter().map(|result| &result.reply).collect();
+    if is_json {
         print_json(&json!({
             "applied_count": applied_count, "repeat_count": repeat_count, "failure_count": failure_count, "entries": replies,
         }))?;
@@ -182,7 +204,7 @@ fn import_entries(
             "{applied_count} applied, {repeat_count} imported earlier, {failure_count} rejected or unknown"
         ))?;
     }
-    ensure!(failure_count == 0, "{failure_count} of {} entries are not confirmed as applied", entries.len());
+    ensure!(failure_count == 0, "{failure_count} of {} entries are not confirmed as applied", results.len());
     Ok(())
 }
 

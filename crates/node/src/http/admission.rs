@@ -4,10 +4,12 @@
 //! exactly the entries that will execute before it.
 
 use axum::http::StatusCode;
+use serde::Deserialize;
 use slotledger_core_api::{SubmitError, Ticket};
 use slotledger_http_api::Role;
 use slotledger_ledger::{CountConflict, EncodedEntry, EntryRequest, Ledger, MAX_ENTRY_BYTES, RequestError};
 use slotledger_replica::{AdmissionError, NewSubmission, Refusal, RequestHash, Store, Submission, View};
+use utoipa::IntoParams;
 
 use super::auth::Holder;
 use super::problem::{Problem, QueryError};
@@ -15,12 +17,25 @@ use crate::host_clock::get_unix_time;
 use crate::shared::Shared;
 use crate::storage::{Reader, StorageError};
 
+/// The parameters of a client that submits the rows of a file.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct SeriesParameters {
+    /// Where the entry came from. The node stores this text with the submission and does not interpret it.
+    #[param(max_length = 1024)]
+    pub source: Option<String>,
+    /// Accepts a new entry only if the node has this `id`, and has accepted no entry with a `source` after it. An empty
+    /// value precedes all ids.
+    pub previous_id: Option<String>,
+}
+
 /// One `POST /v1/entries`.
 pub(super) struct Attempt {
     pub id: String,
     pub first_tried_height: Option<u64>,
     pub request: EntryRequest,
     pub holder: Holder,
+    pub series: SeriesParameters,
 }
 
 /// What became of an [`Attempt`] that is not refused.
@@ -34,7 +49,7 @@ pub(super) enum Admitted {
 
 impl Attempt {
     pub fn admit_request(&self, shared: &Shared, view: &View, reader: &Reader) -> Result<Admitted, QueryError> {
-        let Self { id, first_tried_height, request, holder } = self;
+        let Self { id, first_tried_height, request, holder, series } = self;
         let (ledger, depot) = (&view.ledger, shared.config.index);
         let earlier_submission = shared.replica.lock().find_submission(view, reader, id)?;
         // A repeat records nothing, so every role may use it to learn a result whose reply was lost.
@@ -53,6 +68,7 @@ impl Attempt {
                 Problem::new(StatusCode::CONFLICT, format!("id {id:?} was already used with other content")).into()
             );
         }
+        self.check_previous_id(shared, view, reader)?;
         let equivalent_orphan_height = self.find_equivalent_orphan(view, reader)?;
         let content = match ledger.resolve_request(request) {
             Ok(content) => content,
@@ -72,6 +88,7 @@ impl Attempt {
         let new_submission = NewSubmission {
             id: Some(id.clone()),
             request_hash: Some(self.hash_request()),
+            source: series.source.clone(),
             entry,
             submitted_by: holder.name.clone(),
             submitted_unix_ms: get_unix_time().as_millis() as u64,
@@ -84,6 +101,19 @@ impl Attempt {
             Err(AdmissionError::Refused(refusal)) => Err(describe_refusal(view, refusal).into()),
             Err(AdmissionError::Store(error)) => Err(error.into()),
         }
+    }
+
+    fn check_previous_id(&self, shared: &Shared, view: &View, reader: &Reader) -> Result<(), QueryError> {
+        let Some(id) = &self.series.previous_id else { return Ok(()) };
+        let mut replica = shared.replica.lock();
+        let detail = match replica.find_submission(view, reader, id)?.map(|previous| previous.ticket) {
+            None if !id.is_empty() => format!("this node has no entry with previous_id {id:?}"),
+            ticket if ticket.unwrap_or(0) < replica.get_last_source_ticket() => {
+                format!("an entry with a source follows previous_id {id:?}")
+            }
+            _ => return Ok(()),
+        };
+        Err(Problem::new(StatusCode::PRECONDITION_FAILED, detail).into())
     }
 
     /// Stored hashes depend on the JSON form of [`EntryRequest`], which omits absent fields.

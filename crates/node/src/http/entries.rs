@@ -16,7 +16,7 @@ use tokio::time::Instant;
 use utoipa::openapi::{RefOr, Schema};
 use utoipa::{IntoParams, PartialSchema, ToSchema};
 
-use super::admission::{Admitted, Attempt, check_later_counts};
+use super::admission::{Admitted, Attempt, SeriesParameters, check_later_counts};
 use super::auth::Holder;
 use super::entry_reply::{create_reply, describe_submission};
 use super::extract::{JsonObject, PathParameter, QueryParameters, SharedState};
@@ -27,6 +27,7 @@ use crate::host_clock::get_unix_time;
 use crate::shared::Shared;
 
 const MAX_ID_LENGTH: usize = 256;
+const MAX_SOURCE_LENGTH: usize = 1024;
 const MAX_WAIT: Duration = Duration::from_secs(300);
 
 /// The fields that a submission has beside those of its entry.
@@ -83,11 +84,12 @@ impl WaitParameters {
 /// Submit an entry
 ///
 /// The same `id` with the same content returns the first result, to every role.
-#[utoipa::path(post, path = "/v1/entries", params(WaitParameters), request_body = inline(SubmitRequest), responses(
+#[utoipa::path(post, path = "/v1/entries", params(WaitParameters, SeriesParameters), request_body = inline(SubmitRequest), responses(
     (status = 200, description = "The entry is committed, or its status is unknown", body = EntryReply),
     (status = 202, description = "The entry is on this node's disk", body = EntryReply),
     (status = 403, description = "The token's role may not submit this kind"),
     (status = 409, description = "The id was used with other content"),
+    (status = 412, description = "The condition `previous_id` does not hold"),
     (status = 422, description = "The entry is invalid, or a later count may already have made its change"),
     (status = 428, description = "The node lost a disk, and needs `first_tried_height` to tell whether this is a retry"),
     (status = 504, description = "The node's disk does not answer. The entry may still commit; repeat it with the same id"),
@@ -96,6 +98,7 @@ pub(super) async fn submit_entry(
     State(shared): SharedState,
     Extension(holder): Extension<Holder>,
     QueryParameters(wait): QueryParameters<WaitParameters>,
+    QueryParameters(series): QueryParameters<SeriesParameters>,
     mut body: JsonObject,
 ) -> Result<impl IntoResponse, Problem> {
     let deadline = wait.get_deadline()?;
@@ -103,7 +106,10 @@ pub(super) async fn submit_entry(
     if !(1..=MAX_ID_LENGTH).contains(&id.chars().count()) {
         return Err(Problem::unprocessable(format!("id must have 1 to {MAX_ID_LENGTH} characters")));
     }
-    let attempt = Attempt { id, first_tried_height, request: body.parse_fields()?, holder };
+    if series.source.as_ref().is_some_and(|source| source.chars().count() > MAX_SOURCE_LENGTH) {
+        return Err(Problem::unprocessable(format!("source must have at most {MAX_SOURCE_LENGTH} characters")));
+    }
+    let attempt = Attempt { id, first_tried_height, request: body.parse_fields()?, holder, series };
     let (reading, reply) =
         match query_snapshot(&shared, |view, reader| attempt.admit_request(&shared, view, reader)).await? {
             Admitted::Submission(ticket) => {

@@ -20,6 +20,7 @@ pub(super) fn is_removed(ledger: &Ledger, depot: NodeIndex) -> bool {
 pub(super) fn create_reply(id: String, entry: EntryRequest, submitted_by: String, reading: &Reading) -> EntryReply {
     EntryReply {
         id,
+        source: None,
         status: EntryStatus::Pending,
         verdict: Verdict::default(),
         height: None,
@@ -52,6 +53,7 @@ pub(super) fn describe_submission(
         None => ledger.get_submitter(depot, &submission.entry).unwrap_or_default(),
     };
     let mut reply = EntryReply {
+        source: submission.source,
         ticket: submission.ticket,
         submitted_unix_ms: submission.submitted_unix_ms,
         ..create_reply(submission.id.unwrap_or_default(), entry, submitted_by, reading)

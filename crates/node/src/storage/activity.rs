@@ -436,6 +436,7 @@ mod tests {
                 ticket,
                 id: Some(ticket.to_string()),
                 request_hash: None,
+                source: None,
                 entry: Entry::Reverse { sequence: ticket, reason: None, ignores_later_counts: false }.encode().unwrap(),
                 submitted_by: String::new(),
                 submitted_unix_ms: 0,

@@ -27,6 +27,7 @@ pub(super) fn insert_entry(
         ticket,
         id: None,
         request_hash: None,
+        source: None,
         entry,
         submitted_by: String::new(),
         submitted_unix_ms: unix_ms,

@@ -127,6 +127,17 @@ impl Reader {
         run_in_directory(&self.directory, || activity::select_effects(&self.connection, submission))
     }
 
+    /// Returns the date of the first entry that the node generated and that committed above `height`.
+    pub fn find_date_after(&self, height: u64) -> Result<Option<Date>, StorageError> {
+        let select = || select_submissions(&self.connection, "id IS NULL ORDER BY ticket", []);
+        let is_later =
+            |it: &Submission| matches!(&it.state, SubmissionState::Committed(position, _) if position.height > height);
+        let Some(submission) = run_in_directory(&self.directory, select)?.into_iter().find(is_later) else {
+            return Ok(None);
+        };
+        Ok(self.get_effects(&submission)?.map(|effects| effects.date))
+    }
+
     /// Adds this depot's entries below `end_sequence` to `search`, as far as they are stored.
     pub fn run_book_search(&self, search: &mut BookSearch, end_sequence: u64) -> Result<(), StorageError> {
         let has_gap = self.get_gaps()?.iter().any(|gap| gap.has_own_entries);

@@ -10,18 +10,21 @@ use slotledger_replica::Submission;
 
 use super::error::StorageFault;
 
-/// The request's hash, if there is one, follows the other fields.
+/// The request's hash and then the source, if there are any, follow the other fields.
 pub(super) fn encode_submission(submission: &Submission) -> Vec<u8> {
     let mut bytes = postcard::to_stdvec(submission).expect("a submission is serializable");
     bytes.extend(submission.request_hash.iter().flatten());
+    bytes.extend(submission.source.iter().flat_map(|source| source.bytes()));
     append_checksum(&get_submission_key(submission.ticket, &submission.id), bytes)
 }
 
 pub(super) fn decode_submission(ticket: Ticket, id: Option<String>, data: &[u8]) -> Result<Submission, StorageFault> {
-    let (submission, request_hash) = strip_checksum(&get_submission_key(ticket, &id), data)
+    let (submission, rest) = strip_checksum(&get_submission_key(ticket, &id), data)
         .and_then(|bytes| postcard::take_from_bytes(bytes).ok())
         .ok_or_else(|| StorageFault::Corrupt("a row of submissions fails its checksum".into()))?;
-    Ok(Submission { ticket, id, request_hash: request_hash.try_into().ok(), ..submission })
+    let (request_hash, source) = rest.split_first_chunk().unzip();
+    let source = source.filter(|bytes| !bytes.is_empty()).map(|bytes| String::from_utf8_lossy(bytes).into());
+    Ok(Submission { ticket, id, request_hash: request_hash.copied(), source, ..submission })
 }
 
 pub(super) fn select_submissions(

@@ -25,6 +25,7 @@ pub fn create_pending_submission(ticket: u64, id: &str, entry: &EncodedEntry) ->
         ticket,
         id: Some(id.into()),
         request_hash: None,
+        source: None,
         entry: entry.clone(),
         submitted_by: "carl".into(),
         submitted_unix_ms: 1_800_000_000_000,

@@ -7,7 +7,7 @@ use slotledger_ledger::{Item, Ledger, Operation, Registration};
 
 use super::cluster::{Cluster, get_today};
 use super::concurrency::post_entry;
-use super::fixture::{Depot, sign_operation_with_nonce};
+use super::fixture::{Depot, SUPERVISOR, sign_operation_with_nonce};
 use super::restore::store_pending_submission;
 use crate::storage::Reader;
 
@@ -165,4 +165,27 @@ fn retry_after_a_lost_disk_gets_its_first_result() {
     let reply = post_entry(&cluster.nodes[0], "a", retry, 180);
     assert_eq!(reply.status, 200);
     assert_eq!(reply.json["outcome"], "applied", "known bug: ids are lost with a disk");
+}
+
+#[test]
+fn entry_is_accepted_only_directly_after_its_previous_id() {
+    let mut cluster = Cluster::start(get_today());
+    let post_row = |cluster: &Cluster, id: &str, query: &str| {
+        let body = json!({"id": id, "kind": "receive", "item": "rice", "quantity": 5}).to_string();
+        cluster.nodes[0].send_request("POST", &format!("/v1/entries?wait_s=180&{query}"), SUPERVISOR, &body).status
+    };
+    for (id, query, expected_status) in [
+        ("a1", "source=a&previous_id=", 200),
+        ("b1", "source=b&previous_id=", 412),
+        ("scan", "", 200),
+        ("a2", "source=a&previous_id=a1", 200),
+        ("a1", "source=a&previous_id=", 200),
+        ("b1", "source=b&previous_id=scan", 412),
+        ("b1", "source=b&previous_id=lost", 412),
+    ] {
+        assert_eq!(post_row(&cluster, id, query), expected_status, "{id} {query}");
+    }
+    cluster.restart_first_node(|_| {});
+    cluster.nodes[0].wait_until_ready();
+    assert_eq!(cluster.nodes[0].send_get("/v1/entries/a2").json["source"], "a");
 }

@@ -75,6 +75,7 @@ fn generate_block(ledger: &Ledger, block_index: usize, rng: &mut ChaCha8Rng) -> 
 fn create_submission(ticket: u64, entry: &EncodedEntry, rng: &mut ChaCha8Rng) -> Submission {
     Submission {
         request_hash: Some([0; 16]),
+        source: None,
         ticket,
         // As long as a UUID, and as badly ordered.
         id: Some(hex::encode(rng.random::<[u8; 18]>())),

@@ -1,187 +1,323 @@
 //! The ledger applies entries in the order of booking. A dated row must not cross a count, or be a count that crosses
 //! other entries, where that order changes the result.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
-use slotledger_ledger::{Date, EntryKind, EntryRequest, LotCode, MAX_BOOK_AGE_DAYS, Quantity};
+use slotledger_ledger::{Date, EntryKind, EntryRequest, LotCode, Quantity};
 
 use super::{
-    identity::{DerivedId, ImportedEntry},
+    claims::Line,
+    identity::ImportedEntry,
     messages::Messages,
     options::ImportOptions,
+    plan::{MatchingRows, PlanOptions},
     submission::{Submission, SubmissionState},
 };
 
-/// Adds an error for each of `new_entries` whose effect an entry of a later date has had, or which would undo one.
-/// `known_entries` has each entry of the file that is booked already, by the id of its submission.
-pub(super) fn check_order(
-    new_entries: &[&ImportedEntry],
-    known_entries: &HashMap<&str, &ImportedEntry>,
-    submissions: &[Submission],
-    options: &ImportOptions,
-    ignore_later_counts: bool,
-    messages: &mut Messages,
-) {
-    let submissions = Vec::from_iter(submissions.iter().filter(|it| it.state == SubmissionState::Accepted));
-    let counts = Vec::from_iter(submissions.iter().copied().filter(|it| it.request.kind == EntryKind::Count));
-    for entry in new_entries.iter().filter(|entry| entry.request.kind == EntryKind::Count) {
-        let Some(date) = entry.get_earliest_date() else { continue };
-        let result = match entry.request.book_quantity {
-            None => check_later_movements(&entry.request, date, &submissions, options),
-            Some(_) if ignore_later_counts => Ok(()),
-            Some(_) => check_later_counts(&entry.request, date, &counts, options),
-        };
-        messages.record_result(entry.line, result.map_err(|message| message + describe_date_source(entry)));
+/// A standing entry, with its place in time.
+struct Event<'a> {
+    submission: &'a Submission,
+    /// The date that the entry or its row states.
+    stated_date: Option<Date>,
+    /// Its line, if the file has it. The file orders the rows of one date.
+    line: Option<u64>,
+}
+
+/// A file's new entries among the standing ones.
+pub(super) struct Chronology<'a> {
+    new_entries: &'a [&'a ImportedEntry],
+    new_counts: Vec<&'a ImportedEntry>,
+    events: Vec<Event<'a>>,
+    /// The indexes of the counts in `events`.
+    count_indexes: Vec<usize>,
+    options: &'a ImportOptions,
+}
+
+impl Event<'_> {
+    /// Returns the latest date on which it may have taken place.
+    fn get_date(&self) -> Date {
+        self.stated_date.unwrap_or(self.submission.date)
     }
-    if !ignore_later_counts {
-        check_counted_movements(new_entries, known_entries, &counts, options, messages);
+
+    /// Returns the change of stock that a count made, if it is known.
+    fn get_difference(&self) -> Option<i64> {
+        Some(self.submission.movements.as_ref()?.iter().map(|(.., change)| change).sum())
+    }
+
+    /// Returns whether it may have changed the stock of the goods of `count`.
+    fn may_move_goods(&self, count: &EntryRequest) -> bool {
+        let request = &self.submission.request;
+        match &self.submission.movements {
+            Some(movements) if request.kind != EntryKind::Count && request.kind != EntryKind::Admin => {
+                movements.iter().any(|(item, lot, _)| Some(item) == count.item.as_ref() && *lot == count.lot)
+            }
+            None if matches!(request.kind, EntryKind::Return | EntryKind::Reverse) => true,
+            _ => has_goods(request, count),
+        }
     }
 }
 
-/// Adds an error for each of a file's `entries` that is on the wrong side of a count in that file.
+impl<'a> Chronology<'a> {
+    /// `kept_entries` has each row that is booked already, with its submission.
+    pub fn new(
+        new_entries: &'a [&'a ImportedEntry],
+        kept_entries: &[(&ImportedEntry, &Submission)],
+        submissions: &'a [Submission],
+        options: &'a ImportOptions,
+    ) -> Self {
+        let rows: HashMap<_, _> = kept_entries.iter().map(|(entry, earlier)| (&raw const **earlier, *entry)).collect();
+        let reversed_by_sequence: HashMap<_, _> =
+            submissions.iter().filter(|it| it.state == SubmissionState::Reversed).map(|it| (it.sequence, it)).collect();
+        let events = submissions.iter().filter(|it| it.state == SubmissionState::Accepted).filter_map(|submission| {
+            let row = rows.get(&&raw const *submission);
+            let stated_date = submission.get_stated_date().or(row.and_then(|entry| entry.date));
+            // A reversed count is as if it had not been taken.
+            let target = reversed_by_sequence.get(&submission.request.target_sequence);
+            let undoes_count = submission.request.kind == EntryKind::Reverse
+                && target.is_some_and(|target| target.request.kind == EntryKind::Count);
+            (!undoes_count).then(|| Event { submission, stated_date, line: row.map(|entry| entry.line) })
+        });
+        let events = Vec::from_iter(events);
+        let count_indexes = (0..events.len()).filter(|&index| is_count(&events[index].submission.request)).collect();
+        let new_counts = new_entries.iter().copied().filter(|entry| is_count(&entry.request)).collect();
+        Self { new_entries, new_counts, events, count_indexes, options }
+    }
+
+    fn iter_counts(&self) -> impl Iterator<Item = &Event<'a>> {
+        self.count_indexes.iter().map(|&index| &self.events[index])
+    }
+
+    fn describe_event(&self, event: &Event) -> String {
+        event.submission.describe(self.options.catalog.as_ref())
+    }
+
+    /// Adds an error for each new entry whose effect an entry of a later date has had, which would undo one, or whose date
+    /// changes what it would book.
+    pub fn check_entries(&self, ignore_later_counts: bool, messages: &mut Messages) {
+        for entry in &self.new_counts {
+            let Some(date) = entry.get_earliest_date() else { continue };
+            let result = match entry.request.book_quantity {
+                None => self.check_later_movements(entry, date, ignore_later_counts),
+                Some(_) if ignore_later_counts => Ok(()),
+                Some(_) => self.check_later_counts(entry, date),
+            };
+            messages.record_result(entry.line, result.map_err(|message| message + describe_date_source(entry)));
+        }
+        if !ignore_later_counts {
+            self.check_counted_movements(messages);
+        }
+        self.check_dates(messages);
+    }
+
+    /// Returns whether `entry` is a late issue that follows a count which is booked on or after its date. The node knows
+    /// only when a count was booked, so it needs `after_sequence`. [`Self::check_entries`] has checked the entry.
+    pub fn follows_count(&self, entry: &ImportedEntry) -> bool {
+        let is_booked_late = |count: &Event| {
+            let is_earlier = count.line.is_some_and(|line| line < entry.line)
+                || count.stated_date.is_some() && count.stated_date < entry.date;
+            is_earlier && entry.date <= Some(count.submission.date)
+        };
+        entry.request.kind == EntryKind::LateIssue
+            && (self
+                .new_counts
+                .iter()
+                .any(|count| count.line < entry.line && has_goods(&entry.request, &count.request))
+                || (self.iter_counts())
+                    .any(|count| is_booked_late(count) && has_goods(&entry.request, &count.submission.request)))
+    }
+
+    /// Fails if a count without `book_quantity` would overwrite the movements since its `date`.
+    fn check_later_movements(
+        &self,
+        count: &ImportedEntry,
+        date: Date,
+        ignore_later_counts: bool,
+    ) -> Result<(), String> {
+        // A depot that enters its records from before the ledger books its opening stock after their dates.
+        let was_recording = self.events.iter().any(|event| event.submission.date <= date);
+        let movement = self.events.iter().find(|event| {
+            let is_opening_stock =
+                !was_recording && event.stated_date.is_none() && event.submission.request.kind == EntryKind::Receive;
+            let is_later = match event.line {
+                Some(line) if event.stated_date.is_none_or(|stated_date| stated_date == date) => line > count.line,
+                _ => event.get_date() > date,
+            };
+            is_later && !is_opening_stock && event.may_move_goods(&count.request)
+        });
+        let remedy = "add a column book_quantity with the ledger's stock at the time of the count";
+        if let Some(movement) = movement {
+            return Err(format!("the count of {date} would overwrite {}; {remedy}", self.describe_event(movement)));
+        }
+        let moved_stock_date = self.options.depot.as_ref().and_then(|depot| depot.moved_stock_date);
+        if moved_stock_date > Some(date) && !ignore_later_counts {
+            return Err(format!(
+                "the count of {date} may overwrite stock that officers have since moved with move-stock; {remedy}, or \
+                 pass --ignore-later-counts if this depot received none"
+            ));
+        }
+        Ok(())
+    }
+
+    /// Fails if a count with `book_quantity` would replace a newer one.
+    fn check_later_counts(&self, count: &ImportedEntry, date: Date) -> Result<(), String> {
+        let mut later_counts = self.iter_counts().filter(|other| other.get_date() > date);
+        later_counts.find(|other| has_goods(&count.request, &other.submission.request)).map_or(Ok(()), |other| {
+            let description = self.describe_event(other);
+            Err(format!(
+                "the count of {date} is older than {description}; remove the row, or pass --ignore-later-counts"
+            ))
+        })
+    }
+
+    /// Adds an error for each movement that a count of its goods has seen. A count of a later date has, unless it found no
+    /// difference and the rows cancel out. One of the same date may have, if it found most of the file's change, any
+    /// difference before a late issue, or a difference that is not known.
+    fn check_counted_movements(&self, messages: &mut Messages) {
+        let first_date = self.new_entries.iter().filter_map(|entry| entry.get_earliest_date()).min();
+        let may_include_rows = |count: &&Event| first_date.is_some_and(|date| date <= count.get_date());
+        let mut counts_by_line = HashMap::new();
+        for count in self.iter_counts().filter(may_include_rows) {
+            let (count_date, count_line) = (count.get_date(), count.line.unwrap_or(u64::MAX));
+            let earlier_entries = self.new_entries.iter().filter(|entry| match (count.stated_date, count.line) {
+                (None, Some(_)) => entry.line < count_line && entry.get_earliest_date().is_some(),
+                _ => entry.get_earliest_date().is_some_and(|date| (date, entry.line) < (count_date, count_line)),
+            });
+            let changes = earlier_entries.map(|entry| (entry, sum_change(&entry.request, &count.submission.request)));
+            let changes = Vec::from_iter(changes.filter(|(_, change)| *change != 0));
+            let total_change: i128 = changes.iter().map(|(_, change)| change).sum();
+            let is_counted = |entry: &&ImportedEntry| {
+                let is_late_issue = entry.request.kind == EntryKind::LateIssue;
+                match (entry.get_earliest_date() < Some(count_date), count.get_difference().map(i128::from)) {
+                    (true, Some(0)) => is_late_issue || total_change != 0,
+                    (true, _) | (false, None) => true,
+                    (false, Some(difference)) => {
+                        2 * difference * total_change.signum() > total_change.abs() || is_late_issue && difference != 0
+                    }
+                }
+            };
+            let counted_entries = changes.into_iter().map(|(entry, _)| *entry).filter(is_counted);
+            counts_by_line.extend(counted_entries.map(|entry| (entry.line, (entry, count))));
+        }
+        for (line, (entry, count)) in counts_by_line {
+            let message = format!(
+                "the row may precede {}, which then includes these goods; reverse that count, import, and \
+                 count again, or pass --ignore-later-counts if the goods moved after the count",
+                self.describe_event(count)
+            );
+            messages.add_error(line, message + describe_date_source(entry));
+        }
+    }
+
+    /// Adds an error for each entry of a future date, and for each one that leaves the choice of a lot to the ledger
+    /// although the usable lots have changed since its date.
+    fn check_dates(&self, messages: &mut Messages) {
+        let Some(depot) = &self.options.depot else { return };
+        // By item, the last date on which its usable lots were other ones.
+        let mut change_dates = HashMap::<&str, Date>::new();
+        let arrivals = self.events.iter().flat_map(|event| {
+            let movements = event.submission.movements.iter().flatten();
+            let arrivals = movements.filter(|(_, lot, change)| lot.is_some() && *change > 0);
+            let is_arrival = matches!(event.submission.request.kind, EntryKind::Receive | EntryKind::Confirm);
+            let is_dated = event.stated_date.is_some() || event.line.is_none();
+            arrivals.filter(move |_| is_arrival && is_dated).map(|(item, ..)| (item, event.get_date().subtract_days(1)))
+        });
+        let unusable_lots =
+            depot.unusable_lots.iter().map(|(item, date)| (item, depot.date.subtract_days(1).min(*date)));
+        for (item, date) in arrivals.chain(unusable_lots) {
+            change_dates.entry(item).and_modify(|last_date| *last_date = date.max(*last_date)).or_insert(date);
+        }
+        change_dates.retain(|item, _| depot.lots.iter().filter(|(code, _)| code == item).nth(1).is_some());
+        for entry in self.new_entries {
+            let Some(date) = entry.date else { continue };
+            // East of UTC, today's events can bear the ledger's next date.
+            if date > depot.date.add_days(1) {
+                messages.add_error(entry.line, format!("date {date} is in the future: the ledger's is {}", depot.date));
+            }
+            if change_dates.is_empty() || get_sign(&entry.request) >= 0 {
+                continue;
+            }
+            let has_other_lots = |line: &Line| line.lot.is_none() && change_dates.get(line.item) >= Some(&date);
+            if let Some(line) = Line::split_request(&entry.request, None).into_iter().find(has_other_lots) {
+                let message = format!(
+                    "a lot of {} has arrived, expired or been recalled since {date}, so the ledger may pick another one \
+                     than was handed over; name it in a column lot",
+                    line.item
+                );
+                messages.add_error(entry.line, message);
+            }
+        }
+    }
+}
+
+impl ImportedEntry {
+    /// Returns the stock of the goods of `count` after this entry, from the `stock` before it.
+    pub fn compute_stock(&self, count: &EntryRequest, stock: i128) -> i128 {
+        match (iter_quantities(&self.request, count).next(), &self.request.book_quantity) {
+            (Some(counted), Some(Quantity::BaseUnits(book))) => stock + i128::from(counted) - i128::from(*book),
+            (Some(counted), None) if is_count(&self.request) => counted.into(),
+            _ => stock + sum_change(&self.request, count),
+        }
+    }
+}
+
+/// Adds an error for each of `new_entries` that an entry in a gap of the node's history may repeat or include.
+pub(super) fn check_gap(
+    new_entries: &[&ImportedEntry],
+    file_options: &ImportOptions,
+    options: PlanOptions,
+    messages: &mut Messages,
+) {
+    let Some(end_date) = file_options.depot.as_ref().and_then(|depot| depot.gap_end_date) else { return };
+    for entry in new_entries.iter().filter(|entry| entry.date <= Some(end_date)) {
+        let may_cross_count = entry.get_earliest_date().is_some_and(|date| date <= end_date);
+        if options.matching_rows != Some(MatchingRows::Book) || may_cross_count && !options.ignore_later_counts {
+            let alternative = match may_cross_count {
+                true => {
+                    "--matching-rows book and --ignore-later-counts if every such row is new and no count includes it"
+                }
+                false => "a later --date, or --matching-rows book if every such row is new",
+            };
+            let message = format!(
+                "the node lacks some of this depot's entries up to {end_date}, so it cannot compare the row with them; \
+                 fill the gap with `slotledger restore`, or pass {alternative}"
+            );
+            messages.add_error(entry.line, message);
+        }
+    }
+}
+
+/// Adds an error for each of a file's `entries` that may be on the wrong side of a count in that file.
 pub(super) fn check_row_order(entries: &[ImportedEntry], messages: &mut Messages) {
     let mut dated_entries_by_item = HashMap::<_, Vec<_>>::new();
-    if entries.iter().any(|entry| entry.request.kind == EntryKind::Count) {
-        for entry in entries.iter().filter(|entry| entry.date.is_some()) {
+    if entries.iter().any(|entry| is_count(&entry.request)) {
+        for entry in entries.iter().filter(|entry| entry.get_earliest_date().is_some()) {
             let items = entry.request.item.iter().chain(entry.request.lines.iter().flatten().map(|line| &line.item));
             items.for_each(|item| dated_entries_by_item.entry(item).or_default().push(entry));
         }
     }
-    let is_count = |entry: &&&ImportedEntry| entry.request.kind == EntryKind::Count;
     let mut counts_by_line = HashMap::new();
     for entries in dated_entries_by_item.values() {
-        for count in entries.iter().filter(is_count) {
+        for count in entries.iter().filter(|entry| is_count(&entry.request)) {
+            let count_date = count.get_earliest_date();
             let is_misplaced = |entry: &&&ImportedEntry| match entry.line < count.line {
-                true => entry.date > count.date && count.request.book_quantity.is_none(),
-                false => entry.date < count.date,
+                true => {
+                    // A date that is not readable may be later than its earliest reading.
+                    let may_be_later = entry.date.is_none() && count.date.is_some();
+                    (may_be_later || entry.get_earliest_date() > count_date) && count.request.book_quantity.is_none()
+                }
+                false => entry.get_earliest_date() < count_date,
             };
-            let movements = entries.iter().filter(|entry| !is_count(entry)).filter(is_misplaced);
-            let movements = movements.filter(|entry| iter_quantities(&entry.request, &count.request).next().is_some());
-            counts_by_line.extend(movements.map(|entry| (entry.line, count.line)));
+            let movements = entries.iter().filter(|entry| !is_count(&entry.request)).filter(is_misplaced);
+            let movements = movements.filter(|entry| has_goods(&entry.request, &count.request));
+            counts_by_line.extend(movements.map(|entry| (entry.line, (count.line, describe_date_source(entry)))));
         }
     }
-    for (line, count_line) in counts_by_line {
+    for (line, (count_line, date_source)) in counts_by_line {
         let message = format!(
             "by its date, the row belongs on the other side of the count on line {count_line}; sort the rows by date, \
-             oldest first"
+             oldest first{date_source}"
         );
         messages.add_error(line, message);
-    }
-}
-
-/// Returns the lines of the late issues among `entries` that follow a count which is booked on or after their date. The
-/// node knows only when a count was booked, so it would refuse them. [`check_order`] has checked them instead, which
-/// needs the difference of each count: there is no such line while a count of another origin is pending.
-pub(super) fn list_lines_after_counts(
-    entries: &[ImportedEntry],
-    known_entries: &HashMap<&str, &ImportedEntry>,
-    submissions: &[Submission],
-) -> HashSet<u64> {
-    let is_count = |request: &EntryRequest| request.kind == EntryKind::Count;
-    let counts =
-        Vec::from_iter(submissions.iter().filter(|it| it.state == SubmissionState::Accepted && is_count(&it.request)));
-    if counts.iter().any(|count| count.sequence.is_none() && !known_entries.contains_key(count.id.as_str())) {
-        return HashSet::new();
-    }
-    let count_entries = Vec::from_iter(entries.iter().filter(|entry| is_count(&entry.request) && entry.date.is_some()));
-    let follows_count = |entry: &&ImportedEntry| {
-        let has_goods = |count: &EntryRequest| iter_quantities(&entry.request, count).next().is_some();
-        let is_booked_late = |count: &Submission| {
-            let count_date = DerivedId::parse(&count.id).and_then(|id| id.date);
-            count_date.is_some() && count_date < entry.date && entry.date <= Some(count.date)
-        };
-        count_entries.iter().any(|count| count.line < entry.line && has_goods(&count.request))
-            || counts.iter().any(|count| is_booked_late(count) && has_goods(&count.request))
-    };
-    let late_issues = entries.iter().filter(|entry| entry.request.kind == EntryKind::LateIssue);
-    late_issues.filter(follows_count).map(|entry| entry.line).collect()
-}
-
-/// Fails if a count without `book_quantity` would overwrite the movements since its `date`.
-fn check_later_movements(
-    count: &EntryRequest,
-    date: Date,
-    submissions: &[&Submission],
-    options: &ImportOptions,
-) -> Result<(), String> {
-    // A depot that enters its records from before the ledger books all of them after their dates.
-    let was_recording = submissions.iter().any(|submission| submission.date <= date);
-    let movement = submissions.iter().find(|Submission { request, date: booking_date, .. }| {
-        *booking_date > date
-            && (was_recording || !matches!(request.kind, EntryKind::Receive | EntryKind::Count))
-            && iter_quantities(request, count).next().is_some()
-    });
-    movement.map_or(Ok(()), |movement| {
-        Err(format!(
-            "the count of {date} would overwrite {}; add a column book_quantity with the ledger's stock at the time of \
-             the count",
-            movement.describe(options.catalog.as_ref())
-        ))
-    })
-}
-
-/// Fails if a count with `book_quantity` would replace a newer one, or is too old for the ledger to relate the two.
-fn check_later_counts(
-    count: &EntryRequest,
-    date: Date,
-    counts: &[&Submission],
-    options: &ImportOptions,
-) -> Result<(), String> {
-    let is_old = |other: &Submission| {
-        let today = options.depot.as_ref().map_or(other.date, |depot| depot.date);
-        other.date > date && today.count_days_since(other.date) > MAX_BOOK_AGE_DAYS
-    };
-    let later_count = counts.iter().find(|other| {
-        let is_later = DerivedId::parse(&other.id).and_then(|id| id.date) > Some(date) || is_old(other);
-        is_later && other.count_difference != Some(0) && iter_quantities(count, &other.request).next().is_some()
-    });
-    later_count.map_or(Ok(()), |other| {
-        Err(format!(
-            "the count of {date} is older than {}; remove the row, or pass --ignore-later-counts",
-            other.describe(options.catalog.as_ref())
-        ))
-    })
-}
-
-/// Adds an error for each movement that a count of its goods has seen. A count of a later date has, whatever it found.
-/// One of the same date may have, if it found most of the file's change, or any shortage before a late issue.
-fn check_counted_movements(
-    entries: &[&ImportedEntry],
-    known_entries: &HashMap<&str, &ImportedEntry>,
-    counts: &[&Submission],
-    options: &ImportOptions,
-    messages: &mut Messages,
-) {
-    let mut counts_by_line = HashMap::new();
-    for count in counts.iter().filter(|count| count.count_difference.is_some_and(|difference| difference != 0)) {
-        let count_entry = known_entries.get(count.id.as_str());
-        let count_date = count_entry.and_then(|entry| entry.date).or_else(|| DerivedId::parse(&count.id)?.date);
-        // The file itself orders the rows of one date.
-        let (count_date, count_line) =
-            (count_date.unwrap_or(count.date), count_entry.map_or(u64::MAX, |entry| entry.line));
-        let earlier_entries = entries.iter().filter(|entry| {
-            entry.get_earliest_date().is_some_and(|date| (date, entry.line) < (count_date, count_line))
-        });
-        let changes = earlier_entries.map(|entry| (entry, sum_change(&entry.request, &count.request)));
-        let changes = Vec::from_iter(changes.filter(|(_, change)| *change != 0));
-        let total_change: i128 = changes.iter().map(|(_, change)| change).sum();
-        let difference = i128::from(count.count_difference.unwrap_or(0));
-        let is_mostly_found = 2 * difference * total_change.signum() > total_change.abs();
-        let is_counted = |entry: &&ImportedEntry| {
-            entry.get_earliest_date() < Some(count_date)
-                || is_mostly_found
-                || entry.request.kind == EntryKind::LateIssue && difference < 0
-        };
-        let counted_entries = changes.into_iter().map(|(entry, _)| *entry).filter(is_counted);
-        counts_by_line.extend(counted_entries.map(|entry| (entry.line, (entry, *count))));
-    }
-    for (line, (entry, count)) in counts_by_line {
-        let message = format!(
-            "the row may precede {}, whose difference then includes these goods; reverse that count, import, and count \
-             again, or pass --ignore-later-counts if the goods moved after the count",
-            count.describe(options.catalog.as_ref())
-        );
-        messages.add_error(line, message + describe_date_source(entry));
     }
 }
 
@@ -189,20 +325,33 @@ fn describe_date_source(entry: &ImportedEntry) -> &'static str {
     match entry.date {
         Some(_) => "",
         None => {
-            "; the row's date is in a title or not readable, so state it with --date, --date-order or a column date"
+            "; the row's date is in a title, in an ignored column or not readable, so state it with --date, --date-order \
+             or a column date"
         }
+    }
+}
+
+fn is_count(request: &EntryRequest) -> bool {
+    request.kind == EntryKind::Count
+}
+
+/// Returns the sign of the change that `request` makes to the stock of its goods.
+fn get_sign(request: &EntryRequest) -> i128 {
+    use EntryKind::*;
+    match request.kind {
+        Receive | Confirm => 1,
+        Issue | Basket | LateIssue | Transfer | WriteOff => -1,
+        _ => 0,
     }
 }
 
 /// Returns the change that `request` makes to the stock of the goods of `count`.
 fn sum_change(request: &EntryRequest, count: &EntryRequest) -> i128 {
-    use EntryKind::*;
-    let sign = match request.kind {
-        Receive | Confirm => 1,
-        Issue | Basket | LateIssue | Transfer | WriteOff => -1,
-        _ => 0,
-    };
-    iter_quantities(request, count).map(|quantity| sign * i128::from(quantity)).sum()
+    iter_quantities(request, count).map(|quantity| get_sign(request) * i128::from(quantity)).sum()
+}
+
+fn has_goods(request: &EntryRequest, count: &EntryRequest) -> bool {
+    iter_quantities(request, count).next().is_some()
 }
 
 /// Iterates over the base units of those lines of `request` that may be of the item and lot of `count`.

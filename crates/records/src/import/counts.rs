@@ -1,8 +1,8 @@
 //! A count sets a depot's whole stock of an item or lot, so the rows that count parts of it must be added up first.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
-use slotledger_ledger::{EntryKind, LotCode, Quantity};
+use slotledger_ledger::{EntryKind, EntryRequest, LotCode, Quantity};
 
 use super::{
     header::Header,
@@ -13,6 +13,7 @@ use super::{
 /// Adds up the counts of one item and lot in several bins, and removes blank counts.
 pub(super) fn merge_counts(
     entries: Vec<ImportedEntry>,
+    cancelled_entries: &[ImportedEntry],
     header: &Header,
     messages: &mut Messages,
 ) -> Vec<ImportedEntry> {
@@ -27,7 +28,12 @@ pub(super) fn merge_counts(
     let mut open_groups = HashMap::<Option<String>, HashMap<Option<LotCode>, usize>>::new();
     for entry in entries {
         if entry.request.kind != EntryKind::Count {
-            open_groups.remove(&entry.request.item);
+            // A return or a reversal names no goods, so it may move any.
+            let EntryRequest { kind, item, lot, .. } = &entry.request;
+            let moves_any_goods = matches!(kind, EntryKind::Return | EntryKind::Reverse);
+            for (_, lot_groups) in open_groups.iter_mut().filter(|(code, _)| moves_any_goods || *code == item) {
+                lot_groups.retain(|counted_lot, _| lot.is_some() && lot != counted_lot);
+            }
             groups.push(vec![entry]);
             continue;
         }
@@ -46,7 +52,42 @@ pub(super) fn merge_counts(
             }
         }
     }
+    check_omitted_bins(&groups, cancelled_entries, messages);
     groups.into_iter().filter_map(|group| merge_group(group, header, messages)).collect()
+}
+
+/// Adds an error for each of `groups` of counts that lacks a bin which the file names for its goods in the count before
+/// it or in a cancelled one. It would set that bin to 0.
+fn check_omitted_bins(groups: &[Vec<ImportedEntry>], cancelled_entries: &[ImportedEntry], messages: &mut Messages) {
+    let is_count = |entry: &&ImportedEntry| entry.request.kind == EntryKind::Count;
+    // By goods and bin, the last count of that bin so far, unless it found the bin empty.
+    let mut bins_by_goods = HashMap::<_, BTreeMap<_, &ImportedEntry>>::new();
+    let get_goods = |entry: &ImportedEntry| (entry.request.item.clone(), entry.request.lot.clone());
+    for entry in cancelled_entries.iter().filter(is_count).filter(|entry| entry.bin.is_some()) {
+        bins_by_goods.entry(get_goods(entry)).or_default().insert(&entry.bin, entry);
+    }
+    for group in groups.iter().filter(|group| is_count(&&group[0])) {
+        if group.iter().all(|entry| entry.bin.is_none() || entry.request.quantity.is_none()) {
+            continue;
+        }
+        let bins = bins_by_goods.entry(get_goods(&group[0])).or_default();
+        for entry in group {
+            bins.remove(&entry.bin);
+        }
+        if let Some(other) = bins.values().next() {
+            let message = format!(
+                "the count sets the whole stock, but has no valid figure for the bin on line {}; count every bin, \
+                 with no movement between their rows, and enter 0 for an empty one",
+                other.line
+            );
+            messages.add_error(group[0].line, message);
+        }
+        let is_stocked = |entry: &&ImportedEntry| match &entry.request.quantity {
+            Some(Quantity::Text(text)) => !text.starts_with("0 "),
+            quantity => *quantity != Some(0.into()),
+        };
+        *bins = group.iter().filter(is_stocked).map(|entry| (&entry.bin, entry)).collect();
+    }
 }
 
 fn merge_group(mut group: Vec<ImportedEntry>, header: &Header, messages: &mut Messages) -> Option<ImportedEntry> {

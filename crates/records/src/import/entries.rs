@@ -10,37 +10,37 @@ use super::{
     chronology::check_row_order,
     columns::Column,
     counts::merge_counts,
-    identity::{IdAssigner, ImportedEntry, get_kobo_uuid, number_entries},
+    identity::{FileIdentity, IdAssigner, ImportedEntry, number_entries},
     messages::Messages,
+    row::Row,
     row_parser::RowParser,
+    source::hash_bytes,
     table::Table,
 };
 
 const MAX_ID_BYTES: usize = 128;
 
 /// Returns the valid entries of `table`, and adds an error or a notice to `messages` for each other row.
-pub(super) fn parse_entries(table: &Table, messages: &mut Messages) -> Vec<ImportedEntry> {
+pub(super) fn parse_entries(table: &Table, messages: &mut Messages) -> (Vec<ImportedEntry>, FileIdentity) {
     let header = &table.header;
+    let mut file = FileIdentity::new(header, table.file_hash);
+    read_cancelled_rows(table, &mut file);
     let parser = RowParser::new(table, messages);
-    let mut id_assigner = IdAssigner::new(header, table.file_hash);
+    let mut id_assigner = IdAssigner::new(header, &file);
     let mut entries = Vec::<ImportedEntry>::with_capacity(table.rows.len());
-    // KoboToolbox can store one upload twice, under two values of `_id`.
-    let may_repeat_uploads = !header.contains(Column::KoboParentIndex) && !header.contains(Column::Id);
     let mut first_uploads = HashMap::new();
     for row in &table.rows {
         let result = parser.parse_row(row, messages).and_then(|mut row_entries| {
-            id_assigner.assign_ids(row, &mut row_entries)?;
-            let uuid = get_kobo_uuid(header, row).filter(|_| may_repeat_uploads);
-            let upload = (row.line, entries.len()..entries.len() + row_entries.len());
-            match uuid.map(|uuid| first_uploads.entry(uuid).or_insert(upload).clone()) {
-                Some((line, indexes)) if line != row.line => {
-                    if !entries[indexes]
-                        .iter()
-                        .map(|entry| &entry.request)
-                        .eq(row_entries.iter().map(|entry| &entry.request))
-                    {
-                        return Err(format!("line {line} is the same submission with other content"));
-                    }
+            let row_ids = id_assigner.assign_ids(row, &mut row_entries)?;
+            file.rows_by_id.extend(row_ids.ids.into_iter().map(|id| (id, (row.line, false))));
+            // KoboToolbox can store one upload twice, under two values of `_id`.
+            let number = header.get_cell(row, Column::KoboId);
+            let upload = (row.line, number, entries.len()..entries.len() + row_entries.len());
+            match row_ids.uuid.map(|uuid| first_uploads.entry(uuid).or_insert(upload).clone()) {
+                Some((line, first_number, indexes))
+                    if line != row.line && (number != first_number || !header.contains(Column::Id)) =>
+                {
+                    merge_upload(&mut entries[indexes], row_entries, line)?;
                     messages.add_notice(row.line, format!("ignored: line {line} is the same submission"));
                 }
                 _ => entries.extend(row_entries),
@@ -49,9 +49,15 @@ pub(super) fn parse_entries(table: &Table, messages: &mut Messages) -> Vec<Impor
         });
         messages.record_result(row.line, result);
     }
-    let mut entries = merge_lines(merge_counts(entries, header, messages), messages);
+    let has_ids = !file.rows_by_id.is_empty();
+    file.number_prefix = header.options.id_prefix.as_ref().filter(|_| !has_ids).map(|prefix| format!("{prefix}/"));
+    let mut entries = merge_lines(merge_counts(entries, &file.cancelled_entries, header, messages), messages);
     entries.retain_mut(|entry| {
-        let result = validate_request(&mut entry.request, header.options.catalog.as_ref());
+        let catalog = header.options.catalog.as_ref();
+        let result = match entry.waybill_error {
+            None => validate_request(&mut entry.request, catalog),
+            Some(_) => validate_without_waybill(&mut entry.request, catalog),
+        };
         messages.record_result(entry.line, result).is_some()
     });
     check_row_order(&entries, messages);
@@ -59,25 +65,52 @@ pub(super) fn parse_entries(table: &Table, messages: &mut Messages) -> Vec<Impor
     for entry in entries.iter().filter(|entry| entry.id.len() > MAX_ID_BYTES) {
         messages.add_error(entry.line, format!("id is longer than {MAX_ID_BYTES} bytes"));
     }
-    entries
+    (entries, file)
 }
 
-/// Returns the entries that the readable ones of the cancelled rows would be.
-pub(super) fn parse_cancelled_entries(table: &Table) -> Vec<ImportedEntry> {
-    let messages = &mut Messages::default();
-    let (parser, mut id_assigner) = (RowParser::new(table, messages), IdAssigner::new(&table.header, table.file_hash));
-    let parse_row = |row| {
-        let mut entries = parser.parse_row(row, messages).ok()?;
-        id_assigner.assign_ids(row, &mut entries).ok().map(|()| entries)
-    };
-    table.cancelled_rows.iter().filter_map(parse_row).flatten().collect()
+/// Gives the ids of a second copy of an upload to the `entries` of the first, which is on `line`.
+fn merge_upload(entries: &mut [ImportedEntry], copies: Vec<ImportedEntry>, line: u64) -> Result<(), String> {
+    if !entries.iter().map(|entry| &entry.request).eq(copies.iter().map(|copy| &copy.request)) {
+        return Err(format!("line {line} is the same submission with other content"));
+    }
+    for (entry, copy) in entries.iter_mut().zip(copies) {
+        entry.identity.aliases.extend([copy.id].into_iter().chain(copy.identity.aliases));
+    }
+    Ok(())
+}
+
+/// Adds the ids of the cancelled rows to `file`, and the entries that they would be.
+fn read_cancelled_rows(table: &Table, file: &mut FileIdentity) {
+    let (header, messages) = (&table.header, &mut Messages::default());
+    let (parser, mut id_assigner) = (RowParser::new(table, messages), IdAssigner::new(header, file));
+    let quantity_indexes = [Column::Quantity, Column::Counted].map(|column| header.get_index(column));
+    for row in &table.cancelled_rows {
+        // The quantity of a cancelled row is often struck out.
+        let cells = row.record.iter().enumerate();
+        let record = cells.map(|(index, cell)| if quantity_indexes.contains(&Some(index)) { "0" } else { cell });
+        let zeroed_row = Row { record: record.collect(), ..row.clone() };
+        let mut entries =
+            [row, &zeroed_row].into_iter().find_map(|row| parser.parse_row(row, messages).ok()).unwrap_or_default();
+        let ids = id_assigner.assign_ids(row, &mut entries).unwrap_or_default().ids;
+        file.rows_by_id.extend(ids.into_iter().map(|id| (id, (row.line, true))));
+        for entry in &mut entries {
+            // An invalid entry is compared as it is.
+            let _ = validate_request(&mut entry.request, header.options.catalog.as_ref());
+        }
+        file.cancelled_entries.extend(entries);
+    }
 }
 
 /// Makes the rows with one id the lines of one entry.
 fn merge_lines(rows: Vec<ImportedEntry>, messages: &mut Messages) -> Vec<ImportedEntry> {
     let mut entries = Vec::<ImportedEntry>::with_capacity(rows.len());
     let mut indexes_by_id = HashMap::with_capacity(rows.len());
+    let mut last_count_lines = HashMap::new();
     for mut entry in rows {
+        let item = entry.request.item.clone();
+        if entry.request.kind == EntryKind::Count {
+            last_count_lines.insert(item.clone(), entry.line);
+        }
         if entry.request.kind == EntryKind::Basket {
             if entry.identity.file_hash.is_some() {
                 messages
@@ -98,6 +131,15 @@ fn merge_lines(rows: Vec<ImportedEntry>, messages: &mut Messages) -> Vec<Importe
         let entry_index = *indexes_by_id.entry(entry.id.clone()).or_insert(entries.len());
         match entries.get_mut(entry_index) {
             Some(first_entry) => {
+                let count_line = last_count_lines.get(&item);
+                if let Some(count_line) = count_line.filter(|&&line| first_entry.line < line && line < entry.line) {
+                    let message = format!(
+                        "the row is booked with line {}, before the count on line {count_line}; put both rows on one \
+                         side of that count",
+                        first_entry.line
+                    );
+                    messages.add_error(entry.line, message);
+                }
                 messages.record_result(entry.line, append_line(first_entry, entry)).unwrap_or_default()
             }
             None => entries.push(entry),
@@ -108,17 +150,26 @@ fn merge_lines(rows: Vec<ImportedEntry>, messages: &mut Messages) -> Vec<Importe
 
 fn append_line(first_entry: &mut ImportedEntry, mut entry: ImportedEntry) -> Result<(), String> {
     let mut request = first_entry.request.clone();
+    // A basket is late if any of its items is in a later ration period.
+    let kinds = [request.kind, entry.request.kind];
+    if kinds.contains(&EntryKind::Basket) && kinds.contains(&EntryKind::LateIssue) {
+        for request in [&mut request, &mut entry.request] {
+            (request.kind, request.issued_on) = (EntryKind::LateIssue, entry.date);
+        }
+    }
     let has_lines = matches!(request.kind, EntryKind::Basket | EntryKind::LateIssue | EntryKind::Transfer);
     match take_lines(&mut request).zip(take_lines(&mut entry.request)) {
         Some((lines, new_lines)) if has_lines && request == entry.request && first_entry.date == entry.date => {
             first_entry.request = EntryRequest { lines: Some([lines, new_lines].concat()), ..request };
+            let content_hash = &mut first_entry.identity.content_hash;
+            *content_hash = hash_bytes(format!("{content_hash}{}", entry.identity.content_hash).as_bytes());
             Ok(())
         }
         _ => Err(format!("id {:?} is already used on line {}", entry.id, first_entry.line)),
     }
 }
 
-fn take_lines(request: &mut EntryRequest) -> Option<Vec<LineRequest>> {
+pub(super) fn take_lines(request: &mut EntryRequest) -> Option<Vec<LineRequest>> {
     request.lines.take().or_else(|| {
         Some(vec![LineRequest {
             item: request.item.take()?,
@@ -126,6 +177,14 @@ fn take_lines(request: &mut EntryRequest) -> Option<Vec<LineRequest>> {
             lot: request.lot.take(),
         }])
     })
+}
+
+/// Validates a confirmation or a return whose waybill is unknown.
+fn validate_without_waybill(request: &mut EntryRequest, catalog: Option<&Catalog>) -> Result<(), String> {
+    let mut completed_request = EntryRequest { counterparty: Some(0), waybill: Some(0), ..request.clone() };
+    validate_request(&mut completed_request, catalog)?;
+    *request = EntryRequest { counterparty: request.counterparty, waybill: None, ..completed_request };
+    Ok(())
 }
 
 /// Applies the node's checks to `request`. With a catalog, also converts its quantities to base units.

@@ -3,9 +3,9 @@
 use slotledger_ledger::Registration;
 
 use super::{
-    entries::{parse_cancelled_entries, parse_entries},
+    entries::parse_entries,
     header::Layout,
-    identity::ImportedEntry,
+    identity::{FileIdentity, ImportedEntry},
     ignored::report_ignored_parts,
     messages::{ImportError, Messages},
     options::ImportOptions,
@@ -18,8 +18,8 @@ use super::{
 pub struct ParsedFile {
     /// The valid rows.
     pub content: Content,
-    /// The rows of entries whose status is void.
-    pub cancelled_entries: Vec<ImportedEntry>,
+    /// What relates the file to earlier ones.
+    pub identity: FileIdentity,
     /// The errors and notices, each in line order.
     pub messages: Messages,
 }
@@ -39,12 +39,13 @@ pub fn parse_file(bytes: &[u8], options: &ImportOptions) -> Result<ParsedFile, I
     let mut messages = Messages::default();
     let table = Table::read(bytes, options, &mut messages)?;
     report_ignored_parts(&table, &mut messages);
-    let content = match table.header.layout {
-        Layout::Register => Content::Register(parse_register(&table, &mut messages)),
-        Layout::Entries | Layout::Tally => Content::Entries(parse_entries(&table, &mut messages)),
+    let (content, identity) = match table.header.layout {
+        Layout::Register => (Content::Register(parse_register(&table, &mut messages)), FileIdentity::default()),
+        Layout::Entries | Layout::Tally => {
+            let (entries, identity) = parse_entries(&table, &mut messages);
+            (Content::Entries(entries), identity)
+        }
     };
     messages.sort_by_line();
-    let cancelled_entries =
-        if table.header.layout == Layout::Register { Vec::new() } else { parse_cancelled_entries(&table) };
-    Ok(ParsedFile { content, cancelled_entries, messages })
+    Ok(ParsedFile { content, identity, messages })
 }

@@ -7,20 +7,19 @@ use slotledger_ledger::{Date, EntryKind, EntryRequest, Item, Quantity};
 
 use super::{
     columns::Column,
+    entries::take_lines,
     header::{Header, Layout},
     options::ImportOptions,
     row::Row,
-    submission::Lookup,
+    source::{FileName, RowSource, hash_bytes, shorten_hash},
+    submission::Submission,
     units::normalize_unit,
-    words::is_among,
 };
 
 const KOBO_ID_PREFIX: &str = "kobo/";
 const KOBO_UUID_PREFIX: &str = "uuid:";
 /// Stands for the date in the id of a row that has none.
 const NO_DATE: &str = "undated";
-/// The words that people and programs add to the name of an edited copy of a file.
-const VERSION_WORDS: &str = "copy of corrected correction fixed fix final new edited edit updated update revised rev";
 
 /// An entry that was read from a file. It serializes as the body of `POST /v1/entries`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -35,7 +34,7 @@ pub struct ImportedEntry {
     pub request: EntryRequest,
     /// The date of the event.
     #[serde(skip)]
-    pub(super) date: Option<Date>,
+    pub date: Option<Date>,
     /// Without `date`: the earliest date that the file's title or an unreadable cell may give the event.
     #[serde(skip)]
     pub(super) possible_date: Option<Date>,
@@ -45,6 +44,9 @@ pub struct ImportedEntry {
     /// Whether the file itself says that the goods were handed over on paper, whenever and however it is imported.
     #[serde(skip)]
     pub(super) is_on_paper: bool,
+    /// The error for a row whose waybill the node does not list. It counts only if the row is not booked yet.
+    #[serde(skip)]
+    pub(super) waybill_error: Option<String>,
     #[serde(skip)]
     pub(super) identity: Identity,
 }
@@ -60,6 +62,12 @@ pub(super) struct Identity {
     pub file_hash: Option<String>,
     /// Whether the id is the reference of a waybill, because the file has no ids.
     pub is_reference: bool,
+    /// [`RowSource::content`].
+    pub content_hash: String,
+    /// The quantity's number, if it is in another unit than the item's own.
+    pub unit_count: Option<u64>,
+    /// [`RowSource::uuid`].
+    pub uuid_hash: Option<String>,
 }
 
 impl Identity {
@@ -69,27 +77,37 @@ impl Identity {
     }
 }
 
-/// The parts of an id that an import gave to a row without one.
-#[derive(Clone, Copy)]
-pub(super) struct DerivedId<'a> {
-    /// See [`ImportedEntry::get_content_prefix`]. The ids of version 0.1.0 have none.
-    pub content_prefix: Option<&'a str>,
-    pub date: Option<Date>,
-    /// It ends with the hash of the file's name, except in version 0.1.0.
-    pub file_hash: &'a str,
+/// What a file tells about earlier entries beside its rows' content.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct FileIdentity {
+    /// [`RowSource::file`].
+    pub(super) hash: String,
+    pub(super) name: FileName,
+    pub(super) header_line: u64,
+    /// By each id and alias of a row, even of one that books nothing: its line, and whether it is cancelled.
+    pub(super) rows_by_id: HashMap<String, (u64, bool)>,
+    /// The prefix of the ids, if they are the entries' numbers.
+    pub(super) number_prefix: Option<String>,
+    /// The entries that the rows with a void status would be.
+    pub(super) cancelled_entries: Vec<ImportedEntry>,
 }
 
-impl<'a> DerivedId<'a> {
-    pub fn parse(id: &'a str) -> Option<Self> {
-        match id.trim_end_matches('~').split('/').collect::<Vec<_>>()[..] {
-            [content, date, _, file_hash] if content.starts_with("row-") => {
-                Some(Self { content_prefix: Some(&id[..=content.len()]), date: date.parse().ok(), file_hash })
-            }
-            [file_hash, _] if file_hash.starts_with("import-") => {
-                Some(Self { content_prefix: None, date: None, file_hash })
-            }
-            _ => None,
-        }
+impl FileIdentity {
+    pub(super) fn new(header: &Header, cell_hash: blake3::Hash) -> Self {
+        let name = FileName::new(&header.options.file_stem);
+        Self { hash: shorten_hash(cell_hash) + &name.suffix, name, header_line: header.line, ..Self::default() }
+    }
+
+    /// Returns the line of the row whose id `submission` has, and whether that row is cancelled. The line is the
+    /// header's for a number that the file no longer reaches.
+    pub(super) fn find_row(&self, submission: &Submission) -> Option<(u64, bool)> {
+        let id = submission.id.trim_end_matches('~');
+        // The cells of a tally row and the lines of a confirmation have the row's id, followed by their item.
+        let item_index = (submission.request.item.as_ref())
+            .and_then(|item| id.to_ascii_lowercase().rfind(&format!("/{}", item.to_ascii_lowercase())));
+        let number = self.number_prefix.as_ref().and_then(|prefix| id.strip_prefix(prefix)?.parse::<u32>().ok());
+        let row = self.rows_by_id.get(id).or_else(|| self.rows_by_id.get(&id[..item_index?]));
+        row.copied().or(number.map(|_| (self.header_line, false)))
     }
 }
 
@@ -103,6 +121,7 @@ impl ImportedEntry {
             possible_date: None,
             bin,
             is_on_paper: false,
+            waybill_error: None,
             identity: Identity::default(),
         }
     }
@@ -117,31 +136,40 @@ impl ImportedEntry {
         self.is_on_paper || self.request.kind == EntryKind::LateIssue
     }
 
-    /// Returns the queries that find the submissions under this entry's ids.
-    pub fn list_id_lookups(&self) -> impl Iterator<Item = Lookup> {
-        let own_lookup =
-            self.get_content_prefix().map_or(Lookup::Id(self.id.clone()), |prefix| Lookup::Prefix(prefix.to_owned()));
-        let other_lookup = self.identity.incomparable_prefix.map(|prefix| Lookup::AnyWithPrefix(prefix.to_owned()));
-        self.identity.aliases.iter().cloned().map(Lookup::Id).chain([own_lookup]).chain(other_lookup)
+    /// Returns whether `request` may be this entry, before or after its ration period ended.
+    pub fn may_be_request(&self, request: &EntryRequest) -> bool {
+        let is_same_date = self.date.zip(request.issued_on).is_none_or(|(date, issued_on)| date == issued_on);
+        is_same_date && normalize_request(&self.request) == normalize_request(request)
     }
 
-    /// Returns the queries that find this event under another id.
-    pub fn list_content_lookups(&self) -> Vec<Lookup> {
-        let items = self.request.item.iter().chain(self.request.lines.iter().flatten().map(|line| &line.item));
-        // A count of the item may have included a dated issue.
-        let items = items.filter(|_| self.request.household.is_none() || self.get_earliest_date().is_some());
-        items.cloned().map(Lookup::ItemWithoutCard).chain(self.request.household.map(Lookup::Card)).collect()
-    }
-
-    /// Returns the start of the ids of all rows with this content, if the id is derived from the content.
-    pub(super) fn get_content_prefix(&self) -> Option<&str> {
-        self.identity.file_hash.as_ref().and(self.id.split_inclusive('/').next())
+    /// Returns the source of this row of `file`, without its relation to other files.
+    pub(super) fn create_source(&self, file: &FileIdentity) -> RowSource {
+        RowSource {
+            file: file.hash.clone(),
+            name: Some(file.name.base_hash.clone()),
+            content: Some(self.identity.content_hash.clone()),
+            uuid: self.identity.uuid_hash.clone(),
+            date: self.date,
+            possible_date: self.possible_date,
+            is_derived: self.identity.is_derived(),
+            ..RowSource::default()
+        }
     }
 
     /// Returns the id under which the entry is submitted.
     pub fn get_submission_id(&self) -> String {
         self.identity.file_hash.as_ref().map_or_else(|| self.id.clone(), |hash| format!("{}/{hash}", self.id))
     }
+}
+
+/// The ids of one row.
+#[derive(Default)]
+pub(super) struct RowIds {
+    /// The row's id, if it has one, followed by its aliases.
+    pub ids: Vec<String>,
+    /// The alias that all copies of a KoboToolbox upload share.
+    pub uuid: Option<String>,
+    incomparable_prefix: Option<&'static str>,
 }
 
 /// Gives ids to the entries of one file, in file order.
@@ -152,39 +180,44 @@ pub(super) struct IdAssigner<'a> {
 }
 
 impl<'a> IdAssigner<'a> {
-    pub fn new(header: &'a Header, file_hash: blake3::Hash) -> Self {
-        let file_hash = shorten_hash(file_hash) + &hash_name(&header.options.file_stem);
-        Self { header, file_hash, occurrence_counts: HashMap::new() }
+    pub fn new(header: &'a Header, file: &FileIdentity) -> Self {
+        Self { header, file_hash: file.hash.clone(), occurrence_counts: HashMap::new() }
     }
 
-    /// Sets the ids of the `entries` of `row`.
-    pub fn assign_ids(&mut self, row: &Row, entries: &mut [ImportedEntry]) -> Result<(), String> {
-        let (mut ids, incomparable_prefix) = self.read_ids(row)?;
-        let is_reference = ids.is_empty();
-        if is_reference {
-            let reference = entries.first().and_then(|entry| entry.request.reference.as_ref());
-            ids.extend(reference.map(|reference| format!("waybill/{reference}")));
-        }
+    /// Sets the ids of the `entries` of `row`, and returns those that the file gives the row.
+    pub fn assign_ids(&mut self, row: &Row, entries: &mut [ImportedEntry]) -> Result<RowIds, String> {
+        let mut row_ids = self.read_ids(row)?;
+        let reference = entries.first().and_then(|entry| entry.request.reference.as_ref());
+        let mut reference_id = reference.filter(|_| row_ids.ids.is_empty()).map(|text| format!("waybill/{text}"));
         if let Some(prefix) = &self.header.options.id_prefix {
-            ids.iter_mut().for_each(|id| *id = format!("{prefix}/{id}"));
+            let ids = row_ids.ids.iter_mut().chain(&mut row_ids.uuid).chain(&mut reference_id);
+            ids.for_each(|id| *id = format!("{prefix}/{id}"));
         }
         for entry in entries {
             let item = entry.request.item.as_ref().filter(|_| self.header.layout == Layout::Tally);
-            let mut ids = ids.iter().map(|id| item.map_or_else(|| id.clone(), |item| format!("{id}/{item}")));
-            (entry.id, entry.identity) = match ids.next() {
-                Some(id) => {
-                    (id, Identity { aliases: ids.collect(), incomparable_prefix, file_hash: None, is_reference })
-                }
-                None => {
-                    (self.derive_id(entry), Identity { file_hash: Some(self.file_hash.clone()), ..Identity::default() })
-                }
+            let append_item = |id: &String| item.map_or_else(|| id.clone(), |item| format!("{id}/{item}"));
+            let mut ids = row_ids.ids.iter().chain(&reference_id).map(append_item);
+            let (id, content_hash) = (ids.next(), self.hash_content(&entry.request));
+            let identity = Identity {
+                aliases: ids.collect(),
+                incomparable_prefix: row_ids.incomparable_prefix,
+                file_hash: id.is_none().then(|| self.file_hash.clone()),
+                is_reference: reference_id.is_some(),
+                uuid_hash: row_ids.uuid.as_ref().map(|uuid| hash_bytes(append_item(uuid).as_bytes())),
+                unit_count: self.parse_unit_count(&entry.request),
+                content_hash,
             };
+            entry.id = id.unwrap_or_else(|| {
+                let date = entry.date.map_or(NO_DATE.to_owned(), |date| date.to_string());
+                let stem = format_content_prefix(&identity.content_hash) + &date;
+                format!("{stem}/{}", self.count_occurrence(&stem))
+            });
+            entry.identity = identity;
         }
-        Ok(())
+        Ok(row_ids)
     }
 
-    /// Returns the row's id, if it has one, followed by its aliases, and the prefix of incomparable ids.
-    fn read_ids(&mut self, row: &Row) -> Result<(Vec<String>, Option<&'static str>), String> {
+    fn read_ids(&mut self, row: &Row) -> Result<RowIds, String> {
         let header = self.header;
         let id_column =
             [Column::Id, Column::KoboId, Column::KoboRootUuid].into_iter().find(|&column| header.contains(column));
@@ -192,7 +225,7 @@ impl<'a> IdAssigner<'a> {
             if header.contains(Column::KoboUuid) {
                 return Err("_uuid changes when a submission is edited; export the column _id too".to_owned());
             }
-            return Ok((Vec::new(), None));
+            return Ok(RowIds::default());
         };
         header.get_cell(row, id_column).ok_or_else(|| format!("{id_column} is blank"))?;
         let mut ids = Vec::from_iter(header.get_cell(row, Column::Id).map(str::to_owned));
@@ -210,19 +243,20 @@ impl<'a> IdAssigner<'a> {
             Column::KoboId if !header.contains(Column::KoboRootUuid) => Some(KOBO_UUID_PREFIX),
             _ => None,
         };
-        Ok((ids, incomparable_prefix))
+        let uuid = ids[own_id_count..].iter().find(|id| id.starts_with(KOBO_UUID_PREFIX)).cloned();
+        Ok(RowIds { ids, uuid, incomparable_prefix })
     }
 
     /// The hash covers the fields as the file gives them, so it does not depend on pack sizes or on the ledger's date.
     /// It omits the fields that a later version of the file may add.
-    fn derive_id(&mut self, entry: &ImportedEntry) -> String {
+    fn hash_content(&self, request: &EntryRequest) -> String {
         let mut request = EntryRequest {
             lot: None,
             expires_on: None,
             loss_reason: None,
             reason_code: None,
             book_quantity: None,
-            ..remove_lateness(&entry.request)
+            ..remove_lateness(request)
         };
         let item = request.item.as_deref().and_then(|code| self.header.options.find_item(code));
         if let Some(quantity) = &mut request.quantity
@@ -234,9 +268,13 @@ impl<'a> IdAssigner<'a> {
             *quantity =
                 base_units.map_or_else(|| Quantity::Text(format!("{number} {}", normalize_unit(unit))), Into::into);
         }
-        let prefix = format_content_prefix(&serde_json::to_vec(&request).expect("a request is representable in JSON"));
-        let stem = prefix + &entry.date.map_or(NO_DATE.to_owned(), |date| date.to_string());
-        format!("{stem}/{}", self.count_occurrence(&stem))
+        hash_bytes(&serde_json::to_vec(&request).expect("a request is representable in JSON"))
+    }
+
+    fn parse_unit_count(&self, request: &EntryRequest) -> Option<u64> {
+        let quantity @ Quantity::Text(text) = request.quantity.as_ref()? else { return None };
+        let base_units = quantity.to_base_units(self.header.options.find_item(request.item.as_ref()?)?).ok()?;
+        text.split_once(' ')?.0.parse().ok().filter(|&number| number != base_units)
     }
 
     fn count_occurrence(&mut self, key: &str) -> u32 {
@@ -248,23 +286,23 @@ impl<'a> IdAssigner<'a> {
 pub(super) fn merge_ids(parts: &[ImportedEntry]) -> (String, Identity) {
     let mut parts = Vec::from_iter(parts);
     parts.sort_by_key(|part| &part.id);
-    let prefixes: String = parts.iter().filter_map(|part| part.get_content_prefix()).collect();
-    let replace_prefix = |prefix| parts[0].id.replacen(prefix, &format_content_prefix(prefixes.as_bytes()), 1);
-    (parts[0].get_content_prefix().map_or_else(|| parts[0].id.clone(), replace_prefix), parts[0].identity.clone())
+    let prefixes: String = parts.iter().map(|part| format_content_prefix(&part.identity.content_hash)).collect();
+    let identity = Identity { content_hash: hash_bytes(prefixes.as_bytes()), ..parts[0].identity.clone() };
+    (parts[0].id.replacen(&parts[0].identity.content_hash, &identity.content_hash, 1), identity)
 }
 
-fn format_content_prefix(content: &[u8]) -> String {
-    format!("row-{}/", shorten_hash(blake3::hash(content)))
+fn format_content_prefix(content_hash: &str) -> String {
+    format!("row-{content_hash}/")
 }
 
 /// Returns the first UUID of a KoboToolbox submission, or else its current one.
-pub(super) fn get_kobo_uuid<'r>(header: &Header, row: &'r Row) -> Option<&'r str> {
+fn get_kobo_uuid<'r>(header: &Header, row: &'r Row) -> Option<&'r str> {
     let uuid = header.get_cell(row, Column::KoboRootUuid).or(header.get_cell(row, Column::KoboUuid))?;
     Some(uuid.strip_prefix(KOBO_UUID_PREFIX).unwrap_or(uuid))
 }
 
 /// Returns `request` as it would be on the day of its event.
-pub(super) fn remove_lateness(request: &EntryRequest) -> EntryRequest {
+fn remove_lateness(request: &EntryRequest) -> EntryRequest {
     let kind = match request.kind {
         EntryKind::LateIssue if request.lines.is_some() => EntryKind::Basket,
         EntryKind::LateIssue => EntryKind::Issue,
@@ -273,43 +311,27 @@ pub(super) fn remove_lateness(request: &EntryRequest) -> EntryRequest {
     EntryRequest { kind, issued_on: None, ..request.clone() }
 }
 
+/// Returns the form of `request` that depends neither on its lateness nor on its number of lines.
+pub(super) fn normalize_request(request: &EntryRequest) -> EntryRequest {
+    let mut request = remove_lateness(request);
+    request.lines = take_lines(&mut request);
+    request.lines.iter_mut().flatten().for_each(|line| line.item.make_ascii_lowercase());
+    let kind = if request.kind == EntryKind::Basket { EntryKind::Issue } else { request.kind };
+    EntryRequest { kind, ..request }
+}
+
 /// Numbers the entries of a file without ids. With a prefix, the numbers are the ids. Without, they follow a hash of
 /// all entries as in version 0.1.0, and are aliases.
 pub(super) fn number_entries(entries: &mut [ImportedEntry], options: &ImportOptions) {
     if entries.iter().all(|entry| entry.identity.file_hash.is_none()) {
         return;
     }
-    let requests: Vec<_> = entries.iter().map(|entry| &entry.request).collect();
-    let hash = shorten_hash(blake3::hash(&serde_json::to_vec(&requests).expect("a request is representable in JSON")));
+    let requests: Vec<_> = entries.iter().map(|entry| remove_lateness(&entry.request)).collect();
+    let hash = hash_bytes(&serde_json::to_vec(&requests).expect("a request is representable in JSON"));
     for (entry_number, entry) in (1..).zip(entries).filter(|(_, entry)| entry.identity.file_hash.is_some()) {
         match &options.id_prefix {
-            Some(prefix) => (entry.id, entry.identity) = (format!("{prefix}/{entry_number}"), Identity::default()),
+            Some(prefix) => (entry.id, entry.identity.file_hash) = (format!("{prefix}/{entry_number}"), None),
             None => entry.identity.aliases.push(format!("import-{hash}/{entry_number}")),
         }
     }
-}
-
-/// Returns the hashes of `file_stem` and of the name of the file that it may be an edited copy of, as `Receipts (2)`,
-/// `Receipts_v2` and `Copy of Receipts` are of `Receipts`.
-pub(super) fn list_name_hashes(file_stem: &str) -> [String; 2] {
-    let is_version = |word: &str| {
-        let number = word.strip_prefix(['v', 'V']).or(word.strip_prefix('(').and_then(|rest| rest.strip_suffix(')')));
-        word.is_empty() || is_among(word, VERSION_WORDS) || number.is_some_and(|number| number.parse::<u8>().is_ok())
-    };
-    let (mut name, separators) = (file_stem, [' ', '-', '_', '.']);
-    while let Some((rest, _)) = name.rsplit_once(separators).filter(|(_, word)| is_version(word)) {
-        name = rest;
-    }
-    while let Some((_, rest)) = name.split_once(separators).filter(|(word, _)| is_version(word)) {
-        name = rest;
-    }
-    [file_stem, name].map(hash_name)
-}
-
-fn hash_name(file_stem: &str) -> String {
-    format!("-{}", &shorten_hash(blake3::hash(file_stem.as_bytes()))[..8])
-}
-
-fn shorten_hash(hash: blake3::Hash) -> String {
-    hash.to_hex()[..16].to_owned()
 }

@@ -1,397 +1,459 @@
-//! Finds the earlier entries that rows with unknown ids may stand for. See `journal/import-ids-and-ambiguity.md`.
+//! Compares a file with the earlier entries in both directions: each row that is not booked under its own id with the
+//! entries that it may repeat, and each entry of an earlier version with the file. See `journal/bug-import-versions.md`.
 
-use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
+use std::collections::{HashMap, HashSet};
 
-use slotledger_ledger::{Date, EntryKind, EntryRequest, LotCode};
+use slotledger_ledger::Quantity;
 
 use super::{
-    identity::{DerivedId, ImportedEntry, list_name_hashes},
-    options::ImportOptions,
+    claims::{Claims, EarlierLine, FIELD_INDEXES, Line, NewLine, QUANTITY_INDEX, Relation, are_compatible},
+    identity::{FileIdentity, ImportedEntry},
+    options::{DepotState, ImportOptions},
     submission::{Submission, SubmissionState},
+    versions::{Versions, find_connected_files, relate_lines},
 };
-
-/// Entries that one person submitted within this time of each other may be rows of one file.
-const MAX_ROW_INTERVAL_MS: u64 = 120_000;
-/// The indexes of [`Key`].
-const FIELD_INDEXES: std::ops::Range<usize> = 0..4;
-const QUANTITY_INDEX: usize = 2;
 
 /// An earlier entry that a row may repeat.
 #[derive(Clone, Copy)]
 pub(super) enum Match<'a> {
-    /// It has the row's content, and one of the two has no id of its own.
+    /// It has the row's content, and the ids do not show two events.
     Equal(&'a Submission),
     /// No other row stands for it, so the row may be its edited form.
     Changed(&'a Submission),
 }
 
-/// The kind, the item, the quantity and the other party of one line of an entry.
-type Key = [String; FIELD_INDEXES.end];
-
-/// One line of an entry. Lines are compared, because a file's ids decide which rows form one entry.
-struct Line<'a> {
-    key: Key,
-    request: &'a EntryRequest,
-    lot: Option<&'a LotCode>,
-    /// The date of the event, if it is known.
-    date: Option<Date>,
+/// What the ids alone tell about a row.
+#[derive(Clone)]
+pub(super) enum RowState<'a> {
+    /// The submission under its id stands for it.
+    Known(&'a Submission),
+    /// The submission under its id has other content.
+    Conflicting(&'a Submission),
+    /// It may be submitted under this id. The submission is an earlier attempt that is not in effect.
+    New(String, Option<&'a Submission>),
 }
 
-struct EarlierLine<'a> {
-    line: Line<'a>,
-    submission: &'a Submission,
-    derived_id: Option<DerivedId<'a>>,
-    /// Whether a row stands for this line. One row at most does.
-    is_claimed: bool,
+/// The differences between a file and the earlier entries.
+pub(super) struct Comparison<'a> {
+    /// For each entry of the file.
+    pub matches: Vec<Option<Match<'a>>>,
+    /// The standing entries of earlier versions for which the file has no row, each with the line of the row that had
+    /// it, if that is known, and whether that row is cancelled.
+    pub missing_entries: Vec<(&'a Submission, Option<(u64, bool)>)>,
+    pub versions: Versions<'a>,
 }
 
-/// A line of the entry at `entry_index`, with the index of the earlier line that it has claimed.
-struct NewLine<'a> {
-    line: Line<'a>,
-    entry_index: usize,
-    earlier_index: Option<usize>,
-    is_equal: bool,
-}
-
-struct Matcher<'a> {
-    entries: &'a [ImportedEntry],
-    options: &'a ImportOptions,
-    new_lines: Vec<NewLine<'a>>,
-    /// Those of a file with the same name come first, then those of other files without ids, each newest first.
-    earlier_lines: Vec<EarlierLine<'a>>,
-    name_hashes: [String; 2],
-}
-
-/// Returns a match for each of `entries`. `own_submissions` has the submission under each entry's id, if there is one,
-/// and whether its content is the entry's. Such an entry gets no match.
-pub(super) fn find_matches<'a>(
-    entries: &'a [ImportedEntry],
-    own_submissions: &[Option<(&'a Submission, bool)>],
+/// Compares `entries`, which have `states`, with `submissions`. With `are_equal_rows_new`, an equal row is not a shared one.
+pub(super) fn compare_file<'a>(
+    (entries, file): (&'a [ImportedEntry], &'a FileIdentity),
+    states: &[RowState<'a>],
     submissions: &'a [Submission],
     options: &'a ImportOptions,
-) -> Vec<Option<Match<'a>>> {
-    let mut matcher = Matcher::new(entries, own_submissions, submissions, options);
+    are_equal_rows_new: bool,
+) -> Comparison<'a> {
+    let mut matcher =
+        Matcher { claims: create_claims(entries, file, states, submissions), depot: options.depot.as_ref() };
     matcher.claim_equal_lines();
-    let known_rows = entries.iter().zip(own_submissions).filter(|(entry, _)| entry.identity.file_hash.is_none());
-    matcher.claim_changed_lines(known_rows.filter_map(|(_, own)| Some(own.as_ref()?.0)).collect());
+    let own_submissions = states.iter().filter_map(|state| match state {
+        RowState::Known(earlier) | RowState::Conflicting(earlier) => Some(*earlier),
+        RowState::New(_, earlier) => *earlier,
+    });
+    // An entry that was scanned or typed is no evidence of another version of the file.
+    let equal_submissions = matcher.claims.iter_pairs().filter_map(|(new, earlier)| {
+        let is_scan = new.entry.is_paper_issue() && earlier.is_counter_issue() || earlier.submission.has_random_id();
+        (!is_scan && !are_equal_rows_new).then_some(earlier.submission)
+    });
+    let named_submissions = submissions.iter().filter(|submission| file.find_row(submission).is_some());
+    let shared_submissions = Vec::from_iter(own_submissions.chain(named_submissions).chain(equal_submissions));
+    let mut versions = relate_lines(&mut matcher.claims, file, &shared_submissions, submissions);
+    let conflicting_ids: HashSet<_> = (states.iter())
+        .filter_map(|state| if let RowState::Conflicting(earlier) = state { Some(earlier.id.as_str()) } else { None })
+        .collect();
+    matcher.claim_changed_lines(&conflicting_ids);
+    let corrected_file = matcher.find_corrected_file();
+    versions.parents.extend(corrected_file);
+
+    let claims = matcher.claims;
     let mut matches = vec![None; entries.len()];
-    for lines in matcher.new_lines.chunk_by(|left, right| left.entry_index == right.entry_index) {
+    for lines in claims.new_lines.chunk_by(|left, right| left.entry_index == right.entry_index) {
+        let Some(entry_index) = lines[0].entry_index else { continue };
         let lines_by_priority = lines.iter().filter(|line| !line.is_equal).chain(lines);
         let earlier_index = lines_by_priority.filter_map(|line| line.earlier_index).next();
         let create_match = if lines.iter().all(|line| line.is_equal) { Match::Equal } else { Match::Changed };
-        matches[lines[0].entry_index] =
-            earlier_index.map(|index| create_match(matcher.earlier_lines[index].submission));
+        matches[entry_index] = earlier_index.map(|index| create_match(claims.earlier_lines[index].submission));
     }
-    matches
+    // A file with this name is an earlier version once a row may be the edited form of one of its rows.
+    let is_named = |earlier: &&EarlierLine| earlier.relation == Relation::Name;
+    let is_empty = entries.is_empty() && file.cancelled_entries.is_empty();
+    let edited_lines = (claims.iter_pairs().map(|(_, earlier)| earlier).filter(is_named))
+        .chain(claims.earlier_lines.iter().find(is_named).filter(|_| is_empty));
+    let edited_files = edited_lines.filter_map(EarlierLine::get_file).chain(corrected_file);
+    let edited_files = find_connected_files(edited_files, submissions);
+    let missing_entries = list_missing_entries(&claims, file, &edited_files, are_equal_rows_new);
+    Comparison { matches, missing_entries, versions }
+}
+
+fn create_claims<'a>(
+    entries: &'a [ImportedEntry],
+    file: &'a FileIdentity,
+    states: &[RowState<'a>],
+    submissions: &'a [Submission],
+) -> Claims<'a> {
+    let new_entries = entries.iter().enumerate().filter(|(index, _)| matches!(states[*index], RowState::New(..)));
+    let new_entries = (new_entries.map(|(index, entry)| (Some(index), entry)))
+        .chain(file.cancelled_entries.iter().map(|entry| (None, entry)));
+    let new_lines = new_entries.flat_map(|(entry_index, entry)| {
+        let lines = Line::split_request(&entry.request, entry.date).into_iter();
+        lines.map(move |line| NewLine { line, entry, entry_index, earlier_index: None, is_equal: false })
+    });
+    let known_ids: HashSet<_> = (states.iter())
+        .filter_map(|state| if let RowState::Known(earlier) = state { Some(&earlier.id) } else { None })
+        .collect();
+    let is_available = |submission: &&Submission| match submission.state {
+        SubmissionState::Accepted => !known_ids.contains(&submission.id),
+        // A row must not silently bring back its own reversed entry.
+        SubmissionState::Reversed => {
+            !known_ids.contains(&submission.id) && (submission.source.is_some() || submission.is_orphan())
+        }
+        SubmissionState::Rejected | SubmissionState::Unknown => false,
+    };
+    let earlier_lines = submissions.iter().rev().filter(is_available).flat_map(|submission| {
+        let lines = Line::split_request(&submission.request, submission.get_stated_date()).into_iter();
+        lines.map(move |line| EarlierLine { line, submission, relation: Relation::Unrelated, is_claimed: false })
+    });
+    let mut earlier_lines = Vec::from_iter(earlier_lines);
+    // Those of this very file come first, then those of a file with its name, then other imported ones, each newest first.
+    earlier_lines.sort_by_cached_key(|earlier| {
+        let source = earlier.get_source();
+        let origin = (earlier.get_file() != Some(&file.hash), !source.is_some_and(|it| file.name.is_shared_with(it)));
+        (is_reversed(earlier), origin, source.is_none())
+    });
+    Claims { new_lines: new_lines.collect(), earlier_lines }
+}
+
+fn list_missing_entries<'a>(
+    claims: &Claims<'a>,
+    file: &FileIdentity,
+    edited_files: &HashSet<&str>,
+    are_equal_rows_new: bool,
+) -> Vec<(&'a Submission, Option<(u64, bool)>)> {
+    let is_missing = |earlier: &&EarlierLine| {
+        let is_edited = earlier.get_file().is_some_and(|hash| edited_files.contains(hash)) && !earlier.line.is_count();
+        !earlier.is_claimed && !is_reversed(earlier) && (earlier.relation == Relation::Version || is_edited)
+    };
+    let cancelled_pairs = claims.iter_pairs().filter(|(new, earlier)| {
+        let is_other_event = are_equal_rows_new && earlier.relation != Relation::Version;
+        new.entry_index.is_none() && !is_reversed(earlier) && !is_other_event
+    });
+    let cancelled_entries = cancelled_pairs.map(|(new, earlier)| (earlier.submission, Some((new.entry.line, true))));
+    let removed_entries = claims.earlier_lines.iter().rev().filter(is_missing).map(|earlier| earlier.submission);
+    let mut listed_submissions = HashSet::<*const Submission>::new();
+    cancelled_entries
+        .chain(removed_entries.map(|submission| (submission, file.find_row(submission))))
+        .filter(|(submission, _)| listed_submissions.insert(*submission))
+        .collect()
+}
+
+struct Matcher<'a> {
+    claims: Claims<'a>,
+    depot: Option<&'a DepotState>,
 }
 
 impl<'a> Matcher<'a> {
-    fn new(
-        entries: &'a [ImportedEntry],
-        own_submissions: &[Option<(&'a Submission, bool)>],
-        submissions: &'a [Submission],
-        options: &'a ImportOptions,
-    ) -> Self {
-        let new_entries = entries.iter().enumerate().filter(|(index, _)| own_submissions[*index].is_none());
-        let new_lines = new_entries.flat_map(|(entry_index, entry)| {
-            let lines = split_lines(&entry.request, entry.date).into_iter();
-            lines.map(move |line| NewLine { line, entry_index, earlier_index: None, is_equal: false })
-        });
-        let claimed_ids: HashSet<_> =
-            own_submissions.iter().flatten().filter(|(_, is_same)| *is_same).map(|(own, _)| &own.id).collect();
-        let is_available = |submission: &&Submission| {
-            matches!(submission.state, SubmissionState::Accepted | SubmissionState::Reversed)
-                && !claimed_ids.contains(&submission.id)
-        };
-        let mut earlier_lines = Vec::new();
-        for submission in submissions.iter().filter(is_available) {
-            let derived_id = DerivedId::parse(&submission.id);
-            let date = submission.request.issued_on.or(derived_id.and_then(|id| id.date));
-            let lines = split_lines(&submission.request, date).into_iter();
-            earlier_lines.extend(lines.map(|line| EarlierLine { line, submission, derived_id, is_claimed: false }));
-        }
-        let name_hashes = list_name_hashes(&options.file_stem);
-        earlier_lines.sort_by_key(|earlier| {
-            let Submission { state, submitted_unix_ms, .. } = earlier.submission;
-            let origin = (!earlier.has_name(&name_hashes), earlier.derived_id.is_none());
-            (*state == SubmissionState::Reversed, origin, std::cmp::Reverse(*submitted_unix_ms))
-        });
-        Self { entries, options, new_lines: new_lines.collect(), earlier_lines, name_hashes }
-    }
-
     /// Two different ids name two events, so equal content matters only if one side has no id, or has lost a part of it.
     /// A random id is no id, but only on the day of the event.
     fn claim_equal_lines(&mut self) {
-        let is_equal = |new: &Line, earlier: &Line| {
-            let (request, other) = (new.request, earlier.request);
-            are_compatible(new.date, earlier.date)
-                && are_compatible(new.lot, earlier.lot)
-                && are_compatible(request.waybill, other.waybill)
-                && are_compatible(request.reference.as_ref(), other.reference.as_ref())
+        let (claims, depot) = (&mut self.claims, self.depot);
+        let is_equal = |new: &NewLine, earlier: &EarlierLine| {
+            are_compatible(new.line.date, earlier.line.date)
+                && may_be_booked_as(new, earlier, depot, earlier.submission.is_orphan())
+                && is_same_line(new, earlier)
         };
-        // The hash in a derived id does not change with the size of a pack.
-        self.claim_lines(
-            |earlier| earlier.derived_id.and_then(|id| id.content_prefix).map(str::to_owned),
-            |entry, _| entry.get_content_prefix().map(str::to_owned),
+        let is_equal_that_day = |new: &NewLine, earlier: &EarlierLine| {
+            is_of_same_day(new, earlier, depot) && new.entry_index.is_some() && is_same_line(new, earlier)
+        };
+        // The hash of a row's content does not change with the size of a pack.
+        claims.claim_lines(
+            |earlier| earlier.get_source().filter(|source| source.is_derived)?.content.as_deref(),
+            |new| new.entry.identity.file_hash.as_ref().map(|_| new.entry.identity.content_hash.as_str()),
             is_equal,
         );
-        self.claim_lines(
-            |earlier| earlier.derived_id.map(|_| earlier.line.key.clone()),
-            |_, line| Some(line.key.clone()),
+        let get_key = |new: &NewLine| Some(new.line.key);
+        claims.claim_lines(|earlier| earlier.submission.is_derived().then_some(earlier.line.key), get_key, is_equal);
+        claims.claim_lines(
+            |earlier| Some(earlier.line.key),
+            |new| new.entry.identity.is_derived().then_some(new.line.key),
             is_equal,
         );
-        self.claim_lines(
-            |earlier| Some(earlier.line.key.clone()),
-            |entry, line| entry.identity.is_derived().then(|| line.key.clone()),
-            is_equal,
-        );
-        self.claim_lines(
-            |earlier| earlier.submission.is_orphan().then(|| earlier.line.key.clone()),
-            |_, line| Some(line.key.clone()),
-            is_equal,
-        );
-        let today = self.options.depot.as_ref().map(|depot| depot.date);
+        claims.claim_lines(|earlier| earlier.submission.is_orphan().then_some(earlier.line.key), get_key, is_equal);
         // A handover on paper may also have been scanned or typed, under an id that the sheet cannot have.
-        self.claim_lines(
-            |earlier| Some((earlier.line.key.clone(), earlier.get_event_date())),
-            |entry, line| line.date.or(today).filter(|_| entry.is_paper_issue()).map(|date| (line.key.clone(), date)),
-            is_equal,
+        claims.claim_lines(
+            |earlier| Some(earlier.line.key),
+            |new| new.entry.is_paper_issue().then_some(new.line.key),
+            is_equal_that_day,
         );
-        self.claim_lines(
-            |earlier| earlier.submission.has_random_id().then(|| (earlier.line.key.clone(), earlier.get_event_date())),
-            |_, line| {
-                line.date
-                    .or(today)
-                    .filter(|_| line.request.kind != EntryKind::Count)
-                    .map(|date| (line.key.clone(), date))
-            },
-            is_equal,
+        claims.claim_lines(
+            |earlier| earlier.submission.has_random_id().then_some(earlier.line.key),
+            |new| (!new.line.is_count()).then_some(new.line.key),
+            is_equal_that_day,
         );
         // A sender's reference names one waybill under any id.
-        let get_waybill_line = |line: &Line| Some((line.request.reference.clone()?, line.key.clone()));
-        self.claim_lines(|earlier| get_waybill_line(&earlier.line), |_, line| get_waybill_line(line), is_equal);
+        let get_waybill_line = |line: &Line<'a>| Some((line.request.reference.as_deref()?, line.key));
+        claims.claim_lines(
+            |earlier| get_waybill_line(&earlier.line),
+            |new| get_waybill_line(&new.line),
+            |new, earlier| is_equal(new, earlier) || new.entry.identity.is_reference && is_same_line(new, earlier),
+        );
         // A spreadsheet turns `0041` into `41`, and `--id-prefix` can be forgotten.
         for prefix_count in 0..=1 {
-            self.claim_lines(
+            claims.claim_lines(
                 |earlier| {
                     let id = earlier.submission.id.splitn(prefix_count + 1, '/').nth(prefix_count)?;
-                    Some((normalize_id(id), earlier.line.key.clone()))
+                    Some((normalize_id(id), earlier.line.key))
                 },
-                |entry, line| Some((normalize_id(&entry.id), line.key.clone())),
+                |new| Some((normalize_id(&new.entry.id), new.line.key)),
                 is_equal,
             );
         }
-        self.new_lines.iter_mut().for_each(|line| line.is_equal = line.earlier_index.is_some());
+        for new in &mut claims.new_lines {
+            new.is_equal = new.earlier_index.is_some_and(|index| {
+                let earlier = &claims.earlier_lines[index].line;
+                let (request, other) = (new.line.request, earlier.request);
+                are_compatible(request.expires_on, other.expires_on)
+                    && are_compatible(request.reason_code, other.reason_code)
+                    && are_compatible(request.loss_reason, other.loss_reason)
+                    && are_compatible(request.book_quantity.as_ref(), other.book_quantity.as_ref())
+            });
+        }
     }
 
-    /// The surer it is that an entry came from an earlier version of the file, the more its row may have changed.
-    /// `known_submissions` are those whose ids the file has.
-    fn claim_changed_lines(&mut self, known_submissions: Vec<&'a Submission>) {
-        // An entry that was scanned or typed is no evidence of another version of the file.
-        let equal_lines = || {
-            self.new_lines.iter().filter_map(|new| {
-                let earlier = &self.earlier_lines[new.earlier_index?];
-                let is_scan = self.entries[new.entry_index].is_paper_issue() && earlier.is_counter_issue();
-                (!is_scan && !earlier.submission.has_random_id()).then_some(earlier)
-            })
-        };
-        let file_hashes: HashSet<_> = equal_lines().filter_map(|earlier| Some(earlier.derived_id?.file_hash)).collect();
-        let equal_times = SubmissionTimes::new(equal_lines().map(|earlier| earlier.submission));
-        let known_times = SubmissionTimes::new(known_submissions);
-        let (name_hashes, today) = (self.name_hashes.clone(), self.options.depot.as_ref().map(|depot| depot.date));
-        // Its reversal has made room for the corrected row.
-        for earlier in &mut self.earlier_lines {
-            earlier.is_claimed |= earlier.submission.state == SubmissionState::Reversed;
+    /// Pairs each remaining row with the most similar standing line that it may replace. The closer the relation, the more
+    /// the row may have changed.
+    fn claim_changed_lines(&mut self, conflicting_ids: &HashSet<&str>) {
+        let (claims, depot) = (&mut self.claims, self.depot);
+        // A count with `book_quantity` replaces an earlier count of its goods, and keeps the movements since.
+        let is_recount = |new: &NewLine| new.entry_index.is_some() && new.line.request.book_quantity.is_some();
+        let recounts = claims.new_lines.iter().filter(|new| is_recount(new) && new.earlier_index.is_none());
+        let recounted_goods: HashSet<_> = recounts.map(|new| (new.line.item, new.line.lot)).collect();
+        for earlier in claims.earlier_lines.iter_mut().filter(|earlier| earlier.line.is_count()) {
+            earlier.is_claimed |= recounted_goods.contains(&(earlier.line.item, earlier.line.lot));
         }
-        // A count sets the stock, so a second one adds nothing. With `book_quantity` it also keeps later movements.
-        let is_count = |line: &Line| line.request.kind == EntryKind::Count;
-        let can_repeat = |line: &Line| line.request.book_quantity.is_none();
-        let shares_rows = |earlier: &EarlierLine| {
-            earlier.derived_id.is_some_and(|id| file_hashes.contains(id.file_hash))
-                || earlier.submission.is_orphan() && equal_times.is_near(earlier.submission)
+        let may_replace = |new: &NewLine, earlier: &EarlierLine| {
+            !is_reversed(earlier) && !is_recount(new) && may_be_edited_form(new, earlier, depot)
         };
+        let is_live = |new: &NewLine| new.entry_index.is_some();
+        let is_related = |earlier: &EarlierLine| earlier.relation < Relation::Unrelated;
 
-        // The row's id was edited, or the ids were renumbered.
-        self.claim_lines(
-            |earlier| known_times.is_near(earlier.submission).then(|| earlier.line.key.clone()),
-            |_, line| Some(line.key.clone()),
-            |new, earlier| are_compatible(new.date, earlier.date) && are_compatible(new.lot, earlier.lot),
+        // The row's id, reference or date was edited, or the ids were renumbered.
+        claims.claim_lines(
+            |earlier| is_related(earlier).then_some(earlier.line.key),
+            |new| is_live(new).then_some(new.line.key),
+            |new, earlier| {
+                let is_other_sheet = earlier.relation == Relation::Name
+                    && have_own_ids(new, earlier)
+                    && (new.line.date.is_none() || new.line.date != earlier.line.date);
+                may_replace(new, earlier) && !is_other_sheet
+            },
         );
-        // One field was edited.
-        for field_index in [QUANTITY_INDEX].into_iter().chain(FIELD_INDEXES.filter(|&index| index != QUANTITY_INDEX)) {
-            let is_related = |earlier: &EarlierLine| {
-                shares_rows(earlier)
-                    || equal_times.is_near(earlier.submission)
-                    || (earlier.has_name(&name_hashes) || earlier.submission.is_orphan()) && !is_count(&earlier.line)
-            };
-            self.claim_lines(
-                |earlier| is_related(earlier).then(|| earlier.line.mask_key(field_index)),
-                |_, line| can_repeat(line).then(|| line.mask_key(field_index)),
-                |new, earlier| is_count(new) == is_count(earlier),
+        // A row with other content under the entry's id has its own message.
+        for earlier in &mut claims.earlier_lines {
+            earlier.is_claimed |= conflicting_ids.contains(earlier.submission.id.as_str());
+        }
+        for field_index in FIELD_INDEXES {
+            // The file of an entry whose id is lost may have had this name.
+            claims.claim_lines(
+                |earlier| {
+                    (is_related(earlier) || earlier.submission.is_orphan()).then(|| earlier.line.mask_key(field_index))
+                },
+                |new| (is_live(new) || field_index == QUANTITY_INDEX).then(|| new.line.mask_key(field_index)),
+                |new, earlier| may_replace(new, earlier) && may_be_other_content(new, earlier),
             );
         }
-        // A household rarely collects one item twice in a day.
-        let get_visit =
-            |line: &Line, date: Option<Date>| line.request.household.map(|_| (line.mask_key(QUANTITY_INDEX), date));
-        self.claim_lines(
-            |earlier| earlier.derived_id.and_then(|_| get_visit(&earlier.line, Some(earlier.get_event_date()))),
-            |_, line| get_visit(line, line.date.or(today)),
-            |_, _| true,
-        );
-        self.claim_lines(
-            |earlier| get_visit(&earlier.line, Some(earlier.get_event_date())),
-            |entry, line| get_visit(line, line.date.or(today)).filter(|_| entry.is_paper_issue()),
-            |_, _| true,
+        // A household rarely collects one item twice in a day, and two files without ids rarely describe the same goods,
+        // party and date.
+        claims.claim_lines(
+            |earlier| (!earlier.line.is_count()).then(|| earlier.line.mask_key(QUANTITY_INDEX)),
+            |new| is_live(new).then(|| new.line.mask_key(QUANTITY_INDEX)),
+            |new, earlier| {
+                let (line, is_derived) = (&new.line, earlier.submission.is_derived());
+                let (request, other) = (line.request, earlier.line.request);
+                let is_visit = request.household.is_some() && (is_derived || new.entry.is_paper_issue());
+                let is_dated_event = is_derived
+                    && line.date.is_some()
+                    && line.date == earlier.line.date
+                    && are_compatible(line.lot, earlier.line.lot)
+                    && are_compatible(request.counterparty, other.counterparty)
+                    && (line.key == earlier.line.key
+                        || are_compatible(request.reference.as_ref(), other.reference.as_ref()));
+                !is_reversed(earlier) && (is_dated_event || is_visit && is_of_same_day(new, earlier, depot))
+            },
         );
         // A sender's reference names one waybill under any id.
-        let get_waybill_line = |line: &Line| Some((line.request.reference.clone()?, line.mask_key(QUANTITY_INDEX)));
-        self.claim_lines(
+        let get_waybill_line =
+            |line: &Line<'a>| Some((line.request.reference.as_deref()?, line.mask_key(QUANTITY_INDEX)));
+        claims.claim_lines(
             |earlier| get_waybill_line(&earlier.line),
-            |_, line| get_waybill_line(line),
-            |new, earlier| are_compatible(new.lot, earlier.lot),
+            |new| get_waybill_line(&new.line).filter(|_| is_live(new)),
+            |new, earlier| may_replace(new, earlier) && are_compatible(new.line.lot, earlier.line.lot),
         );
-        // Two files without ids rarely describe the same goods, party and date.
-        let get_dated_event =
-            |line: &Line| line.date.filter(|_| !is_count(line)).map(|date| (line.mask_key(QUANTITY_INDEX), date));
-        self.claim_lines(
-            |earlier| earlier.derived_id.and_then(|_| get_dated_event(&earlier.line)),
-            |_, line| get_dated_event(line),
-            |new, earlier| are_compatible(new.lot, earlier.lot),
+        claims.claim_lines(
+            |earlier| earlier.line.request.reference.as_deref(),
+            |new| new.line.request.reference.as_deref().filter(|_| is_live(new) && new.entry.identity.is_reference),
+            may_replace,
+        );
+        // Release 0.1.0 ignored a column of units, and its ids depend on the sizes of packs.
+        claims.claim_lines(
+            |earlier| {
+                earlier.get_source().filter(|it| it.is_first_release()).map(|_| earlier.line.mask_key(QUANTITY_INDEX))
+            },
+            |new| new.entry.identity.unit_count.filter(|_| is_live(new)).map(|_| new.line.mask_key(QUANTITY_INDEX)),
+            |new, earlier| match (new.entry.identity.unit_count, earlier.line.quantity) {
+                (Some(count), Some(Quantity::BaseUnits(quantity))) => {
+                    quantity.is_multiple_of(count) && may_replace(new, earlier)
+                }
+                _ => false,
+            },
         );
         // Several fields were edited.
-        self.claim_lines(
-            |earlier| shares_rows(earlier).then(|| is_count(&earlier.line)),
-            |_, line| can_repeat(line).then(|| is_count(line)),
-            |_, _| true,
+        let first_date =
+            claims.new_lines.iter().filter(|new| new.earlier_index.is_none()).map(|new| new.line.date).min();
+        claims.claim_lines(
+            |earlier| {
+                let is_file_row = earlier.relation <= Relation::Name
+                    || earlier.relation == Relation::Neighbour && earlier.submission.is_orphan();
+                (is_file_row && first_date.flatten() <= Some(earlier.submission.date.add_days(1))).then_some(())
+            },
+            |new| is_live(new).then_some(()),
+            |new, earlier| {
+                may_replace(new, earlier) && may_be_other_content(new, earlier) && !is_next_sheet(new, earlier)
+            },
+        );
+        self.claim_renamed_file();
+    }
+
+    /// Pairs the rows of a file without ids that shares nothing with those of another such file of the same day, if the
+    /// two differ in their quantities alone.
+    fn claim_renamed_file(&mut self) {
+        let (claims, depot) = (&mut self.claims, self.depot);
+        let is_unpaired = |new: &NewLine| {
+            new.earlier_index.is_none() && new.entry.identity.file_hash.is_some() && !new.line.is_count()
+        };
+        let Some(first_line) = claims.new_lines.first().filter(|_| claims.new_lines.iter().all(is_unpaired)) else {
+            return;
+        };
+        let get_key = |line: &Line<'a>| (line.mask_key(QUANTITY_INDEX), line.lot, line.request.waybill);
+        let mut keys_by_file = HashMap::<_, Vec<_>>::new();
+        for earlier in claims.earlier_lines.iter().filter(|earlier| is_of_same_day(first_line, earlier, depot)) {
+            if earlier.submission.is_derived() && earlier.relation == Relation::Unrelated && !is_reversed(earlier) {
+                keys_by_file.entry(earlier.get_file()).or_default().push(get_key(&earlier.line));
+            }
+        }
+        let mut keys = Vec::from_iter(claims.new_lines.iter().map(|new| get_key(&new.line)));
+        keys.sort();
+        keys_by_file.retain(|_, file_keys| {
+            file_keys.sort();
+            *file_keys == keys
+        });
+        claims.claim_lines(
+            |earlier| keys_by_file.contains_key(&earlier.get_file()).then(|| get_key(&earlier.line)),
+            |new| Some(get_key(&new.line)),
+            |new, earlier| !is_reversed(earlier) && is_of_same_day(new, earlier, depot),
         );
     }
 
-    /// Lets each new line without a claim take the first unclaimed earlier line that has its key and passes `is_match`.
-    fn claim_lines<K: std::hash::Hash + Eq>(
-        &mut self,
-        get_earlier_key: impl Fn(&EarlierLine) -> Option<K>,
-        get_new_key: impl Fn(&ImportedEntry, &Line) -> Option<K>,
-        is_match: impl Fn(&Line, &Line) -> bool,
-    ) {
-        let mut indexes_by_key = HashMap::<K, VecDeque<usize>>::new();
-        for (index, earlier) in self.earlier_lines.iter().enumerate().filter(|(_, earlier)| !earlier.is_claimed) {
-            if let Some(key) = get_earlier_key(earlier) {
-                indexes_by_key.entry(key).or_default().push_back(index);
-            }
-        }
-        for new in self.new_lines.iter_mut().filter(|new| new.earlier_index.is_none()) {
-            let entry = &self.entries[new.entry_index];
-            let key = get_new_key(entry, &new.line);
-            let Some(indexes) = key.and_then(|key| indexes_by_key.get_mut(&key)) else { continue };
-            let possible_dates = get_booking_dates(&new.line, self.options);
-            let position = indexes.iter().position(|&index| {
-                let earlier = &self.earlier_lines[index];
-                // A handover at the counter is another event than one on paper of another day.
-                let is_other_visit = entry.is_on_paper
-                    && earlier.is_counter_issue()
-                    && new.line.date.is_some_and(|date| date != earlier.get_event_date());
-                // A row can be booked before its date.
-                let is_same_date = new.line.date.is_some() && new.line.date == earlier.line.date;
-                !is_other_visit
-                    && (is_same_date || possible_dates.allow(earlier.submission))
-                    && is_match(&new.line, &earlier.line)
-            });
-            new.earlier_index = position.and_then(|position| indexes.remove(position));
-            new.earlier_index.inspect(|&index| self.earlier_lines[index].is_claimed = true);
-        }
+    /// Returns the newest file of this name in which a reversal has made room for one of the remaining rows.
+    fn find_corrected_file(&self) -> Option<&'a str> {
+        let depot = self.depot;
+        let new_lines = self.claims.new_lines.iter().filter(|new| new.earlier_index.is_none());
+        let new_lines = Vec::from_iter(new_lines.filter(|new| new.entry_index.is_some()));
+        let is_corrected = |earlier: &&EarlierLine| {
+            earlier.relation == Relation::Name
+                && is_reversed(earlier)
+                && new_lines.iter().any(|new| {
+                    may_be_edited_form(new, earlier, depot)
+                        && may_be_other_content(new, earlier)
+                        && !is_next_sheet(new, earlier)
+                })
+        };
+        self.claims.earlier_lines.iter().find(is_corrected)?.get_file()
     }
 }
 
-/// The dates on which an event can have been booked.
-struct BookingDates {
-    first_date: Option<Date>,
-    /// From this date on, only as a late issue.
-    next_period_start: Option<Date>,
+fn is_reversed(earlier: &EarlierLine) -> bool {
+    earlier.submission.state == SubmissionState::Reversed
 }
 
-fn get_booking_dates(line: &Line, options: &ImportOptions) -> BookingDates {
-    let depot = options.depot.as_ref();
+fn have_own_ids(new: &NewLine, earlier: &EarlierLine) -> bool {
+    !new.entry.identity.is_derived() && !earlier.submission.is_derived()
+}
+
+fn is_of_same_day(new: &NewLine, earlier: &EarlierLine, depot: Option<&DepotState>) -> bool {
+    new.line.date.or(depot.map(|depot| depot.date)).is_some_and(|date| earlier.submission.may_have_date(date))
+}
+
+/// Returns whether two lines with one key may describe one event. A reversed entry has made room for any corrected row,
+/// and a cancelled row says nothing about a scan.
+fn is_same_line(new: &NewLine, earlier: &EarlierLine) -> bool {
+    let (request, other) = (new.line.request, earlier.line.request);
+    let is_corrected = have_own_ids(new, earlier) && !earlier.submission.is_orphan()
+        || new.line.lot != earlier.line.lot
+        || (request.expires_on, request.reason_code, request.loss_reason, &request.book_quantity)
+            != (other.expires_on, other.reason_code, other.loss_reason, &other.book_quantity)
+        || new.line.date.is_some_and(|date| !earlier.submission.may_have_date(date));
+    let is_typed = earlier.submission.has_random_id();
+    !(is_reversed(earlier) && is_corrected || new.entry_index.is_none() && is_typed)
+        && are_compatible(new.line.lot, earlier.line.lot)
+        && are_compatible(request.counterparty, other.counterparty)
+        && are_compatible(request.waybill, other.waybill)
+        && are_compatible(request.reference.as_ref(), other.reference.as_ref())
+}
+
+/// Returns whether the dates allow that `earlier` booked the event of `new`. With `may_be_any_row`, the entry may be an
+/// imported row of any date, even if it looks like a scan.
+fn may_be_booked_as(new: &NewLine, earlier: &EarlierLine, depot: Option<&DepotState>, may_be_any_row: bool) -> bool {
+    let (Some(date), submission) = (new.line.date, earlier.submission) else { return true };
     // East of UTC, today's events can bear the ledger's next date.
-    let is_tomorrow = |date: &Date| depot.is_some_and(|depot| *date == depot.date.add_days(1));
-    let period = depot.and_then(|depot| depot.ration_periods.get(&line.key[1]));
-    let period =
-        period.filter(|period| line.request.household.is_some() && line.date.is_some_and(|date| date < period.start));
-    BookingDates {
-        first_date: line.date.map(|date| date.subtract_days(is_tomorrow(&date).into())),
-        next_period_start: period.map(|period| period.start),
+    let may_be_ahead = may_be_any_row || depot.is_some_and(|depot| date > depot.date);
+    let is_booked_before = date > submission.date.add_days(may_be_ahead.into());
+    // A handover at the counter is another event than one on paper of another day, or one of an earlier ration period.
+    let period = depot.and_then(|depot| depot.ration_periods.get(new.line.item));
+    let is_other_period = new.line.request.household.is_some()
+        && period.is_some_and(|period| date < period.start && period.start <= submission.submitted_on);
+    let is_other_visit = (new.entry.is_on_paper || is_other_period)
+        && earlier.is_counter_issue()
+        && earlier.relation > Relation::Retry
+        && !submission.may_have_date(date);
+    earlier.line.date == Some(date) || !is_booked_before && (may_be_any_row || !is_other_visit)
+}
+
+/// A count sets the stock, so a second one adds nothing unless it corrects the same sheet.
+fn may_be_edited_form(new: &NewLine, earlier: &EarlierLine, depot: Option<&DepotState>) -> bool {
+    let is_same_sheet = earlier.relation != Relation::Name && earlier.relation != Relation::Unrelated;
+    new.line.is_count() == earlier.line.is_count()
+        && (!new.line.is_count() || is_same_sheet || new.entry_index.is_none())
+        && may_be_booked_as(new, earlier, depot, false)
+}
+
+/// Returns whether `new` may replace `earlier` although their keys differ. Outside the versions of one file, two ids name two
+/// events, and so do two references unless their date is the same.
+fn may_be_other_content(new: &NewLine, earlier: &EarlierLine) -> bool {
+    let is_same_date = new.line.date.is_some() && new.line.date == earlier.line.date;
+    let have_references = new.line.request.reference.is_some() && earlier.line.request.reference.is_some();
+    let is_struck_out = new.line.quantity.is_none_or(|quantity| *quantity == 0.into());
+    match earlier.relation {
+        // A cancelled row with its quantity is the entry only if it is equal, or a part of a count.
+        _ if new.entry_index.is_none() && !is_struck_out && !new.line.is_count() => false,
+        Relation::Version => true,
+        _ if earlier.submission.is_orphan() => true,
+        Relation::Neighbour => !have_own_ids(new, earlier) && !earlier.submission.has_random_id(),
+        _ => !have_own_ids(new, earlier) && (!have_references || is_same_date),
     }
 }
 
-impl BookingDates {
-    fn allow(&self, Submission { date, submitted_on, request, .. }: &Submission) -> bool {
-        Some(*date) >= self.first_date
-            && (request.issued_on.is_some() || self.next_period_start.is_none_or(|start| *submitted_on < start))
-    }
-}
-
-/// Who submitted some entries, and when.
-struct SubmissionTimes<'a>(BTreeSet<(&'a str, u64)>);
-
-impl<'a> SubmissionTimes<'a> {
-    fn new(submissions: impl IntoIterator<Item = &'a Submission>) -> Self {
-        Self(submissions.into_iter().map(|it| (it.submitted_by.as_str(), it.submitted_unix_ms)).collect())
-    }
-
-    fn is_near(&self, Submission { submitted_by, submitted_unix_ms: time_ms, .. }: &Submission) -> bool {
-        let [start, end] = [time_ms.saturating_sub(MAX_ROW_INTERVAL_MS), time_ms.saturating_add(MAX_ROW_INTERVAL_MS)];
-        self.0.range((submitted_by.as_str(), start)..=(submitted_by.as_str(), end)).next().is_some()
-    }
-}
-
-impl Line<'_> {
-    fn mask_key(&self, field_index: usize) -> Key {
-        let mut key = self.key.clone();
-        key[field_index].clear();
-        key
-    }
-}
-
-impl EarlierLine<'_> {
-    /// An entry without a date of its own describes the day of its submission, although it may commit after a stall.
-    fn get_event_date(&self) -> Date {
-        self.line.date.unwrap_or(self.submission.submitted_on)
-    }
-
-    /// Returns whether the entry may have been made at the handover, and not from a sheet.
-    fn is_counter_issue(&self) -> bool {
-        self.line.request.issued_on.is_none() && self.derived_id.is_none()
-    }
-
-    fn has_name(&self, name_hashes: &[String]) -> bool {
-        self.derived_id.is_some_and(|id| name_hashes.iter().any(|hash| id.file_hash.ends_with(hash)))
-    }
-}
-
-fn split_lines(request: &EntryRequest, date: Option<Date>) -> Vec<Line<'_>> {
-    let EntryRequest { household, recipient, counterparty, target_sequence, new_card, .. } = request;
-    let kind = match request.kind {
-        EntryKind::Basket | EntryKind::LateIssue => EntryKind::Issue,
-        kind => kind,
-    };
-    let recipient = recipient.as_ref().map(|code| code.to_ascii_lowercase());
-    let party = format!("{:?}", (household, recipient, counterparty, target_sequence, new_card));
-    let create_line = |item: &str, quantity, lot| Line {
-        key: [kind.to_string(), item.to_owned(), format!("{quantity:?}"), party.clone()],
-        request,
-        lot,
-        date,
-    };
-    match request.lines.as_deref() {
-        Some(lines @ [_, ..]) => {
-            lines.iter().map(|line| create_line(&line.item, Some(&line.quantity), line.lot.as_ref())).collect()
-        }
-        _ => vec![create_line(request.item.as_deref().unwrap_or(""), request.quantity.as_ref(), request.lot.as_ref())],
-    }
-}
-
-/// Returns whether two values are equal, or one is absent.
-fn are_compatible<T: PartialEq>(left: Option<T>, right: Option<T>) -> bool {
-    left.zip(right).is_none_or(|(left, right)| left == right)
+/// Returns whether `new` is dated after `earlier`, in a file that has only its name in common with that one's.
+fn is_next_sheet(new: &NewLine, earlier: &EarlierLine) -> bool {
+    let earlier_date = earlier.line.date.or_else(|| earlier.get_source()?.possible_date);
+    earlier.relation == Relation::Name && earlier_date.is_some() && new.entry.get_earliest_date() > earlier_date
 }
 
 fn normalize_id(id: &str) -> String {

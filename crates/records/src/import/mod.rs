@@ -3,9 +3,9 @@
 //! Two rules hold throughout. Nothing that changes a row's meaning is dropped: it is read or refused, and every ignored
 //! column and row gets a notice. No event is booked twice: [`plan_import`] compares the rows with the node's submissions.
 
-mod cancellations;
 mod cell_format;
 mod chronology;
+mod claims;
 mod columns;
 mod counts;
 mod csv_rows;
@@ -23,11 +23,13 @@ mod plan;
 mod register;
 mod row;
 mod row_parser;
+mod source;
 mod submission;
 mod table;
 mod titles;
 mod totals;
 mod units;
+mod versions;
 mod words;
 mod xlsx_display;
 mod xlsx_rows;
@@ -36,11 +38,12 @@ pub use self::{
     columns::Column,
     date::DateOrder,
     file::{Content, ParsedFile, parse_file},
-    identity::ImportedEntry,
+    identity::{FileIdentity, ImportedEntry},
     messages::{ImportError, LineMessage, MAX_FILE_BYTES, Messages},
     number::{DecimalMark, GroupedCards},
     options::{DepotState, ImportOptions},
-    plan::{MatchingRows, Plan, PlanOptions, plan_import},
-    submission::{Lookup, Submission, SubmissionState},
+    plan::{Action, MatchingRows, Plan, PlanOptions, plan_import},
+    source::RowSource,
+    submission::{Submission, SubmissionState},
     words::parse_kind,
 };

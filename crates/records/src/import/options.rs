@@ -56,6 +56,12 @@ pub struct DepotState {
     pub lots: Vec<(String, LotCode)>,
     /// The open and recently closed waybills from and to the depot.
     pub waybills: Vec<WaybillView>,
+    /// The item code and the expiry date of each lot in stock that is expired or recalled.
+    pub unusable_lots: Vec<(String, Date)>,
+    /// The last date on which the depot may have booked an entry in a gap of the node's history.
+    pub gap_end_date: Option<Date>,
+    /// The last date on which officers may have moved another depot's stock to this one.
+    pub moved_stock_date: Option<Date>,
 }
 
 impl ImportOptions {

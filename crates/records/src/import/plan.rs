@@ -1,17 +1,21 @@
 //! Compares a file's entries with the node's submissions, and decides which to submit under which id.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::HashMap;
 
-use slotledger_ledger::{Catalog, EntryRequest};
+use slotledger_ledger::{Catalog, EntryKind, EntryRequest};
 
 use super::{
-    chronology::{check_order, list_lines_after_counts},
-    identity::{ImportedEntry, remove_lateness},
-    matching::{Match, find_matches},
+    chronology::{Chronology, check_gap},
+    identity::{FileIdentity, ImportedEntry, normalize_request},
+    matching::{Comparison, Match, RowState, compare_file},
     messages::Messages,
     options::ImportOptions,
+    source::RowSource,
     submission::{Submission, SubmissionState},
 };
+
+/// The number of earlier versions that a row's source names.
+const MAX_PARENT_COUNT: usize = 8;
 
 /// The user's decision about rows that resemble entries of an earlier import.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -35,58 +39,106 @@ pub struct PlanOptions {
     pub retry_rejected: bool,
 }
 
+/// What an import does with one entry of its file.
+#[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "a plan is mostly submissions or short-lived")]
+pub enum Action<'a> {
+    /// This submission stands for the entry.
+    Keep(&'a Submission),
+    /// The entry is new.
+    Submit {
+        /// An id that the node does not have.
+        id: String,
+        /// The content. If it has an `after_sequence`, that must also cover the counts that precede it in the file.
+        request: EntryRequest,
+        /// The JSON of its [`RowSource`].
+        source: String,
+    },
+}
+
 /// The result of [`plan_import`].
 #[derive(Debug)]
 pub struct Plan<'a> {
-    /// The entries in file order, each with the id and the content to submit. Those of an earlier submission return its
-    /// result.
-    pub submissions: Vec<(&'a ImportedEntry, String, &'a EntryRequest)>,
-    /// The number of other entries, which are booked under ids that the node has lost.
-    pub orphan_count: usize,
-    /// The lines of the late issues that need `ignore_later_counts`, because their counts were taken before them.
-    pub lines_after_counts: HashSet<u64>,
+    /// The entries in file order.
+    pub steps: Vec<(&'a ImportedEntry, Action<'a>)>,
     /// Nothing may be submitted if there is an error.
     pub messages: Messages,
 }
 
-/// Plans the import of `entries`, which were read with `file_options`. `submissions` must include the results of each
-/// entry's lookups, and the submissions under their [`Submission::get_retry_prefix`].
+/// Plans the import of the `entries` of `file`, which was read with `file_options`. `submissions` are all of the node's,
+/// oldest first.
 pub fn plan_import<'a>(
     entries: &'a [ImportedEntry],
+    file: &'a FileIdentity,
     submissions: &'a [Submission],
     file_options: &'a ImportOptions,
     options: PlanOptions,
 ) -> Plan<'a> {
+    let named_submissions = submissions.iter().filter(|it| !it.is_orphan());
+    let uuid_submissions = submissions.iter().rev().filter_map(|it| Some((it.source.as_ref()?.uuid.as_deref()?, it)));
     let mut planner = Planner {
         options,
-        catalog: file_options.catalog.as_ref(),
-        by_id: submissions.iter().filter(|it| !it.is_orphan()).map(|it| (it.id.as_str(), it)).collect(),
+        file,
+        file_options,
+        by_id: named_submissions.map(|it| (it.id.as_str(), it)).collect(),
+        by_uuid: uuid_submissions.collect(),
+        used_prefixes: HashMap::new(),
         messages: Messages::default(),
     };
-    let own_submissions = entries.iter().map(|entry| {
-        let earlier = planner.find_last_attempt(entry)?;
-        Some((earlier, entry.identity.file_hash.is_some() || is_same_event(entry, earlier)))
-    });
-    let own_submissions: Vec<_> = own_submissions.collect();
-    let matches = find_matches(entries, &own_submissions, submissions, file_options);
-    let steps = entries.iter().zip(own_submissions).zip(matches).filter_map(|((entry, own), found_match)| {
-        let result = match own {
-            Some((earlier, is_same)) => planner.plan_known_entry(entry, earlier, is_same),
-            None => planner.plan_new_entry(entry, found_match),
+    let has_new_id = entries.iter().any(|entry| planner.find_last_attempt(entry).is_none());
+    let states = Vec::from_iter(entries.iter().map(|entry| planner.get_row_state(entry, has_new_id)));
+    let are_equal_rows_new = options.matching_rows == Some(MatchingRows::Book);
+    let Comparison { matches, missing_entries, versions } =
+        compare_file((entries, file), &states, submissions, file_options, are_equal_rows_new);
+    missing_entries.into_iter().for_each(|(earlier, row)| planner.check_missing_entry(earlier, row));
+
+    let ignores_changed_row = planner.get_changed_rows() == Some(MatchingRows::Skip)
+        && matches.iter().any(|found_match| matches!(found_match, Some(Match::Changed(_))));
+    let has_known_row = states.iter().any(|state| matches!(state, RowState::Known(_)));
+    let decisions = entries.iter().zip(states).zip(matches).filter_map(|((entry, state), found_match)| {
+        let result = match state {
+            RowState::Known(earlier) => planner.plan_known_entry(entry, earlier),
+            RowState::Conflicting(earlier) => planner.plan_conflicting_entry(entry, earlier, has_known_row),
+            RowState::New(id, _) => planner.plan_new_entry(entry, id, found_match),
         };
-        let (id, request) = planner.messages.record_result(entry.line, result)?;
-        Some((entry, id, request))
+        Some((entry, planner.messages.record_result(entry.line, result)?))
     });
-    let (orphan_steps, steps): (Vec<_>, Vec<_>) = steps.partition(|(_, id, _)| id.is_empty());
-    let Planner { by_id, mut messages, .. } = planner;
-    let (known_steps, new_steps): (Vec<_>, Vec<_>) =
-        steps.iter().partition(|(_, id, _)| by_id.contains_key(id.as_str()));
-    let new_entries = Vec::from_iter(new_steps.into_iter().map(|(entry, ..)| *entry));
-    let known_entries = known_steps.into_iter().map(|(entry, id, _)| (id.as_str(), *entry)).collect();
-    check_order(&new_entries, &known_entries, submissions, file_options, options.ignore_later_counts, &mut messages);
-    let lines_after_counts = list_lines_after_counts(entries, &known_entries, submissions);
+    let decisions = Vec::from_iter(decisions);
+    let mut messages = planner.messages;
+
+    let (mut new_entries, mut kept_entries) = (Vec::new(), Vec::new());
+    for (entry, decision) in &decisions {
+        match decision {
+            Decision::Keep(earlier) => kept_entries.push((*entry, *earlier)),
+            Decision::Submit(_) => new_entries.push(*entry),
+        }
+    }
+    let chronology = Chronology::new(&new_entries, &kept_entries, submissions, file_options);
+    chronology.check_entries(options.ignore_later_counts, &mut messages);
+    check_gap(&new_entries, file_options, options, &mut messages);
     messages.sort_by_line();
-    Plan { submissions: steps, orphan_count: orphan_steps.len(), lines_after_counts, messages }
+
+    let parents = versions.parents.into_iter().filter(|parent| *parent != file.hash).take(MAX_PARENT_COUNT);
+    let parents = Vec::from_iter(parents.map(str::to_owned));
+    // A row that was ignored in favour of an entry must be compared with that entry again.
+    let kept = versions.missing_hash.filter(|_| !ignores_changed_row);
+    let last_sequence = submissions.iter().filter_map(|submission| submission.sequence).max().unwrap_or(0);
+    let create_action = |entry: &ImportedEntry, decision| match decision {
+        Decision::Keep(earlier) => Action::Keep(earlier),
+        Decision::Submit(id) => {
+            let source = RowSource { parents: parents.clone(), kept: kept.clone(), ..entry.create_source(file) };
+            let ignore_later_counts = options.ignore_later_counts && entry.request.is_backdated();
+            let after_sequence =
+                Some(last_sequence).filter(|_| !ignore_later_counts && chronology.follows_count(entry));
+            Action::Submit {
+                id,
+                request: EntryRequest { ignore_later_counts, after_sequence, ..entry.request.clone() },
+                source: serde_json::to_string(&source).expect("a source is representable in JSON"),
+            }
+        }
+    };
+    let steps = decisions.into_iter().map(|(entry, decision)| (entry, create_action(entry, decision))).collect();
+    Plan { steps, messages }
 }
 
 /// Returns the clause of an error message on where `earlier` came from: `origin`, unless the node has lost its id.
@@ -94,114 +146,235 @@ fn describe_origin(earlier: &Submission, origin: &'static str) -> &'static str {
     if earlier.is_orphan() { "whose id the node lost with its disk" } else { origin }
 }
 
+enum Decision<'a> {
+    Keep(&'a Submission),
+    /// Under this id.
+    Submit(String),
+}
+
 struct Planner<'a> {
     options: PlanOptions,
-    catalog: Option<&'a Catalog>,
-    by_id: BTreeMap<&'a str, &'a Submission>,
+    file: &'a FileIdentity,
+    file_options: &'a ImportOptions,
+    by_id: HashMap<&'a str, &'a Submission>,
+    /// The first submission with each [`RowSource::uuid`].
+    by_uuid: HashMap<&'a str, &'a Submission>,
+    /// Whether any id starts with the text.
+    used_prefixes: HashMap<&'static str, bool>,
     messages: Messages,
 }
 
-type Step<'a> = Result<(String, &'a EntryRequest), String>;
-
 impl<'a> Planner<'a> {
-    fn find_last_attempt(&self, entry: &ImportedEntry) -> Option<&'a Submission> {
-        let id = entry.get_submission_id();
-        let first_attempt = [&id].into_iter().chain(&entry.identity.aliases).find_map(|id| self.by_id.get(id.as_str()));
-        std::iter::successors(first_attempt, |attempt| self.by_id.get(attempt.get_retry_prefix()?.as_str()))
-            .last()
-            .copied()
+    fn get_catalog(&self) -> Option<&'a Catalog> {
+        self.file_options.catalog.as_ref()
     }
 
-    fn plan_known_entry(&mut self, entry: &'a ImportedEntry, earlier: &'a Submission, is_same: bool) -> Step<'a> {
-        let is_retried = match earlier.state {
-            SubmissionState::Unknown => self.options.matching_rows == Some(MatchingRows::Book),
-            SubmissionState::Reversed => !is_same,
-            _ => self.options.retry_rejected,
+    fn get_changed_rows(&self) -> Option<MatchingRows> {
+        self.options.changed_rows.or(self.options.matching_rows.filter(|&decision| decision == MatchingRows::Book))
+    }
+
+    /// Returns the id of a transfer whose reference an earlier file has used.
+    fn format_second_id(&self, entry: &ImportedEntry) -> String {
+        format!("{}/{}", entry.id, self.file.hash)
+    }
+
+    fn find_last_attempt(&self, entry: &ImportedEntry) -> Option<&'a Submission> {
+        let second_id = entry.identity.is_reference.then(|| self.format_second_id(entry));
+        let id = entry.get_submission_id();
+        let mut ids = second_id.iter().chain([&id]).chain(&entry.identity.aliases);
+        let first_attempt = (ids.find_map(|id| self.by_id.get(id.as_str())))
+            .or_else(|| self.by_uuid.get(entry.identity.uuid_hash.as_deref()?));
+        std::iter::successors(first_attempt, |attempt| self.by_id.get(attempt.get_retry_id()?.as_str())).last().copied()
+    }
+
+    /// `has_new_id` tells whether the node lacks the id of any row.
+    fn get_row_state(&self, entry: &ImportedEntry, has_new_id: bool) -> RowState<'a> {
+        let Some(earlier) = self.find_last_attempt(entry) else {
+            return RowState::New(entry.get_submission_id(), None);
         };
-        if let Some(id) = earlier.get_retry_prefix().filter(|_| is_retried) {
-            return Ok((id, &entry.request));
+        if entry.identity.is_reference && self.may_reuse_reference(entry, earlier) {
+            return RowState::New(self.format_second_id(entry), None);
         }
-        if !is_same {
-            let (id, description) = (&earlier.id, earlier.describe(self.catalog));
-            let conflict = format!("id {id:?} was used with other content or another date, for {description}");
-            if earlier.state == SubmissionState::Rejected {
-                return Err(format!("{conflict}, which was rejected; pass --retry-rejected to book this row"));
+        let is_same = has_same_content(entry, earlier) && self.has_same_date(entry, earlier, has_new_id);
+        let is_recount =
+            entry.request.kind == EntryKind::Count && self.options.matching_rows == Some(MatchingRows::Book);
+        let is_retried = match earlier.state {
+            SubmissionState::Reversed => !is_same || is_recount,
+            SubmissionState::Rejected => self.options.retry_rejected,
+            SubmissionState::Accepted | SubmissionState::Unknown => true,
+        };
+        match earlier.get_retry_id().filter(|_| is_retried) {
+            Some(id) => RowState::New(id, Some(earlier)),
+            None if is_same => RowState::Known(earlier),
+            None => RowState::Conflicting(earlier),
+        }
+    }
+
+    /// Returns whether `entry` may be a second transfer under the reference of `earlier`, such as a truck's number.
+    fn may_reuse_reference(&self, entry: &ImportedEntry, earlier: &Submission) -> bool {
+        let Some(source) = &earlier.source else {
+            return entry.get_earliest_date() > Some(earlier.date.add_days(1));
+        };
+        let is_same_row = match entry.date.zip(source.date) {
+            Some((date, earlier_date)) => date == earlier_date,
+            None => self.file.name.is_shared_with(source) && entry.possible_date == source.possible_date,
+        };
+        source.file != self.file.hash && !is_same_row
+    }
+
+    fn has_same_date(&self, entry: &ImportedEntry, earlier: &Submission, has_new_id: bool) -> bool {
+        let source = earlier.source.as_ref().filter(|source| !source.is_first_release());
+        let Some(date) = entry.date else {
+            // The title of a growing file may have the date of its export.
+            let dates = entry.possible_date.zip(source.and_then(|source| source.possible_date));
+            return has_new_id || dates.is_none_or(|(date, earlier_date)| date == earlier_date);
+        };
+        let period = self.file_options.depot.as_ref().and_then(|depot| {
+            let items = entry.request.item.iter().chain(entry.request.lines.iter().flatten().map(|line| &line.item));
+            items.filter_map(|item| depot.ration_periods.get(item)).max_by_key(|period| period.start)
+        });
+        let is_charged_later = source.is_some()
+            && entry.request.household.is_some()
+            && earlier.request.issued_on.is_none()
+            && period.is_some_and(|period| date < period.start && period.start <= earlier.submitted_on);
+        // One day allows for time zones.
+        !is_charged_later && earlier.get_stated_date().map_or(date <= earlier.date.add_days(1), |it| it == date)
+    }
+
+    /// Reports a standing entry of an earlier version for which the file has no row, or the cancelled or changed `row`.
+    fn check_missing_entry(&mut self, earlier: &Submission, row: Option<(u64, bool)>) {
+        let description = earlier.describe(self.get_catalog());
+        let (line, is_cancelled) = row.unwrap_or((self.file.header_line, false));
+        match (is_cancelled, self.get_changed_rows()) {
+            (true, Some(MatchingRows::Skip)) => {}
+            (true, _) => self.messages.add_error(
+                line,
+                format!(
+                    "the row is cancelled, but is booked as {description}; reverse that entry, or pass --changed-rows \
+                     skip to keep it, or --matching-rows book if it is an event of another file"
+                ),
+            ),
+            (false, None) => self.messages.add_error(
+                line,
+                format!(
+                    "the file no longer has {description}, which an earlier version booked; reverse that entry and \
+                     import again, or pass --changed-rows skip to keep it"
+                ),
+            ),
+            (false, Some(_)) => {
+                self.messages.add_notice(line, format!("kept {description}, which the file no longer has"))
             }
-            if self.options.matching_rows != Some(MatchingRows::Skip) {
-                return Err(format!(
-                    "{conflict}; to correct that entry, reverse it and import again; give a new event another id or \
-                     pass --id-prefix; or pass --matching-rows skip to keep the entry"
-                ));
-            }
-            self.messages.add_notice(entry.line, format!("ignored: {conflict}"));
+        }
+    }
+
+    fn plan_known_entry(&mut self, entry: &ImportedEntry, earlier: &'a Submission) -> Result<Decision<'a>, String> {
+        let is_reversed_count = earlier.state == SubmissionState::Reversed && entry.request.kind == EntryKind::Count;
+        if is_reversed_count && self.options.matching_rows.is_none() {
+            return Err(format!(
+                "the row equals {}; pass --matching-rows book to count again, or --matching-rows skip to leave it reversed",
+                earlier.describe(self.get_catalog())
+            ));
         }
         Ok(self.keep_submission(entry, earlier))
     }
 
-    fn plan_new_entry(&mut self, entry: &'a ImportedEntry, found_match: Option<Match<'a>>) -> Step<'a> {
+    /// With `has_known_row`, other rows are booked under their ids, and a prefix would book them again.
+    fn plan_conflicting_entry(
+        &mut self,
+        entry: &ImportedEntry,
+        earlier: &'a Submission,
+        has_known_row: bool,
+    ) -> Result<Decision<'a>, String> {
+        let (id, description) = (&earlier.id, earlier.describe(self.get_catalog()));
+        let conflict = format!("id {id:?} was used with other content or another date, for {description}");
+        if earlier.state == SubmissionState::Rejected {
+            return Err(format!("{conflict}, which was rejected; pass --retry-rejected to book this row"));
+        }
+        if self.options.matching_rows != Some(MatchingRows::Skip) {
+            let prefix_advice = if has_known_row { "" } else { ", or pass --id-prefix if all rows are new" };
+            return Err(format!(
+                "{conflict}; to correct that entry, reverse it and import again; give a new event another id\
+                 {prefix_advice}; or pass --matching-rows skip to keep the entry"
+            ));
+        }
+        self.messages.add_notice(entry.line, format!("ignored: {conflict}"));
+        Ok(self.keep_submission(entry, earlier))
+    }
+
+    fn plan_new_entry(
+        &mut self,
+        entry: &ImportedEntry,
+        id: String,
+        found_match: Option<Match<'a>>,
+    ) -> Result<Decision<'a>, String> {
         use MatchingRows::{Book, Skip};
         let matching_rows = self.options.matching_rows;
-        let changed_rows = self.options.changed_rows.or(matching_rows.filter(|&decision| decision == Book));
-        match (found_match, matching_rows, changed_rows) {
+        match (found_match, matching_rows, self.get_changed_rows()) {
+            // The id of a confirmation without one has the number of its waybill, which the file does not give.
+            (Some(Match::Equal(earlier)), ..)
+                if entry.waybill_error.is_some() && earlier.source.iter().any(|it| it.file == self.file.hash) =>
+            {
+                return Ok(self.keep_submission(entry, earlier));
+            }
             (Some(Match::Equal(earlier)), None, _) => {
                 let origin = describe_origin(
                     earlier,
                     "which may be the same event from the counter or from another version of this file",
                 );
                 return Err(format!(
-                    "the row equals {}, {origin}; pass --matching-rows skip if \
-                     it is the same event, or --matching-rows book if it is a new one",
-                    earlier.describe(self.catalog)
+                    "the row equals {}, {origin}; pass --matching-rows skip if it is the same event, or \
+                     --matching-rows book if every such row of the file is a new one",
+                    earlier.describe(self.get_catalog())
                 ));
             }
             (Some(Match::Changed(earlier)), _, None) => {
                 let origin = describe_origin(earlier, "which no row of the file stands for");
                 return Err(format!(
-                    "the row may be an edited form of {}, {origin}; to correct that entry, \
-                     reverse it and import again; pass --changed-rows skip to keep it, or --changed-rows book if the \
-                     row is a new event",
-                    earlier.describe(self.catalog)
+                    "the row may be an edited form of {}, {origin}; to correct that entry, reverse it and import \
+                     again; pass --changed-rows skip to keep it, or --changed-rows book if every such row is a new event",
+                    earlier.describe(self.get_catalog())
                 ));
             }
             (Some(Match::Equal(earlier)), Some(Skip), _) | (Some(Match::Changed(earlier)), _, Some(Skip)) => {
                 if !has_same_content(entry, earlier) {
-                    let description = earlier.describe(self.catalog);
+                    let description = earlier.describe(self.get_catalog());
                     self.messages.add_notice(entry.line, format!("ignored: the row differs from {description}"));
                 }
                 return Ok(self.keep_submission(entry, earlier));
             }
             _ => {}
         }
-        let incomparable_prefix = entry.identity.incomparable_prefix.filter(|_| matching_rows != Some(Book));
-        if incomparable_prefix.is_some_and(|prefix| self.iter_prefix(prefix).next().is_some()) {
+        if let Some(prefix) = entry.identity.incomparable_prefix.filter(|_| matching_rows != Some(Book))
+            && *self.used_prefixes.entry(prefix).or_insert_with(|| self.by_id.keys().any(|id| id.starts_with(prefix)))
+        {
             return Err("an earlier KoboToolbox import used the other one of _id and rootUuid; export both columns, \
                         or pass --matching-rows book if the submission is new"
                 .to_owned());
         }
-        Ok((entry.get_submission_id(), &entry.request))
+        entry.waybill_error.clone().map_or(Ok(Decision::Submit(id)), Err)
     }
 
     /// Lets `earlier` stand for `entry`.
-    fn keep_submission(&mut self, entry: &ImportedEntry, earlier: &'a Submission) -> (String, &'a EntryRequest) {
+    fn keep_submission(&mut self, entry: &ImportedEntry, earlier: &'a Submission) -> Decision<'a> {
         if earlier.state == SubmissionState::Reversed {
-            let description = earlier.describe(self.catalog);
+            let description = earlier.describe(self.get_catalog());
             self.messages.add_notice(entry.line, format!("ignored: the row is {description}, which stays reversed"));
         }
-        (earlier.id.clone(), &earlier.request)
-    }
-
-    fn iter_prefix<'p>(&'p self, prefix: &'p str) -> impl Iterator<Item = &'a Submission> + 'p {
-        let range = self.by_id.range::<str, _>((std::ops::Bound::Included(prefix), std::ops::Bound::Unbounded));
-        range.take_while(move |(id, _)| id.starts_with(prefix)).map(|(_, submission)| *submission)
+        Decision::Keep(earlier)
     }
 }
 
+/// Compares all fields but the date.
 fn has_same_content(entry: &ImportedEntry, earlier: &Submission) -> bool {
-    let is_same_date = entry.date.zip(earlier.request.issued_on).is_none_or(|(date, issued_on)| date == issued_on);
-    is_same_date && remove_lateness(&entry.request) == remove_lateness(&earlier.request)
-}
-
-fn is_same_event(entry: &ImportedEntry, earlier: &Submission) -> bool {
-    // One day allows for time zones.
-    entry.date <= Some(earlier.date.add_days(1)) && has_same_content(entry, earlier)
+    // The size of a pack may have changed.
+    let has_same_figures = earlier.source.iter().any(|it| it.content.as_ref() == Some(&entry.identity.content_hash));
+    let normalize = |request: &EntryRequest| {
+        let mut request = normalize_request(request);
+        request.lines.iter_mut().flatten().filter(|_| has_same_figures).for_each(|line| line.quantity = 0.into());
+        if entry.waybill_error.is_some() {
+            (request.waybill, request.counterparty) = (None, entry.request.counterparty.and(request.counterparty));
+        }
+        request
+    };
+    normalize(&entry.request) == normalize(&earlier.request)
 }

@@ -7,7 +7,7 @@ use strum::VariantArray;
 use super::{
     columns::Column,
     date::{DateOrder, find_date_order, find_dates, parse_date, parse_expiry, parse_timestamp},
-    header::{Header, Layout, find_labelled_value},
+    header::{Header, Layout, Role, find_labelled_value},
     identity::ImportedEntry,
     ignored::TitleHints,
     messages::Messages,
@@ -16,8 +16,13 @@ use super::{
     row::Row,
     table::Table,
     units::{build_quantity, has_small_base_unit, is_base_unit, is_dash, normalize_unit},
-    words::{normalize_key, parse_keyword, parse_kind},
+    words::{is_among, normalize_key, parse_keyword, parse_kind},
 };
+
+/// An older date in a title or in an ignored column is not that of the event.
+const MAX_HINT_AGE_DAYS: u16 = 366;
+/// The columns that forms fill in by themselves.
+const UPLOAD_DATE_NAMES: &str = "today start submissiontime submissionsubmissiontime timestamp";
 
 pub(super) struct RowParser<'a> {
     header: &'a Header<'a>,
@@ -118,7 +123,7 @@ impl<'a> RowParser<'a> {
             new_card: header.parse_card(row, Column::NewCard)?,
             ..goods
         };
-        self.parse_waybill(row, &mut request, messages)?;
+        let waybill_error = self.parse_waybill(row, &mut request, messages)?;
         check_book_unit(&request, item)?;
         let mut bin = header.get_cell(row, Column::Bin).map(str::to_lowercase);
         if let Some(item) = item.filter(|item| !item.is_lot_tracked) {
@@ -136,9 +141,25 @@ impl<'a> RowParser<'a> {
             |text| find_dates(text, self.options.date_order).into_iter().min().unwrap_or(Date::from_epoch_days(0));
         let possible_date = match date {
             Some(_) => None,
-            None => header.get_cell(row, Column::Date).map(read_earliest_date).or(self.earliest_title_date),
+            None => header
+                .get_cell(row, Column::Date)
+                .map(read_earliest_date)
+                .or(self.earliest_title_date)
+                .or_else(|| self.find_recent_date(row)),
         };
-        Ok(ImportedEntry { is_on_paper, possible_date, ..ImportedEntry::new(row.line, request, date, bin) })
+        Ok(ImportedEntry {
+            is_on_paper,
+            possible_date,
+            waybill_error,
+            ..ImportedEntry::new(row.line, request, date, bin)
+        })
+    }
+
+    /// Returns the earliest date of the last year in a title or in an unknown column of `row`.
+    fn find_recent_date(&self, row: &Row) -> Option<Date> {
+        let today = self.options.depot.as_ref()?.date;
+        let is_recent = |date: &Date| (today.subtract_days(MAX_HINT_AGE_DAYS)..=today).contains(date);
+        self.hints.list_dates(self.header, row).into_iter().filter(is_recent).min()
     }
 
     fn ignore_cell(&self, row: &Row, column: Column, cause: &str, messages: &mut Messages) {
@@ -186,7 +207,13 @@ impl<'a> RowParser<'a> {
         }
     }
 
-    fn parse_waybill(&self, row: &Row, request: &mut EntryRequest, messages: &mut Messages) -> Result<(), String> {
+    /// Returns the error for a reference that no listed waybill has. The row may be booked already.
+    fn parse_waybill(
+        &self,
+        row: &Row,
+        request: &mut EntryRequest,
+        messages: &mut Messages,
+    ) -> Result<Option<String>, String> {
         if let Some(WaybillView { sender, waybill, .. }) = self.find_received_waybill(row, request) {
             return Err(format!(
                 "the goods were sent on waybill {sender}-{waybill}, so the kind must be confirm, not receive; for goods \
@@ -196,58 +223,70 @@ impl<'a> RowParser<'a> {
         match request.kind {
             EntryKind::Transfer => request.reference = self.header.get_cell(row, Column::Waybill).map(Into::into),
             EntryKind::Confirm | EntryKind::Return => {
-                let waybill = self
-                    .header
-                    .parse_cell(row, Column::Waybill, |text| self.resolve_waybill(text, request.counterparty))?;
-                if let Some((sender, number)) = waybill {
-                    (request.counterparty, request.waybill) = (sender, Some(number));
+                match self.header.parse_cell(row, Column::Waybill, |text| self.resolve_waybill(text, request))? {
+                    Some(Some((sender, number))) => (request.counterparty, request.waybill) = (sender, Some(number)),
+                    Some(None) => {
+                        let text = self.header.get_cell(row, Column::Waybill).unwrap_or_default();
+                        return Ok(Some(format!("waybill {text:?}: no open waybill to this depot has this reference")));
+                    }
+                    None => {}
                 }
             }
             kind => self.ignore_cell(row, Column::Waybill, &format!("kind {kind} has none"), messages),
         }
-        Ok(())
+        Ok(None)
     }
 
-    /// Returns the waybill from another depot that a receipt names as `3-1042` or by its reference, if it has the item.
+    /// Returns the waybill from another depot that a receipt names, if it has the item. A bare number needs its sender,
+    /// because suppliers number their waybills too.
     fn find_received_waybill(&self, row: &Row, request: &EntryRequest) -> Option<&WaybillView> {
         let text = self.header.get_cell(row, Column::Waybill).filter(|_| request.kind == EntryKind::Receive)?;
         let (depot, item) = (self.options.depot.as_ref()?, request.item.as_ref()?);
+        let sender = request.counterparty.or(self.header.parse_depot(row, Column::Origin).ok().flatten());
+        let numbered = self.parse_waybill_number(text).map(|(depot, number)| (depot.or(sender), number));
         depot.waybills.iter().find(|view| {
-            let is_named = text == format!("{}-{}", view.sender, view.waybill)
-                || view.reference.as_ref().is_some_and(|reference| normalize_key(reference) == normalize_key(text));
-            is_named
+            is_named_waybill(view, text, numbered.filter(|(sender, _)| sender.is_some()))
                 && view.receiver == depot.index
                 && view.lines.iter().any(|line| line.item.eq_ignore_ascii_case(item))
         })
     }
 
-    /// Returns the sender and the number of a waybill that `text` names as `1042`, as `3-1042` or by its reference.
-    fn resolve_waybill(&self, text: &str, sender: Option<NodeIndex>) -> Result<(Option<NodeIndex>, u64), String> {
-        let numbered = match text.split_once('-') {
-            Some((depot, number)) => (depot.parse().ok().filter(|&depot| sender.is_none_or(|sender| sender == depot)))
-                .map(Some)
-                .zip(number.parse().ok()),
-            None => parse_integer(text, self.options.decimal_mark).ok().map(|number| (sender, number)),
-        };
-        let Some(depot) = &self.options.depot else {
-            return numbered.ok_or_else(|| "a sender's reference cannot be resolved in a dry run".to_owned());
-        };
-        let is_incoming =
-            |view: &&WaybillView| view.receiver == depot.index && sender.is_none_or(|sender| sender == view.sender);
-        let matches = depot.waybills.iter().filter(is_incoming).filter(|view| {
-            view.reference.as_ref().is_some_and(|reference| normalize_key(reference) == normalize_key(text))
-                || numbered.is_some_and(|(sender, number)| {
-                    number == view.waybill && sender.is_none_or(|sender| sender == view.sender)
-                })
-        });
-        match matches.collect::<Vec<_>>()[..] {
-            [] => numbered.ok_or_else(|| "no open waybill to this depot has this reference".to_owned()),
-            [view] => Ok((Some(view.sender), view.waybill)),
-            [first, second, ..] => Err(format!(
-                "it may be waybill {}-{} or {}-{}; write one of those",
-                first.sender, first.waybill, second.sender, second.waybill
-            )),
+    /// Returns the sender and the number in `3-1042` or `1042`.
+    fn parse_waybill_number(&self, text: &str) -> Option<WaybillNumber> {
+        match text.split_once('-') {
+            Some((depot, number)) => Some((Some(depot.parse().ok()?), number.parse().ok()?)),
+            None => Some((None, parse_integer(text, self.options.decimal_mark).ok()?)),
         }
+    }
+
+    /// Returns the `counterparty` and the `waybill` of the confirmation or return `request`, which `text` names as `1042`,
+    /// as `3-1042` or by its reference. A return of the depot's own waybill has no counterparty.
+    fn resolve_waybill(&self, text: &str, request: &EntryRequest) -> Result<Option<WaybillNumber>, String> {
+        let other_depot = request.counterparty;
+        let numbered = self.parse_waybill_number(text);
+        let is_consistent =
+            |(sender, _): &WaybillNumber| sender.zip(other_depot).is_none_or(|(left, right)| left == right);
+        let unlisted = numbered.filter(is_consistent).map(|(sender, number)| (sender.or(other_depot), number));
+        let Some(depot) = &self.options.depot else {
+            return unlisted.map(Some).ok_or_else(|| "a sender's reference cannot be resolved in a dry run".to_owned());
+        };
+        let is_return = request.kind == EntryKind::Return;
+        let is_candidate = |view: &&WaybillView| match view.receiver == depot.index {
+            true => other_depot.is_none_or(|sender| sender == view.sender),
+            false => is_return && other_depot.is_none(),
+        };
+        let matches = depot.waybills.iter().filter(is_candidate).filter(|view| is_named_waybill(view, text, numbered));
+        let waybill = match matches.collect::<Vec<_>>()[..] {
+            [] => unlisted,
+            [view] => Some((Some(view.sender), view.waybill)),
+            [first, second, ..] => {
+                return Err(format!(
+                    "it may be waybill {}-{} or {}-{}; write one of those",
+                    first.sender, first.waybill, second.sender, second.waybill
+                ));
+            }
+        };
+        Ok(waybill.map(|(sender, number)| (sender.filter(|&sender| !is_return || sender != depot.index), number)))
     }
 
     fn get_date_order(&self, column: Column) -> Option<DateOrder> {
@@ -300,6 +339,9 @@ impl<'a> RowParser<'a> {
                 Err(format!("date {date} is in a later ration period than the ledger's"))
             }
             (Some(date), _) => {
+                if let Some(period) = period.filter(|period| date >= period.start && self.has_upload_date()) {
+                    self.check_ignored_dates(row, period.start)?;
+                }
                 if self.is_late(request)
                     || self.header.layout == Layout::Tally
                     || period.is_some_and(|period| date < period.start)
@@ -312,16 +354,30 @@ impl<'a> RowParser<'a> {
                 Err("a late issue needs its date; add a column date or pass --date".to_owned())
             }
             (None, None) => Ok(()),
-            (None, Some(period)) => {
-                let is_earlier = |date: &Date| *date < period.start && date.add_days(366) > period.start;
-                self.hints.list_dates(self.header, row).into_iter().find(is_earlier).map_or(Ok(()), |date| {
-                    Err(format!(
-                        "a title or an ignored column has the date {date}, which is in an earlier ration period; \
-                         pass --date or --column NAME=date"
-                    ))
-                })
-            }
+            (None, Some(period)) => self.check_ignored_dates(row, period.start),
         }
+    }
+
+    /// Returns whether the rows' dates are those of filling in or uploading a form, which may follow the handover.
+    fn has_upload_date(&self) -> bool {
+        let name = self.header.get_index(Column::Date).map(|index| normalize_key(&self.header.cells[index].name));
+        name.is_some_and(|name| is_among(&name, UPLOAD_DATE_NAMES))
+    }
+
+    /// Fails if a date that is not read puts `row` before `period_start`.
+    fn check_ignored_dates(&self, row: &Row, period_start: Date) -> Result<(), String> {
+        let superseded_values = row
+            .values()
+            .filter(|(cell_index, _)| self.header.cells[*cell_index].role == Role::Superseded(Column::Date));
+        let mut dates = (superseded_values.flat_map(|(_, value)| find_dates(value, self.options.date_order)))
+            .chain(self.hints.list_dates(self.header, row));
+        let is_earlier = |date: &Date| *date < period_start && date.add_days(MAX_HINT_AGE_DAYS) > period_start;
+        dates.find(is_earlier).map_or(Ok(()), |date| {
+            Err(format!(
+                "a title or an ignored column has the date {date}, which is in an earlier ration period; pass --date, \
+                 --column NAME=date or --ignore-column NAME"
+            ))
+        })
     }
 
     fn parse_quantity(&self, row: &Row, column: Column, code: Option<&str>) -> Result<Option<Quantity>, String> {
@@ -359,6 +415,15 @@ impl<'a> RowParser<'a> {
         }
         build_quantity(&number, unit.or(row_unit), item)
     }
+}
+
+/// The sender of a waybill, if it is known, and its number.
+type WaybillNumber = (Option<NodeIndex>, u64);
+
+/// Returns whether `view` has the reference `text`, or the number `numbered` that `text` gives.
+fn is_named_waybill(view: &WaybillView, text: &str, numbered: Option<WaybillNumber>) -> bool {
+    view.reference.as_ref().is_some_and(|reference| normalize_key(reference) == normalize_key(text))
+        || numbered.is_some_and(|(sender, number)| number == view.waybill && sender.is_none_or(|it| it == view.sender))
 }
 
 fn is_issue(request: &EntryRequest) -> bool {

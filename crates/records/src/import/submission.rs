@@ -1,6 +1,8 @@
 //! What a node knows of the entries that it received earlier.
 
-use slotledger_ledger::{Card, Catalog, Date, EntryRequest};
+use slotledger_ledger::{Catalog, Date, EntryRequest, LotCode};
+
+use super::source::RowSource;
 
 /// The progress of a [`Submission`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,35 +24,23 @@ pub struct Submission {
     pub id: String,
     /// Its content, in base units.
     pub request: EntryRequest,
+    /// Its row, if it is known to be imported.
+    pub source: Option<RowSource>,
     /// Its progress.
     pub state: SubmissionState,
     /// The date on which it was booked.
     pub date: Date,
-    /// The date on which it was submitted. It precedes `date` if the entry waited through a stall.
+    /// The earliest date on which it may have been submitted. It precedes `date` if the entry waited through a stall.
     pub submitted_on: Date,
-    /// If it is a committed count: the change of stock that it made.
-    pub count_difference: Option<i64>,
+    /// The item, the lot and the size of each change of stock that it made, unless it is pending or older than release
+    /// 0.2.0.
+    pub movements: Option<Vec<(String, Option<LotCode>, i64)>>,
     /// Its number at the depot, once it is committed.
     pub sequence: Option<u64>,
     /// The name of the token that submitted it.
     pub submitted_by: String,
     /// The time of submission on the node's clock.
     pub submitted_unix_ms: u64,
-}
-
-/// A query for a node's submissions.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Lookup {
-    /// The submission with this id.
-    Id(String),
-    /// The submissions whose ids start with this text.
-    Prefix(String),
-    /// Any one submission whose id starts with this text.
-    AnyWithPrefix(String),
-    /// The submissions that name this card.
-    Card(Card),
-    /// The submissions that name this item and no card.
-    ItemWithoutCard(String),
 }
 
 impl Submission {
@@ -63,12 +53,28 @@ impl Submission {
     pub(super) fn has_random_id(&self) -> bool {
         let is_hexadecimal =
             |text: &str, length| text.len() == length && text.bytes().all(|byte| byte.is_ascii_hexdigit());
-        self.id.strip_prefix("console-").is_some_and(|digits| is_hexadecimal(digits, 32))
-            || is_hexadecimal(&self.id, 16) && self.id.contains(char::is_alphabetic)
+        let is_random = self.id.strip_prefix("console-").is_some_and(|digits| is_hexadecimal(digits, 32))
+            || is_hexadecimal(&self.id, 16);
+        is_random && self.source.is_none()
     }
 
-    /// Returns the start of the ids of later attempts, if this one is not in effect. A node keeps each id's first result.
-    pub fn get_retry_prefix(&self) -> Option<String> {
+    /// Returns whether it was imported from a row without an id.
+    pub(super) fn is_derived(&self) -> bool {
+        self.source.as_ref().is_some_and(|source| source.is_derived)
+    }
+
+    /// Returns the date of the event, if the entry or its row stated one.
+    pub(super) fn get_stated_date(&self) -> Option<Date> {
+        self.request.issued_on.or_else(|| self.source.as_ref()?.date)
+    }
+
+    /// Returns whether the event may have taken place on `date`. Without a stated date, it did when it was submitted.
+    pub(super) fn may_have_date(&self, date: Date) -> bool {
+        self.get_stated_date().map_or((self.submitted_on..=self.date).contains(&date), |stated| stated == date)
+    }
+
+    /// Returns the id of the next attempt, if this one is not in effect. A node keeps each id's first result.
+    pub(super) fn get_retry_id(&self) -> Option<String> {
         (self.state != SubmissionState::Accepted).then(|| format!("{}~", self.id))
     }
 
@@ -89,6 +95,7 @@ impl Submission {
         let fields: Vec<_> =
             [request.kind.to_string()].into_iter().chain(goods).chain(parties.into_iter().flatten()).collect();
         let name = self.sequence.map_or("a pending entry".to_owned(), |sequence| format!("entry {sequence}"));
+        let name = if self.state == SubmissionState::Reversed { format!("the reversed {name}") } else { name };
         format!("{name} of {date} ({})", fields.join(", "))
     }
 }

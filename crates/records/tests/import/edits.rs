@@ -98,7 +98,7 @@ fn a_renamed_file_that_shares_no_row_is_noticed_by_its_dates() {
 fn an_edit_is_noticed_after_the_node_lost_its_ids() {
     for file in [ROWS, ROWS_WITH_IDS] {
         let mut node = Node::with_file(file);
-        node.submissions.iter_mut().for_each(|submission| submission.id.clear());
+        node.lose_ids();
         node.options.file_stem = "renamed".to_owned();
         node.assert_refused(file, "whose id the node lost with its disk");
         node.assert_booked(file, SKIP, &[]);
@@ -125,20 +125,29 @@ fn a_row_that_is_cancelled_after_its_import_is_refused_until_it_is_reversed() {
     }
     let mut node = Node::with_file(ROWS);
     node.options.file_stem = "tuesday".to_owned();
-    node.assert_booked("kind,item,quantity,status\nreceive,diesel,40,cancelled\n", PlanOptions::default(), &[]);
+    let file = "kind,item,quantity,status\nreceive,diesel,40,cancelled\nreceive,diesel,45,done\n";
+    node.assert_refused(file, "line 2: the row is cancelled, but is booked as entry 0 ");
+    node.assert_booked(file, BOOK, &["receive diesel 45"]);
 }
 
 #[test]
 fn a_row_with_a_future_date_is_not_booked_again_from_a_longer_file() {
     let file = "kind,item,quantity,date\nreceive,diesel,40,2027-10-02\n";
-    let (mut node, longer_file) = (Node::with_file(file), format!("{file}receive,rice,5,2027-02-10\n"));
+    let (mut node, longer_file) = (Node::new(), format!("{file}receive,rice,5,2027-02-10\n"));
+    node.assert_refused(file, "line 2: date 2027-10-02 is in the future");
+    // Release 0.2.0 booked such a row.
+    node.set_date("2027-10-02");
+    node.assert_booked(file, PlanOptions::default(), &["receive diesel 40"]);
+    node.set_date("2027-02-10");
+    node.submissions[0].date = parse_date("2027-02-10");
+    node.assert_booked(file, PlanOptions::default(), &[]);
     node.assert_refused(&longer_file, "line 2: the row equals entry 0");
     node.assert_booked(&longer_file, SKIP, &["receive rice 5"]);
 }
 
 #[test]
 fn a_waybill_that_was_typed_with_another_quantity_is_not_sent_again() {
-    let mut node = Node::with_file("id,kind,item,qty,counterparty,waybill\ntyped,transfer,rice,70,2,W-1\n");
+    let mut node = Node::without_sources("id,kind,item,qty,counterparty,waybill\ntyped,transfer,rice,70,2,W-1\n");
     let file = "kind,item,qty,counterparty,waybill\ntransfer,rice,75,2,W-1\n";
     assert_changed(&mut node, file, 0);
     node.assert_booked(&file.replace("W-1", "W-2"), SKIP, &["transfer rice 75 counterparty=2 reference=W-2"]);
@@ -161,11 +170,11 @@ fn adding_or_omitting_an_id_prefix_books_nothing_again() {
     for (file, first_prefix, prefix) in
         [(ROWS, None, Some("jan")), (ROWS, Some("jan"), None), (ROWS_WITH_IDS, Some("jan"), None)]
     {
-        let mut node = Node::with_file("kind,item,quantity\nwrite_off,rice,1\n");
+        let mut node = Node::new();
         node.options.id_prefix = first_prefix.map(Into::into);
         assert_eq!(node.import_file(file, PlanOptions::default()).unwrap().len(), 2);
         node.options.id_prefix = prefix.map(Into::into);
-        node.assert_refused(file, "the row equals entry 1");
+        node.assert_refused(file, "the row equals entry 0");
     }
 }
 
@@ -186,7 +195,7 @@ fn new_events_need_no_decision() {
     node.assert_booked(&sheet.replace("02-10", "02-11"), PlanOptions::default(), &["issue rice 5 household=17"]);
 
     // Last period's sheet is imported after the household has collected this period's ration.
-    let mut node = Node::with_file("id,kind,item,qty,card\nscan,issue,rice,5,17\n");
+    let mut node = Node::without_sources("id,kind,item,qty,card\nscan,issue,rice,5,17\n");
     let expected = ["late_issue rice 5 household=17 issued_on=2027-01-20"];
     node.assert_booked("card,Rice (kg),date\n17,5,2027-01-20\n", PlanOptions::default(), &expected);
     let expected = ["late_issue rice 5 household=17 issued_on=2027-02-09"];

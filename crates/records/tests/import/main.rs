@@ -1,12 +1,15 @@
 //! Importing spreadsheets.
 
+mod dates;
 mod edits;
 mod forms;
 mod meaning;
 mod misreadings;
 mod node;
+mod random_edits;
 mod repeats;
 mod sources;
+mod versions;
 mod workbooks;
 
 use serde_json::Value;
@@ -77,6 +80,7 @@ fn create_catalog_options() -> ImportOptions {
         ration_periods: ["rice", "beans", "oil"].map(|code| (code.to_owned(), period.clone())).into(),
         lots: ["AMX1", "AMX2"].map(|lot| ("amoxicillin".to_owned(), lot.parse().unwrap())).into(),
         waybills: [(3, 12, "WB-77"), (2, 40, "12")].map(create_waybill).into(),
+        ..DepotState::default()
     };
     let mut catalog = Catalog::create_sample();
     catalog.depots = ["Lakeside", "Mill Road", "Hilltop"].map(|name| Depot { name: name.into() }).into();

@@ -1,10 +1,11 @@
 //! A model of a node that receives imports.
 
+use slotledger_ledger::EntryRequest;
 use slotledger_records::import::{
-    ImportOptions, MatchingRows, PlanOptions, Submission, SubmissionState, parse_file, plan_import,
+    Action, ImportOptions, MatchingRows, PlanOptions, RowSource, Submission, SubmissionState, parse_file, plan_import,
 };
 
-use crate::{create_catalog_options, format_request, parse_entries};
+use crate::{create_catalog_options, format_request, parse_date, parse_entries};
 
 const DEFAULT: PlanOptions =
     PlanOptions { matching_rows: None, changed_rows: None, ignore_later_counts: false, retry_rejected: false };
@@ -21,39 +22,68 @@ pub struct Node {
 }
 
 impl Node {
+    pub fn new() -> Self {
+        let options = ImportOptions { file_stem: "receipts".to_owned(), ..create_catalog_options() };
+        Self { options, submissions: Vec::new(), unix_ms: 0 }
+    }
+
     pub fn with_file(file: &str) -> Self {
-        let mut node = Self { options: create_catalog_options(), submissions: Vec::new(), unix_ms: 0 };
-        node.options.file_stem = "receipts".to_owned();
+        let mut node = Self::new();
         assert!(!node.import_file(file, PlanOptions::default()).unwrap().is_empty());
         node
     }
 
+    /// Returns a node at which the rows of `file` were scanned, typed, or imported by an earlier release.
+    pub fn without_sources(file: &str) -> Self {
+        let mut node = Self::with_file(file);
+        node.submissions.iter_mut().for_each(|it| it.source = RowSource::parse(&it.id, None));
+        node
+    }
+
+    pub fn set_date(&mut self, date: &str) {
+        self.options.depot.as_mut().unwrap().date = parse_date(date);
+    }
+
+    pub fn lose_ids(&mut self) {
+        self.submissions.iter_mut().for_each(|it| (it.id, it.source) = (String::new(), None));
+    }
+
+    /// Makes the first submission a committed count that changed the stock by `difference`.
+    pub fn set_count_difference(&mut self, difference: i64) {
+        let count = &mut self.submissions[0];
+        count.movements = Some(vec![(count.request.item.clone().unwrap(), None, difference)]);
+    }
+
     /// Returns the entries that the import books, or its first error.
     pub fn import_file(&mut self, file: &str, plan_options: PlanOptions) -> Result<Vec<String>, String> {
+        self.run_import(file, plan_options).map_err(|mut errors| errors.swap_remove(0))
+    }
+
+    /// Returns the entries that the import books, or its errors.
+    pub fn run_import(&mut self, file: &str, plan_options: PlanOptions) -> Result<Vec<String>, Vec<String>> {
         let (entries, earlier_submissions) = (parse_entries(file, &self.options), self.submissions.clone());
-        let mut plan = plan_import(&entries, &earlier_submissions, &self.options, plan_options);
-        let cancelled_entries = parse_file(file.as_bytes(), &self.options).unwrap().cancelled_entries;
-        plan.check_cancelled_rows(&cancelled_entries, &earlier_submissions, &self.options);
-        if let Some(error) = plan.messages.errors.first() {
-            return Err(error.to_string());
+        let identity = parse_file(file.as_bytes(), &self.options).unwrap().identity;
+        let plan = plan_import(&entries, &identity, &earlier_submissions, &self.options, plan_options);
+        if !plan.messages.errors.is_empty() {
+            return Err(plan.messages.errors.iter().map(ToString::to_string).collect());
         }
         self.unix_ms += 3_600_000;
         let date = self.options.depot.as_ref().unwrap().date;
-        for (_, id, request) in plan.submissions {
-            match self.submissions.iter().find(|submission| submission.id == id) {
-                Some(submission) => assert_eq!(submission.request, *request, "the node would answer 409 for {id}"),
-                None => self.submissions.push(Submission {
-                    id,
-                    request: request.clone(),
-                    state: SubmissionState::Accepted,
-                    date,
-                    submitted_on: date,
-                    count_difference: None,
-                    sequence: Some(self.submissions.len() as u64),
-                    submitted_by: "amina".to_owned(),
-                    submitted_unix_ms: self.unix_ms,
-                }),
-            }
+        for (_, action) in plan.steps {
+            let Action::Submit { id, request, source } = action else { continue };
+            assert!(self.submissions.iter().all(|submission| submission.id != id), "the node already has {id}");
+            self.submissions.push(Submission {
+                source: RowSource::parse(&id, Some(&source)),
+                id,
+                request: EntryRequest { ignore_later_counts: false, after_sequence: None, ..request },
+                state: SubmissionState::Accepted,
+                date,
+                submitted_on: date,
+                movements: None,
+                sequence: Some(self.submissions.len() as u64),
+                submitted_by: "amina".to_owned(),
+                submitted_unix_ms: self.unix_ms,
+            });
         }
         Ok(self.submissions[earlier_submissions.len()..]
             .iter()
@@ -69,7 +99,7 @@ impl Node {
 
     #[track_caller]
     pub fn assert_refused(&mut self, file: &str, expected_cause: &str) {
-        let error = self.import_file(file, PlanOptions::default()).unwrap_err();
+        let error = self.run_import(file, PlanOptions::default()).unwrap_err().join("\n");
         assert!(error.contains(expected_cause), "{error}");
     }
 }

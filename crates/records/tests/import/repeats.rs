@@ -1,6 +1,6 @@
 //! No event is booked twice, and none is taken for an earlier one.
 
-use slotledger_records::import::{PlanOptions, SubmissionState};
+use slotledger_records::import::{PlanOptions, RowSource, SubmissionState};
 
 use crate::{
     node::{BOOK, Node, RETRY, SKIP},
@@ -15,7 +15,6 @@ fn an_edited_file_without_ids_needs_a_decision() {
         ("receive,diesel,40\nreceive,diesel,60\nreceive,diesel,10", &["receive diesel 10"][..]),
         ("receive,diesel,10\nreceive,diesel,60\nreceive,diesel,40 l", &["receive diesel 10"]),
         ("receive,diesel,40\nreceive,diesel,60\nreceive,diesel,40", &["receive diesel 40"]),
-        ("receive,diesel,60", &[]),
     ] {
         let (mut node, file) = (Node::with_file(FIRST_FILE), format!("kind,item,quantity\n{rows}\n"));
         node.assert_refused(&file, "the row equals entry ");
@@ -37,6 +36,7 @@ fn an_interrupted_import_resumes_however_the_file_is_saved() {
 fn an_equal_row_of_another_event_is_not_dropped() {
     let create_file = |name: &str, value: &str| format!("item,counted,{name}\nrice,0,{value}\n");
     let mut node = Node::with_file(&create_file("date", "2027-01-31"));
+    node.set_date("2027-02-28");
     node.assert_booked(&create_file("date", "2027-02-28"), PlanOptions::default(), &["count rice 0"]);
 
     let mut node = Node::with_file(&create_file("Month", "January"));
@@ -94,7 +94,8 @@ fn the_ids_of_the_first_release_are_recognized() {
         ("kind;item;qty;_id;meta/rootUuid\nreceive;rice;5;91;uuid:a\n", "uuid:a"),
     ] {
         let mut node = Node::with_file(file);
-        node.submissions[0].id = released_id.to_owned();
+        (node.submissions[0].id, node.submissions[0].source) =
+            (released_id.to_owned(), RowSource::parse(released_id, None));
         node.assert_booked(file, PlanOptions::default(), &[]);
     }
 }
@@ -110,11 +111,18 @@ fn an_id_that_a_spreadsheet_rewrote_is_not_a_new_event() {
 fn only_rows_that_booked_nothing_are_retried() {
     for file in [FIRST_FILE, "id,kind,item,quantity\na,receive,diesel,40\nb,receive,diesel,60\n"] {
         let mut node = Node::with_file(file);
-        for (state, plan_options) in [(SubmissionState::Rejected, RETRY), (SubmissionState::Unknown, BOOK)] {
-            node.submissions.last_mut().unwrap().state = state;
-            node.assert_booked(file, PlanOptions::default(), &[]);
-            node.assert_booked(file, plan_options, &["receive diesel 60"]);
-        }
+        node.submissions[1].state = SubmissionState::Rejected;
+        node.assert_booked(file, PlanOptions::default(), &[]);
+        node.assert_booked(file, RETRY, &["receive diesel 60"]);
+
+        // A row with an unknown result is booked if the ledger has an equal entry without id.
+        let mut node_without_disk = Node::with_file(file);
+        node_without_disk.lose_ids();
+        node.submissions.truncate(2);
+        node.submissions.iter_mut().for_each(|submission| submission.state = SubmissionState::Unknown);
+        node.submissions.insert(0, node_without_disk.submissions.remove(0));
+        node.assert_refused(file, "line 2: the row equals entry 0");
+        node.assert_booked(file, PlanOptions { changed_rows: BOOK.matching_rows, ..SKIP }, &["receive diesel 60"]);
     }
 }
 
@@ -139,13 +147,14 @@ fn goods_that_a_later_count_found_missing_are_not_booked_again() {
         ("02-08", -12, true),
         ("02-08", -1, true),
         ("02-08", 12, true),
-        ("02-08", 0, false),
+        ("02-08", 0, true),
         ("02-10", -1, true),
-        ("02-10", 12, false),
+        ("02-10", 12, true),
+        ("02-10", 0, false),
     ] {
         let tally = &tally.replace("02-08", date);
         let mut node = Node::with_file("item,counted\nrice,88\n");
-        node.submissions[0].count_difference = Some(difference);
+        node.set_count_difference(difference);
         if is_refused {
             node.assert_refused(tally, "line 2: the row may precede entry 0 of 2027-02-10 (count, 88 kg of rice)");
         }
@@ -153,7 +162,7 @@ fn goods_that_a_later_count_found_missing_are_not_booked_again() {
         assert_eq!(node.import_file(tally, plan_options).unwrap().len(), 2);
     }
     let mut node = Node::with_file("item,counted\nrice,150\n");
-    node.submissions[0].count_difference = Some(50);
+    node.set_count_difference(50);
     let receipt = "kind,item,qty,date\nreceive,rice,50,2027-02-09\n";
     node.assert_refused(receipt, "reverse that count");
     node.submissions[0].state = SubmissionState::Reversed;
@@ -164,7 +173,7 @@ fn goods_that_a_later_count_found_missing_are_not_booked_again() {
 fn a_count_of_the_same_day_includes_a_delivery_unless_the_file_lists_it_first() {
     let (count, receipt) = ("kind,item,qty,date\ncount,rice,150,2027-02-10\n", "receive,rice,50,2027-02-10\n");
     let mut node = Node::with_file(count);
-    node.submissions[0].count_difference = Some(50);
+    node.set_count_difference(50);
     node.assert_refused(&format!("kind,item,qty,date\n{receipt}"), "the row may precede entry 0");
     node.assert_booked(&format!("{count}{receipt}"), SKIP, &["receive rice 50"]);
 }
@@ -182,7 +191,7 @@ fn a_tally_row_that_was_scanned_or_typed_on_its_day_needs_a_decision() {
             "id,card,Rice (kg)\nS-1,17,5\n",
             "id,kind,item,qty,card,date\nS-1,late_issue,rice,5,17,2027-02-10\n",
         ] {
-            let mut node = Node::with_file(earlier_file);
+            let mut node = Node::without_sources(earlier_file);
             // The scan waited through a stall.
             node.submissions[0].date = parse_date("2027-02-11");
             node.assert_refused(tally, "the row equals entry 0");
@@ -195,15 +204,15 @@ fn a_tally_row_that_was_scanned_or_typed_on_its_day_needs_a_decision() {
 
 #[test]
 fn a_scanned_row_does_not_make_the_other_rows_edits_of_other_scans() {
-    let mut node = Node::with_file("id,kind,item,qty,card\na,issue,rice,5,17\nb,issue,rice,5,18\n");
+    let mut node = Node::without_sources("id,kind,item,qty,card\na,issue,rice,5,17\nb,issue,rice,5,18\n");
     let tally = "card,Rice (kg),date\n17,5,2027-02-10\n19,5,2027-02-10\n";
     node.assert_booked(tally, SKIP, &["late_issue rice 5 household=19 issued_on=2027-02-10"]);
 }
 
 #[test]
 fn a_row_with_an_id_that_was_typed_on_its_day_needs_a_decision() {
-    for random_id in ["console-0123456789abcdef0123456789abcdef", "0123456789abcdef"] {
-        let mut node = Node::with_file(&format!("id,kind,item,qty\n{random_id},receive,rice,5\n"));
+    for random_id in ["console-0123456789abcdef0123456789abcdef", "0123456789abcdef", "0123456789012345"] {
+        let mut node = Node::without_sources(&format!("id,kind,item,qty\n{random_id},receive,rice,5\n"));
         let file = "id,kind,item,qty,date\nGRN-7,receive,rice,5,2027-02-10\n";
         node.assert_refused(file, "the row equals entry 0");
         node.assert_booked(&file.replace("02-10", "02-09"), PlanOptions::default(), &["receive rice 5"]);
@@ -213,7 +222,7 @@ fn a_row_with_an_id_that_was_typed_on_its_day_needs_a_decision() {
 #[test]
 fn a_date_in_a_title_or_in_an_unreadable_cell_still_orders_a_row_and_a_count() {
     let mut node = Node::with_file("item,counted,date\nrice,150,2027-02-10\n");
-    node.submissions[0].count_difference = Some(50);
+    node.set_count_difference(50);
     for file in [
         "kind,item,qty,date\nreceive,rice,50,02/08/2027\n",
         "kind,item,qty,date\nreceive,rice,50,8/2/27\n",

@@ -161,7 +161,8 @@ fn the_rows_of_one_waybill_are_one_convoy() {
         &["confirm rice 4 counterparty=3 loss_reason=damaged waybill=12", "confirm diesel 7 counterparty=3 waybill=12"],
     );
     assert_refused("kind,waybill,item,qty\nconfirm,12,rice,4\n", 2, "it may be waybill 3-12 or 2-40");
-    assert_refused("kind,waybill,item,qty,from\nconfirm,WB-99,rice,4,3\n", 2, "no open waybill");
+    let file = "kind,waybill,item,qty,from\nconfirm,WB-99,rice,4,3\n";
+    crate::node::Node::new().assert_refused(file, "line 2: waybill \"WB-99\": no open waybill");
 }
 
 #[test]

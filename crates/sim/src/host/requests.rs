@@ -105,6 +105,7 @@ impl Host {
             submitted_unix_ms,
             first_tried_height,
             request_hash: None,
+            source: None,
             equivalent_orphan_height: None,
         };
         let submit = |submission| processor.run_inline(world.now_us, || node.submit(monotonic_us, submission));

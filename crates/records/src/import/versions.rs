@@ -1,0 +1,114 @@
+//! Finds the entries that earlier versions of a file booked. Two files are versions of one if they share a row, or if
+//! each shares one with a third.
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+
+use super::{
+    claims::{Claims, Relation},
+    identity::FileIdentity,
+    source::hash_bytes,
+    submission::{Submission, SubmissionState},
+};
+
+/// Entries that one person submitted within this time of each other may be rows of one file.
+const MAX_ROW_INTERVAL_MS: u64 = 120_000;
+
+/// The earlier versions of a file.
+pub(super) struct Versions<'a> {
+    /// The hashes of the files with which it shares a row, newest first.
+    pub parents: Vec<&'a str>,
+    /// The hash of the standing lines of all versions for which it has no row.
+    pub missing_hash: Option<String>,
+}
+
+/// Sets the relation of each earlier line to `file`, whose rows stand for `shared_submissions`. Claims the lines that the
+/// user has kept before.
+pub(super) fn relate_lines<'a>(
+    claims: &mut Claims<'a>,
+    file: &'a FileIdentity,
+    shared_submissions: &[&'a Submission],
+    submissions: &'a [Submission],
+) -> Versions<'a> {
+    let get_file = |submission: &'a Submission| Some(submission.source.as_ref()?.file.as_str());
+    let has_name = |submission: &Submission| submission.source.as_ref().is_some_and(|it| file.name.is_shared_with(it));
+    let is_cancelled = |submission| file.find_row(submission).is_some_and(|(_, is_cancelled)| is_cancelled);
+    let (mut version_rows, retried_rows): (Vec<_>, Vec<_>) =
+        shared_submissions.iter().copied().partition(|it| it.state == SubmissionState::Accepted || is_cancelled(it));
+    let retried_files = find_connected_files(retried_rows.iter().copied().filter_map(get_file), submissions);
+    if submissions.iter().any(|it| get_file(it).is_some_and(|hash| retried_files.contains(hash)) && has_name(it)) {
+        version_rows.extend(retried_rows);
+    }
+    let shared_files: HashSet<_> = version_rows.into_iter().filter_map(get_file).collect();
+    let version_files = find_connected_files(shared_files.iter().copied().chain([file.hash.as_str()]), submissions);
+    let is_version = |submission: &'a Submission| get_file(submission).is_some_and(|it| version_files.contains(it));
+    let last_version_index = submissions.iter().rposition(is_version);
+    // The import of the last version has settled the differences from older files of this name.
+    let newer_submissions = &submissions[last_version_index.unwrap_or(0)..];
+    let named_files: HashSet<_> = newer_submissions.iter().filter(|it| has_name(it)).filter_map(get_file).collect();
+    let times = SubmissionTimes::new(shared_submissions.iter().copied().filter(|it| it.source.is_none()));
+    // An unchanged file need not have the rows that were added to it under another name. The hash alone does not show
+    // that: it omits punctuation and the cells' columns.
+    let is_unchanged = submissions.iter().any(|it| get_file(it) == Some(&file.hash))
+        && claims.new_lines.iter().all(|new| new.earlier_index.is_some() || new.entry_index.is_none());
+    for earlier in &mut claims.earlier_lines {
+        earlier.relation = match earlier.get_file() {
+            _ if file.find_row(earlier.submission).is_some() => Relation::Version,
+            Some(hash) if version_files.contains(hash) => match is_unchanged && !hash.ends_with(&file.name.suffix) {
+                true => Relation::Unrelated,
+                false => Relation::Version,
+            },
+            Some(hash) if retried_files.contains(hash) => Relation::Retry,
+            Some(hash) if named_files.contains(hash) => Relation::Name,
+            None if times.is_near(earlier.submission) => Relation::Neighbour,
+            _ => Relation::Unrelated,
+        };
+    }
+
+    let missing_lines = Vec::from_iter(claims.earlier_lines.iter_mut().filter(|earlier| {
+        earlier.relation == Relation::Version
+            && !earlier.is_claimed
+            && earlier.submission.state == SubmissionState::Accepted
+    }));
+    let missing_ids: BTreeSet<_> = missing_lines.iter().map(|it| (&it.submission.id, it.line.item)).collect();
+    let missing_hash = (!missing_ids.is_empty()).then(|| hash_bytes(format!("{missing_ids:?}").as_bytes()));
+    if last_version_index.is_some_and(|index| submissions[index].source.iter().any(|it| it.kept == missing_hash)) {
+        missing_lines.into_iter().for_each(|earlier| earlier.is_claimed = true);
+    }
+    let mut unlisted_files = shared_files;
+    let parents = submissions.iter().rev().filter_map(get_file).filter(|hash| unlisted_files.remove(hash)).collect();
+    Versions { parents, missing_hash }
+}
+
+/// Returns `files` and those that the sources of `submissions` link to them.
+pub(super) fn find_connected_files<'a>(
+    files: impl Iterator<Item = &'a str>,
+    submissions: &'a [Submission],
+) -> HashSet<&'a str> {
+    let mut links = HashMap::<&str, HashSet<&str>>::new();
+    for source in submissions.iter().filter_map(|submission| submission.source.as_ref()) {
+        for parent in &source.parents {
+            links.entry(&source.file).or_default().insert(parent);
+            links.entry(parent).or_default().insert(&source.file);
+        }
+    }
+    let (mut queue, mut connected_files) = (Vec::from_iter(files), HashSet::new());
+    while let Some(file) = queue.pop() {
+        connected_files.insert(file);
+        queue.extend(links.remove(file).into_iter().flatten());
+    }
+    connected_files
+}
+
+/// Who submitted some entries, and when.
+struct SubmissionTimes<'a>(BTreeSet<(&'a str, u64)>);
+
+impl<'a> SubmissionTimes<'a> {
+    fn new(submissions: impl IntoIterator<Item = &'a Submission>) -> Self {
+        Self(submissions.into_iter().map(|it| (it.submitted_by.as_str(), it.submitted_unix_ms)).collect())
+    }
+
+    fn is_near(&self, Submission { submitted_by, submitted_unix_ms: time_ms, .. }: &Submission) -> bool {
+        let [start, end] = [time_ms.saturating_sub(MAX_ROW_INTERVAL_MS), time_ms.saturating_add(MAX_ROW_INTERVAL_MS)];
+        self.0.range((submitted_by.as_str(), start)..=(submitted_by.as_str(), end)).next().is_some()
+    }
+}

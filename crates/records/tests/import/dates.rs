@@ -1,0 +1,165 @@
+//! A row takes effect as of its date: in its ration period, from its lot, and on its side of each count.
+
+use slotledger_ledger::WaybillView;
+use slotledger_records::import::{PlanOptions, SubmissionState};
+
+use crate::{
+    assert_entries, assert_refused, create_catalog_options, format_entries, list_errors,
+    node::{BOOK, Node},
+    parse_date,
+};
+
+const DEFAULT: PlanOptions = PlanOptions { matching_rows: None, ..BOOK };
+const RECEIPT: &str = "date,kind,item,qty\n2027-02-08,receive,rice,50\n";
+
+#[test]
+fn a_date_in_an_earlier_period_corrects_an_issue_once() {
+    for file in ["card,Rice (kg)\n17,5\n", "id,kind,item,qty,card\na,issue,rice,5,17\n"] {
+        let mut node = Node::with_file(file);
+        node.options.date = Some(parse_date("2027-01-20"));
+        node.assert_refused(file, "entry 0 of 2027-02-10");
+        node.submissions[0].state = SubmissionState::Reversed;
+        node.assert_booked(file, DEFAULT, &["late_issue rice 5 household=17 issued_on=2027-01-20"]);
+    }
+}
+
+#[test]
+fn an_issue_that_committed_in_the_next_period_is_recognized_without_its_id() {
+    let mut node = Node::with_file("id,kind,item,qty,card\na,issue,rice,5,17\n");
+    node.lose_ids();
+    node.assert_refused("id,date,kind,item,qty,card\na,2027-01-31,issue,rice,5,17\n", "the row equals entry 0");
+}
+
+#[test]
+fn a_known_id_with_another_date_is_refused() {
+    for (date, other_date) in [("2027-02-04", "2027-02-08"), ("2027-02-10", "2027-02-11"), ("05/01/2027", "12/01/2027")]
+    {
+        let file = format!("id,date,kind,item,qty\n1,{date},receive,diesel,40\n");
+        let mut node = Node::with_file(&file);
+        node.assert_booked(&file, DEFAULT, &[]);
+        node.assert_refused(&file.replace(date, other_date), "id \"1\" was used with other content or another date");
+    }
+}
+
+#[test]
+fn a_scan_may_be_of_any_day_between_its_submission_and_its_commit() {
+    let mut node = Node::without_sources("id,kind,item,qty,card\nscan,issue,rice,5,17\n");
+    node.submissions[0].submitted_on = parse_date("2027-02-08");
+    for date in ["2027-02-08", "2027-02-10"] {
+        node.assert_refused(&format!("date,card,Rice (kg)\n{date},17,5\n"), "the row equals entry 0");
+    }
+}
+
+#[test]
+fn an_older_count_replaces_no_newer_one_of_any_origin() {
+    for newer_count in ["id,item,counted\ntyped,rice,90\n", "id,date,item,counted\nC7,2027-02-09,rice,90\n"] {
+        let mut node = Node::with_file(newer_count);
+        node.assert_refused("date,item,counted,book\n2027-02-06,rice,99,100\n", "is older than entry 0");
+        node.assert_refused("date,item,counted\n2027-02-06,rice,99\n", "would overwrite entry 0");
+    }
+}
+
+#[test]
+fn a_count_whose_difference_is_unknown_may_include_a_row() {
+    Node::with_file("id,item,counted\npending,rice,150\n").assert_refused(RECEIPT, "the row may precede entry 0");
+}
+
+#[test]
+fn a_date_in_an_unknown_column_or_a_plain_title_orders_a_row_and_a_count() {
+    let mut node = Node::with_file("item,counted\nrice,150\n");
+    node.set_count_difference(50);
+    for file in
+        [RECEIPT.replace("date", "Delivery date"), "Receipts of 2027-02-08\nkind,item,qty\nreceive,rice,50\n".into()]
+    {
+        node.assert_refused(&file, "the row may precede entry 0");
+    }
+}
+
+#[test]
+fn a_count_overwrites_no_return_and_no_moved_stock() {
+    let count = "date,item,counted\n2027-02-09,rice,90\n";
+    let mut node = Node::with_file("kind,waybill\nreturn,WB-77\n");
+    node.submissions[0].movements = Some(vec![("rice".to_owned(), None, 50)]);
+    node.assert_refused(count, "would overwrite entry 0");
+    node.submissions.clear();
+    node.options.depot.as_mut().unwrap().moved_stock_date = Some(parse_date("2027-02-10"));
+    node.assert_refused(count, "move-stock");
+    node.assert_booked(&count.replace("02-09", "02-10"), DEFAULT, &["count rice 90"]);
+}
+
+#[test]
+fn an_interrupted_import_resumes_before_its_count() {
+    let file = "id,date,kind,item,qty\na,2027-02-08,write_off,rice,5\nb,2027-02-09,count,rice,90\n";
+    for create_node in [Node::with_file, Node::without_sources] {
+        let mut node = create_node(file);
+        node.submissions.pop();
+        node.assert_booked(file, DEFAULT, &["count rice 90"]);
+    }
+}
+
+#[test]
+fn a_row_that_a_gap_may_hold_is_refused() {
+    let mut node = Node::new();
+    node.options.depot.as_mut().unwrap().gap_end_date = Some(parse_date("2027-02-08"));
+    node.assert_refused("kind,item,qty\nreceive,rice,50\n", "slotledger restore");
+    assert!(node.import_file(RECEIPT, BOOK).unwrap_err().contains("--ignore-later-counts"));
+    node.assert_booked(&RECEIPT.replace("02-08", "02-09"), DEFAULT, &["receive rice 50"]);
+    node.assert_booked(RECEIPT, PlanOptions { ignore_later_counts: true, ..BOOK }, &["receive rice 50"]);
+}
+
+#[test]
+fn an_issue_names_its_lot_if_one_has_expired_since() {
+    let (mut node, file) = (Node::new(), "date,kind,item,qty,card\n2027-02-08,issue,amoxicillin,10,17\n");
+    node.options.depot.as_mut().unwrap().unusable_lots = vec![("amoxicillin".to_owned(), parse_date("2027-02-08"))];
+    node.assert_refused(file, "name it in a column lot");
+    node.assert_booked(&file.replace("02-08", "02-09"), DEFAULT, &["issue amoxicillin 10 household=17"]);
+}
+
+#[test]
+fn a_count_needs_every_bin_that_its_file_names() {
+    for rows in [
+        "10,count,diesel,120,A,done\n10,write_off,diesel,4,,done\n10,count,diesel,79,B,done",
+        "09,count,diesel,120,A,done\n09,count,diesel,79,B,done\n10,count,diesel,100,A,done",
+        "10,write_off,rice,4,,done\n10,count,diesel,79,B,on hold\n10,count,diesel,120,A,done",
+    ] {
+        let rows: String = rows.lines().map(|row| format!("2027-02-{row}\n")).collect();
+        assert_refused(format!("date,kind,item,qty,bin,status\n{rows}"), 4, "no valid figure for the bin on line");
+    }
+    let file = "item,counted,bin,status\ndiesel,7,A,cancelled\ndiesel,8,A,done\ndiesel,1,B,done\n";
+    assert_entries(file, &["count diesel 9"]);
+}
+
+#[test]
+fn no_row_changes_its_side_of_a_count_in_its_file() {
+    let convoy = "kind,item,qty,to,waybill\ntransfer,rice,5,1,W\ncount,diesel,90,,\ntransfer,diesel,4,1,W\n";
+    assert_refused(convoy, 4, "before the count on line 3");
+    let (count, receipt) = ("20/01/2027,count,diesel,90\n", "05/01/2027,receive,diesel,5\n");
+    assert_refused(["date,kind,item,qty\n", count, receipt].concat(), 3, "--date-order");
+    assert_refused(["date,kind,item,qty\n", receipt, count].concat(), 2, "--date-order");
+}
+
+#[test]
+fn a_basket_is_late_if_any_of_its_items_is() {
+    let file = "id,date,kind,item,qty,card\nB,2027-01-20,basket,paracetamol,2,17\nB,2027-01-20,basket,rice,5,17\n";
+    let lines = "[{item:paracetamol,quantity:2},{item:rice,quantity:5}]";
+    assert_entries(file, &[&format!("late_issue household=17 issued_on=2027-01-20 lines={lines}")]);
+}
+
+#[test]
+fn the_time_of_an_upload_does_not_hide_the_date_of_the_handover() {
+    for names in ["handover_date,_id,_submission_time", "Date of handover,id,Timestamp", "today,_id,Timestamp"] {
+        let file = format!("kind,item,qty,card,{names}\nissue,rice,5,17,2027-01-28,91,2027-02-10 08:00:00\n");
+        assert_refused(file, 2, "2027-01-28, which is in an earlier ration period");
+    }
+}
+
+#[test]
+fn a_waybill_number_needs_its_sender_if_it_is_ambiguous() {
+    assert_refused("kind,item,qty,from,waybill\nreceive,rice,4,3,12\n", 2, "sent on waybill 3-12");
+    let mut options = create_catalog_options();
+    let waybills = &mut options.depot.as_mut().unwrap().waybills;
+    waybills.push(WaybillView { sender: 0, receiver: 1, reference: None, ..waybills[1].clone() });
+    assert!(list_errors("kind,waybill\nreturn,40\n", &options)[0].contains("it may be waybill 2-40 or 0-40"));
+    let expected = ["return waybill=40", "return counterparty=2 waybill=40"];
+    assert_eq!(format_entries("kind,waybill\nreturn,0-40\nreturn,2-40\n", &options), expected);
+}

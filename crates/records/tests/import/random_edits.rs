@@ -1,0 +1,220 @@
+//! A file is imported, edited at random and imported again. The ledger then equals the last file, or the import has refused
+//! and its advice leads there.
+
+use std::collections::HashSet;
+
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use slotledger_records::import::{PlanOptions, SubmissionState};
+
+use crate::{
+    format_entries, format_request,
+    node::{Node, SKIP},
+};
+
+const SEED_COUNT: u64 = 2000;
+const VERSION_COUNT: usize = 4;
+const ITEMS: [&str; 3] = ["rice", "diesel", "kerosene"];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Event {
+    kind: &'static str,
+    item: &'static str,
+    quantity: u32,
+    card: u32,
+    day: u32,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Row {
+    id: u32,
+    event: Event,
+    is_cancelled: bool,
+}
+
+#[derive(Clone, Debug)]
+struct Sheet {
+    rows: Vec<Row>,
+    has_ids: bool,
+    has_dates: bool,
+    is_tally: bool,
+    /// The name without its version mark.
+    name: String,
+    version_mark: String,
+}
+
+impl Sheet {
+    fn draw(random: &mut ChaCha8Rng) -> Self {
+        let (has_ids, has_dates, is_tally) = (random.random(), random.random(), random.random_ratio(1, 4));
+        let mut sheet =
+            Self { rows: Vec::new(), has_ids, has_dates, is_tally, name: "log".into(), version_mark: String::new() };
+        for _ in 0..random.random_range(1..=6) {
+            sheet.add_row(random);
+        }
+        sheet
+    }
+
+    /// The ranges are small, so that equal rows are common.
+    fn draw_event(&self, random: &mut ChaCha8Rng) -> Event {
+        let kind = if self.is_tally { "issue" } else { ["receive", "issue", "write_off"].choose(random).unwrap() };
+        Event {
+            kind,
+            item: ITEMS.choose(random).unwrap(),
+            quantity: random.random_range(1..=4),
+            card: if kind == "issue" { random.random_range(1..=3) } else { 0 },
+            day: if self.has_dates { random.random_range(7..=10) } else { 10 },
+        }
+    }
+
+    fn add_row(&mut self, random: &mut ChaCha8Rng) {
+        let row = Row { id: random.random(), event: self.draw_event(random), is_cancelled: false };
+        self.rows.insert(random.random_range(0..=self.rows.len()), row);
+    }
+
+    fn apply_edit(&mut self, random: &mut ChaCha8Rng) {
+        let (index, other) = (random.random_range(0..self.rows.len()), self.draw_event(random));
+        let row_count = self.rows.len();
+        let Row { id, event, is_cancelled } = &mut self.rows[index];
+        match random.random_range(0..13) {
+            0 => event.quantity = other.quantity,
+            1 => event.item = other.item,
+            2 => (event.kind, event.card) = (other.kind, other.card),
+            3 => event.day = other.day,
+            4 => *event = other,
+            5 => *id = random.random(),
+            6 => *is_cancelled = true,
+            7 if row_count > 1 => drop(self.rows.remove(index)),
+            8 => self.rows.shuffle(random),
+            9 => self.name = format!("file {}", random.random::<u32>()),
+            10 => self.version_mark = format!(" ({})", random.random_range(2..9)),
+            _ => self.add_row(random),
+        }
+    }
+
+    fn format_file(&self) -> String {
+        let format_line = |id: &str, date: &str, cells: &str| {
+            let columns = [(self.has_ids, id), (self.has_dates, date), (true, cells)];
+            Vec::from_iter(columns.into_iter().filter_map(|(is_present, text)| is_present.then_some(text))).join(",")
+                + "\n"
+        };
+        let names = if self.is_tally { "rice (kg),diesel (l),kerosene (l)" } else { "kind,item,quantity" };
+        let lines = self.rows.iter().map(|Row { id, event, is_cancelled }| {
+            let Event { kind, item, quantity, card, day } = event;
+            let goods = match self.is_tally {
+                true => ITEMS.map(|code| if code == *item { quantity.to_string() } else { String::new() }).join(","),
+                false => format!("{kind},{item},{quantity}"),
+            };
+            let card = if *card > 0 { card.to_string() } else { String::new() };
+            let status = if *is_cancelled { "cancelled" } else { "done" };
+            format_line(&format!("R{id}"), &format!("2027-02-{day:02}"), &format!("{card},{status},{goods}"))
+        });
+        format_line("id", "date", &format!("card,status,{names}")) + &lines.collect::<String>()
+    }
+
+    fn iter_live_rows(&self) -> impl Iterator<Item = &Row> {
+        self.rows.iter().filter(|row| !row.is_cancelled)
+    }
+
+    /// Returns whether anything shows that this is a version of `earlier`. Ids tell events apart, and a file of one name
+    /// with a later date in each row is the next sheet.
+    fn is_version_of(&self, earlier: &Self, is_name_recorded: bool) -> bool {
+        let has_pair = |is_shared: &dyn Fn(&Row, &Row) -> bool| {
+            self.rows.iter().any(|row| earlier.iter_live_rows().any(|other| is_shared(row, other)))
+        };
+        match self.has_ids {
+            true => has_pair(&|row, other| row.id == other.id),
+            false => {
+                let is_edited = |row: &Row, other: &Row| !row.is_cancelled && row.event.day <= other.event.day;
+                has_pair(&|row, other| row.event == other.event)
+                    || is_name_recorded && self.name == earlier.name && has_pair(&is_edited)
+            }
+        }
+    }
+}
+
+#[track_caller]
+fn assert_ledger_equals_file(node: &Node, file: &str, history: &str) {
+    let standing_submissions = node.submissions.iter().filter(|it| it.state == SubmissionState::Accepted);
+    let mut booked = Vec::from_iter(standing_submissions.map(|submission| format_request(&submission.request)));
+    let mut expected = format_entries(file, &node.options);
+    [&mut booked, &mut expected].into_iter().for_each(|entries| entries.sort());
+    assert_eq!(booked, expected, "{history}");
+}
+
+/// Imports `file` as its errors advise: equal rows are the same events, and other entries are reversed.
+fn follow_advice(node: &mut Node, file: &str, history: &mut String) {
+    let mut plan_options = PlanOptions::default();
+    while let Err(errors) = node.run_import(file, plan_options) {
+        *history += &format!("{errors:#?}\n");
+        let Some(error) = errors.iter().find(|error| !error.contains("the row equals")) else {
+            plan_options = SKIP;
+            continue;
+        };
+        assert!(error.contains("reverse"), "{history}");
+        let sequence: usize = error.split("entry ").nth(1).unwrap().split(' ').next().unwrap().parse().unwrap();
+        assert_eq!(node.submissions[sequence].state, SubmissionState::Accepted, "{history}");
+        node.submissions[sequence].state = SubmissionState::Reversed;
+    }
+}
+
+#[test]
+fn after_random_edits_the_ledger_equals_the_last_file() {
+    let mut checked_count = 0;
+    for seed in 0..SEED_COUNT {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let (mut node, mut sheet, mut history) = (Node::new(), Sheet::draw(random), format!("seed {seed}\n"));
+        let (mut files, mut removed_events, mut recorded_name) = (HashSet::new(), HashSet::new(), String::new());
+        for _ in 0..VERSION_COUNT {
+            let file = sheet.format_file();
+            node.options.file_stem = format!("{}{}", sheet.name, sheet.version_mark);
+            history += &format!("{}:\n{file}", node.options.file_stem);
+            files.insert((node.options.file_stem.clone(), file.clone()));
+            let submission_count = node.submissions.len();
+            follow_advice(&mut node, &file, &mut history);
+            // An import that submits nothing leaves no trace of its file's name.
+            recorded_name = if node.submissions.len() > submission_count { sheet.name.clone() } else { recorded_name };
+            assert_ledger_equals_file(&node, &file, &history);
+            checked_count += 1;
+
+            let earlier_sheet = sheet.clone();
+            (0..random.random_range(1..=3)).for_each(|_| sheet.apply_edit(random));
+            // A row whose entry was reversed on purpose stays reversed, and an old file is no edit of a later one.
+            let has_removed_event = sheet.iter_live_rows().any(|row| removed_events.contains(&row.event));
+            let is_old_file = files.contains(&(format!("{}{}", sheet.name, sheet.version_mark), sheet.format_file()));
+            if !sheet.is_version_of(&earlier_sheet, recorded_name == sheet.name) || has_removed_event || is_old_file {
+                break;
+            }
+            let is_removed =
+                |row: &&Row| !sheet.iter_live_rows().any(|other| (other.id, other.event) == (row.id, row.event));
+            removed_events.extend(earlier_sheet.iter_live_rows().filter(is_removed).map(|row| row.event));
+        }
+    }
+    assert!(checked_count > 2 * SEED_COUNT, "only {checked_count} imports were checked");
+}
+
+#[test]
+fn an_unchanged_file_appended_rows_and_the_next_sheet_need_no_decision() {
+    for seed in 0..SEED_COUNT / 4 {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let (mut node, mut sheet) = (Node::new(), Sheet::draw(random));
+        let import_sheet = |node: &mut Node, sheet: &Sheet, plan_options| {
+            let result = node.import_file(&sheet.format_file(), plan_options);
+            result.unwrap_or_else(|error| panic!("seed {seed}: {error}\n{}", sheet.format_file())).len()
+        };
+        assert_eq!(import_sheet(&mut node, &sheet, PlanOptions::default()), sheet.rows.len());
+        assert_eq!(import_sheet(&mut node, &sheet, PlanOptions::default()), 0);
+
+        // Without ids, only the user knows that the first rows are the same events.
+        sheet.rows.push(Row { id: random.random(), event: sheet.draw_event(random), is_cancelled: false });
+        assert_eq!(import_sheet(&mut node, &sheet, if sheet.has_ids { PlanOptions::default() } else { SKIP }), 1);
+
+        node.set_date("2027-02-11");
+        if !sheet.has_ids && !sheet.has_dates {
+            sheet.rows.iter_mut().for_each(|row| row.event.quantity += 10);
+            node.options.file_stem = "next day".to_owned();
+        }
+        sheet.rows.iter_mut().for_each(|row| (row.id, row.event.day) = (random.random(), 11));
+        assert_eq!(import_sheet(&mut node, &sheet, PlanOptions::default()), sheet.rows.len());
+    }
+}

@@ -1,0 +1,210 @@
+//! Each entry that an earlier version of a file booked is accounted for, and each correction is booked once.
+
+use slotledger_records::import::{MatchingRows, PlanOptions, RowSource, SubmissionState};
+
+use crate::node::{BOOK, Node, RETRY, SKIP};
+
+const KEEP_MISSING: PlanOptions = PlanOptions { changed_rows: Some(MatchingRows::Book), ..SKIP };
+const ROWS: &str = "kind,item,quantity\nreceive,diesel,40\nreceive,rice,60\n";
+
+#[test]
+fn a_removed_row_is_refused_until_it_is_reversed_or_kept() {
+    for (header, first_row, second_row, third_row) in [
+        ("kind,item,qty\n", "receive,diesel,40\n", "receive,rice,60\n", "receive,oil,9\n"),
+        ("id,kind,item,qty\n", "a,receive,diesel,40\n", "b,receive,rice,60\n", "c,receive,oil,9\n"),
+    ] {
+        let mut node = Node::with_file(&[header, first_row, second_row].concat());
+        node.options.file_stem = "renamed".to_owned();
+        let file = [header, second_row].concat();
+        node.assert_refused(&file, "line 1: the file no longer has entry 0 ");
+        node.assert_booked(&file, KEEP_MISSING, &[]);
+        // The decision holds for later versions.
+        node.assert_booked(&[&file, third_row].concat(), KEEP_MISSING, &["receive oil 9"]);
+        let longer_file = [&file, third_row, &third_row.replace("c,", "d,").replace('9', "8")].concat();
+        node.assert_booked(&longer_file, SKIP, &["receive oil 8"]);
+    }
+}
+
+#[test]
+fn an_ignored_edit_is_not_booked_by_the_next_version() {
+    let (mut node, file) = (Node::with_file(ROWS), ROWS.replace("60", "65") + "receive,oil,9\n");
+    node.assert_booked(&file, PlanOptions { changed_rows: SKIP.matching_rows, ..SKIP }, &["receive oil 9"]);
+    node.assert_refused(&(file + "receive,oil,8\n"), "line 3: the row may be an edited form of entry 1 ");
+}
+
+#[test]
+fn a_line_that_inherits_the_id_of_a_reversed_one_is_not_booked_again() {
+    let kobo_header = "kind,item,qty,_parent_index,_submission__id\n";
+    for (header, suffix, id_prefix) in [(kobo_header, ",1,5001", None), ("kind,item,qty\n", "", Some("week-2"))] {
+        let [removed_row, kept_row] = ["receive,diesel,40", "receive,rice,60"].map(|row| format!("{row}{suffix}\n"));
+        let mut node = Node::new();
+        node.options.id_prefix = id_prefix.map(Into::into);
+        node.import_file(&format!("{header}{removed_row}{kept_row}"), PlanOptions::default()).unwrap();
+        node.submissions[0].state = SubmissionState::Reversed;
+        node.assert_refused(&format!("{header}{kept_row}"), "line 2: the row may be an edited form of entry 1 ");
+    }
+}
+
+#[test]
+fn a_retried_row_is_compared_with_what_was_typed_meanwhile() {
+    let file = "date,kind,item,qty,card\n2027-02-10,issue,rice,5,17\n";
+    let mut node = Node::with_file(file);
+    node.submissions[0].state = SubmissionState::Rejected;
+    node.submissions
+        .extend(Node::without_sources("id,kind,item,qty,card\n0123456789abcdef,issue,rice,5,17\n").submissions);
+    assert!(node.import_file(file, RETRY).unwrap_err().contains("the row equals entry"));
+}
+
+#[test]
+fn a_file_of_only_the_rejected_rows_needs_no_decision() {
+    let mut node = Node::with_file("id,kind,item,qty\na,receive,diesel,40\nb,write_off,rice,60\n");
+    node.submissions[1].state = SubmissionState::Rejected;
+    node.options.file_stem = "rejected".to_owned();
+    node.assert_booked("id,kind,item,qty\nb,write_off,rice,60\n", RETRY, &["write_off rice 60"]);
+}
+
+#[test]
+fn a_cell_that_a_tally_row_lost_is_noticed() {
+    let create_sheet = |cells: &str| format!("id,card,date,Rice (kg),Kerosene (l)\nT1,17,2027-02-10,{cells}\n");
+    for create_node in [Node::with_file, Node::without_sources] {
+        for cells in [",8", "0,0"] {
+            create_node(&create_sheet("8,")).assert_refused(&create_sheet(cells), "entry 0 of 2027-02-10");
+        }
+    }
+}
+
+#[test]
+fn a_reference_is_an_id_only_within_one_file_or_date() {
+    let file = "kind,item,qty,to,waybill\ntransfer,rice,500,1,TRK-12\n";
+    let mut node = Node::with_file(file);
+    node.assert_refused(&file.replace("12", "21"), "an edited form of entry 0 ");
+    node.assert_refused(&format!("Date: 2027-02-09\n{file}").replace("rice", "diesel"), "entry 0 ");
+    let expected = ["transfer rice 70 counterparty=2 reference=TRK-13"];
+    node.assert_booked(&format!("{file}transfer,rice,70,2,TRK-13\n"), PlanOptions::default(), &expected);
+    node.options.file_stem = "next week".to_owned();
+    node.assert_refused(file, "the row equals entry 0 ");
+    node.assert_booked(file, BOOK, &["transfer rice 500 counterparty=1 reference=TRK-12"]);
+}
+
+#[test]
+fn both_copies_of_an_upload_are_one_submission() {
+    for header in ["_index,_id,_uuid", "_parent_index,_submission__id,_submission__uuid"] {
+        let create_file = |numbers: &[u32]| {
+            let rows = numbers.iter().map(|number| format!("receive,diesel,500,1,{number},a1b2\n"));
+            format!("kind,item,qty,{header}\n{}", rows.collect::<String>())
+        };
+        assert_eq!(Node::with_file(&create_file(&[91, 92])).submissions.len(), 1);
+        Node::with_file(&create_file(&[91])).assert_booked(&create_file(&[92]), PlanOptions::default(), &[]);
+        Node::without_sources(&create_file(&[91])).assert_booked(&create_file(&[92, 91]), PlanOptions::default(), &[]);
+    }
+}
+
+#[test]
+fn two_numbered_versions_share_a_name() {
+    for (first_name, name) in [("Receipts_v1", "Receipts_v2"), ("Receipts (2)", "Receipts (3)")] {
+        for has_sources in [true, false] {
+            let mut node = Node::new();
+            node.options.file_stem = first_name.to_owned();
+            node.import_file("kind,item,qty\nreceive,diesel,40\n", PlanOptions::default()).unwrap();
+            let earlier = &mut node.submissions[0];
+            earlier.source = earlier.source.take().filter(|_| has_sources).or(RowSource::parse(&earlier.id, None));
+            node.options.file_stem = name.to_owned();
+            node.assert_refused("kind,item,qty\nreceive,rice,45\n", "an edited form of entry 0 ");
+        }
+    }
+}
+
+#[test]
+fn a_renamed_file_of_the_same_day_with_other_quantities_needs_a_decision() {
+    let (mut node, file) = (Node::with_file(ROWS), ROWS.replace('0', "5"));
+    node.options.file_stem = "unrelated".to_owned();
+    node.assert_refused(&file, "line 3: the row may be an edited form of entry 1 ");
+    node.assert_booked(&file, KEEP_MISSING, &["receive diesel 45", "receive rice 65"]);
+}
+
+#[test]
+#[should_panic(expected = "known bug: renamed_correction_on_a_later_day")]
+fn a_renamed_correction_on_a_later_day_is_not_booked_beside_the_original() {
+    let mut node = Node::with_file("kind,item,quantity\nreceive,diesel,40\n");
+    node.set_date("2027-02-11");
+    node.options.file_stem = "unrelated".to_owned();
+    let result = node.import_file("kind,item,quantity\nreceive,diesel,45\n", PlanOptions::default());
+    assert!(result.is_err(), "known bug: renamed_correction_on_a_later_day");
+}
+
+#[test]
+fn a_corrected_expiry_or_lot_is_booked_after_the_reversal() {
+    let file = "kind,item,qty,lot,expiry\nreceive,amoxicillin,200,AX7,2028-03-31\n";
+    for corrected_file in [file.replace("2028", "2029"), file.replace("AX7", "AX-7")] {
+        let mut node = Node::with_file(file);
+        node.assert_refused(&corrected_file, "reverse it and import again");
+        node.submissions[0].state = SubmissionState::Reversed;
+        assert_eq!(node.import_file(&corrected_file, PlanOptions::default()).unwrap().len(), 1);
+        node.assert_booked(&corrected_file, PlanOptions::default(), &[]);
+    }
+}
+
+#[test]
+fn a_reversed_count_can_be_imported_again() {
+    let file = "item,counted\ndiesel,19400\n";
+    let mut node = Node::with_file(file);
+    node.submissions[0].state = SubmissionState::Reversed;
+    node.assert_refused(file, "the row equals the reversed entry 0 ");
+    node.assert_booked(file, SKIP, &[]);
+    node.assert_booked(file, BOOK, &["count diesel 19400"]);
+}
+
+#[test]
+fn a_cancelled_row_is_found_whatever_else_changed() {
+    let (file, file_with_id) =
+        ("kind,item,qty,status\nreceive,diesel,62,done\n", "id,kind,item,qty,status\na,receive,diesel,62,done\n");
+    for (file, quantity, has_ids) in [
+        (file, "0", true),
+        (file, "-", true),
+        (file_with_id, "-", true),
+        (file_with_id, "62", false),
+        (file, "0", false),
+        ("item,bin,counted,status\nrice,A,62,done\nrice,B,700,done\n", "62", true),
+    ] {
+        for id_prefix in [None, Some("week-2".to_owned())] {
+            let mut node = Node::new();
+            node.options.id_prefix = id_prefix;
+            node.import_file(file, PlanOptions::default()).unwrap();
+            if !has_ids {
+                node.lose_ids();
+            }
+            let cancelled_file = file.replace("62", quantity).replace("done", "cancelled");
+            node.assert_refused(&cancelled_file, "line 2: the row is cancelled, but is booked as entry 0 ");
+        }
+    }
+}
+
+#[test]
+fn a_row_with_an_id_keeps_it_when_its_pack_changes() {
+    let file = "id,kind,item,qty,to\nT,transfer,rice,2 bags,1\nT,transfer,diesel,5,1\n";
+    let mut node = Node::with_file(file);
+    node.options.catalog.as_mut().unwrap().items[0].packs.insert("bag".to_owned(), 50);
+    node.assert_booked(file, PlanOptions::default(), &[]);
+    node.assert_refused(&file.replace("2 bags", "3 bags"), "other content");
+}
+
+#[test]
+fn a_file_whose_units_the_first_release_ignored_is_not_booked_again() {
+    let mut node = Node::with_file("kind,item,quantity\nreceive,rice,3\n");
+    let id = "import-0123456789abcdef/1";
+    (node.submissions[0].id, node.submissions[0].source) = (id.to_owned(), RowSource::parse(id, None));
+    node.set_date("2027-02-11");
+    node.assert_refused("kind,item,quantity,UoM\nreceive,rice,3,bags\n", "an edited form of entry 0 ");
+    node.assert_booked("kind,item,quantity\nreceive,rice,4\n", PlanOptions::default(), &["receive rice 4"]);
+}
+
+#[test]
+fn a_confirmation_is_recognized_after_its_waybill_has_left_the_list() {
+    for file in ["id,kind,item,qty,waybill\na,confirm,rice,4,WB-77\n", "kind,item,qty,waybill\nconfirm,rice,4,WB-77\n"]
+    {
+        let mut node = Node::with_file(file);
+        node.options.depot.as_mut().unwrap().waybills.clear();
+        node.assert_booked(file, PlanOptions::default(), &[]);
+        assert!(node.import_file(&file.replace(",4,", ",5,"), BOOK).is_err());
+    }
+}

@@ -1,0 +1,28 @@
+# `import` put rows on the wrong side of a count, or in the wrong period
+
+Found by several models acting as testers, on real processes.
+
+| Trigger | Cause | Fix |
+|---|---|---|
+| A row older than a pending count, or than one of release 0.1.0 | An unknown difference was taken for none | It counts as a change |
+| An old count replaced a newer one that was typed or had an id | Only derived ids had dates | Each entry has its stated date, or else that of its booking |
+| An interrupted file that ends with a count could not resume | Its own rows were dated by their booking | The same |
+| A count overwrote a return, a reversal or `move-stock` | These name no item | Entries are compared by their movements, and operations by their heights |
+| A node with a gap checked nothing, and answered `unknown` for new rows | The gap was ignored | Rows up to the gap's last date are refused, and later ones are new |
+| A date in an unknown column, a plain title or an ambiguous cell | It served only the ration period | It orders the row too |
+| A movement between two bins, a bin on hold, a recount of one bin | The other bin became 0 | A count needs each bin that its file names |
+| A convoy's second row moved before a count | Rows merged before the check | Refused |
+| Issues to blocked cards became late issues | The periods came from the cards' allowances | They come from the catalog and the genesis |
+| A form's upload time hid the date of the handover | Other dates were checked only without one | They are checked beside an upload time too |
+| A backdated issue took today's lot; a future row was booked | Not checked | Refused |
+| A basket across two periods was refused | Each line decided its own lateness | One late line makes the basket late |
+| A `return` took an incoming waybill of the same number; a `receive` named one by number; old confirmations were refused | Each kind resolved waybills its own way, before the ids were compared | One resolver, whose error counts only for a new row |
+
+## Cost
+
+The node's list of operations does not name the depots of a `move-stock`. So every depot refuses a count that is dated before one,
+until the row has `book_quantity` or the import `--ignore-later-counts`.
+
+## Tests
+
+`crates/records/tests/import/dates.rs`, `tests/records/commands.rs`

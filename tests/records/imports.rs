@@ -1,0 +1,85 @@
+//! Imports whose node changes beside them.
+
+use std::thread;
+
+use serde_json::{Value, json};
+
+use crate::fixture::{TestCluster, expect_failure, expect_success, wait_until};
+
+fn format_receipts(item: &str, row_count: u64) -> String {
+    (1..=row_count).map(|quantity| format!("receive,{item},{quantity}\n")).collect()
+}
+
+#[test]
+fn a_file_and_its_copy_are_booked_once_at_the_same_time() {
+    let cluster = TestCluster::start(4);
+    thread::scope(|scope| {
+        for name in ["receipts.csv", "receipts_v2.csv"] {
+            cluster.write_file(name, &format!("kind,item,quantity\n{}", format_receipts("diesel", 60)));
+            let cluster = &cluster;
+            scope.spawn(move || {
+                expect_success(cluster.run_command_line(0, &format!("import {name} --matching-rows skip")))
+            });
+        }
+    });
+    assert_eq!(cluster.get_stock(0, 0, "diesel", 0), 20_000 + (1..=60).sum::<u64>());
+}
+
+#[test]
+fn rows_that_a_lost_disk_held_are_submitted_before_the_later_ones() {
+    let mut cluster = TestCluster::start(4);
+    let rows = format!("receive,rice,500\n{}count,rice,100500\n", format_receipts("paracetamol", 700));
+    cluster.write_file("log.csv", &format!("kind,item,quantity\n{rows}"));
+    let (client, node) = (cluster.get_client(0), cluster.manifest().nodes[0].clone());
+    (1..4).for_each(|index| cluster.kill_node(index).unwrap());
+    let mut command = crate::fixture::create_command(&cluster.get_path(""));
+    command.args(["import", "log.csv", "--url", &node.url, "--token", &node.token, "--state-dir", "."]);
+    let import = thread::spawn(move || command.output().unwrap());
+    wait_until("a pending row", || (client.get_status().ok()?.core.pending_count > 1).then_some(()));
+    cluster.kill_node(0).unwrap();
+    cluster.replace_node_disk(0, None).unwrap();
+    (0..4).for_each(|index| cluster.start_node(index).unwrap());
+    assert!(expect_success(import.join().unwrap()).starts_with("702 applied"));
+    assert_eq!(cluster.get_stock(0, 0, "rice", 0), 100_500);
+}
+
+#[test]
+fn a_row_that_the_node_or_the_client_would_refuse_stops_the_whole_file() {
+    let cluster = TestCluster::start(4);
+    cluster.commit_entry(0, "count", &json!({"kind": "count", "item": "rice", "quantity": 99_500}));
+    cluster.write_file("counts.csv", "item,counted,book_quantity\ndiesel,19990,20000\nrice,99400,99450\n");
+    expect_failure(cluster.run_command_line(0, "import counts.csv"), "nothing was imported");
+    let create_log =
+        |book: u64| format!("kind,item,quantity,book_quantity\nreceive,rice,7,\ncount,rice,99400,{book}\n");
+    cluster.write_file("log.csv", &create_log(99_450));
+    expect_failure(cluster.run_command_line(0, "import log.csv"), "nothing was imported");
+    cluster.write_file("log.csv", &create_log(99_507));
+    expect_success(cluster.run_command_line(0, "import log.csv"));
+    assert_eq!(["diesel", "rice"].map(|item| cluster.get_stock(0, 0, item, 0)), [20_000, 99_400]);
+
+    let date = cluster.get_client(0).get_status().unwrap().date;
+    let (header, row) = ("id,date,kind,item,quantity,household\n", format!("K1,{date},issue,kerosene,5,17\n"));
+    cluster.write_file("issues.csv", &format!("{header}{row}"));
+    expect_success(cluster.run_command_line(0, "import issues.csv"));
+    cluster.write_file("issues.csv", &format!("{header}K0,{date},receive,kerosene,9,\n{row}"));
+    expect_failure(cluster.run_command_line(1, "import issues.csv --late"), "line 3: entry \"K1\" was first sent");
+    assert_eq!(cluster.get_stock(1, 1, "kerosene", 0), 20_000);
+}
+
+#[test]
+fn an_issue_to_a_replaced_card_is_not_made_late() {
+    let cluster = TestCluster::start(4);
+    let date = cluster.get_client(0).get_status().unwrap().date;
+    cluster.apply_operation("household", "set-household 17 4");
+    cluster.write_file(
+        "cards.csv",
+        "kind,household,new_card,item,quantity\nreplace_card,17,SV-1,,\nissue,SV-1,,rice,10\n",
+    );
+    assert!(expect_success(cluster.run_command_line(0, "import cards.csv")).starts_with("2 applied"));
+    cluster.apply_operation("date", &format!("set-date {}", date.add_days(2)));
+    cluster.write_file("issues.csv", &format!("date,kind,item,quantity,household\n{date},issue,rice,7,17\n"));
+    let output = cluster.run_command_line(0, "import issues.csv --json");
+    let result: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(result["entries"][0]["entry"]["kind"], "issue");
+    expect_failure(output, "line 2: rejected");
+}
