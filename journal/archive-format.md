@@ -13,7 +13,7 @@ of an AMD EPYC with a load average above 20.
 
 | Option | Cost for a year | Verdict |
 |---|---|---|
-| Verify every certificate | Estimated at 1.3 ms a block: 85 minutes, 4,300 entries/s | Kept as `--all-certificates` |
+| Verify every certificate | Estimated at 1.3 ms a block: 85 minutes, 4,300 entries/s | At first an option; now the default, see `bug-unchecked-archives.md` |
 | Execute every block and compare state roots | 369 s, 60,000 entries/s (the generator's time, which includes writing and 1,095 signed checkpoints) | Too slow for `verify`; `export` and `restore` pay it once |
 | Replay one month from a certified snapshot for each report | A twelfth of that, about 30 s | Six times over the limit; not built |
 | Store movements and totals unsigned beside the blocks | Fast | Rejected: a forged report would pass `verify` |

@@ -25,7 +25,8 @@ answer reads in 10 ms, and a vote's sync must never wait behind bulk work. `docs
   committed only at or below the published height; otherwise a client could learn a height that the next read refuses.
 - An `unknown` answer is stored. Otherwise a second retry without `first_tried_height` would apply the entry again.
 - The first test of `restore` expected it to notice a bad certificate in the middle of a transaction. It does not, on
-  purpose: 4 million checks at about 1.3 ms take 87 minutes, and the hash chain already proves the entries.
+  purpose: 4 million checks at about 1.3 ms take 87 minutes, and the hash chain already proves the entries. The command now
+  checks them all; see `bug-unchecked-archives.md`.
 
 ## Fault injection
 

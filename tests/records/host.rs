@@ -2,11 +2,12 @@
 #![cfg(all(target_os = "linux", target_env = "gnu"))]
 
 use std::fs;
+use std::net::TcpStream;
 use std::path::PathBuf;
 use std::process::Command;
 
 use crate::deployment::{CLERK, Deployment};
-use crate::fixture::{BackgroundProcess, TestCluster, create_command, expect_success};
+use crate::fixture::{BackgroundProcess, TIMEOUT, TestCluster, create_command, expect_success, wait_until};
 
 const HOUSEHOLD_COUNT: usize = 200_000;
 const MAX_RESIDENT_KIB: u64 = 64 << 10;
@@ -39,6 +40,22 @@ fn a_node_and_a_client_commit_entries_with_a_clock_before_1970() {
     );
     let reply = cluster.get_client(0).get_entry("a", 0).unwrap().unwrap();
     assert!(reply.is_applied() && reply.submitted_unix_ms == 0 && reply.date >= Some(date), "{reply:?}");
+    assert!(process.terminate().success());
+}
+
+#[test]
+fn connections_leave_descriptors_for_the_data_directory() {
+    let mut cluster = TestCluster::start(4);
+    let node = cluster.manifest().nodes[0].clone();
+    cluster.kill_node(0).unwrap();
+    let script = r#"ulimit -S -n 64; ulimit -H -n 200; exec "$@""#;
+    let process = BackgroundProcess::start(Command::new("sh").args(["-c", script, "sh"]).args(&node.command));
+    let connect = || TcpStream::connect(node.url.trim_start_matches("http://")).ok();
+    let connections = Vec::from_iter((0..100).map(|_| wait_until("the node listens", connect)));
+    let last_connection = connections.last().unwrap();
+    last_connection.set_read_timeout(Some(TIMEOUT)).unwrap();
+    let reply = std::io::read_to_string(last_connection).unwrap();
+    assert!(reply.contains("all 52 connections are in use"), "{reply}");
     assert!(process.terminate().success());
 }
 

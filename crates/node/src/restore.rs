@@ -104,6 +104,7 @@ fn rebuild_database<E>(
     let (genesis, directory) = (config.load_genesis()?, &config.data_dir);
     let mut old_database = OldDatabase::open(directory, &genesis, config.index)?;
     let (replacement, mut writer) = Replacement::create(directory, &genesis, config.index)?;
+    let stored_height = old_database.read_height()?;
     let voting_state = old_database.read_voting_state()?;
     let committed = replacement.create_committed_entries()?;
     let mut submissions = copy_submissions(&mut old_database, &mut writer, &committed)?;
@@ -111,9 +112,8 @@ fn rebuild_database<E>(
     if !causes.is_empty() && !accepts_loss {
         return Err(RestoreError::Loss(causes));
     }
-    let (stored_height, gaps) = (old_database.get_height()?, old_database.get_gaps()?);
-    let is_complete = causes.is_empty() && stored_height.is_some();
-    let previous_height = stored_height.unwrap_or(0).max(submissions.last_height);
+    let (is_complete, gaps) = (causes.is_empty(), old_database.get_gaps()?);
+    let previous_height = stored_height.max(submissions.last_height);
     let mut batch = WriteBatch::default();
     if !is_complete {
         // Submissions commit in order, so one that is pending before a committed one is from an older page.

@@ -6,7 +6,9 @@ use std::io::Cursor;
 
 use chain::{Chain, create_genesis};
 use serde_json::{Value, json};
-use slotledger_ledger::{Catalog, Category, EncodedEntry, EntryRequest, Genesis, GenesisParameters, Item};
+use slotledger_ledger::{
+    Catalog, Category, EncodedEntry, EntryRequest, Genesis, GenesisParameters, Item, Operation, Registration,
+};
 use slotledger_records::archive::Archive;
 use slotledger_records::receipt::{Disclosure, Receipt, ReceiptError, ReceiptSource, read_receipt_source};
 
@@ -53,6 +55,23 @@ fn a_receipt_under_rule_version_1_needs_consent_to_disclose_its_block() {
     let expected = ReceiptError::DisclosesBlock { height: 1, other_entry_count: 129 };
     assert_eq!(list_disclosed_indexes(1, Disclosure::SingleEntry), Err(expected));
     assert_eq!(list_disclosed_indexes(1, Disclosure::WholeBlock), Ok((0..ENTRY_COUNT).collect()));
+}
+
+#[test]
+#[should_panic(expected = "known bug: receipt_omits_printed_card")]
+fn a_receipt_names_a_card_that_was_registered_after_the_genesis() {
+    let (genesis, card) = (create_genesis(4, Vec::new()), "SV-0412-00731");
+    let mut chain = Chain::new(Vec::new(), &genesis);
+    let registration = Registration { card: card.parse().unwrap(), size: 4, home_depot: None };
+    chain.append_operation(Operation::RegisterHouseholds(vec![registration]));
+    chain.apply_request(1, "amina", json!({"kind": "issue", "item": "rice", "quantity": 1, "household": card}));
+    let archive = Archive::open(Cursor::new(chain.writer.finish().unwrap())).unwrap();
+    let source = read_receipt_source(&archive, archive.get_height()).unwrap();
+    let index = source.block.count_entries() - 1;
+    let receipt = Receipt::new(&genesis, source, index, Disclosure::SingleEntry).unwrap();
+    let entry = json!(receipt.verify(&genesis).unwrap().entry);
+    assert_eq!(entry["kind"], "issue");
+    assert_eq!(entry["household"], card, "known bug: receipt_omits_printed_card");
 }
 
 /// Returns the JSON pointers of `value` and of its descendants that are objects.

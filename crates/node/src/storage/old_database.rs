@@ -89,8 +89,8 @@ impl OldDatabase {
         Ok(run_in_directory(&self.directory, || skip_damage(select_gaps(&self.connection)))?.unwrap_or_default())
     }
 
-    /// Returns the node's height, or `None` if damage hides it.
-    pub fn get_height(&self) -> Result<Option<u64>, StorageError> {
+    /// Returns the node's height. If damage hides it, the result is 0 and the database counts as rolled back.
+    pub fn read_height(&mut self) -> Result<u64, StorageError> {
         let derive_height = || {
             let gaps = select_gaps(&self.connection)?;
             // The key of a damaged row may be wrong too, so such rows are counted.
@@ -107,10 +107,16 @@ impl OldDatabase {
             }
             Ok::<_, StorageFault>(block_height.max(gaps.last().map_or(0, |gap| gap.last_height)))
         };
-        run_in_directory(&self.directory, || match skip_damage(select_height(&self.connection))?.flatten() {
-            None => skip_damage(derive_height()),
-            height => Ok(height),
-        })
+        let height =
+            run_in_directory(&self.directory, || match skip_damage(select_height(&self.connection))?.flatten() {
+                None => skip_damage(derive_height()),
+                height => Ok(height),
+            })?;
+        if height.is_none() {
+            self.losses.push("the node's height is unreadable, so its votes cannot be kept".into());
+            self.is_rolled_back = true;
+        }
+        Ok(height.unwrap_or(0))
     }
 
     /// Returns `None` if the votes are absent, damaged or possibly old. The node then starts as after a lost disk.

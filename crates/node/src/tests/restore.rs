@@ -212,6 +212,19 @@ fn erased_page_of_any_other_table_keeps_pending_entries_that_equal_earlier_ones(
 }
 
 #[test]
+fn restore_never_keeps_votes_above_the_height_that_it_reaches() {
+    let depot = create_depot_with_submissions();
+    erase_table(&depot, "blocks");
+    let list_blocks = || depot.blocks[..3].iter().cloned().map(Ok::<_, Infallible>);
+    assert_error_contains(restore_with_loss(&depot.config, list_blocks()), "block 4 of the data directory is damaged");
+    // Format versions below 5 have no copy of the height.
+    execute_sql(&depot, "DELETE FROM variables WHERE name = 'height'");
+    assert_error_contains(crate::restore(&depot.config, list_blocks()), "height is unreadable");
+    assert_eq!(restore_with_loss(&depot.config, list_blocks()).unwrap().0.height, 3);
+    assert_eq!(Reader::open(&depot.config.data_dir).unwrap().get_voting_state().unwrap(), None);
+}
+
+#[test]
 fn accepted_loss_keeps_the_intact_submissions_and_a_copy() {
     let depot = create_depot_with_submissions();
     damage_rows(&depot, "submissions WHERE id = 'reversal'");
