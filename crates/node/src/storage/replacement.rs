@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io;
+use std::os::unix::fs::{MetadataExt, chown};
 use std::path::{Path, PathBuf};
 
 use slotledger_crypto::NodeIndex;
@@ -51,7 +52,13 @@ impl Replacement {
         let (directory, lock) = old_database.close_database();
         run_in_directory(&directory, || {
             let copy_directory = has_losses.then(|| copy_database(&directory)).transpose()?;
-            fs::rename(self.staging_directory.join(DATABASE_FILE), directory.join(RESTORED_FILE))?;
+            let staged_path = self.staging_directory.join(DATABASE_FILE);
+            // The node's user must be able to write a database that root has restored.
+            let owner = lock.metadata()?;
+            if fs::metadata(&staged_path)?.uid() == 0 && owner.uid() != 0 {
+                chown(&staged_path, Some(owner.uid()), Some(owner.gid()))?;
+            }
+            fs::rename(staged_path, directory.join(RESTORED_FILE))?;
             finish_replacement(&directory)?;
             Ok((lock, copy_directory))
         })
