@@ -178,13 +178,20 @@ pub(super) fn index_commit(connection: &Connection, commit: &Commit) -> Result<(
 }
 
 /// Adds this depot's entries below `end_sequence` to `search`, newest first, until it is finished or the history ends.
-/// If the history `has_gap`, any missing sequence number ends it; otherwise those are the numbers of boot entries.
+/// A missing sequence number is that of a boot entry, unless it may lie in a gap that ends at `gap_height` or earlier.
 pub(super) fn run_book_search(
     connection: &Connection,
     search: &mut BookSearch,
     mut end_sequence: u64,
-    has_gap: bool,
+    gap_height: Option<u64>,
 ) -> Result<(), StorageFault> {
+    let is_after_gaps = |sequence: u64| -> Result<bool, StorageFault> {
+        let Some(gap_height) = gap_height else { return Ok(true) };
+        let condition = "ticket = (SELECT ticket FROM effects WHERE sequence = ?1)";
+        Ok(select_submissions(connection, condition, [sequence])?.iter().any(
+            |submission| matches!(&submission.state, SubmissionState::Committed(position, _) if position.height > gap_height),
+        ))
+    };
     let query = "SELECT sequence, effects.data, reversals.data FROM effects LEFT JOIN reversals USING (sequence)
          WHERE sequence < ?1 ORDER BY sequence DESC";
     let mut statement = connection.prepare_cached(query)?;
@@ -193,7 +200,8 @@ pub(super) fn run_book_search(
         && let Some(row) = rows.next()?
     {
         let (sequence, data, reversal_data): (u64, Option<Vec<u8>>, Option<Vec<u8>>) = row.try_into()?;
-        let Some(data) = data.filter(|_| !has_gap || sequence + 1 == end_sequence) else {
+        let is_contiguous = sequence + 1 == end_sequence || is_after_gaps(sequence)?;
+        let Some(data) = data.filter(|_| is_contiguous) else {
             search.stop_at_gap();
             break;
         };
@@ -204,7 +212,7 @@ pub(super) fn run_book_search(
         search.add_entry(sequence, date, &movements, reversal.map(|reversal| reversal.sequence));
         end_sequence = sequence;
     }
-    if has_gap && end_sequence > 0 {
+    if gap_height.is_some() && end_sequence > 0 {
         search.stop_at_gap();
     }
     Ok(())

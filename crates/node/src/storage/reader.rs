@@ -140,8 +140,10 @@ impl Reader {
 
     /// Adds this depot's entries below `end_sequence` to `search`, as far as they are stored.
     pub fn run_book_search(&self, search: &mut BookSearch, end_sequence: u64) -> Result<(), StorageError> {
-        let has_gap = self.get_gaps()?.iter().any(|gap| gap.has_own_entries);
-        run_in_directory(&self.directory, || activity::run_book_search(&self.connection, search, end_sequence, has_gap))
+        let gap_height = self.get_gaps()?.iter().filter(|gap| gap.has_own_entries).map(|gap| gap.last_height).max();
+        run_in_directory(&self.directory, || {
+            activity::run_book_search(&self.connection, search, end_sequence, gap_height)
+        })
     }
 
     /// Returns what reversed this depot's entry with `sequence`.
