@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use slotledger_core_api::{Installation, Ticket};
 use slotledger_crypto::Digest;
-use slotledger_ledger::{EncodedEntry, Outcome};
+use slotledger_ledger::{Date, EncodedEntry, Outcome};
 
 /// Identifies a request as its client wrote it.
 pub type RequestHash = [u8; 16];
@@ -74,6 +74,9 @@ pub struct Gap {
     pub block_hash: Digest,
     /// Whether the blocks may have entries of this depot, which are then missing from the orphans.
     pub has_own_entries: bool,
+    /// The ledger's date at `last_height`. Database format versions below 5 lack it.
+    #[serde(skip)]
+    pub date: Option<Date>,
 }
 
 impl Gap {
@@ -90,6 +93,7 @@ impl From<&Installation> for Gap {
             last_height: state.ledger.height(),
             block_hash: state.ledger.block_hash(),
             has_own_entries,
+            date: Some(state.ledger.date()),
         }
     }
 }

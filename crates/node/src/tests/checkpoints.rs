@@ -62,6 +62,13 @@ fn list_checkpoint_files(depot: &Depot) -> Vec<String> {
 }
 
 #[test]
+fn gap_keeps_the_date_of_its_last_block() {
+    let depot = create_depot_with_gap();
+    let gap = Reader::open(&depot.config.data_dir).unwrap().get_gaps().unwrap()[0];
+    assert_eq!(gap.date, Some(replay_state(&depot, gap.last_height as usize).ledger.date()));
+}
+
+#[test]
 fn installed_state_survives_a_restart_and_hides_the_outcome_of_own_entries() {
     let depot = create_depot_with_gap();
     assert_eq!(open_storage(&depot).unwrap().ledger.block_hash(), depot.blocks[2].block_hash);

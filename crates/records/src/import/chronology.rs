@@ -268,7 +268,8 @@ pub(super) fn check_gap(
     messages: &mut Messages,
 ) {
     let Some(end_date) = file_options.depot.as_ref().and_then(|depot| depot.gap_end_date) else { return };
-    for entry in new_entries.iter().filter(|entry| entry.date <= Some(end_date)) {
+    // East of UTC, a row can have been booked on the day before its date.
+    for entry in new_entries.iter().filter(|entry| entry.date <= Some(end_date.add_days(1))) {
         let may_cross_count = entry.get_earliest_date().is_some_and(|date| date <= end_date);
         if options.matching_rows != Some(MatchingRows::Book) || may_cross_count && !options.ignore_later_counts {
             let alternative = match may_cross_count {

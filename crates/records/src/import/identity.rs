@@ -84,6 +84,7 @@ pub struct FileIdentity {
     pub(super) hash: String,
     pub(super) name: FileName,
     pub(super) header_line: u64,
+    pub(super) has_date_column: bool,
     /// By each id and alias of a row, even of one that books nothing: its line, and whether it is cancelled.
     pub(super) rows_by_id: HashMap<String, (u64, bool)>,
     /// The prefix of the ids, if they are the entries' numbers.
@@ -95,7 +96,13 @@ pub struct FileIdentity {
 impl FileIdentity {
     pub(super) fn new(header: &Header, cell_hash: blake3::Hash) -> Self {
         let name = FileName::new(&header.options.file_stem);
-        Self { hash: shorten_hash(cell_hash) + &name.suffix, name, header_line: header.line, ..Self::default() }
+        Self {
+            hash: shorten_hash(cell_hash) + &name.suffix,
+            name,
+            header_line: header.line,
+            has_date_column: header.contains(Column::Date),
+            ..Self::default()
+        }
     }
 
     /// Returns the line of the row whose id `submission` has, and whether that row is cancelled. The line is the

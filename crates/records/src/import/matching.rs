@@ -242,7 +242,18 @@ impl<'a> Matcher<'a> {
             !is_reversed(earlier) && !is_recount(new) && may_be_edited_form(new, earlier, depot)
         };
         let is_live = |new: &NewLine| new.entry_index.is_some();
-        let is_related = |earlier: &EarlierLine| earlier.relation < Relation::Unrelated;
+        // These two filters only spare the comparison of each row with all earlier sheets.
+        let unclaimed_lines = || claims.new_lines.iter().filter(|new| new.earlier_index.is_none());
+        let first_date = unclaimed_lines().map(|new| new.line.date).min().flatten();
+        let has_derived_row = unclaimed_lines().any(|new| new.entry.identity.is_derived());
+        let is_recent =
+            |earlier: &EarlierLine| first_date <= Some(earlier.submission.date.add_days(1)).max(earlier.line.date);
+        let is_related = |earlier: &EarlierLine| earlier.relation < Relation::Unrelated && is_recent(earlier);
+        let may_differ = |earlier: &EarlierLine| {
+            let Submission { source, .. } = earlier.submission;
+            let has_own_id = source.as_ref().is_some_and(|source| !source.is_derived);
+            is_recent(earlier) && (has_derived_row || !has_own_id || earlier.relation == Relation::Version)
+        };
 
         // The row's id, reference or date was edited, or the ids were renumbered.
         claims.claim_lines(
@@ -263,7 +274,8 @@ impl<'a> Matcher<'a> {
             // The file of an entry whose id is lost may have had this name.
             claims.claim_lines(
                 |earlier| {
-                    (is_related(earlier) || earlier.submission.is_orphan()).then(|| earlier.line.mask_key(field_index))
+                    ((is_related(earlier) || earlier.submission.is_orphan()) && may_differ(earlier))
+                        .then(|| earlier.line.mask_key(field_index))
                 },
                 |new| (is_live(new) || field_index == QUANTITY_INDEX).then(|| new.line.mask_key(field_index)),
                 |new, earlier| may_replace(new, earlier) && may_be_other_content(new, earlier),
@@ -315,13 +327,11 @@ impl<'a> Matcher<'a> {
             },
         );
         // Several fields were edited.
-        let first_date =
-            claims.new_lines.iter().filter(|new| new.earlier_index.is_none()).map(|new| new.line.date).min();
         claims.claim_lines(
             |earlier| {
                 let is_file_row = earlier.relation <= Relation::Name
                     || earlier.relation == Relation::Neighbour && earlier.submission.is_orphan();
-                (is_file_row && first_date.flatten() <= Some(earlier.submission.date.add_days(1))).then_some(())
+                (is_file_row && may_differ(earlier)).then_some(())
             },
             |new| is_live(new).then_some(()),
             |new, earlier| {

@@ -85,8 +85,9 @@ pub fn plan_import<'a>(
         used_prefixes: HashMap::new(),
         messages: Messages::default(),
     };
-    let has_new_id = entries.iter().any(|entry| planner.find_last_attempt(entry).is_none());
-    let states = Vec::from_iter(entries.iter().map(|entry| planner.get_row_state(entry, has_new_id)));
+    let get_file = |entry| Some(&planner.find_last_attempt(entry)?.source.as_ref()?.file);
+    let has_grown = entries.windows(2).any(|pair| get_file(&pair[0]) != get_file(&pair[1]));
+    let states = Vec::from_iter(entries.iter().map(|entry| planner.get_row_state(entry, has_grown)));
     let are_equal_rows_new = options.matching_rows == Some(MatchingRows::Book);
     let Comparison { matches, missing_entries, versions } =
         compare_file((entries, file), &states, submissions, file_options, are_equal_rows_new);
@@ -187,15 +188,15 @@ impl<'a> Planner<'a> {
         std::iter::successors(first_attempt, |attempt| self.by_id.get(attempt.get_retry_id()?.as_str())).last().copied()
     }
 
-    /// `has_new_id` tells whether the node lacks the id of any row.
-    fn get_row_state(&self, entry: &ImportedEntry, has_new_id: bool) -> RowState<'a> {
+    /// `has_grown` tells whether the rows were not all booked by one version of the file.
+    fn get_row_state(&self, entry: &ImportedEntry, has_grown: bool) -> RowState<'a> {
         let Some(earlier) = self.find_last_attempt(entry) else {
             return RowState::New(entry.get_submission_id(), None);
         };
         if entry.identity.is_reference && self.may_reuse_reference(entry, earlier) {
             return RowState::New(self.format_second_id(entry), None);
         }
-        let is_same = has_same_content(entry, earlier) && self.has_same_date(entry, earlier, has_new_id);
+        let is_same = has_same_content(entry, earlier) && self.has_same_date(entry, earlier, has_grown);
         let is_recount =
             entry.request.kind == EntryKind::Count && self.options.matching_rows == Some(MatchingRows::Book);
         let is_retried = match earlier.state {
@@ -222,12 +223,14 @@ impl<'a> Planner<'a> {
         source.file != self.file.hash && !is_same_row
     }
 
-    fn has_same_date(&self, entry: &ImportedEntry, earlier: &Submission, has_new_id: bool) -> bool {
+    fn has_same_date(&self, entry: &ImportedEntry, earlier: &Submission, has_grown: bool) -> bool {
         let source = earlier.source.as_ref().filter(|source| !source.is_first_release());
         let Some(date) = entry.date else {
             // The title of a growing file may have the date of its export.
             let dates = entry.possible_date.zip(source.and_then(|source| source.possible_date));
-            return has_new_id || dates.is_none_or(|(date, earlier_date)| date == earlier_date);
+            let is_growing =
+                has_grown && !self.file.has_date_column && source.is_some_and(|it| self.file.name.is_shared_with(it));
+            return is_growing || dates.is_none_or(|(date, earlier_date)| date == earlier_date);
         };
         let period = self.file_options.depot.as_ref().and_then(|depot| {
             let items = entry.request.item.iter().chain(entry.request.lines.iter().flatten().map(|line| &line.item));

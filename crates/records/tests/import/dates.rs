@@ -42,6 +42,16 @@ fn a_known_id_with_another_date_is_refused() {
 }
 
 #[test]
+fn a_title_date_tells_a_second_sheet_from_a_growing_one() {
+    let file = "Date: 2027-02-08\nid,kind,item,qty\n1,receive,diesel,40\n";
+    let later_file = file.replace("02-08", "02-09") + "2,receive,rice,5\n";
+    Node::with_file(file).assert_booked(&later_file, DEFAULT, &["receive rice 5"]);
+    let mut node = Node::with_file(file);
+    node.options.file_stem = "tuesday".to_owned();
+    node.assert_refused(&later_file, "another date");
+}
+
+#[test]
 fn a_scan_may_be_of_any_day_between_its_submission_and_its_commit() {
     let mut node = Node::without_sources("id,kind,item,qty,card\nscan,issue,rice,5,17\n");
     node.submissions[0].submitted_on = parse_date("2027-02-08");
@@ -103,7 +113,8 @@ fn a_row_that_a_gap_may_hold_is_refused() {
     node.options.depot.as_mut().unwrap().gap_end_date = Some(parse_date("2027-02-08"));
     node.assert_refused("kind,item,qty\nreceive,rice,50\n", "slotledger restore");
     assert!(node.import_file(RECEIPT, BOOK).unwrap_err().contains("--ignore-later-counts"));
-    node.assert_booked(&RECEIPT.replace("02-08", "02-09"), DEFAULT, &["receive rice 50"]);
+    node.assert_refused(&RECEIPT.replace("02-08", "02-09"), "slotledger restore");
+    node.assert_booked(&RECEIPT.replace("02-08", "02-10"), DEFAULT, &["receive rice 50"]);
     node.assert_booked(RECEIPT, PlanOptions { ignore_later_counts: true, ..BOOK }, &["receive rice 50"]);
 }
 
