@@ -65,3 +65,5 @@ that independent of a disk fault.
 ## Tests
 
 `crates/consensus/tests/safety/vote_record.rs`, `crates/node/src/tests/vote_record.rs`, and the fault search with `--size disks`.
+With the old rule planted (`own_ledger_as_evidence`), that search finds a second history on 167 of 300 seeds. With the fix it finds none on 4,000.
+The two cases that cannot be prevented are expected failures in `crates/sim/tests/rejoin.rs`.

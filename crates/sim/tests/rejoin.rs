@@ -4,7 +4,7 @@
 mod common;
 
 use common::{create_fault, create_scenario, create_settings};
-use slotledger_core_api::{LocalFault, State};
+use slotledger_core_api::{LocalFault, Options, State};
 use slotledger_scenario::*;
 use slotledger_sim::officers::{Change, Officers};
 use slotledger_sim::{RecordFault, Settings, Simulation};
@@ -119,4 +119,37 @@ fn new_grid_does_not_make_a_node_without_a_quorum_ready() {
         status.slot.unwrap().0
     }));
     assert!(slots.windows(2).any(|pair| pair[1] > pair[0] + 1000), "node 0 has kept its grid");
+}
+
+/// No node can tell this from a power cut; see `journal/bug-fork-after-lost-disks.md`.
+#[test]
+#[should_panic(expected = "known bug: a quorum of old images forks")]
+fn quorum_of_old_images_that_hears_nobody_else_commits_nothing() {
+    let rollback = FaultKind::Rollback { snapshot_at_us: 30 * SECOND_US };
+    let faults = vec![create_fault(rollback, &[1, 2, 3], 60, 65), create_fault(FaultKind::Crash, &[0], 60, 999)];
+    let scenario = create_quiet_scenario(4, 200, faults);
+    assert_eq!(start_simulation(&scenario, 0, 1).finish().violation, None);
+    let mut simulation = start_simulation(&scenario, 0, 1);
+    (1..4).for_each(|node| simulation.set_record_fault(node, RecordFault::Image));
+    assert_eq!(simulation.finish().violation, None, "known bug: a quorum of old images forks");
+}
+
+/// No node can tell this from a true statement; see `journal/bug-fork-after-lost-disks.md`.
+#[test]
+#[should_panic(expected = "known bug: a false resume_height forks without vote records")]
+fn false_resume_height_commits_nothing() {
+    let faults = vec![create_fault(FaultKind::Wipe, &[1, 2, 3], 60, 65), create_fault(FaultKind::Crash, &[0], 60, 999)];
+    let scenario = create_quiet_scenario(4, 200, faults);
+    let find_violation = |record_fault| {
+        let mut simulation = start_simulation(&scenario, 0, 1);
+        (1..4).for_each(|node| simulation.set_record_fault(node, record_fault));
+        simulation.set_options(Options { resume_height: Some(0), ..Options::default() });
+        simulation.finish().violation
+    };
+    assert_eq!(find_violation(RecordFault::None), None);
+    assert_eq!(
+        find_violation(RecordFault::Missing),
+        None,
+        "known bug: a false resume_height forks without vote records"
+    );
 }

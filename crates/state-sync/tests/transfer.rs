@@ -64,6 +64,10 @@ fn create_entries(ledger: &Ledger) -> Vec<EncodedEntry> {
 }
 
 fn create_store(checkpoint_height: u64) -> Store {
+    create_store_with_rules(checkpoint_height, RULE_VERSION)
+}
+
+fn create_store_with_rules(checkpoint_height: u64, rule_version: u32) -> Store {
     let (keys, scheme) = (Vec::from_iter((0..4).map(create_key)), Scheme::stand_in());
     let mut catalog = Catalog::create_sample();
     catalog.items[0].opening_stock = 1_000_000_000;
@@ -71,6 +75,7 @@ fn create_store(checkpoint_height: u64) -> Store {
     let parameters = GenesisParameters {
         catalog,
         officers,
+        rule_version,
         ..GenesisParameters::new(Vec::new(), keys.iter().map(SecretKey::public_key))
     };
     let genesis = Ledger::new(&Genesis::from_parameters(parameters).unwrap());
@@ -230,6 +235,21 @@ fn state_is_refused_if_its_offer_omitted_changes_that_cancel_each_other() {
     assert_eq!(error, Some(CheckpointError::MissingChanges { count: 6, expected_count: 9 }.into()));
     assert!(laggard.finished.is_none() && laggard.disk.is_empty());
     laggard.finish_download(&STORE);
+}
+
+#[test]
+#[should_panic(expected = "known bug: changes from before rule version 3 can be omitted")]
+fn state_of_rule_version_2_is_refused_if_its_offer_omitted_changes() {
+    let mut store = create_store_with_rules(CHECKPOINT_HEIGHT, 2);
+    store.changes.drain(3..6);
+    let mut downloader = Laggard::boot(Vec::new()).downloader;
+    let fetch_segment = |_| {
+        let id = downloader.get_request(0).or(choose_checkpoint(&store, 0)).unwrap();
+        Some(downloader.handle_segment(id, &get_segment(&store, id).unwrap(), &store.genesis, 0))
+            .filter(|outcome| outcome.finished.is_some() || outcome.error.is_some())
+    };
+    let outcome = (0..1000).find_map(fetch_segment).unwrap();
+    assert!(outcome.finished.is_none(), "known bug: changes from before rule version 3 can be omitted");
 }
 
 #[test]
