@@ -9,7 +9,8 @@ Found by a model acting as tester.
 | Balances or the overview of 1,024 items; 36,864 open waybills | 74 MiB | Rows, JSON and a copy were in memory together | `http/row_stream.rs` serializes row by row |
 
 A reply above 2 MiB is now produced as the client reads it. It holds its ledger state meanwhile, so it takes its
-token's whole budget, and at most three exist. The changes of the committee, lots and flags use the same path.
+token's whole budget, and at most three exist. The changes of the committee, lots, flags and pages of
+submissions use the same path; a page reads long lists of movements only as it is sent.
 A temporary file was rejected, because a reader could then fill the disk.
 
 ## Tests

@@ -7,7 +7,6 @@ Found by several models acting as testers. Officers resized or removed a pack, o
 | An intact node | 409 or 422 for an entry that had applied |
 | A node that lost its disk | The retry applied again: 90 kg for 50 |
 | `submit` at another depot | The repeat was not refused |
-| A long card that was registered between the tries (found by reading) | The same, because entries then name it by its register index |
 
 ## Cause
 
@@ -20,6 +19,9 @@ An entry's identity was its encoding, and the request was encoded before its id 
   names and packs as wildcards, and a match is answered like an equal orphan. So is a submission of an earlier release, which has no hash.
   After a gap or a migration the node assumes such a change.
 - `submit` sends items and quantities as typed, and remembers which depot a counterparty's name denoted.
+
+A wrong guess: registering a long card between two tries does not change its encoding, since only the genesis gives a
+number a register index. The test passed without the code for that case, which was removed.
 
 Keeping every catalog was rejected: a gap or a migration lacks the earlier ones, so the wildcards would still be needed.
 

@@ -25,7 +25,7 @@ pub struct NewSubmission {
     pub submitted_unix_ms: u64,
     /// The highest height that the client knew before its first try.
     pub first_tried_height: Option<u64>,
-    /// The last height of an orphan that differs from `entry`, and to which an earlier state may have resolved the request.
+    /// The last height of an orphan that differs from `entry`, and to which an earlier catalog may have resolved the request.
     pub equivalent_orphan_height: Option<u64>,
 }
 

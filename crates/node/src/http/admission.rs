@@ -133,18 +133,15 @@ impl Attempt {
             })
     }
 
-    /// Returns the last height of an orphan to which an earlier catalog or register may have resolved the request.
+    /// Returns the last height of an orphan to which an earlier catalog may have resolved the request.
     fn find_equivalent_orphan(&self, view: &View, reader: &Reader) -> Result<Option<u64>, StorageError> {
         let (request, ledger, catalog) = (&self.request, &view.ledger, view.ledger.catalog());
-        // Until its registration, entries name a long card by its number instead of its register index.
-        let unregistered_entry = request.resolve(catalog).ok();
-        let mut height = unregistered_entry.map(|entry| reader.find_orphan(&entry)).transpose()?.flatten();
-        if request.has_changeable_spelling(catalog) && reader.may_have_changed_spellings()? {
-            let is_match = |orphan: &EncodedEntry| request.may_resolve_to(&ledger.describe_entry(orphan), catalog);
-            height = (height.max(reader.find_matching_orphan(self.first_tried_height.unwrap_or(0), is_match)?))
-                .max(view.gaps.iter().rfind(|gap| gap.has_own_entries).map(|gap| gap.last_height));
+        if !request.has_changeable_spelling(catalog) || !reader.may_have_changed_spellings()? {
+            return Ok(None);
         }
-        Ok(height)
+        let is_match = |orphan: &EncodedEntry| request.may_resolve_to(&ledger.describe_entry(orphan), catalog);
+        let gap_height = view.gaps.iter().rfind(|gap| gap.has_own_entries).map(|gap| gap.last_height);
+        Ok(reader.find_matching_orphan(self.first_tried_height.unwrap_or(0), is_match)?.max(gap_height))
     }
 
     /// Refuses an `entry` that has no room for the name of the token's holder.

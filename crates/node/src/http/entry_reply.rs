@@ -64,8 +64,8 @@ pub(super) fn describe_submission(
             (reply.height, reply.index) = (Some(position.height), Some(position.index as u64));
             reply.sequence = Some(position.sequence);
             if let Some(effects) = effects {
-                let movements = effects.movements.into_iter().map(|movement| describe_movement(movement, ledger));
-                (reply.date, reply.movements) = (Some(effects.date), Some(movements.collect()));
+                (reply.date, reply.movements) =
+                    (Some(effects.date), Some(describe_movements(effects.movements, ledger)));
             }
             reply.reversed_by = find_reversal(reader, ledger, depot, position.sequence)?;
             if outcome.is_applied() && is_withdrawn_replacement(reader, ledger, depot, &reply)? {
@@ -133,6 +133,10 @@ fn is_withdrawn_replacement(
         }
     }
     Ok(false)
+}
+
+pub(super) fn describe_movements(movements: Vec<Movement>, ledger: &Ledger) -> Vec<EntryMovement> {
+    movements.into_iter().map(|movement| describe_movement(movement, ledger)).collect()
 }
 
 fn describe_movement(movement: Movement, ledger: &Ledger) -> EntryMovement {

@@ -231,6 +231,10 @@ pub(super) fn select_effects(
     select_by_sequence(connection, "effects", sequence)
 }
 
+pub(super) fn select_movements(connection: &Connection, sequence: u64) -> Result<Option<Vec<Movement>>, StorageFault> {
+    Ok(select_by_sequence(connection, "effects", sequence)?.map(|effects: Effects| effects.movements))
+}
+
 pub(super) fn select_reversal(connection: &Connection, sequence: u64) -> Result<Option<Reversal>, StorageFault> {
     select_by_sequence(connection, "reversals", sequence)
 }

@@ -7,7 +7,7 @@ use rusqlite::{Connection, OpenFlags, OptionalExtension, Params, Transaction};
 use serde_json::value::RawValue;
 use slotledger_core_api::Ticket;
 use slotledger_crypto::Digest;
-use slotledger_ledger::{BookSearch, CommitteeChange, Date, EncodedEntry, Header};
+use slotledger_ledger::{BookSearch, CommitteeChange, Date, EncodedEntry, Header, Movement};
 use slotledger_replica::{Gap, Store, Submission, SubmissionState};
 
 use super::activity::{self, Effects, HAS_CHANGED_SPELLINGS, Reversal, SubmissionFilter};
@@ -120,6 +120,11 @@ impl Reader {
     /// Returns the clients' submissions that match `filter`, newest first.
     pub fn search_submissions(&self, filter: &SubmissionFilter) -> Result<Vec<Submission>, StorageError> {
         run_in_directory(&self.directory, || activity::search_submissions(&self.connection, filter))
+    }
+
+    /// Returns the movements of this depot's entry with `sequence`, if they are stored.
+    pub fn get_movements(&self, sequence: u64) -> Result<Option<Vec<Movement>>, StorageError> {
+        run_in_directory(&self.directory, || activity::select_movements(&self.connection, sequence))
     }
 
     /// Returns the effects of `submission`, if they are stored.

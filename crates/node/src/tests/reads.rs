@@ -342,3 +342,18 @@ fn search_for_a_book_quantity_passes_a_restart_and_stops_at_a_gap() {
     assert_eq!(check_count(opening_stock - 1), Ok(()));
     assert_eq!(check_count(opening_stock), Err(CountConflict::UnknownBookQuantity));
 }
+
+#[test]
+fn page_of_entries_with_many_lots_is_serialized_while_it_is_sent() {
+    let mut depot = Depot::new();
+    let create_receipt = |lot| json!({"kind": "receive", "item": "amoxicillin", "quantity": 1, "lot": format!("L{lot}"), "expires_on": "2099-01-31"});
+    let first_sequence = depot.append_requests(1, &Vec::from_iter((0..32).map(create_receipt))) + 32;
+    let issue = json!({"kind": "issue", "item": "amoxicillin", "quantity": 32, "recipient": "clinic-1"});
+    let requests = (0..500).flat_map(|index| [issue.clone(), create_reversal(first_sequence + 2 * index)]);
+    depot.append_requests(1, &Vec::from_iter(requests));
+    depot.store_blocks();
+    let reply = RunningNode::start(&depot.config).send_get("/v1/entries?without_id=true&limit=1000&allow_stale=true");
+    let entries = reply.json["entries"].as_array().unwrap();
+    assert_eq!(Vec::from_iter(entries.iter().map(|entry| entry["movements"].as_array().unwrap().len())), [32; 1000]);
+    assert_eq!(reply.headers["transfer-encoding"], "chunked");
+}

@@ -1,17 +1,15 @@
-//! Retries across changes of the catalog and of the register.
+//! Retries across changes of the catalog.
 
 use std::fs;
 
 use serde_json::{Value, json};
-use slotledger_ledger::{Item, Ledger, Operation, Registration};
+use slotledger_ledger::{Item, Ledger, Operation};
 
 use super::cluster::{Cluster, get_today};
 use super::concurrency::post_entry;
 use super::fixture::{Depot, SUPERVISOR, sign_operation_with_nonce};
 use super::restore::store_pending_submission;
 use crate::storage::Reader;
-
-const LONG_CARD: u64 = 123_456_789_012;
 
 impl Cluster {
     /// Commits `operation` through node 1, and waits until node 0 has it.
@@ -55,7 +53,6 @@ fn retry_gets_its_first_result_or_unknown_whatever_officers_changed() {
         ("resized-pack", create_receipt("rice", "40 bags")),
         ("removed-pack", create_receipt("diesel", "2 drums")),
         ("moved-name", create_receipt("Cooking oil", "900")),
-        ("registered-card", json!({"kind": "issue", "item": "rice", "quantity": 5, "household": LONG_CARD})),
     ];
     let post_all = |cluster: &Cluster| {
         entries.clone().map(|(id, entry)| post_entry(&cluster.nodes[0], id, create_retry(entry, 0), 180).json)
@@ -66,8 +63,6 @@ fn retry_gets_its_first_result_or_unknown_whatever_officers_changed() {
     cluster.set_item("diesel", |item| item.packs = [("drum".into(), 0)].into());
     cluster.set_item("oil", |item| item.name = Some("Vegetable oil".into()));
     cluster.set_item("kerosene", |item| item.name = Some("Cooking oil".into()));
-    let registration = Registration { card: LONG_CARD.into(), size: 1, home_depot: None };
-    cluster.commit_operation(Operation::RegisterHouseholds(vec![registration]));
     let get_balances = |cluster: &Cluster| cluster.nodes[0].send_get("/v1/balances").json["balances"].take();
     let balances = get_balances(&cluster);
 
