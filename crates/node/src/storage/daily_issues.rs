@@ -74,13 +74,13 @@ pub(super) fn delete_issues(connection: &Connection) -> Result<(), StorageFault>
 
 /// Fixes the first observed date, which a later late issue must not lower. Format `version` 1 stored no issues, and the
 /// later ones did not store their dates.
-pub(super) fn migrate_to_version_5(connection: &Connection, version: u32) -> Result<(), StorageFault> {
+pub(super) fn migrate_to_version_5(connection: &Connection, version: u32, height: u64) -> Result<(), StorageFault> {
     let mut statement = connection.prepare("SELECT depot, max(date) FROM daily_issues GROUP BY depot")?;
     for row in statement.query_map([], |row| row.try_into())? {
         let (depot, last_date) = row?;
         store_issue_date(connection, depot, 0, last_date)?;
     }
-    let is_complete = version != 1 && select_gaps(connection)?.is_empty();
+    let is_complete = (version > 1 || height == 0) && select_gaps(connection)?.is_empty();
     let first_whole_date = match select_first_date(connection)? {
         date if is_complete => date,
         date => Some(date.map_or(u16::MAX, |date| date.saturating_add(1))),

@@ -169,6 +169,14 @@ fn undone_card_replacement_stays_undone_when_it_is_made_again() {
 }
 
 #[test]
+fn days_of_cover_include_the_first_date_of_a_new_database() {
+    let mut depot = Depot::new();
+    depot.append_requests(2, &[create_diesel_issue(10)]);
+    depot.store_blocks();
+    assert_eq!(depot.get_issued_diesel(), (1, 10.0));
+}
+
+#[test]
 fn days_of_cover_use_the_date_of_each_handover() {
     let mut depot = Depot::new();
     depot.append_operation(Operation::SetLateIssues(Some(LateIssuePolicy::default())));
