@@ -5,27 +5,39 @@ use std::collections::BTreeSet;
 use rusqlite::Connection;
 use serde_json::json;
 use slotledger_core_api::{Installation, Write};
-use slotledger_replica::{SubmissionState, WriteBatch};
+use slotledger_replica::{Submission, SubmissionState, WriteBatch};
 
 use super::checkpoints::replay_state;
 use super::fixture::{Depot, assert_error_contains, create_issue};
-use super::restore::store_pending_submission;
+use super::restore::{create_pending_submission, store_pending_submission};
 use super::storage::{execute_sql, open_storage};
 use crate::storage::{Reader, SubmissionFilter};
 
-/// Drops all that format version 1 lacks.
+const VERSION_4_SCHEMAS: [&str; 4] = [
+    include_str!("../storage/schema.sql"),
+    include_str!("../storage/activity.sql"),
+    include_str!("../storage/version_2.sql"),
+    include_str!("../storage/version_4.sql"),
+];
+
 fn convert_to_version_1(depot: &Depot) {
+    convert_to_version(depot, 1, &VERSION_4_SCHEMAS[..1]);
+}
+
+/// Drops all that `schemas` lack.
+fn convert_to_version(depot: &Depot, version: u32, schemas: &[&str]) {
+    execute_sql(depot, "DELETE FROM variables WHERE name != 'is_last_sender'");
     let list_names = |connection: Connection| -> BTreeSet<(String, String)> {
         let mut statement = connection.prepare("SELECT type, name FROM sqlite_schema WHERE sql NOT NULL").unwrap();
         statement.query_map([], |row| row.try_into()).unwrap().map(Result::unwrap).collect()
     };
-    let first_version = Connection::open_in_memory().unwrap();
-    first_version.execute_batch(include_str!("../storage/schema.sql")).unwrap();
+    let old_database = Connection::open_in_memory().unwrap();
+    old_database.execute_batch(&schemas.concat()).unwrap();
     let names = list_names(Connection::open(depot.config.data_dir.join("ledger.db")).unwrap());
-    for (kind, name) in names.difference(&list_names(first_version)) {
+    for (kind, name) in names.difference(&list_names(old_database)) {
         execute_sql(depot, &format!("DROP {kind} {name}"));
     }
-    execute_sql(depot, "PRAGMA user_version = 1");
+    execute_sql(depot, &format!("PRAGMA user_version = {version}"));
     std::fs::write(depot.config.data_dir.join("ledger.db-count"), []).unwrap();
 }
 
@@ -61,6 +73,26 @@ fn migration_lists_each_of_equal_entries_without_id() {
     open_storage(&depot).unwrap();
     assert_eq!(list_orphans(&depot), expected_orphans);
     assert_eq!(Reader::open(&depot.config.data_dir).unwrap().get_reversal(1).unwrap().unwrap().sequence, 4);
+}
+
+#[test]
+fn migration_expands_the_entries_that_version_4_merged_and_keeps_its_later_ones() {
+    let (depot, other_depot) = (create_depot_with_equal_orphans(), Depot::new());
+    let expected_orphans = list_orphans(&depot);
+    let pending = create_pending_submission(1, "", &depot.encode_entry(create_issue(1)));
+    let submissions = vec![Submission { id: None, state: SubmissionState::Unknown, ..pending }];
+    open_storage(&other_depot)
+        .unwrap()
+        .writer
+        .write_batch(&WriteBatch { submissions, ..WriteBatch::default() })
+        .unwrap();
+    convert_to_version(&depot, 4, &VERSION_4_SCHEMAS);
+    let other_path = other_depot.config.data_dir.join("ledger.db");
+    let statements = "DELETE FROM orphan_entries WHERE ticket <= 2; DELETE FROM effects WHERE sequence IN (1, 2);
+                      INSERT INTO orphan_entries SELECT ticket, data FROM other.submissions";
+    execute_sql(&depot, &format!("ATTACH '{}' AS other; {statements}", other_path.display()));
+    open_storage(&depot).unwrap();
+    assert_eq!(list_orphans(&depot), expected_orphans);
 }
 
 #[test]
