@@ -41,12 +41,16 @@ the columns of cells.
 ## Left
 
 A file without ids and dates that is corrected in every row, renamed and imported on a later day has the same bytes and meets the same ledger as
-the next day's delivery. No rule separates them. On the same day it is now questioned, if only its quantities differ.
+the next day's delivery. No rule separates them. On the same day it is now questioned, if only its quantities differ. That also questions a second delivery note
+of the same form and goods on one day. Without the condition on the columns, the rule refused an ordinary pair of files.
 An import that submits nothing leaves no trace of its name.
 
 ## Cost
 
-A submission of an import takes about 110 more bytes on its node. A source never goes on air.
+A source takes 90 to 200 bytes on its node, and never goes on air. Reading the whole history takes about 55 µs for each submission:
+with 40,000 of them, repeating a file of one row took 2.2, 2.2 and 3.3 s, against 1.1, 1.2 and 1.3 s with release 0.2.0, which read
+20,000 (alternating runs on a loaded machine; the new command was a dev build). A file that drops old rows, such as an export of the last week,
+now needs `--changed-rows book`.
 
 ## Tests
 

@@ -14,6 +14,7 @@ use super::{
     source::{FileName, RowSource, hash_bytes, shorten_hash},
     submission::Submission,
     units::normalize_unit,
+    words::normalize_key,
 };
 
 const KOBO_ID_PREFIX: &str = "kobo/";
@@ -83,6 +84,8 @@ pub struct FileIdentity {
     /// [`RowSource::file`].
     pub(super) hash: String,
     pub(super) name: FileName,
+    /// [`RowSource::columns`].
+    pub(super) column_hash: String,
     pub(super) header_line: u64,
     pub(super) has_date_column: bool,
     /// By each id and alias of a row, even of one that books nothing: its line, and whether it is cancelled.
@@ -96,9 +99,11 @@ pub struct FileIdentity {
 impl FileIdentity {
     pub(super) fn new(header: &Header, cell_hash: blake3::Hash) -> Self {
         let name = FileName::new(&header.options.file_stem);
+        let column_names = Vec::from_iter(header.cells.iter().map(|cell| normalize_key(&cell.name)));
         Self {
             hash: shorten_hash(cell_hash) + &name.suffix,
             name,
+            column_hash: hash_bytes(column_names.concat().as_bytes()),
             header_line: header.line,
             has_date_column: header.contains(Column::Date),
             ..Self::default()
@@ -155,6 +160,7 @@ impl ImportedEntry {
             file: file.hash.clone(),
             name: Some(file.name.base_hash.clone()),
             content: Some(self.identity.content_hash.clone()),
+            columns: self.identity.file_hash.as_ref().map(|_| file.column_hash.clone()),
             uuid: self.identity.uuid_hash.clone(),
             date: self.date,
             possible_date: self.possible_date,

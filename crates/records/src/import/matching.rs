@@ -70,6 +70,7 @@ pub(super) fn compare_file<'a>(
         .filter_map(|state| if let RowState::Conflicting(earlier) = state { Some(earlier.id.as_str()) } else { None })
         .collect();
     matcher.claim_changed_lines(&conflicting_ids);
+    matcher.claim_renamed_file(file);
     let corrected_file = matcher.find_corrected_file();
     versions.parents.extend(corrected_file);
 
@@ -281,23 +282,28 @@ impl<'a> Matcher<'a> {
                 |new, earlier| may_replace(new, earlier) && may_be_other_content(new, earlier),
             );
         }
-        // A household rarely collects one item twice in a day, and two files without ids rarely describe the same goods,
-        // party and date.
+        // A household rarely collects one item twice in a day.
+        let get_visit = |line: &Line| line.request.household.map(|_| line.mask_key(QUANTITY_INDEX));
         claims.claim_lines(
-            |earlier| (!earlier.line.is_count()).then(|| earlier.line.mask_key(QUANTITY_INDEX)),
-            |new| is_live(new).then(|| new.line.mask_key(QUANTITY_INDEX)),
+            |earlier| get_visit(&earlier.line).filter(|_| !is_reversed(earlier)),
+            |new| get_visit(&new.line).filter(|_| is_live(new)),
             |new, earlier| {
-                let (line, is_derived) = (&new.line, earlier.submission.is_derived());
-                let (request, other) = (line.request, earlier.line.request);
-                let is_visit = request.household.is_some() && (is_derived || new.entry.is_paper_issue());
-                let is_dated_event = is_derived
-                    && line.date.is_some()
-                    && line.date == earlier.line.date
-                    && are_compatible(line.lot, earlier.line.lot)
-                    && are_compatible(request.counterparty, other.counterparty)
-                    && (line.key == earlier.line.key
-                        || are_compatible(request.reference.as_ref(), other.reference.as_ref()));
-                !is_reversed(earlier) && (is_dated_event || is_visit && is_of_same_day(new, earlier, depot))
+                (earlier.submission.is_derived() || new.entry.is_paper_issue()) && is_of_same_day(new, earlier, depot)
+            },
+        );
+        // Two files without ids rarely describe the same goods, party and date.
+        let get_dated_event =
+            |line: &Line| line.date.filter(|_| !line.is_count()).map(|date| (line.mask_key(QUANTITY_INDEX), date));
+        claims.claim_lines(
+            |earlier| {
+                get_dated_event(&earlier.line).filter(|_| earlier.submission.is_derived() && !is_reversed(earlier))
+            },
+            |new| get_dated_event(&new.line).filter(|_| is_live(new)),
+            |NewLine { line, .. }, EarlierLine { line: other, .. }| {
+                let [reference, other_reference] = [line, other].map(|line| line.request.reference.as_ref());
+                are_compatible(line.lot, other.lot)
+                    && are_compatible(line.request.counterparty, other.request.counterparty)
+                    && (line.key == other.key || are_compatible(reference, other_reference))
             },
         );
         // A sender's reference names one waybill under any id.
@@ -338,12 +344,11 @@ impl<'a> Matcher<'a> {
                 may_replace(new, earlier) && may_be_other_content(new, earlier) && !is_next_sheet(new, earlier)
             },
         );
-        self.claim_renamed_file();
     }
 
     /// Pairs the rows of a file without ids that shares nothing with those of another such file of the same day, if the
     /// two differ in their quantities alone.
-    fn claim_renamed_file(&mut self) {
+    fn claim_renamed_file(&mut self, file: &FileIdentity) {
         let (claims, depot) = (&mut self.claims, self.depot);
         let is_unpaired = |new: &NewLine| {
             new.earlier_index.is_none() && new.entry.identity.file_hash.is_some() && !new.line.is_count()
@@ -354,7 +359,8 @@ impl<'a> Matcher<'a> {
         let get_key = |line: &Line<'a>| (line.mask_key(QUANTITY_INDEX), line.lot, line.request.waybill);
         let mut keys_by_file = HashMap::<_, Vec<_>>::new();
         for earlier in claims.earlier_lines.iter().filter(|earlier| is_of_same_day(first_line, earlier, depot)) {
-            if earlier.submission.is_derived() && earlier.relation == Relation::Unrelated && !is_reversed(earlier) {
+            let has_columns = earlier.get_source().is_some_and(|it| it.columns.as_ref() == Some(&file.column_hash));
+            if has_columns && earlier.relation == Relation::Unrelated && !is_reversed(earlier) {
                 keys_by_file.entry(earlier.get_file()).or_default().push(get_key(&earlier.line));
             }
         }

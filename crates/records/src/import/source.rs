@@ -26,6 +26,9 @@ pub struct RowSource {
     pub(super) kept: Option<String>,
     /// The hash of the row's fields, which does not depend on the size of a pack.
     pub(super) content: Option<String>,
+    /// The hash of the names of the file's columns, if the row has no id.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(super) columns: Option<String>,
     /// The hash of the row's KoboToolbox UUID.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(super) uuid: Option<String>,

@@ -120,6 +120,9 @@ fn a_renamed_file_of_the_same_day_with_other_quantities_needs_a_decision() {
     node.options.file_stem = "unrelated".to_owned();
     node.assert_refused(&file, "line 3: the row may be an edited form of entry 1 ");
     node.assert_booked(&file, KEEP_MISSING, &["receive diesel 45", "receive rice 65"]);
+    node.options.file_stem = "another form".to_owned();
+    let other_file = "item,kind,quantity\ndiesel,receive,7\nrice,receive,8\n";
+    node.assert_booked(other_file, PlanOptions::default(), &["receive diesel 7", "receive rice 8"]);
 }
 
 #[test]
