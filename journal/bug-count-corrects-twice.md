@@ -13,12 +13,16 @@
 | The reversal of a count that a second one had confirmed | Counts without a change were not logged |
 | A valid count refused after `move-stock` by another depot, or behind 50,000 entries | The node stores only its own entries' movements, and the search had a fixed length |
 
-**Fix.** Rule version 3 has a `CountHistory`. It logs every count with the depot's date and the epoch of date corrections,
+**Fix.** Rule version 3 has a `CountHistory`. It logs every count with its date and the epoch of date corrections,
 keeps a horizon for evicted corrections and for those of versions 1 and 2, and records moved stock. It is derived from the
 old records when it is read, so admission uses it under every version. Sequence numbers and dates decide; where they
 cannot, the entry is refused, and the request can state the answer with `ignore_later_counts` or `after_sequence`. A
 reversal is rejected at execution, so its statement is part of the entry. The search takes pending entries by their
 movements, and goes on for 7 days to compare all possible readings.
+
+A count between a restart and a jump of the date may be as late as the new date, because a power cut stops clocks without
+a chip. The first form missed that, as a tester showed, and had two faults of its own: a count took any date that its depot
+had reported, and an evicted count still blocked entries after its reversal.
 
 **Rejected.**
 

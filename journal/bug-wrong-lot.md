@@ -6,13 +6,17 @@
   omitted the household. The ledger applied today's lots and recalls to `issued_on`.
 - A count that named one of a lot code's two expiry dates was compared with both, and deleted the other stock.
 
-**Fix.** Rule version 3 records when each lot arrives, runs out, and is recalled or released. A late issue without `lot` is
+**Fix.** Rule version 3 records when each lot arrives, is drawn from, and is recalled or released. A late issue without `lot` is
 rejected with `lot_uncertain` if another lot may have been the first usable one on its date. The console's tally row has a
 field for the lot. A count that names one of several dates is rejected with `several_expiry_dates`.
 
 Requiring `lot` whenever the depot holds two lots would refuse most tally sheets. Choosing among the lots of that date is
-a guess, because a receipt may be booked late too. Arrivals before version 3 have no date and count as old.
+a guess, because a receipt may be booked late too. A handover before version 3 needs its lot if the depot holds several.
+
+The first form recorded only a lot's first arrival and its running out. A tester showed four ways past it: a lot that came
+back by a `return`, a lot that was replenished, sheets booked out of date order, and an arrival under 0.2.0. The history now has
+every arrival with its quantity, and the last withdrawal of each lot.
 
 **Tests.** `late_lots.rs`, `count_cannot_name_one_of_two_expiry_dates`, and the lots in `physical_stock.rs`.
 
-**Cost.** At most 64 events per depot and item, written only when a lot arrives or runs out. Not timed.
+**Cost.** At most 64 arrivals and 64 withdrawals per depot and item. A lot's issues write once a day. Not timed.

@@ -115,6 +115,7 @@ impl Executor<'_> {
     }
 
     fn change_date(&mut self, date: Date, is_reported: bool) {
+        self.record_date_jump(date);
         let old_date = std::mem::replace(&mut self.globals.date, date);
         if self.has_version_3_rules() {
             self.update_date_history(old_date, is_reported);

@@ -8,7 +8,7 @@ use super::{
     counts::{MAX_COUNTS_PER_ITEM, MAX_COUNTS_PER_LOT, MAX_SHARED_BOOK_AGE_DAYS, get_max_age_days, insert_level},
 };
 use crate::{
-    Date, Entry, ItemIndex, LotCode, Rejection,
+    Entry, ItemIndex, LotCode, Rejection,
     state::{
         CountHistory, CountHorizon, CountLog, CountRecord, DateCorrection, DepotRecord, LoggedCount, Parcel,
         RecordedDate, Stock, StockMove, UndoRecord,
@@ -62,12 +62,14 @@ impl CountHistory {
     }
 
     fn add_horizon(&mut self, horizon: CountHorizon) {
-        self.horizons.retain(|other| other.lot != horizon.lot || other.sequence > horizon.sequence);
         let index = self.horizons.partition_point(|other| other.sequence < horizon.sequence);
         self.horizons.insert(index, horizon);
         if self.horizons.len() > MAX_HORIZONS {
-            self.horizons.remove(0);
-            self.horizons[0].lot = None;
+            // The next horizon of its lot covers the oldest one, or else the next of any lot does.
+            let CountHorizon { lot, .. } = self.horizons.remove(0);
+            let index = self.horizons.iter().position(|other| other.lot == lot);
+            let successor = &mut self.horizons[index.unwrap_or(0)];
+            (successor.lot, successor.is_exact) = (index.and(lot), false);
         }
     }
 
@@ -80,26 +82,13 @@ impl CountHistory {
         if let Some(LoggedCount { lot, sequence, date, .. }) =
             evicted_index.map(|index| self.counts.remove(index)).filter(LoggedCount::is_correction)
         {
-            self.add_horizon(CountHorizon { lot, sequence, date });
+            self.add_horizon(CountHorizon { lot, sequence, date, is_exact: true });
         }
         self.counts.push(count);
     }
 }
 
 impl Executor<'_> {
-    /// Returns the depot's own date if it has reported one after the ledger's, as it may have in a stall.
-    pub(super) fn get_depot_date(&self) -> RecordedDate {
-        RecordedDate { date: self.globals.date.max(self.reported_date), epoch: self.settings.get_epoch() }
-    }
-
-    pub(super) fn resolve_date(&self, RecordedDate { date, epoch }: RecordedDate) -> Date {
-        self.settings.correct_recorded_date(date, epoch)
-    }
-
-    pub(super) fn get_age_days(&self, date: RecordedDate) -> u16 {
-        self.globals.date.count_days_since(self.resolve_date(date))
-    }
-
     pub(super) fn get_count_history(&self, item: ItemIndex) -> CountHistory {
         self.transaction.get((self.depot, item)).unwrap_or_else(|| self.convert_count_log(item))
     }
@@ -123,6 +112,7 @@ impl Executor<'_> {
                 count.levels.clear();
             }
         }
+        history.horizons.retain(|horizon| !horizon.is_exact || Some(horizon.sequence) != reversed_sequence);
         let level = self.get_stock(item).get_lot_quantity(lot).saturating_add_signed(difference);
         history.push_count(LoggedCount {
             lot: lot.cloned(),
@@ -141,6 +131,7 @@ impl Executor<'_> {
     pub(super) fn withdraw_count(&mut self, item: ItemIndex, sequence: u64) {
         let mut history = self.get_count_history(item);
         history.counts.iter_mut().for_each(|count| count.is_reversed |= count.sequence == sequence);
+        history.horizons.retain(|horizon| !horizon.is_exact || horizon.sequence != sequence);
         self.put_count_history(item, &history);
     }
 
@@ -264,7 +255,12 @@ impl Executor<'_> {
         if let Some(sequence) = stock.surplus_sequence.max(stock.shortage_sequence) {
             // Version 1 recorded neither the lot nor the date, which is at most that of the upgrade.
             let date = if self.has_released_rules() { self.globals.date } else { self.settings.history_start };
-            history.add_horizon(CountHorizon { lot: None, sequence, date: RecordedDate { date, epoch: 0 } });
+            history.add_horizon(CountHorizon {
+                lot: None,
+                sequence,
+                date: RecordedDate::new(date, 0),
+                is_exact: false,
+            });
         }
         let CountLog(records) = self.transaction.get((self.depot, item)).unwrap_or_default();
         history.counts.extend(records.into_iter().map(|record| self.convert_count_record(record)));
@@ -275,7 +271,7 @@ impl Executor<'_> {
             let counts = Vec::from_iter(history.iter_counts(lot.as_ref()));
             if is_full && index == 0 || counts.len() == MAX_COUNTS_PER_LOT && counts[0].sequence == *sequence {
                 let lot = lot.clone().filter(|_| !is_full || index > 0);
-                history.add_horizon(CountHorizon { lot, sequence: *sequence, date: *date });
+                history.add_horizon(CountHorizon { lot, sequence: *sequence, date: *date, is_exact: false });
             }
         }
         history
@@ -291,7 +287,7 @@ impl Executor<'_> {
             // Version 2 has stopped recording the levels.
             levels = vec![(0, u64::MAX)];
         }
-        let (date, quantity) = (RecordedDate { date, epoch }, book_quantity.saturating_add_signed(difference));
+        let (date, quantity) = (RecordedDate::new(date, epoch), book_quantity.saturating_add_signed(difference));
         LoggedCount { lot, sequence, date, quantity, book_quantity, difference, is_reversed, levels }
     }
 }

@@ -19,6 +19,7 @@ mod lot_history;
 mod membership;
 mod operations;
 mod quotas;
+mod recorded_dates;
 mod register;
 mod register_history;
 mod released;
@@ -186,6 +187,7 @@ impl<'a> Executor<'a> {
             self.record_date_reports(block);
             self.apply_dated_operations();
         }
+        self.start_lot_history();
         for batch in &block.batches {
             self.start_batch(batch.depot);
             for entry in &batch.entries {
@@ -275,7 +277,11 @@ impl<'a> Executor<'a> {
                 self.record_date_report(self.depot, date);
                 Ok(())
             }
-            Entry::Calendar { .. } | Entry::Boot { .. } => Ok(()),
+            Entry::Boot { .. } => {
+                self.record_restart();
+                Ok(())
+            }
+            Entry::Calendar { .. } => Ok(()),
         }
     }
 

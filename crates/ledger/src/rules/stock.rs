@@ -96,7 +96,7 @@ impl Executor<'_> {
     ) -> Result<(), Rejection> {
         let mut stock = self.get_stock(item);
         let previous_lot_count = stock.parcels.len();
-        self.record_lot_events(item, parcels, &stock.parcels, true, cause);
+        self.record_lot_arrivals(item, parcels, &stock);
         for mut parcel in parcels.iter().cloned() {
             // The first rule version gives all stock of a lot code the earlier of two expiry dates.
             if self.has_released_rules()
@@ -164,6 +164,7 @@ impl Executor<'_> {
         if line.lot.is_none() {
             self.check_lot_order(line.item, &parcels, date)?;
         }
+        self.record_lot_withdrawals(line.item, &parcels, Some(date));
         Ok(parcels)
     }
 
@@ -202,7 +203,11 @@ impl Executor<'_> {
             return Err(Rejection::InsufficientStock(Amount::new(available_quantity, self.get_item(line.item)?)));
         }
         self.record_parcels(line.item, &parcels, -1, cause);
-        self.record_lot_events(line.item, &parcels, &stock.parcels, false, cause);
+        if cause.is_reversal {
+            self.cancel_lot_arrivals(line.item, &parcels);
+        } else if cause.kind != MovementKind::LateIssue {
+            self.record_lot_withdrawals(line.item, &parcels, None);
+        }
         self.put_stock(line.item, &stock);
         Ok(parcels)
     }

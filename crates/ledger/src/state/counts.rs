@@ -9,11 +9,13 @@ use super::Lot;
 use crate::{Date, LotCode};
 
 /// A date of the ledger, to which later corrections apply.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct RecordedDate {
     pub date: Date,
     /// The number of date corrections before it.
     pub epoch: u32,
+    /// Whether the date had not changed since the depot restarted, as after a power cut that stopped the clocks.
+    pub may_lag: bool,
 }
 
 /// The counts of one depot and item. It replaces the [`super::CountLog`] when it is first written.
@@ -57,6 +59,8 @@ pub(crate) struct CountHorizon {
     pub lot: Option<LotCode>,
     pub sequence: u64,
     pub date: RecordedDate,
+    /// Whether it stands for the count `sequence` alone, and so ends with that count's reversal.
+    pub is_exact: bool,
 }
 
 /// The stock of the depot `from` arrived before or in the receiver's entry `sequence`.
@@ -68,21 +72,37 @@ pub(crate) struct StockMove {
     pub quantity: u64,
 }
 
-/// The latest changes of the set of lots that a depot holds of an item, oldest first.
+/// When a depot's lots of an item arrived and were last drawn from.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct LotHistory {
-    pub events: Vec<LotEvent>,
-    /// The date of the last event that was evicted.
+    /// The latest arrivals, oldest first.
+    pub arrivals: Vec<LotArrival>,
+    /// For each lot, the last date of a handover that may have preceded a booked withdrawal from it.
+    pub withdrawals: Vec<(Lot, RecordedDate)>,
+    /// The latest date that was evicted from either list.
     pub horizon: Option<RecordedDate>,
 }
 
-/// The first goods of `lot` arrived, or the last ones left.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct LotEvent {
-    pub lot: Lot,
+pub(crate) struct LotArrival {
+    pub code: LotCode,
     pub date: RecordedDate,
-    pub is_arrival: bool,
+    pub quantity: u64,
+    /// Whether the depot held nothing of the lot.
+    pub is_first: bool,
 }
+
+/// The date of the first block of rule version 3, if earlier blocks had other rules and so no [`LotHistory`].
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct LotHistoryStart(pub Option<RecordedDate>);
+
+/// The ledger's date at a depot's last restart.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct LastRestart(pub RecordedDate);
+
+/// The latest advances of the date by more than a day, each with its old and its new date, oldest first.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct DateJumps(pub Vec<(RecordedDate, Date)>);
 
 /// When the lots of an item were last recalled or released, as far as that happened under rule version 3.
 #[derive(Debug, Default, Serialize, Deserialize)]

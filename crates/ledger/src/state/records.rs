@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use slotledger_crypto::NodeIndex;
 
 use super::{
-    CardRecord, CountHistory, DateHistory, FormerActivity, ItemHistory, LotHistory, Reassignment, RecallDates, Record,
-    RefundedRanges, ReplacementOrigin, UndoRecord,
+    CardRecord, CountHistory, DateHistory, DateJumps, FormerActivity, ItemHistory, LastRestart, LotHistory,
+    LotHistoryStart, Reassignment, RecallDates, Record, RefundedRanges, ReplacementOrigin, UndoRecord,
 };
 use crate::{
     CardNumber, Catalog, Committee, Date, DepotLimits, ItemIndex, LateIssuePolicy, LinkKeyRotation, LotCode, Officers,
@@ -77,6 +77,9 @@ define_tables! {
     LotHistory: (NodeIndex, ItemIndex),
     RecallDates: ItemIndex,
     CommitteeChangeCount: (),
+    LotHistoryStart: (),
+    LastRestart: NodeIndex,
+    DateJumps: (),
 }
 
 /// The secret from which [`crate::BlockSalt`]s are derived. It is absent until the first salted block.

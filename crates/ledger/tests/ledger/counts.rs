@@ -1,7 +1,7 @@
 //! Counts that overlap with each other and with reversals.
 
 use serde_json::{Value, json};
-use slotledger_ledger::CountConflict;
+use slotledger_ledger::{CountConflict, Entry};
 
 use crate::depot::Depot;
 use crate::fixture::{Fixture, create_issue, create_lot_receive, create_reverse, create_transfer};
@@ -294,6 +294,42 @@ fn late_issue_conflicts_with_a_count_while_the_ledgers_date_lags() {
     let sequence = fixture.assert_applied(0, count);
     fixture.advance_days(1);
     assert_eq!(find_conflict(&fixture, &[], late_issue), Some(sequence));
+}
+
+#[test]
+fn count_between_a_restart_and_a_jump_of_the_date_may_be_of_the_new_date() {
+    for has_restarted in [false, true] {
+        let mut fixture = Fixture::new();
+        for boot_id in 0..=u64::from(has_restarted) {
+            fixture.commit_entries([(0, Entry::Boot { boot_id })]);
+        }
+        let count = fixture.assert_applied(0, create_count(99_990, None));
+        fixture.apply_operation(json!({"set_date": "2027-03-04"}));
+        assert_eq!(find_conflict(&fixture, &[], create_late_issue(10, "2027-03-03")), has_restarted.then_some(count));
+        assert_eq!(find_conflict(&fixture, &[], create_late_issue(10, "2027-03-05")), None);
+    }
+}
+
+#[test]
+fn one_wrong_clock_does_not_date_a_count() {
+    let mut fixture = Fixture::new();
+    fixture.report_date(0..1, "2027-05-01");
+    fixture.assert_applied(0, create_count(99_990, None));
+    fixture.advance_days(2);
+    assert_eq!(find_conflict(&fixture, &[], create_late_issue(10, "2027-03-02")), None);
+}
+
+#[test]
+fn evicted_counts_block_nothing_once_they_are_reversed() {
+    let mut fixture = Fixture::new();
+    let issue = fixture.assert_applied(0, create_issue(1, 10));
+    let counts = Vec::from_iter((0..20).map(|index| fixture.assert_applied(0, create_count(99_900 - index, None))));
+    for count in counts.into_iter().rev() {
+        fixture.assert_rejected(0, create_reverse(issue), "corrected_by_count");
+        fixture.assert_applied(0, create_reverse(count));
+    }
+    assert_eq!(find_conflict(&fixture, &[], create_late_issue(10, "2027-03-01")), None);
+    fixture.assert_applied(0, create_reverse(issue));
 }
 
 #[test]
