@@ -8,6 +8,7 @@
 |---|---|---|
 | A rescan issued again while an emptied node caught up. | The node reported the genesis date, which counted as days since the scan. | A stale date is ignored. A date or a clock that went back makes the visit uncertain, never an earlier one. |
 | Scans at the gate and at the scoop, on two devices, issued twice. So did "Issue again" after a lost disk. | Only the device's queue was searched. | Before its first try, a scan asks the node for the card's issues, with and without ids, and displays the one that it finds. |
+| By reading: that search cannot see into a gap of the history. | The entry itself. | At a node with a gap, a collection of today at this depot that no entry explains makes the scan ask. An item without a limit leaves no such trace. |
 | A rescan after a refused second basket issued the first basket again. | Only the card's last entry was examined. | All of the visit's entries are. |
 | A tally row that was entered again during an outage was booked twice. | A failed check was skipped for good. | The dialog also compares with the queue's applied entries, and the check runs again before the first try. |
 | A dialog that was closed while the node hung was booked all the same, and so was its repetition. | The queue was read before the wait. | A closed dialog records nothing, and the queue is read after the wait. |
@@ -22,7 +23,7 @@ finds the earlier at its commit and says "Do not hand over". Two equal dialog en
 
 **Rejected:** an id derived from the card, so that the node merges the two scans. Both devices would say HAND OVER.
 
-**Tests:** `tests/console/duplicates.test.js`; all but its control fail on 0.2.0. Two older tests drop the replies of
+**Tests:** `tests/console/duplicates.test.js`; those of the reported faults fail on 0.2.0. Two older tests drop the replies of
 `/v1/entries` to lose a submission's reply. They now let the search by card through, without which nothing is submitted.
 
 **Cost:** two reads beside the prediction before each scan, and one read between its commit and its verdict.

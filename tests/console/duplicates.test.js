@@ -74,6 +74,18 @@ describe("duplicates", { concurrency: 2 }, () => {
       await assertVerdict(page, `Card ${card}`, "Hand over");
     });
 
+    it("asks before it repeats an issue that is in a gap of the node's history", async (test) => {
+      const [page, card, otherCard] = [await openCounter(test), createCard(), createCard()];
+      await node.commitEntry({ kind: "issue", item: "rice", quantity: 5, household: card });
+      await patchReplies(page, /entries\?card=/, () => ({ entries: [] }));
+      await patchReplies(page, "**/v1/status", () => ({ history_gaps: [{}] }));
+      for (let count = 0; count < 3; count++) await page.waitForResponse("**/v1/status");
+      for (const barcode of [otherCard, card]) await scanCard(page, barcode);
+      await assertVerdict(page, `Card ${otherCard}`, "Hand over");
+      await clickButton(await assertVerdict(page, `Card ${card}`, "Do not hand over"), "Issue again");
+      await waitUntil(async () => assert.equal(await node.getUsedQuantity(card, "rice"), 10));
+    });
+
     it("says hand over on only one of two devices that checked a card at the same time", async (test) => {
       const [first, second, card] = [await openCounter(test), await openCounter(test), createCard()];
       const release = await holdRequests(second, "**/v1/entries");

@@ -1,7 +1,7 @@
 /** @file Sends the queue's entries, and retries each with its id until the node gives a final answer. */
 
 import { ApiError, INVALID_REQUEST_STATUSES, hasStatus } from "./api.js";
-import { fetchCandidates, findEarlierIssue, selectDuplicates } from "./duplicates.js";
+import { fetchCandidates, findEarlierIssue, hasUnlistedCollection, selectDuplicates } from "./duplicates.js";
 import { describeResult } from "./entry-text.js";
 import { createIssueRequest, getLines, getSubmissionState, isIssue, multiplyLines } from "./entry.js";
 import { describeError, startPolling } from "./polling.js";
@@ -155,6 +155,10 @@ export class Delivery extends EventTarget {
       if (earlierIssue.status === "pending") return null;
       const changes = { request: earlierIssue.entry, isPerPerson: false, isAdopted: true, isRescanned: true };
       return { ...convertToChanges(earlierIssue), ...changes };
+    }
+    if (isCardChecked && !reason && (await hasUnlistedCollection(this.#services, candidates, request))) {
+      const cause = "This card has collected here today, in an entry that the depot's computer does not have.";
+      return { request, isPerPerson: false, state: "refused", reason: cause, isRescanned: true };
     }
     // A refusal that still holds is not worth a second entry's airtime.
     if (reason && entry.isAfterRefusal)

@@ -5,7 +5,7 @@ import { getLines, getSubmissionState, isIssue } from "./entry.js";
 import { DAY_MS, formatDate } from "./format.js";
 import { SHIFT_DURATION_MS, VISIT_DURATION_MS, isFinal } from "./queue.js";
 
-/** @import { Catalog, Context, DuplicateCheck, EntryRequest, QueueEntry, Submission } from "./types.js" */
+/** @import { Catalog, Context, DuplicateCheck, EntryRequest, Household, QueueEntry, Submission } from "./types.js" */
 
 /** @typedef {Pick<Context, "api" | "queue" | "statusFeed">} Services */
 
@@ -158,4 +158,24 @@ export function findEarlierIssue(services, submissions, scan) {
       !isInQueue(submission) &&
       (submission.status === "pending" || isRecent(services, submission, SHIFT_DURATION_MS)),
   );
+}
+
+/**
+ * A node that caught up from a checkpoint lacks the entries before it, but its state has each card's last collection.
+ * @param {Services} services
+ * @param {Submission[]} submissions Those of the card of `request`.
+ * @param {EntryRequest} request
+ * @returns {Promise<boolean>} Whether the card got one of the items here today, in an entry that the node lacks.
+ */
+export async function hasUnlistedCollection({ api, statusFeed }, submissions, request) {
+  const { date, history_gaps: gaps } = statusFeed.status?.stale === false ? statusFeed.status : await api.getStatus();
+  if (gaps.length === 0) return false;
+  /** @type {Household} */
+  const { allowances } = await api.read(`households/${encodeURIComponent(request.household ?? "")}`);
+  return allowances.some(({ item, last_collection: collection }) => {
+    /** @param {EntryRequest} other */
+    const hasItem = (other) => getLines(other).some((line) => line.item === item);
+    const isListed = submissions.some((other) => isStanding(other) && other.date === date && hasItem(other.entry));
+    return hasItem(request) && collection?.depot === api.session.depot && collection.date === date && !isListed;
+  });
 }

@@ -171,6 +171,7 @@
  * @property {boolean} stale
  * @property {string} date
  * @property {string | null} [date_alarm]
+ * @property {unknown[]} history_gaps
  * @property {string} software_version
  * @property {number} rule_version
  * @property {number} member_count
