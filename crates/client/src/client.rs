@@ -278,18 +278,32 @@ impl Client {
         Ok(())
     }
 
-    /// Refuses an entry that was tried with the same `id` and content at another depot.
-    fn check_depot(&self, id: &str, entry: &impl Serialize) -> Result<(), ClientError> {
-        let mut content = serde_json::to_value(entry)?;
-        for field in ["ignore_later_counts", "after_sequence"] {
-            content.as_object_mut().map(|fields| fields.remove(field));
-        }
-        content.sort_all_objects();
-        // An officers' operation has a nonce, so it applies once wherever it is submitted.
-        if content["kind"] == "admin" {
-            return Ok(());
+    /// Records in one transaction that `entries` are sent to this node's depot, as each submission does for itself. Fails if
+    /// one was tried with the same id and content at another depot.
+    pub fn bind_entries<'a>(
+        &self,
+        entries: impl IntoIterator<Item = (&'a str, impl Serialize)>,
+    ) -> Result<(), ClientError> {
+        let mut contents = Vec::new();
+        for (id, entry) in entries {
+            let mut content = serde_json::to_value(entry)?;
+            for field in ["ignore_later_counts", "after_sequence"] {
+                content.as_object_mut().map(|fields| fields.remove(field));
+            }
+            content.sort_all_objects();
+            contents.push((id, content.to_string()));
         }
         let depot = self.get_depot()?;
+        let conflict = self.history.bind_entries(&contents, depot)?;
+        conflict.map_or(Ok(()), |(id, first_depot)| Err(ClientError::OtherDepot { id: id.into(), first_depot, depot }))
+    }
+
+    /// Refuses an entry that was tried with the same `id` and content at another depot.
+    fn check_depot(&self, id: &str, entry: &impl Serialize) -> Result<(), ClientError> {
+        // An officers' operation has a nonce, so it applies once wherever it is submitted.
+        if serde_json::to_value(entry)?["kind"] == "admin" {
+            return Ok(());
+        }
         // Only release 0.1.0 records a try without binding its entry first.
         if !matches!(self.earlier_tries, EarlierTries::ExcludedUpTo(_))
             && self.history.has_try(id)?
@@ -298,10 +312,7 @@ impl Client {
         {
             return Err(ClientError::UnknownDepot(id.into()));
         }
-        match self.history.bind_entry(id, &content.to_string(), depot)? {
-            first_depot if first_depot != depot => Err(ClientError::OtherDepot { id: id.into(), first_depot, depot }),
-            _ => Ok(()),
-        }
+        self.bind_entries([(id, entry)])
     }
 
     fn get_depot(&self) -> Result<u16, ClientError> {

@@ -5,7 +5,7 @@ use std::sync::{Mutex, PoisonError};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use rusqlite::{Connection, ErrorCode, OptionalExtension, params};
+use rusqlite::{Connection, ErrorCode, OptionalExtension, Transaction, TransactionBehavior, params};
 
 use crate::ClientError;
 
@@ -105,13 +105,31 @@ impl History {
         self.run_query(|connection| connection.execute(delete, params![self.chain_id, id]).map(drop))
     }
 
-    /// Binds the entry with `id` and `content` to `depot` unless it is bound already. Returns the entry's depot.
-    pub(crate) fn bind_entry(&self, id: &str, content: &str, depot: u16) -> Result<u16, ClientError> {
+    /// Binds each entry, given as its id and its content, to `depot` unless it is bound already. Returns the first one that
+    /// is bound to another depot, with that depot, and then binds none. Takes the write lock only for a new binding.
+    pub(crate) fn bind_entries<'a>(
+        &self,
+        entries: &[(&'a str, String)],
+        depot: u16,
+    ) -> Result<Option<(&'a str, u16)>, ClientError> {
         self.run_query(|connection| {
-            let insert = "INSERT OR IGNORE INTO entry_depots_v1 VALUES (?1, ?2, ?3, ?4)";
-            connection.execute(insert, params![self.chain_id, id, content, depot])?;
             let select = "SELECT depot FROM entry_depots_v1 WHERE chain_id = ?1 AND id = ?2 AND content = ?3";
-            connection.query_row(select, params![self.chain_id, id, content], |row| row.get(0))
+            let mut transaction = None;
+            for (id, content) in entries {
+                let get_depot = || connection.query_row(select, params![self.chain_id, id, content], |row| row.get(0));
+                if get_depot().optional()?.is_none() {
+                    if transaction.is_none() {
+                        transaction = Some(Transaction::new_unchecked(connection, TransactionBehavior::Immediate)?);
+                    }
+                    let insert = "INSERT OR IGNORE INTO entry_depots_v1 VALUES (?1, ?2, ?3, ?4)";
+                    connection.execute(insert, params![self.chain_id, id, content, depot])?;
+                }
+                let first_depot: u16 = get_depot()?;
+                if first_depot != depot {
+                    return Ok(Some((*id, first_depot)));
+                }
+            }
+            transaction.map(Transaction::commit).transpose().map(|_| None)
         })
     }
 

@@ -146,6 +146,11 @@ impl<'a> Submitter<'a> {
         options: &ImportOptions,
     ) -> anyhow::Result<Vec<RowResult>> {
         let describe_failure = |line| format!("stopped at line {line}; repeating the command applies nothing twice");
+        // One transaction keeps the state directory unlocked while the rows are submitted.
+        self.node.client.bind_entries(steps.iter().filter_map(|(_, action)| match action {
+            Action::Submit { id, request, .. } => Some((id.as_str(), request)),
+            Action::Keep(_) => None,
+        }))?;
         let mut previous_id = history.submissions.last().map_or("", |submission| &submission.id);
         let (mut count_ids, mut count_sequence) = (Vec::new(), None);
         let mut date_check = None::<(Instant, Date)>;
