@@ -22,14 +22,10 @@ The import planned once, and left some checks to the submission of each row.
 - A late issue after a count names that count as `after_sequence`. It used to set `ignore_later_counts`, which also passed a count that
   was taken during the import.
 - Backdated rows go through `/v1/predictions` before the first submission, and the import waits for a new printed card to commit.
+  The node answers for its present state, so a count with `book_quantity` after a `reverse` or a `return` in its file is refused.
 
 A lock in the state directory was rejected, because two laptops share none. Comparing tickets in the client notices a second import or
 a new disk only after one more row has been accepted.
-
-## Left
-
-The node answers for its present state, so a backdated row is not predicted if its file has a `reverse` or a `return` before it. If the
-node refuses that row, the rows before it are booked, and a repeat books none of them again.
 
 ## Cost
 

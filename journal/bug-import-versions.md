@@ -43,7 +43,8 @@ the columns of cells.
 A file without ids and dates that is corrected in every row, renamed and imported on a later day has the same bytes and meets the same ledger as
 the next day's delivery. No rule separates them. On the same day it is now questioned, if only its quantities differ. That also questions a second delivery note
 of the same form and goods on one day. Without the condition on the columns, the rule refused an ordinary pair of files.
-An import that submits nothing leaves no trace of its name.
+An entry whose source was lost with a disk, or that an earlier release booked under the file's own id, looks like a scan or a row of
+any other file, so its removal from the file goes unnoticed. An import that submits nothing leaves no trace of its name.
 
 ## Cost
 

@@ -46,13 +46,17 @@ fn rows_that_a_lost_disk_held_are_submitted_before_the_later_ones() {
 #[test]
 fn a_row_that_the_node_or_the_client_would_refuse_stops_the_whole_file() {
     let cluster = TestCluster::start(4);
-    cluster.commit_entry(0, "count", &json!({"kind": "count", "item": "rice", "quantity": 99_500}));
+    let count = json!({"kind": "count", "item": "rice", "quantity": 99_500});
+    let sequence = cluster.commit_entry(0, "count", &count).sequence.unwrap();
     cluster.write_file("counts.csv", "item,counted,book_quantity\ndiesel,19990,20000\nrice,99400,99450\n");
     expect_failure(cluster.run_command_line(0, "import counts.csv"), "nothing was imported");
     let create_log =
         |book: u64| format!("kind,item,quantity,book_quantity\nreceive,rice,7,\ncount,rice,99400,{book}\n");
     cluster.write_file("log.csv", &create_log(99_450));
     expect_failure(cluster.run_command_line(0, "import log.csv"), "nothing was imported");
+    let reversal = format!("kind,target_sequence,item,quantity,book\nreverse,{sequence},,,\ncount,,rice,99400,99500\n");
+    cluster.write_file("reversal.csv", &reversal);
+    expect_failure(cluster.run_command_line(0, "import reversal.csv"), "nothing was imported");
     cluster.write_file("log.csv", &create_log(99_507));
     expect_success(cluster.run_command_line(0, "import log.csv"));
     assert_eq!(["diesel", "rice"].map(|item| cluster.get_stock(0, 0, item, 0)), [20_000, 99_400]);

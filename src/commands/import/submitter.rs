@@ -68,7 +68,7 @@ impl<'a> Submitter<'a> {
     pub fn check_steps(&self, steps: &[Step]) -> anyhow::Result<Messages> {
         let Session { role, depot, .. } = self.node.read("/v1/session", &[])?;
         let (mut messages, mut earlier_entries) = (Messages::default(), Vec::new());
-        let (mut new_cards, mut has_count, mut has_reversal) = (HashSet::new(), false, false);
+        let (mut new_cards, mut has_count, mut reversal_line) = (HashSet::new(), false, None);
         for (entry, action) in create_progress_bar("checking rows", steps.len() as u64).wrap_iter(steps.iter()) {
             let (line, kind) = (entry.line, entry.request.kind);
             if let Action::Submit { id, request, .. } = action {
@@ -77,18 +77,24 @@ impl<'a> Submitter<'a> {
                     "line {line}: kind {kind} requires a supervisor token; nothing was imported"
                 );
                 // The node answers for its present state, which the earlier rows change.
-                let depends_on_rows = has_reversal
-                    || has_count && request.after_sequence.is_some()
+                let depends_on_rows = has_count && request.after_sequence.is_some()
                     || request.household.is_some_and(|card| new_cards.contains(&card));
                 let refusal = match self.node.client.check_other_depots(id, |other| entry.may_be_request(other)) {
                     Err(error @ ClientError::OtherDepot { .. }) => Some(error.to_string()),
                     Err(error) => return Err(error.into()),
                     Ok(()) if !request.is_backdated() || request.ignore_later_counts || depends_on_rows => None,
+                    Ok(()) if kind == EntryKind::Count && reversal_line.is_some() => reversal_line.map(|other_line| {
+                        format!(
+                            "book_quantity cannot be checked until the reversal or return on line {other_line} is \
+                             booked; omit it, or import the count afterwards from a file of its own"
+                        )
+                    }),
                     Ok(()) if kind == EntryKind::Count => self.check_book_quantity(request, depot, &earlier_entries)?,
                     Ok(()) => self.predict_refusal(request)?,
                 };
                 messages.errors.extend(refusal.map(|message| LineMessage { line, message }));
-                has_reversal |= matches!(kind, EntryKind::Reverse | EntryKind::Return);
+                reversal_line =
+                    matches!(kind, EntryKind::Reverse | EntryKind::Return).then_some(line).or(reversal_line);
                 new_cards.extend(request.new_card);
                 earlier_entries.push(*entry);
             }

@@ -136,6 +136,15 @@ fn a_renamed_correction_on_a_later_day_is_not_booked_beside_the_original() {
 }
 
 #[test]
+#[should_panic(expected = "known bug: removed_row_without_source")]
+fn a_removed_row_is_noticed_after_the_node_lost_its_disk() {
+    let mut node = Node::with_file(ROWS);
+    node.lose_ids();
+    let result = node.import_file("kind,item,quantity\nreceive,diesel,40\n", SKIP);
+    assert!(result.is_err(), "known bug: removed_row_without_source");
+}
+
+#[test]
 fn a_corrected_expiry_or_lot_is_booked_after_the_reversal() {
     let file = "kind,item,qty,lot,expiry\nreceive,amoxicillin,200,AX7,2028-03-31\n";
     for corrected_file in [file.replace("2028", "2029"), file.replace("AX7", "AX-7")] {
