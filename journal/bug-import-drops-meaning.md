@@ -19,6 +19,9 @@
 | An unquoted `1,200` before a blank last cell booked 1. | A longer row is refused if a figure may continue in the next cell. |
 | A misspelt item's column was ignored if its first cell was a dash. | All of its cells are examined. |
 
+A later tester found two faults in the first fix. A unit in a section's title or a footer, and a depot without a colon, were still
+ignored, and the expiry date of a blank count was taken for a title's date. Titles now count wherever they stand, and that column is exempt.
+
 **Rejected:** reading a spaced card as the API does, with no question. A register that a spreadsheet had formatted would have been
 registered a second time, as printed cards.
 

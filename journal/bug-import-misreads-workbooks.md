@@ -15,6 +15,9 @@
 
 calamine reports neither hidden rows nor `fullCalcOnLoad`, so `xlsx_display.rs` reads them with quick-xml.
 
+The first fix caused a new bug, which a later tester found: an unlabelled sum beside a merged item got that item, and doubled the count.
+A row that has only figures of its own is now refused if they are the sums of the rows above it.
+
 **Rejected:** skipping hidden rows. A filter that was left on would drop real rows. Filling merged cells before the header is found: a
 name that is merged over the row of units would hide that row, and the file's hash, which is in the ids of earlier imports, would change.
 

@@ -20,5 +20,7 @@ which `set-date` reschedules an operation. Executing every entry would take as l
 | `last_counted_on` showed the date of a count's reversal. | Where a month has both, `monthly` reads the blocks of its counts. |
 | `exceptions` missed the later reversal of a sender's `return`, and `--summary` added an undone loss in transit to the stock. | Later blocks with transfers are scanned too, and that loss counts as 0. |
 
+**Cost:** the register is built from the genesis once more. On the year of docs/performance.md, `exceptions` and `distribution` take about twice as long.
+
 **Tests:** `crates/records/tests/report_history.rs`. Its seeded test compares the reports with the ledger after random operations, dates,
 replacements and upgrades from each rule version.

@@ -50,7 +50,13 @@ pub(super) fn report_ignored_parts(table: &Table, messages: &mut Messages) {
     for row in &table.title_rows {
         messages.add_notice(row.line, format!("ignored: the title {:?}", row.join_values()));
     }
-    if let Some((line, name)) = find_labelled_value(&table.title_rows, Column::Depot)
+    let find_numbered_depot = || {
+        let mut values = table.title_rows.iter().flat_map(|row| row.values().map(|(_, value)| (row.line, value)));
+        values.find(|(_, value)| {
+            normalize_key(value).strip_prefix("depot").is_some_and(|index| index.parse::<u16>().is_ok())
+        })
+    };
+    if let Some((line, name)) = find_labelled_value(&table.title_rows, Column::Depot).or_else(find_numbered_depot)
         && let Some(depot) = header.options.depot.as_ref().filter(|_| header.layout != Layout::Register)
         && header.resolve_depot(name).is_ok_and(|index| index != depot.index)
     {
@@ -230,14 +236,15 @@ pub(super) struct TitleHints {
 impl TitleHints {
     pub fn new(table: &Table) -> Self {
         let options = table.header.options;
-        let values = table.title_rows.iter().flat_map(Row::values);
+        let titles = || table.title_rows.iter().chain(&table.later_title_rows);
+        let values = titles().flat_map(Row::values);
         let candidates = values.flat_map(|(_, value)| {
             let words = split_words(&format!("in {}", value.replace('(', " in ")));
             let pairs = words.windows(2).filter(|pair| is_among(&pair[0], "in unit units uom"));
             pairs.map(|pair| pair[1].clone()).collect::<Vec<_>>()
         });
         let mut words = Vec::new();
-        for row in &table.title_rows {
+        for row in titles() {
             let row_words = split_words(&row.join_values());
             // An initial, `Mt Kenya` and `PO Box 12` name no unit.
             let is_name = |index: usize| {

@@ -9,7 +9,7 @@ use super::{
     messages::{ImportError, MAX_FILE_BYTES, Messages},
     options::ImportOptions,
     row::{CellDisplay, Row, is_formula_error},
-    titles::{check_later_titles, check_titles},
+    titles::{check_later_titles, check_titles, is_title},
     totals::remove_totals,
     words::{is_among, normalize_key, parse_kind},
     xlsx_rows,
@@ -30,6 +30,8 @@ pub(super) struct Table<'a> {
     pub header: Header<'a>,
     /// The rows above the header, and those between its names and its hashtags.
     pub title_rows: Vec<Row>,
+    /// The titles between and under the data rows.
+    pub later_title_rows: Vec<Row>,
     pub rows: Vec<Row>,
     /// The rows whose status is void.
     pub cancelled_rows: Vec<Row>,
@@ -58,6 +60,7 @@ impl<'a> Table<'a> {
         title_rows.pop_if(|row| row.line > name_row.line);
         fill_merged_cells(&mut rows);
         check_later_titles(&title_rows, &rows, &header, messages);
+        let later_title_rows = rows.iter().filter(|row| is_title(row, &header)).cloned().collect();
         let has_uniform_width = rows.iter().all(|row| row.record.len() == rows[0].record.len());
         let mut cancelled_rows = Vec::new();
         for row in std::mem::take(&mut rows) {
@@ -73,7 +76,7 @@ impl<'a> Table<'a> {
         }
         remove_totals(&mut rows, &header, messages);
         rows.retain(|row| messages.record_result(row.line, header.check_cells(row)).is_some());
-        Ok(Self { header, title_rows, rows, cancelled_rows, file_hash: hasher.finalize() })
+        Ok(Self { header, title_rows, later_title_rows, rows, cancelled_rows, file_hash: hasher.finalize() })
     }
 }
 

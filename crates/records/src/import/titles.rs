@@ -38,7 +38,10 @@ pub(super) fn check_titles(title_rows: &[Row], header: &Header, messages: &mut M
 
 /// Adds an error for each title among `rows`, such as that of a second page, that `title_rows` do not have too.
 pub(super) fn check_later_titles(title_rows: &[Row], rows: &[Row], header: &Header, messages: &mut Messages) {
-    let list_dates = |row: &Row| find_dates(&row.join_values(), header.options.date_order);
+    let list_dates = |row: &Row| {
+        let values = row.values().filter(|&(cell_index, _)| Some(cell_index) != header.get_index(Column::ExpiresOn));
+        find_dates(&Vec::from_iter(values.map(|(_, value)| value)).join(" "), header.options.date_order)
+    };
     let title_dates = Vec::from_iter(title_rows.iter().flat_map(list_dates));
     // A line for the date and a signature may follow the last row.
     let end_index = rows.iter().rposition(|row| has_figure(row, header)).unwrap_or(0);
@@ -50,12 +53,24 @@ pub(super) fn check_later_titles(title_rows: &[Row], rows: &[Row], header: &Head
         };
         let has_other_date =
             !header.contains(Column::Date) && list_dates(row).iter().any(|date| !title_dates.contains(date));
-        let column = LABELLED_COLUMNS.into_iter().find(states_other_value).or(has_other_date.then_some(Column::Date));
+        let names_depot = |(_, value): (usize, &str)| {
+            let is_repeated = title_rows.iter().flat_map(Row::values).any(|(_, title)| title == value);
+            !is_repeated && value.contains(char::is_alphabetic) && header.resolve_depot(value).is_ok()
+        };
+        let has_other_depot = !header.contains(Column::Depot) && is_title(row, header) && row.values().any(names_depot);
+        let column = (LABELLED_COLUMNS.into_iter().find(states_other_value))
+            .or(has_other_date.then_some(Column::Date))
+            .or(has_other_depot.then_some(Column::Depot));
         if let Some(column) = column {
             let remedy = format!("add a column {column}, or save each part as a file of its own");
             messages.add_error(row.line, format!("this title gives the rows under it another {column}; {remedy}"));
         }
     }
+}
+
+/// Returns whether `row`, which is under the header, is one cell of text such as a section's title or a footer.
+pub(super) fn is_title(row: &Row, header: &Header) -> bool {
+    row.values().count() == 1 && !has_figure(row, header) && !is_entry(row, header)
 }
 
 fn has_figure(row: &Row, header: &Header) -> bool {
@@ -70,7 +85,8 @@ fn is_entry(row: &Row, header: &Header) -> bool {
     header.get_cell(row, Column::Item).is_some_and(|code| header.options.find_item(code).is_some())
         || header.get_cell(row, Column::Kind).is_some_and(|text| parse_kind(text).is_ok())
         || header.parse_card(row, Column::Household).is_ok_and(|card| {
-            card.map(|card| card.to_string())
-                .is_some_and(|text| text.contains(char::is_numeric) && find_dates(&text, None).is_empty())
+            card.map(|card| card.to_string()).is_some_and(|text| {
+                text.contains(char::is_numeric) && find_dates(&text, None).is_empty() && !text.starts_with("DEPOT ")
+            })
         })
 }

@@ -8,7 +8,7 @@ use super::{
     header::{Header, Layout, Role},
     messages::Messages,
     number::split_quantity,
-    row::Row,
+    row::{CellDisplay, Row},
     words::{is_among, split_words},
 };
 
@@ -18,7 +18,8 @@ const QUALIFIER_WORDS: &str = "grand sub sous page running carried brought balan
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Label {
     None,
-    /// A label in an ignored column after the row's first value, or one with digits, such as the id `Total-17`.
+    /// A label in an ignored column after the row's first value, or one with digits, such as the id `Total-17`. A row
+    /// of figures beside merged cells counts as one too.
     Weak,
     /// The row's first value is a label, in an ignored column.
     Leading,
@@ -107,7 +108,8 @@ pub(super) fn remove_totals(rows: &mut Vec<Row>, header: &Header, messages: &mut
             }
             None => messages.add_error(
                 row.line,
-                "the row is labelled as a total, but its figures do not show whether it is one; remove the row or the label",
+                "the row is labelled as a total or sums the rows above it, but may be an entry; remove the row or the label, \
+                 or unmerge its cells",
             ),
         }
         is_total == Some(false)
@@ -127,7 +129,15 @@ fn find_label(row: &Row, header: &Header) -> Label {
         }
         _ => Label::Weak,
     });
-    labels.max().unwrap_or(Label::None)
+    let is_merged = |cell_index| {
+        row.displays.iter().any(|it| matches!(*it, (index, CellDisplay::Merged(_)) if index == cell_index))
+    };
+    let has_only_figures = !row.displays.is_empty()
+        && row.values().any(|(cell_index, _)| is_merged(cell_index))
+        && row
+            .values()
+            .all(|(cell_index, _)| is_merged(cell_index) || header.list_figure_indexes().contains(&cell_index));
+    labels.chain(has_only_figures.then_some(Label::Weak)).max().unwrap_or(Label::None)
 }
 
 /// Returns whether `value` is like `Total`, `Sub-total`, `Total diesel` or `January total`, and names nothing else.

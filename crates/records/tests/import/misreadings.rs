@@ -13,12 +13,28 @@ fn title_of_a_second_page_is_refused_unless_it_repeats_the_first() {
         ("Date: 2027-01-05", "Date: 2027-02-09", "date"),
         ("Date: 2027-01-05", "Tuesday 9 February 2027", "date"),
         ("Depot: 0", "Depot: 2", "depot"),
+        ("Depot 0", "Depot 2", "depot"),
+        ("Lakeside", "Hilltop", "depot"),
         ("Tally sheet: Lakeside", "Tally sheet: Hilltop", "depot"),
     ] {
         assert_refused(build(first, second), 4, &format!("another {column}"));
     }
     let title = "Date: 2027-01-05";
     assert_eq!(parse_entries(build(title, title) + "Date: 2027-01-06\n", &create_catalog_options()).len(), 2);
+}
+
+#[test]
+fn title_counts_wherever_it_stands() {
+    assert_refused("item,counted\nrice,900\nFuel (in drums),\ndiesel,3\n", 4, "a title names the unit drums");
+    assert_refused("item,counted\ndiesel,3\nAll quantities in drums,\n", 2, "a title names the unit drums");
+    assert_refused("Depot 2\nitem,counted\ndiesel,3\n", 1, "the node is depot 0");
+    assert_entries("item,counted\nFuel,\ndiesel,3\n", &["count diesel 3"]);
+}
+
+#[test]
+fn expiry_date_of_a_blank_count_is_no_title() {
+    let file = "item,lot,expiry,counted\nibuprofen,A1,2028-01-31,\namoxicillin,A2,2028-02-29,5\n";
+    assert_eq!(list_errors(file, &ImportOptions::default()), [""; 0]);
 }
 
 #[test]

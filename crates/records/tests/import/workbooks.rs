@@ -41,6 +41,17 @@ fn merged_cell_holds_for_each_of_its_rows() {
 }
 
 #[test]
+fn sum_beside_a_merged_item_is_not_a_count() {
+    let build = |last_row| {
+        build_workbook(&["item,bin,counted", ",A,100", ",B,50", last_row], |sheet| {
+            sheet.merge_range(1, 0, 3, 0, "diesel", &Format::new()).unwrap();
+        })
+    };
+    assert_refused(build(",,150"), 4, "sums the rows above it");
+    assert_entries(build(",C,150"), &["count diesel 300"]);
+}
+
+#[test]
 fn header_cell_that_is_merged_over_the_row_of_units_stays_a_name() {
     let file = build_workbook(&[",,quantity", ",,drums", "receive,diesel,2"], |sheet| {
         sheet.merge_range(0, 0, 1, 0, "kind", &Format::new()).unwrap();
