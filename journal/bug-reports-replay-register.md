@@ -17,7 +17,7 @@ which `set-date` reschedules an operation. Executing every entry would take as l
 |---|---|
 | A late issue had the household's size at its booking. | It has that at the end of its date. |
 | A late issue under a date that was set back, or from before the genesis month, was in no month. | It counts in the earlier of its own month and its booking's. A month before the genesis has a report if it has handovers. |
-| `last_counted_on` showed the date of a count's reversal. | Where a month has both, `monthly` reads the blocks of its counts. |
+| `last_counted_on` showed the date of a count's reversal. | `monthly` reads the blocks of its counts and reversals. Reading them only if the totals show a reversal failed: that of a matching count has no movement. |
 | `exceptions` missed the later reversal of a sender's `return`, and `--summary` added an undone loss in transit to the stock. | Later blocks with transfers are scanned too, and that loss counts as 0. |
 
 **Cost:** the register is built from the genesis once more. On the year of docs/performance.md, `exceptions` and `distribution` take about twice as long.

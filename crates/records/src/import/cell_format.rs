@@ -109,7 +109,10 @@ fn split_first_section(format_code: &str) -> (Vec<Token>, bool) {
             Some('\\') => tokens.extend(characters.next().map(Token::Literal)),
             Some('[') => {
                 has_condition |= characters.as_str().starts_with(['<', '>', '=']);
-                characters.find(|&character| character == ']');
+                // `[$drums]` and `[$kg-409]` show their text.
+                let content = String::from_iter(characters.by_ref().take_while(|&character| character != ']'));
+                let text = content.strip_prefix('$').and_then(|rest| rest.split('-').next());
+                tokens.extend(text.unwrap_or_default().chars().map(Token::Literal));
             }
             Some('_' | '*') => _ = characters.next(),
             Some('0') => tokens.push(Token::Digit),

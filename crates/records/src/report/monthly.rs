@@ -10,10 +10,11 @@ use slotledger_crypto::NodeIndex;
 use slotledger_ledger::{Catalog, Date, Entry, Item, ItemIndex, Movement, MovementKind};
 
 use super::{
+    operations::may_have_event,
     period::{Month, MonthReport, Period},
     scan::Scanner,
 };
-use crate::archive::{Archive, ArchiveError, Segment, Totals};
+use crate::archive::{Archive, ArchiveError, Totals};
 
 /// One item at one depot, in base units and net of reversals:
 /// `opening + received + transfer_in - transfer_out - issued - written_off + count_adjustment = closing`.
@@ -61,7 +62,7 @@ pub fn build_monthly_report(
     let totals = Totals::sum(period.segments.iter().map(|segment| &segment.summary.totals));
     let mut selections = Vec::from_iter((0..period.count_depots()).map(Some).chain([None]));
     selections.retain(|selection| depot.is_none() || *selection == depot);
-    let count_dates = find_count_dates(archive, &period, &totals)?;
+    let count_dates = find_count_dates(archive, &period)?;
     let builder = RowBuilder { month, period: &period, totals, count_dates, catalog: archive.get_catalog() };
     let items = (0..=ItemIndex::MAX).zip(&archive.get_catalog().items);
     let rows = items.flat_map(|(index, item)| selections.iter().map(move |&depot| (index, item, depot)));
@@ -73,36 +74,27 @@ pub fn build_monthly_report(
 fn find_count_dates(
     archive: &Archive<impl Read + Seek>,
     period: &Period,
-    totals: &Totals,
 ) -> Result<HashMap<(NodeIndex, ItemIndex), Date>, ArchiveError> {
-    let list_counts = |segment: &Segment| {
-        let keys =
-            segment.summary.totals.movements.keys().filter(|(_, _, kind)| *kind == MovementKind::CountAdjustment);
-        Vec::from_iter(keys.map(|&(depot, item, _)| ((depot, item), segment.summary.date)))
-    };
-    let may_be_reversed = |key: &(NodeIndex, ItemIndex)| totals.reversal_counts.contains_key(key);
-    let mut dates = HashMap::from_iter(period.segments.iter().flat_map(list_counts));
-    if !dates.keys().any(may_be_reversed) {
-        return Ok(dates);
-    }
-    dates.retain(|key, _| !may_be_reversed(key));
-    let scanner = Scanner::new(archive)?;
-    let has_doubtful_count = |segment: &Segment| list_counts(segment).iter().any(|(key, _)| may_be_reversed(key));
-    let segment_indexes = scanner.select_segments(period.get_segment_indexes(), has_doubtful_count);
     let is_count = |movement: &Movement| movement.kind == MovementKind::CountAdjustment;
-    let has_count = |_: &[bool], movements: &[Movement]| movements.iter().any(is_count);
-    // A count has its date, and a reversal the sequence number of its target and no date.
-    let records = scanner.collect(segment_indexes, Some(&has_count), |entry, records| {
-        let Some(movement) = entry.movements.iter().find(|movement| is_count(movement)) else { return };
-        let (sequence, date) = match entry.entry {
-            Entry::Reverse { sequence, .. } => (sequence, None),
-            _ => ((entry.get_sequence)(), Some(entry.position.date)),
-        };
-        records.push((((entry.depot, movement.item), sequence), date));
-    })?;
-    let standing_counts = BTreeMap::from_iter(records).into_iter().filter_map(|((key, _), date)| Some((key, date?)));
-    dates.extend(standing_counts.filter(|(key, _)| may_be_reversed(key)));
-    Ok(dates)
+    // The reversal of a count that found no difference has no movement.
+    let may_concern_count = |applied_flags: &[bool], movements: &[Movement]| {
+        movements.iter().any(is_count) || may_have_event(applied_flags, movements)
+    };
+    // A count has its item and date, and a reversal the key of its target and nothing else.
+    let records = Scanner::new(archive)?.collect(
+        period.get_segment_indexes(),
+        Some(&may_concern_count),
+        |entry, records| match (&entry.entry, entry.movements.iter().find(|movement| is_count(movement))) {
+            (&Entry::Reverse { sequence, .. }, _) if entry.is_applied => records.push(((entry.depot, sequence), None)),
+            (_, Some(movement)) => {
+                records.push(((entry.depot, (entry.get_sequence)()), Some((movement.item, entry.position.date))));
+            }
+            _ => {}
+        },
+    )?;
+    let standing_counts =
+        BTreeMap::from_iter(records).into_iter().filter_map(|((depot, _), count)| Some((depot, count?)));
+    Ok(standing_counts.map(|(depot, (item, date))| ((depot, item), date)).collect())
 }
 
 struct RowBuilder<'a> {

@@ -71,6 +71,7 @@ fn format_that_scales_a_quantity_is_refused() {
     {
         assert_entries(build(format_code), &["receive rice 12000"]);
     }
+    assert_entries(build("0 [$bags-409]"), &["receive rice 300000"]);
 }
 
 #[test]
