@@ -27,6 +27,10 @@ that it replaces (`rules/dated_operations.rs`). Changes of the committee or the 
 registrations are not taken back. An operation that went through rule version 2 while it was scheduled keeps that version's
 meaning, because the state does not say under which version it was signed.
 
+A tester broke the first take-back, which compared whole objects: it ended a suspension that officers had repeated, and gave up after an
+unrelated change. It now follows single settings (`rules/settings.rs`), and a shorter period deletes nothing for 14 days. A scheduled
+size also ended a later suspension, so an update now states whether it ends one.
+
 ## Test
 
 `scheduling.rs` and `withdrawn_cards.rs` in the ledger's tests, and `pack_that_is_another_spelling_of_a_unit_is_rejected`.

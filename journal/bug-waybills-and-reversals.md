@@ -16,7 +16,7 @@ Each rule took a bounded or partial record for the whole history.
 
 ## Fix
 
-Under rule version 3, closed waybills with a loss or a return stay longer, and a reversal beyond their horizon is rejected. A
+Under rule version 3, closed waybills with a loss or a return stay longer, and a reversal beyond their horizon is rejected unless the depot's undo log explains the whole waybill. A
 replacement records its sequence number. Baskets are bit-packed in the undo log, which grows to 128 KiB to hold 2,000 entries.
 
 ## Test

@@ -149,6 +149,7 @@ fn append_random_event(chain: &mut Chain<Vec<u8>>, random: &mut ChaCha8Rng) {
             size: Some(size),
             home_depot,
             is_existing,
+            ends_suspension: true,
         }),
         5 => Operation::ClearHomeDepot { card: Card::Number(card) },
         6 => Operation::RestoreCard { card: Card::Number(card) },

@@ -253,6 +253,7 @@ fn a_distribution_counts_each_household_once_with_its_size_at_the_time() {
         size,
         home_depot,
         is_existing: false,
+        ends_suspension: false,
     }));
     issue_beans(&mut chain, 1, "C-3", 1);
     issue_beans(&mut chain, 1, "B-2", 20);

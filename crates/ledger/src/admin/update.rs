@@ -30,7 +30,7 @@ pub enum Update {
         kind: RecipientKind,
         is_suspended: Option<bool>,
     },
-    /// Registers or changes one household. A positive `size` ends its suspension.
+    /// Registers or changes one household.
     RegisterHouseholds {
         card: Card,
         size: Option<u8>,
@@ -38,6 +38,9 @@ pub enum Update {
         /// Whether `card` belonged to a household at the proposal. It then stands for that one even if it is withdrawn.
         #[serde(default)]
         is_existing: bool,
+        /// Whether a positive `size` may end a suspension. Otherwise the update of a suspended household is rejected.
+        #[serde(default)]
+        ends_suspension: bool,
     },
     /// Enables late issues. An omitted cap has the value from before they were disabled.
     SetLateIssues {
@@ -110,7 +113,10 @@ impl Update {
                 let is_suspended = is_suspended.unwrap_or(old_recipient.is_some_and(|old| old.is_suspended));
                 Operation::SetRecipient(Recipient { code, kind, is_suspended })
             }
-            Self::RegisterHouseholds { card, size, home_depot, .. } => {
+            Self::RegisterHouseholds { card, size, home_depot, ends_suspension, .. } => {
+                if let (Some(0), Some(size @ 1..), false) = (household_size, size, ends_suspension) {
+                    return Err(AdminError::create_suspension_error(card, size));
+                }
                 let size = size.or(household_size).ok_or_else(|| {
                     AdminError::Invalid(format!("card {card} is not registered, so SIZE is required"))
                 })?;
@@ -149,6 +155,12 @@ impl ItemUpdate {
             is_lot_tracked: self.is_lot_tracked.unwrap_or(old_item.is_lot_tracked),
             packs: self.packs,
         })
+    }
+}
+
+impl AdminError {
+    pub(crate) fn create_suspension_error(card: Card, size: u8) -> Self {
+        Self::Invalid(format!("card {card} is suspended; a new proposal of `set-household {card} {size}` ends that"))
     }
 }
 

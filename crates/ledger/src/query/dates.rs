@@ -34,8 +34,8 @@ impl Ledger {
                     || is_operation_due()
             }
             Entry::LateIssue { issued_on, .. } => issued_on > self.date() || is_operation_due(),
-            Entry::Transfer { line, .. } => has_expiring_lot(&line),
-            Entry::Convoy { lines, .. } => lines.iter().any(has_expiring_lot),
+            Entry::Transfer { line, .. } => has_expiring_lot(&line) || is_operation_due(),
+            Entry::Convoy { lines, .. } => lines.iter().any(has_expiring_lot) || is_operation_due(),
             // An issue that is queued behind these would not find their lot in the state.
             Entry::Receive { expires_on: Some(expires_on), .. } | Entry::CorrectExpiry { expires_on, .. } => {
                 passed_dates.contains(&expires_on)

@@ -4,14 +4,14 @@ use std::{collections::BTreeMap, ops::Range};
 
 use super::{Executor, compaction::MAX_USAGE_COUNT};
 use crate::{
-    Collection, Date, Item, ItemIndex,
+    Collection, Date, ItemIndex,
     state::{Charge, Household, IssuedLine, Usage, sum_quantities},
 };
 
 /// Collections are kept at least this long, so that a longer ration period can count them.
 const RETENTION_DAYS: u16 = 31;
 /// A period's collections are kept this long after its end, in case officers set the date back into it.
-const CORRECTION_DAYS: u16 = 14;
+pub(super) const CORRECTION_DAYS: u16 = 14;
 
 /// A household's entitlement to one limited item in the current period.
 pub(crate) struct Allowance {
@@ -84,16 +84,18 @@ impl Executor<'_> {
     }
 
     /// Returns the date from which collections of `item` are kept.
-    pub(super) fn get_retention_start(&self, item: &Item) -> Date {
+    pub(super) fn get_retention_start(&self, item: ItemIndex) -> Date {
         let date = self.settings.retention_date;
-        let period = item.get_period(self.globals.start_date, date.subtract_days(CORRECTION_DAYS));
-        period.map_or(date, |period| period.start).min(date.subtract_days(RETENTION_DAYS))
+        let period = self.get_period(item, date.subtract_days(CORRECTION_DAYS));
+        let start = period.map_or(date, |period| period.start).min(date.subtract_days(RETENTION_DAYS));
+        let former_retention = self.get_item_history(item).former_retention.filter(|range| date < range.end);
+        former_retention.map_or(start, |range| range.start.min(start))
     }
 
     pub(super) fn delete_expired_usages(&self, usages: &mut Vec<Usage>) {
         let is_recent = |usage: &Usage, date: Date| {
             date.add_days(RETENTION_DAYS) >= self.settings.retention_date
-                || self.catalog.get_item(usage.item).is_some_and(|item| date >= self.get_retention_start(item))
+                || date >= self.get_retention_start(usage.item)
         };
         let has_corrected_usage = usages.iter().any(|usage| self.settings.correct_date(usage) != usage.collection.date);
         usages.retain(|usage| {

@@ -165,9 +165,8 @@ impl Executor<'_> {
         settings.date_corrections.push(create_set_back(from, to));
         settings.retention_date = settings.retention_date.min(to);
         // Clocks that are one day ahead cause no jump. A longer overshoot must not end a recall or a suspension.
-        if cancels_jump || to.add_days(1) == last_origin {
-            self.reschedule_dated_operations();
-        }
+        let is_plausible = cancels_jump || to.add_days(1) == last_origin;
+        self.reschedule_dated_operations(if is_plausible { to } else { last_origin });
     }
 }
 

@@ -1,6 +1,6 @@
 //! What a change of an item's ration needs of the recorded collections.
 
-use super::Executor;
+use super::{Executor, allowances::CORRECTION_DAYS};
 use crate::{
     AdminError, CardNumber, Date, Item, ItemIndex,
     state::{CardRecord, FormerLimit, ItemHistory, Usage},
@@ -14,7 +14,7 @@ impl Executor<'_> {
         let (old_start, Some(period)) = (get_period(old_item).map(|period| period.start), get_period(new_item)) else {
             return Ok(());
         };
-        let horizon = self.get_retention_start(old_item).max(self.get_item_history(index).horizon);
+        let horizon = self.get_retention_start(index).max(self.get_item_history(index).horizon);
         let horizon = horizon.max(self.settings.history_start);
         let horizon = old_start.map_or(horizon, |date| date.min(horizon));
         let cause = if period.start.max(self.globals.start_date) < horizon {
@@ -39,6 +39,8 @@ impl Executor<'_> {
             return;
         }
         self.record_horizon(index);
+        let former_retention = Some(self.get_retention_start(index)..self.globals.date.add_days(CORRECTION_DAYS));
+        self.transaction.put(index, &ItemHistory { former_retention, ..self.get_item_history(index) });
         let household_limit = self.catalog.items[usize::from(index)].household_limit;
         let period = new_item.get_period(self.globals.start_date, self.globals.date);
         if self.find_former_limit(index, period.map_or(self.globals.date, |period| period.start)).is_none() {
@@ -52,7 +54,7 @@ impl Executor<'_> {
     /// Records up to which date the collections of an item may be deleted, before its retention becomes longer.
     pub(super) fn record_horizon(&mut self, index: ItemIndex) {
         let mut history = self.get_item_history(index);
-        history.horizon = history.horizon.max(self.get_retention_start(&self.catalog.items[usize::from(index)]));
+        history.horizon = history.horizon.max(self.get_retention_start(index));
         self.transaction.put(index, &history);
     }
 
@@ -62,7 +64,7 @@ impl Executor<'_> {
         former_limit.filter(|limit| self.settings.correct_recorded_date(limit.date, limit.epoch) >= period_start)
     }
 
-    fn get_item_history(&self, index: ItemIndex) -> ItemHistory {
+    pub(super) fn get_item_history(&self, index: ItemIndex) -> ItemHistory {
         self.transaction.get(index).unwrap_or_default()
     }
 

@@ -24,6 +24,7 @@ mod register;
 mod register_history;
 mod released;
 mod reversal;
+mod settings;
 mod stock;
 mod transfers;
 mod undo_depots;

@@ -80,9 +80,7 @@ impl Executor<'_> {
             if !is_skipped {
                 self.apply_registration(registration)?;
             } else if registrations.len() == 1 {
-                return Err(AdminError::Invalid(format!(
-                    "card {card} is suspended; a new proposal of `set-household {card} {size}` ends that"
-                )));
+                return Err(AdminError::create_suspension_error(*card, *size));
             }
         }
         Ok(())

@@ -6,8 +6,8 @@ use super::{Executor, stock::take_parcels};
 use crate::{
     Amount, ItemIndex, Line, Rejection,
     state::{
-        Cargo, ClosedShipments, DepotRecord, Parcel, RetainedShipments, Route, Shipment, Waybill, WaybillRoute,
-        merge_parcels, sum_quantities,
+        Cargo, ClosedShipments, DepotRecord, Destination, Parcel, RetainedShipments, Route, Shipment, UndoRecord,
+        Waybill, WaybillRoute, merge_parcels, sum_quantities,
     },
 };
 
@@ -96,11 +96,36 @@ impl Executor<'_> {
         if shipment.is_some() || !self.has_version_3_rules() {
             return shipment.or(Some(saved_shipment));
         }
-        self.transaction.get::<RetainedShipments>(sender).filter(|retained| number >= retained.horizon)?;
         for line in &mut saved_shipment.lines {
             (line.lost_quantity, line.loss_reason, line.returned_quantity) = (0, None, 0);
         }
-        Some(saved_shipment)
+        if self.transaction.get::<RetainedShipments>(sender).is_some_and(|retained| number >= retained.horizon) {
+            return Some(saved_shipment);
+        }
+        self.rebuild_shipment(sender, number, saved_shipment)
+    }
+
+    /// Adds the losses and returns in the depot's undo log to a closed `shipment`, if that log explains all its goods.
+    fn rebuild_shipment(&self, sender: NodeIndex, number: u64, mut shipment: Shipment) -> Option<Shipment> {
+        let mut unsettled_quantity: u64 = shipment.lines.iter().map(|line| line.sent_quantity).sum();
+        for (_, record) in self.scan_undo_log(self.depot) {
+            let UndoRecord::Settlement { settlement, shipments } = record else { continue };
+            let saved = shipments.into_iter().find(|(other, _)| (settlement.sender, *other) == (sender, number));
+            let Some((_, mut saved_shipment)) = saved else { continue };
+            for (cargos, is_lost) in [(&settlement.delivered, false), (&settlement.lost, true)] {
+                for cargo in cargos.iter().filter(|cargo| cargo.waybill == number) {
+                    let (line, quantity) = (shipment.ensure_line(cargo.item), sum_quantities(&cargo.parcels));
+                    unsettled_quantity = unsettled_quantity.checked_sub(quantity)?;
+                    if is_lost {
+                        line.lost_quantity += quantity;
+                        line.loss_reason = saved_shipment.ensure_line(cargo.item).loss_reason;
+                    } else if settlement.destination != Destination::ReceiverStock {
+                        line.returned_quantity += quantity;
+                    }
+                }
+            }
+        }
+        (unsettled_quantity == 0).then_some(shipment)
     }
 
     pub(super) fn is_open(&self, sender: NodeIndex, number: u64, shipment: &Shipment) -> bool {

@@ -1,12 +1,12 @@
 //! What corrections of dates and allowances need to know about the past.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::Range};
 
 use serde::{Deserialize, Serialize};
 use slotledger_crypto::NodeIndex;
 
 use super::DepotActivity;
-use crate::{CardNumber, Date};
+use crate::{CardNumber, Date, ItemIndex, LotCode, RecipientIndex};
 
 /// The evidence by which a change of the date is related to earlier ones. It exists from the first under version 3.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -38,6 +38,8 @@ pub(crate) struct ItemHistory {
     /// Collections before this date may have been deleted, under an earlier period or date.
     pub horizon: Date,
     pub former_limit: Option<FormerLimit>,
+    /// What the former period retained stays while the retention date is in this range, in case the change is taken back.
+    pub former_retention: Option<Range<Date>>,
 }
 
 /// The limit before the first change in the period of `date`.
@@ -74,3 +76,25 @@ pub(crate) struct Reassignment {
 /// A depot's counters from before the date last skipped a day, in case that was a mistake.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct FormerActivity(pub DepotActivity);
+
+/// One value that officers set. A household is identified by its first card.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Setting {
+    Period(ItemIndex),
+    Limit(ItemIndex),
+    ItemName(ItemIndex),
+    Category(ItemIndex),
+    Pack(ItemIndex, String),
+    RecipientKind(RecipientIndex),
+    RecipientSuspension(RecipientIndex),
+    Size(CardNumber),
+    HomeDepot(CardNumber),
+    RegisterRequired,
+    LateIssues,
+    LateIssueAge,
+    LateIssueCount,
+    LateIssueHomeDepot,
+    DailyHouseholds,
+    DailyReplacements,
+    Recall(ItemIndex, LotCode),
+}

@@ -7,7 +7,7 @@ use slotledger_crypto::NodeIndex;
 
 use super::{
     CardRecord, CountHistory, DateHistory, DateJumps, FormerActivity, ItemHistory, LastRestart, LotHistory,
-    LotHistoryStart, Reassignment, RecallDates, Record, RefundedRanges, ReplacementOrigin, UndoRecord,
+    LotHistoryStart, Reassignment, RecallDates, Record, RefundedRanges, ReplacementOrigin, Setting, UndoRecord,
 };
 use crate::{
     CardNumber, Catalog, Committee, Date, DepotLimits, ItemIndex, LateIssuePolicy, LinkKeyRotation, LotCode, Officers,
@@ -378,8 +378,6 @@ pub(crate) struct ReleasedProposalCount(pub u64);
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct AppliedProposal {
     pub proposal: Proposal,
-    /// The operations that give the affected settings their values from before the proposal.
-    pub old_settings: Vec<Operation>,
-    /// The same for their values after it.
-    pub new_settings: Vec<Operation>,
+    /// The settings that it named and no later operation has, each with the operation that restores its former value.
+    pub old_values: Vec<(Setting, Operation)>,
 }

@@ -153,19 +153,29 @@ fn get_first_line(fixture: &Fixture, waybill: u64) -> WaybillLineView {
 
 #[test]
 fn reopened_waybill_keeps_its_loss_or_is_not_reversible() {
-    // Later waybills that are reversed are retained too, and finally displace this one.
-    for (later_waybill_count, expected_quantities) in [(70, Some([0, 40, 60])), (330, None)] {
-        let mut fixture = Fixture::new();
+    // Later waybills that are reversed are retained too, and finally displace this one. The receiver's undo log then has
+    // its loss, but not the sender's return.
+    for (rule_version, later_waybill_count, is_returned, expected_quantities) in [
+        (3, 70, false, Some([0, 40, 60])),
+        (3, 70, true, Some([0, 0, 60])),
+        (3, 330, false, Some([0, 40, 60])),
+        (2, 70, false, Some([0, 40, 60])),
+        (3, 330, true, None),
+    ] {
+        let mut fixture = Fixture::with_rule_version(rule_version);
         let waybill = fixture.assert_applied(0, create_transfer(100, 1));
         let mut request =
             json!({"kind": "confirm", "item": "rice", "quantity": 60, "counterparty": 0, "waybill": waybill});
         let confirmation = fixture.assert_applied(1, request.clone());
         (request["quantity"], request["loss_reason"]) = (json!(0), json!("stolen"));
-        fixture.assert_applied(1, request);
+        let (depot, request) =
+            if is_returned { (0, json!({"kind": "return", "waybill": waybill})) } else { (1, request) };
+        fixture.assert_applied(depot, request);
         for _ in 0..later_waybill_count {
             let transfer = fixture.assert_applied(0, create_transfer(1, 2));
             fixture.assert_applied(0, create_reverse(transfer));
         }
+        fixture.announce_latest_rules();
         let is_applied = fixture.submit_request(1, create_reverse(confirmation)).outcomes[0].is_applied();
         let line = is_applied.then(|| get_first_line(&fixture, waybill));
         let quantities = line.map(|line| [line.confirmed_quantity, line.lost_quantity, line.remaining_quantity]);

@@ -170,9 +170,10 @@ fn only_entries_whose_result_changes_depend_on_the_date() {
         json!({"kind": "issue", "item": "amoxicillin", "quantity": 1, "recipient": "clinic-1"}),
         json!({"kind": "issue", "item": "kerosene", "quantity": 1, "household": 1}),
         create_issue(1, 1),
+        json!({"kind": "transfer", "item": "rice", "quantity": 5, "counterparty": 1}),
         json!({"kind": "receive", "item": "rice", "quantity": 5}),
     ];
-    assert_eq!(requests.map(find_first_dependent_day), [Some(1), Some(3), Some(7), Some(20), None]);
+    assert_eq!(requests.map(find_first_dependent_day), [Some(1), Some(3), Some(7), Some(20), Some(20), None]);
 }
 
 #[test]

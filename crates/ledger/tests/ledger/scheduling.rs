@@ -95,6 +95,45 @@ fn corrected_date_takes_back_the_operations_that_it_applied() {
 }
 
 #[test]
+fn corrected_date_keeps_what_officers_have_set_since() {
+    let suspension = json!({"register_households": [{"card": 1, "size": 0}]});
+    for [dated_update, immediate_update] in list_updates().into_iter().chain([[suspension.clone(), suspension]]) {
+        let (mut fixture, mut expected_fixture) = (create_fixture(), create_fixture());
+        expected_fixture.apply_operation(immediate_update.clone());
+        fixture.schedule_operation(30, dated_update.clone());
+        fixture.set_day(31);
+        fixture.apply_operation(immediate_update);
+        fixture.set_day(0);
+        assert_eq!(get_settings(&fixture), get_settings(&expected_fixture), "{dated_update}");
+    }
+}
+
+#[test]
+fn correction_that_overshoots_takes_back_the_size_of_a_replaced_card() {
+    let mut fixture = create_fixture();
+    fixture.advance_days(2);
+    fixture.schedule_operation(30, json!({"update": {"register_households": {"card": 1, "size": 4}}}));
+    fixture.set_day(31);
+    fixture.assert_applied(0, json!({"kind": "replace_card", "household": 1, "new_card": 2}));
+    fixture.set_day(0);
+    assert_eq!((fixture.ledger.get_household(2).size, fixture.ledger.get_admin_view().scheduled.len()), (2, 1));
+}
+
+#[test]
+fn shorter_period_is_taken_back_with_the_collections_of_the_longer_one() {
+    let mut fixture = Fixture::new();
+    let create_ration = |period_days| json!({"update": {"set_ration": {"item": "rice", "period_days": period_days}}});
+    fixture.apply_operation(create_ration(90));
+    fixture.schedule_operation(90, create_ration(30));
+    fixture.assert_applied(0, create_issue(1, 50));
+    fixture.advance_days(45);
+    fixture.set_day(90);
+    fixture.assert_applied(0, json!({"kind": "issue", "item": "oil", "quantity": 1, "household": 1}));
+    fixture.set_day(45);
+    fixture.assert_rejected(0, create_issue(1, 1), "household_limit");
+}
+
+#[test]
 fn mistyped_past_date_ends_no_suspension() {
     let mut fixture = create_fixture();
     fixture.schedule_operation(5, json!({"register_households": [{"card": 1, "size": 0}]}));
@@ -122,7 +161,11 @@ fn register_ends_no_suspension() {
     let operation = serde_json::from_value(json!({"register_households": [{"card": 1, "size": 4}]})).unwrap();
     assert!(fixture.submit_operation(operation).unwrap_err().starts_with("card 1 is suspended"));
     assert_eq!([1, 2].map(|card| fixture.ledger.get_household(card).size), [0, 3]);
-    fixture.apply_operation(json!({"update": {"register_households": {"card": 1, "size": 4}}}));
+    fixture.schedule_operation(1, json!({"update": {"register_households": {"card": 1, "size": 4}}}));
+    fixture.report_day(1);
+    fixture.assert_rejected(0, create_issue(1, 1), "suspended_card");
+    fixture
+        .apply_operation(json!({"update": {"register_households": {"card": 1, "size": 4, "ends_suspension": true}}}));
     fixture.assert_applied(0, create_issue(1, 200));
 }
 

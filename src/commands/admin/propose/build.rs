@@ -11,7 +11,7 @@ use slotledger_crypto::{LinkKey, NodeIndex, SecretKey};
 use slotledger_http_api::{DepotCondition, Signers};
 use slotledger_ledger::{
     AdminError, AdminView, Card, CardStatus, Catalog, Committee, CurrentSettings, DepotWeight, FIRST_RULE_VERSION,
-    HouseholdView, LinkKeyRotation, Operation, ProvenKey, Quantity, UPDATE_RULE_VERSION, Update,
+    HouseholdView, LinkKeyRotation, Operation, Proposal, ProvenKey, Quantity, UPDATE_RULE_VERSION, Update,
 };
 
 use super::{change::Change, fetch_chain_id};
@@ -73,8 +73,18 @@ pub fn build_operation(change: Change, client: &Client, is_scheduled: bool) -> a
         }
         Change::SetHousehold { card, size, home_depot } => {
             let home_depot = home_depot.as_deref().map(find_depot).transpose()?;
-            let is_existing = fetch_registered_household(client, card)?.is_some();
-            Operation::Update(Update::RegisterHouseholds { card, size, home_depot, is_existing })
+            let household = fetch_registered_household(client, card)?;
+            let is_suspension = |proposal: &Proposal| matches!(proposal.operation, Operation::Update(Update::RegisterHouseholds { card: other, size: Some(0), .. }) if other == card);
+            let ends_suspension = size > Some(0)
+                && (household.as_ref().is_some_and(|household| household.size == 0)
+                    || view.scheduled.iter().any(is_suspension));
+            Operation::Update(Update::RegisterHouseholds {
+                card,
+                size,
+                home_depot,
+                is_existing: household.is_some(),
+                ends_suspension,
+            })
         }
         Change::ClearHomeDepot { card } => Operation::ClearHomeDepot { card },
         Change::RestoreCard { card } => {

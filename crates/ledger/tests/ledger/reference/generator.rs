@@ -139,7 +139,7 @@ impl Generator {
             25 => json!({"set_depot_limits": {"daily_household_count": 1000, "daily_replacement_count": 1000}}),
             26 => {
                 let (size, home_depot) = (rng.random::<bool>().then_some(2), rng.random::<bool>().then_some(depot));
-                json!({"update": {"register_households": {"card": card, "size": size, "home_depot": home_depot}}})
+                json!({"update": {"register_households": {"card": card, "size": size, "home_depot": home_depot, "ends_suspension": true}}})
             }
             _ => {
                 json!({"register_households": [{"card": card, "size": rng.random_range(0..4), "home_depot": rng.random::<bool>().then_some(depot)}]})

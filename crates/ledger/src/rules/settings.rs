@@ -1,0 +1,188 @@
+//! The single settings that an operation names, and their present values.
+
+use super::Executor;
+use crate::{
+    AdminError, Card, ItemUpdate, Operation, Update,
+    state::{RecalledLots, Setting},
+};
+
+impl Executor<'_> {
+    /// Returns the settings that `operation` names, of the items, recipients and households that exist.
+    pub(super) fn list_settings(&self, operation: &Operation) -> Vec<Setting> {
+        let list_item = |update: ItemUpdate| {
+            let Some(item) = self.catalog.find_operation_item(&update.code) else { return Vec::new() };
+            let mut settings = select_named([
+                (update.period_days.is_some() || update.period_months.is_some(), Setting::Period(item)),
+                (update.household_limit.is_some(), Setting::Limit(item)),
+                (update.name.is_some(), Setting::ItemName(item)),
+                (update.category.is_some(), Setting::Category(item)),
+            ]);
+            settings.extend(update.packs.into_keys().map(|name| Setting::Pack(item, name)));
+            settings
+        };
+        let list_ration = |code: String, household_limit, period_days, period_months| {
+            list_item(ItemUpdate { code, household_limit, period_days, period_months, ..ItemUpdate::default() })
+        };
+        let list_recipient = |code: &str, has_suspension| {
+            let Some(index) = self.catalog.find_operation_recipient(code) else { return Vec::new() };
+            select_named([(true, Setting::RecipientKind(index)), (has_suspension, Setting::RecipientSuspension(index))])
+        };
+        let list_household = |card: Card, has_size, has_home_depot| {
+            let Some((id, household)) = self.find_card_id(card).and_then(|id| self.find_former_holder(id)) else {
+                return Vec::new();
+            };
+            let first_card = household.first_card.unwrap_or(id);
+            select_named([(has_size, Setting::Size(first_card)), (has_home_depot, Setting::HomeDepot(first_card))])
+        };
+        let list_late_issues = |[has_age, has_count, has_home_depot]: [bool; 3]| {
+            select_named([
+                (has_age, Setting::LateIssueAge),
+                (has_count, Setting::LateIssueCount),
+                (has_home_depot, Setting::LateIssueHomeDepot),
+                (true, Setting::LateIssues),
+            ])
+        };
+        match operation.clone() {
+            Operation::SetItem(item) => list_item(ItemUpdate {
+                code: item.code,
+                name: item.name,
+                category: Some(item.category),
+                household_limit: item.household_limit,
+                period_days: item.period_days,
+                period_months: item.period_months,
+                packs: item.packs,
+                ..ItemUpdate::default()
+            }),
+            Operation::Update(Update::SetItem(update)) => list_item(update),
+            // Removing a limit sets both fields.
+            Operation::SetRation { item, household_limit: None, .. } => list_ration(item, Some(0), Some(0), None),
+            Operation::SetRation { item, household_limit, period_days } => {
+                list_ration(item, household_limit, period_days, None)
+            }
+            Operation::Update(Update::SetRation { item, household_limit, period_days, period_months }) => {
+                list_ration(item, household_limit, period_days, period_months)
+            }
+            Operation::SetRecipient(recipient) => list_recipient(&recipient.code, true),
+            Operation::Update(Update::SetRecipient { code, is_suspended, .. }) => {
+                list_recipient(&code, is_suspended.is_some())
+            }
+            Operation::RegisterHouseholds(registrations) => {
+                registrations.iter().flat_map(|it| list_household(it.card, true, it.home_depot.is_some())).collect()
+            }
+            Operation::Update(Update::RegisterHouseholds { card, size, home_depot, .. }) => {
+                list_household(card, size.is_some(), home_depot.is_some())
+            }
+            Operation::ClearHomeDepot { card } => list_household(card, false, true),
+            Operation::SetRegisterRequired(_) => vec![Setting::RegisterRequired],
+            Operation::SetLateIssues(policy) => list_late_issues([policy.is_some(); 3]),
+            Operation::Update(Update::SetLateIssues { max_age_days, max_monthly_count, is_home_depot_only }) => {
+                list_late_issues([max_age_days.is_some(), max_monthly_count.is_some(), is_home_depot_only.is_some()])
+            }
+            Operation::SetDepotLimits(_) => vec![Setting::DailyHouseholds, Setting::DailyReplacements],
+            Operation::Update(Update::SetDepotLimits { daily_household_count, daily_replacement_count }) => {
+                select_named([
+                    (daily_household_count.is_some(), Setting::DailyHouseholds),
+                    (daily_replacement_count.is_some(), Setting::DailyReplacements),
+                ])
+            }
+            Operation::RecallLot { item, lot } | Operation::ReleaseLot { item, lot } => {
+                Vec::from_iter(self.catalog.find_operation_item(&item).map(|index| Setting::Recall(index, lot)))
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    /// Returns an operation that gives `setting` its present value, unless none can.
+    pub(super) fn describe_setting(&self, setting: &Setting) -> Option<Operation> {
+        let (caps, limits) = (self.get_late_issue_caps(), self.settings.depot_limits);
+        Some(Operation::Update(match *setting {
+            Setting::Period(index)
+            | Setting::Limit(index)
+            | Setting::ItemName(index)
+            | Setting::Category(index)
+            | Setting::Pack(index, _) => {
+                let item = self.catalog.get_item(index)?;
+                let mut update = ItemUpdate { code: item.code.clone(), ..ItemUpdate::default() };
+                match setting {
+                    Setting::ItemName(_) => update.name = Some(item.name.clone()?),
+                    Setting::Category(_) => update.category = Some(item.category),
+                    Setting::Pack(_, name) => {
+                        update.packs = [(name.clone(), item.packs.get(name).copied().unwrap_or(0))].into()
+                    }
+                    _ if item.household_limit.is_none() => {
+                        return Some(Operation::SetRation {
+                            item: update.code,
+                            household_limit: None,
+                            period_days: None,
+                        });
+                    }
+                    Setting::Limit(_) => update.household_limit = item.household_limit,
+                    _ => (update.period_days, update.period_months) = (item.period_days, item.period_months),
+                }
+                Update::SetItem(update)
+            }
+            Setting::RecipientKind(index) | Setting::RecipientSuspension(index) => {
+                let recipient = self.catalog.recipients.get(usize::from(index))?;
+                let is_suspended = matches!(setting, Setting::RecipientSuspension(_)).then_some(recipient.is_suspended);
+                Update::SetRecipient { code: recipient.code.clone(), kind: recipient.kind, is_suspended }
+            }
+            Setting::Size(id) | Setting::HomeDepot(id) => {
+                let card = self.get_card(id);
+                let household = self.find_registered_household(card)?;
+                let (size, home_depot) = match (setting, household.get_home_depot()) {
+                    (Setting::Size(_), _) => (Some(household.get_size()), None),
+                    (_, None) => return Some(Operation::ClearHomeDepot { card }),
+                    (_, home_depot) => (None, home_depot),
+                };
+                Update::RegisterHouseholds { card, size, home_depot, is_existing: true, ends_suspension: true }
+            }
+            Setting::RegisterRequired => {
+                return Some(Operation::SetRegisterRequired(self.globals.is_register_required));
+            }
+            Setting::LateIssues if self.catalog.late_issues.is_none() => return Some(Operation::SetLateIssues(None)),
+            Setting::LateIssues | Setting::LateIssueAge | Setting::LateIssueCount | Setting::LateIssueHomeDepot => {
+                Update::SetLateIssues {
+                    max_age_days: (*setting == Setting::LateIssueAge).then_some(caps.max_age_days),
+                    max_monthly_count: (*setting == Setting::LateIssueCount).then_some(caps.max_monthly_count),
+                    is_home_depot_only: (*setting == Setting::LateIssueHomeDepot).then_some(caps.is_home_depot_only),
+                }
+            }
+            Setting::DailyHouseholds | Setting::DailyReplacements => Update::SetDepotLimits {
+                daily_household_count: (*setting == Setting::DailyHouseholds).then_some(limits.daily_household_count),
+                daily_replacement_count: (*setting == Setting::DailyReplacements)
+                    .then_some(limits.daily_replacement_count),
+            },
+            Setting::Recall(index, ref lot) => {
+                let is_recalled = self.transaction.get(index).is_some_and(|RecalledLots(lots)| lots.contains(lot));
+                let (item, lot) = (self.catalog.get_item(index)?.code.clone(), lot.clone());
+                return Some(if is_recalled {
+                    Operation::RecallLot { item, lot }
+                } else {
+                    Operation::ReleaseLot { item, lot }
+                });
+            }
+        }))
+    }
+
+    /// Applies `operation`, which [`Executor::describe_setting`] has returned for `setting`, and changes nothing else.
+    pub(super) fn restore_setting(&mut self, setting: &Setting, mut operation: Operation) -> Result<(), AdminError> {
+        let stays_disabled = self.catalog.late_issues.is_none()
+            && matches!(setting, Setting::LateIssueAge | Setting::LateIssueCount | Setting::LateIssueHomeDepot);
+        match (setting, &mut operation) {
+            (&Setting::RecipientSuspension(index), Operation::Update(Update::SetRecipient { kind, .. })) => {
+                *kind = self.catalog.recipients[usize::from(index)].kind;
+            }
+            // A period needs a limit, whose own value is restored next.
+            (&Setting::Period(index), Operation::Update(Update::SetItem(update))) => {
+                update.household_limit = self.catalog.items[usize::from(index)].household_limit.or(Some(0));
+            }
+            _ => {}
+        }
+        self.apply_operation(&operation)?;
+        if stays_disabled { self.apply_operation(&Operation::SetLateIssues(None)) } else { Ok(()) }
+    }
+}
+
+fn select_named<const N: usize>(settings: [(bool, Setting); N]) -> Vec<Setting> {
+    settings.into_iter().filter_map(|(is_named, setting)| is_named.then_some(setting)).collect()
+}
