@@ -18,6 +18,16 @@
 Two devices that reconnect together can both check a card before either submits. Both issues then apply, but the later one
 finds the earlier at its commit and says "Do not hand over". Two equal dialog entries within that one round trip are not noticed.
 
+A later tester got past the first fix in five ways, each of which now has a test:
+
+| Hole | Fix |
+|---|---|
+| "Issue what remains" after a refusal at the limit repeated the rest of another device's basket. | The remainder of a scan is checked like the scan. |
+| A dialog's check ran only before the first try, which may never reach the node. | It runs before each try. |
+| A scan repeated that day's tally row. | A late issue of the scan's date counts. |
+| A tally row with a lot did not resemble a scan without one. | A line without a lot may be of any. |
+| The check at the commit compared tickets, which start again after a lost disk. | It compares sequence numbers. |
+
 **Failed attempt.** The age of an entry without id came from `submitted_unix_ms`, which for such an entry is the start of its date. From
 08:00 UTC on, the issue counted as an earlier visit's. The end of its date now counts.
 
@@ -26,4 +36,4 @@ finds the earlier at its commit and says "Do not hand over". Two equal dialog en
 **Tests:** `tests/console/duplicates.test.js`; those of the reported faults fail on 0.2.0. Two older tests drop the replies of
 `/v1/entries` to lose a submission's reply. They now let the search by card through, without which nothing is submitted.
 
-**Cost:** two reads beside the prediction before each scan, and one read between its commit and its verdict.
+**Cost:** two reads beside the prediction before each scan, and two between its commit and its verdict.

@@ -22,6 +22,9 @@ import { createCard, startFixture } from "./fixture.js";
 
 /** @import { Page } from "playwright-core" */
 
+/** The console ignores a second tap within this time. */
+const DOUBLE_TAP_MS = 500;
+
 const { devices } = await startFixture();
 const [desktop, phone] = devices;
 
@@ -94,6 +97,57 @@ describe("duplicates", { concurrency: 2 }, () => {
       await assertVerdict(first, `Card ${card}`, "Hand over");
       release();
       await waitForText(await assertVerdict(second, `Card ${card}`, "Do not hand over"), /Another device has issued/);
+    });
+
+    it("does not issue the rest of a basket that another device has issued, unless told twice", async (test) => {
+      const [page, card] = [await openAs(test, "clerk", "Counter"), createCard()];
+      await node.commitEntry({ kind: "issue", item: "rice", quantity: 30, household: card });
+      await setBasket(page, { rice: "30" });
+      await scanCard(page, card);
+      const verdict = await assertVerdict(page, `Card ${card}`, "Do not hand over");
+      await clickButton(verdict, "Issue what remains");
+      await waitForText(verdict, /issued earlier/i);
+      assert.equal(await node.getUsedQuantity(card, "rice"), 30);
+      await page.waitForTimeout(DOUBLE_TAP_MS);
+      await clickButton(verdict, "Issue again");
+      await page.waitForTimeout(DOUBLE_TAP_MS);
+      await clickButton(verdict, "Issue what remains");
+      await waitUntil(async () => assert.equal(await node.getUsedQuantity(card, "rice"), 50));
+    });
+
+    it("does not repeat a tally row by a scan, or a scan by a tally row with a lot", async (test) => {
+      const [page, card] = [await openCounter(test), createCard()];
+      const { date } = await node.sendRequest("status");
+      await node.commitEntry({ kind: "late_issue", item: "rice", quantity: 5, household: card, issued_on: date });
+      await scanCard(page, card);
+      await assertVerdict(page, `Card ${card}`, "Issued earlier");
+
+      const goods = { item: "amoxicillin", quantity: 10 };
+      await node.commitEntry({ kind: "receive", ...goods, quantity: 99, lot: "L1", expires_on: "2089-01-31" });
+      await node.commitEntry({ kind: "issue", ...goods, household: card });
+      const tallyPage = await openAs(test, "supervisor", "Tally");
+      await clickButton(tallyPage, "Book a sheet");
+      const row = {
+        "Date on the sheet": date,
+        "Card number": String(card),
+        amoxicillin: "10",
+        "Lot of amoxicillin": "L1",
+      };
+      const dialog = await fillDialog(tallyPage, row);
+      await clickButton(dialog, "Submit");
+      await waitForText(dialog.getByRole("alert"), /Already entered/);
+    });
+
+    it("holds an entry whose first try was lost if another device has entered it since", async (test) => {
+      const page = await openAs(test, "clerk", "Stock");
+      const unblock = await blockRequests(page, /\/v1\/entries(?!\?)/);
+      await Promise.all([page.waitForRequest("**/v1/entries"), submitReceipt(page, "kerosene", "610")]);
+      await node.commitEntry({ kind: "receive", item: "kerosene", quantity: 610 });
+      unblock();
+      const verdict = await assertVerdict(page, "Receive", "Not sent");
+      await clickButton(verdict, "Cancel");
+      await verdict.waitFor({ state: "detached" });
+      assert.equal(await countSubmissions(desktop, "item=kerosene&without_card=true"), 1);
     });
 
     it("selects the first basket's issue after a second basket was refused", async (test) => {
@@ -180,36 +234,56 @@ describe("duplicates", { concurrency: 2 }, () => {
     });
   });
 
-  it("finds, and does not repeat, an issue whose id the node lost with its disk", async (test) => {
-    const { node, openAs, openCounter } = phone;
-    const [page, card] = [await openCounter(test), createCard()];
-    await page.route(/\/v1\/entries$/, async (route) => {
-      await route.fetch();
-      await route.abort();
+  describe("at a node that loses its disk", { concurrency: 1 }, () => {
+    it("says hand over on only one device although the node lost its disk between a check and its try", async (test) => {
+      const { node, openCounter } = phone;
+      const [first, second, card] = [await openCounter(test), await openCounter(test), createCard()];
+      await Promise.all(
+        Array.from({ length: 8 }, () => node.commitEntry({ kind: "receive", item: "oil", quantity: 1 })),
+      );
+      await node.commitEntry({ kind: "issue", item: "oil", quantity: 500, household: card });
+      const unblock = await blockRequests(first, /\/v1\/entries(?!\?)/);
+      await Promise.all([first.waitForRequest("**/v1/entries"), scanCard(first, card)]);
+      await node.kill();
+      await rm(node.dataDirectory, { recursive: true });
+      node.start();
+      await scanCard(second, card);
+      await assertVerdict(second, `Card ${card}`, "Hand over");
+      unblock();
+      await assertVerdict(first, `Card ${card}`, "Do not hand over");
     });
-    const unblock = await blockRequests(page, /\/v1\/entries\//);
-    await scanCard(page, card);
-    await waitUntil(async () => assert.equal(await node.getUsedQuantity(card, "rice"), 5));
-    const { sequence } = (await node.sendRequest(`entries?card=${card}`)).entries[0];
-    await node.kill();
-    await rm(node.dataDirectory, { recursive: true });
-    await page.unroute(/\/v1\/entries$/);
-    unblock();
-    node.start();
-    const verdict = await assertVerdict(page, `Card ${card}`, "Do not hand over");
 
-    const entriesPage = await openAs(test, "supervisor", "Entries");
-    await entriesPage.getByLabel("Entry number").fill(String(sequence));
-    const row = locateRow(entriesPage, "Entries", `Card ${card}`);
-    await waitForText(row.first(), /Recorded/);
+    it("finds, and does not repeat, an issue whose id the node lost with its disk", async (test) => {
+      const { node, openAs, openCounter } = phone;
+      const [page, card] = [await openCounter(test), createCard()];
+      await page.route(/\/v1\/entries$/, async (route) => {
+        await route.fetch();
+        await route.abort();
+      });
+      const unblock = await blockRequests(page, /\/v1\/entries\//);
+      await scanCard(page, card);
+      await waitUntil(async () => assert.equal(await node.getUsedQuantity(card, "rice"), 5));
+      const { sequence } = (await node.sendRequest(`entries?card=${card}`)).entries[0];
+      await node.kill();
+      await rm(node.dataDirectory, { recursive: true });
+      await page.unroute(/\/v1\/entries$/);
+      unblock();
+      node.start();
+      const verdict = await assertVerdict(page, `Card ${card}`, "Do not hand over");
 
-    await scanCard(page, card);
-    await clickButton(verdict, "Issue again");
-    await waitForText(verdict.first(), new RegExp(`issued earlier.*Entry ${sequence}`, "i"));
-    assert.equal(await node.getUsedQuantity(card, "rice"), 5);
+      const entriesPage = await openAs(test, "supervisor", "Entries");
+      await entriesPage.getByLabel("Entry number").fill(String(sequence));
+      const row = locateRow(entriesPage, "Entries", `Card ${card}`);
+      await waitForText(row.first(), /Recorded/);
 
-    await clickButton(row, "Reverse");
-    await submitDialog(entriesPage, { Reason: "entry_error" });
-    await waitForText(verdict.first(), /do not hand over.*reversed/i);
+      await scanCard(page, card);
+      await clickButton(verdict, "Issue again");
+      await waitForText(verdict.first(), new RegExp(`issued earlier.*Entry ${sequence}`, "i"));
+      assert.equal(await node.getUsedQuantity(card, "rice"), 5);
+
+      await clickButton(row, "Reverse");
+      await submitDialog(entriesPage, { Reason: "entry_error" });
+      await waitForText(verdict.first(), /do not hand over.*reversed/i);
+    });
   });
 });

@@ -66,7 +66,7 @@ export class Delivery extends EventTarget {
   }
 
   async #sendEntries() {
-    for (const entry of this.#queue.entries.filter(({ state, duplicates }) => state === "queued" && !duplicates)) {
+    for (const entry of this.#queue.entries.filter(({ state }) => state === "queued")) {
       try {
         await this.#sendEntry(entry);
       } catch (error) {
@@ -84,7 +84,7 @@ export class Delivery extends EventTarget {
     const submission = firstTriedHeight !== null && (await this.#api.findSubmission(id, 0));
     if (submission) return this.#recordSubmission(submission);
     // The node records the token's name with an entry, so another user must first adopt it.
-    if (author !== this.#api.session.name) return;
+    if (author !== this.#api.session.name || entry.duplicates) return;
     const prerequisite = this.#queue.entries.find((other) => other.id === entry.prerequisiteId);
     if (prerequisite && firstTriedHeight === null && prerequisite.state !== "applied") {
       if (isFinal(prerequisite))
@@ -92,6 +92,8 @@ export class Delivery extends EventTarget {
       return;
     }
 
+    const duplicates = await this.#findDuplicates(entry);
+    if (duplicates.length > 0) return this.#updateOpenEntry(id, { duplicates });
     const changes = firstTriedHeight === null ? await this.#prepareFirstTry(entry) : {};
     if (!changes) return;
     const oldEntry = await this.#queue.updateEntry(id, (stored) => {
@@ -99,8 +101,8 @@ export class Delivery extends EventTarget {
       return stored.firstTriedHeight === null ? changes : {};
     });
     if (!oldEntry) return;
-    const { request, state, duplicates } = oldEntry.firstTriedHeight === null ? { ...oldEntry, ...changes } : oldEntry;
-    if (state !== "queued" || duplicates) return;
+    const { request, state } = oldEntry.firstTriedHeight === null ? { ...oldEntry, ...changes } : oldEntry;
+    if (state !== "queued") return;
     await this.#submitEntry(id, request, oldEntry.firstTriedHeight);
   }
 
@@ -121,6 +123,19 @@ export class Delivery extends EventTarget {
   }
 
   /**
+   * Repeats a dialog's check before each try, because another device may have entered the same since the last.
+   * @param {QueueEntry} entry
+   * @returns {Promise<Submission[]>}
+   */
+  async #findDuplicates({ id, request, duplicateCheck }) {
+    if (!duplicateCheck) return [];
+    const candidates = await fetchCandidates(this.#services, request);
+    // Another tab may have sent the entry meanwhile.
+    if (candidates.some((candidate) => candidate.id === id)) return [];
+    return selectDuplicates(this.#services, candidates, request, duplicateCheck);
+  }
+
+  /**
    * Fails while the node is down or catching up, so the entry stays untried and can be cancelled.
    * @param {QueueEntry} entry
    * @returns {Promise<Partial<QueueEntry> | null>} `null` while an earlier issue to the card is pending.
@@ -138,22 +153,17 @@ export class Delivery extends EventTarget {
       // A card that may not collect has size 0. It is submitted with factor 1, so that the ledger gives the reason.
       request = createIssueRequest(request, multiplyLines(getLines(request), size || 1));
     }
-    const isCardChecked = entry.isScan || entry.isAfterUnknown;
+    const isCardChecked = entry.isScan || entry.needsCardCheck;
     const [{ reason, remainders, rejection_code: rejectionCode }, candidates] = await Promise.all([
       this.#api.predictOutcome(request),
-      isCardChecked || entry.duplicateCheck ? fetchCandidates(this.#services, request) : [],
+      isCardChecked ? fetchCandidates(this.#services, request) : [],
     ]);
-    if (entry.duplicateCheck) {
-      const duplicates = selectDuplicates(this.#services, candidates, request, entry.duplicateCheck);
-      // Another tab may have sent the entry meanwhile.
-      if (duplicates.length > 0 && !duplicates.some(({ id }) => id === entry.id)) return { duplicates };
-    }
     // The ledger's refusal names the earlier collection and what remains.
     const earlierIssue =
       isCardChecked && rejectionCode !== "household_limit" && findEarlierIssue(this.#services, candidates, entry);
     if (earlierIssue) {
       if (earlierIssue.status === "pending") return null;
-      const changes = { request: earlierIssue.entry, isPerPerson: false, isAdopted: true, isRescanned: true };
+      const changes = { request, isPerPerson: false, isAdopted: true, isRescanned: true };
       return { ...convertToChanges(earlierIssue), ...changes };
     }
     if (isCardChecked && !reason && (await hasUnlistedCollection(this.#services, candidates, request))) {
@@ -163,10 +173,10 @@ export class Delivery extends EventTarget {
     // A refusal that still holds is not worth a second entry's airtime.
     if (reason && entry.isAfterRefusal)
       return { request, isPerPerson: false, state: "refused", reason: describeResult({ reason }), remainders };
-    const tickets = candidates.filter(({ id }) => id).map(({ ticket }) => ticket);
-    const checkedTicket = isCardChecked ? Math.max(-1, ...tickets) : undefined;
+    const sequences = candidates.map(({ sequence }) => sequence ?? -1);
+    const checkedSequence = isCardChecked ? Math.max(-1, ...sequences) : undefined;
     const firstTriedHeight = this.#api.getKnownHeight();
-    return { request, isPerPerson: false, warning: reason, firstTriedHeight, checkedTicket };
+    return { request, isPerPerson: false, warning: reason, firstTriedHeight, checkedSequence };
   }
 
   /**
@@ -176,12 +186,14 @@ export class Delivery extends EventTarget {
   async #recordSubmission(submission) {
     const changes = convertToChanges(submission);
     const entry = this.#queue.entries.find(({ id }) => id === submission.id);
-    if (changes.state === "applied" && entry?.checkedTicket !== undefined) {
-      const { entries } = await this.#api.read("entries", { card: entry.request.household, before: submission.ticket });
-      const unseen = /** @type {Submission[]} */ (entries).filter(({ ticket }) => ticket > Number(entry.checkedTicket));
+    if (changes.state === "applied" && entry?.checkedSequence !== undefined) {
+      const unseen = (await fetchCandidates(this.#services, entry.request)).filter(
+        ({ sequence }) =>
+          (sequence ?? -1) > Number(entry.checkedSequence) && Number(sequence) < Number(submission.sequence),
+      );
       changes.repeatedSequence = findEarlierIssue(this.#services, unseen, entry)?.sequence;
     }
-    await this.#updateOpenEntry(submission.id, changes);
+    await this.#updateOpenEntry(submission.id, { ...changes, duplicates: undefined });
   }
 
   /** A depot's entries commit in order, so one long poll for the oldest serves all and spares the connection pool. */

@@ -5,7 +5,7 @@ import { getLines, getSubmissionState, isIssue } from "./entry.js";
 import { DAY_MS, formatDate } from "./format.js";
 import { SHIFT_DURATION_MS, VISIT_DURATION_MS, isFinal } from "./queue.js";
 
-/** @import { Catalog, Context, DuplicateCheck, EntryRequest, Household, QueueEntry, Submission } from "./types.js" */
+/** @import { Catalog, Context, DuplicateCheck, EntryRequest, Household, Line, QueueEntry, Submission } from "./types.js" */
 
 /** @typedef {Pick<Context, "api" | "queue" | "statusFeed">} Services */
 
@@ -44,11 +44,12 @@ function isRecent({ api, statusFeed }, { id, date, submitted_unix_ms: submittedU
 }
 
 /**
- * @param {EntryRequest} request
- * @returns {string[]}
+ * @param {Line} left
+ * @param {Line} right
+ * @returns {boolean} A line without a lot may be of any.
  */
-function listGoodsKeys(request) {
-  return getLines(request).map(({ item, lot }) => `${item}/${lot?.toUpperCase()}`);
+function mayBeSameGoods(left, right) {
+  return left.item === right.item && (!left.lot || !right.lot || left.lot.toUpperCase() === right.lot.toUpperCase());
 }
 
 /**
@@ -61,8 +62,9 @@ function isPossibleDuplicate(earlier, later) {
   const isInCount = later.kind === "count" && !isIssue(earlier) && getLines(earlier).length > 0;
   const isAlsoScanned = later.kind === "late_issue" && isIssue(earlier) && earlier.household === later.household;
   if (!isInCount && !isAlsoScanned && SUBJECT_FIELDS.some((field) => earlier[field] !== later[field])) return false;
-  const [earlierKeys, laterKeys] = [listGoodsKeys(earlier), listGoodsKeys(later)];
-  return earlierKeys.length === 0 || laterKeys.length === 0 || earlierKeys.some((key) => laterKeys.includes(key));
+  const [earlierLines, laterLines] = [getLines(earlier), getLines(later)];
+  if (earlierLines.length === 0 || laterLines.length === 0) return true;
+  return earlierLines.some((line) => laterLines.some((other) => mayBeSameGoods(line, other)));
 }
 
 /**
@@ -144,15 +146,17 @@ export function describeDuplicate(catalog, duplicate) {
  */
 export function findEarlierIssue(services, submissions, scan) {
   const items = getLines(scan.request).map(({ item }) => item);
+  const issues = services.queue.entries.filter(({ request }) => isIssue(request));
+  // A scan that waited through an outage may be on that day's tally sheet too.
+  const scanDates = [new Date(scan.createdUnixMs).toISOString().slice(0, 10), services.statusFeed.lastStatus.date];
   /** @param {Submission} submission */
   const isInQueue = ({ id, sequence }) =>
-    services.queue.entries.some((entry) => entry.id === id) ||
+    issues.some((entry) => entry.id === id) ||
     (typeof sequence === "number" &&
-      (sequence === scan.unclearedSequence ||
-        services.queue.entries.some((entry) => entry.submission?.sequence === sequence)));
+      (sequence === scan.unclearedSequence || issues.some((entry) => entry.submission?.sequence === sequence)));
   return submissions.find(
     (submission) =>
-      isIssue(submission.entry) &&
+      (isIssue(submission.entry) || scanDates.includes(submission.entry.issued_on ?? "")) &&
       isStanding(submission) &&
       getLines(submission.entry).some(({ item }) => items.includes(item)) &&
       !isInQueue(submission) &&

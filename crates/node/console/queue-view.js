@@ -77,7 +77,9 @@ function listCommonActions({ api, queue }, entry) {
     return [["Send in my name", () => queue.updateEntry(id, () => ({ author: api.session.name }))]];
   }
   const lines = listRemainingLines(entry);
-  const issueRemainder = () => queue.addEntry(createIssueRequest(request, lines), { replacedId: id, basketText });
+  const needsCardCheck = entry.isScan || entry.needsCardCheck;
+  const issueRemainder = () =>
+    queue.addEntry(createIssueRequest(request, lines), { replacedId: id, basketText, needsCardCheck });
   return lines.length > 0 ? [["Issue what remains", issueRemainder]] : [];
 }
 

@@ -31,10 +31,10 @@ export function isFinal(entry) {
 
 /**
  * @param {QueueEntry} entry
- * @returns {boolean} Whether `entry` has a result or was never sent. Any other entry may still commit.
+ * @returns {boolean} Whether `entry` has a result, was never sent or is held back. Any other entry may still commit.
  */
 export function isRemovable(entry) {
-  return isFinal(entry) || entry.firstTriedHeight === null;
+  return isFinal(entry) || entry.firstTriedHeight === null || entry.duplicates !== undefined;
 }
 
 /**

@@ -30,7 +30,7 @@ async function queryNode(context, request) {
     return { rejection: reason, candidates };
   } catch (error) {
     if (hasStatus(error, ...INVALID_REQUEST_STATUSES)) throw error;
-    // Without a node the entry is saved, and checked before its first try.
+    // Without a node the entry is saved, and checked before it is sent.
     return { rejection: null, candidates: [] };
   }
 }

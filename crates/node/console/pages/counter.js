@@ -127,7 +127,7 @@ export function createCounterPage(context) {
     const previous = await queue.updateEntry(previousId, ({ isRescanned }) =>
       isRescanned ? { isRescanned: false } : null,
     );
-    if (previous) await issueBasket(card, { isAfterUnknown: previous.state === "unknown" });
+    if (previous) await issueBasket(card, { needsCardCheck: previous.state === "unknown" });
   }
 
   function updateSummary() {
