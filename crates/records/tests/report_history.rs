@@ -106,7 +106,8 @@ fn reversal_is_not_a_count() {
     count(&mut chain, "rice", 99_000);
     chain.append_date(parse_date("2025-02-03"));
     let wrong_count = count(&mut chain, "rice", 9_900);
-    for sequence in [january_count, wrong_count] {
+    let matching_count = count(&mut chain, "kerosene", 20_000);
+    for sequence in [january_count, wrong_count, matching_count] {
         chain.apply_request(0, "bao", json!({"kind": "reverse", "target_sequence": sequence}));
     }
     let rows = build_monthly_report(&open_archive(chain), "2025-02".parse().unwrap(), Some(0)).unwrap().rows;
