@@ -18,13 +18,14 @@
 Two devices that reconnect together can both check a card before either submits. Both issues then apply, but the later one
 finds the earlier at its commit and says "Do not hand over". Two equal dialog entries within that one round trip are not noticed.
 
-A later tester got past the first fix in five ways, each of which now has a test:
+A later tester got past the first fix in six ways, each of which now has a test:
 
 | Hole | Fix |
 |---|---|
 | "Issue what remains" after a refusal at the limit repeated the rest of another device's basket. | The remainder of a scan is checked like the scan. |
 | A dialog's check ran only before the first try, which may never reach the node. | It runs before each try. |
 | A scan repeated that day's tally row. | A late issue of the scan's date counts. |
+| A tally row in a gap of the history was booked again. | A row that is dated up to the end of a gap is questioned. |
 | A tally row with a lot did not resemble a scan without one. | A line without a lot may be of any. |
 | The check at the commit compared tickets, which start again after a lost disk. | It compares sequence numbers. |
 

@@ -194,6 +194,23 @@ describe("duplicates", { concurrency: 2 }, () => {
       await waitForText(dialog.getByRole("alert"), /Already entered by dara: .*5 kg rice, on \d+ \w+ \d{4}/);
     });
 
+    it("questions a tally row only if its date is in a gap of the node's history", async (test) => {
+      const [page, { date }] = [await openAs(test, "supervisor", "Tally"), await node.sendRequest("status")];
+      let gapEndDate = date;
+      await patchReplies(page, /without_id=true/, () => ({ gap_end_date: gapEndDate }));
+      await clickButton(page, "Book a sheet");
+      const dialog = await fillDialog(page, {
+        "Date on the sheet": date,
+        "Card number": String(createCard()),
+        rice: "5",
+      });
+      await clickButton(dialog, "Submit");
+      await waitForText(dialog.getByRole("alert"), /lacks entries up to/);
+      gapEndDate = "2020-01-01";
+      await clickButton(dialog, "Submit");
+      await waitForText(dialog, /is saved/);
+    });
+
     it("holds an entry that was saved during an outage if the node has an equal one", async (test) => {
       const page = await openAs(test, "clerk", "Stock");
       await locateRow(page, "Stock", "paracetamol").waitFor();

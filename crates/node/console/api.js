@@ -138,7 +138,8 @@ export class Api {
 
   /**
    * @param {Record<string, string | number | boolean | undefined>} filter
-   * @returns {Promise<Submission[]>} The latest matches, newest first, followed by those whose ids the node has lost.
+   * @returns {Promise<{submissions: Submission[], gapEndDate?: string}>} The latest matches, newest first, followed by those
+   *   whose ids the node has lost. A gap in its history may hide further ones up to `gapEndDate`.
    */
   async searchSubmissions(filter) {
     const replies = await Promise.all(
@@ -146,7 +147,7 @@ export class Api {
         this.read("entries", { ...filter, without_id: isWithoutId, limit: SEARCH_LIMIT }),
       ),
     );
-    return replies.flatMap(({ entries }) => entries);
+    return { submissions: replies.flatMap(({ entries }) => entries), gapEndDate: replies[1].gap_end_date ?? undefined };
   }
 
   /**

@@ -9,6 +9,8 @@ import { SHIFT_DURATION_MS, VISIT_DURATION_MS, isFinal } from "./queue.js";
 
 /** @typedef {Pick<Context, "api" | "queue" | "statusFeed">} Services */
 
+/** The id of a candidate that stands for the tally rows and scans in a gap of the node's history. */
+const GAP_ID = "history gap";
 /** @type {(keyof EntryRequest)[]} */
 const SUBJECT_FIELDS = ["kind", "household", "recipient", "counterparty", "waybill", "target_sequence", "issued_on"];
 
@@ -107,10 +109,15 @@ export function selectDuplicates(services, submissions, request, { displayedHeig
  * @param {EntryRequest} request
  * @returns {Promise<Submission[]>} The node's latest entries that may concern `request`.
  */
-export async function fetchCandidates({ api }, { household: card }) {
+export async function fetchCandidates({ api }, request) {
+  const { household: card, issued_on: issuedOn } = request;
   // A busy counter soon fills the unfiltered list.
   const filters = card === undefined ? [{}, { without_card: true }] : [{ card }];
-  return (await Promise.all(filters.map((filter) => api.searchSubmissions(filter)))).flat();
+  const results = await Promise.all(filters.map((filter) => api.searchSubmissions(filter)));
+  const [candidates, date] = [results.flatMap(({ submissions }) => submissions), results[0]?.gapEndDate];
+  if (!issuedOn || !date) return candidates;
+  const fields = { id: GAP_ID, ticket: 0, entry: request, date, submitted_by: "", submitted_unix_ms: 0 };
+  return [...candidates, { ...fields, status: "committed", outcome: "applied" }];
 }
 
 /**
@@ -132,6 +139,9 @@ export function listLocalCandidates({ queue }) {
  * @returns {string}
  */
 export function describeDuplicate(catalog, duplicate) {
+  if (duplicate.id === GAP_ID) {
+    return `The depot's computer lacks entries up to ${formatDate(duplicate.date ?? "")}, so this may be booked already. Restore an archive there to check.`;
+  }
   const date = duplicate.entry.issued_on ?? duplicate.date;
   const parts = [describeSubject(catalog, duplicate.entry), ...describeGoods(catalog, duplicate)];
   if (date) parts.push(`on ${formatDate(date)}`);

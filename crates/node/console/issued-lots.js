@@ -17,7 +17,7 @@ async function fetchItemLots({ api, statusFeed }, item, codes, heldLots) {
   const selectRows = (code) => heldLots.filter((row) => row.item === item && row.lot === code);
   const emptyCodes = [...codes].filter((code) => selectRows(code).length === 0);
   if (emptyCodes.length === 0) return [...codes].flatMap(selectRows);
-  const [{ lots: recalledCodes }, submissions] = await Promise.all([
+  const [{ lots: recalledCodes }, { submissions }] = await Promise.all([
     api.read(`recalls/${encodeURIComponent(item)}`),
     api.searchSubmissions({ item, without_card: true }),
   ]);
