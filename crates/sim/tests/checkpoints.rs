@@ -219,3 +219,26 @@ fn corrupt_or_forged_stream_is_refused_and_the_genuine_one_completes_the_downloa
         assert_eq!((&run.violation, list_installed_heights(&run, 3).pop()), (&None, Some(CHECKPOINT_INTERVAL_BLOCKS)));
     }
 }
+
+#[test]
+fn idle_leader_serves_a_node_that_restarted_at_once_on_an_empty_disk() {
+    let generate_block = |ledger: &Ledger| {
+        let height = ledger.height() + 1;
+        let create_issue = |index: u64| Entry::Issue {
+            beneficiary: Beneficiary::Household((height * 400 + index).pow(3) % 199_999),
+            lines: vec![Line { item: 0, quantity: 1 + index, lot: None }],
+        };
+        let entries = (0..400).map(|index| create_issue(index).encode().unwrap()).collect();
+        (height <= 60).then(|| Block { height, batches: vec![Batch { depot: 0, entries }] })
+    };
+    let measure_recovery_s = |downtime_us, seed| {
+        let wipe = Fault { until_us: Some(40 * SECOND_US + downtime_us), ..create_fault(FaultKind::Wipe, &[3], 40, 0) };
+        let mut scenario = Scenario { node_count: 4, ..create_history_scenario(vec![wipe]) };
+        scenario.medium.loss = 0.0;
+        let mut simulation = Simulation::with_history(&scenario, &create_settings(seed), generate_block).unwrap();
+        run_until_condition(&mut simulation, 60, |simulation| is_ready(simulation, 3)) - 40 - downtime_us / SECOND_US
+    };
+    let [quick_s, slow_s] = [10_000, 15 * SECOND_US]
+        .map(|downtime_us| Vec::from_iter((1..=8).map(|seed| measure_recovery_s(downtime_us, seed))));
+    assert!(4 * quick_s.iter().max().unwrap() < 5 * slow_s.iter().max().unwrap(), "{quick_s:?} s against {slow_s:?} s");
+}

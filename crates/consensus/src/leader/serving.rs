@@ -126,8 +126,10 @@ impl Server {
                 }
                 position => position,
             };
-            let strike_count =
-                account.strike_count + if context.peers[node].is_lag_credible() { 0 } else { MAX_STRIKE_COUNT };
+            // A quick restart on an empty disk raises the doubt too, and an idle ledger has no rounds in which it decays.
+            let is_credible =
+                context.peers[node].is_lag_credible() || account.has_advanced && context.chain.view().tip().is_none();
+            let strike_count = account.strike_count + if is_credible { 0 } else { MAX_STRIKE_COUNT };
             if strike_count < MAX_STRIKE_COUNT
                 || limits.is_urgent
                 || rng.random_ratio(1, if is_near(context, node) { 2 } else { 3 })
