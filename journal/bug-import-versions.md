@@ -38,6 +38,17 @@ The property test found four mistakes in the first version. Cancelled ids did no
 A reversed entry claimed a row with another id. And the file hash was taken as proof of an unchanged file, although it omits
 the columns of cells.
 
+A second tester found regressions in that version, which `versions.rs` and `dates.rs` now test:
+
+| Mistake | Correction |
+|---|---|
+| Any date in a title or an ignored column was taken for the row's, so a changed one brought a reversed row back | Only a labelled date identifies a sheet, and no such date is a correction. Others only order rows. |
+| A reversed entry without a stored date counted as corrected by any other date than that of its booking | Only by another stated date or ration period |
+| A row with its own id claimed a missing entry, and `skip` dropped it; a new row claimed a cancelled one's entry | Two ids name two events, and cancelled rows claim first |
+| A kept entry was no longer compared | It is only no longer reported |
+| A tally's `1/rice` matched the id `1` of any file | Only of a tally with that column |
+| Dates in UTC changed the derived ids of release 0.2.0 | Ids keep the written date |
+
 ## Left
 
 A file without ids and dates that is corrected in every row, renamed and imported on a later day has the same bytes and meets the same ledger as

@@ -1,7 +1,7 @@
 //! The ledger applies entries in the order of booking. A dated row must not cross a count, or be a count that crosses
 //! other entries, where that order changes the result.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use slotledger_ledger::{Date, EntryKind, EntryRequest, LotCode, Quantity};
 
@@ -226,7 +226,10 @@ impl<'a> Chronology<'a> {
         for (item, date) in arrivals.chain(unusable_lots) {
             change_dates.entry(item).and_modify(|last_date| *last_date = date.max(*last_date)).or_insert(date);
         }
-        change_dates.retain(|item, _| depot.lots.iter().filter(|(code, _)| code == item).nth(1).is_some());
+        let movements = self.events.iter().flat_map(|event| event.submission.movements.iter().flatten());
+        let moved_lots = movements.filter_map(|(item, lot, _)| Some((item, lot.as_ref()?)));
+        let lots: HashSet<_> = depot.lots.iter().map(|(item, lot)| (item, lot)).chain(moved_lots).collect();
+        change_dates.retain(|item, _| lots.iter().filter(|(code, _)| code == item).nth(1).is_some());
         for entry in self.new_entries {
             let Some(date) = entry.date else { continue };
             // East of UTC, today's events can bear the ledger's next date.

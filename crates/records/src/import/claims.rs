@@ -46,6 +46,8 @@ pub(super) struct EarlierLine<'a> {
     pub relation: Relation,
     /// Whether a row stands for this line. One row at most does.
     pub is_claimed: bool,
+    /// Whether the user has kept it although the last version had no row for it.
+    pub is_kept: bool,
 }
 
 /// A line of a row that is not booked under its own id.

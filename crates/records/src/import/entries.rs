@@ -49,6 +49,8 @@ pub(super) fn parse_entries(table: &Table, messages: &mut Messages) -> (Vec<Impo
         });
         messages.record_result(row.line, result);
     }
+    file.has_confirmation =
+        entries.iter().chain(&file.cancelled_entries).any(|entry| entry.request.kind == EntryKind::Confirm);
     let has_ids = !file.rows_by_id.is_empty();
     file.number_prefix = header.options.id_prefix.as_ref().filter(|_| !has_ids).map(|prefix| format!("{prefix}/"));
     let mut entries = merge_lines(merge_counts(entries, &file.cancelled_entries, header, messages), messages);

@@ -9,7 +9,7 @@ use super::{
     columns::Column,
     entries::take_lines,
     header::{Header, Layout},
-    options::ImportOptions,
+    options::{DepotState, ImportOptions},
     row::Row,
     source::{FileName, RowSource, hash_bytes, shorten_hash},
     submission::Submission,
@@ -39,6 +39,12 @@ pub struct ImportedEntry {
     /// Without `date`: the earliest date that the file's title or an unreadable cell may give the event.
     #[serde(skip)]
     pub(super) possible_date: Option<Date>,
+    /// Without either: the earliest date in another title or in an ignored column. It may be that of the export.
+    #[serde(skip)]
+    pub(super) hint_date: Option<Date>,
+    /// The date as written, if an offset from UTC makes `date` another one. Release 0.2.0 took it for the event's.
+    #[serde(skip)]
+    pub(super) local_date: Option<Date>,
     /// The place of counted goods in the depot.
     #[serde(skip)]
     pub(super) bin: Option<String>,
@@ -87,7 +93,9 @@ pub struct FileIdentity {
     /// [`RowSource::columns`].
     pub(super) column_hash: String,
     pub(super) header_line: u64,
-    pub(super) has_date_column: bool,
+    /// The items of a tally sheet's columns, in lower case.
+    tally_items: Vec<String>,
+    pub(super) has_confirmation: bool,
     /// By each id and alias of a row, even of one that books nothing: its line, and whether it is cancelled.
     pub(super) rows_by_id: HashMap<String, (u64, bool)>,
     /// The prefix of the ids, if they are the entries' numbers.
@@ -105,7 +113,7 @@ impl FileIdentity {
             name,
             column_hash: hash_bytes(column_names.concat().as_bytes()),
             header_line: header.line,
-            has_date_column: header.contains(Column::Date),
+            tally_items: header.item_columns().map(|(_, code)| code.to_ascii_lowercase()).collect(),
             ..Self::default()
         }
     }
@@ -115,8 +123,10 @@ impl FileIdentity {
     pub(super) fn find_row(&self, submission: &Submission) -> Option<(u64, bool)> {
         let id = submission.id.trim_end_matches('~');
         // The cells of a tally row and the lines of a confirmation have the row's id, followed by their item.
-        let item_index = (submission.request.item.as_ref())
-            .and_then(|item| id.to_ascii_lowercase().rfind(&format!("/{}", item.to_ascii_lowercase())));
+        let is_confirmation = self.has_confirmation && submission.request.kind == EntryKind::Confirm;
+        let item_index = (submission.request.item.as_ref().map(|item| item.to_ascii_lowercase()))
+            .filter(|item| is_confirmation || self.tally_items.contains(item))
+            .and_then(|item| id.to_ascii_lowercase().rfind(&format!("/{item}")));
         let number = self.number_prefix.as_ref().and_then(|prefix| id.strip_prefix(prefix)?.parse::<u32>().ok());
         let row = self.rows_by_id.get(id).or_else(|| self.rows_by_id.get(&id[..item_index?]));
         row.copied().or(number.map(|_| (self.header_line, false)))
@@ -131,6 +141,8 @@ impl ImportedEntry {
             request,
             date,
             possible_date: None,
+            hint_date: None,
+            local_date: None,
             bin,
             is_on_paper: false,
             waybill_error: None,
@@ -140,7 +152,25 @@ impl ImportedEntry {
 
     /// Returns the earliest date on which the event may have taken place, if the file gives any.
     pub(super) fn get_earliest_date(&self) -> Option<Date> {
-        self.date.or(self.possible_date)
+        self.date.or(self.possible_date).or(self.hint_date)
+    }
+
+    /// Returns whether the entry's date differs from one that `earlier` states.
+    pub(super) fn has_other_date(&self, earlier: &Submission) -> bool {
+        let is_released = earlier.source.as_ref().is_none_or(|source| source.name.is_none());
+        let dates = self.date.zip(earlier.get_stated_date());
+        dates.is_some_and(|(date, stated)| date != stated && !(is_released && self.local_date == Some(stated)))
+    }
+
+    /// Returns whether the entry is an issue of an earlier ration period, and `earlier` an imported one of the present one.
+    pub(super) fn is_charged_later(&self, earlier: &Submission, depot: Option<&DepotState>) -> bool {
+        let items = self.request.item.iter().chain(self.request.lines.iter().flatten().map(|line| &line.item));
+        let period_start = items.filter_map(|item| Some(depot?.ration_periods.get(item)?.start)).max();
+        let date = self.date.max(self.local_date.filter(|_| earlier.get_stated_date() == self.local_date));
+        earlier.source.as_ref().is_some_and(|source| !source.is_first_release())
+            && self.request.household.is_some()
+            && earlier.request.issued_on.is_none()
+            && date.zip(period_start).is_some_and(|(date, start)| date < start && start <= earlier.submitted_on)
     }
 
     /// Returns whether the entry is a row of a tally sheet or a late issue, whose goods are gone whatever the allowance.
@@ -164,6 +194,7 @@ impl ImportedEntry {
             uuid: self.identity.uuid_hash.clone(),
             date: self.date,
             possible_date: self.possible_date,
+            hint_date: self.hint_date,
             is_derived: self.identity.is_derived(),
             ..RowSource::default()
         }
@@ -221,7 +252,7 @@ impl<'a> IdAssigner<'a> {
                 content_hash,
             };
             entry.id = id.unwrap_or_else(|| {
-                let date = entry.date.map_or(NO_DATE.to_owned(), |date| date.to_string());
+                let date = entry.local_date.or(entry.date).map_or(NO_DATE.to_owned(), |date| date.to_string());
                 let stem = format_content_prefix(&identity.content_hash) + &date;
                 format!("{stem}/{}", self.count_occurrence(&stem))
             });

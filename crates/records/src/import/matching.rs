@@ -69,6 +69,16 @@ pub(super) fn compare_file<'a>(
     let conflicting_ids: HashSet<_> = (states.iter())
         .filter_map(|state| if let RowState::Conflicting(earlier) = state { Some(earlier.id.as_str()) } else { None })
         .collect();
+    // No other row can replace an entry whose own row is cancelled.
+    let mut cancelled_entries = Vec::new();
+    for earlier in
+        matcher.claims.earlier_lines.iter_mut().filter(|earlier| !earlier.is_claimed && !is_reversed(earlier))
+    {
+        if let row @ Some((_, true)) = file.find_row(earlier.submission) {
+            earlier.is_claimed = true;
+            cancelled_entries.push((earlier.submission, row));
+        }
+    }
     matcher.claim_changed_lines(&conflicting_ids);
     matcher.claim_renamed_file(file);
     let corrected_file = matcher.find_corrected_file();
@@ -90,7 +100,7 @@ pub(super) fn compare_file<'a>(
         .chain(claims.earlier_lines.iter().find(is_named).filter(|_| is_empty));
     let edited_files = edited_lines.filter_map(EarlierLine::get_file).chain(corrected_file);
     let edited_files = find_connected_files(edited_files, submissions);
-    let missing_entries = list_missing_entries(&claims, file, &edited_files, are_equal_rows_new);
+    let missing_entries = list_missing_entries(&claims, file, cancelled_entries, &edited_files, are_equal_rows_new);
     Comparison { matches, missing_entries, versions }
 }
 
@@ -120,7 +130,13 @@ fn create_claims<'a>(
     };
     let earlier_lines = submissions.iter().rev().filter(is_available).flat_map(|submission| {
         let lines = Line::split_request(&submission.request, submission.get_stated_date()).into_iter();
-        lines.map(move |line| EarlierLine { line, submission, relation: Relation::Unrelated, is_claimed: false })
+        lines.map(move |line| EarlierLine {
+            line,
+            submission,
+            relation: Relation::Unrelated,
+            is_claimed: false,
+            is_kept: false,
+        })
     });
     let mut earlier_lines = Vec::from_iter(earlier_lines);
     // Those of this very file come first, then those of a file with its name, then other imported ones, each newest first.
@@ -135,12 +151,16 @@ fn create_claims<'a>(
 fn list_missing_entries<'a>(
     claims: &Claims<'a>,
     file: &FileIdentity,
+    cancelled_by_id: Vec<(&'a Submission, Option<(u64, bool)>)>,
     edited_files: &HashSet<&str>,
     are_equal_rows_new: bool,
 ) -> Vec<(&'a Submission, Option<(u64, bool)>)> {
     let is_missing = |earlier: &&EarlierLine| {
         let is_edited = earlier.get_file().is_some_and(|hash| edited_files.contains(hash)) && !earlier.line.is_count();
-        !earlier.is_claimed && !is_reversed(earlier) && (earlier.relation == Relation::Version || is_edited)
+        !earlier.is_claimed
+            && !earlier.is_kept
+            && !is_reversed(earlier)
+            && (earlier.relation == Relation::Version || is_edited)
     };
     let cancelled_pairs = claims.iter_pairs().filter(|(new, earlier)| {
         let is_other_event = are_equal_rows_new && earlier.relation != Relation::Version;
@@ -149,7 +169,7 @@ fn list_missing_entries<'a>(
     let cancelled_entries = cancelled_pairs.map(|(new, earlier)| (earlier.submission, Some((new.entry.line, true))));
     let removed_entries = claims.earlier_lines.iter().rev().filter(is_missing).map(|earlier| earlier.submission);
     let mut listed_submissions = HashSet::<*const Submission>::new();
-    cancelled_entries
+    (cancelled_by_id.into_iter().chain(cancelled_entries))
         .chain(removed_entries.map(|submission| (submission, file.find_row(submission))))
         .filter(|(submission, _)| listed_submissions.insert(*submission))
         .collect()
@@ -166,12 +186,12 @@ impl<'a> Matcher<'a> {
     fn claim_equal_lines(&mut self) {
         let (claims, depot) = (&mut self.claims, self.depot);
         let is_equal = |new: &NewLine, earlier: &EarlierLine| {
-            are_compatible(new.line.date, earlier.line.date)
+            !new.entry.has_other_date(earlier.submission)
                 && may_be_booked_as(new, earlier, depot, earlier.submission.is_orphan())
-                && is_same_line(new, earlier)
+                && is_same_line(new, earlier, depot)
         };
         let is_equal_that_day = |new: &NewLine, earlier: &EarlierLine| {
-            is_of_same_day(new, earlier, depot) && new.entry_index.is_some() && is_same_line(new, earlier)
+            is_of_same_day(new, earlier, depot) && new.entry_index.is_some() && is_same_line(new, earlier, depot)
         };
         // The hash of a row's content does not change with the size of a pack.
         claims.claim_lines(
@@ -203,7 +223,9 @@ impl<'a> Matcher<'a> {
         claims.claim_lines(
             |earlier| get_waybill_line(&earlier.line),
             |new| get_waybill_line(&new.line),
-            |new, earlier| is_equal(new, earlier) || new.entry.identity.is_reference && is_same_line(new, earlier),
+            |new, earlier| {
+                is_equal(new, earlier) || new.entry.identity.is_reference && is_same_line(new, earlier, depot)
+            },
         );
         // A spreadsheet turns `0041` into `41`, and `--id-prefix` can be forgotten.
         for prefix_count in 0..=1 {
@@ -253,9 +275,21 @@ impl<'a> Matcher<'a> {
         let may_differ = |earlier: &EarlierLine| {
             let Submission { source, .. } = earlier.submission;
             let has_own_id = source.as_ref().is_some_and(|source| !source.is_derived);
-            is_recent(earlier) && (has_derived_row || !has_own_id || earlier.relation == Relation::Version)
+            is_recent(earlier) && (has_derived_row || !has_own_id)
         };
 
+        // A cancelled row comes first, or a new one would take its entry.
+        claims.claim_lines(
+            |earlier| {
+                (is_related(earlier) || earlier.submission.is_orphan()).then(|| earlier.line.mask_key(QUANTITY_INDEX))
+            },
+            |new| (!is_live(new)).then(|| new.line.mask_key(QUANTITY_INDEX)),
+            |new, earlier| {
+                may_replace(new, earlier)
+                    && may_be_other_content(new, earlier)
+                    && !new.entry.has_other_date(earlier.submission)
+            },
+        );
         // The row's id, reference or date was edited, or the ids were renumbered.
         claims.claim_lines(
             |earlier| is_related(earlier).then_some(earlier.line.key),
@@ -278,7 +312,7 @@ impl<'a> Matcher<'a> {
                     ((is_related(earlier) || earlier.submission.is_orphan()) && may_differ(earlier))
                         .then(|| earlier.line.mask_key(field_index))
                 },
-                |new| (is_live(new) || field_index == QUANTITY_INDEX).then(|| new.line.mask_key(field_index)),
+                |new| is_live(new).then(|| new.line.mask_key(field_index)),
                 |new, earlier| may_replace(new, earlier) && may_be_other_content(new, earlier),
             );
         }
@@ -337,7 +371,7 @@ impl<'a> Matcher<'a> {
             |earlier| {
                 let is_file_row = earlier.relation <= Relation::Name
                     || earlier.relation == Relation::Neighbour && earlier.submission.is_orphan();
-                (is_file_row && may_differ(earlier)).then_some(())
+                (is_file_row && !earlier.is_kept && may_differ(earlier)).then_some(())
             },
             |new| is_live(new).then_some(()),
             |new, earlier| {
@@ -409,13 +443,14 @@ fn is_of_same_day(new: &NewLine, earlier: &EarlierLine, depot: Option<&DepotStat
 
 /// Returns whether two lines with one key may describe one event. A reversed entry has made room for any corrected row,
 /// and a cancelled row says nothing about a scan.
-fn is_same_line(new: &NewLine, earlier: &EarlierLine) -> bool {
+fn is_same_line(new: &NewLine, earlier: &EarlierLine, depot: Option<&DepotState>) -> bool {
     let (request, other) = (new.line.request, earlier.line.request);
     let is_corrected = have_own_ids(new, earlier) && !earlier.submission.is_orphan()
         || new.line.lot != earlier.line.lot
         || (request.expires_on, request.reason_code, request.loss_reason, &request.book_quantity)
             != (other.expires_on, other.reason_code, other.loss_reason, &other.book_quantity)
-        || new.line.date.is_some_and(|date| !earlier.submission.may_have_date(date));
+        || new.entry.has_other_date(earlier.submission)
+        || new.entry.is_charged_later(earlier.submission, depot);
     let is_typed = earlier.submission.has_random_id();
     !(is_reversed(earlier) && is_corrected || new.entry_index.is_none() && is_typed)
         && are_compatible(new.line.lot, earlier.line.lot)
@@ -439,7 +474,8 @@ fn may_be_booked_as(new: &NewLine, earlier: &EarlierLine, depot: Option<&DepotSt
         && earlier.is_counter_issue()
         && earlier.relation > Relation::Retry
         && !submission.may_have_date(date);
-    earlier.line.date == Some(date) || !is_booked_before && (may_be_any_row || !is_other_visit)
+    earlier.line.date.is_some() && !new.entry.has_other_date(submission)
+        || !is_booked_before && (may_be_any_row || !is_other_visit)
 }
 
 /// A count sets the stock, so a second one adds nothing unless it corrects the same sheet.
@@ -450,8 +486,8 @@ fn may_be_edited_form(new: &NewLine, earlier: &EarlierLine, depot: Option<&Depot
         && may_be_booked_as(new, earlier, depot, false)
 }
 
-/// Returns whether `new` may replace `earlier` although their keys differ. Outside the versions of one file, two ids name two
-/// events, and so do two references unless their date is the same.
+/// Returns whether `new` may replace `earlier` although their keys differ. Two ids name two events. Outside the versions of one
+/// file so do two references, unless their date is the same.
 fn may_be_other_content(new: &NewLine, earlier: &EarlierLine) -> bool {
     let is_same_date = new.line.date.is_some() && new.line.date == earlier.line.date;
     let have_references = new.line.request.reference.is_some() && earlier.line.request.reference.is_some();
@@ -459,7 +495,7 @@ fn may_be_other_content(new: &NewLine, earlier: &EarlierLine) -> bool {
     match earlier.relation {
         // A cancelled row with its quantity is the entry only if it is equal, or a part of a count.
         _ if new.entry_index.is_none() && !is_struck_out && !new.line.is_count() => false,
-        Relation::Version => true,
+        Relation::Version => !have_own_ids(new, earlier),
         _ if earlier.submission.is_orphan() => true,
         Relation::Neighbour => !have_own_ids(new, earlier) && !earlier.submission.has_random_id(),
         _ => !have_own_ids(new, earlier) && (!have_references || is_same_date),
@@ -468,7 +504,8 @@ fn may_be_other_content(new: &NewLine, earlier: &EarlierLine) -> bool {
 
 /// Returns whether `new` is dated after `earlier`, in a file that has only its name in common with that one's.
 fn is_next_sheet(new: &NewLine, earlier: &EarlierLine) -> bool {
-    let earlier_date = earlier.line.date.or_else(|| earlier.get_source()?.possible_date);
+    let earlier_date =
+        earlier.line.date.or_else(|| earlier.get_source().and_then(|it| it.possible_date.or(it.hint_date)));
     earlier.relation == Relation::Name && earlier_date.is_some() && new.entry.get_earliest_date() > earlier_date
 }
 

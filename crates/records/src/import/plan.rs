@@ -85,21 +85,26 @@ pub fn plan_import<'a>(
         used_prefixes: HashMap::new(),
         messages: Messages::default(),
     };
-    let get_file = |entry| Some(&planner.find_last_attempt(entry)?.source.as_ref()?.file);
-    let has_grown = entries.windows(2).any(|pair| get_file(&pair[0]) != get_file(&pair[1]));
-    let states = Vec::from_iter(entries.iter().map(|entry| planner.get_row_state(entry, has_grown)));
+    let states = Vec::from_iter(entries.iter().map(|entry| planner.get_row_state(entry)));
     let are_equal_rows_new = options.matching_rows == Some(MatchingRows::Book);
     let Comparison { matches, missing_entries, versions } =
         compare_file((entries, file), &states, submissions, file_options, are_equal_rows_new);
-    missing_entries.into_iter().for_each(|(earlier, row)| planner.check_missing_entry(earlier, row));
+    let has_changed_row = matches.iter().any(|found_match| matches!(found_match, Some(Match::Changed(_))));
+    missing_entries.into_iter().for_each(|(earlier, row)| planner.check_missing_entry(earlier, row, has_changed_row));
 
-    let ignores_changed_row = planner.get_changed_rows() == Some(MatchingRows::Skip)
-        && matches.iter().any(|found_match| matches!(found_match, Some(Match::Changed(_))));
+    let ignores_changed_row = planner.get_changed_rows() == Some(MatchingRows::Skip) && has_changed_row;
     let has_known_row = states.iter().any(|state| matches!(state, RowState::Known(_)));
     let decisions = entries.iter().zip(states).zip(matches).filter_map(|((entry, state), found_match)| {
         let result = match state {
             RowState::Known(earlier) => planner.plan_known_entry(entry, earlier),
             RowState::Conflicting(earlier) => planner.plan_conflicting_entry(entry, earlier, has_known_row),
+            RowState::New(_, Some(Submission { state: SubmissionState::Unknown, .. }))
+                if found_match.is_none() && options.matching_rows.is_none() =>
+            {
+                Err("the node lost the result of an earlier try; pass --matching-rows skip to book the row unless the \
+                     ledger has an equal entry"
+                    .to_owned())
+            }
             RowState::New(id, _) => planner.plan_new_entry(entry, id, found_match),
         };
         Some((entry, planner.messages.record_result(entry.line, result)?))
@@ -118,6 +123,8 @@ pub fn plan_import<'a>(
     chronology.check_entries(options.ignore_later_counts, &mut messages);
     check_gap(&new_entries, file_options, options, &mut messages);
     messages.sort_by_line();
+    // Missing entries come last, because a row's own error may explain them.
+    messages.errors.sort_by_key(|error| error.line == file.header_line);
 
     let parents = versions.parents.into_iter().filter(|parent| *parent != file.hash).take(MAX_PARENT_COUNT);
     let parents = Vec::from_iter(parents.map(str::to_owned));
@@ -188,15 +195,17 @@ impl<'a> Planner<'a> {
         std::iter::successors(first_attempt, |attempt| self.by_id.get(attempt.get_retry_id()?.as_str())).last().copied()
     }
 
-    /// `has_grown` tells whether the rows were not all booked by one version of the file.
-    fn get_row_state(&self, entry: &ImportedEntry, has_grown: bool) -> RowState<'a> {
+    fn get_row_state(&self, entry: &ImportedEntry) -> RowState<'a> {
         let Some(earlier) = self.find_last_attempt(entry) else {
             return RowState::New(entry.get_submission_id(), None);
         };
         if entry.identity.is_reference && self.may_reuse_reference(entry, earlier) {
             return RowState::New(self.format_second_id(entry), None);
         }
-        let is_same = has_same_content(entry, earlier) && self.has_same_date(entry, earlier, has_grown);
+        let is_same = has_same_content(entry, earlier) && self.has_same_date(entry, earlier);
+        // Such a date shows another sheet, but no correction.
+        let possible_dates = entry.possible_date.zip(earlier.source.as_ref().and_then(|source| source.possible_date));
+        let is_same_sheet = possible_dates.is_none_or(|(date, earlier_date)| date == earlier_date);
         let is_recount =
             entry.request.kind == EntryKind::Count && self.options.matching_rows == Some(MatchingRows::Book);
         let is_retried = match earlier.state {
@@ -206,7 +215,7 @@ impl<'a> Planner<'a> {
         };
         match earlier.get_retry_id().filter(|_| is_retried) {
             Some(id) => RowState::New(id, Some(earlier)),
-            None if is_same => RowState::Known(earlier),
+            None if is_same && is_same_sheet => RowState::Known(earlier),
             None => RowState::Conflicting(earlier),
         }
     }
@@ -217,35 +226,24 @@ impl<'a> Planner<'a> {
             return entry.get_earliest_date() > Some(earlier.date.add_days(1));
         };
         let is_same_row = match entry.date.zip(source.date) {
-            Some((date, earlier_date)) => date == earlier_date,
+            Some(_) => !entry.has_other_date(earlier),
             None => self.file.name.is_shared_with(source) && entry.possible_date == source.possible_date,
         };
         source.file != self.file.hash && !is_same_row
     }
 
-    fn has_same_date(&self, entry: &ImportedEntry, earlier: &Submission, has_grown: bool) -> bool {
-        let source = earlier.source.as_ref().filter(|source| !source.is_first_release());
-        let Some(date) = entry.date else {
-            // The title of a growing file may have the date of its export.
-            let dates = entry.possible_date.zip(source.and_then(|source| source.possible_date));
-            let is_growing =
-                has_grown && !self.file.has_date_column && source.is_some_and(|it| self.file.name.is_shared_with(it));
-            return is_growing || dates.is_none_or(|(date, earlier_date)| date == earlier_date);
-        };
-        let period = self.file_options.depot.as_ref().and_then(|depot| {
-            let items = entry.request.item.iter().chain(entry.request.lines.iter().flatten().map(|line| &line.item));
-            items.filter_map(|item| depot.ration_periods.get(item)).max_by_key(|period| period.start)
-        });
-        let is_charged_later = source.is_some()
-            && entry.request.household.is_some()
-            && earlier.request.issued_on.is_none()
-            && period.is_some_and(|period| date < period.start && period.start <= earlier.submitted_on);
+    fn has_same_date(&self, entry: &ImportedEntry, earlier: &Submission) -> bool {
         // One day allows for time zones.
-        !is_charged_later && earlier.get_stated_date().map_or(date <= earlier.date.add_days(1), |it| it == date)
+        let is_possible = earlier.get_stated_date().is_some() || entry.date <= Some(earlier.date.add_days(1));
+        is_possible
+            && !entry.has_other_date(earlier)
+            && !entry.is_charged_later(earlier, self.file_options.depot.as_ref())
     }
 
     /// Reports a standing entry of an earlier version for which the file has no row, or the cancelled or changed `row`.
-    fn check_missing_entry(&mut self, earlier: &Submission, row: Option<(u64, bool)>) {
+    fn check_missing_entry(&mut self, earlier: &Submission, row: Option<(u64, bool)>, has_changed_row: bool) {
+        // `skip` would also ignore the rows that may be edited forms.
+        let option = if has_changed_row { "book to keep it and to book every new row" } else { "skip to keep it" };
         let description = earlier.describe(self.get_catalog());
         let (line, is_cancelled) = row.unwrap_or((self.file.header_line, false));
         match (is_cancelled, self.get_changed_rows()) {
@@ -261,7 +259,7 @@ impl<'a> Planner<'a> {
                 line,
                 format!(
                     "the file no longer has {description}, which an earlier version booked; reverse that entry and \
-                     import again, or pass --changed-rows skip to keep it"
+                     import again, or pass --changed-rows {option}"
                 ),
             ),
             (false, Some(_)) => {

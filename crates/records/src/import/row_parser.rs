@@ -7,7 +7,7 @@ use strum::VariantArray;
 use super::{
     columns::Column,
     date::{DateOrder, find_date_order, find_dates, parse_date, parse_expiry, parse_timestamp},
-    header::{Header, Layout, Role, find_labelled_value},
+    header::{Header, HeaderCell, Layout, Role, find_labelled_value},
     identity::ImportedEntry,
     ignored::TitleHints,
     messages::Messages,
@@ -16,11 +16,16 @@ use super::{
     row::Row,
     table::Table,
     units::{build_quantity, has_small_base_unit, is_base_unit, is_dash, normalize_unit},
-    words::{is_among, normalize_key, parse_keyword, parse_kind},
+    words::{is_among, normalize_key, parse_keyword, parse_kind, split_words},
 };
 
 /// An older date in a title or in an ignored column is not that of the event.
 const MAX_HINT_AGE_DAYS: u16 = 366;
+/// Words of a column that may hold the date of the event, and words that make it another date.
+const EVENT_DATE_WORDS: &str = "date day when time delivery delivered received receipt arrival arrived handover dispatch \
+                                dispatched sent issued counted stocktake";
+const OTHER_DATE_WORDS: &str = "previous last prior next expected planned due order ordered invoice manufactured manufacture \
+                                manufacturing mfg production birth registered registration modified updated printed";
 /// The columns that forms fill in by themselves.
 const UPLOAD_DATE_NAMES: &str = "today start submissiontime submissionsubmissiontime timestamp";
 
@@ -141,13 +146,15 @@ impl<'a> RowParser<'a> {
             |text| find_dates(text, self.options.date_order).into_iter().min().unwrap_or(Date::from_epoch_days(0));
         let possible_date = match date {
             Some(_) => None,
-            None => header
-                .get_cell(row, Column::Date)
-                .map(read_earliest_date)
-                .or(self.earliest_title_date)
-                .or_else(|| self.find_recent_date(row)),
+            None => header.get_cell(row, Column::Date).map(read_earliest_date).or(self.earliest_title_date),
         };
+        let hint_date = date.or(possible_date).is_none().then(|| self.find_recent_date(row)).flatten();
+        let local_date = (header.get_cell(row, Column::Date))
+            .and_then(|text| parse_date(text, self.get_date_order(Column::Date)).ok())
+            .filter(|local_date| Some(*local_date) != date);
         Ok(ImportedEntry {
+            hint_date,
+            local_date,
             is_on_paper,
             possible_date,
             waybill_error,
@@ -155,11 +162,14 @@ impl<'a> RowParser<'a> {
         })
     }
 
-    /// Returns the earliest date of the last year in a title or in an unknown column of `row`.
+    /// Returns the earliest date of the last year in a title, or in an unknown column of `row` whose name suggests the event.
     fn find_recent_date(&self, row: &Row) -> Option<Date> {
         let today = self.options.depot.as_ref()?.date;
         let is_recent = |date: &Date| (today.subtract_days(MAX_HINT_AGE_DAYS)..=today).contains(date);
-        self.hints.list_dates(self.header, row).into_iter().filter(is_recent).min()
+        let cells = row.record.iter().zip(&self.header.cells);
+        let is_read = |cell: &HeaderCell| cell.role == Role::Unknown && is_event_date_name(&cell.name);
+        let record = cells.map(|(text, cell)| if is_read(cell) { text } else { "" }).collect();
+        self.hints.list_dates(self.header, &Row { record, ..Row::default() }).into_iter().filter(is_recent).min()
     }
 
     fn ignore_cell(&self, row: &Row, column: Column, cause: &str, messages: &mut Messages) {
@@ -424,6 +434,12 @@ type WaybillNumber = (Option<NodeIndex>, u64);
 fn is_named_waybill(view: &WaybillView, text: &str, numbered: Option<WaybillNumber>) -> bool {
     view.reference.as_ref().is_some_and(|reference| normalize_key(reference) == normalize_key(text))
         || numbered.is_some_and(|(sender, number)| number == view.waybill && sender.is_none_or(|it| it == view.sender))
+}
+
+fn is_event_date_name(name: &str) -> bool {
+    let words = split_words(name);
+    let has_word = |keywords| words.iter().any(|word| is_among(word, keywords));
+    has_word(EVENT_DATE_WORDS) && !has_word(OTHER_DATE_WORDS)
 }
 
 fn is_issue(request: &EntryRequest) -> bool {

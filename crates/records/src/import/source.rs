@@ -36,6 +36,8 @@ pub struct RowSource {
     pub(super) date: Option<Date>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(super) possible_date: Option<Date>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(super) hint_date: Option<Date>,
     /// Whether the file gave the row no id.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub(super) is_derived: bool,

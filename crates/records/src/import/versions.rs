@@ -21,7 +21,7 @@ pub(super) struct Versions<'a> {
     pub missing_hash: Option<String>,
 }
 
-/// Sets the relation of each earlier line to `file`, whose rows stand for `shared_submissions`. Claims the lines that the
+/// Sets the relation of each earlier line to `file`, whose rows stand for `shared_submissions`. Marks the lines that the
 /// user has kept before.
 pub(super) fn relate_lines<'a>(
     claims: &mut Claims<'a>,
@@ -72,7 +72,7 @@ pub(super) fn relate_lines<'a>(
     let missing_ids: BTreeSet<_> = missing_lines.iter().map(|it| (&it.submission.id, it.line.item)).collect();
     let missing_hash = (!missing_ids.is_empty()).then(|| hash_bytes(format!("{missing_ids:?}").as_bytes()));
     if last_version_index.is_some_and(|index| submissions[index].source.iter().any(|it| it.kept == missing_hash)) {
-        missing_lines.into_iter().for_each(|earlier| earlier.is_claimed = true);
+        missing_lines.into_iter().for_each(|earlier| earlier.is_kept = true);
     }
     let mut unlisted_files = shared_files;
     let parents = submissions.iter().rev().filter_map(get_file).filter(|hash| unlisted_files.remove(hash)).collect();

@@ -42,13 +42,49 @@ fn a_known_id_with_another_date_is_refused() {
 }
 
 #[test]
-fn a_title_date_tells_a_second_sheet_from_a_growing_one() {
+fn a_labelled_title_date_shows_another_sheet_and_any_other_does_not() {
     let file = "Date: 2027-02-08\nid,kind,item,qty\n1,receive,diesel,40\n";
-    let later_file = file.replace("02-08", "02-09") + "2,receive,rice,5\n";
-    Node::with_file(file).assert_booked(&later_file, DEFAULT, &["receive rice 5"]);
-    let mut node = Node::with_file(file);
-    node.options.file_stem = "tuesday".to_owned();
-    node.assert_refused(&later_file, "another date");
+    Node::with_file(file).assert_refused(&(file.replace("02-08", "02-09") + "2,receive,rice,5\n"), "another date");
+    let export = file.replace("Date:", "Exported");
+    let mut node = Node::with_file(&export);
+    node.submissions[0].state = SubmissionState::Reversed;
+    node.assert_booked(&(export.replace("02-08", "02-09") + "2,receive,rice,5\n"), DEFAULT, &["receive rice 5"]);
+}
+
+#[test]
+fn a_reversed_entry_without_a_stored_date_is_not_corrected_by_one() {
+    let mut node = Node::with_file("kind,item,qty\nreceive,rice,50\n");
+    node.submissions[0].state = SubmissionState::Reversed;
+    node.assert_refused(RECEIPT, "the row equals the reversed entry 0");
+    node.lose_ids();
+    node.assert_refused(RECEIPT, "the row equals the reversed entry 0");
+}
+
+#[test]
+fn a_time_with_an_offset_is_recognized_under_its_written_date() {
+    let file = "date,kind,item,qty\n2027-02-08T08:00:00+10:00,receive,rice,50\n";
+    let mut node = Node::without_sources(file);
+    assert!(node.submissions[0].id.contains("/2027-02-08/"));
+    node.assert_booked(file, DEFAULT, &[]);
+    node.assert_refused(&format!("{file}2027-02-09,receive,oil,5\n"), "line 2: the row equals entry 0");
+}
+
+#[test]
+fn the_date_of_another_event_does_not_order_a_row() {
+    let mut node = Node::with_file("item,counted\nrice,150\n");
+    node.set_count_difference(50);
+    node.assert_booked(&RECEIPT.replace("date", "Manufacturing date"), DEFAULT, &["receive rice 50"]);
+}
+
+#[test]
+fn an_issue_names_its_lot_if_the_older_one_is_used_up() {
+    let mut node =
+        Node::with_file("id,kind,item,qty,lot\na,receive,amoxicillin,9,AMX2\nb,write_off,amoxicillin,9,AMX1\n");
+    for (submission, change) in node.submissions.iter_mut().zip([9, -9]) {
+        submission.movements = Some(vec![("amoxicillin".to_owned(), submission.request.lot.clone(), change)]);
+    }
+    node.options.depot.as_mut().unwrap().lots.remove(0);
+    node.assert_refused("id,date,kind,item,qty,card\nc,2027-02-08,issue,amoxicillin,4,17\n", "name it in a column lot");
 }
 
 #[test]

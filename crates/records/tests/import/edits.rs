@@ -126,7 +126,7 @@ fn a_row_that_is_cancelled_after_its_import_is_refused_until_it_is_reversed() {
     let mut node = Node::with_file(ROWS);
     node.options.file_stem = "tuesday".to_owned();
     let file = "kind,item,quantity,status\nreceive,diesel,40,cancelled\nreceive,diesel,45,done\n";
-    node.assert_refused(file, "line 2: the row is cancelled, but is booked as entry 0 ");
+    node.assert_any_error(file, "line 2: the row is cancelled, but is booked as entry 0 ");
     node.assert_booked(file, BOOK, &["receive diesel 45"]);
 }
 
@@ -147,10 +147,12 @@ fn a_row_with_a_future_date_is_not_booked_again_from_a_longer_file() {
 
 #[test]
 fn a_waybill_that_was_typed_with_another_quantity_is_not_sent_again() {
-    let mut node = Node::without_sources("id,kind,item,qty,counterparty,waybill\ntyped,transfer,rice,70,2,W-1\n");
-    let file = "kind,item,qty,counterparty,waybill\ntransfer,rice,75,2,W-1\n";
-    assert_changed(&mut node, file, 0);
-    node.assert_booked(&file.replace("W-1", "W-2"), SKIP, &["transfer rice 75 counterparty=2 reference=W-2"]);
+    for create_node in [Node::with_file, Node::without_sources] {
+        let mut node = create_node("id,kind,item,qty,counterparty,waybill\ntyped,transfer,rice,70,2,W-1\n");
+        let file = "kind,item,qty,counterparty,waybill\ntransfer,rice,75,2,W-1\n";
+        assert_changed(&mut node, file, 0);
+        node.assert_booked(&file.replace("W-1", "W-2"), SKIP, &["transfer rice 75 counterparty=2 reference=W-2"]);
+    }
 }
 
 #[test]
@@ -170,11 +172,12 @@ fn adding_or_omitting_an_id_prefix_books_nothing_again() {
     for (file, first_prefix, prefix) in
         [(ROWS, None, Some("jan")), (ROWS, Some("jan"), None), (ROWS_WITH_IDS, Some("jan"), None)]
     {
-        let mut node = Node::new();
+        let mut node = Node::with_file("kind,item,quantity\nwrite_off,rice,1\n");
+        node.options.file_stem = "january".to_owned();
         node.options.id_prefix = first_prefix.map(Into::into);
         assert_eq!(node.import_file(file, PlanOptions::default()).unwrap().len(), 2);
         node.options.id_prefix = prefix.map(Into::into);
-        node.assert_refused(file, "the row equals entry 0");
+        node.assert_refused(file, "the row equals entry 1");
     }
 }
 
@@ -195,12 +198,15 @@ fn new_events_need_no_decision() {
     node.assert_booked(&sheet.replace("02-10", "02-11"), PlanOptions::default(), &["issue rice 5 household=17"]);
 
     // Last period's sheet is imported after the household has collected this period's ration.
-    let mut node = Node::without_sources("id,kind,item,qty,card\nscan,issue,rice,5,17\n");
-    let expected = ["late_issue rice 5 household=17 issued_on=2027-01-20"];
-    node.assert_booked("card,Rice (kg),date\n17,5,2027-01-20\n", PlanOptions::default(), &expected);
-    let expected = ["late_issue rice 5 household=17 issued_on=2027-02-09"];
-    node.options.file_stem = "stall".to_owned();
-    node.assert_booked("card,Rice (kg),date\n17,5,2027-02-09\n", PlanOptions::default(), &expected);
+    for create_node in [Node::with_file, Node::without_sources] {
+        let mut node = create_node("id,kind,item,qty,card\nscan,issue,rice,5,17\n");
+        node.options.file_stem = "tally".to_owned();
+        let expected = ["late_issue rice 5 household=17 issued_on=2027-01-20"];
+        node.assert_booked("card,Rice (kg),date\n17,5,2027-01-20\n", PlanOptions::default(), &expected);
+        let expected = ["late_issue rice 5 household=17 issued_on=2027-02-09"];
+        node.options.file_stem = "stall".to_owned();
+        node.assert_booked("card,Rice (kg),date\n17,5,2027-02-09\n", PlanOptions::default(), &expected);
+    }
 
     let mut node = Node::with_file("item,counted,book\nrice,90,95\ndiesel,7,7\n");
     node.assert_booked("item,counted,book\nrice,91,95\ndiesel,7,7\n", SKIP, &["count rice 91 book_quantity=95"]);

@@ -99,7 +99,14 @@ impl Node {
 
     #[track_caller]
     pub fn assert_refused(&mut self, file: &str, expected_cause: &str) {
-        let error = self.run_import(file, PlanOptions::default()).unwrap_err().join("\n");
+        let error = self.import_file(file, PlanOptions::default()).unwrap_err();
         assert!(error.contains(expected_cause), "{error}");
+    }
+
+    /// For a file with several errors.
+    #[track_caller]
+    pub fn assert_any_error(&mut self, file: &str, expected_cause: &str) {
+        let errors = self.run_import(file, PlanOptions::default()).unwrap_err();
+        assert!(errors.iter().any(|error| error.contains(expected_cause)), "{errors:?}");
     }
 }

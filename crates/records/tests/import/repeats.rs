@@ -115,6 +115,10 @@ fn only_rows_that_booked_nothing_are_retried() {
         node.assert_booked(file, PlanOptions::default(), &[]);
         node.assert_booked(file, RETRY, &["receive diesel 60"]);
 
+        node.submissions[2].state = SubmissionState::Unknown;
+        node.assert_refused(file, "line 3: the node lost the result");
+        node.assert_booked(file, BOOK, &["receive diesel 60"]);
+
         // A row with an unknown result is booked if the ledger has an equal entry without id.
         let mut node_without_disk = Node::with_file(file);
         node_without_disk.lose_ids();
@@ -191,22 +195,27 @@ fn a_tally_row_that_was_scanned_or_typed_on_its_day_needs_a_decision() {
             "id,card,Rice (kg)\nS-1,17,5\n",
             "id,kind,item,qty,card,date\nS-1,late_issue,rice,5,17,2027-02-10\n",
         ] {
-            let mut node = Node::without_sources(earlier_file);
-            // The scan waited through a stall.
-            node.submissions[0].date = parse_date("2027-02-11");
-            node.assert_refused(tally, "the row equals entry 0");
-            node.assert_refused(&tally.replace(",5", ",4"), "an edited form of entry 0");
-            node.assert_booked(tally, SKIP, &[]);
-            assert_eq!(node.import_file(tally, BOOK).unwrap().len(), 1);
+            for create_node in [Node::with_file, Node::without_sources] {
+                let mut node = create_node(earlier_file);
+                // The scan waited through a stall.
+                node.submissions[0].date = parse_date("2027-02-11");
+                node.assert_refused(tally, "the row equals entry 0");
+                node.assert_refused(&tally.replace(",5", ",4"), "an edited form of entry 0");
+                node.assert_booked(tally, SKIP, &[]);
+                assert_eq!(node.import_file(tally, BOOK).unwrap().len(), 1);
+            }
         }
     }
 }
 
 #[test]
 fn a_scanned_row_does_not_make_the_other_rows_edits_of_other_scans() {
-    let mut node = Node::without_sources("id,kind,item,qty,card\na,issue,rice,5,17\nb,issue,rice,5,18\n");
-    let tally = "card,Rice (kg),date\n17,5,2027-02-10\n19,5,2027-02-10\n";
-    node.assert_booked(tally, SKIP, &["late_issue rice 5 household=19 issued_on=2027-02-10"]);
+    for create_node in [Node::with_file, Node::without_sources] {
+        let mut node = create_node("id,kind,item,qty,card\na,issue,rice,5,17\nb,issue,rice,5,18\n");
+        node.options.file_stem = "tally".to_owned();
+        let tally = "card,Rice (kg),date\n17,5,2027-02-10\n19,5,2027-02-10\n";
+        node.assert_booked(tally, SKIP, &["late_issue rice 5 household=19 issued_on=2027-02-10"]);
+    }
 }
 
 #[test]

@@ -16,7 +16,7 @@ fn a_removed_row_is_refused_until_it_is_reversed_or_kept() {
         let mut node = Node::with_file(&[header, first_row, second_row].concat());
         node.options.file_stem = "renamed".to_owned();
         let file = [header, second_row].concat();
-        node.assert_refused(&file, "line 1: the file no longer has entry 0 ");
+        node.assert_any_error(&file, "line 1: the file no longer has entry 0 ");
         node.assert_booked(&file, KEEP_MISSING, &[]);
         // The decision holds for later versions.
         node.assert_booked(&[&file, third_row].concat(), KEEP_MISSING, &["receive oil 9"]);
@@ -26,10 +26,41 @@ fn a_removed_row_is_refused_until_it_is_reversed_or_kept() {
 }
 
 #[test]
+fn a_kept_entry_is_compared_with_its_returning_row() {
+    let (mut node, file) = (Node::with_file(ROWS), ROWS.replace("rice,60", "oil,9"));
+    node.assert_booked(&file, KEEP_MISSING, &["receive oil 9"]);
+    node.assert_any_error(&(file + "receive,rice,65\n"), "line 4: the row may be an edited form of entry 1 ");
+}
+
+#[test]
+fn a_row_with_a_new_id_replaces_no_missing_entry() {
+    let mut node = Node::with_file("id,kind,item,qty\nG1,receive,diesel,10\nG2,receive,diesel,20\n");
+    let file = "id,kind,item,qty\nG2,receive,diesel,20\nG3,receive,diesel,30\n";
+    node.assert_refused(file, "--changed-rows skip to keep it");
+    node.assert_booked(file, PlanOptions { changed_rows: SKIP.matching_rows, ..SKIP }, &["receive diesel 30"]);
+}
+
+#[test]
+fn a_new_row_hides_no_cancelled_one() {
+    for (header, [first_id, second_id]) in [("id,", ["a,", "b,"]), ("", ["", ""])] {
+        let mut node = Node::with_file(&format!("{header}kind,item,qty,status\n{first_id}receive,diesel,40,done\n"));
+        let rows = format!("{second_id}receive,diesel,55,done\n{first_id}receive,diesel,0,cancelled\n");
+        let error = node.import_file(&format!("{header}kind,item,qty,status\n{rows}"), KEEP_MISSING).unwrap_err();
+        assert!(error.starts_with("line 3: the row is cancelled"), "{error}");
+    }
+}
+
+#[test]
+fn the_ids_of_a_tally_sheet_relate_no_other_kind_of_file() {
+    let mut node = Node::with_file("id,card,Rice (kg)\n1,17,5\n");
+    node.assert_booked("id,kind,item,qty\n1,receive,diesel,40\n", PlanOptions::default(), &["receive diesel 40"]);
+}
+
+#[test]
 fn an_ignored_edit_is_not_booked_by_the_next_version() {
     let (mut node, file) = (Node::with_file(ROWS), ROWS.replace("60", "65") + "receive,oil,9\n");
     node.assert_booked(&file, PlanOptions { changed_rows: SKIP.matching_rows, ..SKIP }, &["receive oil 9"]);
-    node.assert_refused(&(file + "receive,oil,8\n"), "line 3: the row may be an edited form of entry 1 ");
+    node.assert_any_error(&(file + "receive,oil,8\n"), "line 3: the row may be an edited form of entry 1 ");
 }
 
 #[test]
@@ -41,7 +72,7 @@ fn a_line_that_inherits_the_id_of_a_reversed_one_is_not_booked_again() {
         node.options.id_prefix = id_prefix.map(Into::into);
         node.import_file(&format!("{header}{removed_row}{kept_row}"), PlanOptions::default()).unwrap();
         node.submissions[0].state = SubmissionState::Reversed;
-        node.assert_refused(&format!("{header}{kept_row}"), "line 2: the row may be an edited form of entry 1 ");
+        node.assert_any_error(&format!("{header}{kept_row}"), "line 2: the row may be an edited form of entry 1 ");
     }
 }
 
@@ -68,7 +99,7 @@ fn a_cell_that_a_tally_row_lost_is_noticed() {
     let create_sheet = |cells: &str| format!("id,card,date,Rice (kg),Kerosene (l)\nT1,17,2027-02-10,{cells}\n");
     for create_node in [Node::with_file, Node::without_sources] {
         for cells in [",8", "0,0"] {
-            create_node(&create_sheet("8,")).assert_refused(&create_sheet(cells), "entry 0 of 2027-02-10");
+            create_node(&create_sheet("8,")).assert_any_error(&create_sheet(cells), "entry 0 of 2027-02-10");
         }
     }
 }
@@ -77,12 +108,12 @@ fn a_cell_that_a_tally_row_lost_is_noticed() {
 fn a_reference_is_an_id_only_within_one_file_or_date() {
     let file = "kind,item,qty,to,waybill\ntransfer,rice,500,1,TRK-12\n";
     let mut node = Node::with_file(file);
-    node.assert_refused(&file.replace("12", "21"), "an edited form of entry 0 ");
-    node.assert_refused(&format!("Date: 2027-02-09\n{file}").replace("rice", "diesel"), "entry 0 ");
+    node.assert_any_error(&file.replace("12", "21"), "an edited form of entry 0 ");
+    node.assert_any_error(&format!("Date: 2027-02-09\n{file}").replace("rice", "diesel"), "entry 0 ");
     let expected = ["transfer rice 70 counterparty=2 reference=TRK-13"];
     node.assert_booked(&format!("{file}transfer,rice,70,2,TRK-13\n"), PlanOptions::default(), &expected);
     node.options.file_stem = "next week".to_owned();
-    node.assert_refused(file, "the row equals entry 0 ");
+    node.assert_any_error(file, "the row equals entry 0 ");
     node.assert_booked(file, BOOK, &["transfer rice 500 counterparty=1 reference=TRK-12"]);
 }
 
@@ -109,7 +140,7 @@ fn two_numbered_versions_share_a_name() {
             let earlier = &mut node.submissions[0];
             earlier.source = earlier.source.take().filter(|_| has_sources).or(RowSource::parse(&earlier.id, None));
             node.options.file_stem = name.to_owned();
-            node.assert_refused("kind,item,qty\nreceive,rice,45\n", "an edited form of entry 0 ");
+            node.assert_any_error("kind,item,qty\nreceive,rice,45\n", "an edited form of entry 0 ");
         }
     }
 }
@@ -118,7 +149,7 @@ fn two_numbered_versions_share_a_name() {
 fn a_renamed_file_of_the_same_day_with_other_quantities_needs_a_decision() {
     let (mut node, file) = (Node::with_file(ROWS), ROWS.replace('0', "5"));
     node.options.file_stem = "unrelated".to_owned();
-    node.assert_refused(&file, "line 3: the row may be an edited form of entry 1 ");
+    node.assert_any_error(&file, "line 3: the row may be an edited form of entry 1 ");
     node.assert_booked(&file, KEEP_MISSING, &["receive diesel 45", "receive rice 65"]);
     node.options.file_stem = "another form".to_owned();
     let other_file = "item,kind,quantity\ndiesel,receive,7\nrice,receive,8\n";
@@ -149,7 +180,7 @@ fn a_corrected_expiry_or_lot_is_booked_after_the_reversal() {
     let file = "kind,item,qty,lot,expiry\nreceive,amoxicillin,200,AX7,2028-03-31\n";
     for corrected_file in [file.replace("2028", "2029"), file.replace("AX7", "AX-7")] {
         let mut node = Node::with_file(file);
-        node.assert_refused(&corrected_file, "reverse it and import again");
+        node.assert_any_error(&corrected_file, "reverse it and import again");
         node.submissions[0].state = SubmissionState::Reversed;
         assert_eq!(node.import_file(&corrected_file, PlanOptions::default()).unwrap().len(), 1);
         node.assert_booked(&corrected_file, PlanOptions::default(), &[]);
@@ -161,7 +192,7 @@ fn a_reversed_count_can_be_imported_again() {
     let file = "item,counted\ndiesel,19400\n";
     let mut node = Node::with_file(file);
     node.submissions[0].state = SubmissionState::Reversed;
-    node.assert_refused(file, "the row equals the reversed entry 0 ");
+    node.assert_any_error(file, "the row equals the reversed entry 0 ");
     node.assert_booked(file, SKIP, &[]);
     node.assert_booked(file, BOOK, &["count diesel 19400"]);
 }
@@ -186,7 +217,7 @@ fn a_cancelled_row_is_found_whatever_else_changed() {
                 node.lose_ids();
             }
             let cancelled_file = file.replace("62", quantity).replace("done", "cancelled");
-            node.assert_refused(&cancelled_file, "line 2: the row is cancelled, but is booked as entry 0 ");
+            node.assert_any_error(&cancelled_file, "line 2: the row is cancelled, but is booked as entry 0 ");
         }
     }
 }
@@ -197,7 +228,7 @@ fn a_row_with_an_id_keeps_it_when_its_pack_changes() {
     let mut node = Node::with_file(file);
     node.options.catalog.as_mut().unwrap().items[0].packs.insert("bag".to_owned(), 50);
     node.assert_booked(file, PlanOptions::default(), &[]);
-    node.assert_refused(&file.replace("2 bags", "3 bags"), "other content");
+    node.assert_any_error(&file.replace("2 bags", "3 bags"), "other content");
 }
 
 #[test]
@@ -206,7 +237,7 @@ fn a_file_whose_units_the_first_release_ignored_is_not_booked_again() {
     let id = "import-0123456789abcdef/1";
     (node.submissions[0].id, node.submissions[0].source) = (id.to_owned(), RowSource::parse(id, None));
     node.set_date("2027-02-11");
-    node.assert_refused("kind,item,quantity,UoM\nreceive,rice,3,bags\n", "an edited form of entry 0 ");
+    node.assert_any_error("kind,item,quantity,UoM\nreceive,rice,3,bags\n", "an edited form of entry 0 ");
     node.assert_booked("kind,item,quantity\nreceive,rice,4\n", PlanOptions::default(), &["receive rice 4"]);
 }
 
