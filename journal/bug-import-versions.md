@@ -61,10 +61,10 @@ any other file, so its removal from the file goes unnoticed. An import that subm
 
 A source takes 90 to 200 bytes on its node, and never goes on air. Reading the whole history takes about 55 µs for each submission:
 with 40,000 of them, repeating a file of one row took 2.2, 2.2 and 3.3 s, against 1.1, 1.2 and 1.3 s with release 0.2.0, which read
-20,000 (alternating runs on a loaded machine; the new command was a dev build). A file that drops old rows, such as an export of the last week,
-now needs `--changed-rows book`.
+20,000 (alternating runs on a loaded machine; the new command was a dev build). A file that drops old rows, such as an export of the last week
+or a file of corrections alone, now needs `--changed-rows`.
 
 ## Tests
 
-`crates/records/tests/import/random_edits.rs` fails on release 0.2.0's planner at its first seed, and passed 15,000 seeds once;
-CI runs 2,000. Also `versions.rs` and `dates.rs` beside it.
+`crates/records/tests/import/random_edits.rs` fails on release 0.2.0's planner at its first seed.
+It runs 2,000 seeds. Also `versions.rs` and `dates.rs` beside it.

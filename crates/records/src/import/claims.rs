@@ -31,7 +31,7 @@ pub(super) struct Line<'a> {
 pub(super) enum Relation {
     /// An earlier version of the file booked it, so the file must account for it.
     Version,
-    /// Its file had a row that this one submits again. This file may have only such rows.
+    /// Its file had a rejected row that this one submits again. This file may have only such rows.
     Retry,
     /// Its file had this name, and may be an earlier version or the previous sheet.
     Name,

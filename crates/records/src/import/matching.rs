@@ -96,8 +96,9 @@ pub(super) fn compare_file<'a>(
     // A file with this name is an earlier version once a row may be the edited form of one of its rows.
     let is_named = |earlier: &&EarlierLine| earlier.relation == Relation::Name;
     let is_empty = entries.is_empty() && file.cancelled_entries.is_empty();
-    let edited_lines = (claims.iter_pairs().map(|(_, earlier)| earlier).filter(is_named))
-        .chain(claims.earlier_lines.iter().find(is_named).filter(|_| is_empty));
+    let edited_lines =
+        (claims.iter_pairs().filter(|(new, _)| !new.is_equal).map(|(_, earlier)| earlier).filter(is_named))
+            .chain(claims.earlier_lines.iter().find(is_named).filter(|_| is_empty));
     let edited_files = edited_lines.filter_map(EarlierLine::get_file).chain(corrected_file);
     let edited_files = find_connected_files(edited_files, submissions);
     let missing_entries = list_missing_entries(&claims, file, cancelled_entries, &edited_files, are_equal_rows_new);

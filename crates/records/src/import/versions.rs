@@ -31,9 +31,8 @@ pub(super) fn relate_lines<'a>(
 ) -> Versions<'a> {
     let get_file = |submission: &'a Submission| Some(submission.source.as_ref()?.file.as_str());
     let has_name = |submission: &Submission| submission.source.as_ref().is_some_and(|it| file.name.is_shared_with(it));
-    let is_cancelled = |submission| file.find_row(submission).is_some_and(|(_, is_cancelled)| is_cancelled);
-    let (mut version_rows, retried_rows): (Vec<_>, Vec<_>) =
-        shared_submissions.iter().copied().partition(|it| it.state == SubmissionState::Accepted || is_cancelled(it));
+    let was_applied = |it: &&Submission| matches!(it.state, SubmissionState::Accepted | SubmissionState::Reversed);
+    let (mut version_rows, retried_rows): (Vec<_>, Vec<_>) = shared_submissions.iter().copied().partition(was_applied);
     let retried_files = find_connected_files(retried_rows.iter().copied().filter_map(get_file), submissions);
     if submissions.iter().any(|it| get_file(it).is_some_and(|hash| retried_files.contains(hash)) && has_name(it)) {
         version_rows.extend(retried_rows);
