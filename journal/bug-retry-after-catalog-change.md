@@ -16,9 +16,17 @@ An entry's identity was its encoding, and the request was encoded before its id 
 
 - The node looks the id up first. A submission stores a hash of the request as sent, and either that hash or equal content makes a repeat.
 - An orphan has no request. Once any name, unit or pack has changed its meaning, `EntryRequest::may_resolve_to` treats
-  names and packs as wildcards, and a match is answered like an equal orphan. So is a submission of an earlier release, which has no hash.
+  names and packs as wildcards, and a match is answered like an equal orphan.
   After a gap or a migration the node assumes such a change.
 - `submit` sends items and quantities as typed, and remembers which depot a counterparty's name denoted.
+
+A model acting as tester then found three faults in the wildcards:
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| After the upgrade, an id of 2 bags confirmed 40 bags, which were never booked | A submission of an earlier release has no hash, and a wildcard match counted as its repeat | A wildcard match never confirms. It gets a 409 that shows the recorded content. |
+| After a lost disk, a retry applied again once its item name had become a new item's code | Every code counted as fixed | Only the codes of the genesis are; a later one may have named any older item |
+| `submit` refused another depot's different entry with the same id | It used the wildcards without evidence of a change | The state directory stores a hash of the items' spellings for each id, and an unchanged hash gives an exact comparison |
 
 A wrong guess: registering a long card between two tries does not change its encoding, since only the genesis gives a
 number a register index. The test passed without the code for that case, which was removed.
@@ -27,7 +35,8 @@ Keeping every catalog was rejected: a gap or a migration lacks the earlier ones,
 
 ## Cost
 
-16 bytes for each submission. At a node that lost its disk, after such a change, more first tries in packs get 428.
+16 bytes for each submission. At a node that lost its disk, after such a change, more first tries in packs or of added items get 428.
+`submit` makes one more write to its state directory; the time was not measured.
 
 ## Tests
 

@@ -5,6 +5,7 @@ mod fixture;
 use std::fs::File;
 
 use fixture::{TestCluster, create_command, expect_failure, expect_success};
+use slotledger_client::Client;
 
 #[test]
 fn failure_after_the_node_has_the_entry_names_the_id() {
@@ -24,9 +25,17 @@ fn other_spelling_of_an_entry_is_a_repeat_at_every_depot() {
         |index, quantity| cluster.run_command(index, &["submit", "receive", "rice", quantity, "--id", "a"]);
     let output = expect_success(submit_rice(0, "1000"));
     assert_eq!(expect_success(submit_rice(0, "40 bags")), output);
-    // The first try may have been "20 bags" of 50 kg, which release 0.2.0 recorded in base units.
-    for quantity in ["40 bags", "1 t", "20 bags"] {
+    for quantity in ["40 bags", "1 t"] {
         expect_failure(submit_rice(1, quantity), "was first sent to depot 0");
+    }
+    expect_success(submit_rice(2, "20 bags"));
+    // Release 0.2.0 bound an entry in base units, without its catalog. It may have been "20 bags" of 50 kg.
+    let node = &cluster.manifest().nodes[0];
+    let client = Client::connect(&node.url, &node.token, &cluster.get_path("client.sqlite")).unwrap();
+    client.bind_entries([("b", serde_json::json!({"kind": "receive", "item": "rice", "quantity": 1000}))]).unwrap();
+    for _ in 0..2 {
+        let output = cluster.run_command(1, &["submit", "receive", "rice", "20 bags", "--id", "b"]);
+        expect_failure(output, "was first sent to depot 0");
     }
     expect_success(cluster.run_command(1, &["submit", "receive", "diesel", "1000", "--id", "a"]));
 }

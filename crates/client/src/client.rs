@@ -262,6 +262,11 @@ impl Client {
         self.history.bind_counterparty(id, name, depot)
     }
 
+    /// Records that `id` is tried under the catalog with `hash`. Returns whether all its earlier tries were too.
+    pub fn bind_catalog(&self, id: &str, hash: &[u8]) -> Result<bool, ClientError> {
+        self.history.bind_catalog(id, hash)
+    }
+
     /// Fails if `id` was tried at another depot with an entry that `may_be_equal` to the caller's. Every submission
     /// makes this check for identical JSON.
     pub fn check_other_depots<T: DeserializeOwned>(

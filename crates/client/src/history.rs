@@ -19,6 +19,9 @@ const SCHEMA: &str = "
     ) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS counterparties_v1 (
         chain_id TEXT, id TEXT, name TEXT, depot INTEGER NOT NULL, PRIMARY KEY (chain_id, id, name)
+    ) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS catalog_hashes_v1 (
+        chain_id TEXT, id TEXT, hash BLOB, PRIMARY KEY (chain_id, id)
     ) WITHOUT ROWID;";
 /// The longest wait for another process's lock.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(5);
@@ -97,6 +100,15 @@ impl History {
             let select = "SELECT depot FROM counterparties_v1 WHERE chain_id = ?1 AND id = ?2 AND name = ?3";
             connection.query_row(select, params![self.chain_id, id, name], |row| row.get(0)).optional()
         })
+    }
+
+    /// Records that `id` is tried under the catalog with `hash`. Returns whether all its earlier tries were too. The stored
+    /// hash is NULL once that is false, or if an entry was bound without a hash.
+    pub(crate) fn bind_catalog(&self, id: &str, hash: &[u8]) -> Result<bool, ClientError> {
+        let query = "INSERT INTO catalog_hashes_v1 VALUES (
+                         ?1, ?2, iif(EXISTS (SELECT 1 FROM entry_depots_v1 WHERE chain_id = ?1 AND id = ?2), NULL, ?3))
+                     ON CONFLICT DO UPDATE SET hash = iif(hash = ?3, hash, NULL) RETURNING hash IS NOT NULL";
+        self.run_query(|connection| connection.query_one(query, params![self.chain_id, id, hash], |row| row.get(0)))
     }
 
     /// Forgets a first try of `id` that the node did not record.

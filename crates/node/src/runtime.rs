@@ -75,6 +75,7 @@ impl Server {
         config.limits.connection_count =
             reserve_descriptors(config.limits.connection_count).map_err(NodeError::System)?;
         let genesis = config.load_genesis()?;
+        let genesis_item_count = genesis.catalog().items.len();
         let (secret_key, link_key) = (config.load_secret_key()?, config.load_link_key()?);
         let Storage { writer, ledger, snapshot_schedule, checkpoints, due_checkpoint } =
             Storage::open_with_options(&config.data_dir, &genesis, config.index, &config.options)?;
@@ -123,6 +124,7 @@ impl Server {
         let write_queue = Arc::new(WriteQueue::new());
         let shared = Arc::new(Shared {
             config,
+            genesis_item_count,
             replica: Mutex::new(Replica::new(&view)),
             view: watch::Sender::new(view),
             reader: Mutex::new(reader),

@@ -25,6 +25,7 @@ const BLOCKED_DISK_CHECK_COUNT: u32 = 20;
 /// The state that the threads share.
 pub(crate) struct Shared {
     pub config: Config,
+    pub genesis_item_count: usize,
     pub view: watch::Sender<View>,
     /// The HTTP thread's connection.
     pub reader: Mutex<Reader>,

@@ -5,7 +5,7 @@ mod entry_arguments;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
-use slotledger_client::{ClientError, EntryReply, EntryStatus};
+use slotledger_client::{Client, ClientError, EntryReply, EntryStatus};
 use slotledger_ledger::{Catalog, EntryRequest};
 
 use self::entry_arguments::EntryArguments;
@@ -55,9 +55,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     {
         return Err(error.into());
     }
-    client.check_other_depots(&id, |earlier_request: &EntryRequest| {
-        request.may_resolve_to(earlier_request, &catalog) || earlier_request.may_resolve_to(&request, &catalog)
-    })?;
+    check_other_depots(&client, &id, &request, &catalog)?;
     let result = if arguments.no_wait {
         client.retry_until(deadline, |client| client.submit_entry(&id, &request, 0))
     } else {
@@ -87,6 +85,21 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         }
         _ => Ok(()),
     }
+}
+
+/// Fails if `id` was tried at another depot with an entry that may equal `request`.
+fn check_other_depots(client: &Client, id: &str, request: &EntryRequest, catalog: &Catalog) -> anyhow::Result<()> {
+    let spellings = Vec::from_iter(catalog.items.iter().map(|item| (&item.code, &item.name, &item.unit, &item.packs)));
+    let is_same_catalog = client.bind_catalog(id, blake3::hash(&serde_json::to_vec(&spellings)?).as_bytes())?;
+    // Only an item of the genesis has an opening stock, so this is a lower bound.
+    let genesis_item_count = catalog.items.iter().rposition(|item| item.opening_stock > 0).map_or(0, |index| index + 1);
+    Ok(client.check_other_depots(id, |earlier_request: &EntryRequest| {
+        if is_same_catalog {
+            return request.has_same_content(earlier_request, catalog);
+        }
+        request.may_resolve_to(earlier_request, catalog, genesis_item_count)
+            || earlier_request.may_resolve_to(request, catalog, genesis_item_count)
+    })?)
 }
 
 /// Returns the depot that `name` denotes now, and denoted at the entry's first try.

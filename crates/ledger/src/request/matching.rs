@@ -13,9 +13,19 @@ impl Catalog {
         })
     }
 
-    /// Returns the item whose code is `text`. Unlike a name, a code never changes its meaning.
+    /// Returns the item whose code is `text`.
     fn find_item_by_code(&self, text: &str) -> Option<&Item> {
         self.items.iter().find(|item| item.code.eq_ignore_ascii_case(text))
+    }
+
+    /// Returns the items of which `text` may have been the name. A code takes precedence over a name from the addition of
+    /// its item, so it may only have named an older item, and never did if it is in the genesis.
+    fn list_possibly_named_items(&self, text: &str, genesis_item_count: usize) -> &[Item] {
+        match self.items.iter().position(|item| item.code.eq_ignore_ascii_case(text)) {
+            Some(index) if index < genesis_item_count => &[],
+            Some(index) => &self.items[..index],
+            None => &self.items,
+        }
     }
 }
 
@@ -31,16 +41,18 @@ impl EntryRequest {
         self.household == other.household && normalize(self).is_some_and(|content| Some(content) == normalize(other))
     }
 
-    /// Returns whether the request has an item name or a pack, which another catalog may resolve differently.
-    pub fn has_changeable_spelling(&self, catalog: &Catalog) -> bool {
+    /// Returns whether the request has a pack or a possible item name, which another catalog may resolve differently.
+    /// `genesis_item_count` is at most the number of items in the genesis.
+    pub fn has_changeable_spelling(&self, catalog: &Catalog, genesis_item_count: usize) -> bool {
         self.clone().list_amounts().into_iter().any(|(item, quantities)| {
-            let item = catalog.find_item_by_code(item);
-            item.is_none() || quantities.iter().any(|quantity| !is_fixed(quantity, item))
+            !catalog.list_possibly_named_items(item, genesis_item_count).is_empty()
+                || quantities.iter().any(|quantity| !is_fixed(quantity, catalog.find_item_by_code(item)))
         })
     }
 
-    /// Returns whether `catalog`, or one with other item names and packs, resolves the request to `recorded`.
-    pub fn may_resolve_to(&self, recorded: &Self, catalog: &Catalog) -> bool {
+    /// Returns whether `catalog`, or one with other item names and packs, resolves the request to `recorded`. This
+    /// does not prove a repeat. `genesis_item_count` is as in [`Self::has_changeable_spelling`].
+    pub fn may_resolve_to(&self, recorded: &Self, catalog: &Catalog, genesis_item_count: usize) -> bool {
         if self.household != recorded.household {
             return false;
         }
@@ -48,7 +60,8 @@ impl EntryRequest {
         for ((item, quantities), (recorded_item, recorded_quantities)) in
             request.list_amounts().into_iter().zip(recorded_copy.list_amounts())
         {
-            if catalog.find_item_by_code(item).is_none() {
+            let named_items = catalog.list_possibly_named_items(item, genesis_item_count);
+            if catalog.find_item(recorded_item).is_some_and(|index| usize::from(index) < named_items.len()) {
                 item.clone_from(recorded_item);
             }
             for (quantity, recorded_quantity) in quantities.into_iter().zip(recorded_quantities) {
@@ -108,10 +121,32 @@ mod tests {
                 json!({"kind": "basket", "lines": [line], "household": household}),
             ] {
                 let request = parse_request(request);
-                assert_eq!(request.has_changeable_spelling(&catalog), is_changeable, "{request:?}");
-                assert_eq!(request.may_resolve_to(&recorded, &catalog), may_resolve, "{request:?}");
+                assert_eq!(
+                    request.has_changeable_spelling(&catalog, catalog.items.len()),
+                    is_changeable,
+                    "{request:?}"
+                );
+                assert_eq!(
+                    request.may_resolve_to(&recorded, &catalog, catalog.items.len()),
+                    may_resolve,
+                    "{request:?}"
+                );
             }
         }
+    }
+
+    #[test]
+    fn code_of_an_added_item_may_have_named_an_older_item() {
+        let mut catalog = Catalog::create_sample();
+        let genesis_item_count = catalog.items.len();
+        for code in ["basmati", "jasmine"] {
+            catalog.items.push(Item { code: code.into(), name: None, ..catalog.items[0].clone() });
+        }
+        let create_receipt = |item| parse_request(json!({"kind": "receive", "item": item, "quantity": 90}));
+        let request = create_receipt("Basmati");
+        assert!(request.has_changeable_spelling(&catalog, genesis_item_count));
+        let may_resolve = |item| request.may_resolve_to(&create_receipt(item), &catalog, genesis_item_count);
+        assert_eq!(["rice", "basmati", "jasmine"].map(may_resolve), [true, true, false]);
     }
 
     #[test]

@@ -61,15 +61,11 @@ impl Attempt {
             return Err(Problem::not_recovered(shared).into());
         }
         if let Some(submission) = earlier_submission {
-            if self.is_repeat_of(&submission, ledger, reader)? {
-                return Ok(Admitted::Submission(submission.ticket));
-            }
-            return Err(
-                Problem::new(StatusCode::CONFLICT, format!("id {id:?} was already used with other content")).into()
-            );
+            self.check_repeat(&submission, shared, ledger, reader)?;
+            return Ok(Admitted::Submission(submission.ticket));
         }
         self.check_previous_id(shared, view, reader)?;
-        let equivalent_orphan_height = self.find_equivalent_orphan(view, reader)?;
+        let equivalent_orphan_height = self.find_equivalent_orphan(shared, view, reader)?;
         let content = match ledger.resolve_request(request) {
             Ok(content) => content,
             Err(RequestError::UnknownItem(_) | RequestError::Quantity(_))
@@ -123,23 +119,49 @@ impl Attempt {
         *blake3::hash(content.to_string().as_bytes()).as_bytes().first_chunk().expect("a hash has 32 bytes")
     }
 
-    /// Returns whether the request has the content of `submission`, as it was sent or as it was resolved.
-    fn is_repeat_of(&self, submission: &Submission, ledger: &Ledger, reader: &Reader) -> Result<bool, StorageError> {
-        let (recorded, catalog) = (ledger.describe_entry(&submission.entry), ledger.catalog());
-        Ok(self.request.has_same_content(&recorded, catalog)
-            || match submission.request_hash {
-                Some(request_hash) => request_hash == self.hash_request(),
-                None => reader.may_have_changed_spellings()? && self.request.may_resolve_to(&recorded, catalog),
-            })
+    /// Refuses the request unless it has the content of `submission`, as it was sent or as it was resolved.
+    fn check_repeat(
+        &self,
+        submission: &Submission,
+        shared: &Shared,
+        ledger: &Ledger,
+        reader: &Reader,
+    ) -> Result<(), QueryError> {
+        let (id, recorded, catalog) = (&self.id, ledger.describe_entry(&submission.entry), ledger.catalog());
+        if self.request.has_same_content(&recorded, catalog) || submission.request_hash == Some(self.hash_request()) {
+            return Ok(());
+        }
+        let detail = if submission.request_hash.is_none()
+            && reader.may_have_changed_spellings()?
+            && self.request.may_resolve_to(&recorded, catalog, shared.genesis_item_count)
+        {
+            format!(
+                "id {id:?} was already used for {}, and the node cannot tell whether this request meant that under an \
+                 earlier catalog; if it did, send that content with this id to get its outcome",
+                serde_json::json!(recorded)
+            )
+        } else {
+            format!("id {id:?} was already used with other content")
+        };
+        Err(Problem::new(StatusCode::CONFLICT, detail).into())
     }
 
     /// Returns the last height of an orphan to which an earlier catalog may have resolved the request.
-    fn find_equivalent_orphan(&self, view: &View, reader: &Reader) -> Result<Option<u64>, StorageError> {
+    fn find_equivalent_orphan(
+        &self,
+        shared: &Shared,
+        view: &View,
+        reader: &Reader,
+    ) -> Result<Option<u64>, StorageError> {
         let (request, ledger, catalog) = (&self.request, &view.ledger, view.ledger.catalog());
-        if !request.has_changeable_spelling(catalog) || !reader.may_have_changed_spellings()? {
+        if !request.has_changeable_spelling(catalog, shared.genesis_item_count)
+            || !reader.may_have_changed_spellings()?
+        {
             return Ok(None);
         }
-        let is_match = |orphan: &EncodedEntry| request.may_resolve_to(&ledger.describe_entry(orphan), catalog);
+        let is_match = |orphan: &EncodedEntry| {
+            request.may_resolve_to(&ledger.describe_entry(orphan), catalog, shared.genesis_item_count)
+        };
         let gap_height = view.gaps.iter().rfind(|gap| gap.has_own_entries).map(|gap| gap.last_height);
         Ok(reader.find_matching_orphan(self.first_tried_height.unwrap_or(0), is_match)?.max(gap_height))
     }

@@ -78,7 +78,8 @@ impl Authenticator {
             Err(error) => {
                 let text = fs::read_to_string(path).map_err(to_read_error)?;
                 tracing::error!(%error, "the configuration is unusable; the previous tokens that it still has stay valid");
-                state.accounts.retain(|account| text.contains(&account.token.token));
+                let document = parse_valid_lines(text);
+                state.accounts.retain(|account| has_token(&document, &account.token));
             }
         }
         state.file_version = file_version;
@@ -92,6 +93,30 @@ impl Authenticator {
         let mut accounts = state.accounts.iter();
         Ok(accounts.find(|account| constant_time_eq::constant_time_eq(account.token.token.as_bytes(), secret)).cloned())
     }
+}
+
+/// Parses `text` without the lines that have a syntax error. The parser's own recovery ends at a key without a value.
+fn parse_valid_lines(mut text: String) -> toml::Table {
+    loop {
+        let error_offset = match text.parse::<toml::Table>() {
+            Ok(document) => return document,
+            Err(error) => error.span().map_or(text.len(), |span| span.start),
+        };
+        let mut lines = Vec::from_iter(text.lines());
+        let line_index = text.bytes().take(error_offset).filter(|&byte| byte == b'\n').count();
+        // An empty text is valid, so there is a line.
+        lines.remove(line_index.min(lines.len() - 1));
+        text = lines.join("\n");
+    }
+}
+
+/// Returns whether `document` still gives the secret of `token` its role.
+fn has_token(document: &toml::Table, token: &Token) -> bool {
+    let tables = document.get("tokens").and_then(toml::Value::as_array);
+    tables.into_iter().flatten().any(|table| {
+        let get_text = |key: &str| table.get(key)?.as_str();
+        get_text("token") == Some(&token.token) && get_text("role") == serde_json::json!(token.role).as_str()
+    })
 }
 
 fn get_bearer_token(request: &Request) -> Option<&[u8]> {

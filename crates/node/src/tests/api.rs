@@ -242,6 +242,25 @@ fn revoked_token_is_refused_whatever_happens_to_the_reload() {
 }
 
 #[test]
+fn invalid_configuration_keeps_only_the_tokens_that_it_still_grants() {
+    let secret_line = format!("token = \"{CLERK}\"");
+    for (prefix, old_text, new_text) in [
+        ("", secret_line.as_str(), format!("# {secret_line}")),
+        ("syntax error\n", &secret_line, format!("token = \"another-token-000\" # was {CLERK}")),
+        ("misspelled_key = 1\n", CLERK, format!("{CLERK}-revoked")),
+        ("misspelled_key = 1\n", "role = \"clerk\"", "role = \"auditor\"".into()),
+    ] {
+        let depot = Depot::new();
+        let node = RunningNode::start(&depot.config);
+        let path = depot.config.source_path.as_ref().unwrap();
+        let text = std::fs::read_to_string(path).unwrap().replace(old_text, &new_text);
+        write_secret_file(path, &format!("{prefix}{text}"));
+        let statuses = [CLERK, SUPERVISOR].map(|token| node.send_request("GET", "/v1/session", token, "").status);
+        assert_eq!(statuses, [401, 200], "{new_text}");
+    }
+}
+
+#[test]
 fn reply_beyond_the_budget_is_serialized_while_it_is_sent() {
     let depot = Depot::new();
     let mut parameters = create_parameters(32);

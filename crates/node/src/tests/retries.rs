@@ -88,6 +88,21 @@ fn retry_gets_its_first_result_or_unknown_whatever_officers_changed() {
 }
 
 #[test]
+fn retry_after_a_lost_disk_is_unknown_if_its_item_name_became_a_code() {
+    let mut cluster = Cluster::start(get_today());
+    cluster.set_item("rice", |item| item.name = Some("Basmati".into()));
+    let retry = create_retry(create_receipt("Basmati", "500"), 0);
+    assert_eq!(post_entry(&cluster.nodes[0], "a", retry.clone(), 180).json["outcome"], "applied");
+    cluster.set_item("rice", |item| item.name = Some("Plain rice".into()));
+    cluster.set_item("rice", |item| (item.code, item.name, item.opening_stock) = ("basmati".into(), None, 0));
+    cluster.replace_first_disk();
+    let reply = post_entry(&cluster.nodes[0], "a", retry, 180).json;
+    assert_eq!(reply["status"], "unknown", "{reply}");
+    let other_item = create_retry(create_receipt("diesel", "500"), 0);
+    assert_eq!(post_entry(&cluster.nodes[0], "b", other_item, 180).json["outcome"], "applied");
+}
+
+#[test]
 fn other_quantity_in_packs_is_new_after_a_lost_disk_while_no_pack_has_changed() {
     let mut cluster = Cluster::start(get_today());
     assert_eq!(post_entry(&cluster.nodes[0], "first", create_receipt("rice", "40 bags"), 180).status, 200);
@@ -98,7 +113,7 @@ fn other_quantity_in_packs_is_new_after_a_lost_disk_while_no_pack_has_changed() 
 }
 
 #[test]
-fn submission_without_a_request_hash_is_recognized_after_a_pack_change() {
+fn submission_without_a_request_hash_confirms_only_equal_content() {
     let mut cluster = Cluster::start(get_today());
     cluster.restart_first_node(|config| {
         let mut depot = Depot::new();
@@ -107,8 +122,14 @@ fn submission_without_a_request_hash_is_recognized_after_a_pack_change() {
         store_pending_submission(&depot, ticket, "released", &depot.encode_entry(create_receipt("rice", "40 bags")));
     });
     cluster.nodes[0].wait_until_ready();
+    assert_eq!(post_entry(&cluster.nodes[0], "released", create_receipt("rice", "40 bags"), 180).status, 200);
     cluster.set_item("rice", |item| item.packs = [("bag".into(), 50)].into());
-    let reply = post_entry(&cluster.nodes[0], "released", create_receipt("rice", "40 bags"), 180).json;
+    for (item, quantity) in [("rice", "40 bags"), ("rice", "2 bags"), ("no such item", "9 crates")] {
+        let refusal = post_entry(&cluster.nodes[0], "released", create_receipt(item, quantity), 0);
+        refusal.assert_problem(409, "cannot tell");
+        refusal.assert_problem(409, r#""quantity":1000"#);
+    }
+    let reply = post_entry(&cluster.nodes[0], "released", create_receipt("rice", "1000"), 180).json;
     assert_eq!([&reply["outcome"], &reply["entry"]["quantity"]], [&json!("applied"), &json!(1000)], "{reply}");
     post_entry(&cluster.nodes[0], "released", create_receipt("rice", "2000"), 0).assert_problem(409, "other content");
 }
