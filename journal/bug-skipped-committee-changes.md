@@ -8,7 +8,8 @@ which it does whenever the committee has returned to an earlier value. A hostile
 
 **Fix.** A truncated offer ends with one more byte, which earlier releases ignore, and the laggard then asks for the rest. Under rule
 version 3 the state also counts the changes. A state that counts more than were proven is refused, and its download starts again.
-Changes from before version 3 have no count, so a hostile leader can still omit those that cancel each other; `restore` adds them.
+Changes from before version 3 have no count, so a hostile leader can still omit those that cancel each other, and so can a
+leader of release 0.2.0, which does not mark a truncated offer. `restore` adds them.
 
 Putting the count into the committee's hash would refuse the offer at once, and not after the download. It would also change the
 committee's form in receipts, archives and `link-keys.json`.
