@@ -112,8 +112,8 @@ fn other_quantity_in_packs_is_new_after_a_lost_disk_while_no_pack_has_changed() 
     assert_eq!(reply.json["outcome"], "applied", "{}", reply.json);
 }
 
-#[test]
-fn submission_without_a_request_hash_confirms_only_equal_content() {
+/// Starts a cluster whose node 0 has 40 bags of 25 kg as an earlier release stored them, and then resizes the bag.
+fn start_with_released_submission() -> Cluster {
     let mut cluster = Cluster::start(get_today());
     cluster.restart_first_node(|config| {
         let mut depot = Depot::new();
@@ -124,6 +124,20 @@ fn submission_without_a_request_hash_confirms_only_equal_content() {
     cluster.nodes[0].wait_until_ready();
     assert_eq!(post_entry(&cluster.nodes[0], "released", create_receipt("rice", "40 bags"), 180).status, 200);
     cluster.set_item("rice", |item| item.packs = [("bag".into(), 50)].into());
+    cluster
+}
+
+#[test]
+#[should_panic(expected = "known bug: retry across an upgrade and a pack change")]
+fn retry_across_an_upgrade_and_a_pack_change_gets_its_first_result() {
+    let cluster = start_with_released_submission();
+    let reply = post_entry(&cluster.nodes[0], "released", create_receipt("rice", "40 bags"), 180);
+    assert_eq!(reply.status, 200, "known bug: retry across an upgrade and a pack change");
+}
+
+#[test]
+fn submission_without_a_request_hash_confirms_only_equal_content() {
+    let cluster = start_with_released_submission();
     for (item, quantity) in [("rice", "40 bags"), ("rice", "2 bags"), ("no such item", "9 crates")] {
         let refusal = post_entry(&cluster.nodes[0], "released", create_receipt(item, quantity), 0);
         refusal.assert_problem(409, "cannot tell");
