@@ -1,11 +1,36 @@
 //! Shares a block's bytes among the depots (rule F1).
 
+use crate::wire::SizeClass;
+
 /// What the depots that ask for more than they get may always take together, if they are few.
 const MIN_SATURATED_BYTES: usize = 1400;
 /// Each such depot lowers that by this much, since each also has its guaranteed rate.
 const BYTES_PER_SATURATED_DEPOT: usize = 60;
-/// The least share of a depot of weight 1.
+/// The least share of a depot, whatever its weight.
 pub const MIN_SHARE_BYTES: usize = 6;
+
+/// The bytes per unit of weight. With large weights it is a fraction of a byte.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Share(usize);
+
+impl Share {
+    const UNITS_PER_BYTE: usize = 1 << 12;
+
+    /// Returns the share at which `weight` gets at least `byte_count`.
+    pub fn new(byte_count: usize, weight: usize) -> Self {
+        Self((byte_count * Self::UNITS_PER_BYTE).div_ceil(weight))
+    }
+
+    /// Returns the bytes of a depot of `weight`.
+    pub fn get_bytes(self, weight: usize) -> usize {
+        (self.0 * weight / Self::UNITS_PER_BYTE).max(MIN_SHARE_BYTES)
+    }
+
+    /// Returns the value for a plan: the whole bytes per unit of weight.
+    pub fn to_wire(self) -> SizeClass {
+        SizeClass::round_up((self.0 / Self::UNITS_PER_BYTE).max(1))
+    }
+}
 
 /// Returns the max-min fair bytes per unit of weight for all depots' `requests` of (bytes, weight), or `None` if every
 /// request is met.
@@ -18,11 +43,11 @@ pub fn compute_fair_share(
     max_bytes: usize,
     tail_ratio: f32,
     min_tail_bytes: usize,
-) -> Option<usize> {
+) -> Option<Share> {
     let mut requests = requests.to_vec();
-    requests.sort_by_key(|&(bytes, weight)| bytes.div_ceil(weight));
+    requests.sort_by_key(|&(bytes, weight)| Share::new(bytes, weight));
     let (mut met_bytes, mut total_weight) = (0_usize, requests.iter().map(|(_, weight)| weight).sum::<usize>());
-    let mut met_share_bytes = MIN_SHARE_BYTES;
+    let mut met_share = Share::default();
     for (met_count, &(bytes, weight)) in requests.iter().enumerate() {
         let saturated_count = requests.len() - met_count;
         let tail_bytes = match 5 * saturated_count > 2 * requests.len() {
@@ -33,12 +58,14 @@ pub fn compute_fair_share(
                 .max(min_tail_bytes)
                 .max((met_bytes as f32 * tail_ratio) as usize),
         };
-        let share_bytes = tail_bytes.min(max_bytes.saturating_sub(met_bytes)) / total_weight;
-        if bytes.div_ceil(weight) > share_bytes.max(met_share_bytes) {
-            return Some(share_bytes.max(met_share_bytes));
+        let share = Share::new(tail_bytes.min(max_bytes.saturating_sub(met_bytes)), total_weight).max(met_share);
+        if bytes > share.get_bytes(weight) {
+            return Some(share);
         }
         (met_bytes, total_weight) = (met_bytes + bytes, total_weight - weight);
-        met_share_bytes = met_share_bytes.max(bytes.div_ceil(weight));
+        if bytes > MIN_SHARE_BYTES {
+            met_share = Share::new(bytes, weight);
+        }
     }
     None
 }
@@ -49,7 +76,8 @@ mod tests {
 
     #[test]
     fn spammers_take_a_bounded_multiple_of_the_honest_bytes() {
-        assert_eq!(compute_fair_share(&[vec![(4, 1); 101], vec![(3000, 1); 49]].concat(), 9000, 1.5, 0), Some(12));
+        let share = compute_fair_share(&[vec![(4, 1); 101], vec![(3000, 1); 49]].concat(), 9000, 1.5, 0);
+        assert_eq!(share.unwrap().get_bytes(1), 12);
     }
 
     #[test]
@@ -61,6 +89,16 @@ mod tests {
     #[test]
     fn large_requests_share_a_full_block_by_weight() {
         assert_eq!(compute_fair_share(&[(100, 1), (900, 1)], 1000, 1.5, 0), None);
-        assert_eq!(compute_fair_share(&[(100, 1), (900, 1), (900, 2)], 1000, 1.5, 0), Some(300));
+        assert_eq!(compute_fair_share(&[(100, 1), (900, 1), (900, 2)], 1000, 1.5, 0).unwrap().get_bytes(1), 300);
+    }
+
+    #[test]
+    fn large_weights_do_not_lift_the_budget() {
+        for weights in [[1, 1], [1000, 1000], [1, 1000], [7, 100]] {
+            let requests = Vec::from_iter((0..150).map(|depot| (1500, weights[depot % 2])));
+            let share = compute_fair_share(&requests, 8500, 1.5, 0).unwrap();
+            let total_bytes: usize = requests.iter().map(|&(_, weight)| share.get_bytes(weight)).sum();
+            assert!((8300..=8500 + 75 * MIN_SHARE_BYTES).contains(&total_bytes), "{weights:?}: {total_bytes} B");
+        }
     }
 }
