@@ -3,6 +3,7 @@
 //! An insider can jam bids and forge the hints by which honest nodes abstain. The order depends only on the grid's time
 //! and on an old block, and its first candidate ignores every hint.
 
+use slotledger_core_api::Options;
 use slotledger_crypto::{Digest, NodeIndex, NodeSet};
 
 use crate::election::{PERIOD_SLOTS, hash_to_number};
@@ -17,10 +18,12 @@ const TIMEOUT_SLOTS: Slot = 300;
 /// channel until the next one.
 const KEY_INTERVAL_BLOCKS: u64 = 256;
 
-/// Returns the height of the block that keys the order at `height`. A young ledger changes it sooner.
-pub fn get_key_height(height: u64) -> u64 {
+/// Returns the height of the block that keys the order at `height`. A young ledger changes it sooner. It is 0, for no
+/// block, if a node that has installed a checkpoint may lack that block.
+pub fn get_key_height(height: u64, options: &Options) -> u64 {
     let interval_blocks = (1 << height.max(1).ilog2()).min(KEY_INTERVAL_BLOCKS);
-    height - height % interval_blocks
+    let key_height = height - height % interval_blocks;
+    if (key_height..=height).any(|height| options.is_checkpoint_height(height)) { 0 } else { key_height }
 }
 
 /// One node's view of the order.
@@ -40,9 +43,8 @@ impl FallbackOrder {
         Self { key_height: 0, key: Digest::default(), service_end: slot, former_leaders: Default::default() }
     }
 
-    /// Loads the key of the chain at `height`, if it has changed.
-    pub fn update_key(&mut self, height: u64, load_key: impl FnOnce(u64) -> Digest) {
-        let key_height = get_key_height(height);
+    /// Loads the key of the block at `key_height`, if that has changed.
+    pub fn update_key(&mut self, key_height: u64, load_key: impl FnOnce(u64) -> Digest) {
         if key_height != self.key_height {
             (self.key_height, self.key) = (key_height, load_key(key_height));
         }
@@ -113,6 +115,19 @@ mod tests {
 
     #[test]
     fn key_changes_at_powers_of_two_and_then_at_a_fixed_interval() {
-        assert_eq!([0, 1, 3, 255, 256, 767, 768].map(get_key_height), [0, 1, 2, 128, 256, 512, 768]);
+        assert_eq!(
+            [0, 1, 3, 255, 256, 767, 768].map(|height| get_key_height(height, &Options::default())),
+            [0, 1, 2, 128, 256, 512, 768]
+        );
+    }
+
+    #[test]
+    fn no_block_up_to_a_checkpoint_is_the_key_after_it() {
+        assert_eq!(
+            [4095, 4096, 4351, 4352].map(|height| get_key_height(height, &Options::default())),
+            [3840, 0, 0, 4352]
+        );
+        let options = Options { checkpoint_interval_blocks: 300.try_into().ok(), ..Options::default() };
+        assert_eq!([299, 300, 512].map(|height| get_key_height(height, &options)), [256, 0, 512]);
     }
 }
