@@ -6,8 +6,9 @@ use slotledger_consensus::batch::{Envelope, PAIR_KEY_DOMAIN};
 use slotledger_consensus::chain::Candidate;
 use slotledger_consensus::statement::get_batch_message;
 use slotledger_consensus::wire::*;
+use slotledger_core_api::Core;
 use slotledger_crypto::NodeSet;
-use slotledger_ledger::{Batch, Ledger};
+use slotledger_ledger::{Batch, EncodedEntry, Entry, Ledger, Line};
 
 use crate::INELIGIBLE;
 use crate::harness::{LEADER, Script, TARGET, create_issue, create_key};
@@ -159,4 +160,20 @@ fn a_depot_requests_room_again_if_the_leader_lacks_the_notarized_block_with_its_
     assert!(get_idle_request(&mut script) > 0, "the pending entry has no request");
     script.host.restart_node();
     assert!(get_idle_request(&mut script) > 0, "the boot entry has no request");
+}
+
+#[test]
+fn a_depot_accepts_fewer_large_entries_than_small_ones() {
+    let create_receipt = |number: u64| {
+        let lot = Some(blake3::hash(&number.to_le_bytes()).to_hex()[..20].parse().unwrap());
+        Entry::Receive { line: Line { item: 0, quantity: number, lot }, expires_on: None }.encode().unwrap()
+    };
+    let count_accepted = |create_entry: fn(u64) -> EncodedEntry| {
+        let mut script = Script::new();
+        script.ensure_lease();
+        let host = &mut script.host;
+        (1..1000).take_while(|&ticket| host.node.submit(host.now_us, ticket, create_entry(ticket)).is_ok()).count()
+    };
+    assert_eq!(count_accepted(create_issue), 150);
+    assert!((18..50).contains(&count_accepted(create_receipt)), "{} receipts", count_accepted(create_receipt));
 }
