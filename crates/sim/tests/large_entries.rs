@@ -1,4 +1,4 @@
-//! An entry whose code exceeds its depot's share commits while other depots are busy.
+//! Large entries commit while other depots are busy.
 
 #[allow(dead_code, reason = "each test executable uses a part of it")]
 mod common;
@@ -54,4 +54,23 @@ fn count_committed_baskets(is_at_leader: bool, seed: u64) -> u64 {
 fn baskets_with_unseen_lot_codes_commit_beside_busy_depots() {
     let counts = [false, true].map(|is_at_leader| [1, 2, 3].map(|seed| count_committed_baskets(is_at_leader, seed)));
     assert_eq!(counts, [[10; 3]; 2]);
+}
+
+/// These baskets take a few coded bytes, so the block's limit on stored bytes decides.
+#[test]
+fn depots_under_equal_overload_commit_similar_numbers_of_baskets() {
+    const NODE_COUNT: NodeIndex = 22;
+    let scenario = Scenario { node_count: NODE_COUNT.into(), workload: Vec::new(), ..create_scenario(Vec::new()) };
+    let mut simulation = Simulation::new(&scenario, &create_settings(1)).unwrap();
+    let lines = vec![create_line(&mut ChaCha8Rng::seed_from_u64(1)); 6];
+    let basket = Entry::Issue { beneficiary: Beneficiary::Household(1), lines }.encode().unwrap();
+    for time_s in 30..150 {
+        simulation.run_until(time_s * SECOND_US);
+        for (depot, index) in (0..NODE_COUNT).flat_map(|depot| (0..8).map(move |index| (depot, index))) {
+            _ = simulation.submit_entry(depot, format!("basket-{time_s}-{index}"), basket.clone());
+        }
+    }
+    let ledger = simulation.get_ledger(0).unwrap();
+    let counts = Vec::from_iter((0..NODE_COUNT).map(|depot| ledger.get_next_sequence(depot)));
+    assert!(2 * counts.iter().min().unwrap() > *counts.iter().max().unwrap(), "{counts:?}");
 }

@@ -8,7 +8,7 @@ use slotledger_voting::Round;
 use super::idle::is_long_idle;
 use super::{Context, is_handover};
 use crate::batch::OfferedBatch;
-use crate::block_size::BlockCapacity;
+use crate::block_size::{BlockCapacity, MAX_BLOCK_BYTES};
 use crate::chain::AttestedBlock;
 use crate::pace::Pace;
 use crate::timing::Slot;
@@ -101,11 +101,26 @@ impl Proposer {
     }
 }
 
-/// Returns the body with as many of `batches` as a block may hold, the smallest first.
+/// Orders `batches` by their right to room in a block of `max_bytes`. Those within an equal share come first. The others
+/// take turns, since a depot whose batch is dropped has the largest again.
+pub fn rank_batches(
+    context: &Context,
+    batches: &mut [OfferedBatch],
+    max_bytes: usize,
+    count_bytes: impl Fn(&OfferedBatch) -> usize,
+) {
+    let share_bytes = max_bytes / batches.len().max(1);
+    batches.sort_by_cached_key(|offer| {
+        let byte_count = count_bytes(offer);
+        ((byte_count > share_bytes).then_some(context.peers[offer.batch.depot].batch_time), byte_count)
+    });
+}
+
+/// Returns the body with as many of `batches` as a block may hold.
 fn build_body(context: &Context, mut batches: Vec<OfferedBatch>, model: &RowModel) -> Option<Body> {
     let count_bytes =
         |offer: &OfferedBatch| offer.batch.entries.iter().map(|entry| entry.as_bytes().len()).sum::<usize>();
-    batches.sort_by_key(count_bytes);
+    rank_batches(context, &mut batches, MAX_BLOCK_BYTES, count_bytes);
     let mut capacity = BlockCapacity::new(context.timing);
     batches.retain(|offer| capacity.reserve_batch(&offer.batch, model));
     batches.sort_by_key(|offer| offer.batch.depot);

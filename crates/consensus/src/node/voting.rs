@@ -42,6 +42,9 @@ impl Node {
                     self.link.to_grid(self.now).unwrap_or_default(),
                 );
             }
+            if self.get_planned_proposal() == Some(object.id()) && std::mem::take(&mut self.grid.is_review_deferred) {
+                self.review_neglect();
+            }
             self.proposals.add_proposal(object.id(), proposal, object.object().len());
             self.request_evaluation();
         }

@@ -6,7 +6,7 @@ use slotledger_consensus::batch::{Envelope, PAIR_KEY_DOMAIN};
 use slotledger_consensus::chain::Candidate;
 use slotledger_consensus::statement::get_batch_message;
 use slotledger_consensus::wire::*;
-use slotledger_core_api::Core;
+use slotledger_core_api::{Core, SubmitError};
 use slotledger_crypto::NodeSet;
 use slotledger_ledger::{Batch, EncodedEntry, Entry, Ledger, Line};
 
@@ -176,4 +176,29 @@ fn a_depot_accepts_fewer_large_entries_than_small_ones() {
     };
     assert_eq!(count_accepted(create_issue), 150);
     assert!((18..50).contains(&count_accepted(create_receipt)), "{} receipts", count_accepted(create_receipt));
+}
+
+#[test]
+fn a_stated_share_of_nothing_leaves_room_for_twice_the_last_batch() {
+    let mut script = Script::new();
+    let cards = Vec::from_iter(1..=30);
+    script.submit_issues(&cards);
+    script.ensure_lease();
+    script.commit_block(&create_own_block(&script.get_ledger(), &cards));
+    script.ensure_lease();
+    script.run_plan(Plan { fair_share: Some(SizeClass::default()), ..Plan::default() });
+    let host = &mut script.host;
+    let accepted_count =
+        (31..1000).take_while(|&card| host.node.submit(host.now_us, card, create_issue(card)).is_ok()).count();
+    assert_eq!(accepted_count, 60);
+}
+
+#[test]
+fn a_depot_refuses_entries_right_after_a_long_pause() {
+    for (pause_s, expected) in [(10, Ok(())), (60, Err(SubmitError::OutOfSync))] {
+        let mut script = Script::new();
+        script.ensure_lease();
+        let host = &mut script.host;
+        assert_eq!(host.node.submit(host.now_us + pause_s * 1_000_000, 1, create_issue(1)), expected, "{pause_s} s");
+    }
 }

@@ -1,7 +1,7 @@
 //! Votes and entries reach the disk before the radio, and a node that may have lost some does not vote.
 
 use slotledger_consensus::chain::Chain;
-use slotledger_consensus::wire::{Frame, Origin, Progress};
+use slotledger_consensus::wire::{Bulletin, Frame, Origin, Position, Progress, Report};
 use slotledger_core_api::{Options, SetupError};
 
 use crate::harness::{Disk, Script, TARGET, create_issue};
@@ -147,4 +147,21 @@ fn a_node_does_not_start_without_a_block_that_trains_its_row_model() {
     assert!(open_chain(&disk).is_ok());
     disk.blocks.remove(0);
     assert!(matches!(open_chain(&disk), Err(SetupError::MissingRecentBlock(1))));
+}
+
+/// The node may be an old image of a ledger that has gone on with other members.
+#[test]
+fn one_claim_of_a_later_height_withholds_a_vote_in_a_stall() {
+    for (claimed_height, expected) in [(2, Ok(())), (9, INELIGIBLE)] {
+        let mut script = Script::new();
+        script.host.restart_node();
+        let bulletin =
+            Bulletin { position: Position::Chain(claimed_height), relay: None, weak_link_count: 0, profile: None };
+        script.host.deliver_as_owner(2, &Frame::Bulletin(Report::default(), bulletin));
+        let end_slot = script.host.get_time().slot() + script.host.node.timing().get_service_slots() + 10;
+        script.host.wait_until(|host| host.get_time().slot() > end_slot);
+        script.certifies_leases = false;
+        let [block, _] = Script::create_siblings(&script.get_ledger());
+        assert_eq!(script.poll_notarize(&block, 1), expected, "height {claimed_height}");
+    }
 }
