@@ -172,7 +172,7 @@ impl Strategy {
     ];
 
     /// The strategies that aim at particular rules of the protocol.
-    pub const TARGETED: [Self; 18] = [
+    pub const TARGETED: [Self; 28] = [
         Self::Eclipse,
         Self::Covert,
         Self::Flood,
@@ -191,6 +191,16 @@ impl Strategy {
         Self::ForgeConfirmations,
         Self::BlameDepots,
         Self::FalseLaggards,
+        Self::ForgeHeights,
+        Self::ChainTrials,
+        Self::DenseBursts,
+        Self::SuppressBids,
+        Self::Throttle,
+        Self::DropBatches,
+        Self::GradedSpam,
+        Self::EvictProposals,
+        Self::RaiseEra,
+        Self::SolicitAnswers,
     ];
 
     /// Returns the strategy of the node at `position` in the fault's node list; never [`Strategy::Mixed`].

@@ -22,6 +22,8 @@ const MAX_LATENCY_S: f64 = 180.0;
 const MILD_MAX_LATENCY_S: f64 = 45.0;
 /// The same under spam, which the fair share must keep from filling the blocks.
 const SPAM_MAX_LATENCY_S: f64 = 25.0;
+/// The same under a leader that stretches each round to its lease.
+const DELAYED_MAX_LATENCY_S: f64 = 70.0;
 /// The same while bids are jammed, so that the grid's time must name an honest leader.
 const JAMMED_BIDS_MAX_LATENCY_S: f64 = 110.0;
 
@@ -33,6 +35,24 @@ fn create_attacked_scenario(faults: Vec<Fault>) -> Scenario {
     let load = LoadPhase { from_s: 40, until_s: 360, rate_per_s: 8.0 };
     scenario.workload = generate_workload(&scenario, &[load], TrafficShape::COUNTER, &mut ChaCha8Rng::seed_from_u64(1));
     scenario
+}
+
+/// Returns the faults by which the leader and others, at most f in all, follow `strategy`.
+fn create_strategy_faults(strategy: Strategy) -> Vec<Fault> {
+    let nodes: Vec<_> = (0..).step_by(3).take(FAULTY_COUNT - 1).collect();
+    let fault = create_fault(FaultKind::Byzantine(strategy), &nodes, FROM_S, DURATION_S);
+    vec![Fault { nodes: FaultNodes::Proposer, ..fault.clone() }, fault]
+}
+
+/// Asserts the promised deadline under `strategy`, for each seed until one misses it.
+fn check_deadline(strategy: Strategy) {
+    let scenario = create_attacked_scenario(create_strategy_faults(strategy));
+    for seed in 1..=40 {
+        let run = simulate(&scenario, &create_settings(seed)).unwrap();
+        assert_eq!(run.violation, None, "seed {seed}");
+        let max_s = Figures::compute(&scenario, &run.record, &Selection::default()).latency_s.max;
+        assert!(max_s <= MILD_MAX_LATENCY_S, "known bug: late entries under attack: seed {seed} takes {max_s} s");
+    }
 }
 
 struct Attack {
@@ -52,20 +72,24 @@ impl Attack {
         Self { scenario, record: run.record }
     }
 
-    /// The leader and others, at most f in all, follow `strategy`.
     fn play_strategy(strategy: Strategy) {
         let max_latency_s = match strategy {
             Strategy::Spam => SPAM_MAX_LATENCY_S,
+            Strategy::Withhold => DELAYED_MAX_LATENCY_S,
             Strategy::JamBids => JAMMED_BIDS_MAX_LATENCY_S,
             Strategy::Silent | Strategy::TimeLie | Strategy::Repudiate | Strategy::Impersonate => MILD_MAX_LATENCY_S,
             Strategy::ForgeOffences | Strategy::BlameDepots => MILD_MAX_LATENCY_S,
+            Strategy::Replay | Strategy::Usurp | Strategy::FalseHeight | Strategy::FalseActivity => MILD_MAX_LATENCY_S,
+            Strategy::Throttle => MILD_MAX_LATENCY_S,
             _ => MAX_LATENCY_S,
         };
-        let nodes: Vec<_> = (0..).step_by(3).take(FAULTY_COUNT - 1).collect();
-        let fault = create_fault(FaultKind::Byzantine(strategy), &nodes, FROM_S, DURATION_S);
-        let faults = vec![Fault { nodes: FaultNodes::Proposer, ..fault.clone() }, fault];
+        let faults = create_strategy_faults(strategy);
         // The harm of these depends on who wins the first lotteries.
-        let seed_count = if matches!(strategy, Strategy::FalseActivity | Strategy::JamBids) { 4 } else { 1 };
+        let seed_count = match strategy {
+            Strategy::FalseActivity | Strategy::JamBids => 4,
+            Strategy::Withhold | Strategy::Split => 3,
+            _ => 1,
+        };
         for seed in 1..=seed_count {
             Self::play(faults.clone(), max_latency_s, seed);
         }
@@ -126,6 +150,40 @@ define_tests! {
     survives_forge_confirmations: ForgeConfirmations,
     survives_blame_depots: BlameDepots,
     survives_false_laggards: FalseLaggards,
+    survives_forge_heights: ForgeHeights,
+    survives_chain_trials: ChainTrials,
+    survives_dense_bursts: DenseBursts,
+    survives_suppress_bids: SuppressBids,
+    survives_throttle: Throttle,
+    survives_drop_batches: DropBatches,
+    survives_graded_spam: GradedSpam,
+    survives_evict_proposals: EvictProposals,
+    survives_raise_era: RaiseEra,
+    survives_solicit_answers: SolicitAnswers,
+}
+
+macro_rules! define_deadline_tests {
+    ($($name:ident: $strategy:ident,)*) => {$(
+        #[test]
+        #[should_panic(expected = "known bug: late entries under attack")]
+        fn $name() {
+            check_deadline(Strategy::$strategy);
+        }
+    )*};
+}
+
+define_deadline_tests! {
+    meets_deadline_under_eclipse: Eclipse,
+    meets_deadline_under_covert: Covert,
+    meets_deadline_under_flood: Flood,
+    meets_deadline_under_split: Split,
+    meets_deadline_under_jam_bids: JamBids,
+    meets_deadline_under_false_appeals: FalseAppeals,
+    meets_deadline_under_chain_trials: ChainTrials,
+    meets_deadline_under_dense_bursts: DenseBursts,
+    meets_deadline_under_suppress_bids: SuppressBids,
+    meets_deadline_under_drop_batches: DropBatches,
+    meets_deadline_under_solicit_answers: SolicitAnswers,
 }
 
 #[test]

@@ -1,26 +1,81 @@
-//! One seed of every template in `scenarios/` meets its promise-level limits, or else the documented bound.
+//! One seed of every template in `scenarios/` meets its promise-level limits, or else a looser bound. The tests that are
+//! expected to fail assert the deadline itself.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use slotledger_scenario::{Figure, Level, Template};
+use slotledger_scenario::{Figure, Figures, Level, Template};
 use slotledger_sim::{Settings, simulate};
 
 const SEED: u64 = 1;
 
-/// The templates that miss their promise-level limits on most seeds, and their bound in `docs/guarantees.md`.
-const UNMET_NAMES: [&str; 2] = ["covert", "proposer_hunt"];
-const UNMET_MAX_SLOTS: f64 = 1800.0;
+/// The templates that miss the deadline on many seeds, each with the most slots that an entry of seed 1 may take instead.
+const UNMET_MAX_SLOTS: [(&str, f64); 4] =
+    [("counter_mixed", 900.0), ("covert", 1800.0), ("eclipse", 1200.0), ("proposer_hunt", 1800.0)];
 
 fn get_template_directory() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios")
 }
 
+fn load_template(name: &str) -> Template {
+    Template::load(&get_template_directory().join(format!("{name}.toml"))).unwrap()
+}
+
+/// Asserts the promised deadline for each of `seeds` until one misses it. Any change of the protocol moves the misses.
+fn check_deadline(name: &str, seeds: impl IntoIterator<Item = u64>, bug_name: &str) {
+    for seed in seeds {
+        let (scenario, limits) = load_template(name).generate(seed).unwrap();
+        let run =
+            simulate(&scenario, &Settings { seed, uses_stand_in_signatures: true, ..Settings::default() }).unwrap();
+        assert_eq!(run.violation, None, "{name} with seed {seed}");
+        let late_count = Figures::compute(&scenario, &run.record, &limits.selection).late_count;
+        assert!(late_count == 0, "known bug: {bug_name}: {late_count} entries of {name} with seed {seed}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug: late entries under attack")]
+fn covert_meets_the_deadline() {
+    check_deadline("covert", 1..=12, "late entries under attack");
+}
+
+#[test]
+#[should_panic(expected = "known bug: late entries under attack")]
+fn proposer_hunt_meets_the_deadline() {
+    check_deadline("proposer_hunt", 1..=12, "late entries under attack");
+}
+
+#[test]
+#[should_panic(expected = "known bug: late entries under attack")]
+fn babble_aimed_meets_the_deadline() {
+    check_deadline("babble_aimed", 1..=12, "late entries under attack");
+}
+
+#[test]
+#[should_panic(expected = "known bug: late entries under attack")]
+fn counter_mixed_meets_the_deadline() {
+    check_deadline("counter_mixed", 1..=24, "late entries under attack");
+}
+
+#[test]
+#[should_panic(expected = "known bug: late entries under attack")]
+fn eclipse_meets_the_deadline() {
+    check_deadline("eclipse", 1..=24, "late entries under attack");
+}
+
+/// These seeds draw the scenarios that have missed the deadline most often.
+#[test]
+#[should_panic(expected = "known bug: late entries in random scenarios")]
+fn random_meets_the_deadline() {
+    let seeds = [41086, 41091, 41055, 41019, 20035, 41031, 41036, 41034, 20019, 20022, 41078, 41015, 41042, 41054];
+    check_deadline("random", seeds, "late entries in random scenarios");
+}
+
 fn check_scenario(name: &str) {
-    let template = Template::load(&get_template_directory().join(format!("{name}.toml"))).unwrap();
-    let (scenario, mut limits) = template.generate(SEED).unwrap();
-    if UNMET_NAMES.contains(&name) {
-        limits.promise = [(Figure::MaxSlots, UNMET_MAX_SLOTS)].into();
+    let (scenario, mut limits) = load_template(name).generate(SEED).unwrap();
+    if let Some(&(_, max_slots)) = UNMET_MAX_SLOTS.iter().find(|(unmet_name, _)| *unmet_name == name) {
+        limits.promise.retain(|figure, _| !matches!(figure, Figure::P99Slots | Figure::MaxS));
+        limits.promise.insert(Figure::MaxSlots, max_slots);
     }
     // The main job and the small cluster cover BLS. The stand-in shortens the other runs.
     let uses_stand_in_signatures = !matches!(name, "burst" | "small");

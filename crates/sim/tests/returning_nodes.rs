@@ -1,0 +1,82 @@
+//! With no hostile node, entries stay in time while nodes return from a pause or a restart under peak load.
+
+#[allow(dead_code, reason = "each test executable uses a part of it")]
+mod common;
+
+use std::collections::BTreeMap;
+
+use common::{create_fault, create_scenario, create_settings};
+use rand::seq::IteratorRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use slotledger_scenario::*;
+use slotledger_sim::simulate;
+
+const NODE_COUNT: NodeIndex = 150;
+const DEADLINE_S: f64 = 45.0;
+
+/// Returns a scenario with `faults` and peak load until `load_until_s`.
+fn create_peak_scenario(faults: Vec<Fault>, shape: TrafficShape, load_until_s: u32, seed: u64) -> Scenario {
+    let duration_us = i64::from(load_until_s + 90) * SECOND_US;
+    let mut scenario = Scenario { node_count: NODE_COUNT.into(), duration_us, ..create_scenario(Vec::new()) };
+    let load = LoadPhase { from_s: 40, until_s: load_until_s, rate_per_s: 40.0 };
+    scenario.workload = generate_workload(&scenario, &[load], shape, &mut ChaCha8Rng::seed_from_u64(seed));
+    Scenario { faults, ..scenario }
+}
+
+fn play_scenario(scenario: &Scenario, seed: u64) -> RunRecord {
+    let run = simulate(scenario, &create_settings(seed)).unwrap();
+    assert_eq!(run.violation, None, "seed {seed}");
+    run.record
+}
+
+#[test]
+fn entries_meet_the_deadline_when_30_paused_nodes_resume() {
+    for seed in 1..=3 {
+        let nodes = (0..NODE_COUNT).choose_multiple(&mut ChaCha8Rng::seed_from_u64(seed), 30);
+        let pause = create_fault(FaultKind::Pause, &nodes, 70, 130);
+        let mut scenario = create_peak_scenario(vec![pause], Skew::Lognormal.into(), 210, seed);
+        // The paused depots' own entries count from their return on.
+        scenario.workload.retain(|row| !nodes.contains(&row.depot) || row.time_us > 130 * SECOND_US);
+        let get_wait_us = |entry: EntryRow| entry.commit_us.expect("every row commits") - entry.accepted_us.unwrap();
+        let max_wait_s = to_seconds(play_scenario(&scenario, seed).entries.into_iter().map(get_wait_us).max().unwrap());
+        assert!(max_wait_s <= DEADLINE_S, "seed {seed}: {max_wait_s} s");
+    }
+}
+
+/// Returns a crash for each second in which fewer than 49 nodes are off or within their time to catch up.
+/// Every third node never fails.
+fn create_restarts(seed: u64) -> Vec<Fault> {
+    let (mut rng, mut return_times_s) = (ChaCha8Rng::seed_from_u64(seed), BTreeMap::new());
+    let create_restart = |time_s: i64| {
+        return_times_s.retain(|_, return_s| *return_s > time_s);
+        let nodes = (0..NODE_COUNT).filter(|node| node % 3 > 0 && !return_times_s.contains_key(node));
+        let (node, off_s) = (nodes.choose(&mut rng).filter(|_| return_times_s.len() < 49)?, rng.random_range(1..=70));
+        return_times_s.insert(node, time_s + 2 * off_s + 30);
+        Some(create_fault(FaultKind::Crash, &[node], time_s, time_s + off_s))
+    };
+    (60..240).filter_map(create_restart).collect()
+}
+
+/// Only some seeds miss, and any change of the protocol moves them. Eight run at once, until one has missed.
+#[test]
+#[should_panic(expected = "known bug: late entries during mass restarts")]
+fn entries_meet_the_deadline_during_a_restart_per_second() {
+    let shape =
+        TrafficShape { skew: Skew::Zipf, max_visit_rows: 4, reshuffle_interval_s: None, ..TrafficShape::COUNTER };
+    let measure_latency_s = |seed| {
+        let scenario = create_peak_scenario(create_restarts(seed), shape, 270, seed);
+        let selection =
+            Selection { excluded_depots: (0..NODE_COUNT).filter(|depot| depot % 3 > 0).collect(), from_s: 0.0 };
+        Figures::compute(&scenario, &play_scenario(&scenario, seed), &selection).latency_s.max
+    };
+    for first_seed in (1..64).step_by(8) {
+        let latencies_s = std::thread::scope(|scope| {
+            let threads =
+                Vec::from_iter((first_seed..first_seed + 8).map(|seed| scope.spawn(move || measure_latency_s(seed))));
+            Vec::from_iter(threads.into_iter().map(|thread| thread.join().unwrap()))
+        });
+        let is_in_time = latencies_s.iter().all(|&latency_s| latency_s <= DEADLINE_S);
+        assert!(is_in_time, "known bug: late entries during mass restarts: from seed {first_seed}: {latencies_s:?}");
+    }
+}
