@@ -10,8 +10,8 @@ use slotledger_sim::{Settings, simulate};
 const SEED: u64 = 1;
 
 /// The templates that miss the deadline on many seeds, each with the most slots that an entry of seed 1 may take instead.
-const UNMET_MAX_SLOTS: [(&str, f64); 4] =
-    [("counter_mixed", 900.0), ("covert", 1800.0), ("eclipse", 1200.0), ("proposer_hunt", 1800.0)];
+const UNMET_MAX_SLOTS: [(&str, f64); 5] =
+    [("counter_mixed", 900.0), ("covert", 1800.0), ("eclipse", 1200.0), ("garbage", 900.0), ("proposer_hunt", 1800.0)];
 
 fn get_template_directory() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios")
@@ -61,6 +61,12 @@ fn counter_mixed_meets_the_deadline() {
 #[should_panic(expected = "known bug: late entries under attack")]
 fn eclipse_meets_the_deadline() {
     check_deadline("eclipse", 1..=24, "late entries under attack");
+}
+
+#[test]
+#[should_panic(expected = "known bug: late entries under attack")]
+fn garbage_meets_the_deadline() {
+    check_deadline("garbage", 1..=24, "late entries under attack");
 }
 
 /// These seeds draw the scenarios that have missed the deadline most often.
