@@ -29,6 +29,9 @@ On 32 tuning seeds of the restarts, 20 missed; 10 with the first three rows of f
 
 **Failed.** All depots signing for two minutes after two amendments: 8 of 32 against 4, since the signatures crowd out a backlog.
 
+Every deaf period restarted the 43 s at first. A tester's member then stopped all elections with 1.5 s of noise every 30 s and a plan
+with a false height. Only the first absence after a certified lease counts now (`repeated_jamming_does_not_extend_the_timeout`).
+
 **Open.** A depot that fails between its grant and its vote still costs an amendment and a round without batches. Several in a row,
 or a failed leader during the restarts, exceed the deadline.
 
@@ -36,3 +39,5 @@ or a failed leader during the restarts, exceed the deadline.
 `short_lease_has_time_for_a_retry_from_rule_version_3`.
 
 **Cost.** A hostile leader can waste 2.2 s more per trial. Laggards are served one plan later when a poll needs a retry.
+A member that jams until the lease ends, and then announces a false height, delays that election by 43 s. The deadline is missed more often
+under two attacks, on seeds from 77001: `counter_mixed` in 5 of 13 runs (before: 0), and `garbage` in 9 of 13 (before: 5 of 14).

@@ -17,13 +17,16 @@ const TIMEOUT_SLOTS: Slot = 300;
 /// The key changes after this many blocks. Whoever proposes that block can choose among a few orders, but cannot keep the
 /// channel until the next one.
 const KEY_INTERVAL_BLOCKS: u64 = 256;
+/// Nodes that implement only earlier rules use the block as the key even if a checkpoint covers it.
+const EMPTY_KEY_RULE_VERSION: u32 = 3;
 
 /// Returns the height of the block that keys the order at `height`. A young ledger changes it sooner. It is 0, for no
 /// block, if a node that has installed a checkpoint may lack that block.
-pub fn get_key_height(height: u64, options: &Options) -> u64 {
+pub fn get_key_height(height: u64, rule_version: u32, options: &Options) -> u64 {
     let interval_blocks = (1 << height.max(1).ilog2()).min(KEY_INTERVAL_BLOCKS);
     let key_height = height - height % interval_blocks;
-    if (key_height..=height).any(|height| options.is_checkpoint_height(height)) { 0 } else { key_height }
+    let is_covered = (key_height..=height).any(|height| options.is_checkpoint_height(height));
+    if is_covered && rule_version >= EMPTY_KEY_RULE_VERSION { 0 } else { key_height }
 }
 
 /// One node's view of the order.
@@ -116,7 +119,7 @@ mod tests {
     #[test]
     fn key_changes_at_powers_of_two_and_then_at_a_fixed_interval() {
         assert_eq!(
-            [0, 1, 3, 255, 256, 767, 768].map(|height| get_key_height(height, &Options::default())),
+            [0, 1, 3, 255, 256, 767, 768].map(|height| get_key_height(height, 3, &Options::default())),
             [0, 1, 2, 128, 256, 512, 768]
         );
     }
@@ -124,10 +127,15 @@ mod tests {
     #[test]
     fn no_block_up_to_a_checkpoint_is_the_key_after_it() {
         assert_eq!(
-            [4095, 4096, 4351, 4352].map(|height| get_key_height(height, &Options::default())),
+            [4095, 4096, 4351, 4352].map(|height| get_key_height(height, 3, &Options::default())),
             [3840, 0, 0, 4352]
         );
         let options = Options { checkpoint_interval_blocks: 300.try_into().ok(), ..Options::default() };
-        assert_eq!([299, 300, 512].map(|height| get_key_height(height, &options)), [256, 0, 512]);
+        assert_eq!([299, 300, 512].map(|height| get_key_height(height, 3, &options)), [256, 0, 512]);
+    }
+
+    #[test]
+    fn key_ignores_checkpoints_before_rule_version_3() {
+        assert_eq!(get_key_height(4100, 2, &Options::default()), 4096);
     }
 }
