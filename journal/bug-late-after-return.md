@@ -41,3 +41,4 @@ or a failed leader during the restarts, exceed the deadline.
 **Cost.** A hostile leader can waste 2.2 s more per trial. Laggards are served one plan later when a poll needs a retry.
 A member that jams until the lease ends, and then announces a false height, delays that election by 43 s. The deadline is missed more often
 under two attacks, on seeds from 77001: `counter_mixed` in 5 of 13 runs (before: 0), and `garbage` in 9 of 13 (before: 5 of 14).
+On seeds 1 to 10, a tester saw `garbage` miss in 8 runs (before: 4), by up to 136 s. On seed 1, the longest wait under `eclipse` is 98 s (before: 34).
