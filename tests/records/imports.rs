@@ -26,6 +26,16 @@ fn a_file_and_its_copy_are_booked_once_at_the_same_time() {
 }
 
 #[test]
+fn rows_that_are_appended_to_a_file_without_ids_are_booked_once() {
+    let cluster = TestCluster::start(4);
+    for (row_count, expected) in [(2, "2 applied, 0"), (3, "1 applied, 2"), (3, "0 applied, 3"), (5, "2 applied, 3")] {
+        cluster.write_file("receipts.csv", &format!("kind,item,quantity\n{}", format_receipts("diesel", row_count)));
+        assert!(expect_success(cluster.run_command_line(0, "import receipts.csv")).starts_with(expected));
+    }
+    assert_eq!(cluster.get_stock(0, 0, "diesel", 0), 20_015);
+}
+
+#[test]
 fn rows_that_a_lost_disk_held_are_submitted_before_the_later_ones() {
     let mut cluster = TestCluster::start(4);
     let rows = format!("receive,rice,500\n{}count,rice,100500\n", format_receipts("paracetamol", 700));

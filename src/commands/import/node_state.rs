@@ -1,6 +1,7 @@
 //! What an import reads from the node before it submits anything.
 
 use std::collections::HashSet;
+use std::time::SystemTime;
 
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -60,7 +61,8 @@ impl NodeReader<'_> {
         let lots = lots.into_iter().map(|view| (view.item, view.lot)).collect();
         let Waybills { waybills } = self.read("/v1/waybills", &[("depot", index.to_string())])?;
         let ration_periods = ration_periods.collect();
-        Ok(DepotState { index, date, ration_periods, lots, waybills, unusable_lots, ..DepotState::default() })
+        let unix_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        Ok(DepotState { index, date, unix_ms, ration_periods, lots, waybills, unusable_lots, ..DepotState::default() })
     }
 
     /// Returns the stock of the goods of `count` at `depot`.

@@ -264,10 +264,11 @@ impl ImportedEntry {
 }
 
 /// Adds an error for each of `new_entries` that an entry in a gap of the node's history may repeat or include.
+/// `book_option` is the option that books a questioned row.
 pub(super) fn check_gap(
     new_entries: &[&ImportedEntry],
     file_options: &ImportOptions,
-    options: PlanOptions,
+    (options, book_option): (PlanOptions, &str),
     messages: &mut Messages,
 ) {
     let Some(end_date) = file_options.depot.as_ref().and_then(|depot| depot.gap_end_date) else { return };
@@ -277,9 +278,9 @@ pub(super) fn check_gap(
         if options.matching_rows != Some(MatchingRows::Book) || may_cross_count && !options.ignore_later_counts {
             let alternative = match may_cross_count {
                 true => {
-                    "--matching-rows book and --ignore-later-counts if every such row is new and no count includes it"
+                    format!("{book_option} and --ignore-later-counts if every such row is new and no count includes it")
                 }
-                false => "a later --date, or --matching-rows book if every such row is new",
+                false => format!("a later --date, or {book_option} if every such row is new"),
             };
             let message = format!(
                 "the node lacks some of this depot's entries up to {end_date}, so it cannot compare the row with them; \

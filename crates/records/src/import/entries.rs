@@ -23,7 +23,7 @@ const MAX_ID_BYTES: usize = 128;
 /// Returns the valid entries of `table`, and adds an error or a notice to `messages` for each other row.
 pub(super) fn parse_entries(table: &Table, messages: &mut Messages) -> (Vec<ImportedEntry>, FileIdentity) {
     let header = &table.header;
-    let mut file = FileIdentity::new(header, table.file_hash);
+    let mut file = FileIdentity::new(table);
     read_cancelled_rows(table, &mut file);
     let parser = RowParser::new(table, messages);
     let mut id_assigner = IdAssigner::new(header, &file);

@@ -13,6 +13,7 @@ use super::{
     row::Row,
     source::{FileName, RowSource, hash_bytes, shorten_hash},
     submission::Submission,
+    table::Table,
     units::normalize_unit,
     words::normalize_key,
 };
@@ -71,6 +72,8 @@ pub(super) struct Identity {
     pub is_reference: bool,
     /// [`RowSource::content`].
     pub content_hash: String,
+    /// The hash of all cells of the entry's first row.
+    pub cell_hash: String,
     /// The quantity's number, if it is in another unit than the item's own.
     pub unit_count: Option<u64>,
     /// [`RowSource::uuid`].
@@ -92,6 +95,8 @@ pub struct FileIdentity {
     pub(super) name: FileName,
     /// [`RowSource::columns`].
     pub(super) column_hash: String,
+    /// The hash of the titles above and under the rows, and of the columns' names.
+    pub(super) title_hash: String,
     pub(super) header_line: u64,
     /// The items of a tally sheet's columns, in lower case.
     tally_items: Vec<String>,
@@ -105,13 +110,16 @@ pub struct FileIdentity {
 }
 
 impl FileIdentity {
-    pub(super) fn new(header: &Header, cell_hash: blake3::Hash) -> Self {
+    pub(super) fn new(Table { header, title_rows, later_title_rows, rows, file_hash, .. }: &Table) -> Self {
+        let footers = later_title_rows.iter().filter(|title| rows.last().is_none_or(|row| row.line <= title.line));
+        let titles = String::from_iter(title_rows.iter().chain(footers).map(Row::format_key));
         let name = FileName::new(&header.options.file_stem);
         let column_names = Vec::from_iter(header.cells.iter().map(|cell| normalize_key(&cell.name)));
         Self {
-            hash: shorten_hash(cell_hash) + &name.suffix,
+            hash: shorten_hash(*file_hash) + &name.suffix,
             name,
             column_hash: hash_bytes(column_names.concat().as_bytes()),
+            title_hash: hash_bytes((column_names.concat() + &titles).as_bytes()),
             header_line: header.line,
             tally_items: header.item_columns().map(|(_, code)| code.to_ascii_lowercase()).collect(),
             ..Self::default()
@@ -249,6 +257,7 @@ impl<'a> IdAssigner<'a> {
                 is_reference: reference_id.is_some(),
                 uuid_hash: row_ids.uuid.as_ref().map(|uuid| hash_bytes(append_item(uuid).as_bytes())),
                 unit_count: self.parse_unit_count(&entry.request),
+                cell_hash: hash_bytes(row.format_key().as_bytes()),
                 content_hash,
             };
             entry.id = id.unwrap_or_else(|| {

@@ -43,14 +43,16 @@ pub(super) struct Comparison<'a> {
     pub versions: Versions<'a>,
 }
 
-/// Compares `entries`, which have `states`, with `submissions`. With `are_equal_rows_new`, an equal row is not a shared one.
+/// Compares `entries`, which have `states`, with `submissions`. From the entry at `first_new_index` on, an equal row is not a
+/// shared one.
 pub(super) fn compare_file<'a>(
     (entries, file): (&'a [ImportedEntry], &'a FileIdentity),
     states: &[RowState<'a>],
     submissions: &'a [Submission],
     options: &'a ImportOptions,
-    are_equal_rows_new: bool,
+    first_new_index: Option<usize>,
 ) -> Comparison<'a> {
+    let are_equal_rows_new = first_new_index.is_some();
     let mut matcher =
         Matcher { claims: create_claims(entries, file, states, submissions), depot: options.depot.as_ref() };
     matcher.claim_equal_lines();
@@ -61,7 +63,8 @@ pub(super) fn compare_file<'a>(
     // An entry that was scanned or typed is no evidence of another version of the file.
     let equal_submissions = matcher.claims.iter_pairs().filter_map(|(new, earlier)| {
         let is_scan = new.entry.is_paper_issue() && earlier.is_counter_issue() || earlier.submission.has_random_id();
-        (!is_scan && !are_equal_rows_new).then_some(earlier.submission)
+        let is_new = first_new_index.is_some_and(|first| new.entry_index.is_none_or(|index| index >= first));
+        (!is_scan && !is_new).then_some(earlier.submission)
     });
     let named_submissions = submissions.iter().filter(|submission| file.find_row(submission).is_some());
     let shared_submissions = Vec::from_iter(own_submissions.chain(named_submissions).chain(equal_submissions));

@@ -7,6 +7,7 @@ mod cell_format;
 mod chronology;
 mod claims;
 mod columns;
+mod continuation;
 mod counts;
 mod csv_rows;
 mod date;

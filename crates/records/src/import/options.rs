@@ -50,6 +50,8 @@ pub struct DepotState {
     pub index: NodeIndex,
     /// The ledger's date.
     pub date: Date,
+    /// The time of the import on the importing host's clock.
+    pub unix_ms: u64,
     /// The dates of the current ration period, by the code of each item with a household limit.
     pub ration_periods: HashMap<String, std::ops::Range<Date>>,
     /// The item code and the lot of each lot in stock.

@@ -6,6 +6,7 @@ use slotledger_ledger::{Catalog, EntryKind, EntryRequest};
 
 use super::{
     chronology::{Chronology, check_gap},
+    continuation::{Continuation, PrefixHashes, hash_prefixes},
     identity::{FileIdentity, ImportedEntry, normalize_request},
     matching::{Comparison, Match, RowState, compare_file},
     messages::Messages,
@@ -83,12 +84,17 @@ pub fn plan_import<'a>(
         by_id: named_submissions.map(|it| (it.id.as_str(), it)).collect(),
         by_uuid: uuid_submissions.collect(),
         used_prefixes: HashMap::new(),
+        continuation: None,
         messages: Messages::default(),
     };
+    let prefixes = hash_prefixes(entries, file);
+    planner.continue_import(entries, &prefixes, submissions);
+    let (options, book_option) = (planner.options, planner.get_book_option());
     let states = Vec::from_iter(entries.iter().map(|entry| planner.get_row_state(entry)));
-    let are_equal_rows_new = options.matching_rows == Some(MatchingRows::Book);
+    let first_new_index = (options.matching_rows == Some(MatchingRows::Book))
+        .then(|| planner.continuation.as_ref().map_or(0, |continuation| continuation.entry_count));
     let Comparison { matches, missing_entries, versions } =
-        compare_file((entries, file), &states, submissions, file_options, are_equal_rows_new);
+        compare_file((entries, file), &states, submissions, file_options, first_new_index);
     let has_changed_row = matches.iter().any(|found_match| matches!(found_match, Some(Match::Changed(_))));
     missing_entries.into_iter().for_each(|(earlier, row)| planner.check_missing_entry(earlier, row, has_changed_row));
 
@@ -121,7 +127,7 @@ pub fn plan_import<'a>(
     }
     let chronology = Chronology::new(&new_entries, &kept_entries, submissions, file_options);
     chronology.check_entries(options.ignore_later_counts, &mut messages);
-    check_gap(&new_entries, file_options, options, &mut messages);
+    check_gap(&new_entries, file_options, (options, book_option), &mut messages);
     messages.sort_by_line();
     // Missing entries come last, because a row's own error may explain them.
     messages.errors.sort_by_key(|error| error.line == file.header_line);
@@ -131,10 +137,20 @@ pub fn plan_import<'a>(
     // A row that was ignored in favour of an entry must be compared with that entry again.
     let kept = versions.missing_hash.filter(|_| !ignores_changed_row);
     let last_sequence = submissions.iter().filter_map(|submission| submission.sequence).max().unwrap_or(0);
-    let create_action = |entry: &ImportedEntry, decision| match decision {
+    // Rows are submitted in order, so each submission shows that all rows before the next one are settled.
+    let next_entries = new_entries.iter().skip(1).map(|&next| entries.element_offset(next).unwrap_or_default());
+    let mut settled_counts = next_entries.chain([entries.len()]);
+    let mut create_action = |entry: &ImportedEntry, decision| match decision {
         Decision::Keep(earlier) => Action::Keep(earlier),
         Decision::Submit(id) => {
-            let source = RowSource { parents: parents.clone(), kept: kept.clone(), ..entry.create_source(file) };
+            let prefix = settled_counts.next().map(|count| &prefixes[count - 1]);
+            let source = RowSource {
+                parents: parents.clone(),
+                kept: kept.clone(),
+                rows: prefix.map(|prefix| prefix.rows.clone()),
+                cells: prefix.map(|prefix| prefix.cells.clone()),
+                ..entry.create_source(file)
+            };
             let ignore_later_counts = options.ignore_later_counts && entry.request.is_backdated();
             let after_sequence =
                 Some(last_sequence).filter(|_| !ignore_later_counts && chronology.follows_count(entry));
@@ -169,10 +185,34 @@ struct Planner<'a> {
     by_uuid: HashMap<&'a str, &'a Submission>,
     /// Whether any id starts with the text.
     used_prefixes: HashMap<&'static str, bool>,
+    /// The leading rows that an earlier import has settled, unless all of them are booked under their own ids.
+    continuation: Option<Continuation<'a>>,
     messages: Messages,
 }
 
 impl<'a> Planner<'a> {
+    /// Sets `continuation`, unless the user has decided about all equal rows.
+    fn continue_import(&mut self, entries: &[ImportedEntry], prefixes: &[PrefixHashes], submissions: &'a [Submission]) {
+        let Some(depot) = self.file_options.depot.as_ref().filter(|_| self.options.matching_rows.is_none()) else {
+            return;
+        };
+        let continuation = Continuation::find((entries, self.file), prefixes, submissions, depot);
+        self.continuation = continuation
+            .filter(|it| entries[..it.entry_count].iter().any(|entry| self.find_last_attempt(entry).is_none()));
+        if let Some(Continuation { last_line, .. }) = self.continuation {
+            self.options.matching_rows = self.options.changed_rows.filter(|&decision| decision == MatchingRows::Book);
+            self.messages.add_notice(
+                last_line,
+                "the rows up to this one were imported earlier; if they are new events, pass --matching-rows book",
+            );
+        }
+    }
+
+    /// Returns the option that books the rows which equal an entry, and none that an earlier import has settled.
+    fn get_book_option(&self) -> &'static str {
+        if self.continuation.is_some() { "--changed-rows book" } else { "--matching-rows book" }
+    }
+
     fn get_catalog(&self) -> Option<&'a Catalog> {
         self.file_options.catalog.as_ref()
     }
@@ -192,7 +232,8 @@ impl<'a> Planner<'a> {
         let mut ids = second_id.iter().chain([&id]).chain(&entry.identity.aliases);
         let first_attempt = (ids.find_map(|id| self.by_id.get(id.as_str())))
             .or_else(|| self.by_uuid.get(entry.identity.uuid_hash.as_deref()?));
-        std::iter::successors(first_attempt, |attempt| self.by_id.get(attempt.get_retry_id()?.as_str())).last().copied()
+        let first_attempt = first_attempt.copied().or_else(|| self.continuation.as_ref()?.find_attempt(entry));
+        std::iter::successors(first_attempt, |attempt| self.by_id.get(attempt.get_retry_id()?.as_str()).copied()).last()
     }
 
     fn get_row_state(&self, entry: &ImportedEntry) -> RowState<'a> {
@@ -252,7 +293,8 @@ impl<'a> Planner<'a> {
                 line,
                 format!(
                     "the row is cancelled, but is booked as {description}; reverse that entry, or pass --changed-rows \
-                     skip to keep it, or --matching-rows book if it is an event of another file"
+                     skip to keep it, or {} if it is an event of another file",
+                    self.get_book_option()
                 ),
             ),
             (false, None) => self.messages.add_error(
@@ -269,11 +311,11 @@ impl<'a> Planner<'a> {
     }
 
     fn plan_known_entry(&mut self, entry: &ImportedEntry, earlier: &'a Submission) -> Result<Decision<'a>, String> {
-        let is_reversed_count = earlier.state == SubmissionState::Reversed && entry.request.kind == EntryKind::Count;
-        if is_reversed_count && self.options.matching_rows.is_none() {
+        if is_reversed_count(earlier) && self.options.matching_rows.is_none() {
             return Err(format!(
-                "the row equals {}; pass --matching-rows book to count again, or --matching-rows skip to leave it reversed",
-                earlier.describe(self.get_catalog())
+                "the row equals {}; pass {} to count again, or --matching-rows skip to leave it reversed",
+                earlier.describe(self.get_catalog()),
+                self.get_book_option()
             ));
         }
         Ok(self.keep_submission(entry, earlier))
@@ -317,15 +359,21 @@ impl<'a> Planner<'a> {
             {
                 return Ok(self.keep_submission(entry, earlier));
             }
+            (Some(Match::Equal(earlier)), ..)
+                if self.continuation.iter().any(|it| it.has_matched(entry, earlier)) && !is_reversed_count(earlier) =>
+            {
+                return Ok(self.keep_submission(entry, earlier));
+            }
             (Some(Match::Equal(earlier)), None, _) => {
                 let origin = describe_origin(
                     earlier,
                     "which may be the same event from the counter or from another version of this file",
                 );
                 return Err(format!(
-                    "the row equals {}, {origin}; pass --matching-rows skip if it is the same event, or \
-                     --matching-rows book if every such row of the file is a new one",
-                    earlier.describe(self.get_catalog())
+                    "the row equals {}, {origin}; pass --matching-rows skip if it is the same event, or {} if \
+                     every such row of the file is a new one",
+                    earlier.describe(self.get_catalog()),
+                    self.get_book_option()
                 ));
             }
             (Some(Match::Changed(earlier)), _, None) => {
@@ -348,9 +396,11 @@ impl<'a> Planner<'a> {
         if let Some(prefix) = entry.identity.incomparable_prefix.filter(|_| matching_rows != Some(Book))
             && *self.used_prefixes.entry(prefix).or_insert_with(|| self.by_id.keys().any(|id| id.starts_with(prefix)))
         {
-            return Err("an earlier KoboToolbox import used the other one of _id and rootUuid; export both columns, \
-                        or pass --matching-rows book if the submission is new"
-                .to_owned());
+            return Err(format!(
+                "an earlier KoboToolbox import used the other one of _id and rootUuid; export both columns, or \
+                 pass {} if the submission is new",
+                self.get_book_option()
+            ));
         }
         entry.waybill_error.clone().map_or(Ok(Decision::Submit(id)), Err)
     }
@@ -363,6 +413,10 @@ impl<'a> Planner<'a> {
         }
         Decision::Keep(earlier)
     }
+}
+
+fn is_reversed_count(submission: &Submission) -> bool {
+    submission.state == SubmissionState::Reversed && submission.request.kind == EntryKind::Count
 }
 
 /// Compares all fields but the date.

@@ -2,6 +2,8 @@
 
 use csv::StringRecord;
 
+use super::words::normalize_key;
+
 /// A row with at least one non-blank cell.
 #[derive(Clone, Default)]
 pub(super) struct Row {
@@ -49,6 +51,11 @@ impl Row {
 
     pub fn join_values(&self) -> String {
         self.values().map(|(_, value)| value).collect::<Vec<_>>().join(" ")
+    }
+
+    /// Returns the letters and digits of each value, so that the result does not depend on the file's format.
+    pub fn format_key(&self) -> String {
+        self.values().flat_map(|(_, value)| [",".to_owned(), normalize_key(value)]).collect()
     }
 
     /// Returns whether at least half of the values are hashtags, which is how libhxl recognizes an HXL row.

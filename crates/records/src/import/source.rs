@@ -26,6 +26,12 @@ pub struct RowSource {
     pub(super) kept: Option<String>,
     /// The hash of the row's fields, which does not depend on the size of a pack.
     pub(super) content: Option<String>,
+    /// The hash of the ids, fields and dates of the file's rows before the next one that the import had to submit.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(super) rows: Option<String>,
+    /// The hash of the titles, the header and all cells of those rows.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(super) cells: Option<String>,
     /// The hash of the names of the file's columns, if the row has no id.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(super) columns: Option<String>,

@@ -52,8 +52,8 @@ impl<'a> Table<'a> {
         header.check_names()?;
         check_titles(&title_rows[..header.row_indexes.start], &header, messages);
         let mut hasher = blake3::Hasher::new();
-        for (_, value) in title_rows.iter().flat_map(Row::values) {
-            hasher.update(b",").update(normalize_key(value).as_bytes());
+        for row in &title_rows {
+            hasher.update(row.format_key().as_bytes());
         }
         let mut rows = title_rows.split_off(header.row_indexes.end);
         let name_row = title_rows.remove(header.row_indexes.start);

@@ -5,11 +5,10 @@ use slotledger_records::import::{PlanOptions, SubmissionState};
 
 use crate::{
     assert_entries, assert_refused, create_catalog_options, format_entries, list_errors,
-    node::{BOOK, Node},
+    node::{BOOK, DEFAULT, Node},
     parse_date,
 };
 
-const DEFAULT: PlanOptions = PlanOptions { matching_rows: None, ..BOOK };
 const RECEIPT: &str = "date,kind,item,qty\n2027-02-08,receive,rice,50\n";
 
 #[test]

@@ -1,5 +1,6 @@
 //! Importing spreadsheets.
 
+mod appended_rows;
 mod dates;
 mod edits;
 mod forms;

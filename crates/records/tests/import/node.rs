@@ -2,29 +2,28 @@
 
 use slotledger_ledger::EntryRequest;
 use slotledger_records::import::{
-    Action, ImportOptions, MatchingRows, PlanOptions, RowSource, Submission, SubmissionState, parse_file, plan_import,
+    Action, DepotState, ImportOptions, MatchingRows, PlanOptions, RowSource, Submission, SubmissionState, parse_file,
+    plan_import,
 };
 
 use crate::{create_catalog_options, format_request, parse_date, parse_entries};
 
-const DEFAULT: PlanOptions =
+pub const DEFAULT: PlanOptions =
     PlanOptions { matching_rows: None, changed_rows: None, ignore_later_counts: false, retry_rejected: false };
 pub const SKIP: PlanOptions = PlanOptions { matching_rows: Some(MatchingRows::Skip), ..DEFAULT };
 pub const BOOK: PlanOptions = PlanOptions { matching_rows: Some(MatchingRows::Book), ..DEFAULT };
 pub const RETRY: PlanOptions = PlanOptions { retry_rejected: true, ..DEFAULT };
 
-/// Accepts each id once, as a node does.
+/// Accepts each id once, as a node does. Each import takes an hour.
 pub struct Node {
     pub options: ImportOptions,
     pub submissions: Vec<Submission>,
-    /// Each import is an hour after the last.
-    unix_ms: u64,
 }
 
 impl Node {
     pub fn new() -> Self {
         let options = ImportOptions { file_stem: "receipts".to_owned(), ..create_catalog_options() };
-        Self { options, submissions: Vec::new(), unix_ms: 0 }
+        Self { options, submissions: Vec::new() }
     }
 
     pub fn with_file(file: &str) -> Self {
@@ -42,6 +41,10 @@ impl Node {
 
     pub fn set_date(&mut self, date: &str) {
         self.options.depot.as_mut().unwrap().date = parse_date(date);
+    }
+
+    pub fn advance_clock(&mut self, hour_count: u64) {
+        self.options.depot.as_mut().unwrap().unix_ms += hour_count * 3_600_000;
     }
 
     pub fn lose_ids(&mut self) {
@@ -67,8 +70,7 @@ impl Node {
         if !plan.messages.errors.is_empty() {
             return Err(plan.messages.errors.iter().map(ToString::to_string).collect());
         }
-        self.unix_ms += 3_600_000;
-        let date = self.options.depot.as_ref().unwrap().date;
+        let DepotState { date, unix_ms, .. } = *self.options.depot.as_ref().unwrap();
         for (_, action) in plan.steps {
             let Action::Submit { id, request, source } = action else { continue };
             assert!(self.submissions.iter().all(|submission| submission.id != id), "the node already has {id}");
@@ -82,9 +84,10 @@ impl Node {
                 movements: None,
                 sequence: Some(self.submissions.len() as u64),
                 submitted_by: "amina".to_owned(),
-                submitted_unix_ms: self.unix_ms,
+                submitted_unix_ms: unix_ms,
             });
         }
+        self.advance_clock(1);
         Ok(self.submissions[earlier_submissions.len()..]
             .iter()
             .map(|submission| format_request(&submission.request))

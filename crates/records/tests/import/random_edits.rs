@@ -205,9 +205,8 @@ fn an_unchanged_file_appended_rows_and_the_next_sheet_need_no_decision() {
         assert_eq!(import_sheet(&mut node, &sheet, PlanOptions::default()), sheet.rows.len());
         assert_eq!(import_sheet(&mut node, &sheet, PlanOptions::default()), 0);
 
-        // Without ids, only the user knows that the first rows are the same events.
         sheet.rows.push(Row { id: random.random(), event: sheet.draw_event(random), is_cancelled: false });
-        assert_eq!(import_sheet(&mut node, &sheet, if sheet.has_ids { PlanOptions::default() } else { SKIP }), 1);
+        assert_eq!(import_sheet(&mut node, &sheet, PlanOptions::default()), 1);
 
         node.set_date("2027-02-11");
         if !sheet.has_ids && !sheet.has_dates {
