@@ -15,9 +15,6 @@
 | Two devices received the same load five seconds apart. | An entry counted as seen once the page's total included it. | An entry with an equal line counts for 30 minutes. |
 | Entries said "No entries." after a lost disk. | The page never listed entries without ids. | It does, and the node finds them by number too. |
 
-Two devices that reconnect together can both check a card before either submits. Both issues then apply, but the later one
-finds the earlier at its commit and says "Do not hand over". Two equal dialog entries within that one round trip are not noticed.
-
 A later tester got past the first fix in six ways, each of which now has a test:
 
 | Hole | Fix |
@@ -27,7 +24,7 @@ A later tester got past the first fix in six ways, each of which now has a test:
 | A scan repeated that day's tally row. | A late issue of the scan's date counts. |
 | A tally row in a gap of the history was booked again. | A row that is dated up to the end of a gap is questioned. |
 | A tally row with a lot did not resemble a scan without one. | A line without a lot may be of any. |
-| The check at the commit compared tickets, which start again after a lost disk. | It compares sequence numbers. |
+| A check at the commit compared tickets, which start again after a lost disk. | The [check is a condition of the try](bug-console-check-race.md). |
 
 **Failed attempt.** The age of an entry without id came from `submitted_unix_ms`, which for such an entry is the start of its date. From
 08:00 UTC on, the issue counted as an earlier visit's. The end of its date now counts.
@@ -37,4 +34,4 @@ A later tester got past the first fix in six ways, each of which now has a test:
 **Tests:** `tests/console/duplicates.test.js`; those of the reported faults fail on 0.2.0. Two older tests drop the replies of
 `/v1/entries` to lose a submission's reply. They now let the search by card through, without which nothing is submitted.
 
-**Cost:** two reads beside the prediction before each scan, and two between its commit and its verdict.
+**Cost:** two reads before each try of a scan.

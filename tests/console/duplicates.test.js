@@ -89,14 +89,27 @@ describe("duplicates", { concurrency: 2 }, () => {
       await waitUntil(async () => assert.equal(await node.getUsedQuantity(card, "rice"), 10));
     });
 
-    it("says hand over on only one of two devices that checked a card at the same time", async (test) => {
+    it("issues once if two devices checked a card at the same time", async (test) => {
       const [first, second, card] = [await openCounter(test), await openCounter(test), createCard()];
       const release = await holdRequests(second, "**/v1/entries");
       await Promise.all([second.waitForRequest("**/v1/entries"), scanCard(second, card)]);
       await scanCard(first, card);
       await assertVerdict(first, `Card ${card}`, "Hand over");
       release();
-      await waitForText(await assertVerdict(second, `Card ${card}`, "Do not hand over"), /Another device has issued/);
+      await assertVerdict(second, `Card ${card}`, "Issued earlier");
+      assert.equal(await countSubmissions(desktop, `card=${card}`), 1);
+    });
+
+    it("receives once if two devices checked a load at the same time", async (test) => {
+      const [first, second] = [await openAs(test, "clerk", "Stock"), await openAs(test, "secondClerk", "Stock")];
+      const release = await holdRequests(second, "**/v1/entries");
+      await Promise.all([second.waitForRequest("**/v1/entries"), submitReceipt(second, "oil", "730")]);
+      await submitReceipt(first, "oil", "730");
+      await assertVerdict(first, "Receive", "Recorded");
+      release();
+      await assertVerdict(second, "Receive", "Not sent");
+      const { entries } = await node.sendRequest("entries?item=oil&without_card=true");
+      assert.equal(entries.filter((/** @type {any} */ { entry }) => entry.quantity === 730_000).length, 1);
     });
 
     it("does not issue the rest of a basket that another device has issued, unless told twice", async (test) => {
@@ -252,7 +265,7 @@ describe("duplicates", { concurrency: 2 }, () => {
   });
 
   describe("at a node that loses its disk", { concurrency: 1 }, () => {
-    it("says hand over on only one device although the node lost its disk between a check and its try", async (test) => {
+    it("issues once although the node lost its disk between a check and its try", async (test) => {
       const { node, openCounter } = phone;
       const [first, second, card] = [await openCounter(test), await openCounter(test), createCard()];
       await Promise.all(
@@ -267,7 +280,8 @@ describe("duplicates", { concurrency: 2 }, () => {
       await scanCard(second, card);
       await assertVerdict(second, `Card ${card}`, "Hand over");
       unblock();
-      await assertVerdict(first, `Card ${card}`, "Do not hand over");
+      await assertVerdict(first, `Card ${card}`, "Issued earlier");
+      assert.equal(await node.getUsedQuantity(card, "rice"), 5);
     });
 
     it("finds, and does not repeat, an issue whose id the node lost with its disk", async (test) => {

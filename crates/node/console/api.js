@@ -162,10 +162,12 @@ export class Api {
    * @param {string} id
    * @param {EntryRequest} request
    * @param {number | null} firstTriedHeight `null` on the first try.
+   * @param {string} [checkedId] The node answers 412 if it has a later entry that `request` may repeat.
    * @returns {Promise<Submission>}
    */
-  submitEntry(id, request, firstTriedHeight) {
-    return this.#send("entries", { id, ...request, first_tried_height: firstTriedHeight ?? undefined });
+  submitEntry(id, request, firstTriedHeight, checkedId) {
+    const envelope = { id, first_tried_height: firstTriedHeight ?? undefined, checked_id: checkedId };
+    return this.#send("entries", { ...request, ...envelope });
   }
 
   /**

@@ -5,7 +5,7 @@ import { fetchCandidates, findEarlierIssue, hasUnlistedCollection, selectDuplica
 import { describeResult } from "./entry-text.js";
 import { createIssueRequest, getLines, getSubmissionState, isIssue, multiplyLines } from "./entry.js";
 import { describeError, startPolling } from "./polling.js";
-import { isFinal } from "./queue.js";
+import { isCardChecked, isFinal } from "./queue.js";
 
 /** @import { Services } from "./duplicates.js" */
 /** @import { EntryRequest, QueueEntry, Submission } from "./types.js" */
@@ -26,6 +26,14 @@ export function convertToChanges(submission) {
     ledgerDate,
     remainders,
   };
+}
+
+/**
+ * @param {Submission} earlierIssue
+ * @returns {Partial<QueueEntry>} The changes with which a scan displays `earlierIssue` instead of issuing again.
+ */
+function adoptIssue(earlierIssue) {
+  return { ...convertToChanges(earlierIssue), isAdopted: true, isRescanned: true };
 }
 
 /** Dispatches `change` when `error` changes. */
@@ -70,6 +78,8 @@ export class Delivery extends EventTarget {
       try {
         await this.#sendEntry(entry);
       } catch (error) {
+        // Another device was faster. The next run starts at once, and checks this entry again before any later one.
+        if (hasStatus(error, 412)) return;
         if (!hasStatus(error, ...INVALID_REQUEST_STATUSES, 403, 404, 409)) throw error;
         // The refusal of a retry does not show that the earlier try was refused.
         const state = entry.firstTriedHeight === null ? "refused" : "unknown";
@@ -92,10 +102,30 @@ export class Delivery extends EventTarget {
       return;
     }
 
-    const duplicates = await this.#findDuplicates(entry);
-    if (duplicates.length > 0) return this.#updateOpenEntry(id, { duplicates });
-    const changes = firstTriedHeight === null ? await this.#prepareFirstTry(entry) : {};
-    if (!changes) return;
+    if (firstTriedHeight === null && isIssue(entry.request) && this.#queue.classifyVisit(entry) === "earlier") {
+      const reason = "Nothing was issued: the depot's computer could not be reached for hours after the scan.";
+      await this.#queue.updateEntry(id, (stored) =>
+        isFinal(stored) || stored.firstTriedHeight !== null ? null : { state: "refused", reason },
+      );
+      return;
+    }
+
+    // Another device may have entered the same since the last try, so each try has a check of its own.
+    const { request: checkedRequest, duplicateCheck } = entry;
+    const isChecked = duplicateCheck !== undefined || isCardChecked(entry);
+    const { candidates = [], checkedId } = isChecked ? await fetchCandidates(this.#services, checkedRequest) : {};
+    // Another tab may have sent the entry meanwhile.
+    if (duplicateCheck && !candidates.some((candidate) => candidate.id === id)) {
+      const duplicates = selectDuplicates(this.#services, candidates, checkedRequest, duplicateCheck);
+      if (duplicates.length > 0) return this.#updateOpenEntry(id, { duplicates });
+    }
+    const earlierIssue = isCardChecked(entry) ? findEarlierIssue(this.#services, candidates, entry) : undefined;
+    if (earlierIssue?.status === "pending") return;
+    // An issue without an id may be this entry's earlier try.
+    if (earlierIssue && firstTriedHeight !== null)
+      return this.#updateOpenEntry(id, earlierIssue.id ? adoptIssue(earlierIssue) : { state: "unknown" });
+
+    const changes = firstTriedHeight === null ? await this.#prepareFirstTry(entry, candidates, earlierIssue) : {};
     const oldEntry = await this.#queue.updateEntry(id, (stored) => {
       if (isFinal(stored) || stored.duplicates) return null;
       return stored.firstTriedHeight === null ? changes : {};
@@ -103,97 +133,57 @@ export class Delivery extends EventTarget {
     if (!oldEntry) return;
     const { request, state } = oldEntry.firstTriedHeight === null ? { ...oldEntry, ...changes } : oldEntry;
     if (state !== "queued") return;
-    await this.#submitEntry(id, request, oldEntry.firstTriedHeight);
+    await this.#submitEntry(id, request, oldEntry.firstTriedHeight, checkedId);
   }
 
   /**
    * @param {string} id
    * @param {EntryRequest} request
    * @param {number | null} firstTriedHeight `null` on the first try.
+   * @param {string} [checkedId]
    */
-  async #submitEntry(id, request, firstTriedHeight) {
+  async #submitEntry(id, request, firstTriedHeight, checkedId) {
     try {
-      await this.#recordSubmission(await this.#api.submitEntry(id, request, firstTriedHeight));
+      await this.#recordSubmission(await this.#api.submitEntry(id, request, firstTriedHeight, checkedId));
     } catch (error) {
       // After a lost disk, the node cannot tell a first try from a retry unless the client states a height.
       if (!(error instanceof ApiError && error.status === 428 && firstTriedHeight === null)) throw error;
       await this.#updateOpenEntry(id, { firstTriedHeight: error.height });
-      await this.#submitEntry(id, request, error.height);
+      await this.#submitEntry(id, request, error.height, checkedId);
     }
-  }
-
-  /**
-   * Repeats a dialog's check before each try, because another device may have entered the same since the last.
-   * @param {QueueEntry} entry
-   * @returns {Promise<Submission[]>}
-   */
-  async #findDuplicates({ id, request, duplicateCheck }) {
-    if (!duplicateCheck) return [];
-    const candidates = await fetchCandidates(this.#services, request);
-    // Another tab may have sent the entry meanwhile.
-    if (candidates.some((candidate) => candidate.id === id)) return [];
-    return selectDuplicates(this.#services, candidates, request, duplicateCheck);
   }
 
   /**
    * Fails while the node is down or catching up, so the entry stays untried and can be cancelled.
    * @param {QueueEntry} entry
-   * @returns {Promise<Partial<QueueEntry> | null>} `null` while an earlier issue to the card is pending.
+   * @param {Submission[]} candidates The node's entries that may concern `entry`.
+   * @param {Submission} [earlierIssue] The one of `candidates` that a scan would repeat.
+   * @returns {Promise<Partial<QueueEntry>>}
    */
-  async #prepareFirstTry(entry) {
+  async #prepareFirstTry(entry, candidates, earlierIssue) {
     let { request } = entry;
-    if (isIssue(request) && this.#queue.classifyVisit(entry) === "earlier") {
-      return {
-        state: "refused",
-        reason: "Nothing was issued: the depot's computer could not be reached for hours after the scan.",
-      };
-    }
     if (entry.isPerPerson) {
       const { size } = await this.#api.read(`households/${encodeURIComponent(request.household ?? "")}`);
       // A card that may not collect has size 0. It is submitted with factor 1, so that the ledger gives the reason.
       request = createIssueRequest(request, multiplyLines(getLines(request), size || 1));
     }
-    const isCardChecked = entry.isScan || entry.needsCardCheck;
-    const [{ reason, remainders, rejection_code: rejectionCode }, candidates] = await Promise.all([
-      this.#api.predictOutcome(request),
-      isCardChecked ? fetchCandidates(this.#services, request) : [],
-    ]);
+    const { reason, remainders, rejection_code: rejectionCode } = await this.#api.predictOutcome(request);
     // The ledger's refusal names the earlier collection and what remains.
-    const earlierIssue =
-      isCardChecked && rejectionCode !== "household_limit" && findEarlierIssue(this.#services, candidates, entry);
-    if (earlierIssue) {
-      if (earlierIssue.status === "pending") return null;
-      const changes = { request, isPerPerson: false, isAdopted: true, isRescanned: true };
-      return { ...convertToChanges(earlierIssue), ...changes };
-    }
-    if (isCardChecked && !reason && (await hasUnlistedCollection(this.#services, candidates, request))) {
+    if (earlierIssue && rejectionCode !== "household_limit")
+      return { ...adoptIssue(earlierIssue), request, isPerPerson: false };
+    if (isCardChecked(entry) && !reason && (await hasUnlistedCollection(this.#services, candidates, request))) {
       const cause = "This card has collected here today, in an entry that the depot's computer does not have.";
       return { request, isPerPerson: false, state: "refused", reason: cause, isRescanned: true };
     }
     // A refusal that still holds is not worth a second entry's airtime.
     if (reason && entry.isAfterRefusal)
       return { request, isPerPerson: false, state: "refused", reason: describeResult({ reason }), remainders };
-    const sequences = candidates.map(({ sequence }) => sequence ?? -1);
-    const checkedSequence = isCardChecked ? Math.max(-1, ...sequences) : undefined;
-    const firstTriedHeight = this.#api.getKnownHeight();
-    return { request, isPerPerson: false, warning: reason, firstTriedHeight, checkedSequence };
+    return { request, isPerPerson: false, warning: reason, firstTriedHeight: this.#api.getKnownHeight() };
   }
 
-  /**
-   * Two devices may both have checked a card before either submitted its scan. The later issue must not be handed over.
-   * @param {Submission} submission
-   */
+  /** @param {Submission} submission */
   async #recordSubmission(submission) {
-    const changes = convertToChanges(submission);
-    const entry = this.#queue.entries.find(({ id }) => id === submission.id);
-    if (changes.state === "applied" && entry?.checkedSequence !== undefined) {
-      const unseen = (await fetchCandidates(this.#services, entry.request)).filter(
-        ({ sequence }) =>
-          (sequence ?? -1) > Number(entry.checkedSequence) && Number(sequence) < Number(submission.sequence),
-      );
-      changes.repeatedSequence = findEarlierIssue(this.#services, unseen, entry)?.sequence;
-    }
-    await this.#updateOpenEntry(submission.id, { ...changes, duplicates: undefined });
+    await this.#updateOpenEntry(submission.id, { ...convertToChanges(submission), duplicates: undefined });
   }
 
   /** A depot's entries commit in order, so one long poll for the oldest serves all and spares the connection pool. */

@@ -107,17 +107,19 @@ export function selectDuplicates(services, submissions, request, { displayedHeig
 /**
  * @param {Services} services
  * @param {EntryRequest} request
- * @returns {Promise<Submission[]>} The node's latest entries that may concern `request`.
+ * @returns {Promise<{candidates: Submission[], checkedId: string}>} The node's latest entries that may concern `request`,
+ *   and the `checked_id` with which the node refuses `request` once they are outdated.
  */
 export async function fetchCandidates({ api }, request) {
   const { household: card, issued_on: issuedOn } = request;
   // A busy counter soon fills the unfiltered list.
-  const filters = card === undefined ? [{}, { without_card: true }] : [{ card }];
+  const filters = card === undefined ? [{ without_card: true }, {}] : [{ card }];
   const results = await Promise.all(filters.map((filter) => api.searchSubmissions(filter)));
   const [candidates, date] = [results.flatMap(({ submissions }) => submissions), results[0]?.gapEndDate];
-  if (!issuedOn || !date) return candidates;
+  const checkedId = results[0]?.submissions[0]?.id ?? "";
+  if (!issuedOn || !date) return { candidates, checkedId };
   const fields = { id: GAP_ID, ticket: 0, entry: request, date, submitted_by: "", submitted_unix_ms: 0 };
-  return [...candidates, { ...fields, status: "committed", outcome: "applied" }];
+  return { candidates: [...candidates, { ...fields, status: "committed", outcome: "applied" }], checkedId };
 }
 
 /**

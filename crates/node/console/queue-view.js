@@ -6,7 +6,7 @@ import { describeDetails, describeGoods, describeLine, describeSubject } from ".
 import { createIssueRequest, getLines, isIssue } from "./entry.js";
 import { formatQuantity, formatTime, getItemName } from "./format.js";
 import { describeError } from "./polling.js";
-import { isFinal, isRemovable } from "./queue.js";
+import { isCardChecked, isFinal, isRemovable } from "./queue.js";
 import { getVerdict } from "./verdict.js";
 
 /** @import { Catalog, Context, Line, QueueEntry, Remainder } from "./types.js" */
@@ -77,7 +77,7 @@ function listCommonActions({ api, queue }, entry) {
     return [["Send in my name", () => queue.updateEntry(id, () => ({ author: api.session.name }))]];
   }
   const lines = listRemainingLines(entry);
-  const needsCardCheck = entry.isScan || entry.needsCardCheck;
+  const needsCardCheck = isCardChecked(entry);
   const issueRemainder = () =>
     queue.addEntry(createIssueRequest(request, lines), { replacedId: id, basketText, needsCardCheck });
   return lines.length > 0 ? [["Issue what remains", issueRemainder]] : [];

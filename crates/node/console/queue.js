@@ -39,6 +39,14 @@ export function isRemovable(entry) {
 
 /**
  * @param {QueueEntry} entry
+ * @returns {boolean} Whether the node is asked for an earlier issue to the card before each try.
+ */
+export function isCardChecked({ isScan, needsCardCheck }) {
+  return Boolean(isScan || needsCardCheck);
+}
+
+/**
+ * @param {QueueEntry} entry
  * @returns {boolean}
  */
 function isRefusal({ state }) {

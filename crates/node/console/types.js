@@ -228,9 +228,7 @@
  * @property {number | null} [unclearedSequence] The issue of an earlier visit whose card this entry replaced.
  * @property {string} [replacedId] The entry that is removed when this one is inserted.
  * @property {boolean} [needsCardCheck] Whether the node is asked for an earlier issue, as for a scan.
- * @property {number} [checkedSequence] The card's last entry when the node was asked for an earlier issue.
  * @property {boolean} [isAdopted] Whether `submission` is an earlier issue, which the scan found at the node.
- * @property {number | null} [repeatedSequence] An equal issue that another device submitted at the same moment.
  * @property {DuplicateCheck} [duplicateCheck] A dialog's check, which runs again before each try.
  * @property {Submission[]} [duplicates] What that check found. The entry waits until the user accepts them.
  * @property {string} [prerequisiteId] The entry that must be applied before this one is sent.

@@ -29,7 +29,7 @@ function createVerdict(signal, heading, detail) {
  * @returns {Verdict}
  */
 function getAppliedVerdict({ queue, revalidation }, entry) {
-  const { request, submission, createdUnixMs, repeatedSequence, rescanCount = 0 } = entry;
+  const { request, submission, createdUnixMs, rescanCount = 0 } = entry;
   const validity = revalidation.getValidity(entry);
   const entryText = `Entry ${submission?.sequence}`;
   if (validity === "reversing") return createVerdict("wait", "Wait", "A supervisor is reversing it.");
@@ -50,8 +50,7 @@ function getAppliedVerdict({ queue, revalidation }, entry) {
   const lot = revalidation.findUnusableLot(entry);
   const cause =
     (lot && `Lot ${lot.lot} is now ${lot.is_recalled ? "recalled" : "expired"}`) ||
-    (validity === "flagged" && "Flagged as a wrong card") ||
-    (typeof repeatedSequence === "number" && `Another device has issued this in entry ${repeatedSequence}`);
+    (validity === "flagged" && "Flagged as a wrong card");
   if (cause) {
     return createVerdict("stop", "Do not hand over", `${cause}. A supervisor can reverse ${entryText.toLowerCase()}.`);
   }

@@ -93,11 +93,17 @@ impl Admission {
 
     /// Returns the entries that will execute after the blocks in `store`, in their order.
     pub fn list_queued_entries<S: Store>(&self, store: &S) -> Result<Vec<EncodedEntry>, S::Error> {
+        let stored_entries = store.get_pending_submissions()?.into_iter().map(|submission| submission.entry);
+        Ok(stored_entries.chain(self.list_unsynced_entries(store)?).collect())
+    }
+
+    /// Returns the queued entries that `store` does not show yet.
+    pub fn list_unsynced_entries<S: Store>(&self, store: &S) -> Result<Vec<EncodedEntry>, S::Error> {
         let last_ticket = store.get_last_ticket()?;
         let unsynced = (self.unsynced.iter()).filter(|submission| {
             submission.ticket > last_ticket && matches!(submission.state, SubmissionState::Pending)
         });
-        Ok(store.get_pending_submissions()?.iter().chain(unsynced).map(|submission| submission.entry.clone()).collect())
+        Ok(unsynced.map(|submission| submission.entry.clone()).collect())
     }
 
     /// Returns whether an entry that the node generated is pending.

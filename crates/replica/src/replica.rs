@@ -130,6 +130,11 @@ impl Replica {
         self.admission.list_queued_entries(store)
     }
 
+    /// Returns those of [`Self::list_queued_entries`] that `store` does not show yet.
+    pub fn list_unsynced_entries<S: Store>(&self, store: &S) -> Result<Vec<EncodedEntry>, S::Error> {
+        self.admission.list_unsynced_entries(store)
+    }
+
     /// Logs a change of state, follows the date, and submits a due date report or rule announcement. Call it as soon as
     /// the view is recovered, and every [`REVIEW_INTERVAL_US`]. Returns the argument for
     /// [`Core::set_witnessed_date`](slotledger_core_api::Core::set_witnessed_date).

@@ -23,7 +23,7 @@ import { openDialog } from "../forms.js";
  */
 async function queryNode(context, request) {
   try {
-    const [{ reason }, candidates] = await Promise.all([
+    const [{ reason }, { candidates }] = await Promise.all([
       context.api.predictOutcome(request),
       fetchCandidates(context, request),
     ]);

@@ -15,7 +15,7 @@ use super::auth::Holder;
 use super::problem::{Problem, QueryError};
 use crate::host_clock::get_unix_time;
 use crate::shared::Shared;
-use crate::storage::{Reader, StorageError};
+use crate::storage::{Reader, StorageError, SubmissionFilter};
 
 /// The parameters of a client that submits the rows of a file.
 #[derive(Deserialize, IntoParams)]
@@ -33,6 +33,7 @@ pub(super) struct SeriesParameters {
 pub(super) struct Attempt {
     pub id: String,
     pub first_tried_height: Option<u64>,
+    pub checked_id: Option<String>,
     pub request: EntryRequest,
     pub holder: Holder,
     pub series: SeriesParameters,
@@ -49,7 +50,7 @@ pub(super) enum Admitted {
 
 impl Attempt {
     pub fn admit_request(&self, shared: &Shared, view: &View, reader: &Reader) -> Result<Admitted, QueryError> {
-        let Self { id, first_tried_height, request, holder, series } = self;
+        let Self { id, first_tried_height, request, holder, series, .. } = self;
         let (ledger, depot) = (&view.ledger, shared.config.index);
         let earlier_submission = shared.replica.lock().find_submission(view, reader, id)?;
         // A repeat records nothing, so every role may use it to learn a result whose reply was lost.
@@ -64,7 +65,7 @@ impl Attempt {
             self.check_repeat(&submission, shared, ledger, reader)?;
             return Ok(Admitted::Submission(submission.ticket));
         }
-        self.check_previous_id(shared, view, reader)?;
+        self.check_conditions(shared, view, reader)?;
         let equivalent_orphan_height = self.find_equivalent_orphan(shared, view, reader)?;
         let content = match ledger.resolve_request(request) {
             Ok(content) => content,
@@ -99,17 +100,29 @@ impl Attempt {
         }
     }
 
-    fn check_previous_id(&self, shared: &Shared, view: &View, reader: &Reader) -> Result<(), QueryError> {
-        let Some(id) = &self.series.previous_id else { return Ok(()) };
+    /// Refuses the request if the node has an entry that the client did not compare it with.
+    fn check_conditions(&self, shared: &Shared, view: &View, reader: &Reader) -> Result<(), QueryError> {
+        let refuse = |detail: String| QueryError::from(Problem::new(StatusCode::PRECONDITION_FAILED, detail));
         let mut replica = shared.replica.lock();
-        let detail = match replica.find_submission(view, reader, id)?.map(|previous| previous.ticket) {
-            None if !id.is_empty() => format!("this node has no entry with previous_id {id:?}"),
-            ticket if ticket.unwrap_or(0) < replica.get_last_source_ticket() => {
-                format!("an entry with a source follows previous_id {id:?}")
-            }
-            _ => return Ok(()),
+        let mut find_ticket = |name: &str, id: &str| match replica.find_submission(view, reader, id)? {
+            None if !id.is_empty() => Err(refuse(format!("this node has no entry with {name} {id:?}"))),
+            submission => Ok(submission.map_or(0, |submission| submission.ticket)),
         };
-        Err(Problem::new(StatusCode::PRECONDITION_FAILED, detail).into())
+        let previous_ticket = self.series.previous_id.as_ref().map(|id| find_ticket("previous_id", id)).transpose()?;
+        let checked_ticket = self.checked_id.as_ref().map(|id| find_ticket("checked_id", id)).transpose()?;
+        if previous_ticket.is_some_and(|ticket| ticket < replica.get_last_source_ticket()) {
+            return Err(refuse("an entry with a source follows previous_id".to_owned()));
+        }
+        let Some(checked_ticket) = checked_ticket else { return Ok(()) };
+        let (ledger, card) = (&view.ledger, self.request.household);
+        let filter = SubmissionFilter { limit: 1, ..SubmissionFilter::for_card(ledger, card) };
+        let has_card = |entry: &EncodedEntry| ledger.describe_entry(entry).household == card;
+        if reader.search_submissions(&filter)?.iter().any(|latest| latest.ticket > checked_ticket)
+            || replica.list_unsynced_entries(reader)?.iter().any(has_card)
+        {
+            return Err(refuse("an entry with the same card, or likewise without one, follows checked_id".to_owned()));
+        }
+        Ok(())
     }
 
     /// Stored hashes depend on the JSON form of [`EntryRequest`], which omits absent fields.

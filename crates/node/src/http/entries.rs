@@ -38,6 +38,9 @@ struct Envelope {
     id: String,
     /// Marks a retry: the highest height that the client knew before its first try.
     first_tried_height: Option<u64>,
+    /// The newest `id` that the client found in a search with the entry's `card`, or else with `without_card`. A new entry
+    /// gets 412 if that search has a later result by now. An empty value precedes all ids.
+    checked_id: Option<String>,
 }
 
 /// The schema of the body: an entry and its [`Envelope`] in one object.
@@ -89,7 +92,7 @@ impl WaitParameters {
     (status = 202, description = "The entry is on this node's disk", body = EntryReply),
     (status = 403, description = "The token's role may not submit this kind"),
     (status = 409, description = "The id was used with other content"),
-    (status = 412, description = "The condition `previous_id` does not hold"),
+    (status = 412, description = "The condition `previous_id` or `checked_id` does not hold"),
     (status = 422, description = "The entry is invalid, or a later count may already have made its change"),
     (status = 428, description = "The node lost a disk, and needs `first_tried_height` to tell whether this is a retry"),
     (status = 504, description = "The node's disk does not answer. The entry may still commit; repeat it with the same id"),
@@ -102,14 +105,15 @@ pub(super) async fn submit_entry(
     mut body: JsonObject,
 ) -> Result<impl IntoResponse, Problem> {
     let deadline = wait.get_deadline()?;
-    let Envelope { id, first_tried_height } = body.split_fields(&["id", "first_tried_height"]).parse_fields()?;
+    let Envelope { id, first_tried_height, checked_id } =
+        body.split_fields(&["id", "first_tried_height", "checked_id"]).parse_fields()?;
     if !(1..=MAX_ID_LENGTH).contains(&id.chars().count()) {
         return Err(Problem::unprocessable(format!("id must have 1 to {MAX_ID_LENGTH} characters")));
     }
     if series.source.as_ref().is_some_and(|source| source.chars().count() > MAX_SOURCE_LENGTH) {
         return Err(Problem::unprocessable(format!("source must have at most {MAX_SOURCE_LENGTH} characters")));
     }
-    let attempt = Attempt { id, first_tried_height, request: body.parse_fields()?, holder, series };
+    let attempt = Attempt { id, first_tried_height, checked_id, request: body.parse_fields()?, holder, series };
     let (reading, reply) =
         match query_snapshot(&shared, |view, reader| attempt.admit_request(&shared, view, reader)).await? {
             Admitted::Submission(ticket) => {

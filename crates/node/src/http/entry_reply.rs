@@ -127,7 +127,7 @@ fn is_withdrawn_replacement(
             && (entry.household, entry.new_card) == (Some(old_card), Some(new_card))
     };
     for is_without_id in [false, true] {
-        let filter = SubmissionFilter { is_without_id, ..SubmissionFilter::for_card(ledger, old_card) };
+        let filter = SubmissionFilter { is_without_id, ..SubmissionFilter::for_card(ledger, Some(old_card)) };
         if reader.search_submissions(&filter)?.into_iter().any(is_later_replacement) {
             return Ok(true);
         }

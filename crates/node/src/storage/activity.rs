@@ -53,13 +53,13 @@ pub(crate) struct SubmissionFilter {
 }
 
 impl SubmissionFilter {
-    /// Returns the filter for every submission that names `card`.
-    pub fn for_card(ledger: &Ledger, card: Card) -> Self {
+    /// Returns the filter for every submission that names `card`, or that names an item and no card if `card` is `None`.
+    pub fn for_card(ledger: &Ledger, card: Option<Card>) -> Self {
         Self {
             is_without_id: false,
             is_pending_only: false,
-            card: Some(Self::list_card_forms(ledger, card)),
-            is_without_card: false,
+            card: card.map(|card| Self::list_card_forms(ledger, card)),
+            is_without_card: card.is_none(),
             item: None,
             sequence: None,
             id_prefix: None,

@@ -43,7 +43,7 @@ fn convert_to_version(depot: &Depot, version: u32, schemas: &[&str]) {
 
 /// Returns the height and the sequence number of each entry without id, newest first.
 fn list_orphans(depot: &Depot) -> Vec<Option<(u64, u64)>> {
-    let filter = SubmissionFilter { is_without_id: true, ..SubmissionFilter::for_card(&depot.ledger, 17.into()) };
+    let filter = SubmissionFilter { is_without_id: true, ..SubmissionFilter::for_card(&depot.ledger, Some(17.into())) };
     let orphans = Reader::open(&depot.config.data_dir).unwrap().search_submissions(&filter).unwrap();
     let get_position = |state| match state {
         SubmissionState::Committed(position, _) => Some((position.height, position.sequence)),

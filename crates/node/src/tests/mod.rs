@@ -3,6 +3,7 @@ mod api;
 mod checkpoints;
 mod cluster;
 mod concurrency;
+mod conditions;
 mod config;
 mod diagnosis;
 mod disk_faults;
