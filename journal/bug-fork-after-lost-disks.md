@@ -56,10 +56,7 @@ Likewise, let more than f nodes lose both their data directory and their record.
 off, the others see the same as if that block had never committed. Waiting for every depot would let one destroyed depot halt the
 ledger for good. So an operator states the height, and a false statement can fork.
 
-One more case is accepted for the sake of liveness: a backup of the record beside an even older copy of the data directory looks like
-a current record beside an old copy. It forks only if a quorum of such nodes also has the blocks up to the recorded height, and hears of none after it.
-
-All three need the vote record to be lost or rolled back. Keeping the key's directory on another device than the data directory makes
+Both need the vote record to be lost, or rolled back in its own file: a [copy is no evidence](bug-hard-linked-key-backup.md). Keeping the key's directory on another device than the data directory makes
 that independent of a disk fault.
 
 ## Tests

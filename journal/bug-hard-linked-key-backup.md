@@ -1,10 +1,36 @@
-# A backup made of hard links founds the ledger again
+# A restored backup of the vote record was trusted
 
-**Found by** a model acting as tester, on unchanged processes. The bug is open, and has no test yet.
+**Found by** a model acting as tester, on unchanged processes. The other rows come from reading the code for the same cause.
 
-**How it showed.** Four depots back up their key directory with `cp -al` before `genesis join`. Three of them delete key and data, restore
-the backup by hard links and join again, while the fourth is off. They commit a second block 1, in 3 of 3 runs. With copied files, nothing commits.
+| Backup of the key's directory | What a quorum did after restoring it |
+|---|---|
+| Hard links (`cp -al`) from before `genesis join` | Joined again, got the founding marker and committed a second block 1, in 3 of 3 runs |
+| A copy from between `genesis join` and the first start, with the data directory inside | The same, without a second join |
+| A copy from any later time, beside a data directory that is as old or older | Voted again from that height |
+| A copy from before an interrupted `genesis join`, written over the file | Got the marker again |
 
-**Cause.** `record_join` unlinks the original `node.votes` without changing it, so another link to it still passes `is_original`.
+**Cause.** The record names its own inode and creation time, but only `genesis join` compared them, and it unlinked the original
+without changing it. Every other copy counted as evidence that the key has no later vote.
 
-**Untried fix.** Write the chain id to both slots of the original before removing it.
+**Fix.** A node whose record is a copy has a lost disk (rule R3); the recorded votes still bind it. `genesis join` and every start move
+the record to a new file by an atomic rename, so an earlier backup is a copy even if it is written over the file. If the old file has
+another link, both of its slots are first bound to no file. A crash leaves the old record, the new one or a copy, and none of them forks.
+`cluster up` adopts the copies in its directory, because it starts every node of that ledger.
+
+**What remains** is the same bytes in the same file, which no program can tell from a record that never changed
+([the argument](bug-fork-after-lost-disks.md#what-no-design-can-prevent)):
+
+- an image of the file system;
+- a copy from since the node's last start that is written over the existing file;
+- an original that was moved aside (`mv`) while the key ran with another record, and is moved back after that record and the data directory are deleted.
+
+| Rejected | Why |
+|---|---|
+| Comparing the file's change time | `chown` and `chmod` change it too, and `fdatasync` does not store it, so a power cut would make every disk lost. |
+| A new file for each vote | Two syncs of file system metadata for each vote. |
+
+**Cost.** One more file creation for each start. Nodes whose files were copied to another disk count as lost until their start has
+committed. If more than f are moved at once, or were prepared on another machine, they need `resume_height`.
+
+**Tests.** `crates/node/src/tests/vote_record.rs`, `a_copied_record_permits_no_early_vote_beside_any_data_directory` in
+`crates/consensus/tests/safety/vote_record.rs`, and `search --size disks`, which now restores copies of the record beside old data directories.

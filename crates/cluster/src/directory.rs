@@ -7,12 +7,12 @@ use std::time::SystemTime;
 use anyhow::{Context, ensure};
 use slotledger_crypto::{MAX_NODE_COUNT, NodeIndex};
 use slotledger_ledger::{Catalog, Date, Genesis, GenesisParameters, ProvenKey};
-use slotledger_node::create_founding_marker;
+use slotledger_node::{Config, adopt_vote_record, record_join};
 
 use crate::ports::get_loopback_address;
 use slotledger_ceremony::files::read_json;
 use slotledger_ceremony::{
-    GENESIS_FILE, NodeSettings, create_node_directory, generate_key, get_key_paths, publish_genesis,
+    GENESIS_FILE, NODE_CONFIG_FILE, NodeSettings, create_node_directory, generate_key, get_key_paths, publish_genesis,
 };
 
 const MIN_NODE_COUNT: usize = 4;
@@ -55,8 +55,9 @@ impl ClusterDirectory {
                 medium_address: get_loopback_address(0).to_string(),
             };
             let directory = get_node_directory(&path, index);
-            create_founding_marker(&directory.join(&settings.data_dir))?;
             create_node_directory(&directory, index, &link_key, settings)?;
+            let public_key = &genesis.committee().public_keys()[usize::from(index)];
+            record_join(&Config::load(&directory.join(NODE_CONFIG_FILE))?, public_key, genesis.chain_id())?;
         }
         Ok(Self { path, genesis })
     }
@@ -67,7 +68,12 @@ impl ClusterDirectory {
         if !genesis_path.exists() {
             return Ok(None);
         }
-        Ok(Some(Self { path: path.canonicalize()?, genesis: read_json(&genesis_path)? }))
+        let directory = Self { path: path.canonicalize()?, genesis: read_json(&genesis_path)? };
+        // The directory holds every node, so a copy of it is a ledger of its own.
+        for (index, public_key) in (0..).zip(directory.genesis.committee().public_keys()) {
+            adopt_vote_record(&Config::load(&directory.get_node_directory(index).join(NODE_CONFIG_FILE))?, public_key)?;
+        }
+        Ok(Some(directory))
     }
 
     /// Returns the directory's absolute path.

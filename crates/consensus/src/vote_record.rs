@@ -1,7 +1,8 @@
 //! The second copy of a key's latest vote, which is kept outside the data directory (rules V6 and R3).
 //!
 //! Each voting state lists the records that can be beside it. A later record shows that the data directory is an old
-//! copy, and supplies the votes that it lacks. An earlier record is a backup, and so is no evidence.
+//! copy, and supplies the votes that it lacks. An earlier record is a backup, and so is no evidence. Neither is a
+//! record that `is_copy`, although its votes still bind the key.
 
 use serde::{Deserialize, Serialize};
 use slotledger_core_api::{DiskState, WriteId};
@@ -55,11 +56,14 @@ impl VoteRecorder {
     }
 
     /// Compares the record with the `stored` voting state, at a boot.
-    pub fn classify_disk(&self, stored: Option<&VotingState>, has_founding_marker: bool) -> DiskState {
+    pub fn classify_disk(&self, stored: Option<&VotingState>, has_founding_marker: bool, is_copy: bool) -> DiskState {
         let record = self.get_last_record();
         let is_key_unused = record == Some(VoteRecord::default());
         // The boot ids of an old copy may have committed before its lost votes, so they count only beside their record.
         let (founding, lost) = (DiskState::Founding(Vec::new()), DiskState::Lost(Vec::new()));
+        if is_copy {
+            return lost;
+        }
         let Some(state) = stored else { return if has_founding_marker && is_key_unused { founding } else { lost } };
         let known_records = match &state.binding {
             Some(binding) if binding.key_hash != self.key_hash => return if is_key_unused { founding } else { lost },

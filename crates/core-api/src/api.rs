@@ -48,6 +48,8 @@ pub struct Setup {
     /// The last [`Write::VoteRecord`] of this key on any disk. It is empty if the key has never voted in this ledger, and
     /// `None` if that is unknown.
     pub vote_record: Option<Vec<u8>>,
+    /// Whether `vote_record` was restored or copied from another file, and so may lack later votes (rule R3).
+    pub is_vote_record_copy: bool,
     /// Whether the disk is the one that the key ceremony prepared, and its blocks have no entry of this key (rule R3).
     pub has_founding_marker: bool,
     /// The entries of each [`Write::Pending`] on disk that no [`Write::Commit`] has resolved, in submission order.

@@ -148,7 +148,7 @@ pub(crate) fn describe_local_cause(status: &Status, height: u64) -> Option<Strin
                 status.voted_height - 1
             )
         }
-        None => format!("{no_vote} is new or does not match the vote record beside its key."),
+        None => format!("{no_vote} is new, or the vote record beside its key does not match it or is a copy."),
     })
 }
 

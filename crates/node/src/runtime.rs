@@ -105,6 +105,7 @@ impl Server {
             ledger: ledger.clone(),
             voting_state,
             vote_record,
+            is_vote_record_copy: vote_files.is_record_copy(),
             has_founding_marker,
             pending_entries,
             is_last_sender,

@@ -1,7 +1,8 @@
 //! The two files that show whether a data directory has all votes of its key (rule R3).
 //!
-//! The *vote record* is beside the secret key, so it outlives the data directory. A backup of it may predate the key's
-//! first vote. So a key's first start also needs the *founding marker*, which is in the data directory.
+//! The *vote record* is beside the secret key, so it outlives the data directory. A backup of it may predate any vote,
+//! so the record names its own file, and a copy is no evidence. A key's first start also needs the *founding marker*,
+//! which is in the data directory.
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Read};
@@ -9,6 +10,8 @@ use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{self, Path, PathBuf};
 use std::time::SystemTime;
 
+use atomic_write_file::AtomicWriteFile;
+use atomic_write_file::unix::OpenOptionsExt as _;
 use serde::{Deserialize, Serialize};
 use slotledger_core_api::BlockStore;
 use slotledger_crypto::{Digest, NodeIndex, PublicKey};
@@ -50,6 +53,9 @@ pub enum VoteRecordError {
 /// A file's inode number and, if the file system has it, its creation time. A copy has another.
 type FileId = (u64, Option<SystemTime>);
 
+/// The id of no file.
+const INVALID_FILE_ID: FileId = (0, None);
+
 #[derive(Serialize, Deserialize)]
 struct Slot {
     version: u8,
@@ -71,68 +77,86 @@ impl Slot {
         postcard::from_bytes(content).ok().filter(|slot: &Self| slot.version == FORMAT_VERSION)
     }
 
-    fn to_bytes(&self) -> io::Result<Vec<u8>> {
+    /// Durably writes the slot as the successor of the last one, and binds it to `file_id`.
+    fn write_to(&mut self, file: &File, file_id: FileId) -> io::Result<()> {
+        (self.sequence, self.file_id) = (self.sequence + 1, file_id);
         let mut bytes = vec![0; SLOT_BYTES - size_of::<u32>()];
         postcard::to_slice(self, &mut bytes).map_err(io::Error::other)?;
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
-        Ok(bytes)
+        file.write_all_at(&bytes, self.sequence % SLOT_COUNT as u64 * SLOT_BYTES as u64)?;
+        file.sync_data()
     }
+}
+
+/// What a record's file held when it was opened.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Origin {
+    /// No valid slot of the key.
+    Missing,
+    /// The latest slot was written to another file.
+    Copy,
+    /// The latest slot was written to this very file.
+    Original,
 }
 
 struct RecordFile {
     path: PathBuf,
-    key_hash: Digest,
-    next_sequence: u64,
-    chain_ids: Vec<Digest>,
-    /// Whether the latest slot was valid and written to this very file, when it was opened.
-    is_original: bool,
+    slot: Slot,
+    origin: Origin,
 }
 
 impl RecordFile {
-    /// Creates the file if it is missing. Returns it with its latest content, if that is valid and of `public_key`.
-    fn open(secret_key_file: &Path, public_key: &PublicKey) -> Result<(Self, Option<Vec<u8>>), VoteRecordError> {
+    /// Creates the file if it is missing.
+    fn open(secret_key_file: &Path, public_key: &PublicKey) -> Result<Self, VoteRecordError> {
         let (path, key_hash) = (get_record_path(secret_key_file), blake3::hash(&public_key.to_bytes()).into());
-        let mut record_file = Self { path, key_hash, next_sequence: 0, chain_ids: Vec::new(), is_original: false };
-        let (bytes, file_id) = record_file.run_with_file(|file| {
+        let (slot, file_id) = run_with_record(&path, |file| {
             let mut bytes = Vec::new();
             file.take((SLOT_COUNT * SLOT_BYTES) as u64).read_to_end(&mut bytes)?;
-            // After a failed sync, the page cache may hold a record that the disk lacks.
-            file.write_all_at(&bytes, 0)?;
-            file.sync_all()?;
-            sync_parent_directory(&record_file.path)?;
-            Ok((bytes, get_file_id(file)?))
+            sync_parent_directory(&path)?;
+            let slot = bytes.chunks(SLOT_BYTES).filter_map(Slot::from_bytes).max_by_key(|slot| slot.sequence);
+            Ok((slot, get_file_id(file)?))
         })?;
-        let slot = bytes.chunks(SLOT_BYTES).filter_map(Slot::from_bytes).max_by_key(|slot| slot.sequence);
-        record_file.next_sequence = slot.as_ref().map_or(0, |slot| slot.sequence + 1);
-        let Some(slot) = slot.filter(|slot| slot.key_hash == key_hash) else { return Ok((record_file, None)) };
-        Ok((
-            Self { chain_ids: slot.chain_ids, is_original: slot.file_id == file_id, ..record_file },
-            Some(slot.content),
-        ))
+        let (origin, slot) = match slot {
+            Some(slot) if slot.key_hash == key_hash => {
+                (if slot.file_id == file_id { Origin::Original } else { Origin::Copy }, slot)
+            }
+            _ => {
+                let (sequence, chain_ids, content) = (slot.map_or(0, |slot| slot.sequence), Vec::new(), Vec::new());
+                (Origin::Missing, Slot { version: FORMAT_VERSION, sequence, key_hash, file_id, chain_ids, content })
+            }
+        };
+        Ok(Self { path, slot, origin })
     }
 
-    fn write_content(&mut self, chain_id: Digest, content: Vec<u8>) -> Result<(), VoteRecordError> {
-        self.chain_ids.retain(|known_id| *known_id != chain_id);
-        self.chain_ids.push(chain_id);
-        self.write_slot(content)
+    /// Opens the file unless it is missing. Only `keygen` and the node create it, so that the node's user is the owner.
+    fn open_existing(config: &Config, public_key: &PublicKey) -> Result<Option<Self>, VoteRecordError> {
+        let is_present = get_record_path(&config.secret_key_file).exists();
+        is_present.then(|| Self::open(&config.secret_key_file, public_key)).transpose()
     }
 
-    fn write_slot(&mut self, content: Vec<u8>) -> Result<(), VoteRecordError> {
-        let (sequence, key_hash, chain_ids) = (self.next_sequence, self.key_hash, self.chain_ids.clone());
-        self.next_sequence += 1;
-        self.run_with_file(|file| {
-            let file_id = get_file_id(file)?;
-            let bytes = Slot { version: FORMAT_VERSION, sequence, key_hash, file_id, chain_ids, content }.to_bytes()?;
-            file.write_all_at(&bytes, sequence % SLOT_COUNT as u64 * SLOT_BYTES as u64)?;
-            file.sync_data()
+    fn set_content(&mut self, chain_id: Digest, content: Vec<u8>) {
+        self.slot.chain_ids.retain(|known_id| *known_id != chain_id);
+        self.slot.chain_ids.push(chain_id);
+        self.slot.content = content;
+    }
+
+    fn write_slot(&mut self) -> Result<(), VoteRecordError> {
+        run_with_record(&self.path, |file| self.slot.write_to(file, get_file_id(file)?))
+    }
+
+    /// Atomically moves the record to a new file. Every earlier backup is then a copy, even if it is written over that
+    /// file. After a failed sync, this also stores a slot that only the page cache held.
+    fn replace_file(&mut self) -> Result<(), VoteRecordError> {
+        run_with_record(&self.path, |old_file| {
+            let new_file =
+                AtomicWriteFile::options().preserve_mode(false).mode(0o600).open(self.path.canonicalize()?)?;
+            // Another hard link keeps the old file, and with it its id.
+            if old_file.metadata()?.nlink() > 1 {
+                (0..SLOT_COUNT).try_for_each(|_| self.slot.write_to(old_file, INVALID_FILE_ID))?;
+            }
+            self.slot.write_to(&new_file, get_file_id(&new_file)?)?;
+            new_file.commit()
         })
-    }
-
-    /// Opens the path for each `operation`, so that no write goes to a file that was deleted or replaced.
-    fn run_with_file<T>(&self, operation: impl FnOnce(&File) -> io::Result<T>) -> Result<T, VoteRecordError> {
-        let file = File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(&self.path);
-        file.and_then(|file| operation(&file))
-            .map_err(|cause| VoteRecordError::Record { path: self.path.clone(), cause })
     }
 }
 
@@ -151,14 +175,21 @@ impl VoteFiles {
         public_key: &PublicKey,
         chain_id: Digest,
     ) -> Result<(Self, Option<Vec<u8>>), VoteRecordError> {
-        let (record_file, content) = RecordFile::open(&config.secret_key_file, public_key)?;
+        let mut record_file = RecordFile::open(&config.secret_key_file, public_key)?;
+        if record_file.origin == Origin::Original {
+            record_file.replace_file()?;
+        }
         let marker_directory = run_with_marker(&config.data_dir, Path::try_exists)?.then(|| config.data_dir.clone());
-        let content = match record_file.chain_ids.iter().rev().position(|known_id| *known_id == chain_id) {
-            None => content.map(|_| Vec::new()),
-            Some(0) => content,
+        let content = match record_file.slot.chain_ids.iter().rev().position(|known_id| *known_id == chain_id) {
+            None => (record_file.origin != Origin::Missing).then(Vec::new),
+            Some(0) => Some(record_file.slot.content.clone()),
             Some(_) => None,
         };
         Ok((Self { record_file, chain_id, marker_directory }, content))
+    }
+
+    pub fn is_record_copy(&self) -> bool {
+        self.record_file.origin == Origin::Copy
     }
 
     pub fn has_founding_marker(&self) -> bool {
@@ -170,36 +201,39 @@ impl VoteFiles {
         if let Some(directory) = self.marker_directory.take_if(|_| batch.voting_state.is_some()) {
             remove_founding_marker(&directory)?;
         }
-        batch.vote_record.iter().try_for_each(|bytes| self.record_file.write_content(self.chain_id, bytes.clone()))
+        let Some(bytes) = &batch.vote_record else { return Ok(()) };
+        self.record_file.set_content(self.chain_id, bytes.clone());
+        self.record_file.write_slot()
     }
 }
 
 /// Records that the new key in `secret_key_file` has joined no ledger.
 pub fn create_vote_record(secret_key_file: &Path, public_key: &PublicKey) -> Result<(), VoteRecordError> {
-    RecordFile::open(secret_key_file, public_key)?.0.write_slot(Vec::new())
+    RecordFile::open(secret_key_file, public_key)?.write_slot()
 }
 
 /// Records that the key of `config` joins the ledger `chain_id`. Creates the founding marker if the vote record is no
-/// copy, and shows that the key has not joined that ledger before. Returns whether the data directory has the marker.
+/// copy, and shows that the key has not joined that ledger before. Returns whether the node can start as a founder.
 pub fn record_join(config: &Config, public_key: &PublicKey, chain_id: Digest) -> Result<bool, VoteRecordError> {
-    let path = get_record_path(&config.secret_key_file);
-    // The node creates a missing record, so that it is the owner.
-    if path.exists()
-        && let (RecordFile { is_original: true, chain_ids, .. }, _) =
-            RecordFile::open(&config.secret_key_file, public_key)?
-        && !chain_ids.contains(&chain_id)
-    {
+    let record_file = RecordFile::open_existing(config, public_key)?;
+    let Some(mut record_file) = record_file.filter(|file| file.origin == Origin::Original) else { return Ok(false) };
+    if !record_file.slot.chain_ids.contains(&chain_id) {
+        // The marker comes first, so that the command can be repeated after a failure.
         create_founding_marker(&config.data_dir)?;
-        // A backup that is later copied over the file must not become the original again.
-        fs::remove_file(&path).map_err(|cause| VoteRecordError::Record { path, cause })?;
-        let (record_file, _) = RecordFile::open(&config.secret_key_file, public_key)?;
-        RecordFile { chain_ids, ..record_file }.write_content(chain_id, Vec::new())?;
+        record_file.set_content(chain_id, Vec::new());
+        record_file.replace_file()?;
     }
     run_with_marker(&config.data_dir, Path::try_exists)
 }
 
+/// Makes a copied vote record of `config` the original. Only a caller that starts every node of the ledger may do so.
+pub fn adopt_vote_record(config: &Config, public_key: &PublicKey) -> Result<(), VoteRecordError> {
+    let record_file = RecordFile::open_existing(config, public_key)?;
+    record_file.filter(|file| file.origin == Origin::Copy).map_or(Ok(()), |mut file| file.write_slot())
+}
+
 /// Durably creates the founding marker, and `directory` if it is missing.
-pub fn create_founding_marker(directory: &Path) -> Result<(), VoteRecordError> {
+fn create_founding_marker(directory: &Path) -> Result<(), VoteRecordError> {
     run_with_marker(directory, |path| {
         let absolute_path = path::absolute(path)?;
         let new_paths = Vec::from_iter(absolute_path.ancestors().take_while(|ancestor| !ancestor.exists()));
@@ -229,6 +263,12 @@ fn get_record_path(secret_key_file: &Path) -> PathBuf {
 
 fn remove_founding_marker(directory: &Path) -> Result<(), VoteRecordError> {
     run_with_marker(directory, |path| fs::remove_file(path).and_then(|()| sync_parent_directory(path)))
+}
+
+/// Opens `path` for each `operation`, so that no write goes to a file that was deleted or replaced.
+fn run_with_record<T>(path: &Path, operation: impl FnOnce(&File) -> io::Result<T>) -> Result<T, VoteRecordError> {
+    let file = File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path);
+    file.and_then(|file| operation(&file)).map_err(|cause| VoteRecordError::Record { path: path.into(), cause })
 }
 
 fn run_with_marker<T>(directory: &Path, operation: impl FnOnce(&Path) -> io::Result<T>) -> Result<T, VoteRecordError> {

@@ -22,7 +22,9 @@ pub enum RecordFault {
     Missing,
     /// The key's directory is restored from a backup that predates the first vote.
     FirstBackup,
-    /// The record returns to the same moment as the data directory, as with an image of the machine.
+    /// The record is restored from a copy that is as old as the data directory.
+    Copy,
+    /// The record's own file returns to the same moment as the data directory, as with an image of the machine.
     Image,
 }
 
@@ -103,11 +105,12 @@ impl Simulation<'_> {
                 let (host, (disk, old_record)) =
                     (&mut self.hosts[usize::from(node)], snapshots.remove(&node).unwrap_or_default());
                 host.disk = disk;
-                host.vote_record = match host.record_fault {
-                    RecordFault::None => host.vote_record.take(),
-                    RecordFault::Missing => None,
-                    RecordFault::FirstBackup => Some(Vec::new()),
-                    RecordFault::Image => old_record,
+                (host.vote_record, host.is_vote_record_copy) = match host.record_fault {
+                    RecordFault::None => (host.vote_record.take(), host.is_vote_record_copy),
+                    RecordFault::Missing => (None, false),
+                    RecordFault::FirstBackup => (Some(Vec::new()), true),
+                    RecordFault::Copy => (old_record, true),
+                    RecordFault::Image => (old_record, false),
                 };
             }
         }

@@ -66,7 +66,7 @@ impl Officers {
             self.changes.pop_front();
             if let Some((depot, secret_key)) = applied.replacement {
                 let host = &mut simulation.hosts[usize::from(depot)];
-                (host.secret_key, host.vote_record) = (secret_key, Some(Vec::new()));
+                (host.secret_key, host.vote_record, host.is_vote_record_copy) = (secret_key, Some(Vec::new()), false);
                 simulation.restart_node(depot);
             }
         }

@@ -46,6 +46,19 @@ fn an_old_copy_of_the_data_directory_does_not_contradict_the_recorded_votes() {
 }
 
 #[test]
+fn a_copied_record_permits_no_early_vote_beside_any_data_directory() {
+    for (mut script, is_founding) in [(Script::new(), false), (Script::at_genesis(2), true)] {
+        let [block, _] = Script::create_siblings(&script.get_ledger());
+        let disk = if is_founding { Disk::create_founding() } else { script.host.disk.clone() };
+        for (is_vote_record_copy, expected) in [(true, INELIGIBLE), (false, Ok(()))] {
+            script.host.disk = Disk { is_vote_record_copy, ..disk.clone() };
+            script.restart_into_stall();
+            assert_eq!(script.poll_notarize(&block, 1), expected, "is_founding: {is_founding}");
+        }
+    }
+}
+
+#[test]
 fn a_record_is_accepted_only_if_a_crash_explains_its_age() {
     let mut script = Script::new();
     let [block, _] = Script::create_siblings(&script.get_ledger());

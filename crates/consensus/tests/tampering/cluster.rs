@@ -129,6 +129,7 @@ impl Cluster {
             has_founding_marker: disk.voting_state.is_none(),
             voting_state: disk.voting_state,
             vote_record: Some(disk.vote_record),
+            is_vote_record_copy: false,
             pending_entries: disk.pending_entries,
             is_last_sender: disk.is_last_sender,
             download: Vec::new(),

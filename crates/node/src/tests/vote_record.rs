@@ -1,13 +1,14 @@
 //! The vote record beside the secret key, and the founding marker.
 
-use std::fs;
+use std::path::Path;
+use std::{fs, io};
 
 use slotledger_crypto::Digest;
 use slotledger_replica::WriteBatch;
 
 use super::fixture::{Depot, create_key};
 use crate::vote_record::VoteFiles;
-use crate::{Config, create_vote_record, move_founding_marker, record_join};
+use crate::{Config, adopt_vote_record, create_vote_record, move_founding_marker, record_join};
 
 const CHAIN_ID: Digest = [1; 32];
 
@@ -15,6 +16,10 @@ const CHAIN_ID: Digest = [1; 32];
 fn read_files(config: &Config, chain_id: Digest) -> (Option<Vec<u8>>, bool) {
     let (files, record) = VoteFiles::open(config, &create_key(1).public_key(), chain_id).unwrap();
     (record, files.has_founding_marker())
+}
+
+fn is_record_copy(config: &Config) -> bool {
+    VoteFiles::open(config, &create_key(1).public_key(), CHAIN_ID).unwrap().0.is_record_copy()
 }
 
 fn write_vote(config: &Config, vote: u8) {
@@ -78,6 +83,78 @@ fn a_backup_from_before_the_first_join_gets_no_marker() {
 }
 
 #[test]
+fn a_hard_link_from_before_the_first_join_gets_no_marker() {
+    let Depot { config, directory, .. } = Depot::new();
+    let (path, backup_path) = (config.secret_key_file.with_extension("votes"), directory.path().join("backup"));
+    create_vote_record(&config.secret_key_file, &create_key(1).public_key()).unwrap();
+    fs::hard_link(&path, &backup_path).unwrap();
+    join_ledger(&config, CHAIN_ID);
+    assert!(!is_record_copy(&config) && read_files(&config, CHAIN_ID).1);
+    fs::remove_dir_all(&config.data_dir).unwrap();
+    fs::rename(&backup_path, &path).unwrap();
+    join_ledger(&config, CHAIN_ID);
+    assert!(!read_files(&config, CHAIN_ID).1);
+}
+
+#[test]
+fn every_backup_from_before_a_start_is_restored_as_a_copy() {
+    type Transfer = fn(&Path, &Path) -> io::Result<()>;
+    let [copy_file, link_file, move_file]: [Transfer; 3] =
+        [|from, to| fs::copy(from, to).map(drop), |from, to| fs::hard_link(from, to), |from, to| fs::rename(from, to)];
+    let methods = [(copy_file, copy_file), (copy_file, move_file), (link_file, copy_file), (link_file, move_file)];
+    for (index, (back_up, restore)) in methods.into_iter().enumerate() {
+        for vote_count in 0..3 {
+            let Depot { config, directory, .. } = create_joined_depot();
+            let (path, backup_path) = (config.secret_key_file.with_extension("votes"), directory.path().join("backup"));
+            (0..vote_count).for_each(|vote| write_vote(&config, vote));
+            // The open file keeps its inode number in use, as the time until a restore changes the creation time.
+            let _original = fs::File::open(&path).unwrap();
+            back_up(&path, &backup_path).unwrap();
+            write_vote(&config, 9);
+            assert!(!is_record_copy(&config));
+            restore(&backup_path, &path).unwrap();
+            assert!(is_record_copy(&config) && is_record_copy(&config), "method {index}, {vote_count} votes");
+            write_vote(&config, 10);
+            assert!(!is_record_copy(&config));
+        }
+    }
+}
+
+#[test]
+fn an_adopted_copy_keeps_its_vote() {
+    let Depot { config, directory, .. } = create_joined_depot();
+    let (path, copy_path) = (config.secret_key_file.with_extension("votes"), directory.path().join("copy"));
+    write_vote(&config, 7);
+    fs::copy(&path, &copy_path).and_then(|_| fs::rename(&copy_path, &path)).unwrap();
+    assert!(is_record_copy(&config));
+    adopt_vote_record(&config, &create_key(1).public_key()).unwrap();
+    assert!(!is_record_copy(&config));
+    assert_eq!(read_files(&config, CHAIN_ID).0, Some(vec![7]));
+}
+
+#[test]
+fn an_interrupted_join_can_be_repeated_and_founds_the_ledger_once() {
+    for is_repeated in [true, false] {
+        let Depot { config, directory: _directory, .. } = Depot::new();
+        let path = config.secret_key_file.with_extension("votes");
+        create_vote_record(&config.secret_key_file, &create_key(1).public_key()).unwrap();
+        let (_original, backup) = (fs::File::open(&path).unwrap(), fs::read(&path).unwrap());
+        // The join has created the marker, and not yet replaced the record.
+        fs::create_dir_all(&config.data_dir).unwrap();
+        fs::write(config.data_dir.join("founding.marker"), "").unwrap();
+        if is_repeated {
+            join_ledger(&config, CHAIN_ID);
+        }
+        assert!(!is_record_copy(&config));
+        assert_eq!(read_files(&config, CHAIN_ID), (Some(Vec::new()), true));
+        write_vote(&config, 7);
+        fs::write(&path, backup).unwrap();
+        join_ledger(&config, CHAIN_ID);
+        assert!(!read_files(&config, CHAIN_ID).1, "is_repeated: {is_repeated}");
+    }
+}
+
+#[test]
 fn the_marker_follows_a_changed_data_directory() {
     let Depot { config, directory, .. } = create_joined_depot();
     move_founding_marker(&config.data_dir, &config.data_dir.join(".")).unwrap();
@@ -92,9 +169,11 @@ fn a_torn_write_leaves_the_previous_record() {
     let path = config.secret_key_file.with_extension("votes");
     for vote in 1..4 {
         write_vote(&config, vote);
-        let previous_bytes = fs::read(&path).unwrap();
-        write_vote(&config, 99);
+        let mut files = VoteFiles::open(&config, &create_key(1).public_key(), CHAIN_ID).unwrap().0;
+        let mut previous_bytes = fs::read(&path).unwrap();
+        files.write_batch(&WriteBatch { vote_record: Some(vec![99]), ..WriteBatch::default() }).unwrap();
         let mut bytes = fs::read(&path).unwrap();
+        previous_bytes.resize(bytes.len(), 0);
         let index = (0..bytes.len()).rfind(|&index| bytes[index] != previous_bytes[index]).unwrap();
         bytes[index] = previous_bytes[index];
         fs::write(&path, bytes).unwrap();

@@ -63,6 +63,7 @@ pub struct Host {
     pub disk: Disk,
     /// The record beside the secret key.
     pub vote_record: Option<Vec<u8>>,
+    pub is_vote_record_copy: bool,
     pub record_fault: RecordFault,
     pub client: DepotClient,
     /// The time of the queued submit event.
@@ -89,6 +90,7 @@ impl Host {
             secret_key,
             disk: Disk::create_founding(),
             vote_record: Some(Vec::new()),
+            is_vote_record_copy: false,
             record_fault: RecordFault::None,
             client,
             armed_submit_us: None,
@@ -137,6 +139,7 @@ impl Host {
             ledger,
             voting_state,
             vote_record: self.vote_record.clone(),
+            is_vote_record_copy: self.is_vote_record_copy,
             has_founding_marker: self.disk.has_founding_marker,
             pending_entries,
             is_last_sender,

@@ -48,18 +48,19 @@ pub fn draw_case(seed: u64, rng: &mut impl Rng) -> Case {
     };
     let load = LoadPhase { from_s: 0, until_s: (RESUME_US / SECOND_US) as u32, rate_per_s: rng.random_range(0.1..1.0) };
     scenario.workload = generate_workload(&scenario, &[load], Skew::Lognormal, rng);
-    // A backup of the record beside an old data directory is an image of the machine, which no node can detect.
+    // No node can detect `RecordFault::Image`.
     let keeps_records = rng.random_ratio(2, 3);
-    let record_faults = (0..node_count).map(|_| match rng.random_range(0..3) {
+    let record_faults = (0..node_count).map(|_| match rng.random_range(0..5) {
         1 if !keeps_records => RecordFault::Missing,
         2 if !keeps_records => RecordFault::FirstBackup,
+        3.. if !keeps_records => RecordFault::Copy,
         _ => RecordFault::None,
     });
     let record_faults = record_faults.collect();
     for _ in 0..rng.random_range(1..=3) {
         let candidate_count = if rng.random() { founder_count } else { node_count };
         let nodes = draw_subset(&Vec::from_iter(0..candidate_count as NodeIndex), rng);
-        scenario.faults.extend(draw_disk_fault(nodes, node_count, keeps_records, rng));
+        scenario.faults.extend(draw_disk_fault(nodes, node_count, rng));
     }
     let statements = [None, Some(Statement::GreatestHeight), keeps_records.then_some(Statement::OwnHeight)];
     Case {
@@ -99,7 +100,7 @@ fn draw_changes(founder_count: usize, node_count: usize, rng: &mut impl Rng) -> 
 }
 
 /// Wipes or rolls back `nodes`. They may return in a partition, or after a power cut of all nodes.
-fn draw_disk_fault(nodes: Vec<NodeIndex>, node_count: usize, may_roll_back: bool, rng: &mut impl Rng) -> Vec<Fault> {
+fn draw_disk_fault(nodes: Vec<NodeIndex>, node_count: usize, rng: &mut impl Rng) -> Vec<Fault> {
     let at_us = rng.random_range(0..FAULT_PHASE_US);
     let boot_us = at_us + rng.random_range(1..10 * SECOND_US);
     let create_fault = |kind, nodes: &[NodeIndex], until_us| Fault {
@@ -109,8 +110,7 @@ fn draw_disk_fault(nodes: Vec<NodeIndex>, node_count: usize, may_roll_back: bool
         nodes: FaultNodes::Listed(nodes.into()),
     };
     let rollback = FaultKind::Rollback { snapshot_at_us: rng.random_range(0..=at_us) };
-    let mut faults =
-        vec![create_fault(if may_roll_back && rng.random() { rollback } else { FaultKind::Wipe }, &nodes, boot_us)];
+    let mut faults = vec![create_fault(if rng.random() { rollback } else { FaultKind::Wipe }, &nodes, boot_us)];
     if rng.random() {
         faults.push(create_fault(FaultKind::Partition, &nodes, boot_us + rng.random_range(1..MAX_OUTAGE_US)));
     }

@@ -25,6 +25,7 @@ pub struct Disk {
     pub voting_state: Option<Vec<u8>>,
     /// The record beside the secret key.
     pub vote_record: Option<Vec<u8>>,
+    pub is_vote_record_copy: bool,
     pub has_founding_marker: bool,
 }
 
@@ -113,6 +114,7 @@ fn boot_node(
         ledger,
         voting_state: disk.voting_state.clone(),
         vote_record: disk.vote_record.clone(),
+        is_vote_record_copy: disk.is_vote_record_copy,
         has_founding_marker: disk.has_founding_marker,
         pending_entries: Vec::new(),
         is_last_sender: false,
