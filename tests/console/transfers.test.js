@@ -97,26 +97,6 @@ describeOnDevices("transfers", 3, ({ depot, node, openAs }) => {
     );
   });
 
-  it("counts a lot that arrived with a second expiry date as a whole", async (test) => {
-    const goods = { item: "amoxicillin", lot: "SPLIT" };
-    await node.commitEntry({ kind: "receive", ...goods, quantity: 50, expires_on: "2098-01-31" });
-    await otherNode.commitEntry({ kind: "receive", ...goods, quantity: 10, expires_on: "2099-01-31" });
-    const transfer = await otherNode.commitEntry({ kind: "transfer", ...goods, quantity: 10, counterparty: depot });
-    const address = { counterparty: otherDepot, waybill: transfer.sequence ?? 0 };
-    await node.commitEntry({ kind: "confirm", ...goods, quantity: 10, ...address });
-    const page = await openAs(test, "supervisor", "Stock");
-    await clickButton(locateRow(page, "Lots", "31 Jan 2099"), "Count");
-    await waitForText(await fillDialog(page, {}), /Count the whole lot.*difference from 60 dose/);
-    await submitDialog(page, { "Counted quantity": "58" });
-    await assertVerdict(page, "Count", "Recorded");
-    /** @type {{lots: Lot[]}} */
-    const { lots } = await node.sendRequest(`lots?depot=${depot}`);
-    assert.deepEqual(
-      lots.filter(({ lot }) => lot === "SPLIT").map(({ quantity }) => quantity),
-      [48, 10],
-    );
-  });
-
   it("returns a remainder on a new waybill", async (test) => {
     const { page, waybill } = await openArrival(test, [{ item: "diesel", quantity: 100 }]);
     const dialog = await fillDialog(page, { "Arrived of 100 L diesel": "960", "Any remainder": "return" });
@@ -145,5 +125,31 @@ describeOnDevices("transfers", 3, ({ depot, node, openAs }) => {
     unblock();
     await assertVerdict(page, `Arrival from Depot ${otherDepot}`, "Recorded");
     await waitForText(row, /200 kg arrived, 300 kg in transit/);
+  });
+});
+
+// A count is questioned while another test's transfer of its item is pending, so it runs afterwards.
+describeOnDevices("counts after transfers", 1, ({ depot, node, openAs }) => {
+  const otherDepot = depot + 2;
+  const otherNode = cluster.getNode(otherDepot);
+
+  it("counts a lot that arrived with a second expiry date as a whole", async (test) => {
+    const goods = { item: "amoxicillin", lot: "SPLIT" };
+    await node.commitEntry({ kind: "receive", ...goods, quantity: 50, expires_on: "2098-01-31" });
+    await otherNode.commitEntry({ kind: "receive", ...goods, quantity: 10, expires_on: "2099-01-31" });
+    const transfer = await otherNode.commitEntry({ kind: "transfer", ...goods, quantity: 10, counterparty: depot });
+    const address = { counterparty: otherDepot, waybill: transfer.sequence ?? 0 };
+    await node.commitEntry({ kind: "confirm", ...goods, quantity: 10, ...address });
+    const page = await openAs(test, "supervisor", "Stock");
+    await clickButton(locateRow(page, "Lots", "31 Jan 2099"), "Count");
+    await waitForText(await fillDialog(page, {}), /Count the whole lot.*difference from 60 dose/);
+    await submitDialog(page, { "Counted quantity": "58" });
+    await assertVerdict(page, "Count", "Recorded");
+    /** @type {{lots: Lot[]}} */
+    const { lots } = await node.sendRequest(`lots?depot=${depot}`);
+    assert.deepEqual(
+      lots.filter(({ lot }) => lot === "SPLIT").map(({ quantity }) => quantity),
+      [48, 10],
+    );
   });
 });
