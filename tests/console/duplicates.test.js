@@ -265,6 +265,22 @@ describe("duplicates", { concurrency: 2 }, () => {
   });
 
   describe("at a node that loses its disk", { concurrency: 1 }, () => {
+    it("holds a saved receipt if its item was counted since, but not if it was counted before", async (test) => {
+      const page = await phone.openAs(test, "clerk", "Stock");
+      await locateRow(page, "Stock", "diesel").waitFor();
+      const unblock = await blockRequests(page, "**/v1/**");
+      await (await submitReceipt(page, "diesel", "500")).waitFor({ state: "detached" });
+      await phone.node.commitEntry({ kind: "count", item: "diesel", quantity: 20_500 });
+      unblock();
+      const verdict = await assertVerdict(page, "Receive", "Not sent");
+      await waitForText(verdict, /has counted this item since/);
+      await clickButton(verdict, "Cancel");
+
+      await phone.node.sendRequest("entries", { id: "count", kind: "count", item: "diesel", quantity: 20_400 });
+      await submitReceipt(page, "diesel", "300");
+      await assertVerdict(page, "Receive", "Recorded");
+    });
+
     it("issues once although the node lost its disk between a check and its try", async (test) => {
       const { node, openCounter } = phone;
       const [first, second, card] = [await openCounter(test), await openCounter(test), createCard()];

@@ -57,11 +57,21 @@ function mayBeSameGoods(left, right) {
 /**
  * @param {EntryRequest} earlier
  * @param {EntryRequest} later
+ * @returns {boolean} Whether only `earlier` is a count. It may include the goods of `later` if that waited on its device.
+ */
+export function isCountBefore(earlier, later) {
+  return earlier.kind === "count" && later.kind !== "count";
+}
+
+/**
+ * @param {EntryRequest} earlier
+ * @param {EntryRequest} later
  * @returns {boolean} Whether the requests may record the same event.
  */
 function isPossibleDuplicate(earlier, later) {
   // Goods of any entry but an issue move before it is recorded, so a count already includes them.
-  const isInCount = later.kind === "count" && !isIssue(earlier) && getLines(earlier).length > 0;
+  const counted = later.kind === "count" ? earlier : isCountBefore(earlier, later) && !later.issued_on && later;
+  const isInCount = counted && !isIssue(counted) && getLines(counted).length > 0;
   const isAlsoScanned = later.kind === "late_issue" && isIssue(earlier) && earlier.household === later.household;
   if (!isInCount && !isAlsoScanned && SUBJECT_FIELDS.some((field) => earlier[field] !== later[field])) return false;
   const [earlierLines, laterLines] = [getLines(earlier), getLines(later)];
@@ -72,11 +82,12 @@ function isPossibleDuplicate(earlier, later) {
 /**
  * @param {EntryRequest} earlier
  * @param {EntryRequest} later
- * @returns {boolean} Whether both move the same quantity of some item. A repeated count moves nothing.
+ * @returns {boolean} Whether both move the same quantity of some item. A count moves nothing.
  */
 function hasEqualLine(earlier, later) {
   return (
     later.kind !== "count" &&
+    earlier.kind !== "count" &&
     getLines(later).some(({ item, quantity }) =>
       getLines(earlier).some((line) => line.item === item && line.quantity === quantity),
     )
@@ -138,11 +149,15 @@ export function listLocalCandidates({ queue }) {
 /**
  * @param {Catalog} catalog
  * @param {Submission} duplicate
+ * @param {EntryRequest} request
  * @returns {string}
  */
-export function describeDuplicate(catalog, duplicate) {
+export function describeDuplicate(catalog, duplicate, request) {
   if (duplicate.id === GAP_ID) {
     return `The depot's computer lacks entries up to ${formatDate(duplicate.date ?? "")}, so this may be booked already. Restore an archive there to check.`;
+  }
+  if (isCountBefore(duplicate.entry, request)) {
+    return `${duplicate.submitted_by} has counted this item since. If that count includes these goods, submit this anyway and count again.`;
   }
   const date = duplicate.entry.issued_on ?? duplicate.date;
   const parts = [describeSubject(catalog, duplicate.entry), ...describeGoods(catalog, duplicate)];

@@ -81,7 +81,7 @@ export function getVerdict(context, entry) {
   const createRefusal = (heading, detail) =>
     createVerdict("stop", isIssue(request) ? "Do not hand over" : heading, detail);
   const duplicate = entry.duplicates?.[0];
-  if (duplicate) return createVerdict("check", "Not sent", describeDuplicate(context.catalog, duplicate));
+  if (duplicate) return createVerdict("check", "Not sent", describeDuplicate(context.catalog, duplicate, request));
   switch (state) {
     case "queued":
       return author === context.api.session.name

@@ -6,6 +6,7 @@ import {
   describeDuplicate,
   fetchCandidates,
   getSubmissionKey,
+  isCountBefore,
   listLocalCandidates,
   selectDuplicates,
 } from "../duplicates.js";
@@ -62,8 +63,10 @@ export function openEntryDialog(context, title, children, createRequests, handle
       displayedHeight,
       acceptedKeys: [],
     });
-    const warning = duplicates[0]
-      ? describeDuplicate(context.catalog, duplicates[0])
+    // Only a count that is entered while this entry waits raises a question.
+    const duplicate = duplicates.find(({ entry }) => !isCountBefore(entry, request));
+    const warning = duplicate
+      ? describeDuplicate(context.catalog, duplicate, request)
       : rejection && `This will be refused. ${formatSentence(rejection)}`;
     if (warning && (override.hidden || !overrideInput.checked || warning !== displayedWarning)) {
       displayedWarning = warning;
