@@ -39,3 +39,18 @@ fn other_spelling_of_an_entry_is_a_repeat_at_every_depot() {
     }
     expect_success(cluster.run_command(1, &["submit", "receive", "diesel", "1000", "--id", "a"]));
 }
+
+#[test]
+fn generated_id_is_refused_at_another_depot_from_another_state_directory() {
+    let cluster = TestCluster::start(4);
+    let output = expect_success(cluster.run_command(0, &["submit", "receive", "rice", "5"]));
+    let id = output.split_once(':').unwrap().0;
+    let repeat_entry = |index: usize| {
+        let node = &cluster.manifest().nodes[index];
+        let mut command = create_command(&cluster.get_path("other-machine"));
+        command.args(["submit", "receive", "rice", "5", "--id", id, "--url", &node.url, "--token", &node.token]);
+        command.output().unwrap()
+    };
+    expect_failure(repeat_entry(1), "was first sent to depot 0");
+    assert_eq!(expect_success(repeat_entry(0)), output);
+}

@@ -9,7 +9,9 @@ use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
-use slotledger_http_api::{AtHeight, Balances, EntryReply, EntryStatus, NodeStatus, ProblemDocument, Session};
+use slotledger_http_api::{
+    AtHeight, Balances, EntryReply, EntryStatus, NodeStatus, ProblemDocument, Session, create_bound_id, get_bound_depot,
+};
 use ureq::http::{Response, StatusCode, Uri};
 use ureq::{Agent, Body, RequestBuilder};
 
@@ -252,6 +254,11 @@ impl Client {
         }
     }
 
+    /// Returns an id with `name` that the nodes of other depots refuse, whichever client repeats it.
+    pub fn create_id(&self, name: &str) -> Result<String, ClientError> {
+        Ok(create_bound_id(self.get_depot()?, name))
+    }
+
     /// Returns whether the history has a try of `id`.
     pub fn has_tried(&self, id: &str) -> Result<bool, ClientError> {
         self.history.has_try(id)
@@ -308,6 +315,14 @@ impl Client {
         // An officers' operation has a nonce, so it applies once wherever it is submitted.
         if serde_json::to_value(entry)?["kind"] == "admin" {
             return Ok(());
+        }
+        // Binding the entry to this depot would prevent its repeat at the right one.
+        if let Some(first_depot) = get_bound_depot(id)
+            && let depot = self.get_depot()?
+            && first_depot != depot
+            && self.get_entry(id, 0)?.is_none()
+        {
+            return Err(ClientError::OtherDepot { id: id.into(), first_depot, depot });
         }
         // Only release 0.1.0 records a try without binding its entry first.
         if !matches!(self.earlier_tries, EarlierTries::ExcludedUpTo(_))

@@ -5,6 +5,16 @@ use slotledger_crypto::NodeIndex;
 use slotledger_ledger::{Catalog, Date, EntryRequest, LotCode, MovementKind, Outcome, ReasonCode, Remainder};
 use utoipa::ToSchema;
 
+/// Returns an entry id that only the node of `depot` accepts, so that no retry can apply at another depot.
+pub fn create_bound_id(depot: NodeIndex, name: &str) -> String {
+    format!("@{depot}-{name}")
+}
+
+/// Returns the depot of an `id` in the form of [`create_bound_id`].
+pub fn get_bound_depot(id: &str) -> Option<NodeIndex> {
+    id.strip_prefix('@')?.split_once('-')?.0.parse().ok()
+}
+
 /// The progress of a submitted entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -14,7 +24,8 @@ pub enum EntryStatus {
     Pending,
     /// A quorum signed the entry's block.
     Committed,
-    /// The node lost the disk that could tell whether an earlier try was recorded, or its depot was removed. This is final.
+    /// The node lost the disk, or skipped the blocks, that could tell whether an earlier try was recorded; or `reason`
+    /// names another cause, such as a removed depot or a replaced key. This is final.
     Unknown,
 }
 
@@ -23,7 +34,7 @@ pub enum EntryStatus {
 pub struct Verdict {
     /// `applied` or `rejected`; null before the commit.
     pub outcome: Option<String>,
-    /// The cause of a rejection, or of the status `unknown` at a removed depot, in words.
+    /// The cause of a rejection, or of the status `unknown` if that is no lost disk or skipped block, in words.
     pub reason: Option<String>,
     /// The cause of a rejection as a stable identifier, such as `household_limit`.
     pub rejection_code: Option<String>,

@@ -12,7 +12,9 @@ mod session;
 mod status;
 
 pub use blocks::{BlockEntry, BlockReply, CommitteeChangeReply, CommitteeChanges, decode_history};
-pub use entries::{Entries, EntryMovement, EntryReply, EntryStatus, ReversedBy, Verdict};
+pub use entries::{
+    Entries, EntryMovement, EntryReply, EntryStatus, ReversedBy, Verdict, create_bound_id, get_bound_depot,
+};
 pub use ledger::{AtHeight, Balances, Depots, Flags, Lots, RecalledLots, Signer, Signers, Transfers, Waybills};
 pub use overview::{DepotCover, ItemCover, ItemTotal, OldWaybill, Overview};
 pub use problem::ProblemDocument;

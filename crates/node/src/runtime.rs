@@ -9,6 +9,7 @@ use std::thread;
 use parking_lot::Mutex;
 use slotledger_core_api::{Setup, Ticket};
 use slotledger_crypto::Scheme;
+use slotledger_ledger::ItemHistory;
 use slotledger_radio::RadioConnector;
 use slotledger_replica::{BootState, Replica, View};
 use tokio::signal::unix::{SignalKind, signal};
@@ -76,6 +77,7 @@ impl Server {
             reserve_descriptors(config.limits.connection_count).map_err(NodeError::System)?;
         let genesis = config.load_genesis()?;
         let genesis_item_count = genesis.catalog().items.len();
+        let item_history = Mutex::new(ItemHistory::new(genesis.catalog().clone()));
         let (secret_key, link_key) = (config.load_secret_key()?, config.load_link_key()?);
         let Storage { writer, ledger, snapshot_schedule, checkpoints, due_checkpoint } =
             Storage::open_with_options(&config.data_dir, &genesis, config.index, &config.options)?;
@@ -126,6 +128,7 @@ impl Server {
         let shared = Arc::new(Shared {
             config,
             genesis_item_count,
+            item_history,
             replica: Mutex::new(Replica::new(&view)),
             view: watch::Sender::new(view),
             reader: Mutex::new(reader),

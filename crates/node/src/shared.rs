@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use slotledger_ledger::ItemHistory;
 use slotledger_replica::{REVIEW_INTERVAL_US, Replica, View};
 use tokio::sync::watch;
 
@@ -26,6 +27,8 @@ const BLOCKED_DISK_CHECK_COUNT: u32 = 20;
 pub(crate) struct Shared {
     pub config: Config,
     pub genesis_item_count: usize,
+    /// It is read from the blocks when the retry of a submission without a request hash needs it.
+    pub item_history: Mutex<ItemHistory>,
     pub view: watch::Sender<View>,
     /// The HTTP thread's connection.
     pub reader: Mutex<Reader>,

@@ -17,7 +17,8 @@ use crate::output::{format_quantity, print_json, print_line, print_table};
 /// Fails unless the entry is committed and applied, or accepted with --no-wait.
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The entry's name; submitting the same id again never applies the entry twice [default: random]
+    /// The entry's name; submitting the same id again never applies the entry twice. Only depot N accepts an id that
+    /// starts with @N- [default: that prefix and random digits]
     #[arg(long)]
     id: Option<String>,
     /// State that --id was never used with another state directory; a node that lost its disk may ask for this
@@ -42,7 +43,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let deadline = Instant::now() + Duration::from_secs(arguments.timeout_s.into());
     let client = arguments.connection.connect_until(deadline)?;
     let client = if arguments.id.is_some() && !arguments.first_try { client.allow_for_earlier_tries() } else { client };
-    let id = arguments.id.unwrap_or_else(|| hex::encode(rand::random::<[u8; 8]>()));
+    let create_id = |client: &Client| client.create_id(&hex::encode(rand::random::<[u8; 8]>()));
+    let id = arguments.id.map_or_else(|| client.retry_until(deadline, create_id), Ok)?;
     let catalog: Catalog = client.retry_until(deadline, |client| client.read("/v1/catalog", &[]))?;
     let request = arguments.entry.into_request(|name| {
         let depot = catalog.find_depot(&name);
@@ -73,7 +75,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         .with_context(|| format!("the node has the entry; repeat the command with --id {id:?} to learn its outcome"))?;
     match (reply.status, reply.verdict.reason, reply.reversed_by) {
         (EntryStatus::Pending, ..) if !arguments.no_wait => bail!(retry_hint),
-        (EntryStatus::Unknown, Some(reason), _) => bail!("entry {id:?} was not recorded: {reason}"),
+        (EntryStatus::Unknown, Some(reason), _) => bail!("entry {id:?} is not confirmed: {reason}"),
         (EntryStatus::Unknown, ..) => bail!("the node lost its disk and cannot tell whether entry {id:?} was recorded"),
         (_, Some(reason), _) => bail!("entry rejected: {reason}"),
         (_, _, Some(reversal)) => match reversal.sequence {

@@ -266,6 +266,24 @@ impl Catalog {
         index.or_else(|| self.items.iter().position(has_name)).map(|index| index as ItemIndex)
     }
 
+    /// Returns `item` with the values that it omits taken from the catalog.
+    pub(crate) fn complete_item(&self, item: &Item) -> Item {
+        let old_item = self.find_operation_item(&item.code).and_then(|index| self.get_item(index));
+        let Some(old_item) = old_item else { return item.clone() };
+        let period_source = if item.period_days.is_some() || item.period_months.is_some() { item } else { old_item };
+        let mut packs = old_item.packs.clone();
+        packs.extend(item.packs.clone());
+        packs.retain(|_, size| *size > 0);
+        Item {
+            name: item.name.clone().or_else(|| old_item.name.clone()),
+            household_limit: item.household_limit.or(old_item.household_limit),
+            period_days: period_source.period_days,
+            period_months: period_source.period_months,
+            packs,
+            ..item.clone()
+        }
+    }
+
     /// Returns the name of `depot`, or text such as "depot 17" if it has none.
     pub fn get_depot_name(&self, depot: NodeIndex) -> String {
         match self.depots.get(usize::from(depot)) {

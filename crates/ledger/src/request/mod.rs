@@ -1,6 +1,7 @@
 //! The JSON form of an entry, shared by the HTTP API, CSV import and the simulator.
 
 mod display;
+mod item_history;
 mod matching;
 mod quantity;
 mod resolve;
@@ -10,6 +11,7 @@ use slotledger_crypto::NodeIndex;
 
 pub(crate) use self::quantity::matches_unit;
 pub use self::{
+    item_history::{ItemHistory, RepeatMatch},
     quantity::{Quantity, QuantityError},
     resolve::RequestError,
 };

@@ -18,7 +18,8 @@ const MAX_RECALLED_LOTS: usize = 256;
 impl Executor<'_> {
     pub(super) fn apply_operation(&mut self, operation: &Operation) -> Result<(), AdminError> {
         match operation {
-            Operation::SetItem(item) => self.set_item(&self.complete_item(item))?,
+            Operation::SetItem(item) if self.has_released_rules() => self.set_item(item)?,
+            Operation::SetItem(item) => self.set_item(&self.catalog.complete_item(item))?,
             Operation::SetRation { item, household_limit, period_days } => {
                 let mut item = self.catalog.items[usize::from(self.find_item(item)?)].clone();
                 item.household_limit = *household_limit;
@@ -127,24 +128,6 @@ impl Executor<'_> {
 
     fn find_item(&self, code: &str) -> Result<ItemIndex, AdminError> {
         self.catalog.require_operation_item(code)
-    }
-
-    /// Returns `item` with the values that it omits taken from the catalog.
-    fn complete_item(&self, item: &Item) -> Item {
-        let old_item = self.catalog.find_operation_item(&item.code).and_then(|index| self.catalog.get_item(index));
-        let Some(old_item) = old_item.filter(|_| !self.has_released_rules()) else { return item.clone() };
-        let period_source = if item.period_days.is_some() || item.period_months.is_some() { item } else { old_item };
-        let mut packs = old_item.packs.clone();
-        packs.extend(item.packs.clone());
-        packs.retain(|_, size| *size > 0);
-        Item {
-            name: item.name.clone().or_else(|| old_item.name.clone()),
-            household_limit: item.household_limit.or(old_item.household_limit),
-            period_days: period_source.period_days,
-            period_months: period_source.period_months,
-            packs,
-            ..item.clone()
-        }
     }
 
     /// Returns whether an item's unit and lot tracking can no longer be corrected, because a depot has held it.

@@ -6,9 +6,14 @@
 use axum::http::StatusCode;
 use serde::Deserialize;
 use slotledger_core_api::{SubmitError, Ticket};
-use slotledger_http_api::Role;
-use slotledger_ledger::{CountConflict, EncodedEntry, EntryRequest, Ledger, MAX_ENTRY_BYTES, RequestError};
-use slotledger_replica::{AdmissionError, NewSubmission, Refusal, RequestHash, Store, Submission, View};
+use slotledger_crypto::NodeIndex;
+use slotledger_http_api::{Role, get_bound_depot};
+use slotledger_ledger::{
+    CountConflict, EncodedEntry, EntryRequest, ItemHistory, Ledger, MAX_ENTRY_BYTES, RepeatMatch, RequestError,
+};
+use slotledger_replica::{
+    AdmissionError, NewSubmission, Refusal, RequestHash, Store, Submission, SubmissionState, View,
+};
 use utoipa::IntoParams;
 
 use super::auth::Holder;
@@ -16,6 +21,9 @@ use super::problem::{Problem, QueryError};
 use crate::host_clock::get_unix_time;
 use crate::shared::Shared;
 use crate::storage::{Reader, StorageError, SubmissionFilter};
+
+/// The number of blocks that one call adds to the item history, while other requests wait.
+const HISTORY_STEP_BLOCKS: u64 = 256;
 
 /// The parameters of a client that submits the rows of a file.
 #[derive(Deserialize, IntoParams)]
@@ -43,9 +51,10 @@ pub(super) struct Attempt {
 pub(super) enum Admitted {
     /// It has this submission, which may be an earlier one, and may not be synced yet.
     Submission(Ticket),
-    /// An earlier try may have committed, under a catalog that could resolve the request. The present one cannot, so
-    /// there is no entry to record.
-    Unknown,
+    /// An earlier try may have committed under another catalog, and this one is not recorded. It may have a reason.
+    Unknown(Option<String>),
+    /// The node has read another part of its history, and needs a further call.
+    Deferred,
 }
 
 impl Attempt {
@@ -62,9 +71,9 @@ impl Attempt {
             return Err(Problem::not_recovered(shared).into());
         }
         if let Some(submission) = earlier_submission {
-            self.check_repeat(&submission, shared, ledger, reader)?;
-            return Ok(Admitted::Submission(submission.ticket));
+            return self.check_repeat(&submission, shared, ledger, reader);
         }
+        self.check_depot(depot)?;
         self.check_conditions(shared, view, reader)?;
         let equivalent_orphan_height = self.find_equivalent_orphan(shared, view, reader)?;
         let content = match ledger.resolve_request(request) {
@@ -72,7 +81,7 @@ impl Attempt {
             Err(RequestError::UnknownItem(_) | RequestError::Quantity(_))
                 if first_tried_height.is_some() && equivalent_orphan_height > *first_tried_height =>
             {
-                return Ok(Admitted::Unknown);
+                return Ok(Admitted::Unknown(None));
             }
             Err(error) => return Err(Problem::unprocessable(error).into()),
         };
@@ -98,6 +107,18 @@ impl Attempt {
             Err(AdmissionError::Refused(refusal)) => Err(describe_refusal(view, refusal).into()),
             Err(AdmissionError::Store(error)) => Err(error.into()),
         }
+    }
+
+    fn check_depot(&self, depot: NodeIndex) -> Result<(), Problem> {
+        let Some(bound_depot) = get_bound_depot(&self.id).filter(|&bound_depot| bound_depot != depot) else {
+            return Ok(());
+        };
+        let detail = format!(
+            "id {:?} is bound to depot {bound_depot}, where it may have applied, and this is depot {depot}; ask depot \
+             {bound_depot}'s node for its outcome",
+            self.id
+        );
+        Err(Problem::new(StatusCode::CONFLICT, detail))
     }
 
     /// Refuses the request if the node has an entry that the client did not compare it with.
@@ -139,24 +160,34 @@ impl Attempt {
         shared: &Shared,
         ledger: &Ledger,
         reader: &Reader,
-    ) -> Result<(), QueryError> {
+    ) -> Result<Admitted, QueryError> {
         let (id, recorded, catalog) = (&self.id, ledger.describe_entry(&submission.entry), ledger.catalog());
-        if self.request.has_same_content(&recorded, catalog) || submission.request_hash == Some(self.hash_request()) {
-            return Ok(());
-        }
-        let detail = if submission.request_hash.is_none()
-            && reader.may_have_changed_spellings()?
+        let repeat_match = if self.request.has_same_content(&recorded, catalog)
+            || submission.request_hash == Some(self.hash_request())
+        {
+            RepeatMatch::Same
+        } else if submission.request_hash.is_none()
             && self.request.may_resolve_to(&recorded, catalog, shared.genesis_item_count)
         {
-            format!(
-                "id {id:?} was already used for {}, and the node cannot tell whether this request meant that under an \
-                 earlier catalog; if it did, send that content with this id to get its outcome",
-                serde_json::json!(recorded)
-            )
+            let history = &mut shared.item_history.lock();
+            match match_released_submission(&self.request, submission, history, ledger, reader)? {
+                Some(repeat_match) => repeat_match,
+                None => return Ok(Admitted::Deferred),
+            }
         } else {
-            format!("id {id:?} was already used with other content")
+            RepeatMatch::Different
         };
-        Err(Problem::new(StatusCode::CONFLICT, detail).into())
+        match repeat_match {
+            RepeatMatch::Same => Ok(Admitted::Submission(submission.ticket)),
+            RepeatMatch::Unknown => Ok(Admitted::Unknown(Some(format!(
+                "this id was used for {}, and the node cannot tell whether this request meant that under an earlier \
+                 catalog; if it did, send that content with this id to get its outcome",
+                serde_json::json!(recorded)
+            )))),
+            RepeatMatch::Different => {
+                Err(Problem::new(StatusCode::CONFLICT, format!("id {id:?} was already used with other content")).into())
+            }
+        }
     }
 
     /// Returns the last height of an orphan to which an earlier catalog may have resolved the request.
@@ -203,6 +234,29 @@ impl Attempt {
             .then_some(())
             .ok_or_else(|| Problem::new(StatusCode::FORBIDDEN, format!("kind {kind} requires a {role_name} token")))
     }
+}
+
+/// Compares `request` with a `submission` that has no request hash. Returns `None` if `history` needs a further step.
+pub(crate) fn match_released_submission(
+    request: &EntryRequest,
+    submission: &Submission,
+    history: &mut ItemHistory,
+    ledger: &Ledger,
+    reader: &Reader,
+) -> Result<Option<RepeatMatch>, StorageError> {
+    let max_admission_height = match &submission.state {
+        SubmissionState::Committed(position, _) => position.height - 1,
+        _ => ledger.height(),
+    };
+    let gap_height = reader.get_gaps()?.first().map_or(u64::MAX, |gap| gap.first_height);
+    let end_height = max_admission_height.min(gap_height - 1);
+    for height in history.height() + 1..=end_height.min(history.height() + HISTORY_STEP_BLOCKS) {
+        let stored = reader.get_existing_block(height)?;
+        history.add_block(&stored.block.block, stored.salt.is_some(), |index| stored.get_outcome(index).is_applied());
+    }
+    let recorded = ledger.describe_entry(&submission.entry);
+    Ok((history.height() >= end_height)
+        .then(|| history.match_request(request, &recorded, max_admission_height, ledger)))
 }
 
 /// Refuses `entry`, which encodes `request`, if a committed or queued count may already have made its change.

@@ -33,7 +33,7 @@ const MAX_WAIT: Duration = Duration::from_secs(300);
 /// The fields that a submission has beside those of its entry.
 #[derive(Deserialize, ToSchema)]
 struct Envelope {
-    /// The client's name for the entry, unique at this depot.
+    /// The client's name for the entry, unique at this depot. If it starts with `@N-`, only depot N accepts it.
     #[schema(min_length = 1, max_length = 256)]
     id: String,
     /// Marks a retry: the highest height that the client knew before its first try.
@@ -91,7 +91,7 @@ impl WaitParameters {
     (status = 200, description = "The entry is committed, or its status is unknown", body = EntryReply),
     (status = 202, description = "The entry is on this node's disk", body = EntryReply),
     (status = 403, description = "The token's role may not submit this kind"),
-    (status = 409, description = "The id was used with other content"),
+    (status = 409, description = "The id was used with other content, or is bound to another depot"),
     (status = 412, description = "The condition `previous_id` or `checked_id` does not hold"),
     (status = 422, description = "The entry is invalid, or a later count may already have made its change"),
     (status = 428, description = "The node lost a disk, and needs `first_tried_height` to tell whether this is a retry"),
@@ -114,19 +114,22 @@ pub(super) async fn submit_entry(
         return Err(Problem::unprocessable(format!("source must have at most {MAX_SOURCE_LENGTH} characters")));
     }
     let attempt = Attempt { id, first_tried_height, checked_id, request: body.parse_fields()?, holder, series };
-    let (reading, reply) =
+    let (reading, reply) = loop {
         match query_snapshot(&shared, |view, reader| attempt.admit_request(&shared, view, reader)).await? {
             Admitted::Submission(ticket) => {
                 wait_for_sync(&shared, ticket).await?;
-                wait_for_commit(&shared, &attempt.id, deadline).await?
+                break wait_for_commit(&shared, &attempt.id, deadline).await?;
             }
-            Admitted::Unknown => {
+            Admitted::Unknown(reason) => {
                 let reading = Reading::from(&*shared.view.borrow());
                 let reply = create_reply(attempt.id, attempt.request, attempt.holder.name, &reading);
-                let submitted_unix_ms = get_unix_time().as_millis() as u64;
-                (reading, EntryReply { status: EntryStatus::Unknown, submitted_unix_ms, ..reply })
+                let (verdict, submitted_unix_ms) =
+                    (Verdict { reason, ..Verdict::default() }, get_unix_time().as_millis() as u64);
+                break (reading, EntryReply { status: EntryStatus::Unknown, verdict, submitted_unix_ms, ..reply });
             }
-        };
+            Admitted::Deferred => tokio::task::yield_now().await,
+        }
+    };
     let status = if reply.status == EntryStatus::Pending { StatusCode::ACCEPTED } else { StatusCode::OK };
     Ok((status, reading.get_height_header(), Extension(SubmissionReply), Json(reply)))
 }

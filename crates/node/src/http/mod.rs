@@ -33,6 +33,8 @@ use axum::{Router, middleware};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+#[cfg(test)]
+pub(crate) use self::admission::match_released_submission;
 use self::auth::Authenticator;
 use self::extract::SharedState;
 use self::problem::Problem;

@@ -140,8 +140,11 @@ pub fn sign_operation(ledger: &Ledger, operation: Operation) -> Vec<EntryRequest
 }
 
 pub fn sign_operation_with_nonce(ledger: &Ledger, nonce: u64, operation: Operation) -> Vec<EntryRequest> {
+    sign_proposal(ledger, Proposal { nonce, effective_height: 0, operation })
+}
+
+pub fn sign_proposal(ledger: &Ledger, proposal: Proposal) -> Vec<EntryRequest> {
     let (chain_id, admin) = (ledger.chain_id(), ledger.get_admin_view());
-    let proposal = Proposal { nonce, effective_height: 0, operation };
     let officer = create_key(OFFICER_KEY_INDEX);
     let signatures = [(officer.public_key(), Scheme::bls().sign(&officer, &proposal.get_message(&chain_id)))];
     proposal.attach_signatures(&chain_id, &admin.officers, &signatures).unwrap().to_requests().unwrap()

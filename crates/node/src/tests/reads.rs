@@ -37,7 +37,7 @@ impl Depot {
     }
 
     /// Stores the blocks that the data directory lacks, as its node would.
-    fn store_blocks(&self) {
+    pub fn store_blocks(&self) {
         let mut storage = open_storage(self).unwrap();
         let reader = Reader::open(&self.config.data_dir).unwrap();
         let pending_entries = slotledger_replica::BootState::load(&reader).unwrap().pending_entries;
@@ -54,7 +54,7 @@ impl Depot {
     }
 
     /// Skips the blocks that the data directory lacks.
-    fn install_checkpoint(&self) {
+    pub fn install_checkpoint(&self) {
         let (mut storage, state) = (open_storage(self).unwrap(), replay_state(self, self.blocks.len()));
         storage.checkpoints.write_state(&state).unwrap();
         let first_height = storage.ledger.height() + 1;

@@ -3,12 +3,14 @@
 use std::fs;
 
 use serde_json::{Value, json};
-use slotledger_ledger::{Item, Ledger, Operation};
+use slotledger_ledger::{Item, ItemHistory, Ledger, Operation, Proposal, RepeatMatch};
+use slotledger_replica::Store;
 
 use super::cluster::{Cluster, get_today};
 use super::concurrency::post_entry;
-use super::fixture::{Depot, SUPERVISOR, sign_operation_with_nonce};
+use super::fixture::{Depot, SUPERVISOR, sign_operation_with_nonce, sign_proposal};
 use super::restore::store_pending_submission;
+use crate::http::match_released_submission;
 use crate::storage::Reader;
 
 impl Cluster {
@@ -118,7 +120,7 @@ fn start_with_released_submission() -> Cluster {
     cluster.restart_first_node(|config| {
         let mut depot = Depot::new();
         (depot.config, depot.genesis) = (config.clone(), config.load_genesis().unwrap());
-        let ticket = slotledger_replica::Store::get_last_ticket(&Reader::open(&config.data_dir).unwrap()).unwrap() + 1;
+        let ticket = Reader::open(&config.data_dir).unwrap().get_last_ticket().unwrap() + 1;
         store_pending_submission(&depot, ticket, "released", &depot.encode_entry(create_receipt("rice", "40 bags")));
     });
     cluster.nodes[0].wait_until_ready();
@@ -128,24 +130,66 @@ fn start_with_released_submission() -> Cluster {
 }
 
 #[test]
-#[should_panic(expected = "known bug: retry across an upgrade and a pack change")]
-fn retry_across_an_upgrade_and_a_pack_change_gets_its_first_result() {
+fn submission_without_a_request_hash_confirms_only_the_content_that_it_had() {
     let cluster = start_with_released_submission();
-    let reply = post_entry(&cluster.nodes[0], "released", create_receipt("rice", "40 bags"), 180);
-    assert_eq!(reply.status, 200, "known bug: retry across an upgrade and a pack change");
+    for (item, quantity) in [("rice", "2 bags"), ("no such item", "9 crates"), ("rice", "2000")] {
+        post_entry(&cluster.nodes[0], "released", create_receipt(item, quantity), 0)
+            .assert_problem(409, "other content");
+    }
+    for quantity in ["40 bags", "1000"] {
+        let reply = post_entry(&cluster.nodes[0], "released", create_receipt("rice", quantity), 180).json;
+        assert_eq!([&reply["outcome"], &reply["entry"]["quantity"]], [&json!("applied"), &json!(1000)], "{reply}");
+    }
 }
 
 #[test]
-fn submission_without_a_request_hash_confirms_only_equal_content() {
-    let cluster = start_with_released_submission();
-    for (item, quantity) in [("rice", "40 bags"), ("rice", "2 bags"), ("no such item", "9 crates")] {
-        let refusal = post_entry(&cluster.nodes[0], "released", create_receipt(item, quantity), 0);
-        refusal.assert_problem(409, "cannot tell");
-        refusal.assert_problem(409, r#""quantity":1000"#);
+fn retry_without_a_request_hash_is_resolved_under_the_catalog_of_its_commit() {
+    let mut depot = Depot::new();
+    let (mut ticket, rice) = (0, depot.ledger.catalog().items[0].clone());
+    let mut commit_receipt = |depot: &mut Depot, id: &str, item: &str| {
+        let entry = depot.encode_entry(create_receipt(item, "40 bags"));
+        ticket += 1;
+        store_pending_submission(depot, ticket, id, &entry);
+        depot.append_block(vec![(1, vec![entry])]);
+        depot.store_blocks();
+    };
+    let resize_bag = |depot: &mut Depot, size: u64, effective_height: u64| {
+        let item = Item { name: Some(format!("Rice {size}")), packs: [("bag".into(), size)].into(), ..rice.clone() };
+        let nonce = depot.ledger.get_admin_view().next_nonce;
+        let requests =
+            sign_proposal(&depot.ledger, Proposal { nonce, effective_height, operation: Operation::SetItem(item) });
+        depot.append_block(vec![(3, requests.into_iter().map(|it| depot.encode_entry(json!(it))).collect())]);
+    };
+    commit_receipt(&mut depot, "25", "rice");
+    resize_bag(&mut depot, 50, 0);
+    resize_bag(&mut depot, 10, 300);
+    commit_receipt(&mut depot, "50", "Rice 50");
+    (0..300).for_each(|_| depot.append_block(Vec::new()));
+    commit_receipt(&mut depot, "10", "Rice 10");
+    depot.append_block(Vec::new());
+    depot.install_checkpoint();
+    commit_receipt(&mut depot, "after-gap", "rice");
+    resize_bag(&mut depot, 7, 0);
+    depot.store_blocks();
+
+    let (reader, ledger) = (Reader::open(&depot.config.data_dir).unwrap(), &depot.ledger);
+    let mut history = ItemHistory::new(depot.genesis.catalog().clone());
+    for (id, item, quantity, expected) in [
+        ("10", "Rice 10", "40 bags", RepeatMatch::Same),
+        ("25", "rice", "40 bags", RepeatMatch::Same),
+        ("25", "rice", "20 bags", RepeatMatch::Different),
+        ("50", "Rice 50", "40 bags", RepeatMatch::Same),
+        ("50", "Rice 10", "200 bags", RepeatMatch::Different),
+        // The entry may have been pending while the bag was resized.
+        ("50", "rice", "80 bags", RepeatMatch::Unknown),
+        ("after-gap", "rice", "40 bags", RepeatMatch::Unknown),
+    ] {
+        let request = serde_json::from_value(create_receipt(item, quantity)).unwrap();
+        let submission = reader.find_submission(id).unwrap().unwrap();
+        let match_step = || match_released_submission(&request, &submission, &mut history, ledger, &reader);
+        let repeat_match = std::iter::repeat_with(match_step).find_map(Result::unwrap);
+        assert_eq!(repeat_match, Some(expected), "{id}: {quantity} of {item}");
     }
-    let reply = post_entry(&cluster.nodes[0], "released", create_receipt("rice", "1000"), 180).json;
-    assert_eq!([&reply["outcome"], &reply["entry"]["quantity"]], [&json!("applied"), &json!(1000)], "{reply}");
-    post_entry(&cluster.nodes[0], "released", create_receipt("rice", "2000"), 0).assert_problem(409, "other content");
 }
 
 #[test]
@@ -169,6 +213,18 @@ fn entry_without_room_for_its_submitter_is_refused() {
         has_refused_for_submitter |= reply.json["detail"].as_str().unwrap().contains("no room for the submitter");
     }
     assert!(has_refused_for_submitter);
+}
+
+#[test]
+fn bound_id_is_accepted_only_at_its_depot() {
+    let cluster = Cluster::start(get_today());
+    let post_receipt = |index: usize, id| post_entry(&cluster.nodes[index], id, create_receipt("rice", "7"), 180);
+    post_receipt(1, "@0-a").assert_problem(409, "bound to depot 0");
+    cluster.nodes[1].send_get("/v1/entries/@0-a").assert_problem(404, "no entry");
+    for (index, id) in [(0, "@0-a"), (1, "@1-a"), (1, "0-a"), (1, "@home-a")] {
+        assert_eq!(post_receipt(index, id).json["outcome"], "applied", "{id}");
+    }
+    post_receipt(1, "@0-a").assert_problem(409, "bound to depot 0");
 }
 
 #[test]
