@@ -94,6 +94,7 @@ fn fetch_receipt_source(client: &Client, height: u64) -> anyhow::Result<ReceiptS
     });
     let block = Block { height, batches: batches.collect() };
     let applied_flags = entries.iter().map(|entry| entry.verdict.is_applied()).collect();
+    let cards = entries.iter().map(|entry| entry.entry.household).collect();
     let CommitteeChanges { changes } = client.read("/v1/committee/changes", &[])?;
     let committee_changes = (changes.into_iter())
         .filter(|change| change.height < height)
@@ -103,7 +104,7 @@ fn fetch_receipt_source(client: &Client, height: u64) -> anyhow::Result<ReceiptS
         })
         .collect::<anyhow::Result<_>>()?;
     let certified_header = CertifiedHeader { header, certificate };
-    Ok(ReceiptSource { block, applied_flags, salt, certified_header, committee_changes })
+    Ok(ReceiptSource { block, applied_flags, salt, cards, certified_header, committee_changes })
 }
 
 fn print_receipt(genesis: &Genesis, source: ReceiptSource, index: usize, disclosure: Disclosure) -> anyhow::Result<()> {

@@ -23,7 +23,8 @@ pub struct BlockReply {
     pub header: Header,
     /// The entries in order of execution.
     pub entries: Vec<BlockEntry>,
-    /// The salt of the hashes in `header`, in hexadecimal; null for an empty block and under rule version 1.
+    /// The salt of the hashes in `header`, in hexadecimal, and then the root of the block's card tree if it has one; null
+    /// for an empty block and under rule version 1.
     #[schema(value_type = Option<String>)]
     pub salt: Option<BlockSalt>,
     /// `round`, an optional `child_hash`, and `aggregate` with `signers` and `signature`.

@@ -2,6 +2,7 @@
 
 use std::{
     collections::VecDeque,
+    ops::Range,
     sync::{Arc, Mutex, PoisonError},
 };
 
@@ -11,10 +12,11 @@ use crate::{
     Block, BlockError, BlockSalt, BookSearch, Catalog, Committee, CountConflict, Date, EncodedEntry, Entry, Execution,
     Genesis, Header, Outcome, RULE_VERSION, apply_salt, hash_effects,
     rules::{self, Executor},
-    state::{CalendarRecord, DepotRecord, State},
+    state::{CalendarRecord, DepotRecord, NextRegisterIndex, State},
 };
 
 const SHARED_EXECUTION_COUNT: usize = 16;
+const CARD_TREE_RULE_VERSION: u32 = 3;
 
 /// An execution with [`Block::hash_entries`] of its block.
 type SharedExecution = (Digest, Execution);
@@ -26,6 +28,8 @@ pub struct Ledger {
     pub(crate) header: Header,
     pub(crate) state: State,
     block_hash: Digest,
+    /// The length of the genesis register.
+    genesis_card_count: u32,
     scheme: Scheme,
     shared_executions: Option<Arc<Mutex<VecDeque<SharedExecution>>>>,
 }
@@ -36,17 +40,18 @@ impl Ledger {
         let state = rules::create_genesis_state(genesis);
         let header =
             Header { state_root: state.trie.root(), next_committee_hash: state.committee.hash(), ..Header::default() };
-        Self::from_parts(genesis.chain_id(), header, state)
+        Self::from_parts(genesis, header, state)
     }
 
-    pub(crate) fn from_parts(chain_id: Digest, header: Header, state: State) -> Self {
+    pub(crate) fn from_parts(genesis: &Genesis, header: Header, state: State) -> Self {
+        let (chain_id, genesis_card_count) = (genesis.chain_id(), genesis.parameters().households.len() as u32);
         let block_hash = header.compute_block_hash(&chain_id);
-        Self { chain_id, header, state, block_hash, scheme: Scheme::bls(), shared_executions: None }
+        Self { chain_id, header, state, block_hash, genesis_card_count, scheme: Scheme::bls(), shared_executions: None }
     }
 
     /// Returns the ledger of the same chain with `header` and `state`.
     pub(crate) fn replace_state(&self, header: Header, state: State) -> Self {
-        Self { shared_executions: self.shared_executions.clone(), ..Self::from_parts(self.chain_id, header, state) }
+        Self { block_hash: header.compute_block_hash(&self.chain_id), header, state, ..self.clone() }
     }
 
     /// Makes all clones of this ledger share their recent executions, so that a block is executed once for all of
@@ -201,11 +206,18 @@ impl Ledger {
         Executor::new(&self.state, self.chain_id, self.height() + 1, &self.scheme)
     }
 
+    /// Returns the register indexes whose cards the header of the next block proves.
+    fn list_proven_register_indexes(&self) -> Range<u32> {
+        let next_index = self.state.get(()).filter(|_| self.rule_version() >= CARD_TREE_RULE_VERSION);
+        self.genesis_card_count..next_index.map_or(0, |NextRegisterIndex(index)| index)
+    }
+
     fn compute_execution(&self, block: &Block, unsalted_entries_hash: Digest) -> Execution {
         let rules::BlockResult { mut state, outcomes, sequences, movements } =
             self.create_executor().execute_block(block);
         let salt = (self.rule_version() > crate::FIRST_RULE_VERSION && !block.batches.is_empty())
-            .then(|| BlockSalt::derive(&mut state, &self.header, &unsalted_entries_hash));
+            .then(|| BlockSalt::derive(&mut state, &self.header, &unsalted_entries_hash))
+            .map(|salt| salt.add_cards(block, self.list_proven_register_indexes(), |number| self.get_card(number)));
         let applied_flags = Vec::from_iter(outcomes.iter().map(Outcome::is_applied));
         let (entries_hash, outcomes_hash) = block.hash_entries_and_outcomes(&applied_flags, salt);
         let is_catalog_unchanged =

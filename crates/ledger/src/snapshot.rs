@@ -82,6 +82,6 @@ impl Ledger {
             return Err(SnapshotError::StateRootMismatch);
         }
         let state = State::from_trie(trie).ok_or(DecodeError::OutOfRange("settings"))?;
-        Ok(Self::from_parts(chain_id, header, state))
+        Ok(Self::from_parts(genesis, header, state))
     }
 }

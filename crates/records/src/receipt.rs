@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use slotledger_crypto::{Digest, NodeIndex, Scheme};
 use slotledger_ledger::{
-    Block, BlockSalt, Certificate, CertificateError, Committee, EntryProof, EntryRequest, Genesis, Header,
+    Block, BlockSalt, Card, CardProof, Certificate, CertificateError, Committee, EntryProof, EntryRequest, Genesis,
+    Header,
 };
 
 use crate::archive::{Archive, ArchiveError, ArchivedBlock, Segment};
@@ -15,6 +16,8 @@ use crate::archive::{Archive, ArchiveError, ArchivedBlock, Segment};
 const BLOCK_FORMAT_VERSION: u32 = 1;
 /// The format that holds one entry.
 const ENTRY_FORMAT_VERSION: u32 = 2;
+/// The format that holds one entry, and the text of its card.
+const CARD_FORMAT_VERSION: u32 = 3;
 
 /// An entry, its link to a header, and the certificates that link that header to the genesis.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,6 +30,8 @@ pub struct Receipt {
     claim: Claim,
     #[serde(skip_serializing_if = "Option::is_none")]
     entry_proof: Option<EntryProof>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    card_proof: Option<CardProof>,
     #[serde(skip_serializing_if = "Option::is_none")]
     block: Option<Block>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -44,6 +49,8 @@ pub struct ReceiptSource {
     pub applied_flags: Vec<bool>,
     /// The salt of the header's hashes.
     pub salt: Option<BlockSalt>,
+    /// For each entry, its card as printed. It may be empty unless the salt [has cards](BlockSalt::has_cards).
+    pub cards: Vec<Option<Card>>,
     /// The block's header and certificate.
     pub certified_header: CertifiedHeader,
     /// All changes below the block's height, in ascending order.
@@ -98,7 +105,7 @@ pub struct CommitteeChange {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "each variant is documented by its message")]
 pub enum ReceiptError {
-    #[error("receipt version {0} is not supported; expected {BLOCK_FORMAT_VERSION} or {ENTRY_FORMAT_VERSION}")]
+    #[error("receipt version {0} is not supported; expected {BLOCK_FORMAT_VERSION} to {CARD_FORMAT_VERSION}")]
     UnsupportedVersion(u32),
     #[error("the receipt belongs to chain {}, not to the genesis file's", hex::encode(.0))]
     WrongChain(Digest),
@@ -123,11 +130,17 @@ impl Receipt {
         index: usize,
         disclosure: Disclosure,
     ) -> Result<Self, ReceiptError> {
-        let ReceiptSource { block, applied_flags, salt, certified_header, committee_changes } = source;
-        let claim = derive_claim(&block, &applied_flags, index, genesis)?;
+        let ReceiptSource { block, applied_flags, salt, cards, certified_header, committee_changes } = source;
+        let mut claim = derive_claim(&block, &applied_flags, index, genesis)?;
         let entry_proof = salt.and_then(|salt| salt.prove_entry(&block, &applied_flags, index));
+        let genesis_card_count = genesis.parameters().households.len();
+        let card_proof =
+            salt.and_then(|salt| salt.prove_card(&block, &applied_flags, &cards, genesis_card_count, index));
         let other_entry_count = block.count_entries() - 1;
-        let (version, block, applied_flags) = if entry_proof.is_some() {
+        let (version, block, applied_flags) = if let Some(card_proof) = &card_proof {
+            claim.entry.household = Some(card_proof.card);
+            (CARD_FORMAT_VERSION, None, None)
+        } else if entry_proof.is_some() {
             (ENTRY_FORMAT_VERSION, None, None)
         } else if disclosure == Disclosure::WholeBlock || other_entry_count == 0 {
             (BLOCK_FORMAT_VERSION, Some(block), Some(applied_flags))
@@ -135,8 +148,17 @@ impl Receipt {
             return Err(ReceiptError::DisclosesBlock { height: block.height, other_entry_count });
         };
         let chain_id = genesis.chain_id();
-        let receipt =
-            Self { version, chain_id, claim, entry_proof, block, applied_flags, certified_header, committee_changes };
+        let receipt = Self {
+            version,
+            chain_id,
+            claim,
+            entry_proof,
+            card_proof,
+            block,
+            applied_flags,
+            certified_header,
+            committee_changes,
+        };
         receipt.verify(genesis)?;
         Ok(receipt)
     }
@@ -152,7 +174,7 @@ impl Receipt {
 
     /// Follows the committee from the trusted `genesis` to the receipt's block, and returns what the receipt proves.
     pub fn verify(&self, genesis: &Genesis) -> Result<&Claim, ReceiptError> {
-        if ![BLOCK_FORMAT_VERSION, ENTRY_FORMAT_VERSION].contains(&self.version) {
+        if !(BLOCK_FORMAT_VERSION..=CARD_FORMAT_VERSION).contains(&self.version) {
             return Err(ReceiptError::UnsupportedVersion(self.version));
         }
         if self.chain_id != genesis.chain_id() {
@@ -176,12 +198,17 @@ impl Receipt {
     /// Returns the claim that the receipt's entry or block proves under the committed `header`.
     fn prove_claim(&self, header: &Header, genesis: &Genesis) -> Result<Claim, ReceiptError> {
         let &Header { height, entries_hash, outcomes_hash, .. } = header;
-        match (self.version, &self.entry_proof, &self.block, &self.applied_flags) {
-            (ENTRY_FORMAT_VERSION, Some(proof), None, None) if proof.compute_root() == entries_hash => {
-                let entry = genesis.describe_entry(&proof.entry, genesis.catalog());
+        match (self.version, &self.card_proof, &self.entry_proof, &self.block, &self.applied_flags) {
+            (ENTRY_FORMAT_VERSION, card_proof @ None, Some(proof), None, None)
+            | (CARD_FORMAT_VERSION, card_proof @ Some(_), Some(proof), None, None)
+                if proof.compute_root() == entries_hash
+                    && card_proof.iter().all(|card_proof| card_proof.compute_root(proof) == entries_hash) =>
+            {
+                let mut entry = genesis.describe_entry(&proof.entry, genesis.catalog());
+                entry.household = card_proof.as_ref().map(|card_proof| card_proof.card).or(entry.household);
                 Ok(Claim { height, index: proof.index, depot: proof.depot, is_applied: proof.is_applied, entry })
             }
-            (BLOCK_FORMAT_VERSION, None, Some(block), Some(applied_flags))
+            (BLOCK_FORMAT_VERSION, None, None, Some(block), Some(applied_flags))
                 if block.height == height
                     && block.hash_entries_and_outcomes(applied_flags, None) == (entries_hash, outcomes_hash) =>
             {
@@ -233,7 +260,13 @@ pub fn read_receipt_source(archive: &Archive<impl Read + Seek>, height: u64) -> 
         if (segment.first_height..=segment.get_last_height()).contains(&height) {
             let (certified_header, block) = read_certified_header(archive, segment, height, committee)?;
             let ArchivedBlock { certified, applied_flags, salt, .. } = block;
+            let mut cards = Vec::new();
+            if salt.is_some_and(|salt| salt.has_cards()) {
+                let ledger = archive.read_closing_state()?;
+                cards.extend(certified.block.iter_entries().map(|(_, entry)| ledger.describe_entry(entry).household));
+            }
             return Ok(ReceiptSource {
+                cards,
                 block: certified.block,
                 applied_flags,
                 salt,

@@ -7,7 +7,8 @@ use std::io::Cursor;
 use chain::{Chain, create_genesis};
 use serde_json::{Value, json};
 use slotledger_ledger::{
-    Catalog, Category, EncodedEntry, EntryRequest, Genesis, GenesisParameters, Item, Operation, Registration,
+    Beneficiary, Catalog, Category, EncodedEntry, Entry, EntryRequest, Genesis, GenesisParameters, Item, Line,
+    Operation, REGISTER_INDEX_BASE, Registration,
 };
 use slotledger_records::archive::Archive;
 use slotledger_records::receipt::{Disclosure, Receipt, ReceiptError, ReceiptSource, read_receipt_source};
@@ -57,21 +58,47 @@ fn a_receipt_under_rule_version_1_needs_consent_to_disclose_its_block() {
     assert_eq!(list_disclosed_indexes(1, Disclosure::WholeBlock), Ok((0..ENTRY_COUNT).collect()));
 }
 
-#[test]
-#[should_panic(expected = "known bug: receipt_omits_printed_card")]
-fn a_receipt_names_a_card_that_was_registered_after_the_genesis() {
-    let (genesis, card) = (create_genesis(4, Vec::new()), "SV-0412-00731");
+/// Returns a block with an issue to each of `cards`, which officers have registered, and one to an unassigned index.
+fn create_source_with_cards(cards: &[&str]) -> (Genesis, ReceiptSource) {
+    let genesis = create_genesis(4, Vec::new());
     let mut chain = Chain::new(Vec::new(), &genesis);
-    let registration = Registration { card: card.parse().unwrap(), size: 4, home_depot: None };
-    chain.append_operation(Operation::RegisterHouseholds(vec![registration]));
-    chain.apply_request(1, "amina", json!({"kind": "issue", "item": "rice", "quantity": 1, "household": card}));
+    let register_cards = |cards: &[&str]| {
+        let registrations =
+            cards.iter().map(|card| Registration { card: card.parse().unwrap(), size: 4, home_depot: None });
+        Operation::RegisterHouseholds(registrations.collect())
+    };
+    chain.append_operation(register_cards(cards));
+    let create_issue = |index| {
+        let (beneficiary, line) =
+            (Beneficiary::Household(REGISTER_INDEX_BASE + index), Line { item: 0, quantity: 1, lot: None });
+        (1, Entry::Issue { beneficiary, lines: vec![line] }.encode().unwrap())
+    };
+    chain.append_entries((0..=cards.len() as u64).map(create_issue).collect(), true);
+    let height = chain.ledger().height();
+    chain.append_operation(register_cards(&["LATER-1"]));
     let archive = Archive::open(Cursor::new(chain.writer.finish().unwrap())).unwrap();
-    let source = read_receipt_source(&archive, archive.get_height()).unwrap();
-    let index = source.block.count_entries() - 1;
-    let receipt = Receipt::new(&genesis, source, index, Disclosure::SingleEntry).unwrap();
-    let entry = json!(receipt.verify(&genesis).unwrap().entry);
-    assert_eq!(entry["kind"], "issue");
-    assert_eq!(entry["household"], card, "known bug: receipt_omits_printed_card");
+    (genesis, read_receipt_source(&archive, height).unwrap())
+}
+
+#[test]
+fn a_receipt_names_a_card_that_was_registered_after_the_genesis_and_no_other() {
+    let cards = ["SV-0412-00731", "SV-0412-00732", "SV-0999-00001"];
+    let (genesis, source) = create_source_with_cards(&cards);
+    let create_text =
+        |index| json!(Receipt::new(&genesis, source.clone(), index, Disclosure::SingleEntry).unwrap()).to_string();
+    let verify_card =
+        |text: &str| Receipt::from_json(text).unwrap().verify(&genesis).map(|claim| json!(claim.entry.household));
+    for (index, card) in cards.into_iter().enumerate() {
+        let text = create_text(index);
+        assert_eq!(verify_card(&text), Ok(json!(card)));
+        assert_eq!(cards.map(|other| text.contains(other)), cards.map(|other| other == card));
+        assert!(verify_card(&text.replace(card, cards[(index + 1) % 3])).is_err());
+    }
+    let [mut receipt, other_receipt] = [0, 1].map(|index| serde_json::from_str::<Value>(&create_text(index)).unwrap());
+    receipt["card_proof"] = other_receipt["card_proof"].clone();
+    receipt["claim"]["entry"]["household"] = cards[1].into();
+    assert!(verify_card(&receipt.to_string()).is_err());
+    assert_eq!(verify_card(&create_text(3)), Ok(json!("index#3")));
 }
 
 /// Returns the JSON pointers of `value` and of its descendants that are objects.
@@ -88,9 +115,10 @@ fn list_object_pointers(value: &Value, pointer: &str) -> Vec<String> {
 
 #[test]
 fn a_field_that_is_added_to_any_object_of_a_receipt_is_refused() {
-    for rule_version in [1, 2] {
-        let (genesis, source) = create_source(rule_version);
-        let receipt = json!(Receipt::new(&genesis, source, 7, Disclosure::WholeBlock).unwrap());
+    for ((genesis, source), index) in
+        [(create_source(1), 7), (create_source(2), 7), (create_source_with_cards(&["A-1"]), 0)]
+    {
+        let receipt = json!(Receipt::new(&genesis, source, index, Disclosure::WholeBlock).unwrap());
         let pointers = list_object_pointers(&receipt, "");
         assert!(pointers.contains(&"/certified_header/header".to_owned()));
         for pointer in pointers {
