@@ -24,18 +24,26 @@ A model acting as tester then found three faults in the wildcards:
 
 | Symptom | Cause | Fix |
 |---|---|---|
-| After the upgrade, an id of 2 bags confirmed 40 bags, which were never booked | A submission of an earlier release has no hash, and a wildcard match counted as its repeat | A wildcard match never confirms. It gets a 409 that shows the recorded content. |
+| After the upgrade, an id of 2 bags confirmed 40 bags, which were never booked | A submission of an earlier release has no hash, and a wildcard match counted as its repeat | A wildcard match never confirms |
 | After a lost disk, a retry applied again once its item name had become a new item's code | Every code counted as fixed | Only the codes of the genesis are; a later one may have named any older item |
 | `submit` refused another depot's different entry with the same id | It used the wildcards without evidence of a change | The state directory stores a hash of the items' spellings for each id, and an unchanged hash gives an exact comparison |
 
 A wrong guess: registering a long card between two tries does not change its encoding, since only the genesis gives a
 number a register index. The test passed without the code for that case, which was removed.
 
-Keeping every catalog was rejected: a gap or a migration lacks the earlier ones, so the wildcards would still be needed.
+That left a 409 for the true retry of such a submission. The node now reads the `set-item` operations from its blocks
+(`ItemHistory`), and resolves the retry under the catalog of the entry's commit. A request that matches only an earlier catalog may be the
+retry of an entry that was pending across the change, or another entry; it gets `unknown`, as does one behind a gap.
+Accepting any earlier catalog was rejected, since it confirms 40 bags of 50 kg for a recorded 20. The blocks are read on demand,
+256 at a time between other requests, so that no migration or `restore` has to carry the result.
+
+The comparison with wildcards read every orphan for each request. It now reads the last 5,000 through an index, and takes the older ones
+for possible matches. A request whose `first_tried_height` is recent reads only those above it.
 
 ## Cost
 
 16 bytes for each submission. At a node that lost its disk, after such a change, more first tries in packs or of added items get 428.
+The first such retry after a start waits until the node has read the blocks up to its commit.
 `submit` makes one more write to its state directory; the time was not measured.
 
 ## Tests

@@ -16,7 +16,7 @@ pub struct BlockReply {
     pub block_hash: String,
     /// The root of the state after the block, in hexadecimal.
     pub state_root: String,
-    /// Whether the node may lack later blocks. This block is final in either case.
+    /// Whether the node has a `stale_reason`. This block is final in either case.
     pub stale: bool,
     /// The fields that `block_hash` covers.
     #[schema(value_type = Object)]
@@ -76,7 +76,7 @@ pub struct CommitteeChangeReply {
     /// The block's certificate.
     #[schema(value_type = Object)]
     pub certificate: Certificate,
-    /// `public_keys` and `weights`, by depot. Weight 0 marks a removed depot.
+    /// `public_keys` and `weights`, by depot. Weight 0 marks a suspended or removed depot.
     // It stays JSON, because parsing a `Committee` validates every key.
     #[schema(value_type = Object)]
     pub committee: serde_json::Value,

@@ -93,7 +93,7 @@ pub struct EntryReply {
     pub submitted_by: String,
     /// The time of submission on this node's wall clock.
     pub submitted_unix_ms: u64,
-    /// Whether the node may lack later blocks, or has skipped blocks that may have reversed the entry.
+    /// Whether the node has a `stale_reason`, or has skipped blocks that may have reversed the entry.
     pub stale: bool,
     /// The entry's fields, with quantities in base units.
     pub entry: EntryRequest,

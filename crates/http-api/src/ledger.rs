@@ -10,7 +10,8 @@ use utoipa::ToSchema;
 pub struct AtHeight<Content> {
     /// The last block that the reply reflects.
     pub height: u64,
-    /// Whether the node may lack later blocks.
+    /// Whether the node has not caught up since it started, or no longer follows the ledger. Even if it is false, a node
+    /// that is cut off or lags may lack later blocks; its status is then not `ready`.
     pub stale: bool,
     /// Why the reply is stale.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -87,7 +88,7 @@ pub struct Signer {
     /// A compressed G2 point of the ledger's curve, in hexadecimal.
     #[schema(value_type = String)]
     pub public_key: PublicKey,
-    /// False for a removed depot.
+    /// False for a suspended or removed depot.
     pub is_member: bool,
     /// The depot's share of spare airtime.
     pub weight: u16,

@@ -14,8 +14,8 @@ pub struct NodeStatus {
     pub height: u64,
     /// The root of the state at `height`, in hexadecimal.
     pub state_root: String,
-    /// `ready`, `no_radio`, `not_a_member`, `synchronizing`, `catching_up`, `recovering`, `no_quorum`, `electing` or
-    /// `stalled`.
+    /// `ready`, `no_radio`, `not_a_member`, `synchronizing`, `catching_up`, `recovering`, `no_quorum`, `electing`,
+    /// `stalled`, `disks_lost` or `diverged`.
     pub state: String,
     /// `state` in words, with the numbers that led to it.
     pub explanation: String,
@@ -136,7 +136,7 @@ pub struct CoreStatus {
     /// Whether the other depots use a later link key, which they have not granted to this node.
     #[serde(default)]
     pub is_link_key_missing: bool,
-    /// Always empty, and kept for programs of release 0.1.0. It does not mean that no node is hostile: see `suspects`.
+    /// Always empty, and kept because the commands of releases up to 0.2.0 require it. It does not mean that no node is hostile: see `suspects`.
     #[schema(value_type = Vec<u16>, deprecated)]
     pub offenders: Vec<NodeIndex>,
     /// The nodes in whose windows invalid data arrived recently. This is no proof.

@@ -5,7 +5,7 @@ use std::num::NonZeroU16;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-/// The descriptors of the database, the checkpoints, the radio and the runtime, with a wide margin.
+/// The descriptors of the database, the checkpoints, the radio, the runtime and the refused connections, with a margin.
 const RESERVED_DESCRIPTORS: u64 = 96;
 /// The socket, and a file that a reply reads.
 const DESCRIPTORS_PER_CONNECTION: u64 = 2;

@@ -1,7 +1,9 @@
 //! Accepts connections, with limits on their number, header size, idle time and write time.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
+use std::net::Shutdown;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,6 +12,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
+use tokio::time::{Instant, timeout_at};
 
 use super::problem::Problem;
 use super::write_timeout::WriteTimeout;
@@ -18,6 +21,24 @@ use crate::config::Limits;
 const MAX_HEADER_BYTES: usize = 16 * 1024;
 /// The time within which an open connection must send its next request's headers.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// The number of refused connections that stay open. They use descriptors of the node's reserve.
+const MAX_REFUSED_CONNECTIONS: usize = 32;
+/// The time for which a refused connection stays open.
+const LINGER_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_DISCARDED_BYTES: u64 = 64 * 1024;
+
+/// A connection that has got its 503. Closing it before its request has arrived would reset it, and hide that reply.
+struct RefusedConnection {
+    stream: std::net::TcpStream,
+    deadline: Instant,
+}
+
+impl Drop for RefusedConnection {
+    /// Closing a socket with unread data resets it too. The stream does not block.
+    fn drop(&mut self) {
+        let _ = io::copy(&mut (&self.stream).take(MAX_DISCARDED_BYTES), &mut io::sink());
+    }
+}
 
 /// Serves `listener` forever.
 pub(crate) async fn serve_connections(
@@ -34,11 +55,19 @@ pub(crate) async fn serve_connections(
     builder.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(MAX_HEADER_BYTES);
     // Without vectored writes, hyper copies each body into a buffer that the reply budget does not cover.
     builder.writev(true);
+    let mut refused_connections = VecDeque::<RefusedConnection>::new();
     loop {
+        let deadline = refused_connections.front().map_or(Instant::now() + LINGER_TIMEOUT, |oldest| oldest.deadline);
         // Unlike the inherent method, this one retries after errors such as a full descriptor table.
-        let (stream, _) = axum::serve::Listener::accept(&mut listener).await;
+        let Ok((stream, _)) = timeout_at(deadline, axum::serve::Listener::accept(&mut listener)).await else {
+            refused_connections.pop_front();
+            continue;
+        };
         let Ok(permit) = Arc::clone(&permits).try_acquire_owned() else {
-            let _ = refuse_connection(stream, connection_limit);
+            if refused_connections.len() == MAX_REFUSED_CONNECTIONS {
+                refused_connections.pop_front();
+            }
+            refused_connections.extend(refuse_connection(stream, connection_limit));
             continue;
         };
         let _ = stream.set_nodelay(true);
@@ -54,7 +83,7 @@ pub(crate) async fn serve_connections(
 }
 
 /// Answers without reading the request, so that a refused connection holds no memory.
-fn refuse_connection(stream: TcpStream, connection_limit: u16) -> io::Result<()> {
+fn refuse_connection(stream: TcpStream, connection_limit: u16) -> io::Result<RefusedConnection> {
     let problem = Problem::unavailable(format!("all {connection_limit} connections are in use"));
     let body = serde_json::to_string(&problem.document)?;
     let response = format!(
@@ -62,5 +91,8 @@ fn refuse_connection(stream: TcpStream, connection_limit: u16) -> io::Result<()>
          Content-Type: application/problem+json\r\nContent-Length: {}\r\n\r\n{body}",
         body.len()
     );
-    stream.into_std()?.write_all(response.as_bytes())
+    let mut stream = stream.into_std()?;
+    stream.write_all(response.as_bytes())?;
+    stream.shutdown(Shutdown::Write)?;
+    Ok(RefusedConnection { stream, deadline: Instant::now() + LINGER_TIMEOUT })
 }

@@ -10,3 +10,6 @@ CREATE TABLE issue_dates (
     data BLOB NOT NULL,
     PRIMARY KEY (depot, sequence)
 ) STRICT, WITHOUT ROWID;
+
+-- For the comparison of a request with the latest orphans.
+CREATE INDEX orphans_by_height ON orphans (height);

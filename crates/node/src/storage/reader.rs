@@ -17,6 +17,9 @@ use super::files::DATABASE_FILE;
 use super::gaps::select_gaps;
 use super::rows::{IS_LAST_SENDER, StoredBlock, select_submissions, select_variable, strip_checksum};
 
+/// The number of orphans that one request is compared with, while other requests wait.
+const MAX_COMPARED_ORPHANS: usize = 5000;
+
 /// A read-only connection.
 pub(crate) struct Reader {
     directory: PathBuf,
@@ -168,25 +171,26 @@ impl Reader {
         Ok(has_changed == Some(true) || !self.get_gaps()?.is_empty())
     }
 
-    /// Returns the last height above `min_height` of an orphan that `is_match`.
+    /// Returns the last height above `min_height` of an orphan that `is_match`, or that is too old to be compared.
     pub fn find_matching_orphan(
         &self,
         min_height: u64,
         is_match: impl Fn(&EncodedEntry) -> bool,
     ) -> Result<Option<u64>, StorageError> {
         run_in_directory(&self.directory, || {
-            let mut statement =
-                self.connection.prepare_cached("SELECT entry, height FROM orphans WHERE height > ?1")?;
-            let (mut rows, mut last_height) = (statement.query([min_height.min(i64::MAX as u64)])?, None);
-            while let Some(row) = rows.next()? {
-                let (bytes, height): (Vec<u8>, u64) = row.try_into()?;
+            let query = "SELECT entry, height FROM orphans WHERE height > ?1 ORDER BY height DESC";
+            let mut statement = self.connection.prepare_cached(query)?;
+            for (index, row) in
+                statement.query_map([min_height.min(i64::MAX as u64)], |row| row.try_into())?.enumerate()
+            {
+                let (bytes, height): (Vec<u8>, u64) = row?;
                 let entry = EncodedEntry::from_bytes(&bytes)
                     .map_err(|_| StorageFault::Corrupt("a row of orphans is not an entry".into()))?;
-                if Some(height) > last_height && is_match(&entry) {
-                    last_height = Some(height);
+                if index == MAX_COMPARED_ORPHANS || is_match(&entry) {
+                    return Ok(Some(height));
                 }
             }
-            Ok(last_height)
+            Ok(None)
         })
     }
 

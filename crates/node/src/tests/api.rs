@@ -163,6 +163,41 @@ fn connection_past_the_limit_is_refused_at_once() {
     wait_for_free_connection(&node);
 }
 
+#[test]
+fn post_past_the_connection_limit_can_send_its_body_and_read_the_refusal() {
+    let mut depot = Depot::new();
+    depot.config.limits.connection_count = 1.try_into().unwrap();
+    let node = RunningNode::start(&depot.config);
+    let _first_connection = TcpStream::connect(node.address).unwrap();
+    for _ in 0..100 {
+        let mut connection = TcpStream::connect(node.address).unwrap();
+        // The node answers before the request arrives.
+        connection.peek(&mut [0]).unwrap();
+        connection.write_all(b"POST /v1/entries HTTP/1.1\r\nContent-Length: 16000\r\n\r\n").unwrap();
+        (0..16).for_each(|_| connection.write_all(&[b' '; 1000]).unwrap());
+        assert!(std::io::read_to_string(connection).unwrap().starts_with("HTTP/1.1 503"));
+    }
+}
+
+#[test]
+fn description_names_every_state_and_deprecates_the_empty_list_of_offenders() {
+    let depot = Depot::new();
+    let node = RunningNode::start(&depot.config);
+    let schemas = node.send_get("/openapi.json").json["components"]["schemas"].take();
+    let status_schema = schemas["NodeStatus"].to_string();
+    let manual = include_str!("../../../../docs/operations.md");
+    let stall_section = manual.split("\n## ").find(|section| section.starts_with("During a stall")).unwrap();
+    let first_cells = stall_section.lines().filter_map(|line| line.strip_prefix("| `")?.split(" |").next());
+    let states = Vec::from_iter(first_cells.flat_map(|cell| cell.split(", ")).map(|state| state.trim_matches('`')));
+    assert!(states.contains(&"disks_lost"), "{states:?}");
+    for state in states {
+        assert!(status_schema.contains(&format!("`{state}`")), "{state}");
+    }
+    // The commands of releases 0.1.0 and 0.2.0 cannot parse a status without this field.
+    assert_eq!(node.send_get("/v1/status").json["offenders"], json!([]));
+    assert_eq!(schemas["CoreStatus"]["properties"]["offenders"]["deprecated"], true);
+}
+
 fn wait_for_free_connection(node: &RunningNode) {
     wait_until(|| ureq::get(format!("http://{}/metrics", node.address)).config().proxy(None).build().call().is_ok());
 }

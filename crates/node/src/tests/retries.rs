@@ -1,9 +1,10 @@
 //! Retries across changes of the catalog.
 
+use std::cell::Cell;
 use std::fs;
 
 use serde_json::{Value, json};
-use slotledger_ledger::{Item, ItemHistory, Ledger, Operation, Proposal, RepeatMatch};
+use slotledger_ledger::{EncodedEntry, Item, ItemHistory, Ledger, Operation, Proposal, RepeatMatch};
 use slotledger_replica::Store;
 
 use super::cluster::{Cluster, get_today};
@@ -274,4 +275,27 @@ fn entry_is_accepted_only_directly_after_its_previous_id() {
     cluster.restart_first_node(|_| {});
     cluster.nodes[0].wait_until_ready();
     assert_eq!(cluster.nodes[0].send_get("/v1/entries/a2").json["source"], "a");
+}
+
+#[test]
+fn request_is_compared_with_a_bounded_number_of_orphans_and_may_equal_the_older_ones() {
+    let mut depot = Depot::new();
+    for block_index in 0..8 {
+        let create_entry =
+            |index: u64| depot.encode_entry(create_receipt("rice", &(1000 * block_index + index).to_string()));
+        depot.append_block(vec![(1, (1..=1000).map(create_entry).collect())]);
+    }
+    depot.store_blocks();
+    let (reader, comparison_count) = (Reader::open(&depot.config.data_dir).unwrap(), Cell::new(0));
+    let find_orphan = |min_height, quantity| {
+        let expected_entry = depot.encode_entry(create_receipt("rice", quantity));
+        let is_match = |entry: &EncodedEntry| {
+            comparison_count.update(|count| count + 1);
+            *entry == expected_entry
+        };
+        (reader.find_matching_orphan(min_height, is_match).unwrap(), comparison_count.take())
+    };
+    assert_eq!(find_orphan(0, "4500").0, Some(5));
+    assert_eq!(find_orphan(5, "4500"), (None, 3000));
+    assert_eq!(find_orphan(0, "1"), (Some(3), 5000));
 }
