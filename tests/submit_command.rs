@@ -45,9 +45,10 @@ fn generated_id_is_refused_at_another_depot_from_another_state_directory() {
     let cluster = TestCluster::start(4);
     let output = expect_success(cluster.run_command(0, &["submit", "receive", "rice", "5"]));
     let id = output.split_once(':').unwrap().0;
+    let other_directory = tempfile::tempdir().unwrap();
     let repeat_entry = |index: usize| {
         let node = &cluster.manifest().nodes[index];
-        let mut command = create_command(&cluster.get_path("other-machine"));
+        let mut command = create_command(other_directory.path());
         command.args(["submit", "receive", "rice", "5", "--id", id, "--url", &node.url, "--token", &node.token]);
         command.output().unwrap()
     };
