@@ -168,7 +168,7 @@ fn convert_reply(reply: EntryReply, today: Date) -> Submission {
         _ if reply.reversed_by.is_some() => SubmissionState::Reversed,
         _ => SubmissionState::Accepted,
     };
-    let EntryReply { id, entry: request, sequence, submitted_by, submitted_unix_ms, .. } = reply;
+    let EntryReply { id, entry: request, sequence, height, submitted_by, submitted_unix_ms, .. } = reply;
     // The node's clock may be wrong, so it only widens the range of dates, by at most the duration of a stall.
     let clock_date = Date::from_unix_seconds((submitted_unix_ms / 1000) as i64);
     let (first_date, date) = match (reply.date, reply.status) {
@@ -181,5 +181,17 @@ fn convert_reply(reply: EntryReply, today: Date) -> Submission {
     let submitted_on = if is_plausible { clock_date } else { first_date };
     let source = RowSource::parse(&id, reply.source.as_deref());
     let movements = reply.movements.map(|all| all.into_iter().map(|it| (it.item, it.lot, it.quantity)).collect());
-    Submission { id, request, source, state, date, submitted_on, movements, sequence, submitted_by, submitted_unix_ms }
+    Submission {
+        id,
+        request,
+        source,
+        state,
+        date,
+        submitted_on,
+        movements,
+        sequence,
+        height,
+        submitted_by,
+        submitted_unix_ms,
+    }
 }

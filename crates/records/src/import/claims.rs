@@ -35,7 +35,9 @@ pub(super) enum Relation {
     Retry,
     /// Its file had this name, and may be an earlier version or the previous sheet.
     Name,
-    /// Its origin is not recorded, and one person submitted it together with a row of this file.
+    /// Its origin is not recorded, and it was submitted with a row of this file faster than two imports can follow each other.
+    Batch,
+    /// Its origin is not recorded, and one person submitted it within minutes of a row of this file.
     Neighbour,
     Unrelated,
 }
@@ -146,6 +148,11 @@ impl<'a> EarlierLine<'a> {
     /// Returns [`RowSource::file`].
     pub fn get_file(&self) -> Option<&'a str> {
         Some(&self.get_source()?.file)
+    }
+
+    /// Returns whether the file must account for it.
+    pub fn needs_row(&self) -> bool {
+        matches!(self.relation, Relation::Version | Relation::Batch)
     }
 
     /// Returns whether the entry may have been made at the handover, and not from a sheet.

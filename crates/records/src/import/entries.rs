@@ -26,7 +26,7 @@ pub(super) fn parse_entries(table: &Table, messages: &mut Messages) -> (Vec<Impo
     let mut file = FileIdentity::new(table);
     read_cancelled_rows(table, &mut file);
     let parser = RowParser::new(table, messages);
-    let mut id_assigner = IdAssigner::new(header, &file);
+    let mut id_assigner = IdAssigner::new(table, &file);
     let mut entries = Vec::<ImportedEntry>::with_capacity(table.rows.len());
     let mut first_uploads = HashMap::new();
     for row in &table.rows {
@@ -84,7 +84,7 @@ fn merge_upload(entries: &mut [ImportedEntry], copies: Vec<ImportedEntry>, line:
 /// Adds the ids of the cancelled rows to `file`, and the entries that they would be.
 fn read_cancelled_rows(table: &Table, file: &mut FileIdentity) {
     let (header, messages) = (&table.header, &mut Messages::default());
-    let (parser, mut id_assigner) = (RowParser::new(table, messages), IdAssigner::new(header, file));
+    let (parser, mut id_assigner) = (RowParser::new(table, messages), IdAssigner::new(table, file));
     let quantity_indexes = [Column::Quantity, Column::Counted].map(|column| header.get_index(column));
     for row in &table.cancelled_rows {
         // The quantity of a cancelled row is often struck out.

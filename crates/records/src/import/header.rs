@@ -348,6 +348,16 @@ impl<'a> Header<'a> {
         }
         let get_read_cell = |cell_index: usize| self.cells.get(cell_index).filter(|cell| cell.is_read());
         for &(cell_index, display) in row.displays.iter().filter(|(index, _)| row.get_value(*index).is_some()) {
+            // A row of one value is a title.
+            if let CellDisplay::MergedAcross(last_index) = display
+                && row.values().nth(1).is_some()
+                && let Some(cell) = self.cells.iter().take(last_index + 1).skip(cell_index + 1).find(|it| it.is_read())
+            {
+                let (name, value) = (&cell.name, row.get_value(cell_index).unwrap_or_default());
+                return Err(format!(
+                    "column {name:?} is merged with the cell {value:?} beside it, which may hold for both; unmerge it"
+                ));
+            }
             let Some(HeaderCell { name, role, .. }) = get_read_cell(cell_index) else { continue };
             let cause = match display {
                 CellDisplay::Uncalculated => {
@@ -362,7 +372,7 @@ impl<'a> Header<'a> {
                 CellDisplay::Merged(_) if self.list_figure_indexes().contains(&cell_index) => {
                     "is merged with the row above, so its figure may be for each row or for all; unmerge it"
                 }
-                CellDisplay::HiddenColumn | CellDisplay::Merged(_) => continue,
+                CellDisplay::HiddenColumn | CellDisplay::Merged(_) | CellDisplay::MergedAcross(_) => continue,
             };
             return Err(format!("column {name:?} {cause}"));
         }

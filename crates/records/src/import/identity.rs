@@ -7,6 +7,7 @@ use slotledger_ledger::{Date, EntryKind, EntryRequest, Item, Quantity};
 
 use super::{
     columns::Column,
+    documents::DocumentNumbers,
     entries::take_lines,
     header::{Header, Layout},
     options::{DepotState, ImportOptions},
@@ -76,6 +77,10 @@ pub(super) struct Identity {
     pub cell_hash: String,
     /// The quantity's number, if it is in another unit than the item's own.
     pub unit_count: Option<u64>,
+    /// For each row of a count, its base units and its `unit_count`. Release 0.1.0 booked each row as a count of its own.
+    pub count_figures: Vec<[Option<u64>; 2]>,
+    /// [`RowSource::document`].
+    pub document_hash: Option<String>,
     /// [`RowSource::uuid`].
     pub uuid_hash: Option<String>,
 }
@@ -200,6 +205,7 @@ impl ImportedEntry {
             content: Some(self.identity.content_hash.clone()),
             columns: self.identity.file_hash.as_ref().map(|_| file.column_hash.clone()),
             uuid: self.identity.uuid_hash.clone(),
+            document: self.identity.document_hash.clone(),
             date: self.date,
             possible_date: self.possible_date,
             hint_date: self.hint_date,
@@ -227,13 +233,19 @@ pub(super) struct RowIds {
 /// Gives ids to the entries of one file, in file order.
 pub(super) struct IdAssigner<'a> {
     header: &'a Header<'a>,
+    documents: DocumentNumbers,
     file_hash: String,
     occurrence_counts: HashMap<String, u32>,
 }
 
 impl<'a> IdAssigner<'a> {
-    pub fn new(header: &'a Header, file: &FileIdentity) -> Self {
-        Self { header, file_hash: file.hash.clone(), occurrence_counts: HashMap::new() }
+    pub fn new(table: &'a Table, file: &FileIdentity) -> Self {
+        Self {
+            header: &table.header,
+            documents: DocumentNumbers::new(table),
+            file_hash: file.hash.clone(),
+            occurrence_counts: HashMap::new(),
+        }
     }
 
     /// Sets the ids of the `entries` of `row`, and returns those that the file gives the row.
@@ -245,18 +257,24 @@ impl<'a> IdAssigner<'a> {
             let ids = row_ids.ids.iter_mut().chain(&mut row_ids.uuid).chain(&mut reference_id);
             ids.for_each(|id| *id = format!("{prefix}/{id}"));
         }
+        let document_hash = self.documents.hash_numbers(row);
         for entry in entries {
             let item = entry.request.item.as_ref().filter(|_| self.header.layout == Layout::Tally);
             let append_item = |id: &String| item.map_or_else(|| id.clone(), |item| format!("{id}/{item}"));
             let mut ids = row_ids.ids.iter().chain(&reference_id).map(append_item);
             let (id, content_hash) = (ids.next(), self.hash_content(&entry.request));
+            let (base_units, unit_count) = self.parse_figures(&entry.request);
             let identity = Identity {
                 aliases: ids.collect(),
                 incomparable_prefix: row_ids.incomparable_prefix,
                 file_hash: id.is_none().then(|| self.file_hash.clone()),
                 is_reference: reference_id.is_some(),
                 uuid_hash: row_ids.uuid.as_ref().map(|uuid| hash_bytes(append_item(uuid).as_bytes())),
-                unit_count: self.parse_unit_count(&entry.request),
+                unit_count,
+                count_figures: Vec::from_iter(
+                    (entry.request.kind == EntryKind::Count).then_some([base_units, unit_count]),
+                ),
+                document_hash: document_hash.clone(),
                 cell_hash: hash_bytes(row.format_key().as_bytes()),
                 content_hash,
             };
@@ -324,10 +342,15 @@ impl<'a> IdAssigner<'a> {
         hash_bytes(&serde_json::to_vec(&request).expect("a request is representable in JSON"))
     }
 
-    fn parse_unit_count(&self, request: &EntryRequest) -> Option<u64> {
-        let quantity @ Quantity::Text(text) = request.quantity.as_ref()? else { return None };
-        let base_units = quantity.to_base_units(self.header.options.find_item(request.item.as_ref()?)?).ok()?;
-        text.split_once(' ')?.0.parse().ok().filter(|&number| number != base_units)
+    /// Returns the base units of `request`, and [`Identity::unit_count`].
+    fn parse_figures(&self, request: &EntryRequest) -> (Option<u64>, Option<u64>) {
+        let item = request.item.as_ref().and_then(|code| self.header.options.find_item(code));
+        let base_units = item.and_then(|item| request.quantity.as_ref()?.to_base_units(item).ok());
+        let number = match &request.quantity {
+            Some(Quantity::Text(text)) => text.split_once(' ').and_then(|(number, _)| number.parse().ok()),
+            _ => None,
+        };
+        (base_units, number.filter(|&number| base_units.is_some_and(|units| units != number)))
     }
 
     fn count_occurrence(&mut self, key: &str) -> u32 {
@@ -340,7 +363,9 @@ pub(super) fn merge_ids(parts: &[ImportedEntry]) -> (String, Identity) {
     let mut parts = Vec::from_iter(parts);
     parts.sort_by_key(|part| &part.id);
     let prefixes: String = parts.iter().map(|part| format_content_prefix(&part.identity.content_hash)).collect();
-    let identity = Identity { content_hash: hash_bytes(prefixes.as_bytes()), ..parts[0].identity.clone() };
+    let count_figures = parts.iter().flat_map(|part| part.identity.count_figures.clone()).collect();
+    let identity =
+        Identity { content_hash: hash_bytes(prefixes.as_bytes()), count_figures, ..parts[0].identity.clone() };
     (parts[0].id.replacen(&parts[0].identity.content_hash, &identity.content_hash, 1), identity)
 }
 

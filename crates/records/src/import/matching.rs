@@ -3,12 +3,13 @@
 
 use std::collections::{HashMap, HashSet};
 
-use slotledger_ledger::Quantity;
+use slotledger_ledger::{Date, Quantity};
 
 use super::{
     claims::{Claims, EarlierLine, FIELD_INDEXES, Line, NewLine, QUANTITY_INDEX, Relation, are_compatible},
     identity::{FileIdentity, ImportedEntry},
     options::{DepotState, ImportOptions},
+    source::RowSource,
     submission::{Submission, SubmissionState},
     versions::{Versions, find_connected_files, relate_lines},
 };
@@ -161,10 +162,7 @@ fn list_missing_entries<'a>(
 ) -> Vec<(&'a Submission, Option<(u64, bool)>)> {
     let is_missing = |earlier: &&EarlierLine| {
         let is_edited = earlier.get_file().is_some_and(|hash| edited_files.contains(hash)) && !earlier.line.is_count();
-        !earlier.is_claimed
-            && !earlier.is_kept
-            && !is_reversed(earlier)
-            && (earlier.relation == Relation::Version || is_edited)
+        !earlier.is_claimed && !earlier.is_kept && !is_reversed(earlier) && (earlier.needs_row() || is_edited)
     };
     let cancelled_pairs = claims.iter_pairs().filter(|(new, earlier)| {
         let is_other_event = are_equal_rows_new && earlier.relation != Relation::Version;
@@ -330,13 +328,18 @@ impl<'a> Matcher<'a> {
             },
         );
         // Two files without ids rarely describe the same goods, party and date.
-        let get_dated_event =
-            |line: &Line| line.date.filter(|_| !line.is_count()).map(|date| (line.mask_key(QUANTITY_INDEX), date));
+        let get_dated_event = |line: &Line, date: Option<Date>| {
+            let is_readable = |date: &Date| *date > Date::from_epoch_days(0);
+            date.filter(|date| !line.is_count() && is_readable(date)).map(|date| (line.mask_key(QUANTITY_INDEX), date))
+        };
         claims.claim_lines(
             |earlier| {
-                get_dated_event(&earlier.line).filter(|_| earlier.submission.is_derived() && !is_reversed(earlier))
+                let source = earlier.get_source().filter(|source| source.is_derived && !is_reversed(earlier))?;
+                // An older date may be a part of the form.
+                let hint_date = source.hint_date.filter(|date| earlier.submission.submitted_on <= date.add_days(1));
+                get_dated_event(&earlier.line, earlier.line.date.or(source.possible_date).or(hint_date))
             },
-            |new| get_dated_event(&new.line).filter(|_| is_live(new)),
+            |new| get_dated_event(&new.line, new.entry.get_earliest_date()).filter(|_| is_live(new)),
             |NewLine { line, .. }, EarlierLine { line: other, .. }| {
                 let [reference, other_reference] = [line, other].map(|line| line.request.reference.as_ref());
                 are_compatible(line.lot, other.lot)
@@ -357,6 +360,44 @@ impl<'a> Matcher<'a> {
             |new| new.line.request.reference.as_deref().filter(|_| is_live(new) && new.entry.identity.is_reference),
             may_replace,
         );
+        // A correction keeps the number of its delivery note. A depot's waybill may be confirmed in several parts.
+        claims.claim_lines(
+            |earlier| earlier.get_source()?.document.as_deref(),
+            |new| {
+                new.entry.identity.document_hash.as_deref().filter(|_| {
+                    is_live(new) && new.line.request.waybill.is_none() && new.line.request.reference.is_none()
+                })
+            },
+            |new, earlier| {
+                may_replace(new, earlier)
+                    && may_be_other_content(new, earlier)
+                    && new.line.key[0] == earlier.line.key[0]
+            },
+        );
+        // Release 0.1.0 booked each bin as a count of its own.
+        let get_released_count = |earlier: &EarlierLine| match earlier.line.quantity {
+            Some(&Quantity::BaseUnits(quantity)) if earlier.line.is_count() && !is_reversed(earlier) => {
+                let is_released =
+                    earlier.get_source().map_or(earlier.submission.is_orphan(), RowSource::is_first_release);
+                is_released.then(|| (earlier.line.mask_key(QUANTITY_INDEX), earlier.line.lot.cloned(), quantity))
+            }
+            _ => None,
+        };
+        let released_counts: HashSet<_> = claims.earlier_lines.iter().filter_map(get_released_count).collect();
+        claims.claim_lines(
+            get_released_count,
+            |new| {
+                let find_count = |figures: &[Option<u64>; 2]| {
+                    let keys = figures.iter().flatten();
+                    let mut keys =
+                        keys.map(|&figure| (new.line.mask_key(QUANTITY_INDEX), new.line.lot.cloned(), figure));
+                    keys.find(|key| released_counts.contains(key))
+                };
+                let counts: Option<Vec<_>> = new.entry.identity.count_figures.iter().map(find_count).collect();
+                counts?.pop().filter(|_| is_live(new))
+            },
+            |new, earlier| may_be_booked_as(new, earlier, depot, false),
+        );
         // Release 0.1.0 ignored a column of units, and its ids depend on the sizes of packs.
         claims.claim_lines(
             |earlier| {
@@ -374,7 +415,7 @@ impl<'a> Matcher<'a> {
         claims.claim_lines(
             |earlier| {
                 let is_file_row = earlier.relation <= Relation::Name
-                    || earlier.relation == Relation::Neighbour && earlier.submission.is_orphan();
+                    || earlier.relation < Relation::Unrelated && earlier.submission.is_orphan();
                 (is_file_row && !earlier.is_kept && may_differ(earlier)).then_some(())
             },
             |new| is_live(new).then_some(()),
@@ -501,7 +542,7 @@ fn may_be_other_content(new: &NewLine, earlier: &EarlierLine) -> bool {
         _ if new.entry_index.is_none() && !is_struck_out && !new.line.is_count() => false,
         Relation::Version => !have_own_ids(new, earlier),
         _ if earlier.submission.is_orphan() => true,
-        Relation::Neighbour => !have_own_ids(new, earlier) && !earlier.submission.has_random_id(),
+        Relation::Batch | Relation::Neighbour => !have_own_ids(new, earlier) && !earlier.submission.has_random_id(),
         _ => !have_own_ids(new, earlier) && (!have_references || is_same_date),
     }
 }

@@ -11,6 +11,7 @@ mod continuation;
 mod counts;
 mod csv_rows;
 mod date;
+mod documents;
 mod entries;
 mod file;
 mod header;

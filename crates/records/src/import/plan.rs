@@ -286,6 +286,10 @@ impl<'a> Planner<'a> {
         // `skip` would also ignore the rows that may be edited forms.
         let option = if has_changed_row { "book to keep it and to book every new row" } else { "skip to keep it" };
         let description = earlier.describe(self.get_catalog());
+        let origin = match earlier.source.is_none() && row.is_none() {
+            true => "was booked together with one of its rows, so an earlier version may have had it",
+            false => "an earlier version booked",
+        };
         let (line, is_cancelled) = row.unwrap_or((self.file.header_line, false));
         match (is_cancelled, self.get_changed_rows()) {
             (true, Some(MatchingRows::Skip)) => {}
@@ -300,8 +304,8 @@ impl<'a> Planner<'a> {
             (false, None) => self.messages.add_error(
                 line,
                 format!(
-                    "the file no longer has {description}, which an earlier version booked; reverse that entry and \
-                     import again, or pass --changed-rows {option}"
+                    "the file no longer has {description}, which {origin}; reverse that entry and import again, or \
+                     pass --changed-rows {option}"
                 ),
             ),
             (false, Some(_)) => {

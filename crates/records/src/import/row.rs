@@ -25,6 +25,8 @@ pub(super) enum CellDisplay {
     Uncalculated,
     /// The cell is merged with the one above it on this line.
     Merged(u64),
+    /// The cell is merged with those beside it, up to this index.
+    MergedAcross(usize),
 }
 
 impl Row {

@@ -35,6 +35,9 @@ pub struct RowSource {
     /// The hash of the names of the file's columns, if the row has no id.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(super) columns: Option<String>,
+    /// The hash of the numbers of the documents that the row or a title names.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(super) document: Option<String>,
     /// The hash of the row's KoboToolbox UUID.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(super) uuid: Option<String>,

@@ -37,6 +37,8 @@ pub struct Submission {
     pub movements: Option<Vec<(String, Option<LotCode>, i64)>>,
     /// Its number at the depot, once it is committed.
     pub sequence: Option<u64>,
+    /// The height of its block, once it is committed.
+    pub height: Option<u64>,
     /// The name of the token that submitted it.
     pub submitted_by: String,
     /// The time of submission on the node's clock.

@@ -3,6 +3,8 @@
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
+use slotledger_ledger::EntryKind;
+
 use super::{
     claims::{Claims, Relation},
     identity::FileIdentity,
@@ -12,6 +14,8 @@ use super::{
 
 /// Entries that one person submitted within this time of each other may be rows of one file.
 const MAX_ROW_INTERVAL_MS: u64 = 120_000;
+/// An import waits for its commits, so the next one cannot submit within this time, or into the same block.
+const MAX_BATCH_INTERVAL_MS: u64 = 100;
 
 /// The earlier versions of a file.
 pub(super) struct Versions<'a> {
@@ -58,17 +62,17 @@ pub(super) fn relate_lines<'a>(
             },
             Some(hash) if retried_files.contains(hash) => Relation::Retry,
             Some(hash) if named_files.contains(hash) => Relation::Name,
-            None if times.is_near(earlier.submission) => Relation::Neighbour,
+            None if times.is_in_batch(earlier.submission) => Relation::Batch,
+            None if times.is_near(earlier.submission, MAX_ROW_INTERVAL_MS) => Relation::Neighbour,
             _ => Relation::Unrelated,
         };
     }
 
     let missing_lines = Vec::from_iter(claims.earlier_lines.iter_mut().filter(|earlier| {
-        earlier.relation == Relation::Version
-            && !earlier.is_claimed
-            && earlier.submission.state == SubmissionState::Accepted
+        earlier.needs_row() && !earlier.is_claimed && earlier.submission.state == SubmissionState::Accepted
     }));
-    let missing_ids: BTreeSet<_> = missing_lines.iter().map(|it| (&it.submission.id, it.line.item)).collect();
+    let get_id = |it: &'a Submission| (&it.id, it.sequence.filter(|_| it.is_orphan()));
+    let missing_ids: BTreeSet<_> = missing_lines.iter().map(|it| (get_id(it.submission), it.line.item)).collect();
     let missing_hash = (!missing_ids.is_empty()).then(|| hash_bytes(format!("{missing_ids:?}").as_bytes()));
     if last_version_index.is_some_and(|index| submissions[index].source.iter().any(|it| it.kept == missing_hash)) {
         missing_lines.into_iter().for_each(|earlier| earlier.is_kept = true);
@@ -99,15 +103,34 @@ pub(super) fn find_connected_files<'a>(
 }
 
 /// Who submitted some entries, and when.
-struct SubmissionTimes<'a>(BTreeSet<(&'a str, u64)>);
+struct SubmissionTimes<'a> {
+    times: BTreeSet<(&'a str, u64)>,
+    heights: HashSet<(&'a str, u64)>,
+}
 
 impl<'a> SubmissionTimes<'a> {
-    fn new(submissions: impl IntoIterator<Item = &'a Submission>) -> Self {
-        Self(submissions.into_iter().map(|it| (it.submitted_by.as_str(), it.submitted_unix_ms)).collect())
+    fn new(submissions: impl Iterator<Item = &'a Submission> + Clone) -> Self {
+        Self {
+            times: submissions.clone().map(|it| (it.submitted_by.as_str(), it.submitted_unix_ms)).collect(),
+            heights: submissions.filter_map(|it| Some((it.submitted_by.as_str(), it.height?))).collect(),
+        }
     }
 
-    fn is_near(&self, Submission { submitted_by, submitted_unix_ms: time_ms, .. }: &Submission) -> bool {
-        let [start, end] = [time_ms.saturating_sub(MAX_ROW_INTERVAL_MS), time_ms.saturating_add(MAX_ROW_INTERVAL_MS)];
-        self.0.range((submitted_by.as_str(), start)..=(submitted_by.as_str(), end)).next().is_some()
+    fn is_near(
+        &self,
+        Submission { submitted_by, submitted_unix_ms: time_ms, .. }: &Submission,
+        interval_ms: u64,
+    ) -> bool {
+        let [start, end] = [time_ms.saturating_sub(interval_ms), time_ms.saturating_add(interval_ms)];
+        self.times.range((submitted_by.as_str(), start)..=(submitted_by.as_str(), end)).next().is_some()
+    }
+
+    /// Returns whether `submission` has [`Relation::Batch`]. The time of an entry without id is that of its recovery.
+    fn is_in_batch(&self, submission: &Submission) -> bool {
+        let Submission { submitted_by, height, request, .. } = submission;
+        let shares_block = height.is_some_and(|height| self.heights.contains(&(submitted_by.as_str(), height)));
+        !submission.has_random_id()
+            && !matches!(request.kind, EntryKind::Admin | EntryKind::Flag)
+            && (shares_block || !submission.is_orphan() && self.is_near(submission, MAX_BATCH_INTERVAL_MS))
     }
 }

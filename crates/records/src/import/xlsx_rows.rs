@@ -79,19 +79,36 @@ pub(super) fn read_rows(bytes: &[u8], messages: &mut Messages) -> Result<Vec<Row
         let displays = display.into_iter().chain(is_hidden.then_some(CellDisplay::HiddenColumn));
         row.displays.extend(displays.map(|display| (cell_index, display)));
     }
-    rows.retain(|row| row.values().next().is_some());
-    for Dimensions { start: (first_row, column), end: (last_row, _) } in merged_ranges {
-        let (first_line, last_line) = (u64::from(first_row) + 1, u64::from(last_row) + 1);
-        let start_index = rows.partition_point(|row| row.line <= first_line);
-        for row in rows[start_index..].iter_mut().take_while(|row| row.line <= last_line) {
-            cell_count += row.record.len().max(column as usize + 1);
-            if cell_count > MAX_CELL_COUNT {
-                return Err(ImportError::TooLarge);
-            }
-            row.displays.push((column as usize, CellDisplay::Merged(first_line)));
-        }
+    for range in merged_ranges {
+        mark_merged_cells(&mut rows, range, &mut cell_count)?;
     }
+    rows.retain(|row| row.values().next().is_some());
     Ok(rows)
+}
+
+/// Marks the cells of `range` but its first. It also clears them: LibreOffice keeps their values, and shows none.
+fn mark_merged_cells(rows: &mut [Row], range: Dimensions, cell_count: &mut usize) -> Result<(), ImportError> {
+    let [first_line, last_line] = [range.start.0, range.end.0].map(|row_index| u64::from(row_index) + 1);
+    let (first_index, last_index) = (range.start.1 as usize, range.end.1 as usize);
+    let start_index = rows.partition_point(|row| row.line < first_line);
+    let has_value =
+        rows.get(start_index).is_some_and(|row| row.line == first_line && row.get_value(first_index).is_some());
+    for row in rows[start_index..].iter_mut().take_while(|row| row.line <= last_line) {
+        *cell_count += row.record.len().max(first_index + 1);
+        if *cell_count > MAX_CELL_COUNT {
+            return Err(ImportError::TooLarge);
+        }
+        let hidden_indexes = first_index + usize::from(row.line == first_line)..=last_index;
+        let cells = row.record.iter().enumerate();
+        row.record = cells.map(|(index, text)| if hidden_indexes.contains(&index) { "" } else { text }).collect();
+        row.number_indexes.retain(|index| !hidden_indexes.contains(index));
+        row.displays
+            .retain(|(index, display)| !hidden_indexes.contains(index) || *display == CellDisplay::HiddenColumn);
+        row.displays.extend((row.line > first_line).then_some((first_index, CellDisplay::Merged(first_line))));
+        let is_wide = has_value && last_index > first_index;
+        row.displays.extend(is_wide.then_some((first_index, CellDisplay::MergedAcross(last_index))));
+    }
+    Ok(())
 }
 
 fn wrap_error(cause: impl ToString) -> ImportError {

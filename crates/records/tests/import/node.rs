@@ -1,6 +1,8 @@
 //! A model of a node that receives imports.
 
-use slotledger_ledger::EntryRequest;
+use std::collections::HashMap;
+
+use slotledger_ledger::{Date, EntryRequest};
 use slotledger_records::import::{
     Action, DepotState, ImportOptions, MatchingRows, PlanOptions, RowSource, Submission, SubmissionState, parse_file,
     plan_import,
@@ -18,12 +20,14 @@ pub const RETRY: PlanOptions = PlanOptions { retry_rejected: true, ..DEFAULT };
 pub struct Node {
     pub options: ImportOptions,
     pub submissions: Vec<Submission>,
+    /// By id, the date of the row that was submitted.
+    pub row_dates: HashMap<String, Option<Date>>,
 }
 
 impl Node {
     pub fn new() -> Self {
         let options = ImportOptions { file_stem: "receipts".to_owned(), ..create_catalog_options() };
-        Self { options, submissions: Vec::new() }
+        Self { options, submissions: Vec::new(), row_dates: HashMap::new() }
     }
 
     pub fn with_file(file: &str) -> Self {
@@ -71,9 +75,10 @@ impl Node {
             return Err(plan.messages.errors.iter().map(ToString::to_string).collect());
         }
         let DepotState { date, unix_ms, .. } = *self.options.depot.as_ref().unwrap();
-        for (_, action) in plan.steps {
+        for (entry, action) in plan.steps {
             let Action::Submit { id, request, source } = action else { continue };
             assert!(self.submissions.iter().all(|submission| submission.id != id), "the node already has {id}");
+            self.row_dates.insert(id.clone(), entry.date);
             self.submissions.push(Submission {
                 source: RowSource::parse(&id, Some(&source)),
                 id,
@@ -83,6 +88,7 @@ impl Node {
                 submitted_on: date,
                 movements: None,
                 sequence: Some(self.submissions.len() as u64),
+                height: Some(earlier_submissions.len() as u64),
                 submitted_by: "amina".to_owned(),
                 submitted_unix_ms: unix_ms,
             });

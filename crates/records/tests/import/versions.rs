@@ -167,10 +167,62 @@ fn a_renamed_correction_on_a_later_day_is_not_booked_beside_the_original() {
 }
 
 #[test]
+fn a_renamed_correction_is_noticed_by_its_document_or_by_any_date() {
+    for (title, name, [value, next_value]) in [
+        ("", "Delivery note no.", ["4471", "4472"]),
+        ("", "waybill", ["SUP-7", "SUP-8"]),
+        ("", "date", ["10/02/2027", "11/02/2027"]),
+        ("", "Delivery date", ["2027-02-10", "2027-02-11"]),
+        ("GRN: VALUE\n", "remark", ["INV-41", "INV-42"]),
+        ("Date: VALUE\n", "remark", ["2027-02-09", "2027-02-11"]),
+    ] {
+        let create_file = |quantity, value| {
+            format!("{title}kind,item,qty,{name}\nreceive,diesel,{quantity},VALUE\n").replace("VALUE", value)
+        };
+        let mut node = Node::with_file(&create_file(40, value));
+        node.set_date("2027-02-11");
+        node.options.file_stem = "unrelated".to_owned();
+        node.assert_refused(&create_file(45, value), "an edited form of entry 0 ");
+        node.assert_booked(&create_file(45, next_value), PlanOptions::default(), &["receive diesel 45"]);
+    }
+    // These are the same on each day's sheet.
+    let file = "Delivery note for depot 0,form of 3 January 2027\nkind,item,qty,Receipt no,note,price\nreceive,diesel,40,1,200 l drums,1200\n";
+    let mut node = Node::with_file(file);
+    node.set_date("2027-02-11");
+    node.options.file_stem = "unrelated".to_owned();
+    node.assert_booked(&file.replace("40", "45"), PlanOptions::default(), &["receive diesel 45"]);
+}
+
+#[test]
+fn a_removed_row_without_a_source_is_noticed_by_its_block_or_its_time() {
+    let rows = ["a,receive,diesel,40\n", "b,receive,rice,60\n", "c,write_off,oil,9\n"];
+    for (removed_index, has_disk) in [0, 1, 2].into_iter().flat_map(|index| [(index, true), (index, false)]) {
+        let file = format!("id,kind,item,qty\n{}", rows.concat());
+        let mut node = Node::with_file(&file);
+        node.import_file("id,kind,item,qty\nother,receive,kerosene,5\n", PlanOptions::default()).unwrap();
+        for (height, submission) in (10..).zip(&mut node.submissions) {
+            (submission.source, submission.height) = (None, if has_disk { Some(height) } else { submission.height });
+        }
+        if !has_disk {
+            node.lose_ids();
+            node.submissions.iter_mut().for_each(|submission| submission.submitted_unix_ms = 0);
+        }
+        node.assert_booked(&file, SKIP, &[]);
+        let file = file.replace(rows[removed_index], "");
+        let error = node.import_file(&file, SKIP).unwrap_err();
+        assert!(error.contains(&format!("the file no longer has entry {removed_index} ")), "{error}");
+        let file = file + "d,receive,paracetamol,1\n";
+        node.assert_booked(&file, KEEP_MISSING, &["receive paracetamol 1"]);
+        node.assert_booked(&file, SKIP, &[]);
+    }
+}
+
+#[test]
 #[should_panic(expected = "known bug: removed_row_without_source")]
-fn a_removed_row_is_noticed_after_the_node_lost_its_disk() {
+fn a_removed_row_of_another_block_is_noticed_after_the_node_lost_its_disk() {
     let mut node = Node::with_file(ROWS);
     node.lose_ids();
+    node.submissions[1].height = Some(1);
     let result = node.import_file("kind,item,quantity\nreceive,diesel,40\n", SKIP);
     assert!(result.is_err(), "known bug: removed_row_without_source");
 }
@@ -239,6 +291,25 @@ fn a_file_whose_units_the_first_release_ignored_is_not_booked_again() {
     node.set_date("2027-02-11");
     node.assert_any_error("kind,item,quantity,UoM\nreceive,rice,3,bags\n", "an edited form of entry 0 ");
     node.assert_booked("kind,item,quantity\nreceive,rice,4\n", PlanOptions::default(), &["receive rice 4"]);
+}
+
+#[test]
+fn a_count_whose_bins_or_units_the_first_release_ignored_is_not_booked_again() {
+    let (bins, bags) = ("item,bin,counted\nrice,A,3\nrice,B,70\n", "item,counted,UoM\nrice,3,bags\n");
+    for (file, has_disk) in [(bins, true), (bins, false), (bags, true)] {
+        let mut node = Node::with_file("id,item,counted\n1,rice,3\n");
+        node.import_file("id,item,counted\n2,rice,70\n", PlanOptions::default()).unwrap();
+        for submission in &mut node.submissions {
+            submission.id.insert_str(0, "import-0123456789abcdef/");
+            submission.source = RowSource::parse(&submission.id, None);
+        }
+        if !has_disk {
+            node.lose_ids();
+        }
+        node.set_date("2027-02-11");
+        node.assert_refused(file, "an edited form of entry ");
+        node.assert_booked(&bins.replace("70", "71"), PlanOptions::default(), &["count rice 74"]);
+    }
 }
 
 #[test]

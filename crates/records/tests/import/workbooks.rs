@@ -41,6 +41,37 @@ fn merged_cell_holds_for_each_of_its_rows() {
 }
 
 #[test]
+fn cell_that_is_merged_over_a_column_that_is_read_is_refused() {
+    let merge = |rows: &[&str], [first_column, last_column]: [u16; 2], text: &str| {
+        build_workbook(rows, |sheet| {
+            _ = sheet.merge_range(1, first_column, 1, last_column, text, &Format::new()).unwrap()
+        })
+    };
+    assert_refused(merge(&["household,rice,kerosene", "17"], [1, 2], "5"), 2, "\"kerosene\" is merged");
+    assert_refused(
+        merge(&["kind,item,quantity,note,unit", "receive,diesel,2"], [3, 4], "drums"),
+        2,
+        "\"unit\" is merged",
+    );
+    assert_entries(merge(&["kind,item,quantity,note", "receive,diesel"], [2, 3], "40"), &["receive diesel 40"]);
+    let rows = ["name,household,rice", "", "Amina,17,5"];
+    assert_entries(merge(&rows, [0, 2], "North village"), &["issue rice 5 household=17"]);
+}
+
+#[test]
+fn value_that_a_merged_cell_hides_is_not_read() {
+    let build = |rows: &[&str], (last_row, last_column), text: &str| {
+        build_workbook(rows, |sheet| {
+            sheet.merge_range(1, 1, last_row, last_column, text, &Format::new()).unwrap();
+            sheet.write(last_row, last_column, 9).unwrap();
+        })
+    };
+    assert_entries(build(&["household,rice,kerosene,oil (l)", "17,,,1"], (1, 2), ""), &["issue oil 1000 household=17"]);
+    let expected = ["issue kerosene 1 household=17", "issue kerosene 2 household=18"];
+    assert_entries(build(&["household,rice,kerosene", "17,,1", "18,,2"], (2, 1), ""), &expected);
+}
+
+#[test]
 fn sum_beside_a_merged_item_is_not_a_count() {
     let build = |last_row| {
         build_workbook(&["item,bin,counted", ",A,100", ",B,50", last_row], |sheet| {

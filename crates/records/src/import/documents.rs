@@ -1,0 +1,59 @@
+//! Finds the numbers of delivery notes and similar documents. The ledger does not store them, but a corrected file keeps
+//! them under any name, and the next delivery has other ones.
+
+use super::{
+    columns::Column,
+    header::Role,
+    row::Row,
+    source::hash_bytes,
+    table::Table,
+    words::{is_among, split_words},
+};
+
+const DOCUMENT_WORDS: &str = "waybill wb grn dn invoice voucher docket ticket consignment receipt";
+/// The words that make a following `note` a document.
+const NOTE_WORDS: &str = "delivery received receipt dispatch issue consignment";
+const NUMBER_WORDS: &str = "no nr n num number";
+/// A shorter number may be that of a line, or start again on each sheet.
+const MIN_NUMBER_LENGTH: usize = 3;
+/// The most letters before a number's first digit, as in `INV-41`.
+const MAX_PREFIX_LENGTH: usize = 3;
+
+pub(super) struct DocumentNumbers {
+    /// The indexes of the columns that may hold one.
+    cell_indexes: Vec<usize>,
+    title_number: Option<String>,
+}
+
+impl DocumentNumbers {
+    pub fn new(Table { header, title_rows, .. }: &Table) -> Self {
+        let cells = header.cells.iter().enumerate().filter(|(_, cell)| match cell.role {
+            Role::Unknown | Role::Excluded => strip_label(&split_words(&cell.name)).is_some_and(<[_]>::is_empty),
+            ref role => matches!(role, Role::Field(Column::Waybill, _)),
+        });
+        let title_number =
+            title_rows.iter().find_map(|row| parse_number(strip_label(&split_words(&row.join_values()))?));
+        Self { cell_indexes: cells.map(|(cell_index, _)| cell_index).collect(), title_number }
+    }
+
+    /// Returns the hash of the numbers in `row`, or else of that in a title.
+    pub fn hash_numbers(&self, row: &Row) -> Option<String> {
+        let values = self.cell_indexes.iter().filter_map(|&cell_index| row.get_value(cell_index));
+        let numbers: String = values.filter_map(|value| parse_number(&split_words(value))).collect();
+        let numbers = Some(&numbers).filter(|numbers| !numbers.is_empty()).or(self.title_number.as_ref())?;
+        Some(hash_bytes(numbers.as_bytes()))
+    }
+}
+
+/// Returns the `words` after a label such as `Delivery note no.`.
+fn strip_label(words: &[String]) -> Option<&[String]> {
+    let note_end =
+        words.windows(2).position(|pair| is_among(&pair[0], NOTE_WORDS) && pair[1] == "note").map(|index| index + 1);
+    let rest = &words[note_end.or(words.iter().position(|word| is_among(word, DOCUMENT_WORDS)))? + 1..];
+    Some(&rest[rest.iter().take_while(|word| is_among(word, NUMBER_WORDS)).count()..])
+}
+
+fn parse_number(words: &[String]) -> Option<String> {
+    let text = words.concat();
+    (text.find(char::is_numeric)? <= MAX_PREFIX_LENGTH && text.len() >= MIN_NUMBER_LENGTH).then_some(text)
+}
