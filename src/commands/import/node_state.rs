@@ -1,6 +1,6 @@
 //! What an import reads from the node before it submits anything.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::time::SystemTime;
 
 use serde::Deserialize;
@@ -58,11 +58,28 @@ impl NodeReader<'_> {
             catalog.items.iter().filter_map(|item| Some((item.code.clone(), item.get_period(start_date, date)?)));
         let unusable_lots = lots.iter().filter(|view| view.is_expired || view.is_recalled);
         let unusable_lots = unusable_lots.map(|view| (view.item.clone(), view.expires_on)).collect();
+        let AtHeight { height, content: Balances { balances }, .. } =
+            self.read("/v1/balances", &[("depot", index.to_string())])?;
+        let mut stocks = HashMap::from_iter(balances.into_iter().map(|view| ((view.item, None), view.stock)));
+        for view in &lots {
+            *stocks.entry((view.item.clone(), Some(view.lot.clone()))).or_default() += view.quantity;
+        }
+        let stocks = Some((height, stocks));
         let lots = lots.into_iter().map(|view| (view.item, view.lot)).collect();
         let Waybills { waybills } = self.read("/v1/waybills", &[("depot", index.to_string())])?;
         let ration_periods = ration_periods.collect();
         let unix_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        Ok(DepotState { index, date, unix_ms, ration_periods, lots, waybills, unusable_lots, ..DepotState::default() })
+        Ok(DepotState {
+            index,
+            date,
+            unix_ms,
+            ration_periods,
+            lots,
+            stocks,
+            waybills,
+            unusable_lots,
+            ..DepotState::default()
+        })
     }
 
     /// Returns the stock of the goods of `count` at `depot`.

@@ -15,19 +15,19 @@ use super::{
 };
 
 /// A standing entry, with its place in time.
-struct Event<'a> {
-    submission: &'a Submission,
+pub(super) struct Event<'a> {
+    pub submission: &'a Submission,
     /// The date that the entry or its row states.
     stated_date: Option<Date>,
     /// Its line, if the file has it. The file orders the rows of one date.
-    line: Option<u64>,
+    pub line: Option<u64>,
 }
 
 /// A file's new entries among the standing ones.
 pub(super) struct Chronology<'a> {
-    new_entries: &'a [&'a ImportedEntry],
+    pub new_entries: &'a [&'a ImportedEntry],
     new_counts: Vec<&'a ImportedEntry>,
-    events: Vec<Event<'a>>,
+    pub events: Vec<Event<'a>>,
     /// The indexes of the counts in `events`.
     count_indexes: Vec<usize>,
     options: &'a ImportOptions,
@@ -35,8 +35,14 @@ pub(super) struct Chronology<'a> {
 
 impl Event<'_> {
     /// Returns the latest date on which it may have taken place.
-    fn get_date(&self) -> Date {
+    pub fn get_date(&self) -> Date {
         self.stated_date.unwrap_or(self.submission.date)
+    }
+
+    /// Returns the earliest date that its row may give it.
+    pub fn get_earliest_date(&self) -> Option<Date> {
+        let source = self.submission.source.as_ref();
+        self.stated_date.or(source.and_then(|source| source.possible_date.or(source.hint_date)))
     }
 
     /// Returns the change of stock that a count made, if it is known.
@@ -87,7 +93,7 @@ impl<'a> Chronology<'a> {
         self.count_indexes.iter().map(|&index| &self.events[index])
     }
 
-    fn describe_event(&self, event: &Event) -> String {
+    pub fn describe_event(&self, event: &Event) -> String {
         event.submission.describe(self.options.catalog.as_ref())
     }
 
@@ -95,11 +101,13 @@ impl<'a> Chronology<'a> {
     /// changes what it would book.
     pub fn check_entries(&self, ignore_later_counts: bool, messages: &mut Messages) {
         for entry in &self.new_counts {
-            let Some(date) = entry.get_earliest_date() else { continue };
-            let result = match entry.request.book_quantity {
-                None => self.check_later_movements(entry, date, ignore_later_counts),
-                Some(_) if ignore_later_counts => Ok(()),
-                Some(_) => self.check_later_counts(entry, date),
+            let result = match (&entry.request.book_quantity, entry.get_earliest_date()) {
+                (None, None) => self.check_later_rows(entry),
+                (None, Some(date)) => self.check_later_movements(entry, date, ignore_later_counts),
+                (Some(_), _) if ignore_later_counts => Ok(()),
+                (Some(_), date) => (date.map_or(Ok(()), |date| self.check_later_counts(entry, date))).and_then(|()| {
+                    self.options.depot.iter().try_for_each(|depot| self.check_book_quantity(entry, depot))
+                }),
             };
             messages.record_result(entry.line, result.map_err(|message| message + describe_date_source(entry)));
         }
@@ -126,6 +134,18 @@ impl<'a> Chronology<'a> {
                     .any(|count| is_booked_late(count) && has_goods(&entry.request, &count.submission.request)))
     }
 
+    /// Fails if a count without a date and `book_quantity` would overwrite a booked row that follows it in its file.
+    fn check_later_rows(&self, count: &ImportedEntry) -> Result<(), String> {
+        let mut later_rows = self.events.iter().filter(|event| event.line > Some(count.line));
+        later_rows.find(|event| event.may_move_goods(&count.request)).map_or(Ok(()), |event| {
+            Err(format!(
+                "the count would overwrite {}, which follows it in the file; move the row to the end if it was counted \
+                 last, or add a column book_quantity with the ledger's stock at the time of the count",
+                self.describe_event(event)
+            ))
+        })
+    }
+
     /// Fails if a count without `book_quantity` would overwrite the movements since its `date`.
     fn check_later_movements(
         &self,
@@ -133,16 +153,12 @@ impl<'a> Chronology<'a> {
         date: Date,
         ignore_later_counts: bool,
     ) -> Result<(), String> {
-        // A depot that enters its records from before the ledger books its opening stock after their dates.
-        let was_recording = self.events.iter().any(|event| event.submission.date <= date);
         let movement = self.events.iter().find(|event| {
-            let is_opening_stock =
-                !was_recording && event.stated_date.is_none() && event.submission.request.kind == EntryKind::Receive;
             let is_later = match event.line {
                 Some(line) if event.stated_date.is_none_or(|stated_date| stated_date == date) => line > count.line,
                 _ => event.get_date() > date,
             };
-            is_later && !is_opening_stock && event.may_move_goods(&count.request)
+            is_later && event.may_move_goods(&count.request)
         });
         let remedy = "add a column book_quantity with the ledger's stock at the time of the count";
         if let Some(movement) = movement {
@@ -174,13 +190,19 @@ impl<'a> Chronology<'a> {
     /// difference before a late issue, or a difference that is not known.
     fn check_counted_movements(&self, messages: &mut Messages) {
         let first_date = self.new_entries.iter().filter_map(|entry| entry.get_earliest_date()).min();
-        let may_include_rows = |count: &&Event| first_date.is_some_and(|date| date <= count.get_date());
+        let first_line = self.new_entries.first().map(|entry| entry.line);
+        let may_include_rows = |count: &&Event| {
+            first_date.is_some_and(|date| date <= count.get_date())
+                || first_line.zip(count.line).is_some_and(|(first, line)| first < line)
+        };
         let mut counts_by_line = HashMap::new();
         for count in self.iter_counts().filter(may_include_rows) {
             let (count_date, count_line) = (count.get_date(), count.line.unwrap_or(u64::MAX));
-            let earlier_entries = self.new_entries.iter().filter(|entry| match (count.stated_date, count.line) {
-                (None, Some(_)) => entry.line < count_line && entry.get_earliest_date().is_some(),
-                _ => entry.get_earliest_date().is_some_and(|date| (date, entry.line) < (count_date, count_line)),
+            let earlier_entries = self.new_entries.iter().filter(|entry| {
+                match (entry.get_earliest_date(), count.stated_date, count.line) {
+                    (_, None, Some(_)) | (None, _, Some(_)) => entry.line < count_line,
+                    (date, ..) => date.is_some_and(|date| (date, entry.line) < (count_date, count_line)),
+                }
             });
             let changes = earlier_entries.map(|entry| (entry, sum_change(&entry.request, &count.submission.request)));
             let changes = Vec::from_iter(changes.filter(|(_, change)| *change != 0));
@@ -224,13 +246,22 @@ impl<'a> Chronology<'a> {
         let unusable_lots =
             depot.unusable_lots.iter().map(|(item, date)| (item, depot.date.subtract_days(1).min(*date)));
         for (item, date) in arrivals.chain(unusable_lots) {
-            change_dates.entry(item).and_modify(|last_date| *last_date = date.max(*last_date)).or_insert(date);
+            record_change(&mut change_dates, item, date);
         }
         let movements = self.events.iter().flat_map(|event| event.submission.movements.iter().flatten());
         let moved_lots = movements.filter_map(|(item, lot, _)| Some((item, lot.as_ref()?)));
-        let lots: HashSet<_> = depot.lots.iter().map(|(item, lot)| (item, lot)).chain(moved_lots).collect();
-        change_dates.retain(|item, _| lots.iter().filter(|(code, _)| code == item).nth(1).is_some());
+        // By item, its lots. A confirmation need not name the one that it brings.
+        let mut lots = HashMap::<&str, HashSet<_>>::new();
+        for (item, lot) in depot.lots.iter().map(|(item, lot)| (item, lot)).chain(moved_lots) {
+            lots.entry(item).or_default().insert(Some(lot));
+        }
         for entry in self.new_entries {
+            if let Some(item) = entry.request.item.as_ref().filter(|_| get_sign(&entry.request) > 0) {
+                lots.entry(item).or_default().insert(entry.request.lot.as_ref());
+                if let Some(date) = entry.date {
+                    record_change(&mut change_dates, item, date.subtract_days(1));
+                }
+            }
             let Some(date) = entry.date else { continue };
             // East of UTC, today's events can bear the ledger's next date.
             if date > depot.date.add_days(1) {
@@ -239,7 +270,11 @@ impl<'a> Chronology<'a> {
             if change_dates.is_empty() || get_sign(&entry.request) >= 0 {
                 continue;
             }
-            let has_other_lots = |line: &Line| line.lot.is_none() && change_dates.get(line.item) >= Some(&date);
+            let has_other_lots = |line: &Line| {
+                line.lot.is_none()
+                    && change_dates.get(line.item) >= Some(&date)
+                    && lots.get(line.item).is_some_and(|lots| lots.len() > 1)
+            };
             if let Some(line) = Line::split_request(&entry.request, None).into_iter().find(has_other_lots) {
                 let message = format!(
                     "a lot of {} has arrived, expired or been recalled since {date}, so the ledger may pick another one \
@@ -326,17 +361,21 @@ pub(super) fn check_row_order(entries: &[ImportedEntry], messages: &mut Messages
     }
 }
 
+fn record_change<'a>(change_dates: &mut HashMap<&'a str, Date>, item: &'a str, date: Date) {
+    change_dates.entry(item).and_modify(|last_date| *last_date = date.max(*last_date)).or_insert(date);
+}
+
 fn describe_date_source(entry: &ImportedEntry) -> &'static str {
-    match entry.date {
-        Some(_) => "",
-        None => {
+    match entry.date == entry.get_earliest_date() {
+        true => "",
+        false => {
             "; the row's date is in a title, in an ignored column or not readable, so state it with --date, --date-order \
              or a column date"
         }
     }
 }
 
-fn is_count(request: &EntryRequest) -> bool {
+pub(super) fn is_count(request: &EntryRequest) -> bool {
     request.kind == EntryKind::Count
 }
 
@@ -351,7 +390,7 @@ fn get_sign(request: &EntryRequest) -> i128 {
 }
 
 /// Returns the change that `request` makes to the stock of the goods of `count`.
-fn sum_change(request: &EntryRequest, count: &EntryRequest) -> i128 {
+pub(super) fn sum_change(request: &EntryRequest, count: &EntryRequest) -> i128 {
     iter_quantities(request, count).map(|quantity| get_sign(request) * i128::from(quantity)).sum()
 }
 

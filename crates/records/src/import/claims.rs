@@ -45,6 +45,8 @@ pub(super) enum Relation {
 pub(super) struct EarlierLine<'a> {
     pub line: Line<'a>,
     pub submission: &'a Submission,
+    /// The file whose row was taken for this line, if the entry has no source.
+    pub linked_file: Option<&'a str>,
     pub relation: Relation,
     /// Whether a row stands for this line. One row at most does.
     pub is_claimed: bool,
@@ -65,6 +67,7 @@ pub(super) struct NewLine<'a> {
 }
 
 pub(super) struct Claims<'a> {
+    /// In the order in which they claim. The lines of one entry are adjacent.
     pub new_lines: Vec<NewLine<'a>>,
     /// In the order in which they are claimed.
     pub earlier_lines: Vec<EarlierLine<'a>>,
@@ -145,9 +148,9 @@ impl<'a> EarlierLine<'a> {
         self.submission.source.as_ref()
     }
 
-    /// Returns [`RowSource::file`].
+    /// Returns the [`RowSource::file`] that had a row for this line.
     pub fn get_file(&self) -> Option<&'a str> {
-        Some(&self.get_source()?.file)
+        self.get_source().map(|source| source.file.as_str()).or(self.linked_file)
     }
 
     /// Returns whether the file must account for it.

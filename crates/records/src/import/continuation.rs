@@ -3,9 +3,12 @@
 
 use std::collections::{HashMap, HashSet};
 
+use slotledger_ledger::Date;
+
 use super::{
     identity::{FileIdentity, ImportedEntry},
     options::DepotState,
+    row_dates::UnstatedDate,
     source::{RowSource, hash_bytes},
     submission::{Submission, SubmissionState},
     versions::find_connected_files,
@@ -35,8 +38,10 @@ pub(super) struct Continuation<'a> {
 /// Returns the hashes of the entries up to each of `entries`.
 pub(super) fn hash_prefixes(entries: &[ImportedEntry], file: &FileIdentity) -> Vec<PrefixHashes> {
     let (mut rows, mut cells) = (String::new(), file.title_hash.clone());
-    let hash_prefix = |ImportedEntry { id, date, possible_date, identity, .. }: &ImportedEntry| {
-        let dates = [date, possible_date].map(|date| date.map(|date| date.to_string()).unwrap_or_default()).join(",");
+    let hash_prefix = |ImportedEntry { id, date, unstated_date, identity, .. }: &ImportedEntry| {
+        let dates = [date, &unstated_date.possible_date, &unstated_date.cell_date]
+            .map(|date| date.map(|date| date.to_string()).unwrap_or_default())
+            .join(",");
         rows = hash_bytes(format!("{rows},{dates},{},{id}", identity.content_hash).as_bytes());
         cells = hash_bytes(format!("{cells}{}", identity.cell_hash).as_bytes());
         PrefixHashes { rows: rows.clone(), cells: cells.clone() }
@@ -100,7 +105,8 @@ impl<'a> Continuation<'a> {
 }
 
 fn has_id_or_date(entry: &ImportedEntry) -> bool {
-    entry.identity.file_hash.is_none() || entry.date.or(entry.possible_date).is_some()
+    let UnstatedDate { possible_date, cell_date, .. } = entry.unstated_date;
+    entry.identity.file_hash.is_none() || entry.date.or(cell_date).or(possible_date) > Some(Date::from_epoch_days(0))
 }
 
 fn is_of_today(submission: &Submission, depot: &DepotState) -> bool {

@@ -101,6 +101,21 @@ pub(super) fn find_dates(text: &str, date_order: Option<DateOrder>) -> Vec<Date>
     candidates.flat_map(|parts| date_orders.map(|order| parse_date(&parts.join(" "), Some(order)))).flatten().collect()
 }
 
+/// Iterates over the dates that a part of `text` can mean if a year has two digits, as in `16/01/27`.
+pub(super) fn find_short_dates(text: &str, date_order: Option<DateOrder>) -> impl Iterator<Item = Date> {
+    let parts: Vec<_> = text.split([':', '(', ')']).flat_map(split_parts).collect();
+    let texts = parts
+        .windows(3)
+        .flat_map(|parts| [format!("20{}", parts.join(" ")), format!("{} {} 20{}", parts[0], parts[1], parts[2])]);
+    Vec::from_iter(texts).into_iter().flat_map(move |text| find_dates(&text, date_order))
+}
+
+/// Returns whether `text` has a day and a month's name, as in `Sunday 17 January`.
+pub(super) fn has_day_and_month(text: &str) -> bool {
+    let is_date = |month: &str, day| month.starts_with(char::is_alphabetic) && build_date("2028", month, day).is_some();
+    split_parts(text).windows(2).any(|parts| is_date(parts[0], parts[1]) || is_date(parts[1], parts[0]))
+}
+
 /// Returns the order that a header cell such as `Date (dd/mm/yyyy)` states.
 pub(super) fn find_date_order(column_name: &str) -> Option<DateOrder> {
     let key = normalize_key(column_name);

@@ -391,13 +391,19 @@ impl HeaderCell {
     }
 }
 
-/// Returns the value after a label such as `Date:` in `title_rows`, which is in the label's cell or the next.
+/// Returns the value after a label such as `Date:` in `title_rows`, which is in the label's cell or the next that has one.
 pub(super) fn find_labelled_value(title_rows: &[Row], column: Column) -> Option<(u64, &str)> {
     title_rows.iter().find_map(|row| {
         row.values().find_map(|(cell_index, cell)| {
             let (label, value) = cell.split_once(':').unwrap_or((cell, ""));
             Column::from_name(label, false, |_| false).filter(|(labelled_column, _)| *labelled_column == column)?;
-            let value = Some(value.trim()).filter(|value| !value.is_empty()).or(row.get_value(cell_index + 1))?;
+            // A merged label is followed by blank cells, and a label without a value by the next label.
+            let next_value = row.values().find(|&(index, _)| index > cell_index).filter(|&(index, value)| {
+                let is_label =
+                    Column::from_name(value, false, |_| false).is_some() || value.contains(':') && !is_numeric(value);
+                index == cell_index + 1 || !is_label
+            });
+            let value = Some(value.trim()).filter(|value| !value.is_empty()).or(next_value.map(|(_, value)| value))?;
             Some((row.line, value))
         })
     })

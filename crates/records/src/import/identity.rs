@@ -6,12 +6,14 @@ use serde::Serialize;
 use slotledger_ledger::{Date, EntryKind, EntryRequest, Item, Quantity};
 
 use super::{
+    claims::are_compatible,
     columns::Column,
     documents::DocumentNumbers,
     entries::take_lines,
     header::{Header, Layout},
     options::{DepotState, ImportOptions},
     row::Row,
+    row_dates::UnstatedDate,
     source::{FileName, RowSource, hash_bytes, shorten_hash},
     submission::Submission,
     table::Table,
@@ -38,12 +40,9 @@ pub struct ImportedEntry {
     /// The date of the event.
     #[serde(skip)]
     pub date: Option<Date>,
-    /// Without `date`: the earliest date that the file's title or an unreadable cell may give the event.
+    /// Empty if there is a `date`.
     #[serde(skip)]
-    pub(super) possible_date: Option<Date>,
-    /// Without either: the earliest date in another title or in an ignored column. It may be that of the export.
-    #[serde(skip)]
-    pub(super) hint_date: Option<Date>,
+    pub(super) unstated_date: UnstatedDate,
     /// The date as written, if an offset from UTC makes `date` another one. Release 0.2.0 took it for the event's.
     #[serde(skip)]
     pub(super) local_date: Option<Date>,
@@ -153,8 +152,7 @@ impl ImportedEntry {
             id: String::new(),
             request,
             date,
-            possible_date: None,
-            hint_date: None,
+            unstated_date: UnstatedDate::default(),
             local_date: None,
             bin,
             is_on_paper: false,
@@ -165,7 +163,7 @@ impl ImportedEntry {
 
     /// Returns the earliest date on which the event may have taken place, if the file gives any.
     pub(super) fn get_earliest_date(&self) -> Option<Date> {
-        self.date.or(self.possible_date).or(self.hint_date)
+        self.date.or(self.unstated_date.possible_date).or(self.unstated_date.hint_date)
     }
 
     /// Returns whether the entry's date differs from one that `earlier` states.
@@ -173,6 +171,13 @@ impl ImportedEntry {
         let is_released = earlier.source.as_ref().is_none_or(|source| source.name.is_none());
         let dates = self.date.zip(earlier.get_stated_date());
         dates.is_some_and(|(date, stated)| date != stated && !(is_released && self.local_date == Some(stated)))
+    }
+
+    /// Returns whether the entry and the row of `earlier` differ in a date that neither states. That shows another sheet,
+    /// but no correction.
+    pub(super) fn has_other_date_key(&self, earlier: &Submission) -> bool {
+        let earlier_key = earlier.source.as_ref().and_then(|source| source.date_key.as_ref());
+        !are_compatible(self.unstated_date.key.as_ref(), earlier_key)
     }
 
     /// Returns whether the entry is an issue of an earlier ration period, and `earlier` an imported one of the present one.
@@ -207,8 +212,9 @@ impl ImportedEntry {
             uuid: self.identity.uuid_hash.clone(),
             document: self.identity.document_hash.clone(),
             date: self.date,
-            possible_date: self.possible_date,
-            hint_date: self.hint_date,
+            possible_date: self.unstated_date.possible_date,
+            hint_date: self.unstated_date.hint_date,
+            date_key: self.unstated_date.key.clone(),
             is_derived: self.identity.is_derived(),
             ..RowSource::default()
         }

@@ -8,6 +8,7 @@ use slotledger_ledger::{Date, Quantity};
 use super::{
     claims::{Claims, EarlierLine, FIELD_INDEXES, Line, NewLine, QUANTITY_INDEX, Relation, are_compatible},
     identity::{FileIdentity, ImportedEntry},
+    links::Links,
     options::{DepotState, ImportOptions},
     source::RowSource,
     submission::{Submission, SubmissionState},
@@ -49,14 +50,22 @@ pub(super) struct Comparison<'a> {
 pub(super) fn compare_file<'a>(
     (entries, file): (&'a [ImportedEntry], &'a FileIdentity),
     states: &[RowState<'a>],
-    submissions: &'a [Submission],
+    (submissions, links): (&'a [Submission], &Links<'a>),
     options: &'a ImportOptions,
     first_new_index: Option<usize>,
 ) -> Comparison<'a> {
     let are_equal_rows_new = first_new_index.is_some();
     let mut matcher =
-        Matcher { claims: create_claims(entries, file, states, submissions), depot: options.depot.as_ref() };
-    matcher.claim_equal_lines();
+        Matcher { claims: create_claims(entries, file, states, (submissions, links)), depot: options.depot.as_ref() };
+    // A row may be any entry that was booked on or after its date, so the oldest rows take the oldest entries.
+    let is_new =
+        |new: &NewLine| first_new_index.is_some_and(|first| new.entry_index.is_none_or(|index| index >= first));
+    matcher
+        .claims
+        .new_lines
+        .sort_by_key(|new| (new.entry_index.is_none(), is_new(new), new.line.date.is_none(), new.line.date));
+    matcher.claim_equal_lines(true);
+    matcher.claim_equal_lines(false);
     let own_submissions = states.iter().filter_map(|state| match state {
         RowState::Known(earlier) | RowState::Conflicting(earlier) => Some(*earlier),
         RowState::New(_, earlier) => *earlier,
@@ -64,12 +73,14 @@ pub(super) fn compare_file<'a>(
     // An entry that was scanned or typed is no evidence of another version of the file.
     let equal_submissions = matcher.claims.iter_pairs().filter_map(|(new, earlier)| {
         let is_scan = new.entry.is_paper_issue() && earlier.is_counter_issue() || earlier.submission.has_random_id();
-        let is_new = first_new_index.is_some_and(|first| new.entry_index.is_none_or(|index| index >= first));
-        (!is_scan && !is_new).then_some(earlier.submission)
+        (!is_scan && !is_new(new)).then_some(earlier.submission)
     });
     let named_submissions = submissions.iter().filter(|submission| file.find_row(submission).is_some());
     let shared_submissions = Vec::from_iter(own_submissions.chain(named_submissions).chain(equal_submissions));
-    let mut versions = relate_lines(&mut matcher.claims, file, &shared_submissions, submissions);
+    let linked_files =
+        matcher.claims.iter_pairs().filter_map(|(new, earlier)| earlier.linked_file.filter(|_| !is_new(new)));
+    let linked_files = Vec::from_iter(linked_files.chain(links.find_files_by_id(file)));
+    let mut versions = relate_lines(&mut matcher.claims, file, (&shared_submissions, linked_files), submissions);
     let conflicting_ids: HashSet<_> = (states.iter())
         .filter_map(|state| if let RowState::Conflicting(earlier) = state { Some(earlier.id.as_str()) } else { None })
         .collect();
@@ -113,7 +124,7 @@ fn create_claims<'a>(
     entries: &'a [ImportedEntry],
     file: &'a FileIdentity,
     states: &[RowState<'a>],
-    submissions: &'a [Submission],
+    (submissions, links): (&'a [Submission], &Links<'a>),
 ) -> Claims<'a> {
     let new_entries = entries.iter().enumerate().filter(|(index, _)| matches!(states[*index], RowState::New(..)));
     let new_entries = (new_entries.map(|(index, entry)| (Some(index), entry)))
@@ -125,17 +136,11 @@ fn create_claims<'a>(
     let known_ids: HashSet<_> = (states.iter())
         .filter_map(|state| if let RowState::Known(earlier) = state { Some(&earlier.id) } else { None })
         .collect();
-    let is_available = |submission: &&Submission| match submission.state {
-        SubmissionState::Accepted => !known_ids.contains(&submission.id),
-        // A row must not silently bring back its own reversed entry.
-        SubmissionState::Reversed => {
-            !known_ids.contains(&submission.id) && (submission.source.is_some() || submission.is_orphan())
-        }
-        SubmissionState::Rejected | SubmissionState::Unknown => false,
-    };
-    let earlier_lines = submissions.iter().rev().filter(is_available).flat_map(|submission| {
+    let is_unknown = |submission: &&Submission| submission.was_accepted() && !known_ids.contains(&submission.id);
+    let earlier_lines = submissions.iter().filter(is_unknown).flat_map(|submission| {
         let lines = Line::split_request(&submission.request, submission.get_stated_date()).into_iter();
         lines.map(move |line| EarlierLine {
+            linked_file: links.find_file(submission, line.item),
             line,
             submission,
             relation: Relation::Unrelated,
@@ -143,8 +148,13 @@ fn create_claims<'a>(
             is_kept: false,
         })
     });
-    let mut earlier_lines = Vec::from_iter(earlier_lines);
-    // Those of this very file come first, then those of a file with its name, then other imported ones, each newest first.
+    // A row must not silently bring back its own reversed entry.
+    let is_available = |it: &EarlierLine| !is_reversed(it) || it.get_file().is_some() || it.submission.is_orphan();
+    let mut earlier_lines = Vec::from_iter(earlier_lines.filter(is_available));
+    if entries.iter().all(|entry| entry.date.is_none()) {
+        earlier_lines.reverse();
+    }
+    // Those of this very file come first, then those of a file with its name, then other imported ones.
     earlier_lines.sort_by_cached_key(|earlier| {
         let source = earlier.get_source();
         let origin = (earlier.get_file() != Some(&file.hash), !source.is_some_and(|it| file.name.is_shared_with(it)));
@@ -169,10 +179,11 @@ fn list_missing_entries<'a>(
         new.entry_index.is_none() && !is_reversed(earlier) && !is_other_event
     });
     let cancelled_entries = cancelled_pairs.map(|(new, earlier)| (earlier.submission, Some((new.entry.line, true))));
-    let removed_entries = claims.earlier_lines.iter().rev().filter(is_missing).map(|earlier| earlier.submission);
+    let mut removed_entries = Vec::from_iter(claims.earlier_lines.iter().filter(is_missing).map(|it| it.submission));
+    removed_entries.sort_by_key(|submission| submission.sequence.unwrap_or(u64::MAX));
     let mut listed_submissions = HashSet::<*const Submission>::new();
     (cancelled_by_id.into_iter().chain(cancelled_entries))
-        .chain(removed_entries.map(|submission| (submission, file.find_row(submission))))
+        .chain(removed_entries.into_iter().map(|submission| (submission, file.find_row(submission))))
         .filter(|(submission, _)| listed_submissions.insert(*submission))
         .collect()
 }
@@ -184,16 +195,23 @@ struct Matcher<'a> {
 
 impl<'a> Matcher<'a> {
     /// Two different ids name two events, so equal content matters only if one side has no id, or has lost a part of it.
-    /// A random id is no id, but only on the day of the event.
-    fn claim_equal_lines(&mut self) {
+    /// A random id is no id, but only on the day of the event. With `is_by_date`, pairs only dated rows with entries of their dates.
+    fn claim_equal_lines(&mut self, is_by_date: bool) {
         let (claims, depot) = (&mut self.claims, self.depot);
+        let has_date = |new: &NewLine, earlier: &EarlierLine| {
+            !is_by_date || new.entry_index.is_some() && is_of_same_day(new, earlier, None)
+        };
         let is_equal = |new: &NewLine, earlier: &EarlierLine| {
-            !new.entry.has_other_date(earlier.submission)
+            has_date(new, earlier)
+                && !new.entry.has_other_date(earlier.submission)
                 && may_be_booked_as(new, earlier, depot, earlier.submission.is_orphan())
                 && is_same_line(new, earlier, depot)
         };
         let is_equal_that_day = |new: &NewLine, earlier: &EarlierLine| {
-            is_of_same_day(new, earlier, depot) && new.entry_index.is_some() && is_same_line(new, earlier, depot)
+            has_date(new, earlier)
+                && is_of_same_day(new, earlier, depot)
+                && new.entry_index.is_some()
+                && is_same_line(new, earlier, depot)
         };
         // The hash of a row's content does not change with the size of a pack.
         claims.claim_lines(
@@ -226,7 +244,8 @@ impl<'a> Matcher<'a> {
             |earlier| get_waybill_line(&earlier.line),
             |new| get_waybill_line(&new.line),
             |new, earlier| {
-                is_equal(new, earlier) || new.entry.identity.is_reference && is_same_line(new, earlier, depot)
+                is_equal(new, earlier)
+                    || !is_by_date && new.entry.identity.is_reference && is_same_line(new, earlier, depot)
             },
         );
         // A spreadsheet turns `0041` into `41`, and `--id-prefix` can be forgotten.
@@ -242,9 +261,10 @@ impl<'a> Matcher<'a> {
         }
         for new in &mut claims.new_lines {
             new.is_equal = new.earlier_index.is_some_and(|index| {
-                let earlier = &claims.earlier_lines[index].line;
+                let EarlierLine { line: earlier, submission, .. } = &claims.earlier_lines[index];
                 let (request, other) = (new.line.request, earlier.request);
-                are_compatible(request.expires_on, other.expires_on)
+                !new.entry.has_other_date(submission)
+                    && are_compatible(request.expires_on, other.expires_on)
                     && are_compatible(request.reason_code, other.reason_code)
                     && are_compatible(request.loss_reason, other.loss_reason)
                     && are_compatible(request.book_quantity.as_ref(), other.book_quantity.as_ref())
@@ -265,6 +285,9 @@ impl<'a> Matcher<'a> {
         }
         let may_replace = |new: &NewLine, earlier: &EarlierLine| {
             !is_reversed(earlier) && !is_recount(new) && may_be_edited_form(new, earlier, depot)
+        };
+        let may_replace_content = |new: &NewLine, earlier: &EarlierLine| {
+            may_replace(new, earlier) && may_be_other_content(new, earlier) && !is_next_sheet(new, earlier)
         };
         let is_live = |new: &NewLine| new.entry_index.is_some();
         // These two filters only spare the comparison of each row with all earlier sheets.
@@ -292,7 +315,12 @@ impl<'a> Matcher<'a> {
                     && !new.entry.has_other_date(earlier.submission)
             },
         );
-        // The row's id, reference or date was edited, or the ids were renumbered.
+        // The row's id, reference or date was edited, or the ids were renumbered. The next sheet may repeat a few rows.
+        let named_lines = claims.earlier_lines.iter().filter(|it| it.relation == Relation::Name && is_related(it));
+        let named_keys: HashSet<_> = named_lines.map(|earlier| earlier.line.key).collect();
+        let live_lines = || claims.new_lines.iter().filter(|new| is_live(new));
+        let is_mostly_new =
+            2 * live_lines().filter(|new| named_keys.contains(&new.line.key)).count() < live_lines().count();
         claims.claim_lines(
             |earlier| is_related(earlier).then_some(earlier.line.key),
             |new| is_live(new).then_some(new.line.key),
@@ -300,7 +328,7 @@ impl<'a> Matcher<'a> {
                 let is_other_sheet = earlier.relation == Relation::Name
                     && have_own_ids(new, earlier)
                     && (new.line.date.is_none() || new.line.date != earlier.line.date);
-                may_replace(new, earlier) && !is_other_sheet
+                may_replace(new, earlier) && !is_other_sheet && !(is_mostly_new && is_next_sheet(new, earlier))
             },
         );
         // A row with other content under the entry's id has its own message.
@@ -315,7 +343,7 @@ impl<'a> Matcher<'a> {
                         .then(|| earlier.line.mask_key(field_index))
                 },
                 |new| is_live(new).then(|| new.line.mask_key(field_index)),
-                |new, earlier| may_replace(new, earlier) && may_be_other_content(new, earlier),
+                may_replace_content,
             );
         }
         // A household rarely collects one item twice in a day.
@@ -419,9 +447,7 @@ impl<'a> Matcher<'a> {
                 (is_file_row && !earlier.is_kept && may_differ(earlier)).then_some(())
             },
             |new| is_live(new).then_some(()),
-            |new, earlier| {
-                may_replace(new, earlier) && may_be_other_content(new, earlier) && !is_next_sheet(new, earlier)
-            },
+            may_replace_content,
         );
     }
 
@@ -470,7 +496,7 @@ impl<'a> Matcher<'a> {
                         && !is_next_sheet(new, earlier)
                 })
         };
-        self.claims.earlier_lines.iter().find(is_corrected)?.get_file()
+        self.claims.earlier_lines.iter().filter(is_corrected).max_by_key(|it| it.submission.sequence)?.get_file()
     }
 }
 
@@ -479,7 +505,7 @@ fn is_reversed(earlier: &EarlierLine) -> bool {
 }
 
 fn have_own_ids(new: &NewLine, earlier: &EarlierLine) -> bool {
-    !new.entry.identity.is_derived() && !earlier.submission.is_derived()
+    !new.entry.identity.is_derived() && !earlier.submission.is_derived() && earlier.linked_file.is_none()
 }
 
 fn is_of_same_day(new: &NewLine, earlier: &EarlierLine, depot: Option<&DepotState>) -> bool {
@@ -507,7 +533,10 @@ fn is_same_line(new: &NewLine, earlier: &EarlierLine, depot: Option<&DepotState>
 /// Returns whether the dates allow that `earlier` booked the event of `new`. With `may_be_any_row`, the entry may be an
 /// imported row of any date, even if it looks like a scan.
 fn may_be_booked_as(new: &NewLine, earlier: &EarlierLine, depot: Option<&DepotState>, may_be_any_row: bool) -> bool {
-    let (Some(date), submission) = (new.line.date, earlier.submission) else { return true };
+    let submission = earlier.submission;
+    let Some(date) = new.line.date else {
+        return !new.entry.has_other_date_key(submission) || new.entry.unstated_date.cell_date <= Some(submission.date);
+    };
     // East of UTC, today's events can bear the ledger's next date.
     let may_be_ahead = may_be_any_row || depot.is_some_and(|depot| date > depot.date);
     let is_booked_before = date > submission.date.add_days(may_be_ahead.into());
@@ -551,7 +580,11 @@ fn may_be_other_content(new: &NewLine, earlier: &EarlierLine) -> bool {
 fn is_next_sheet(new: &NewLine, earlier: &EarlierLine) -> bool {
     let earlier_date =
         earlier.line.date.or_else(|| earlier.get_source().and_then(|it| it.possible_date.or(it.hint_date)));
-    earlier.relation == Relation::Name && earlier_date.is_some() && new.entry.get_earliest_date() > earlier_date
+    let is_event_date = new.line.date.is_some() || new.entry.has_other_date_key(earlier.submission);
+    earlier.relation == Relation::Name
+        && is_event_date
+        && earlier_date.is_some()
+        && new.entry.get_earliest_date() > earlier_date
 }
 
 fn normalize_id(id: &str) -> String {

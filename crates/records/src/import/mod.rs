@@ -3,6 +3,7 @@
 //! Two rules hold throughout. Nothing that changes a row's meaning is dropped: it is read or refused, and every ignored
 //! column and row gets a notice. No event is booked twice: [`plan_import`] compares the rows with the node's submissions.
 
+mod book_quantity;
 mod cell_format;
 mod chronology;
 mod claims;
@@ -17,6 +18,7 @@ mod file;
 mod header;
 mod identity;
 mod ignored;
+mod links;
 mod matching;
 mod messages;
 mod number;
@@ -24,6 +26,7 @@ mod options;
 mod plan;
 mod register;
 mod row;
+mod row_dates;
 mod row_parser;
 mod source;
 mod submission;

@@ -43,6 +43,9 @@ pub struct ImportOptions {
     pub depot: Option<DepotState>,
 }
 
+/// Base units by item code and lot. The key without a lot has the item's total.
+type Stocks = HashMap<(String, Option<LotCode>), u64>;
+
 /// The submitting depot, as its node reports it.
 #[derive(Clone, Debug, Default)]
 pub struct DepotState {
@@ -56,6 +59,8 @@ pub struct DepotState {
     pub ration_periods: HashMap<String, std::ops::Range<Date>>,
     /// The item code and the lot of each lot in stock.
     pub lots: Vec<(String, LotCode)>,
+    /// A height, and the stock of each item and of each lot at that height.
+    pub stocks: Option<(u64, Stocks)>,
     /// The open and recently closed waybills from and to the depot.
     pub waybills: Vec<WaybillView>,
     /// The item code and the expiry date of each lot in stock that is expired or recalled.

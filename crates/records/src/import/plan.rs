@@ -8,6 +8,7 @@ use super::{
     chronology::{Chronology, check_gap},
     continuation::{Continuation, PrefixHashes, hash_prefixes},
     identity::{FileIdentity, ImportedEntry, normalize_request},
+    links::{Links, MAX_LINK_COUNT},
     matching::{Comparison, Match, RowState, compare_file},
     messages::Messages,
     options::ImportOptions,
@@ -85,21 +86,24 @@ pub fn plan_import<'a>(
         by_uuid: uuid_submissions.collect(),
         used_prefixes: HashMap::new(),
         continuation: None,
+        continued_line: 0,
         messages: Messages::default(),
     };
     let prefixes = hash_prefixes(entries, file);
     planner.continue_import(entries, &prefixes, submissions);
     let (options, book_option) = (planner.options, planner.get_book_option());
     let states = Vec::from_iter(entries.iter().map(|entry| planner.get_row_state(entry)));
+    let links = Links::new(submissions);
     let first_new_index = (options.matching_rows == Some(MatchingRows::Book))
         .then(|| planner.continuation.as_ref().map_or(0, |continuation| continuation.entry_count));
     let Comparison { matches, missing_entries, versions } =
-        compare_file((entries, file), &states, submissions, file_options, first_new_index);
+        compare_file((entries, file), &states, (submissions, &links), file_options, first_new_index);
     let has_changed_row = matches.iter().any(|found_match| matches!(found_match, Some(Match::Changed(_))));
     missing_entries.into_iter().for_each(|(earlier, row)| planner.check_missing_entry(earlier, row, has_changed_row));
 
     let ignores_changed_row = planner.get_changed_rows() == Some(MatchingRows::Skip) && has_changed_row;
     let has_known_row = states.iter().any(|state| matches!(state, RowState::Known(_)));
+    let mut matched_entries = Vec::new();
     let decisions = entries.iter().zip(states).zip(matches).filter_map(|((entry, state), found_match)| {
         let result = match state {
             RowState::Known(earlier) => planner.plan_known_entry(entry, earlier),
@@ -111,7 +115,11 @@ pub fn plan_import<'a>(
                      ledger has an equal entry"
                     .to_owned())
             }
-            RowState::New(id, _) => planner.plan_new_entry(entry, id, found_match),
+            RowState::New(id, _) => planner.plan_new_entry(entry, id, found_match).inspect(|decision| {
+                if let Decision::Keep(earlier) = decision {
+                    matched_entries.push((entry, *earlier));
+                }
+            }),
         };
         Some((entry, planner.messages.record_result(entry.line, result)?))
     });
@@ -140,6 +148,8 @@ pub fn plan_import<'a>(
     // Rows are submitted in order, so each submission shows that all rows before the next one are settled.
     let next_entries = new_entries.iter().skip(1).map(|&next| entries.element_offset(next).unwrap_or_default());
     let mut settled_counts = next_entries.chain([entries.len()]);
+    let new_links = links.create_links(&matched_entries, file);
+    let mut link_chunks = new_links.chunks(MAX_LINK_COUNT);
     let mut create_action = |entry: &ImportedEntry, decision| match decision {
         Decision::Keep(earlier) => Action::Keep(earlier),
         Decision::Submit(id) => {
@@ -147,6 +157,7 @@ pub fn plan_import<'a>(
             let source = RowSource {
                 parents: parents.clone(),
                 kept: kept.clone(),
+                links: link_chunks.next().unwrap_or_default().to_vec(),
                 rows: prefix.map(|prefix| prefix.rows.clone()),
                 cells: prefix.map(|prefix| prefix.cells.clone()),
                 ..entry.create_source(file)
@@ -187,17 +198,20 @@ struct Planner<'a> {
     used_prefixes: HashMap<&'static str, bool>,
     /// The leading rows that an earlier import has settled, unless all of them are booked under their own ids.
     continuation: Option<Continuation<'a>>,
+    /// The last line of those rows in either case, or 0.
+    continued_line: u64,
     messages: Messages,
 }
 
 impl<'a> Planner<'a> {
     /// Sets `continuation`, unless the user has decided about all equal rows.
     fn continue_import(&mut self, entries: &[ImportedEntry], prefixes: &[PrefixHashes], submissions: &'a [Submission]) {
-        let Some(depot) = self.file_options.depot.as_ref().filter(|_| self.options.matching_rows.is_none()) else {
-            return;
-        };
+        let depot = self.file_options.depot.as_ref().filter(|_| self.options.matching_rows != Some(MatchingRows::Book));
+        let Some(depot) = depot else { return };
         let continuation = Continuation::find((entries, self.file), prefixes, submissions, depot);
+        self.continued_line = continuation.as_ref().map_or(0, |continuation| continuation.last_line);
         self.continuation = continuation
+            .filter(|_| self.options.matching_rows.is_none())
             .filter(|it| entries[..it.entry_count].iter().any(|entry| self.find_last_attempt(entry).is_none()));
         if let Some(Continuation { last_line, .. }) = self.continuation {
             self.options.matching_rows = self.options.changed_rows.filter(|&decision| decision == MatchingRows::Book);
@@ -244,9 +258,7 @@ impl<'a> Planner<'a> {
             return RowState::New(self.format_second_id(entry), None);
         }
         let is_same = has_same_content(entry, earlier) && self.has_same_date(entry, earlier);
-        // Such a date shows another sheet, but no correction.
-        let possible_dates = entry.possible_date.zip(earlier.source.as_ref().and_then(|source| source.possible_date));
-        let is_same_sheet = possible_dates.is_none_or(|(date, earlier_date)| date == earlier_date);
+        let is_same_sheet = self.is_same_sheet(entry, earlier);
         let is_recount =
             entry.request.kind == EntryKind::Count && self.options.matching_rows == Some(MatchingRows::Book);
         let is_retried = match earlier.state {
@@ -268,9 +280,18 @@ impl<'a> Planner<'a> {
         };
         let is_same_row = match entry.date.zip(source.date) {
             Some(_) => !entry.has_other_date(earlier),
-            None => self.file.name.is_shared_with(source) && entry.possible_date == source.possible_date,
+            None => {
+                self.file.name.is_shared_with(source)
+                    && entry.unstated_date.possible_date.is_some() == source.possible_date.is_some()
+                    && self.is_same_sheet(entry, earlier)
+            }
         };
         source.file != self.file.hash && !is_same_row
+    }
+
+    /// The title of a log may have the date of its last row.
+    fn is_same_sheet(&self, entry: &ImportedEntry, earlier: &Submission) -> bool {
+        entry.line <= self.continued_line || !entry.has_other_date_key(earlier)
     }
 
     fn has_same_date(&self, entry: &ImportedEntry, earlier: &Submission) -> bool {
@@ -380,6 +401,17 @@ impl<'a> Planner<'a> {
                     self.get_book_option()
                 ));
             }
+            // An export of the latest rows needs `--changed-rows skip` each time, for the rows that have left it.
+            (Some(Match::Changed(earlier)), None, None | Some(Skip))
+                if !entry.identity.is_derived() && !earlier.is_derived() && has_same_content(entry, earlier) =>
+            {
+                return Err(format!(
+                    "the row may be an edited form of {}, under a new id; to correct that entry, reverse it and import \
+                     again; pass --changed-rows book if every such row is a new event, or both --changed-rows skip and \
+                     --matching-rows skip if only its id has changed",
+                    earlier.describe(self.get_catalog())
+                ));
+            }
             (Some(Match::Changed(earlier)), _, None) => {
                 let origin = describe_origin(earlier, "which no row of the file stands for");
                 return Err(format!(
@@ -389,7 +421,7 @@ impl<'a> Planner<'a> {
                 ));
             }
             (Some(Match::Equal(earlier)), Some(Skip), _) | (Some(Match::Changed(earlier)), _, Some(Skip)) => {
-                if !has_same_content(entry, earlier) {
+                if matches!(found_match, Some(Match::Changed(_))) || !has_same_content(entry, earlier) {
                     let description = earlier.describe(self.get_catalog());
                     self.messages.add_notice(entry.line, format!("ignored: the row differs from {description}"));
                 }

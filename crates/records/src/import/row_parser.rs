@@ -7,25 +7,19 @@ use strum::VariantArray;
 use super::{
     columns::Column,
     date::{DateOrder, find_date_order, find_dates, parse_date, parse_expiry, parse_timestamp},
-    header::{Header, HeaderCell, Layout, Role, find_labelled_value},
+    header::{Header, Layout, Role, find_labelled_value},
     identity::ImportedEntry,
     ignored::TitleHints,
     messages::Messages,
     number::{parse_integer, split_quantity},
     options::ImportOptions,
     row::Row,
+    row_dates::{DateFinder, MAX_HINT_AGE_DAYS, UnstatedDate},
     table::Table,
     units::{build_quantity, has_small_base_unit, is_base_unit, is_dash, normalize_unit},
-    words::{is_among, normalize_key, parse_keyword, parse_kind, split_words},
+    words::{is_among, normalize_key, parse_keyword, parse_kind},
 };
 
-/// An older date in a title or in an ignored column is not that of the event.
-const MAX_HINT_AGE_DAYS: u16 = 366;
-/// Words of a column that may hold the date of the event, and words that make it another date.
-const EVENT_DATE_WORDS: &str = "date day when time delivery delivered received receipt arrival arrived handover dispatch \
-                                dispatched sent issued counted stocktake";
-const OTHER_DATE_WORDS: &str = "previous last prior next expected planned due order ordered invoice manufactured manufacture \
-                                manufacturing mfg production birth registered registration modified updated printed";
 /// The columns that forms fill in by themselves.
 const UPLOAD_DATE_NAMES: &str = "today start submissiontime submissionsubmissiontime timestamp";
 
@@ -35,8 +29,7 @@ pub(super) struct RowParser<'a> {
     hints: TitleHints,
     /// The date of rows that name none.
     default_date: Option<Date>,
-    /// The earliest reading of a date that a title labels as such.
-    earliest_title_date: Option<Date>,
+    dates: DateFinder<'a>,
 }
 
 impl<'a> RowParser<'a> {
@@ -45,7 +38,6 @@ impl<'a> RowParser<'a> {
         // Above other tables, a date may be that of the export.
         let uses_title = header.layout == Layout::Tally && options.date.is_none();
         let title = find_labelled_value(&table.title_rows, Column::Date);
-        let earliest_title_date = title.and_then(|(_, text)| find_dates(text, options.date_order).into_iter().min());
         let title_date = title.filter(|_| uses_title).and_then(|(line, text)| {
             messages.record_result(
                 line,
@@ -57,7 +49,7 @@ impl<'a> RowParser<'a> {
             options,
             hints: TitleHints::new(table),
             default_date: options.date.or(title_date),
-            earliest_title_date,
+            dates: DateFinder::new(table),
         }
     }
 
@@ -142,34 +134,17 @@ impl<'a> RowParser<'a> {
         let date = self.parse_event_date(row, &request, messages)?;
         self.apply_date(row, &mut request, date, item)?;
         let is_on_paper = kind == EntryKind::LateIssue || header.layout == Layout::Tally;
-        let read_earliest_date =
-            |text| find_dates(text, self.options.date_order).into_iter().min().unwrap_or(Date::from_epoch_days(0));
-        let possible_date = match date {
-            Some(_) => None,
-            None => header.get_cell(row, Column::Date).map(read_earliest_date).or(self.earliest_title_date),
-        };
-        let hint_date = date.or(possible_date).is_none().then(|| self.find_recent_date(row)).flatten();
+        let unstated_date = date.map_or_else(|| self.dates.find_date(row), |_| UnstatedDate::default());
         let local_date = (header.get_cell(row, Column::Date))
             .and_then(|text| parse_date(text, self.get_date_order(Column::Date)).ok())
             .filter(|local_date| Some(*local_date) != date);
         Ok(ImportedEntry {
-            hint_date,
             local_date,
             is_on_paper,
-            possible_date,
+            unstated_date,
             waybill_error,
             ..ImportedEntry::new(row.line, request, date, bin)
         })
-    }
-
-    /// Returns the earliest date of the last year in a title, or in an unknown column of `row` whose name suggests the event.
-    fn find_recent_date(&self, row: &Row) -> Option<Date> {
-        let today = self.options.depot.as_ref()?.date;
-        let is_recent = |date: &Date| (today.subtract_days(MAX_HINT_AGE_DAYS)..=today).contains(date);
-        let cells = row.record.iter().zip(&self.header.cells);
-        let is_read = |cell: &HeaderCell| cell.role == Role::Unknown && is_event_date_name(&cell.name);
-        let record = cells.map(|(text, cell)| if is_read(cell) { text } else { "" }).collect();
-        self.hints.list_dates(self.header, &Row { record, ..Row::default() }).into_iter().filter(is_recent).min()
     }
 
     fn ignore_cell(&self, row: &Row, column: Column, cause: &str, messages: &mut Messages) {
@@ -363,8 +338,21 @@ impl<'a> RowParser<'a> {
             (None, _) if self.is_late(request) => {
                 Err("a late issue needs its date; add a column date or pass --date".to_owned())
             }
-            (None, None) => Ok(()),
-            (None, Some(period)) => self.check_ignored_dates(row, period.start),
+            (None, period) => {
+                period.map_or(Ok(()), |period| self.check_ignored_dates(row, period.start))?;
+                self.check_sheet_date()
+            }
+        }
+    }
+
+    /// Fails if a tally sheet's title has a past date without the label `Date`. Its rows may be late issues of that date.
+    fn check_sheet_date(&self) -> Result<(), String> {
+        let today = self.options.depot.as_ref().filter(|_| self.header.layout == Layout::Tally).map(|depot| depot.date);
+        match self.dates.sheet_date.zip(today) {
+            Some((date, today)) if (today.subtract_days(MAX_HINT_AGE_DAYS)..today).contains(&date) => {
+                Err(format!("a title has the date {date}, which may be that of the handovers; pass --date"))
+            }
+            _ => Ok(()),
         }
     }
 
@@ -434,12 +422,6 @@ type WaybillNumber = (Option<NodeIndex>, u64);
 fn is_named_waybill(view: &WaybillView, text: &str, numbered: Option<WaybillNumber>) -> bool {
     view.reference.as_ref().is_some_and(|reference| normalize_key(reference) == normalize_key(text))
         || numbered.is_some_and(|(sender, number)| number == view.waybill && sender.is_none_or(|it| it == view.sender))
-}
-
-fn is_event_date_name(name: &str) -> bool {
-    let words = split_words(name);
-    let has_word = |keywords| words.iter().any(|word| is_among(word, keywords));
-    has_word(EVENT_DATE_WORDS) && !has_word(OTHER_DATE_WORDS)
 }
 
 fn is_issue(request: &EntryRequest) -> bool {

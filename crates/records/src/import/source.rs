@@ -47,6 +47,12 @@ pub struct RowSource {
     pub(super) possible_date: Option<Date>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(super) hint_date: Option<Date>,
+    /// Without `date`: the hash of the dates in the row's cells, or else of the one in a title that is not the export's.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(super) date_key: Option<String>,
+    /// The entries that rows of the file were taken for, as [`super::links`] encodes them.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub(super) links: Vec<String>,
     /// Whether the file gave the row no id.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub(super) is_derived: bool,

@@ -51,6 +51,11 @@ impl Submission {
         self.id.is_empty()
     }
 
+    /// Returns whether it is pending or was applied, even if it has been reversed since.
+    pub(super) fn was_accepted(&self) -> bool {
+        matches!(self.state, SubmissionState::Accepted | SubmissionState::Reversed)
+    }
+
     /// Returns whether the console or `submit` drew the id at random, so that no file can have it.
     pub(super) fn has_random_id(&self) -> bool {
         let is_hexadecimal =

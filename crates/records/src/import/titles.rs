@@ -2,11 +2,12 @@
 
 use super::{
     columns::Column,
-    date::find_dates,
+    date::has_day_and_month,
     header::{Header, find_labelled_value},
     messages::Messages,
     number::split_quantity,
     row::Row,
+    row_dates::find_any_dates,
     words::parse_kind,
 };
 
@@ -40,7 +41,7 @@ pub(super) fn check_titles(title_rows: &[Row], header: &Header, messages: &mut M
 pub(super) fn check_later_titles(title_rows: &[Row], rows: &[Row], header: &Header, messages: &mut Messages) {
     let list_dates = |row: &Row| {
         let values = row.values().filter(|&(cell_index, _)| Some(cell_index) != header.get_index(Column::ExpiresOn));
-        find_dates(&Vec::from_iter(values.map(|(_, value)| value)).join(" "), header.options.date_order)
+        find_any_dates(&Vec::from_iter(values.map(|(_, value)| value)).join(" "), header)
     };
     let title_dates = Vec::from_iter(title_rows.iter().flat_map(list_dates));
     // A line for the date and a signature may follow the last row.
@@ -51,8 +52,10 @@ pub(super) fn check_later_titles(title_rows: &[Row], rows: &[Row], header: &Head
             let has_colon = row.values().any(|(_, cell)| cell.contains(':'));
             has_colon && value.is_some() && value != find_labelled_value(title_rows, column).map(|(_, value)| value)
         };
-        let has_other_date =
-            !header.contains(Column::Date) && list_dates(row).iter().any(|date| !title_dates.contains(date));
+        let dates = list_dates(row);
+        let has_other_date = !header.contains(Column::Date)
+            && (dates.iter().any(|date| !title_dates.contains(date))
+                || dates.is_empty() && has_day_and_month(&row.join_values()));
         let names_depot = |(_, value): (usize, &str)| {
             let is_repeated = title_rows.iter().flat_map(Row::values).any(|(_, title)| title == value);
             !is_repeated && value.contains(char::is_alphabetic) && header.resolve_depot(value).is_ok()
@@ -86,7 +89,8 @@ fn is_entry(row: &Row, header: &Header) -> bool {
         || header.get_cell(row, Column::Kind).is_some_and(|text| parse_kind(text).is_ok())
         || header.parse_card(row, Column::Household).is_ok_and(|card| {
             card.map(|card| card.to_string()).is_some_and(|text| {
-                text.contains(char::is_numeric) && find_dates(&text, None).is_empty() && !text.starts_with("DEPOT ")
+                let is_date = !find_any_dates(&text, header).is_empty() || has_day_and_month(&text);
+                text.contains(char::is_numeric) && !is_date && !text.starts_with("DEPOT ")
             })
         })
 }

@@ -13,6 +13,7 @@ use super::{
 };
 
 const LABEL_WORDS: &str = "total totals subtotal subtotals sum totaux totale totales summe gesamt forward";
+const SUPPLIER_WORDS: &str = "supplier vendor donor station company brand";
 const QUALIFIER_WORDS: &str = "grand sub sous page running carried brought balance";
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -74,12 +75,14 @@ pub(super) fn remove_totals(rows: &mut Vec<Row>, header: &Header, messages: &mut
     let add_row = |sums: &mut SumsByItem, row: &Row| {
         list_keys(row).for_each(|key| sums.entry(key).or_default().add_figures(&read_figures(row)));
     };
-    let [mut file_sums, mut running_sums, mut section_sums] =
-        [const { None }; 3].map(Option::<SumsByItem>::unwrap_or_default);
+    let [mut file_sums, mut running_sums, mut section_sums, mut previous_sums] =
+        [const { None }; 4].map(Option::<SumsByItem>::unwrap_or_default);
     for (row, _) in rows.iter().zip(&labels).filter(|(row, label)| **label <= Label::Weak && has_key(row)) {
         add_row(&mut file_sums, row);
     }
     let mut labels = labels.into_iter();
+    // The item of the last row, if that is a totals row, and whether it is a heading or under one.
+    let mut last_total = None::<(Option<String>, bool)>;
     rows.retain(|row| {
         let label = labels.next().unwrap_or(Label::None);
         let count_summed_rows = || {
@@ -88,11 +91,26 @@ pub(super) fn remove_totals(rows: &mut Vec<Row>, header: &Header, messages: &mut
             let sums = sums.flat_map(|sums| list_keys(row).filter_map(|key| sums.get(&key)));
             sums.filter(|sums| sums.equals(&read_figures(row))).map(|sums| sums.row_count).max().unwrap_or(0)
         };
+        let item = header.get_cell(row, Column::Item).map(str::to_lowercase);
+        // The label of the totals by item may stand once, above them or beside the first.
+        let count_item_rows = || {
+            let sums = [&running_sums, &previous_sums].into_iter().filter_map(|sums| sums.get(&item).filter(|_| item.is_some()));
+            sums.filter(|sums| sums.equals(&read_figures(row))).map(|sums| sums.row_count).max().unwrap_or(0)
+        };
+        let previous_total = last_total.take().filter(|_| label == Label::None && !may_be_event(row));
         let is_total = match (label, has_key(row)) {
+            (Label::None, true) if let Some((last_item, has_heading)) = &previous_total => match count_item_rows() {
+                1.. if *has_heading => Some(true),
+                1 if last_item.is_none() || *last_item == item => Some(false),
+                row_count => (row_count == 0).then_some(false),
+            },
             (Label::None, true) => Some(false),
             (Label::None, false) => Some(header.get_cell(row, Column::Kind).is_none() && count_summed_rows() > 1),
             (Label::Weak, false) => Some(header.get_cell(row, Column::Kind).is_none() || count_summed_rows() > 0),
             (_, false) => Some(true),
+            (Label::Weak, true) if !may_be_event(row) && has_plain_label(row, header) => {
+                (count_summed_rows() == 0).then_some(false)
+            }
             (Label::Weak, true) => (count_summed_rows() <= 1).then_some(false),
             // No entry has a label as its date or kind.
             (Label::InField, true) if has_label(row, &[Column::Date, Column::Kind]) => {
@@ -104,6 +122,11 @@ pub(super) fn remove_totals(rows: &mut Vec<Row>, header: &Header, messages: &mut
             Some(false) => [&mut running_sums, &mut section_sums].into_iter().for_each(|sums| add_row(sums, row)),
             Some(true) => {
                 messages.add_notice(row.line, "ignored: a totals row");
+                let is_heading = read_figures(row).iter().all(|figure| *figure == 0.0);
+                if previous_total.is_none() {
+                    previous_sums.clone_from(&section_sums);
+                }
+                last_total = Some((item, is_heading || previous_total.is_some_and(|(_, has_heading)| has_heading)));
                 section_sums.retain(|key, _| has_key(row) && !list_keys(row).any(|own_key| own_key == *key));
             }
             None => messages.add_error(
@@ -138,6 +161,15 @@ fn find_label(row: &Row, header: &Header) -> Label {
             .values()
             .all(|(cell_index, _)| is_merged(cell_index) || header.list_figure_indexes().contains(&cell_index));
     labels.chain(has_only_figures.then_some(Label::Weak)).max().unwrap_or(Label::None)
+}
+
+/// Returns whether an ignored cell of `row` is a label and nothing else, outside a column of suppliers.
+fn has_plain_label(row: &Row, header: &Header) -> bool {
+    row.values().any(|(cell_index, value)| {
+        let cell = &header.cells[cell_index];
+        let names_supplier = split_words(&cell.name).iter().any(|word| is_among(word, SUPPLIER_WORDS));
+        cell.role == Role::Unknown && !names_supplier && is_label(value, header) && is_only_label(value)
+    })
 }
 
 /// Returns whether `value` is like `Total`, `Sub-total`, `Total diesel` or `January total`, and names nothing else.

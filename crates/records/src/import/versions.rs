@@ -25,23 +25,23 @@ pub(super) struct Versions<'a> {
     pub missing_hash: Option<String>,
 }
 
-/// Sets the relation of each earlier line to `file`, whose rows stand for `shared_submissions`. Marks the lines that the
-/// user has kept before.
+/// Sets the relation of each earlier line to `file`, whose rows stand for `shared_submissions` and for linked rows of
+/// `linked_files`. Marks the lines that the user has kept before.
 pub(super) fn relate_lines<'a>(
     claims: &mut Claims<'a>,
     file: &'a FileIdentity,
-    shared_submissions: &[&'a Submission],
+    (shared_submissions, linked_files): (&[&'a Submission], Vec<&'a str>),
     submissions: &'a [Submission],
 ) -> Versions<'a> {
     let get_file = |submission: &'a Submission| Some(submission.source.as_ref()?.file.as_str());
     let has_name = |submission: &Submission| submission.source.as_ref().is_some_and(|it| file.name.is_shared_with(it));
-    let was_applied = |it: &&Submission| matches!(it.state, SubmissionState::Accepted | SubmissionState::Reversed);
-    let (mut version_rows, retried_rows): (Vec<_>, Vec<_>) = shared_submissions.iter().copied().partition(was_applied);
+    let (mut version_rows, retried_rows): (Vec<_>, Vec<_>) =
+        shared_submissions.iter().copied().partition(|it| it.was_accepted());
     let retried_files = find_connected_files(retried_rows.iter().copied().filter_map(get_file), submissions);
     if submissions.iter().any(|it| get_file(it).is_some_and(|hash| retried_files.contains(hash)) && has_name(it)) {
         version_rows.extend(retried_rows);
     }
-    let shared_files: HashSet<_> = version_rows.into_iter().filter_map(get_file).collect();
+    let shared_files: HashSet<_> = version_rows.into_iter().filter_map(get_file).chain(linked_files).collect();
     let version_files = find_connected_files(shared_files.iter().copied().chain([file.hash.as_str()]), submissions);
     let is_version = |submission: &'a Submission| get_file(submission).is_some_and(|it| version_files.contains(it));
     let last_version_index = submissions.iter().rposition(is_version);

@@ -5,7 +5,7 @@ use slotledger_records::import::{PlanOptions, SubmissionState};
 
 use crate::{
     assert_entries, assert_refused, create_catalog_options, format_entries, list_errors,
-    node::{BOOK, DEFAULT, Node},
+    node::{BOOK, DEFAULT, Node, SKIP},
     parse_date,
 };
 
@@ -208,4 +208,129 @@ fn a_waybill_number_needs_its_sender_if_it_is_ambiguous() {
     assert!(list_errors("kind,waybill\nreturn,40\n", &options)[0].contains("it may be waybill 2-40 or 0-40"));
     let expected = ["return waybill=40", "return counterparty=2 waybill=40"];
     assert_eq!(format_entries("kind,waybill\nreturn,0-40\nreturn,2-40\n", &options), expected);
+}
+
+#[test]
+fn a_known_id_or_reference_with_another_written_date_is_not_dropped() {
+    for (file, [date, other_date]) in [
+        ("Dispatch date,kind,item,qty,to,waybill\nDATE,transfer,rice,5,1,TRK-12\n", ["2027-02-03", "2027-02-09"]),
+        ("id,date,kind,item,qty\n1,DATE,receive,diesel,200\n", ["03/02/27", "09/02/27"]),
+        ("id,date,kind,item,qty\n1,DATE,receive,diesel,200\n", ["Monday", "Tuesday"]),
+        ("Deliveries of DATE\nid,kind,item,qty\n1,receive,diesel,200\n", ["3 February 2027", "9 February 2027"]),
+    ] {
+        let mut node = Node::with_file(&file.replace("DATE", date));
+        node.assert_booked(&file.replace("DATE", &date.replace("03/02/27", "3/2/2027")), DEFAULT, &[]);
+        node.assert_any_error(&file.replace("DATE", other_date), "entry 0 of 2027-02-10");
+    }
+}
+
+#[test]
+fn a_row_whose_own_cell_has_a_later_date_is_no_earlier_entry() {
+    for (name, date, next_date) in [("Delivery date", "2027-02-10", "2027-02-11"), ("date", "10/02/27", "11/02/27")] {
+        let file = format!("{name},kind,item,qty\n{date},receive,diesel,200\n");
+        let mut node = Node::with_file(&file);
+        node.set_date("2027-02-11");
+        node.assert_booked(&file.replace(date, next_date), DEFAULT, &["receive diesel 200"]);
+    }
+}
+
+#[test]
+fn the_next_sheet_needs_no_decision_if_each_is_imported_the_morning_after() {
+    for (file, next_file, is_correction) in [
+        ("Date: 2027-02-09\ncard,Rice (kg)\n1,5\n2,5\n", "Date: 2027-02-10\ncard,Rice (kg)\n3,5\n4,5\n2,5\n", false),
+        ("Date: 2027-02-09\ncard,Rice (kg)\n1,5\n2,5\n", "Date: 2027-02-10\ncard,Rice (kg)\n1,5\n2,6\n", true),
+        (&RECEIPT.replace("08", "09"), &RECEIPT.replace("08", "10").replace("50", "45"), false),
+        (
+            "Exported 2027-02-10\nkind,item,qty\nreceive,rice,5\n",
+            "Exported 2027-02-11\nkind,item,qty\nreceive,rice,6\n",
+            true,
+        ),
+    ] {
+        let mut node = Node::with_file(file);
+        node.set_date("2027-02-11");
+        assert_eq!(node.import_file(next_file, DEFAULT).is_err(), is_correction, "{next_file}");
+    }
+}
+
+#[test]
+fn equal_rows_of_several_dates_each_find_their_own_entry() {
+    let dates = ["2027-02-02", "2027-02-05", "2027-02-08", "2027-02-10"];
+    let file =
+        dates.iter().fold("date,kind,item,qty\n".to_owned(), |file, date| format!("{file}{date},receive,rice,5\n"));
+    for (has_ids, delay_days) in [(true, 0), (false, 0), (false, 1)] {
+        let mut node = Node::new();
+        for (index, date) in dates.iter().enumerate() {
+            node.set_date(&parse_date(date).add_days(delay_days).to_string());
+            node.import_file(&format!("id,kind,item,qty\n{index:016},receive,rice,5\n"), BOOK).unwrap();
+            node.submissions[index].source = None;
+        }
+        if !has_ids {
+            node.lose_ids();
+        }
+        assert_eq!(node.run_import(&file, DEFAULT).unwrap_err().len(), dates.len());
+        node.assert_booked(&file, SKIP, &[]);
+    }
+}
+
+#[test]
+fn a_book_quantity_must_include_the_rows_that_precede_its_count() {
+    let header = "date,kind,item,qty,book\n";
+    let create_count = |book| format!("2027-02-09,count,rice,140,{book}\n");
+    for is_one_file in [true, false] {
+        // The stock was 100, and 7 were written off today.
+        let mut node = Node::with_file("id,kind,item,qty\ntoday,write_off,rice,7\n");
+        let (mut stock, mut receipt) = (93, "2027-02-08,receive,rice,50,\n");
+        if !is_one_file {
+            node.options.file_stem = "deliveries".to_owned();
+            node.import_file(&format!("{header}{receipt}"), DEFAULT).unwrap();
+            (stock, receipt) = (143, "");
+        }
+        node.options.file_stem = "counts".to_owned();
+        node.options.depot.as_mut().unwrap().stocks = Some((9, [(("rice".to_owned(), None), stock)].into()));
+        node.assert_refused(&format!("{header}{receipt}{}", create_count(100)), "the stock on 2027-02-09 was 150");
+        let booked = node.import_file(&format!("{header}{receipt}{}", create_count(150)), DEFAULT).unwrap();
+        assert_eq!(booked.last().unwrap(), "count rice 140 book_quantity=150");
+    }
+}
+
+#[test]
+fn a_count_overwrites_no_first_receipt_of_a_depot() {
+    let mut node = Node::without_sources("id,kind,item,qty\ntyped,receive,rice,500\n");
+    node.assert_refused("date,item,counted\n2027-02-08,rice,1000\n", "would overwrite entry 0");
+}
+
+#[test]
+fn an_undated_row_keeps_its_side_of_the_booked_rows_of_its_file() {
+    let (header, receipt, count) = ("id,kind,item,qty\n", "a,receive,rice,100\n", "b,count,rice,200\n");
+    let mut node = Node::with_file(&[header, count].concat());
+    node.set_count_difference(100);
+    node.assert_refused(&[header, receipt, count].concat(), "line 2: the row may precede entry 0");
+    node.assert_booked(&[header, count, receipt].concat(), DEFAULT, &["receive rice 100"]);
+    let mut node = Node::with_file(&[header, receipt].concat());
+    node.assert_refused(&[header, count, receipt].concat(), "line 2: the count would overwrite entry 0");
+    node.assert_booked(&[header, receipt, count].concat(), DEFAULT, &["count rice 200"]);
+}
+
+#[test]
+fn an_issue_names_its_lot_if_a_later_one_arrives_above_it_in_its_file() {
+    let header = "date,kind,item,qty,lot,expiry,card\n";
+    let (receipt, issue) =
+        ("2027-02-09,receive,amoxicillin,9,B,2028-01-31,\n", "2027-02-06,issue,amoxicillin,4,,,17\n");
+    Node::new().assert_refused(&[header, receipt, issue].concat(), "line 3: a lot of amoxicillin has arrived");
+    assert_eq!(Node::with_file(&[header, issue, receipt].concat()).submissions.len(), 2);
+}
+
+#[test]
+fn a_title_of_a_tally_sheet_is_read_however_it_is_written() {
+    for title in ["09/02/27", "Tuesday 9 February", "Feb 9"] {
+        assert_refused(format!("Date: 2027-02-08\ncard,Rice (kg)\n17,5\n{title}\n18,5\n"), 4, "another date");
+    }
+    assert_entries(
+        "Date:,,2027-02-08\ncard,Rice (kg),note\n17,5,\n",
+        &["late_issue rice 5 household=17 issued_on=2027-02-08"],
+    );
+    assert_entries("Date:,,Clerk: Amina\ncard,Rice (kg),note\n17,5,\n", &["issue rice 5 household=17"]);
+    assert_refused("Depot:,,Hilltop\ncard,Rice (kg),note\n17,5,\n", 1, "but the node is depot 0");
+    assert_refused("Tally of 2027-02-08\ncard,Rice (kg)\n17,5\n", 3, "pass --date");
+    assert_entries("Printed 2027-02-08\ncard,Rice (kg)\n17,5\n", &["issue rice 5 household=17"]);
 }

@@ -165,3 +165,19 @@ fn misspelt_item_is_noticed_whatever_its_first_cell() {
         assert_refused(format!("household,rice,Kerosine\n1,5,{first_cell}\n2,5,10\n"), 1, "seems to hold quantities");
     }
 }
+
+#[test]
+fn totals_by_item_are_no_entries() {
+    let rows = "remarks,kind,item,qty\n,receive,rice,100\n,receive,rice,200\n,receive,diesel,50\n";
+    let expected = ["receive rice 100", "receive rice 200", "receive diesel 50"];
+    assert_entries(format!("{rows}TOTALS,,,\n,receive,rice,300\n,receive,diesel,50\n"), &expected);
+    assert_refused(format!("{rows}Total,receive,rice,300\n,receive,diesel,50\n"), 6, "sums the rows above it");
+    assert_refused(
+        "kind,item,qty,remarks\nreceive,diesel,120,\nreceive,diesel,120,Subtotal\n",
+        3,
+        "labelled as a total",
+    );
+    // The next section may start with an equal delivery.
+    let file = format!("{rows}Total,,,350\n,receive,diesel,50\n");
+    assert_entries(file, &[&expected[..], &["receive diesel 50"]].concat());
+}

@@ -1,23 +1,31 @@
 //! A file is imported, edited at random and imported again. The ledger then equals the last file, or the import has refused
 //! and its advice leads there.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use slotledger_ledger::{EntryKind, Quantity};
 use slotledger_records::import::{PlanOptions, SubmissionState};
 
 use crate::{
-    format_entries, format_request,
     node::{Node, SKIP},
+    parse_date,
 };
 
-const SEED_COUNT: u64 = 2000;
 const VERSION_COUNT: usize = 4;
 const ITEMS: [&str; 3] = ["rice", "diesel", "kerosene"];
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+/// The names of the edits that [`Sheet::apply_edit`] makes.
+const EDITS: [&str; 12] =
+    ["quantity", "item", "party", "date", "event", "id", "cancel", "remove", "reorder", "rename", "version", "add"];
+
+fn get_seed_count() -> u64 {
+    std::env::var("SEED_COUNT").map_or(2000, |text| text.parse().unwrap())
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
 struct Event {
     kind: &'static str,
     item: &'static str,
@@ -72,22 +80,22 @@ impl Sheet {
         self.rows.insert(random.random_range(0..=self.rows.len()), row);
     }
 
-    fn apply_edit(&mut self, random: &mut ChaCha8Rng) {
+    fn apply_edit(&mut self, edit: &str, random: &mut ChaCha8Rng) {
         let (index, other) = (random.random_range(0..self.rows.len()), self.draw_event(random));
         let row_count = self.rows.len();
         let Row { id, event, is_cancelled } = &mut self.rows[index];
-        match random.random_range(0..13) {
-            0 => event.quantity = other.quantity,
-            1 => event.item = other.item,
-            2 => (event.kind, event.card) = (other.kind, other.card),
-            3 => event.day = other.day,
-            4 => *event = other,
-            5 => *id = random.random(),
-            6 => *is_cancelled = true,
-            7 if row_count > 1 => drop(self.rows.remove(index)),
-            8 => self.rows.shuffle(random),
-            9 => self.name = format!("file {}", random.random::<u32>()),
-            10 => self.version_mark = format!(" ({})", random.random_range(2..9)),
+        match edit {
+            "quantity" => event.quantity = other.quantity,
+            "item" => event.item = other.item,
+            "party" => (event.kind, event.card) = (other.kind, other.card),
+            "date" => event.day = other.day,
+            "event" => *event = other,
+            "id" => *id = random.random(),
+            "cancel" => *is_cancelled = true,
+            "remove" if row_count > 1 => drop(self.rows.remove(index)),
+            "reorder" => self.rows.shuffle(random),
+            "rename" => self.name = format!("file {}", random.random::<u32>()),
+            "version" => self.version_mark = format!(" ({})", random.random_range(2..9)),
             _ => self.add_row(random),
         }
     }
@@ -133,12 +141,24 @@ impl Sheet {
     }
 }
 
+/// Compares the standing entries with the events from which the file was written, without the import's parser.
 #[track_caller]
-fn assert_ledger_equals_file(node: &Node, file: &str, history: &str) {
+fn assert_ledger_equals_sheet(node: &Node, sheet: &Sheet, history: &str) {
     let standing_submissions = node.submissions.iter().filter(|it| it.state == SubmissionState::Accepted);
-    let mut booked = Vec::from_iter(standing_submissions.map(|submission| format_request(&submission.request)));
-    let mut expected = format_entries(file, &node.options);
-    [&mut booked, &mut expected].into_iter().for_each(|entries| entries.sort());
+    let mut booked = Vec::from_iter(standing_submissions.map(|submission| {
+        let request = &submission.request;
+        let Some(Quantity::BaseUnits(quantity)) = request.quantity else { panic!("{request:?} has no base units") };
+        let date = node.row_dates[&submission.id].unwrap_or(parse_date("2027-02-10"));
+        Event {
+            kind: if request.kind == EntryKind::LateIssue { "issue" } else { request.kind.into() },
+            item: ITEMS.into_iter().find(|item| request.item.as_deref() == Some(item)).unwrap(),
+            quantity: quantity as u32,
+            card: request.household.map_or(0, |card| card.to_number().unwrap() as u32),
+            day: date.to_string()[8..].parse().unwrap(),
+        }
+    }));
+    let mut expected = Vec::from_iter(sheet.iter_live_rows().map(|row| row.event));
+    [&mut booked, &mut expected].into_iter().for_each(|events| events.sort());
     assert_eq!(booked, expected, "{history}");
 }
 
@@ -160,25 +180,31 @@ fn follow_advice(node: &mut Node, file: &str, history: &mut String) {
 
 #[test]
 fn after_random_edits_the_ledger_equals_the_last_file() {
-    let mut checked_count = 0;
-    for seed in 0..SEED_COUNT {
+    let mut checked_counts = HashMap::<_, u64>::new();
+    for seed in 0..get_seed_count() {
         let random = &mut ChaCha8Rng::seed_from_u64(seed);
         let (mut node, mut sheet, mut history) = (Node::new(), Sheet::draw(random), format!("seed {seed}\n"));
         let (mut files, mut removed_events, mut recorded_name) = (HashSet::new(), HashSet::new(), String::new());
+        let (mut edits, mut day) = (Vec::new(), 10);
         for _ in 0..VERSION_COUNT {
             let file = sheet.format_file();
             node.options.file_stem = format!("{}{}", sheet.name, sheet.version_mark);
-            history += &format!("{}:\n{file}", node.options.file_stem);
+            history += &format!("{} on day {day}, after {edits:?}:\n{file}", node.options.file_stem);
             files.insert((node.options.file_stem.clone(), file.clone()));
             let submission_count = node.submissions.len();
             follow_advice(&mut node, &file, &mut history);
             // An import that submits nothing leaves no trace of its file's name.
             recorded_name = if node.submissions.len() > submission_count { sheet.name.clone() } else { recorded_name };
-            assert_ledger_equals_file(&node, &file, &history);
-            checked_count += 1;
+            assert_ledger_equals_sheet(&node, &sheet, &history);
+            edits
+                .iter()
+                .for_each(|edit| *checked_counts.entry((*edit, sheet.has_ids, sheet.has_dates)).or_default() += 1);
 
             let earlier_sheet = sheet.clone();
-            (0..random.random_range(1..=3)).for_each(|_| sheet.apply_edit(random));
+            edits = (0..random.random_range(1..=3)).map(|_| *EDITS.choose(random).unwrap()).collect();
+            edits.iter().for_each(|edit| sheet.apply_edit(edit, random));
+            day += [0, 0, 1, 3].choose(random).unwrap();
+            node.set_date(&format!("2027-02-{day}"));
             // A row whose entry was reversed on purpose stays reversed, and an old file is no edit of a later one.
             let has_removed_event = sheet.iter_live_rows().any(|row| removed_events.contains(&row.event));
             let is_old_file = files.contains(&(format!("{}{}", sheet.name, sheet.version_mark), sheet.format_file()));
@@ -190,30 +216,39 @@ fn after_random_edits_the_ledger_equals_the_last_file() {
             removed_events.extend(earlier_sheet.iter_live_rows().filter(is_removed).map(|row| row.event));
         }
     }
-    assert!(checked_count > 2 * SEED_COUNT, "only {checked_count} imports were checked");
+    assert_eq!(checked_counts.len(), 4 * EDITS.len(), "each edit needs files with and without ids and dates");
+    assert!(checked_counts.values().all(|&count| count > get_seed_count() / 50), "{checked_counts:?}");
 }
 
 #[test]
 fn an_unchanged_file_appended_rows_and_the_next_sheet_need_no_decision() {
-    for seed in 0..SEED_COUNT / 4 {
+    for seed in 0..get_seed_count() / 4 {
         let random = &mut ChaCha8Rng::seed_from_u64(seed);
         let (mut node, mut sheet) = (Node::new(), Sheet::draw(random));
-        let import_sheet = |node: &mut Node, sheet: &Sheet, plan_options| {
-            let result = node.import_file(&sheet.format_file(), plan_options);
+        let import_sheet = |node: &mut Node, sheet: &Sheet| {
+            let result = node.import_file(&sheet.format_file(), PlanOptions::default());
             result.unwrap_or_else(|error| panic!("seed {seed}: {error}\n{}", sheet.format_file())).len()
         };
-        assert_eq!(import_sheet(&mut node, &sheet, PlanOptions::default()), sheet.rows.len());
-        assert_eq!(import_sheet(&mut node, &sheet, PlanOptions::default()), 0);
+        assert_eq!(import_sheet(&mut node, &sheet), sheet.rows.len());
+        assert_eq!(import_sheet(&mut node, &sheet), 0);
 
-        sheet.rows.push(Row { id: random.random(), event: sheet.draw_event(random), is_cancelled: false });
-        assert_eq!(import_sheet(&mut node, &sheet, PlanOptions::default()), 1);
+        for date in ["2027-02-10", "2027-02-10", "2027-02-11"] {
+            node.set_date(date);
+            // An undated file that first grows on a later day may be the next sheet.
+            if date == "2027-02-10" || sheet.has_ids || sheet.has_dates {
+                sheet.rows.push(Row { id: random.random(), event: sheet.draw_event(random), is_cancelled: false });
+                assert_eq!(import_sheet(&mut node, &sheet), 1);
+            }
+            assert_eq!(import_sheet(&mut node, &sheet), 0);
+            assert_ledger_equals_sheet(&node, &sheet, &format!("seed {seed}"));
+        }
 
-        node.set_date("2027-02-11");
+        node.set_date("2027-02-12");
         if !sheet.has_ids && !sheet.has_dates {
             sheet.rows.iter_mut().for_each(|row| row.event.quantity += 10);
             node.options.file_stem = "next day".to_owned();
         }
-        sheet.rows.iter_mut().for_each(|row| (row.id, row.event.day) = (random.random(), 11));
-        assert_eq!(import_sheet(&mut node, &sheet, PlanOptions::default()), sheet.rows.len());
+        sheet.rows.iter_mut().for_each(|row| (row.id, row.event.day) = (random.random(), 12));
+        assert_eq!(import_sheet(&mut node, &sheet), sheet.rows.len());
     }
 }

@@ -2,7 +2,7 @@
 
 use slotledger_records::import::{MatchingRows, PlanOptions, RowSource, SubmissionState};
 
-use crate::node::{BOOK, Node, RETRY, SKIP};
+use crate::node::{BOOK, DEFAULT, Node, RETRY, SKIP};
 
 const KEEP_MISSING: PlanOptions = PlanOptions { changed_rows: Some(MatchingRows::Book), ..SKIP };
 const ROWS: &str = "kind,item,quantity\nreceive,diesel,40\nreceive,rice,60\n";
@@ -321,4 +321,44 @@ fn a_confirmation_is_recognized_after_its_waybill_has_left_the_list() {
         node.assert_booked(file, PlanOptions::default(), &[]);
         assert!(node.import_file(&file.replace(",4,", ",5,"), BOOK).is_err());
     }
+}
+
+#[test]
+fn a_row_with_a_new_id_is_not_dropped_for_one_that_left_the_export() {
+    let mut node = Node::with_file("id,kind,item,qty\nG1,receive,diesel,200\nG2,receive,rice,5\n");
+    let file = "id,kind,item,qty\nG2,receive,rice,5\nG3,receive,diesel,200\n";
+    let create_options = |decision| PlanOptions { changed_rows: Some(decision), ..DEFAULT };
+    assert!(node.import_file(file, create_options(MatchingRows::Skip)).unwrap_err().contains("under a new id"));
+    node.assert_booked(file, create_options(MatchingRows::Book), &["receive diesel 200"]);
+}
+
+const TYPED_RECEIPT: &str = "id,kind,item,qty\n0123456789abcdef,receive,diesel,500\n";
+
+#[test]
+fn a_row_that_was_taken_for_a_typed_entry_stays_tied_to_it() {
+    for (name, [first_id, second_id]) in [("id", ["G1", "G2"]), ("remark", ["", ""])] {
+        let header = format!("{name},date,kind,item,qty,status\n");
+        let (row, other_row) = (
+            format!("{first_id},2027-02-10,receive,diesel,500,done\n"),
+            format!("{second_id},2027-02-10,receive,rice,9,done\n"),
+        );
+        let (mut node, file) = (Node::without_sources(TYPED_RECEIPT), format!("{header}{row}{other_row}"));
+        node.assert_booked(&file, SKIP, &["receive rice 9"]);
+        node.assert_booked(&file, DEFAULT, &[]);
+        let corrected_file = file.replace("500", "550");
+        node.assert_refused(&corrected_file, "line 2: the row may be an edited form of entry 0 ");
+        node.assert_any_error(&file.replacen("done", "cancelled", 1), "entry 0 of");
+        node.assert_any_error(&file.replace(&row, ""), "the file no longer has entry 0 ");
+        node.submissions[0].state = SubmissionState::Reversed;
+        node.assert_booked(&file, DEFAULT, &[]);
+        node.assert_booked(&corrected_file, SKIP, &["receive diesel 550"]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug: match_without_submission")]
+fn a_row_stays_tied_to_a_typed_entry_if_its_import_submitted_nothing() {
+    let (mut node, file) = (Node::without_sources(TYPED_RECEIPT), "id,kind,item,qty\nG1,receive,diesel,500\n");
+    node.assert_booked(file, SKIP, &[]);
+    assert!(node.import_file(&file.replace("500", "550"), DEFAULT).is_err(), "known bug: match_without_submission");
 }
