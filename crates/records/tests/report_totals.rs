@@ -1,0 +1,496 @@
+//! Each report's totals equal sums that a model computes from the rows of `export entries` alone, on random histories with
+//! reversals, late issues, replaced cards and corrected dates.
+
+mod chain;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io::Cursor,
+};
+
+use chain::{Chain, create_genesis};
+use rand::{Rng, SeedableRng, seq::IndexedRandom};
+use rand_chacha::ChaCha8Rng;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use slotledger_ledger::{Card, Date, Operation, Registration};
+use slotledger_records::{
+    archive::{Archive, ArchiveError},
+    report::{
+        build_distribution_report, build_exception_report, build_monthly_report, build_recall_report, build_stock_card,
+        for_each_entry_chunk, sum_exceptions,
+    },
+};
+
+type TestArchive = Archive<Cursor<Vec<u8>>>;
+/// A depot and a sequence number.
+type Key = (u16, u64);
+/// By description, the figures that are not 0.
+type Figures = BTreeMap<String, i64>;
+
+const DEPOT_COUNT: u16 = 4;
+const EVENT_COUNT: usize = 250;
+/// Household `n` has the card `n`, `n` persons, and the home depot `n % 2`. Its later cards are `n` modulo 10.
+const HOUSEHOLD_COUNT: u64 = 6;
+/// The code, the opening stock, and the base units in one display unit.
+const ITEMS: [(&str, i64, f64); 3] = [("diesel", 20_000, 1.0), ("beans", 20_000_000, 1000.0), ("amoxicillin", 0, 1.0)];
+const LOTS: [&str; 2] = ["A1", "B2"];
+
+/// Appends random entries, some of which the ledger rejects.
+struct Generator {
+    chain: Chain<Vec<u8>>,
+    random: ChaCha8Rng,
+    cards: Vec<u64>,
+    /// The sender, the number, the receiver and the goods.
+    waybills: Vec<(u16, u64, u16, Value)>,
+}
+
+impl Generator {
+    fn create_archive(seed: u64) -> TestArchive {
+        let households = (1..=HOUSEHOLD_COUNT).map(|card| Registration {
+            card: Card::Number(card),
+            size: card as u8,
+            home_depot: Some(card as u16 % 2),
+        });
+        let mut generator = Self {
+            chain: Chain::new(Vec::new(), &create_genesis(DEPOT_COUNT, households.collect())),
+            random: ChaCha8Rng::seed_from_u64(seed),
+            cards: (1..=HOUSEHOLD_COUNT).collect(),
+            waybills: Vec::new(),
+        };
+        (0..EVENT_COUNT).for_each(|_| generator.append_event());
+        Archive::open(Cursor::new(generator.chain.writer.finish().unwrap())).unwrap()
+    }
+
+    /// Returns the sequence number of the entry, which has the fields of all `parts`.
+    fn append_entry(&mut self, depot: u16, parts: &[&Value]) -> u64 {
+        let request = Value::from_iter(parts.iter().flat_map(|part| part.as_object().unwrap().clone()));
+        let entry = self.chain.ledger().resolve_request(&serde_json::from_value(request).unwrap()).unwrap();
+        self.chain.append_entries(vec![(depot, entry)], false);
+        self.chain.ledger().get_next_sequence(depot) - 1
+    }
+
+    fn append_event(&mut self) {
+        let random = &mut self.random;
+        let (depot, item, quantity) =
+            (random.random_range(0..3), ITEMS.choose(random).unwrap().0, random.random_range(1..30));
+        let lot = Some(*LOTS.choose(random).unwrap()).filter(|_| item == "amoxicillin");
+        let goods = json!({"item": item, "quantity": quantity, "lot": lot});
+        let expiry = json!({"expires_on": lot.map(|lot| format!("203{}-01-31", &lot[1..]))});
+        // An issue leaves the lot to the ledger half of the time.
+        let any_lot = json!({"lot": lot.filter(|_| random.random())});
+        let card = self.cards[random.random_range(0..self.cards.len())];
+        let beneficiary =
+            if random.random_ratio(1, 6) { json!({"recipient": "clinic-1"}) } else { json!({"household": card}) };
+        let (date, days) = (self.chain.ledger().date(), random.random_range(0..25));
+        let waybill = self.waybills[self.waybills.len().saturating_sub(4)..].choose(random).cloned();
+        let is_variant: bool = random.random();
+        match (random.random_range(0..32), waybill) {
+            (0..4, _) => {
+                self.append_entry(depot, &[&goods, &expiry, &json!({"kind": "receive", "quantity": 4 * quantity})]);
+            }
+            (4..8, _) => _ = self.append_entry(depot, &[&goods, &any_lot, &beneficiary, &json!({"kind": "issue"})]),
+            (8, _) => {
+                let lines = json!([{"item": "diesel", "quantity": quantity}, {"item": "amoxicillin", "quantity": 9}]);
+                self.append_entry(depot, &[&beneficiary, &json!({"kind": "basket", "lines": lines})]);
+            }
+            (9..12, _) => {
+                let lateness = json!({"kind": "late_issue", "issued_on": date.subtract_days(days)});
+                self.append_entry(depot, &[&goods, &beneficiary, &lateness]);
+            }
+            (12, _) => _ = self.append_entry(depot, &[&goods, &json!({"kind": "write_off", "reason_code": "damaged"})]),
+            (13, _) => {
+                let ledger = self.chain.ledger();
+                let balances = ledger.get_balances(Some(depot)).into_iter().filter(|view| view.item == item);
+                let lots =
+                    ledger.get_lots(Some(depot)).into_iter().filter(|view| Some(view.lot.to_string().as_str()) == lot);
+                let stock: u64 = if lot.is_some() {
+                    lots.map(|view| view.quantity).sum()
+                } else {
+                    balances.map(|view| view.stock).sum()
+                };
+                let figures = json!({"quantity": (stock + quantity).saturating_sub(15), "book_quantity": is_variant.then_some(stock)});
+                self.append_entry(depot, &[&goods, &figures, &json!({"kind": "count"})]);
+            }
+            (14..17, _) => {
+                let receiver = (depot + 1) % 3;
+                let number =
+                    self.append_entry(depot, &[&goods, &json!({"kind": "transfer", "counterparty": receiver})]);
+                self.waybills.push((depot, number, receiver, goods));
+            }
+            (17..20, Some((sender, number, receiver, goods))) => {
+                let fields = json!({
+                    "kind": "confirm", "counterparty": sender, "waybill": number, "quantity": 1 + quantity / 4,
+                    "loss_reason": is_variant.then_some("stolen"),
+                });
+                self.append_entry(receiver, &[&goods, &fields]);
+            }
+            (20, Some((sender, number, ..))) => {
+                _ = self.append_entry(sender, &[&json!({"kind": "return", "waybill": number})])
+            }
+            (21, Some((sender, number, receiver, goods))) => {
+                let request = json!({"kind": "return", "waybill": number, "counterparty": sender});
+                let number = self.append_entry(receiver, &[&request]);
+                self.waybills.push((receiver, number, sender, goods));
+            }
+            (22, _) => {
+                let new_card = 10 * self.cards.len() as u64 + card % 10;
+                self.append_entry(depot, &[&json!({"kind": "replace_card", "household": card, "new_card": new_card})]);
+                self.cards.push(new_card);
+            }
+            (23..25, _) => self.change_date(date.add_days(days), is_variant),
+            (25, _) if is_variant => {
+                self.change_date(date.subtract_days(days).max("2025-01-01".parse().unwrap()), true)
+            }
+            _ => {
+                let sequence = self.chain.ledger().get_next_sequence(depot).saturating_sub(1 + u64::from(days) / 3);
+                self.append_entry(depot, &[&json!({"kind": "reverse", "target_sequence": sequence})]);
+            }
+        }
+    }
+
+    /// The export omits changes of the date, so an entry follows each.
+    fn change_date(&mut self, date: Date, is_by_officers: bool) {
+        match is_by_officers {
+            true => self.chain.submit_proposal(Operation::SetDate(date), 0),
+            false => self.chain.append_date(date),
+        }
+        self.append_entry(3, &[&json!({"kind": "receive", "item": "diesel", "quantity": 1})]);
+    }
+}
+
+/// A row of `export entries`.
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default)]
+struct Row {
+    date: String,
+    depot: u16,
+    sequence: u64,
+    outcome: String,
+    kind: String,
+    item: String,
+    lot: Option<String>,
+    quantity: i64,
+    book_quantity: Option<i64>,
+    household: Option<u64>,
+    counterparty: Option<u16>,
+    waybill: Option<u64>,
+    loss_reason: Option<String>,
+    target_sequence: Option<u64>,
+    issued_on: Option<String>,
+}
+
+/// What one row adds to one column of `monthly`.
+#[derive(Clone)]
+struct Change {
+    row: Row,
+    month: String,
+    column: &'static str,
+    depot: u16,
+    item: String,
+    lot: Option<String>,
+    quantity: i64,
+    /// The waybill of a change of `in_transit`.
+    waybill: Option<Key>,
+}
+
+impl Change {
+    fn get_stock_change(&self) -> i64 {
+        match self.column {
+            "received" | "transfer_in" | "count_adjustment" => self.quantity,
+            "transfer_out" | "issued" | "written_off" => -self.quantity,
+            _ => 0,
+        }
+    }
+}
+
+struct Model {
+    /// The applied rows, each with the month in which it counts.
+    rows: Vec<(Row, String)>,
+    changes: Vec<Change>,
+    reversed_keys: BTreeSet<Key>,
+}
+
+impl Model {
+    fn new(archive: &TestArchive) -> Self {
+        let mut rows = Vec::<Row>::new();
+        let push_rows = |chunk| {
+            rows.extend(serde_json::from_value::<Vec<Row>>(json!(chunk)).unwrap());
+            Ok::<_, ArchiveError>(())
+        };
+        for_each_entry_chunk(archive, None, None, push_rows).unwrap();
+        let mut model = Self { rows: Vec::new(), changes: Vec::new(), reversed_keys: BTreeSet::new() };
+        for (index, row) in rows.iter().enumerate().filter(|(_, row)| row.outcome == "applied") {
+            let month = rows[index..].iter().map(|later_row| &later_row.date[..7]).min().unwrap();
+            model.apply_row(row, month);
+            model.rows.push((row.clone(), month.to_owned()));
+        }
+        model
+    }
+
+    fn sum_stock(&self, depot: u16, item: &str, is_included: impl Fn(&Change) -> bool) -> i64 {
+        let changes = self.changes.iter().filter(|it| it.depot == depot && it.item == item && is_included(it));
+        ITEMS.iter().find(|(code, ..)| *code == item).unwrap().1 + changes.map(Change::get_stock_change).sum::<i64>()
+    }
+
+    fn apply_row(&mut self, row: &Row, month: &str) {
+        let Row { depot, sequence, quantity, .. } = *row;
+        let waybill = row.waybill.map(|number| (row.counterparty.unwrap_or(depot), number));
+        let cargo = Vec::from_iter(self.changes.iter().filter(|it| waybill.is_some() && it.waybill == waybill));
+        let remainder: i64 = cargo.iter().map(|change| change.quantity).sum();
+        let (item, lot) = cargo.first().map_or((&row.item, &row.lot), |change| (&change.item, &change.lot));
+        let create_change = |column, quantity| Change {
+            row: row.clone(),
+            month: month.to_owned(),
+            column,
+            depot,
+            item: item.clone(),
+            lot: lot.clone(),
+            quantity,
+            waybill: None,
+        };
+        let load = |quantity| Change {
+            depot: row.counterparty.unwrap(),
+            waybill: Some((depot, sequence)),
+            ..create_change("in_transit", quantity)
+        };
+        let unload =
+            |quantity: i64| Change { depot: cargo[0].depot, waybill, ..create_change("in_transit", -quantity) };
+        let changes = match row.kind.as_str() {
+            "receive" => vec![create_change("received", quantity)],
+            "issue" | "basket" => vec![create_change("issued", quantity)],
+            "late_issue" => vec![create_change("issued", quantity), create_change("issued_late", quantity)],
+            "write_off" => vec![create_change("written_off", quantity)],
+            "count" => {
+                let stock = self.sum_stock(depot, item, |change| change.lot == *lot);
+                vec![create_change("count_adjustment", quantity - row.book_quantity.unwrap_or(stock))]
+            }
+            "transfer" => vec![create_change("transfer_out", quantity), load(quantity)],
+            "confirm" => {
+                let loss = if row.loss_reason.is_some() { remainder - quantity } else { 0 };
+                vec![
+                    create_change("transfer_in", quantity),
+                    create_change("transit_loss", loss),
+                    unload(quantity + loss),
+                ]
+            }
+            "return" if row.counterparty.is_none() => {
+                vec![create_change("transfer_out", -remainder), unload(remainder)]
+            }
+            "return" => vec![
+                create_change("transfer_in", remainder),
+                create_change("transfer_out", remainder),
+                unload(remainder),
+                load(remainder),
+            ],
+            "reverse" => {
+                let key = (depot, row.target_sequence.unwrap());
+                assert!(self.reversed_keys.insert(key));
+                let changes = self.changes.iter().filter(|change| (change.row.depot, change.row.sequence) == key);
+                let undo = |it: &Change| Change {
+                    row: row.clone(),
+                    month: month.to_owned(),
+                    quantity: -it.quantity,
+                    ..it.clone()
+                };
+                changes.map(undo).collect()
+            }
+            "replace_card" => Vec::new(),
+            kind => panic!("the history has no entry of kind {kind}"),
+        };
+        self.changes.extend(changes);
+    }
+
+    fn is_standing(&self, row: &Row) -> bool {
+        !self.reversed_keys.contains(&(row.depot, row.sequence))
+    }
+}
+
+fn add_figure(figures: &mut Figures, description: String, figure: i64) {
+    *figures.entry(description).or_default() += figure;
+    figures.retain(|_, figure| *figure != 0);
+}
+
+/// Returns the base units of the `column` of a report's `row`, which has display units.
+fn read_base_units(row: &Value, column: &str) -> i64 {
+    let factor = ITEMS.iter().find(|(code, ..)| row["item"] == *code).unwrap().2;
+    (row[column].as_f64().unwrap() * factor).round() as i64
+}
+
+fn convert_rows(rows: impl serde::Serialize) -> Vec<Value> {
+    serde_json::from_value(json!(rows)).unwrap()
+}
+
+fn check_monthly_report(archive: &TestArchive, model: &Model, month: &str) {
+    let rows = convert_rows(build_monthly_report(archive, month.parse().unwrap(), None).unwrap().rows);
+    for ((item, ..), depot) in
+        ITEMS.iter().flat_map(|item| (0..DEPOT_COUNT).map(Some).chain([None]).map(move |depot| (item, depot)))
+    {
+        let row = rows.iter().find(|row| row["item"] == *item && row["depot"] == json!(depot)).unwrap();
+        let depots = depot.map_or(0..DEPOT_COUNT, |depot| depot..depot + 1);
+        let sum_stocks = |is_included: &dyn Fn(&Change) -> bool| {
+            depots.clone().map(|depot| model.sum_stock(depot, item, is_included)).sum::<i64>()
+        };
+        assert_eq!(row["opening"], sum_stocks(&|change| *change.month < *month), "{row}");
+        assert_eq!(row["closing"], sum_stocks(&|change| *change.month <= *month), "{row}");
+        let columns =
+            "received transfer_in transfer_out issued issued_late written_off count_adjustment transit_loss in_transit";
+        for column in columns.split(' ') {
+            let is_in_month =
+                |change: &Change| change.month == month || column == "in_transit" && *change.month < *month;
+            let changes =
+                model.changes.iter().filter(|it| it.column == column && it.item == *item && depots.contains(&it.depot));
+            assert_eq!(
+                row[column],
+                changes.filter(|it| is_in_month(it)).map(|it| it.quantity).sum::<i64>(),
+                "{column} of {row}"
+            );
+        }
+        let Some(depot) = depot else { continue };
+        let card = build_stock_card(archive, Some(month.parse().unwrap()), depot, item).unwrap();
+        assert_eq!([&json!(card.opening), &json!(card.closing)], [&row["opening"], &row["closing"]], "{row}");
+        let (mut actual, mut expected) = (Figures::new(), Figures::new());
+        for card_row in &card.rows {
+            let lot = card_row.lot.as_ref().map(ToString::to_string);
+            add_figure(&mut actual, format!("{} {lot:?}", card_row.sequence.unwrap()), card_row.change);
+        }
+        for change in model.changes.iter().filter(|it| it.depot == depot && it.item == *item && it.month == month) {
+            add_figure(&mut expected, format!("{} {:?}", change.row.sequence, change.lot), change.get_stock_change());
+        }
+        assert_eq!(actual, expected, "stock card of {row}");
+    }
+}
+
+fn check_distribution_report(archive: &TestArchive, model: &Model, month: &str) {
+    let (mut actual, mut expected, mut households) = (Figures::new(), Figures::new(), BTreeSet::new());
+    for Change { row, month: booking_month, item, quantity, .. } in
+        model.changes.iter().filter(|it| it.column == "issued")
+    {
+        let handover_month =
+            row.issued_on.as_ref().map_or(booking_month.as_str(), |date| booking_month.as_str().min(&date[..7]));
+        if row.kind == "reverse" || !model.is_standing(row) || handover_month != month {
+            continue;
+        }
+        for depot in [json!(row.depot), Value::Null] {
+            let mut add =
+                |column, figure| add_figure(&mut expected, format!("{depot} {} {column}", json!(item)), figure);
+            add("quantity", *quantity);
+            add("late_quantity", if row.issued_on.is_some() { *quantity } else { 0 });
+            match row.household.map(|card| card % 10) {
+                None => add("recipient_quantity", *quantity),
+                Some(size) if households.insert((depot.to_string(), item, size)) => {
+                    add("households", 1);
+                    add("persons", size as i64);
+                }
+                Some(_) => {}
+            }
+        }
+    }
+    // A month before the genesis exists only if it has a handover.
+    let report = build_distribution_report(archive, month.parse().unwrap(), None);
+    for row in report.map(|report| convert_rows(report.rows)).unwrap_or_default() {
+        let mut add =
+            |column, figure| add_figure(&mut actual, format!("{} {} {column}", row["depot"], row["item"]), figure);
+        ["quantity", "late_quantity", "recipient_quantity"]
+            .into_iter()
+            .for_each(|it| add(it, read_base_units(&row, it)));
+        ["households", "persons"].into_iter().for_each(|column| add(column, row[column].as_i64().unwrap()));
+    }
+    assert_eq!(actual, expected, "distribution of {month}");
+}
+
+fn check_exception_totals(archive: &TestArchive, model: &Model, month: &str) {
+    let (mut actual, mut expected) = (Figures::new(), Figures::new());
+    for change in model.changes.iter().filter(|change| change.month == month && model.is_standing(&change.row)) {
+        let is_away = change.row.household.is_some_and(|card| card % 2 != u64::from(change.depot));
+        let (exception, quantity) = match (change.row.kind.as_str(), change.column) {
+            ("reverse", _) => ("reversal", change.get_stock_change()),
+            ("return", "transfer_out") => ("return", change.quantity.abs()),
+            ("issue" | "basket", _) if is_away => ("away_from_home", change.quantity),
+            (_, "issued_late") => ("late_issue", change.quantity),
+            (_, "written_off") => ("write_off", change.quantity),
+            (_, "transit_loss") => ("transit_loss", change.quantity),
+            (_, "count_adjustment") => ("count_difference", change.quantity),
+            _ => continue,
+        };
+        add_figure(&mut expected, format!("{exception} {}", change.item), quantity);
+    }
+    let replacements =
+        model.rows.iter().filter(|(row, it)| row.kind == "replace_card" && it == month && model.is_standing(row));
+    add_figure(&mut expected, "card_replacement".to_owned(), replacements.count() as i64);
+    let rows = build_exception_report(archive, month.parse().unwrap(), None, |_| String::new()).unwrap().rows;
+    for total in convert_rows(sum_exceptions(&rows, archive.get_catalog())) {
+        match (total["exception"].as_str().unwrap(), total["item"].as_str()) {
+            (exception, Some(item)) => {
+                add_figure(&mut actual, format!("{exception} {item}"), read_base_units(&total, "quantity"))
+            }
+            (exception @ "card_replacement", None) => {
+                add_figure(&mut actual, exception.to_owned(), total["row_count"].as_i64().unwrap())
+            }
+            _ => {}
+        }
+    }
+    assert_eq!(actual, expected, "exceptions of {month}");
+}
+
+fn check_recall_report(archive: &TestArchive, model: &Model, lot: &str) {
+    let (mut actual, mut expected) = (Figures::new(), Figures::new());
+    for change in model.changes.iter().filter(|change| change.lot.as_deref() == Some(lot)) {
+        add_figure(&mut expected, format!("in_stock {}", change.depot), change.get_stock_change());
+        match change.column {
+            "issued" if change.row.kind == "reverse" || !model.is_standing(&change.row) => {}
+            "issued" => {
+                let recipient = change.row.household.map_or("clinic-1".to_owned(), |card| card.to_string());
+                add_figure(&mut expected, format!("issued to {recipient}"), change.quantity);
+            }
+            "issued_late" => {}
+            column => add_figure(&mut expected, column.to_owned(), change.quantity),
+        }
+    }
+    // A lot without a movement has no report.
+    for row in convert_rows(build_recall_report(archive, "amoxicillin", &lot.parse().unwrap()).unwrap_or_default()) {
+        let description = match row["movement"].as_str().unwrap() {
+            "in_stock" => format!("in_stock {}", row["depot"]),
+            "issue" | "late_issue" => format!("issued to {}", row["recipient"].as_str().unwrap()),
+            "receive" => "received".to_owned(),
+            "write_off" => "written_off".to_owned(),
+            movement => movement.to_owned(),
+        };
+        add_figure(&mut actual, description, read_base_units(&row, "quantity"));
+    }
+    assert_eq!(actual, expected, "recall of {lot}");
+}
+
+#[test]
+fn each_report_equals_a_sum_of_the_exported_entries() {
+    let mut features = BTreeSet::new();
+    for seed in 0..std::env::var("SEED_COUNT").map_or(24, |count| count.parse().unwrap()) {
+        println!("seed {seed}");
+        let archive = Generator::create_archive(seed);
+        let model = Model::new(&archive);
+        for month in BTreeSet::from_iter(model.rows.iter().map(|(_, month)| month)) {
+            check_monthly_report(&archive, &model, month);
+            check_exception_totals(&archive, &model, month);
+        }
+        let dates = model.rows.iter().flat_map(|(row, _)| row.issued_on.iter().chain([&row.date]));
+        BTreeSet::from_iter(dates.map(|date| &date[..7]))
+            .iter()
+            .for_each(|it| check_distribution_report(&archive, &model, it));
+        LOTS.iter().for_each(|lot| check_recall_report(&archive, &model, lot));
+
+        for (row, month) in &model.rows {
+            features.extend((!model.is_standing(row)).then(|| format!("reversed {}", row.kind)));
+            features.extend((!row.date.starts_with(month)).then(|| "corrected month".to_owned()));
+            features.extend(row.household.filter(|&card| card > 10).map(|_| format!("{} of a new card", row.kind)));
+            features
+                .extend(row.issued_on.as_ref().filter(|date| date[..7] < **month).map(|_| "earlier month".to_owned()));
+        }
+    }
+    let reversed_kinds = "receive issue basket late_issue write_off count transfer confirm return replace_card";
+    let other_features = ["corrected month", "issue of a new card", "late_issue of a new card", "earlier month"];
+    for feature in
+        reversed_kinds.split(' ').map(|kind| format!("reversed {kind}")).chain(other_features.map(Into::into))
+    {
+        assert!(features.contains(&feature), "no history has the case {feature:?}");
+    }
+}
