@@ -6,10 +6,15 @@ checkpoint, that node listed 2 of 8 changes. After `restore`, reading a block st
 **Cause.** An offer has room for about two changes. The laggard took its list for complete as soon as the checkpoint's proof verified,
 which it does whenever the committee has returned to an earlier value. A hostile leader could omit such changes on purpose.
 
-**Fix.** A truncated offer ends with one more byte, which earlier releases ignore, and the laggard then asks for the rest. Under rule
+**Fix.** The laggard asks again until an offer has no further change, which costs one more exchange if there is any. Under rule
 version 3 the state also counts the changes. A state that counts more than were proven is refused, and its download starts again.
-Changes from before version 3 have no count, so a hostile leader can still omit those that cancel each other, and so can a
-leader of release 0.2.0, which does not mark a truncated offer. `restore` adds them.
+
+A first fix marked a truncated offer with one more byte. A third tester showed that a leader of release 0.2.0, which sends no such
+byte, still left an upgraded node with 4 of 8 changes.
+
+Changes from before version 3 have no count, and those blocks' state roots are fixed. A hostile leader can therefore omit changes
+that cancel each other, and only the skipped blocks could show that. So the node says that it cannot tell: `/v1/committee/changes`
+lists such a gap in `unproven_gaps` until `restore` fills it. That includes every gap that an earlier release has stored.
 
 Putting the count into the committee's hash would refuse the offer at once, and not after the download. It would also change the
 committee's form in receipts, archives and `link-keys.json`.

@@ -95,7 +95,7 @@ fn fetch_receipt_source(client: &Client, height: u64) -> anyhow::Result<ReceiptS
     let block = Block { height, batches: batches.collect() };
     let applied_flags = entries.iter().map(|entry| entry.verdict.is_applied()).collect();
     let cards = entries.iter().map(|entry| entry.entry.household).collect();
-    let CommitteeChanges { changes } = client.read("/v1/committee/changes", &[])?;
+    let CommitteeChanges { changes, .. } = client.read("/v1/committee/changes", &[])?;
     let committee_changes = (changes.into_iter())
         .filter(|change| change.height < height)
         .map(|CommitteeChangeReply { header, certificate, committee, .. }| {

@@ -36,6 +36,8 @@ pub struct Installation {
     pub first_height: u64,
     /// The changes of the committee at the skipped heights, each with its result.
     pub committee_changes: Vec<(CommitteeChange, Committee)>,
+    /// Whether the state proves that `committee_changes` is complete. Earlier rules than version 3 count no changes.
+    pub has_all_changes: bool,
     /// Whether the skipped blocks have entries of this depot, which this disk may never have held. If so, a retry whose
     /// `first_tried_height` is below the state's height must be answered `unknown`.
     pub has_own_entries: bool,

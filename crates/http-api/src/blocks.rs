@@ -5,7 +5,7 @@ use slotledger_crypto::NodeIndex;
 use slotledger_ledger::{BlockSalt, Certificate, CertifiedBlock, DecodeError, EncodedEntry, EntryRequest, Header};
 use utoipa::ToSchema;
 
-use crate::Verdict;
+use crate::{HistoryGap, Verdict};
 
 /// A committed block.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -62,6 +62,9 @@ pub struct BlockEntry {
 pub struct CommitteeChanges {
     /// The changes by ascending height.
     pub changes: Vec<CommitteeChangeReply>,
+    /// The node's gaps that start before rule version 3. In these, `changes` may lack changes that cancel each other.
+    #[serde(default)]
+    pub unproven_gaps: Vec<HistoryGap>,
 }
 
 /// A block that changed the committee.

@@ -4,6 +4,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use slotledger_core_api::Status;
 use slotledger_http_api::{CoreStatus, HistoryGap, NodeStatus, RadioHealth};
+use slotledger_replica::Gap;
 
 use crate::diagnosis::{describe_local_cause, diagnose_depots, explain_state};
 use crate::shared::Shared;
@@ -39,9 +40,7 @@ pub(crate) fn collect_status(shared: &Shared, min_height: u64) -> NodeStatus {
         stale_reason,
         date_alarm: shared.replica.lock().date_alarm().map(ToString::to_string),
         is_recovered: view.is_recovered,
-        history_gaps: (view.gaps.iter())
-            .map(|gap| HistoryGap { first_height: gap.first_height, last_height: gap.last_height })
-            .collect(),
+        history_gaps: view.gaps.iter().map(to_history_gap).collect(),
         slot_us: slotledger_consensus::timing::SLOT_US,
         depot: shared.config.index,
         chain_id: hex::encode(ledger.chain_id()),
@@ -88,4 +87,8 @@ fn describe_core(status: Status) -> CoreStatus {
 /// Takes the names of the core's variants and counters from their serialized form, so that they are defined once.
 fn convert_through_json<Output: DeserializeOwned>(value: impl Serialize) -> Output {
     serde_json::to_value(value).and_then(serde_json::from_value).expect("the core's status has a fixed JSON shape")
+}
+
+pub(crate) fn to_history_gap(gap: &Gap) -> HistoryGap {
+    HistoryGap { first_height: gap.first_height, last_height: gap.last_height }
 }

@@ -77,6 +77,9 @@ pub struct Gap {
     /// The ledger's date at `last_height`. Database format versions below 5 lack it.
     #[serde(skip)]
     pub date: Option<Date>,
+    /// See [`Installation::has_all_changes`]. It is `false` in database format versions below 5.
+    #[serde(skip)]
+    pub has_all_changes: bool,
 }
 
 impl Gap {
@@ -87,13 +90,14 @@ impl Gap {
 }
 
 impl From<&Installation> for Gap {
-    fn from(&Installation { ref state, first_height, has_own_entries, .. }: &Installation) -> Self {
+    fn from(&Installation { ref state, first_height, has_own_entries, has_all_changes, .. }: &Installation) -> Self {
         Self {
             first_height,
             last_height: state.ledger.height(),
             block_hash: state.ledger.block_hash(),
             has_own_entries,
             date: Some(state.ledger.date()),
+            has_all_changes,
         }
     }
 }

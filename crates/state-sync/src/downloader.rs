@@ -5,7 +5,7 @@ use slotledger_core_api::{CertifiedState, DownloadStatus, Options, Write};
 use slotledger_crypto::Scheme;
 use slotledger_ledger::{CheckpointError, CommitProof, Committee, CommitteeChain, CommitteeChange, Ledger};
 
-use crate::serving::{Offer, TRUNCATION_SUFFIX, encode_value};
+use crate::serving::{Offer, encode_value};
 use crate::stream::StreamReceiver;
 use crate::{SEGMENT_BYTES, SegmentId};
 
@@ -146,7 +146,7 @@ impl Downloader {
         ledger: &Ledger,
         now_us: i64,
     ) -> Result<Option<Write>, SegmentError> {
-        let (Offer { committee_changes, proof, served_heights }, suffix) = postcard::take_from_bytes(bytes)?;
+        let Offer { committee_changes, proof, served_heights } = postcard::from_bytes(bytes)?;
         let height = proof.header.height;
         if !self.options.is_checkpoint_height(height) {
             return Err(SegmentError::NotCheckpointHeight(height));
@@ -166,17 +166,17 @@ impl Downloader {
         if base_height > known_height {
             return Ok(None);
         }
+        // An offer with changes may lack later ones although its proof verifies, since a committee can return to an
+        // earlier value. So the node asks again from the height that it has reached, until an offer has none.
+        let is_last_offer = committee_changes.is_empty();
         let result = extend_chain(&self.scheme, &mut chain, committee_changes, &proof);
-        let is_truncated = suffix == TRUNCATION_SUFFIX;
-        // After a part of the changes, the node asks for an offer from the height that it has reached.
-        let has_more_changes = chain.height() > known_height || is_truncated && base_height < known_height;
-        if !has_more_changes {
-            result.clone()?;
-            if is_truncated {
+        if chain.height() == known_height && (is_last_offer || base_height == known_height) {
+            result?;
+            if !is_last_offer {
                 return Ok(None);
             }
         }
-        let stream = (result.is_ok() && !is_truncated).then(|| StreamReceiver::new(proof));
+        let stream = is_last_offer.then(|| StreamReceiver::new(proof));
         let write = stream.is_some().then(|| {
             tracing::info!(height, "downloading a checkpoint");
             let committee_changes = chain.changes().to_vec();

@@ -16,9 +16,6 @@ pub struct Offer {
     pub served_heights: Vec<u64>,
 }
 
-/// Follows an offer that lacks changes. Its proof may verify all the same, since a committee can return.
-pub const TRUNCATION_SUFFIX: [u8; 1] = [1];
-
 pub fn encode_value(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("proofs are serializable")
 }
@@ -50,10 +47,8 @@ fn build_offer(store: &dyn BlockStore, known_height: u64) -> Option<Vec<u8>> {
     let (mut total_bytes, mut changed_height) = (encode_value(&offer).len(), known_height);
     while let Some(change) = store.get_committee_change(changed_height) {
         (total_bytes, changed_height) = (total_bytes + encode_value(&change).len(), change.proof.header.height);
-        if changed_height >= latest.height() {
+        if changed_height >= latest.height() || total_bytes >= SEGMENT_BYTES && !offer.committee_changes.is_empty() {
             break;
-        } else if total_bytes >= SEGMENT_BYTES && !offer.committee_changes.is_empty() {
-            return Some([encode_value(&offer), TRUNCATION_SUFFIX.into()].concat());
         }
         offer.committee_changes.push(change);
     }

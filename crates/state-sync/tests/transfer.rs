@@ -237,19 +237,17 @@ fn state_is_refused_if_its_offer_omitted_changes_that_cancel_each_other() {
     laggard.finish_download(&STORE);
 }
 
+/// No offer says whether it lacks changes, and rule version 2 does not count them.
 #[test]
-#[should_panic(expected = "known bug: changes from before rule version 3 can be omitted")]
-fn state_of_rule_version_2_is_refused_if_its_offer_omitted_changes() {
-    let mut store = create_store_with_rules(CHECKPOINT_HEIGHT, 2);
-    store.changes.drain(3..6);
+fn honest_offers_yield_every_change_under_rule_version_2() {
+    let store = create_store_with_rules(CHECKPOINT_HEIGHT, 2);
     let mut downloader = Laggard::boot(Vec::new()).downloader;
     let fetch_segment = |_| {
         let id = downloader.get_request(0).or(choose_checkpoint(&store, 0)).unwrap();
-        Some(downloader.handle_segment(id, &get_segment(&store, id).unwrap(), &store.genesis, 0))
-            .filter(|outcome| outcome.finished.is_some() || outcome.error.is_some())
+        downloader.handle_segment(id, &get_segment(&store, id).unwrap(), &store.genesis, 0).finished
     };
-    let outcome = (0..1000).find_map(fetch_segment).unwrap();
-    assert!(outcome.finished.is_none(), "known bug: changes from before rule version 3 can be omitted");
+    assert_eq!((0..1000).find_map(fetch_segment).unwrap().committee_changes.len(), CHANGE_COUNT);
+    assert!(!store.genesis.counts_committee_changes() && STORE.genesis.counts_committee_changes());
 }
 
 #[test]

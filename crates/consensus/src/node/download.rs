@@ -75,7 +75,9 @@ impl Node {
         let (has_own_entries, unknown_tickets) = self.mempool.resolve_gap(&state.ledger, has_kept_key);
         tracing::info!(first_height, height = state.ledger.height(), has_own_entries, "installing a checkpoint");
         self.chain.install(state.ledger.clone());
-        let installation = Installation { state, first_height, committee_changes, has_own_entries, unknown_tickets };
+        let has_all_changes = previous.counts_committee_changes();
+        let installation =
+            Installation { state, first_height, committee_changes, has_all_changes, has_own_entries, unknown_tickets };
         self.outbox.request_write(Write::Install(Box::new(installation)));
         self.follow_ledger(&previous, true);
     }

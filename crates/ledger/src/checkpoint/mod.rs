@@ -47,6 +47,11 @@ pub enum CheckpointError {
 }
 
 impl Ledger {
+    /// Returns whether every later change of the committee is counted, so that [`Self::check_committee_changes`] misses none.
+    pub fn counts_committee_changes(&self) -> bool {
+        self.rule_version() >= 3
+    }
+
     /// Checks that `heights` has every change of the committee since `previous`, as far as rule version 3 counts them.
     pub fn check_committee_changes(
         &self,

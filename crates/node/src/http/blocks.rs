@@ -14,6 +14,7 @@ use super::extract::{PathParameter, QueryParameters, SharedState};
 use super::problem::{Problem, query_storage};
 use super::reading::{ReadParameters, Reading, describe_gap};
 use super::row_stream::stream_rows;
+use crate::status::to_history_gap;
 
 const MAX_HISTORY_BLOCKS: u64 = 10_000;
 /// A reply ends with the block that reaches this size.
@@ -109,7 +110,9 @@ pub(super) async fn get_history(
     (status = 200, description = "The changes by ascending height", body = AtHeight<CommitteeChanges>),
 ))]
 pub(super) async fn get_committee_changes(State(shared): SharedState, reading: Reading) -> Result<Response, Problem> {
-    let (head, last_height) = (reading.create_reply(CommitteeChanges { changes: Vec::new() }), reading.ledger.height());
+    let unproven_gaps = reading.gaps.iter().filter(|gap| !gap.has_all_changes).map(to_history_gap).collect();
+    let head = reading.create_reply(CommitteeChanges { changes: Vec::new(), unproven_gaps });
+    let last_height = reading.ledger.height();
     let changes = try_stream! {
         let mut height = 0;
         while let Some((change, committee)) =

@@ -43,6 +43,7 @@ fn create_depot_with_gap() -> Depot {
         state,
         first_height: 1,
         committee_changes: Vec::new(),
+        has_all_changes: true,
         has_own_entries: true,
         unknown_tickets: vec![1],
     };
@@ -66,6 +67,7 @@ fn gap_keeps_the_date_of_its_last_block() {
     let depot = create_depot_with_gap();
     let gap = Reader::open(&depot.config.data_dir).unwrap().get_gaps().unwrap()[0];
     assert_eq!(gap.date, Some(replay_state(&depot, gap.last_height as usize).ledger.date()));
+    assert!(gap.has_all_changes);
 }
 
 #[test]

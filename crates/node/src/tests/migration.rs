@@ -104,8 +104,14 @@ fn migration_counts_sequence_numbers_back_to_a_gap() {
     let mut storage = open_storage(&depot).unwrap();
     storage.checkpoints.write_state(&state).unwrap();
     let (committee_changes, unknown_tickets) = (Vec::new(), Vec::new());
-    let installation =
-        Installation { state, first_height: 1, committee_changes, has_own_entries: true, unknown_tickets };
+    let installation = Installation {
+        state,
+        first_height: 1,
+        committee_changes,
+        has_all_changes: false,
+        has_own_entries: true,
+        unknown_tickets,
+    };
     batch.push_write(1, Write::Install(installation.into()));
     storage.writer.write_batch(&batch).unwrap();
     drop(storage);

@@ -59,8 +59,14 @@ impl Depot {
         storage.checkpoints.write_state(&state).unwrap();
         let first_height = storage.ledger.height() + 1;
         let (committee_changes, unknown_tickets) = (Vec::new(), Vec::new());
-        let installation =
-            Installation { state, first_height, committee_changes, has_own_entries: true, unknown_tickets };
+        let installation = Installation {
+            state,
+            first_height,
+            committee_changes,
+            has_all_changes: false,
+            has_own_entries: true,
+            unknown_tickets,
+        };
         let mut batch = WriteBatch::default();
         batch.push_write(1, Write::Install(installation.into()));
         storage.writer.write_batch(&batch).unwrap();
@@ -364,4 +370,16 @@ fn page_of_entries_with_many_lots_is_serialized_while_it_is_sent() {
     let entries = reply.json["entries"].as_array().unwrap();
     assert_eq!(Vec::from_iter(entries.iter().map(|entry| entry["movements"].as_array().unwrap().len())), [32; 1000]);
     assert_eq!(reply.headers["transfer-encoding"], "chunked");
+}
+
+#[test]
+fn committee_changes_name_a_gap_whose_changes_are_unproven() {
+    let mut depot = Depot::new();
+    depot.append_block(Vec::new());
+    depot.store_blocks();
+    assert_eq!(depot.read_path("/v1/committee/changes?")["unproven_gaps"], json!([]));
+    (0..2).for_each(|_| depot.append_block(Vec::new()));
+    depot.install_checkpoint();
+    let expected_gaps = json!([{"first_height": 2, "last_height": 3}]);
+    assert_eq!(depot.read_path("/v1/committee/changes?")["unproven_gaps"], expected_gaps);
 }
