@@ -4,6 +4,7 @@
 mod common;
 
 use common::{create_fault, create_scenario, create_settings};
+use slotledger_ledger::Ledger;
 use slotledger_scenario::*;
 use slotledger_sim::officers::{Change, Officers};
 use slotledger_sim::{Settings, Simulation};
@@ -28,19 +29,20 @@ fn play_until(
         if time_us % SECOND_US == 0 {
             officers.advance(&mut simulation).unwrap();
         }
-        let has_committed = |&node: &NodeIndex| {
-            simulation.get_ledger(node).is_some_and(|ledger| ledger.get_link_key_envelope(0).is_some())
-        };
+        let is_rotated = |ledger: &Ledger| (0..2).any(|node| ledger.get_link_key_envelope(node).is_some());
+        let has_committed = |&node: &NodeIndex| simulation.get_ledger(node).is_some_and(is_rotated);
         let nodes = Vec::from_iter((0..scenario.node_count as NodeIndex).filter(has_committed));
         is_done(&nodes).then_some((time_us, nodes))
     })
 }
 
+fn create_idle_scenario(node_count: usize) -> Scenario {
+    Scenario { node_count, duration_us: 400 * SECOND_US, workload: Vec::new(), ..create_scenario(Vec::new()) }
+}
+
 /// Returns the seconds from the end of the first committer's partition until all running members have `change`.
 fn measure_completion_s(member_count: usize, change: Change, seed: u64) -> Option<i64> {
-    let node_count = member_count + usize::from(change == Change::AddDepot);
-    let mut scenario = Scenario { node_count, workload: Vec::new(), ..create_scenario(Vec::new()) };
-    scenario.duration_us = 400 * SECOND_US;
+    let mut scenario = create_idle_scenario(member_count + usize::from(change == Change::AddDepot));
     let (commit_us, committers) = play_until(&scenario, change, seed, |nodes| !nodes.is_empty()).unwrap();
     let others = (0..member_count as NodeIndex).rev().filter(|node| !committers.contains(node));
     let crashed_nodes = Vec::from_iter(others.take((member_count - 1) / 3));
@@ -68,6 +70,28 @@ fn lone_committer_passes_on_a_rotation_or_a_new_depot() {
             );
         }
     }
+}
+
+#[test]
+fn lone_committer_passes_on_its_own_eviction() {
+    let mut case_count = 0;
+    for (member_count, seed) in [5, 8].into_iter().flat_map(|count| (0..4).map(move |seed| (count, seed))) {
+        let scenario = create_idle_scenario(member_count);
+        let find_committers = |change| play_until(&scenario, change, seed, |nodes| !nodes.is_empty()).unwrap().1;
+        let leader = find_committers(Change::RotateLinkKey)[0];
+        for change in [Change::Suspend(leader), Change::ReplaceKey(leader)] {
+            // The officers submit at depot 0.
+            if leader != 0 && find_committers(change) == [leader] {
+                case_count += 1;
+                let duration_s = measure_completion_s(member_count, change, seed);
+                assert!(
+                    duration_s.is_some_and(|duration_s| duration_s < 60),
+                    "{change:?}, {member_count} members, seed {seed}: {duration_s:?} s"
+                );
+            }
+        }
+    }
+    assert!(case_count >= 4, "case_count is {case_count}");
 }
 
 #[test]
