@@ -16,7 +16,7 @@ the holders of those keys can grant.
 
 ## Fix
 
-Rule K8. The owners send the certified changes of the committee in cleartext, to any member whose signed beacon lags. The link layer
+Rule K8. The owners send the certified changes of the committee in cleartext, to any member that asks. The link layer
 then works with the latest proven committee, until the ledger gets there. A change is public keys, weights and two headers, about
 600 bytes, and takes 6 s. Earlier releases count the new frames as invalid, so the radio format stays 3.
 
@@ -31,8 +31,8 @@ The fault search found that last case (an added depot with an empty disk), and a
 
 ## Cost
 
-Any member, or an outsider with a recording of a lagging member's beacon, can make the owners spend half of their non-urgent windows
-and an eighth of the urgent ones on proofs. A forged beacon of a later rotation delays the restart after a power cut to 120 s.
+Anybody with a radio can make the owners spend half of their non-urgent windows
+and an eighth of the urgent ones on proofs. A forged beacon of a later rotation [delays the restart](bug-false-rotation-claim.md) after a power cut by about 20 s.
 
 ## Tests
 

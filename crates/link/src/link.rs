@@ -323,7 +323,13 @@ impl Link {
 
     /// Returns a beacon that claims `slot`, signed inline. Simulated faulty nodes use it to lie about the time.
     pub fn seal_beacon(&self, slot: u32) -> Vec<u8> {
-        let beacon = self.create_beacon(slot);
+        self.seal_beacon_with_epoch(slot, self.keys.attestation().epoch)
+    }
+
+    /// Like [`seal_beacon`](Self::seal_beacon), but the beacon also claims a rotation at the height `epoch`.
+    pub fn seal_beacon_with_epoch(&self, slot: u32, epoch: u32) -> Vec<u8> {
+        let mut beacon = self.create_beacon(slot);
+        beacon.attestation.epoch = epoch;
         self.encode_beacon(beacon, self.signatures.sign_inline(&beacon))
     }
 

@@ -198,6 +198,11 @@ impl<'a> Simulation<'a> {
         self.world.options = options;
     }
 
+    /// Makes each later beacon of `node` claim a rotation of the link key at the height `epoch`.
+    pub fn set_false_epoch(&mut self, node: NodeIndex, epoch: u32) {
+        self.hosts[usize::from(node)].false_epoch = Some(epoch);
+    }
+
     /// Sets the wall clock of `node` ahead of the true time by `error_days`.
     pub fn set_clock_error(&mut self, node: NodeIndex, error_days: i64) {
         self.hosts[usize::from(node)].clock_error_days = error_days;

@@ -4,6 +4,8 @@
 mod common;
 
 use common::{create_fault, create_scenario, create_settings};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
 use slotledger_core_api::{LocalFault, Options, State};
 use slotledger_scenario::*;
 use slotledger_sim::officers::{Change, Officers};
@@ -76,15 +78,59 @@ fn returning_member_does_not_follow_suspended_nodes() {
     }
 }
 
+/// Restores images of three of four founders, 100 s after the committee has grown to `node_count`.
+fn play_old_images(node_count: usize, rate_per_s: Option<f64>, seed: u64) {
+    let (added_count, rollback) = (node_count - 4, FaultKind::Rollback { snapshot_at_us: 18 * SECOND_US });
+    let at_s = 100 + 25 * added_count as i64;
+    // A node may take as long as the history that it lacks.
+    let end_s = 2 * at_s;
+    let mut scenario =
+        create_quiet_scenario(node_count, end_s, vec![create_fault(rollback, &[1, 2, 3], at_s, at_s + 5)]);
+    if let Some(rate_per_s) = rate_per_s {
+        let load = LoadPhase { from_s: at_s as u32 - 20, until_s: at_s as u32 + 120, rate_per_s };
+        scenario.workload = generate_workload(&scenario, &[load], Skew::Zipf, &mut ChaCha8Rng::seed_from_u64(seed));
+    }
+    let mut simulation = start_simulation(&scenario, added_count, seed);
+    (1..4).for_each(|node| simulation.set_record_fault(node, RecordFault::Image));
+    play_changes(&mut simulation, &vec![Change::AddDepot; added_count], 25, end_s);
+    assert_recovered(simulation, &[1, 2, 3], seed);
+}
+
 #[test]
 fn old_images_of_the_founders_catch_up_with_a_grown_committee_that_they_hear() {
-    let rollback = FaultKind::Rollback { snapshot_at_us: 18 * SECOND_US };
-    let scenario = create_quiet_scenario(10, 500, vec![create_fault(rollback, &[1, 2, 3], 250, 255)]);
-    for seed in 0..10 {
-        let mut simulation = start_simulation(&scenario, 6, seed);
-        (1..4).for_each(|node| simulation.set_record_fault(node, RecordFault::Image));
-        play_changes(&mut simulation, &[Change::AddDepot; 6], 25, 500);
-        assert_recovered(simulation, &[1, 2, 3], seed);
+    (0..10).for_each(|seed| play_old_images(10, None, seed));
+}
+
+#[test]
+fn old_images_of_the_founders_get_their_proofs_on_a_busy_channel() {
+    (0..4).for_each(|seed| play_old_images(30, Some(20.0), seed));
+}
+
+/// Returns the seconds from the end of a power cut until the next commit, if `liar_count` members claim a later rotation.
+fn measure_restart_s(node_count: usize, liar_count: NodeIndex, seed: u64) -> Option<i64> {
+    let nodes = Vec::from_iter(0..node_count as NodeIndex);
+    let scenario = create_quiet_scenario(node_count, 250, vec![create_fault(FaultKind::Crash, &nodes, 60, 65)]);
+    let mut simulation = start_simulation(&scenario, 0, seed);
+    let get_height = |simulation: &Simulation| simulation.get_ledger(0).unwrap().height();
+    simulation.run_until(65 * SECOND_US + 1);
+    let height = get_height(&simulation);
+    (1..=liar_count).for_each(|node| simulation.set_false_epoch(node, 1_000_000));
+    (1..180).find(|time_s| {
+        simulation.run_until((65 + time_s) * SECOND_US);
+        get_height(&simulation) > height + 1
+    })
+}
+
+#[test]
+fn false_claim_of_a_later_rotation_delays_a_restart_by_less_than_a_minute() {
+    for (node_count, liar_count, seed_count) in [(4, 1, 5), (7, 2, 5), (31, 10, 3), (150, 49, 1)] {
+        for seed in 0..seed_count {
+            let duration_s = measure_restart_s(node_count, liar_count, seed);
+            assert!(
+                duration_s.is_some_and(|duration_s| duration_s < 60),
+                "{liar_count} of {node_count} nodes, seed {seed}: {duration_s:?} s"
+            );
+        }
     }
 }
 

@@ -12,6 +12,10 @@ use crate::wire::{decode, encode};
 
 /// The nodes that repeat a rotation's certificate together send one symbol in this many slots.
 const CERTIFICATE_INTERVAL_SLOTS: u32 = 10;
+/// A quorum that awaits a proof sends one request in this many slots.
+const REQUEST_INTERVAL_SLOTS: u32 = 2;
+/// Each such node leaves this share of its owner windows unused, since each of its frames can destroy one of another grid.
+const UNUSED_WINDOW_SHARE: f64 = 0.8;
 
 impl Node {
     /// Returns the height after which this node knows the committee.
@@ -34,6 +38,21 @@ impl Node {
         let request = ProofFrame::Request(self.signer.index, self.get_proven_height());
         let symbol = may_serve.then(|| self.proof_server.build_frame(&self.chain, slot)).flatten();
         symbol.or((slot % 4 == 3 && self.needs_proofs()).then_some(request)).map(|frame| encode(&frame))
+    }
+
+    /// Asks for proofs in the lent time of `slot`, while an unproven rotation withholds an early vote
+    /// (rule R2). The owner windows may coincide with those of a running ledger's grid, so the request has a
+    /// random offset. Returns whether the node leaves the owner window unused, to hear the reply.
+    pub(super) fn await_proof(&mut self, slot: Slot) -> bool {
+        if !self.is_vote_withheld_by_rotation() || !self.link.is_synchronized() {
+            return false;
+        }
+        if self.rng.random_ratio(1, REQUEST_INTERVAL_SLOTS * self.chain.ledger().committee().quorum() as u32) {
+            let request = ProofFrame::Request(self.signer.index, self.get_proven_height());
+            let start = GridTime::of_slot(slot) + self.rng.random_range(SLOT_US / 4..SLOT_US * 9 / 10);
+            self.transmit_payload(start, self.link.encode_cleartext(&encode(&request)));
+        }
+        self.rng.random_bool(UNUSED_WINDOW_SHARE)
     }
 
     /// Repeats the certificate of the last block in the lent time of `slot`, if that block has rotated the link key and
@@ -59,7 +78,7 @@ impl Node {
         let may_lack_rotation = self.link.get_claimed_epoch(self.now) > self.chain.height()
             || self.count_slots_since(self.health.quorum_time) > self.timing.get_appeal_slots();
         match frame {
-            ProofFrame::Request(sender, height) if self.link.has_lagging_beacon(self.now, sender) => {
+            ProofFrame::Request(sender, height) if self.chain.ledger().committee().members().contains(sender) => {
                 self.proof_server.record_request(sender, height, self.get_slot());
             }
             ProofFrame::Symbol(bytes) if may_lack_rotation && !self.proof_receiver.is_verifying => {

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use rand::Rng;
 use slotledger_adversary::{Adversary, Transmission};
 use slotledger_consensus::Node;
+use slotledger_consensus::timing::SLOT_US;
 use slotledger_core_api::{Core, Event as ProtocolEvent, JobResult, Setup, Status, Ticket};
 use slotledger_crypto::{NodeIndex, SecretKey};
 use slotledger_ledger::{Committee, Ledger};
@@ -65,6 +66,8 @@ pub struct Host {
     pub vote_record: Option<Vec<u8>>,
     pub is_vote_record_copy: bool,
     pub record_fault: RecordFault,
+    /// The height of a rotation that the node's beacons claim falsely.
+    pub false_epoch: Option<u32>,
     pub client: DepotClient,
     /// The time of the queued submit event.
     armed_submit_us: Option<i64>,
@@ -92,6 +95,7 @@ impl Host {
             vote_record: Some(Vec::new()),
             is_vote_record_copy: false,
             record_fault: RecordFault::None,
+            false_epoch: None,
             client,
             armed_submit_us: None,
             unanswered_row: None,
@@ -284,6 +288,11 @@ impl Host {
                 }
                 (Some(Action::Transmit(start_us, payload)), None) => {
                     let (link, start) = (process.node.core.link(), LocalTime(start_us));
+                    let is_beacon = || get_frame_kind(link, start, &payload) == "beacon";
+                    let payload = match self.false_epoch.filter(|_| is_beacon()).zip(link.to_grid(start)) {
+                        Some((epoch, time)) => link.seal_beacon_with_epoch((time + SLOT_US / 2).slot(), epoch),
+                        None => payload,
+                    };
                     let kind = get_frame_kind(link, start, &payload);
                     tracing::trace!(target: "frames", kind, grid_us = link.to_grid(start).map(|time| time.0), bytes = payload.len());
                     world.profile.record_frame(kind, payload.len());
