@@ -23,3 +23,23 @@ that is 40 days ahead toward the next day lets a wrong device walk the date ther
 **Cost.** One correct clock cannot be told from one liar. Where hosts lose their time, a night now needs more than f witnesses
 instead of one, and a longer outage half of the depots instead of f + 1. Until then the date lags, the alarm says so, and
 officers can set it.
+
+## The lag after a long outage, and half of the clocks ahead
+
+**No rule gives the right date in both cases.** These pairs give every node the same inputs:
+
+| The date must move | The date must not move |
+|---|---|
+| All hosts were off for 7 days, and one device is right | They were off for a minute, and one device is 7 days ahead |
+| Half of the clocks are corrected by 30 days after an outage | Half of the clocks are set 30 days ahead by mistake |
+
+A larger threshold than half only moves the second pair to that threshold, and lengthens the lag.
+
+**In the first pair the node can refuse.** After a restart, and until some witness shows the ledger's date, a node that witnesses a later
+date answers 503 to the entries that depend on the difference. So does one that hears more than f witnesses with committed later reports.
+Before, it rejected a ration that was due, or issued an expired lot. A depot with neither kind of evidence still uses the ledger's date.
+The cost is that one wrong device stops those entries at its own depot, while no depot has a continuous clock or a right device.
+The test is `later_date_is_claimed_after_a_restart_until_a_witness_shows_the_ledgers`.
+
+**In the second pair a refusal does not help.** The depots with the wrong clocks agree with the ledger and issue the second ration. A
+depot whose clock is behind the ledger's date looks like every host without a clock chip after an outage, which must keep working.

@@ -20,6 +20,22 @@ turned the seconds after each midnight into final rejections, and stopped a depo
 The cost is that these entries get 503 from midnight until the ledger's date follows, and for about 35 s a day at a depot whose
 clock is ahead. On four processes at the end of a period, the last 503 came 2.8 to 3.8 s after midnight, in three runs.
 
+## Entries that were already pending
+
+A model acting as tester then found two ways past the gate.
+
+| Trigger | Cause | Fix |
+|---|---|---|
+| The entry was accepted before midnight, and the stall outlasted the day | The gate ran only at admission | The core holds the queue from the first overdue entry that depends on the date |
+| The depot's clock was 5 minutes ahead, and the stall began before the true midnight | The node had concluded for the whole day that its clock was wrong | A stall ends that conclusion |
+
+A hold alone would deadlock when most depots have one, since each date report waits behind its depot's held entries. So the report
+overtakes the queue, as a boot entry does. Inserting it at the head of the queue would not be safe: an uncommitted block may have the old
+head, and the next batch would repeat that entry. Nothing else is sent until the report commits, and it is sent only when no own entry is in flight.
+
+Only entries that have waited through a stall, a restart or 60 s are held, so an ordinary midnight delays none. At a depot whose clock is
+wrong, a hold lasts for the gate's timeout. A batch that a leader collected before midnight cannot be withdrawn.
+
 ## Test
 
-The tests in `date_gate.rs`, and `only_entries_whose_result_changes_depend_on_the_date`.
+`entry_that_is_pending_across_midnight_*` in `crates/sim/tests/replica.rs` (20 runs; 600 once), the tests in `date_gate.rs`, and `only_entries_whose_result_changes_depend_on_the_date`.

@@ -2,6 +2,8 @@
 
 mod fixture;
 
+use std::collections::BTreeMap;
+use std::sync::Mutex;
 use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
@@ -11,7 +13,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use serde_json::{Value, json};
 use slotledger_ceremony::NODE_CONFIG_FILE;
-use slotledger_client::{Client, ClientError};
+use slotledger_client::{Client, ClientError, encode_path_segment};
 use slotledger_cluster::ClusterOptions;
 use slotledger_ledger::Catalog;
 
@@ -23,13 +25,14 @@ const MAX_MEMORY_KIB: u64 = 64 << 10;
 /// Only issues and their reversals change the stock of this item.
 const ISSUED_ITEM: &str = "beans";
 const OPENING_STOCK: f64 = 20_000_000.0;
-const READ_PATHS: [&str; 14] = [
+const READ_PATHS: [&str; 15] = [
     "/v1/balances",
     "/v1/transfers",
     "/v1/waybills",
     "/v1/flags",
     "/v1/depots",
     "/v1/lots",
+    "/v1/recalls/amoxicillin",
     "/v1/catalog",
     "/v1/admin",
     "/v1/committee",
@@ -39,6 +42,9 @@ const READ_PATHS: [&str; 14] = [
     "/v1/genesis",
     "/v1/session",
 ];
+
+/// By path and height, the hash of the first reply.
+static REPLY_HASHES: Mutex<BTreeMap<(&str, u64), blake3::Hash>> = Mutex::new(BTreeMap::new());
 
 struct LoadClient {
     client: Client,
@@ -85,6 +91,22 @@ impl LoadClient {
         Ok(entries)
     }
 
+    /// Reads `path`. A reply that mixed two heights would differ from the other replies at its height.
+    fn check_read(&self, path: &'static str) -> Result<(), ClientError> {
+        let response = self.client.read_raw(path, &[])?;
+        let height = response.headers().get("slotledger-height").map(|value| value.to_str().unwrap().parse().unwrap());
+        let body = response.into_body().read_to_vec().unwrap();
+        assert_eq!(height.is_none(), ["/v1/genesis", "/v1/session"].contains(&path), "{path}");
+        let Some(height) = height else { return Ok(()) };
+        if path != "/v1/history" {
+            assert_eq!(serde_json::from_slice::<Value>(&body)?["height"], height, "{path}");
+        }
+        let hash = blake3::hash(&body);
+        let first_hash = *REPLY_HASHES.lock().unwrap().entry((path, height)).or_insert(hash);
+        assert_eq!(hash, first_hash, "{path} at height {height}");
+        Ok(())
+    }
+
     fn send_request(&mut self, date: &Value) -> Result<(), ClientError> {
         let (height, entry) = (self.client.get_highest_height()?, self.create_entry(date));
         match self.rng.random_range(0..10) {
@@ -98,7 +120,13 @@ impl LoadClient {
             3 => {
                 // The other client is at about the same count, so it may be submitting this id.
                 let id = format!("{}/{}", self.rng.random_range(0..CLIENT_COUNT), self.entry_count + 1);
-                self.client.get_entry(&id, 0)?;
+                let response = self.client.read_raw(&format!("/v1/entries/{}", encode_path_segment(&id)), &[]);
+                if response.as_ref().err().and_then(ClientError::get_http_status) != Some(404) {
+                    let (parts, mut body) = response?.into_parts();
+                    let height = parts.headers["slotledger-height"].to_str().unwrap().parse().ok();
+                    let entry: Value = serde_json::from_slice(&body.read_to_vec().unwrap())?;
+                    assert!(entry["height"].as_u64().max(entry["reversed_by"]["height"].as_u64()) <= height, "{entry}");
+                }
             }
             4 => assert!(self.search_entries("status", "pending")?.iter().all(|entry| entry["status"] == "pending")),
             5 => {
@@ -126,9 +154,10 @@ impl LoadClient {
             }
             8 => _ = self.client.get_block::<Value>(self.rng.random_range(1..=height))?,
             _ => {
-                let response = self.client.read_raw(READ_PATHS.choose(&mut self.rng).unwrap(), &[])?;
-                response.into_body().read_to_vec().unwrap();
-                self.client.get_status()?;
+                let path = READ_PATHS.choose(&mut self.rng).unwrap();
+                self.check_read(path)?;
+                let status = self.client.get_status()?;
+                assert_eq!(self.client.get_block::<Value>(status.height)?["state_root"], status.state_root);
             }
         }
         Ok(())

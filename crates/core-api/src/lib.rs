@@ -15,7 +15,7 @@ use slotledger_ledger::{Date, EncodedEntry, Ledger};
 pub use api::*;
 pub use checkpoint::*;
 pub use job::{Job, JobQueue, JobResult};
-pub use pending_queue::{PendingEntry, PendingQueue, Resolution};
+pub use pending_queue::{Hold, PendingEntry, PendingQueue, Resolution};
 pub use recovery::{DiskState, Recovery};
 pub use status::*;
 
@@ -44,6 +44,9 @@ pub trait Core: Send {
 
     /// Sets the date that this node tells its peers, who show it as [`PeerStatus::date`].
     fn set_witnessed_date(&mut self, date: Option<Date>);
+
+    /// Replaces the hold on pending entries.
+    fn set_hold(&mut self, now_us: i64, hold: Option<Hold>);
 
     /// Returns the next request to the driver.
     fn poll_output(&mut self) -> Option<Output>;

@@ -25,10 +25,19 @@ pub struct PendingEntry {
     write_id: WriteId,
 }
 
+/// Keeps pending entries off the air while they could execute under an earlier date than the depot's own (rule R4).
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Hold {
+    /// The first entry that must wait. All later ones wait behind it.
+    pub first_ticket: Ticket,
+    /// The depot's due date report, which overtakes the queue.
+    pub date_report: Option<EncodedEntry>,
+}
+
 /// What a committed block means for the pending entries.
 #[derive(Clone, Debug, Default)]
 pub struct Resolution {
-    /// This depot's entries in the block, without this boot's own boot entry.
+    /// This depot's entries in the block, without this boot's own boot entry and the report of a [`Hold`].
     pub own_entries: Vec<OwnEntry>,
     /// The pending entries that one of `own_entries` may or may not be. They are dropped and answered `unknown`.
     pub unknown_tickets: Vec<Ticket>,
@@ -45,6 +54,10 @@ pub struct PendingQueue {
     first_sequence: u64,
     synced_id: WriteId,
     is_last_sender: bool,
+    first_held_ticket: Option<Ticket>,
+    /// The report of a [`Hold`]. Until it commits, nothing else goes on air, even after the hold: an uncommitted block
+    /// may have it, and a sequence number then no longer gives a position in `entries`.
+    date_report: Option<PendingEntry>,
 }
 
 impl PendingQueue {
@@ -57,8 +70,16 @@ impl PendingQueue {
         is_last_sender: bool,
     ) -> Self {
         let first_sequence = ledger.get_next_sequence(depot);
-        let mut queue =
-            Self { depot, entries: VecDeque::new(), total_bytes: 0, first_sequence, synced_id: 0, is_last_sender };
+        let mut queue = Self {
+            depot,
+            entries: VecDeque::new(),
+            total_bytes: 0,
+            first_sequence,
+            synced_id: 0,
+            is_last_sender,
+            first_held_ticket: None,
+            date_report: None,
+        };
         for (ticket, entry) in stored_entries {
             queue.push_pending(PendingEntry { ticket, entry, accepted_us: None, write_id: WriteId::MAX });
         }
@@ -100,9 +121,37 @@ impl PendingQueue {
         self.entries.iter().skip(sequence.checked_sub(self.first_sequence).map_or(usize::MAX, |count| count as usize))
     }
 
-    /// Like [`PendingQueue::iter_from`], but ends before the first entry that may not go on air yet (rule R4).
+    /// Replaces the hold. Returns whether that changes which entries may go on air.
+    pub fn set_hold(&mut self, hold: Option<Hold>, now_us: i64) -> bool {
+        let (first_ticket, date_report) = hold.map_or((None, None), |hold| (Some(hold.first_ticket), hold.date_report));
+        let previous_ticket = std::mem::replace(&mut self.first_held_ticket, first_ticket);
+        // The time of a hold is no neglect by the leader.
+        for pending in self.entries.iter_mut().filter(|it| previous_ticket.is_some_and(|ticket| it.ticket >= ticket)) {
+            pending.accepted_us = Some(now_us);
+        }
+        match date_report.filter(|entry| self.date_report.as_ref().is_none_or(|report| report.entry != *entry)) {
+            Some(entry) => {
+                self.date_report = Some(PendingEntry { ticket: 0, entry, accepted_us: Some(now_us), write_id: 0 })
+            }
+            None => return previous_ticket != first_ticket,
+        }
+        true
+    }
+
+    /// Iterates over the entries that wait only for the disk and the leader, from the one that would get `sequence`.
+    pub fn iter_unheld(&self, sequence: u64) -> impl Iterator<Item = &PendingEntry> {
+        let is_unheld = |pending: &&PendingEntry| {
+            self.date_report.is_none() && self.first_held_ticket.is_none_or(|ticket| pending.ticket < ticket)
+        };
+        let date_report = self.date_report.as_ref().filter(|_| sequence == self.first_sequence);
+        date_report.into_iter().chain(self.iter_from(sequence).take_while(is_unheld))
+    }
+
+    /// Like [`PendingQueue::iter_unheld`], but ends before the first entry that is not on disk yet (rule R4).
     pub fn iter_sendable(&self, sequence: u64) -> impl Iterator<Item = &EncodedEntry> {
-        self.iter_from(sequence).take_while(|pending| pending.write_id <= self.synced_id).map(|pending| &pending.entry)
+        self.iter_unheld(sequence)
+            .take_while(|pending| pending.write_id <= self.synced_id)
+            .map(|pending| &pending.entry)
     }
 
     /// Removes the entries that the next committed `block` resolves. `boot_entry` is this boot's, unless it committed
@@ -116,6 +165,8 @@ impl PendingQueue {
                     // Sent before the disk knows this boot, the entries would look like another disk's after a crash.
                     self.entries.iter_mut().for_each(|pending| pending.write_id = write_id);
                     self.is_last_sender = true;
+                } else if self.is_date_report(entry) {
+                    self.date_report = None;
                 } else {
                     let ticket = self.resolve_entry(entry, &mut resolution.unknown_tickets);
                     resolution.own_entries.push(OwnEntry { index, entry: entry.clone(), ticket });
@@ -138,6 +189,13 @@ impl PendingQueue {
         self.is_last_sender &= is_sole_sender && skipped_count <= self.entries.len() as u64;
         let mut indexes = 0..if self.is_last_sender { skipped_count } else { u64::MAX };
         self.remove_entries(|_| indexes.next().is_some())
+    }
+
+    /// Returns whether the committed `entry` is the report of a hold, or one that it has replaced.
+    fn is_date_report(&self, entry: &EncodedEntry) -> bool {
+        self.date_report.is_some()
+            && matches!(entry.decode(), Entry::Calendar { .. })
+            && self.entries.front().is_none_or(|head| head.entry != *entry)
     }
 
     fn push_pending(&mut self, pending: PendingEntry) {

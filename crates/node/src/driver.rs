@@ -11,9 +11,8 @@ use parking_lot::{Condvar, Mutex};
 use prometheus_client::metrics::histogram::Histogram;
 use slotledger_consensus::Node;
 use slotledger_core_api::{Core, JobQueue, Setup, Status, SubmitError, Ticket, WriteId};
-use slotledger_ledger::Date;
 use slotledger_radio::{Radio, RadioConnector, RadioError, RadioStatus, ThreadClass, set_thread_class};
-use slotledger_replica::{Action, BatchingCore, Submission};
+use slotledger_replica::{Action, BatchingCore, Review, Submission};
 
 use crate::error::{FailureSender, NodeError};
 use crate::link::Link;
@@ -154,11 +153,11 @@ impl Driver {
         Ok(())
     }
 
-    /// Sets the date that the core tells its peers.
-    pub fn set_witnessed_date(&self, date: Option<Date>) {
+    /// Passes `review` to the core.
+    pub fn apply_review(&self, review: Review) {
         if let Some(booted) = self.booted.get() {
             let state = &mut *booted.state.lock();
-            state.node.core.set_witnessed_date(date);
+            state.node.apply_review(booted.radio.read_clock_us(), review);
             self.drain_outputs(booted, state);
         }
     }

@@ -17,6 +17,7 @@ use crate::metrics::Metrics;
 use crate::storage::{Checkpoints, Reader, StorageError};
 use crate::write_queue::WriteQueue;
 
+const BOOT_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const LINK_KEY_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const DISK_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// The number of checks that one write must outlast for the disk to count as blocked. Unlike a duration, it ignores a
@@ -95,6 +96,9 @@ impl Shared {
 
     /// Calls [`Replica::review_state`] whenever it is due.
     async fn run_state_reviews(&self) -> Result<Infallible, StorageError> {
+        while self.driver.get_status().is_none() {
+            tokio::time::sleep(BOOT_CHECK_INTERVAL).await;
+        }
         let mut views = self.view.subscribe();
         loop {
             let was_recovered = views.borrow().is_recovered;
@@ -111,7 +115,7 @@ impl Shared {
         let mut replica = self.replica.lock();
         let (view, clock) = (self.view.borrow().clone(), read_host_clock(now_us));
         let submit = |submission| self.driver.submit(submission);
-        self.driver.set_witnessed_date(replica.review_state(&view, &*self.reader.lock(), &status, clock, submit)?);
+        self.driver.apply_review(replica.review_state(&view, &*self.reader.lock(), &status, clock, submit)?);
         Ok(())
     }
 }

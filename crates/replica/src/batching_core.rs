@@ -5,6 +5,7 @@ use slotledger_ledger::Committee;
 
 use crate::batch::WriteBatch;
 use crate::records::{Submission, SubmissionState};
+use crate::replica::Review;
 
 /// An [`Output`] other than a write.
 pub enum Action {
@@ -39,6 +40,12 @@ impl<C: Core> BatchingCore<C> {
         }
         self.batch.submissions.push(submission);
         Ok(())
+    }
+
+    /// Passes the result of [`Replica::review_state`](crate::Replica::review_state) to the core.
+    pub fn apply_review(&mut self, now_us: i64, review: Review) {
+        self.core.set_witnessed_date(review.witnessed_date);
+        self.core.set_hold(now_us, review.hold);
     }
 
     /// Returns the core's next request that is not a write.

@@ -69,17 +69,22 @@ pub(crate) struct Calendar {
     step_time_us: Option<i64>,
     /// Each token holder's last device time, and the monotonic time at which it arrived.
     device_times: BTreeMap<String, (u64, i64)>,
+    /// Whether the ledger may have been off before this boot, and no witness has shown its date since.
+    may_lag: bool,
+    claimed_date: Option<Date>,
     disagreement_start_us: Option<i64>,
     alarm: Option<DateAlarm>,
 }
 
 impl Calendar {
-    pub fn new(boot_date: Date) -> Self {
+    pub fn new(boot_ledger: &Ledger) -> Self {
         Self {
             host_calendar: DepotCalendar::default(),
-            ledger_date: boot_date,
+            ledger_date: boot_ledger.date(),
             step_time_us: None,
             device_times: BTreeMap::new(),
+            may_lag: boot_ledger.height() > 0,
+            claimed_date: None,
             disagreement_start_us: None,
             alarm: None,
         }
@@ -91,6 +96,12 @@ impl Calendar {
 
     pub fn alarm(&self) -> Option<&DateAlarm> {
         self.alarm.as_ref()
+    }
+
+    /// Returns a later date than the ledger's that this node or more than `f` others witness, while the ledger's date may be
+    /// that of stopped clocks. The node cannot tell which is right.
+    pub fn claimed_date(&self) -> Option<Date> {
+        self.claimed_date
     }
 
     pub fn estimate_dates(&mut self, ledger: &Ledger, peers: &[PeerStatus], clock: HostClock) -> Dates {
@@ -108,6 +119,8 @@ impl Calendar {
 
         let wall_date = clock.is_continuous.then_some(Date::from_unix_seconds(unix_seconds));
         let witnessed = device_dates.iter().copied().filter(is_credible).min().or(wall_date.filter(is_credible));
+        self.may_lag &= witnessed != Some(ledger_date) && !is_witnessed(&ledger_date);
+        self.claimed_date = witnessed.or_else(|| find_reported_date(ledger, &peer_dates)).filter(|_| self.may_lag);
         if std::mem::replace(&mut self.ledger_date, ledger_date) != ledger_date {
             self.step_time_us = Some(now_us + MIN_STEP_INTERVAL_US);
         }
@@ -161,9 +174,21 @@ impl Calendar {
 /// it. A later date moves the ledger only if half of the depots have it on their own clocks or devices.
 fn find_reported_next_day(ledger: &Ledger, peer_dates: &[(NodeIndex, Date)]) -> Option<Date> {
     let next_day = ledger.date().add_days(1);
-    let reporters =
-        peer_dates.iter().filter(|&&(depot, date)| date == next_day && ledger.get_date_report(depot) == Some(date));
-    (reporters.count() > ledger.committee().max_faulty()).then_some(next_day)
+    let reporter_count = list_reported_dates(ledger, peer_dates).iter().filter(|&&date| date == next_day).count();
+    (reporter_count > ledger.committee().max_faulty()).then_some(next_day)
+}
+
+/// Returns the latest date that more than `f` of the witnesses with `peer_dates` have reached in committed reports.
+fn find_reported_date(ledger: &Ledger, peer_dates: &[(NodeIndex, Date)]) -> Option<Date> {
+    list_reported_dates(ledger, peer_dates).into_iter().nth_back(ledger.committee().max_faulty())
+}
+
+/// Returns those of `peer_dates` that equal their depots' committed reports, in ascending order.
+fn list_reported_dates(ledger: &Ledger, peer_dates: &[(NodeIndex, Date)]) -> Vec<Date> {
+    let reports = peer_dates.iter().filter(|&&(depot, date)| ledger.get_date_report(depot) == Some(date));
+    let mut dates = Vec::from_iter(reports.map(|&(_, date)| date));
+    dates.sort_unstable();
+    dates
 }
 
 #[cfg(test)]

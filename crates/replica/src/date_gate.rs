@@ -39,6 +39,8 @@ impl DateGate {
         }
         self.ledger_date = ledger.date();
         self.follows_wall_clock = own_date == get_wall_date(clock.unix_ms);
+        // The other depots may pass midnight during a stall.
+        self.is_overruled &= is_running;
         if !is_running || ledger.get_date_report(depot) != Some(own_date) {
             self.report_time_us = None;
             return;
@@ -50,6 +52,11 @@ impl DateGate {
 
     /// Returns whether `entry`, which is submitted at `unix_ms`, must wait for the ledger's date to advance.
     pub fn blocks_entry(&self, ledger: &Ledger, depot: NodeIndex, entry: &EncodedEntry, unix_ms: u64) -> bool {
+        self.get_awaited_date(ledger, unix_ms).is_some_and(|date| ledger.is_date_dependent(depot, entry, date))
+    }
+
+    /// Returns the depot's date at `unix_ms`, unless the running ledger has shown that it is wrong.
+    pub fn get_awaited_date(&self, ledger: &Ledger, unix_ms: u64) -> Option<Date> {
         // Since the last update, midnight may have passed, or officers may have set back the date that the node counts from.
         let wall_date = get_wall_date(unix_ms);
         let date = if self.follows_wall_clock && DepotCalendar::is_plausible(wall_date, ledger.date()) {
@@ -59,7 +66,7 @@ impl DateGate {
         } else {
             self.own_date
         };
-        !self.is_overruled && ledger.is_date_dependent(depot, entry, date)
+        (!self.is_overruled).then_some(date)
     }
 }
 
@@ -137,6 +144,18 @@ mod tests {
         assert!(depot.blocks_ration());
         depot.commit_reports(1..4);
         assert!(!depot.blocks_ration());
+    }
+
+    #[test]
+    fn stall_ends_the_assumption_that_the_clock_is_wrong() {
+        let mut depot = Depot::new();
+        depot.clock.unix_ms += DAY_MS;
+        depot.commit_reports(0..1);
+        depot.advance_time(30, true);
+        assert!(!depot.blocks_ration());
+        depot.advance_time(3600, false);
+        depot.advance_time(29, true);
+        assert!(depot.blocks_ration());
     }
 
     #[test]

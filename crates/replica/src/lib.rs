@@ -19,6 +19,6 @@ pub use batch::{ChainStep, DownloadUpdate, WriteBatch};
 pub use batching_core::{Action, BatchingCore};
 pub use calendar::{DateAlarm, HostClock};
 pub use records::{Gap, Position, RequestHash, Submission, SubmissionState};
-pub use replica::{BootState, REVIEW_INTERVAL_US, Replica};
+pub use replica::{BootState, REVIEW_INTERVAL_US, Replica, Review};
 pub use store::{Store, Transaction};
 pub use view::{StaleReason, View};

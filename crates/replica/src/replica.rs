@@ -1,7 +1,7 @@
 //! A node's dealings with its clients, and the entries that it submits by itself.
 
-use slotledger_core_api::{PeerProblem, State, Status, SubmitError, Ticket};
-use slotledger_ledger::{Date, EncodedEntry, RuleAnnouncer};
+use slotledger_core_api::{Hold, PeerProblem, State, Status, SubmitError, Ticket};
+use slotledger_ledger::{Date, DepotCalendar, EncodedEntry, RuleAnnouncer};
 
 use crate::admission::{Admission, AdmissionError, NewSubmission, Refusal};
 use crate::calendar::{Calendar, DateAlarm, HostClock};
@@ -16,6 +16,14 @@ pub const REVIEW_INTERVAL_US: i64 = 5_000_000;
 const MIN_DISK_LACK_US: i64 = 60_000_000;
 /// After its recovery point, a node waits this long for the ledger to reach its own date. Its clock may be wrong.
 const DATE_TIMEOUT_US: i64 = 30_000_000;
+/// An entry that has waited this long is overdue, even without a stall or a restart.
+const MIN_HOLD_AGE_MS: u64 = 60_000;
+
+/// What [`Replica::review_state`] has for the core. Pass it to [`BatchingCore::apply_review`](crate::BatchingCore::apply_review).
+pub struct Review {
+    pub(crate) witnessed_date: Option<Date>,
+    pub(crate) hold: Option<Hold>,
+}
 
 /// The fields of the core's [`Setup`](slotledger_core_api::Setup) that come from the store.
 pub struct BootState {
@@ -68,6 +76,8 @@ pub struct Replica {
     announcer: RuleAnnouncer,
     date_wait: DateWait,
     date_gate: DateGate,
+    /// The last ticket of an earlier process, or from the last stall.
+    overdue_ticket: Ticket,
     logged_state: Option<State>,
     /// The number of consecutive reviews in which lost disks seemed to prevent a quorum.
     disk_lack_count: i64,
@@ -78,10 +88,11 @@ impl Replica {
     pub fn new(view: &View) -> Self {
         Self {
             admission: Admission::default(),
-            calendar: Calendar::new(view.ledger.date()),
+            calendar: Calendar::new(&view.ledger),
             announcer: RuleAnnouncer::default(),
             date_wait: DateWait::default(),
             date_gate: DateGate::default(),
+            overdue_ticket: view.last_ticket,
             logged_state: None,
             disk_lack_count: 0,
         }
@@ -102,7 +113,13 @@ impl Replica {
             return Ok(submission.ticket);
         }
         let NewSubmission { entry, submitted_unix_ms, .. } = &new_submission;
-        let is_blocked = || self.date_gate.blocks_entry(&view.ledger, view.depot, entry, *submitted_unix_ms);
+        let is_blocked = || {
+            self.date_gate.blocks_entry(&view.ledger, view.depot, entry, *submitted_unix_ms)
+                || self
+                    .calendar
+                    .claimed_date()
+                    .is_some_and(|date| view.ledger.is_date_dependent(view.depot, entry, date))
+        };
         if view.get_stale_reason().is_none() && (!self.is_date_settled(view) || is_blocked()) {
             return Err(Refusal::DateUnsettled.into());
         }
@@ -136,8 +153,7 @@ impl Replica {
     }
 
     /// Logs a change of state, follows the date, and submits a due date report or rule announcement. Call it as soon as
-    /// the view is recovered, and every [`REVIEW_INTERVAL_US`]. Returns the argument for
-    /// [`Core::set_witnessed_date`](slotledger_core_api::Core::set_witnessed_date).
+    /// the core has booted, as soon as the view is recovered, and every [`REVIEW_INTERVAL_US`].
     pub fn review_state<S: Store>(
         &mut self,
         view: &View,
@@ -145,12 +161,19 @@ impl Replica {
         status: &Status,
         clock: HostClock,
         submit: impl FnOnce(Submission) -> Result<(), SubmitError>,
-    ) -> Result<Option<Date>, S::Error> {
+    ) -> Result<Review, S::Error> {
         let is_stalled = !matches!(status.state, State::Ready);
         self.disk_lack_count = if is_stalled && lacks_disks(view, status) { self.disk_lack_count + 1 } else { 0 };
+        if is_stalled {
+            self.overdue_ticket = view.last_ticket;
+        }
         if view.get_stale_reason().is_some() {
             self.log_state(view, status);
-            return Ok(None);
+            // The stored entries go on air as soon as the boot entry commits, which may be before the next review.
+            let date = Date::from_unix_seconds((clock.unix_ms / 1000) as i64);
+            let date = Some(date).filter(|&date| DepotCalendar::is_plausible(date, view.ledger.date()));
+            let hold = self.create_hold(view, store, date, None, clock)?;
+            return Ok(Review { witnessed_date: None, hold });
         }
         let (ledger, now_us) = (&*view.ledger, clock.monotonic_us);
         let dates = self.calendar.estimate_dates(ledger, &status.peers, clock);
@@ -163,7 +186,10 @@ impl Replica {
         };
         self.log_state(view, status);
         let report = ledger.create_date_report(view.depot, dates.own);
-        if let Some(entry) = report.or_else(|| self.announcer.poll_entry(ledger, view.depot, now_us))
+        let gate_date = self.date_gate.get_awaited_date(ledger, clock.unix_ms);
+        let hold = self.create_hold(view, store, gate_date, report.clone(), clock)?;
+        if hold.is_none()
+            && let Some(entry) = report.or_else(|| self.announcer.poll_entry(ledger, view.depot, now_us))
             && !self.admission.has_generated_entry(view, store)?
         {
             let submitted_unix_ms = clock.unix_ms;
@@ -183,7 +209,26 @@ impl Replica {
                 Err(AdmissionError::Store(error)) => return Err(error),
             }
         }
-        Ok(dates.witnessed)
+        Ok(Review { witnessed_date: dates.witnessed, hold })
+    }
+
+    /// Returns the hold from the first overdue entry whose result depends on the ledger reaching `date`.
+    fn create_hold<S: Store>(
+        &self,
+        view: &View,
+        store: &S,
+        date: Option<Date>,
+        date_report: Option<EncodedEntry>,
+        clock: HostClock,
+    ) -> Result<Option<Hold>, S::Error> {
+        let Some(date) = date.filter(|&date| date > view.ledger.date()) else { return Ok(None) };
+        let must_wait = |pending: &Submission| {
+            (pending.ticket <= self.overdue_ticket
+                || clock.unix_ms.abs_diff(pending.submitted_unix_ms) >= MIN_HOLD_AGE_MS)
+                && view.ledger.is_date_dependent(view.depot, &pending.entry, date)
+        };
+        let first_submission = store.get_pending_submissions()?.into_iter().find(must_wait);
+        Ok(first_submission.map(|pending| Hold { first_ticket: pending.ticket, date_report }))
     }
 
     /// Records that the clock of a device, signed in as `holder`, showed `unix_ms` at `monotonic_us`.

@@ -4,6 +4,7 @@ mod common;
 
 use common::{create_fault, create_scenario, create_settings, play_checked};
 use slotledger_core_api::{Options, State};
+use slotledger_ledger::{EntryKind, EntryRequest};
 use slotledger_replica::{Refusal, StaleReason};
 use slotledger_scenario::{FaultKind, Figures, SECOND_US, Scenario, Selection};
 use slotledger_sim::officers::{Change, Officers};
@@ -77,6 +78,74 @@ fn no_node_is_ready_after_an_outage_until_the_ledger_has_the_new_date() {
         }
     }
     assert_eq!(get_state(&simulation, 0), State::Ready);
+}
+
+/// Returns the ledger's day at the commit of a count that each of four depots accepted in a stall. During that stall,
+/// `stopped_depots` are switched off, and the clocks of `advanced_depots` advance by three days.
+fn list_count_days(stopped_depots: &[u16], advanced_depots: &[u16], seed: u64) -> Vec<u16> {
+    let mut faults = vec![create_fault(FaultKind::Crash, &[4, 5, 6], 30, 150)];
+    faults.extend((!stopped_depots.is_empty()).then(|| create_fault(FaultKind::Crash, stopped_depots, 80, 150)));
+    let scenario = Scenario { workload: Vec::new(), duration_us: 400 * SECOND_US, ..create_scenario(faults) };
+    let mut simulation = Simulation::new(&scenario, &create_settings(seed)).unwrap();
+    simulation.run_until(70 * SECOND_US);
+    let ledger = simulation.get_ledger(0).unwrap().clone();
+    let create_entry = |kind, quantity: u64| {
+        ledger.resolve_request(&EntryRequest::with_item(kind, &ledger.catalog().items[0].code, quantity)).unwrap()
+    };
+    for depot in 0..4 {
+        for (id, kind, quantity) in
+            [("a", EntryKind::Receive, 1), ("b", EntryKind::Count, 70), ("c", EntryKind::Receive, 7)]
+        {
+            simulation.submit_entry(depot, id.into(), create_entry(kind, quantity)).unwrap();
+        }
+    }
+    simulation.run_until(100 * SECOND_US);
+    advanced_depots.iter().for_each(|&depot| simulation.set_clock_error(depot, 3));
+    let mut days = [None; 4];
+    for time_ms in (150_000..400_000).step_by(20) {
+        simulation.run_until(time_ms * 1000);
+        let Some(state) = simulation.get_ledger(0) else { continue };
+        for depot in (0..4).filter(|&depot| state.get_stock(depot, 0) <= 77) {
+            days[usize::from(depot)].get_or_insert(state.date().count_days_since(ledger.date()));
+        }
+    }
+    assert_eq!([0, 1, 2, 3].map(|depot| simulation.get_ledger(0).unwrap().get_stock(depot, 0)), [77; 4]);
+    assert_eq!(simulation.finish().violation, None);
+    days.into_iter().flatten().collect()
+}
+
+#[test]
+fn entry_that_is_pending_across_midnight_commits_once_and_under_the_new_date() {
+    for (seed, stopped_depots) in (1..=10).flat_map(|seed| [(seed, &[][..]), (seed, &[0, 1, 2, 3])]) {
+        assert_eq!(list_count_days(stopped_depots, &[0, 1, 2, 3, 4, 5, 6], seed), [3; 4], "{seed} {stopped_depots:?}");
+    }
+}
+
+#[test]
+fn entry_that_a_wrong_clock_holds_commits_after_the_timeout() {
+    assert_eq!(list_count_days(&[], &[1], 1), [0; 4]);
+}
+
+#[test]
+fn entries_that_are_pending_at_a_key_replacement_commit_from_the_same_disk() {
+    let scenario = Scenario { workload: Vec::new(), ..create_scenario(Vec::new()) };
+    let mut simulation = start_simulation(&scenario);
+    let mut officers = Officers::new(0, &[(30 * SECOND_US, Change::ReplaceKey(1))]);
+    simulation.run_until(20 * SECOND_US);
+    let ledger = simulation.get_ledger(0).unwrap().clone();
+    let receipt = EntryRequest::with_item(EntryKind::Receive, &ledger.catalog().items[0].code, 1_u64);
+    let mut expected_stock = ledger.get_stock(1, 0);
+    for time_ms in (20_000..240_000).step_by(100) {
+        simulation.run_until(time_ms * 1000);
+        officers.advance(&mut simulation).unwrap();
+        if time_ms < 120_000 {
+            let result = simulation.submit_entry(1, format!("r{time_ms}"), ledger.resolve_request(&receipt).unwrap());
+            expected_stock += u64::from(result.is_ok());
+        }
+    }
+    let final_ledger = simulation.get_ledger(0).unwrap();
+    assert_ne!(final_ledger.committee().hash(), ledger.committee().hash());
+    assert_eq!(final_ledger.get_stock(1, 0), expected_stock);
 }
 
 #[test]

@@ -13,7 +13,7 @@ use super::restore::{create_pending_submission, store_pending_submission};
 use super::storage::{execute_sql, open_storage};
 use crate::storage::{Reader, SubmissionFilter};
 
-const VERSION_4_SCHEMAS: [&str; 4] = [
+pub const VERSION_4_SCHEMAS: [&str; 4] = [
     include_str!("../storage/schema.sql"),
     include_str!("../storage/activity.sql"),
     include_str!("../storage/version_2.sql"),
@@ -25,7 +25,7 @@ fn convert_to_version_1(depot: &Depot) {
 }
 
 /// Drops all that `schemas` lack.
-fn convert_to_version(depot: &Depot, version: u32, schemas: &[&str]) {
+pub fn convert_to_version(depot: &Depot, version: u32, schemas: &[&str]) {
     execute_sql(depot, "DELETE FROM variables WHERE name != 'is_last_sender'");
     let list_names = |connection: Connection| -> BTreeSet<(String, String)> {
         let mut statement = connection.prepare("SELECT type, name FROM sqlite_schema WHERE sql NOT NULL").unwrap();

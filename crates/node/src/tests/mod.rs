@@ -10,6 +10,7 @@ mod disk_faults;
 mod faulty_disk;
 mod fixture;
 mod migration;
+mod random_retries;
 mod reads;
 mod release;
 mod restore;

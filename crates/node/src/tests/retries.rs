@@ -26,7 +26,7 @@ impl Cluster {
         super::fixture::wait_until(|| self.nodes[0].send_get("/v1/admin").json["next_nonce"] == nonce + 1);
     }
 
-    fn set_item(&self, code: &str, change: impl FnOnce(&mut Item)) {
+    pub fn set_item(&self, code: &str, change: impl FnOnce(&mut Item)) {
         let catalog = Ledger::new(&self.configs[0].load_genesis().unwrap()).catalog().clone();
         let mut item = catalog.items.into_iter().find(|item| item.code == code).unwrap();
         change(&mut item);

@@ -39,7 +39,7 @@ impl Cluster {
     /// Boots all nodes and runs them for five minutes. Depots from 0 have continuous clocks at `continuous_days`, the
     /// others show `stopped_day`, and depots from 6 downwards have devices at `device_days`. Returns the ledger's day.
     fn run_morning(&mut self, continuous_days: &[u64], stopped_day: u64, device_days: &[u64]) -> u64 {
-        self.calendars = (0..NODE_COUNT).map(|_| Calendar::new(self.ledger.date())).collect();
+        self.calendars = (0..NODE_COUNT).map(|_| Calendar::new(&self.ledger)).collect();
         for (depot, &day) in (0..usize::from(NODE_COUNT)).rev().zip(device_days) {
             let unix_ms = self.to_unix_ms(day);
             self.calendars[depot].record_device_time("amina", unix_ms, 0);
@@ -95,6 +95,23 @@ fn long_outage_raises_the_alarm_until_half_of_the_depots_witness_the_date() {
 #[should_panic(expected = "known bug: the date lags after a long outage")]
 fn one_correct_device_ends_the_lag_after_a_long_outage() {
     assert_eq!(Cluster::new().run_morning(&[], 0, &[7]), 7, "known bug: the date lags after a long outage");
+}
+
+#[test]
+fn later_date_is_claimed_after_a_restart_until_a_witness_shows_the_ledgers() {
+    for (device_days, liars, expected_depots) in [
+        (&[7][..], vec![], &[6][..]),
+        (&[7, 7, 7], vec![], &[0, 1, 2, 3, 4, 5, 6]),
+        (&[7, 7, 7, 0], vec![], &[]),
+        (&[7, 7, 7, 7], vec![], &[]),
+        (&[], vec![0, 1], &[]),
+    ] {
+        let mut cluster = Cluster { liars: (liars, 7), ..Cluster::new() };
+        cluster.ledger.apply(cluster.ledger.execute(&Block { height: 1, batches: Vec::new() }).unwrap());
+        cluster.run_morning(&[], 0, device_days);
+        let depots = (0..7).filter(|&depot| cluster.calendars[depot].claimed_date().is_some());
+        assert_eq!(Vec::from_iter(depots), expected_depots, "{device_days:?}");
+    }
 }
 
 #[test]

@@ -39,8 +39,8 @@ impl Host {
         *next_review_us = world.now_us + REVIEW_INTERVAL_US;
         let status = node.core.get_status(clock.monotonic_us);
         let submit = |submission| node.submit(clock.monotonic_us, submission);
-        let Ok(witnessed_date) = replica.review_state(view, &self.disk, &status, clock, submit);
-        node.core.set_witnessed_date(witnessed_date);
+        let Ok(review) = replica.review_state(view, &self.disk, &status, clock, submit);
+        node.apply_review(clock.monotonic_us, review);
     }
 
     fn read_clock(&self, world: &World) -> HostClock {
