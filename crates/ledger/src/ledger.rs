@@ -167,15 +167,15 @@ impl Ledger {
     /// Checks that no count has already made the change that `entry` would make after `depot`'s `pending_entries`.
     /// A node calls this before it admits an entry; the result of a block does not depend on it.
     ///
-    /// `after_sequence` is that of the request. For a count with a `book_quantity`, `read_history` must add the
-    /// depot's committed entries to the search, newest first.
+    /// `after_sequence` is that of the request. `read_history` must add the depot's committed entries to the search,
+    /// newest first.
     pub fn check_later_counts<E: From<CountConflict>>(
         &self,
         depot: NodeIndex,
         pending_entries: &[EncodedEntry],
         entry: &EncodedEntry,
         after_sequence: Option<u64>,
-        read_history: impl FnOnce(&mut BookSearch) -> Result<(), E>,
+        read_history: impl FnMut(&mut BookSearch) -> Result<(), E>,
     ) -> Result<(), E> {
         self.create_executor().check_later_counts(depot, pending_entries, entry, after_sequence, read_history)
     }

@@ -255,6 +255,15 @@ impl Operation {
         }
     }
 
+    /// Returns the cards to which the operation gives size 0.
+    pub fn list_suspended_cards(&self) -> Vec<Card> {
+        match self {
+            Self::RegisterHouseholds(lines) => lines.iter().filter(|it| it.size == 0).map(|it| it.card).collect(),
+            Self::Update(Update::RegisterHouseholds { card, size: Some(0), .. }) => vec![*card],
+            _ => Vec::new(),
+        }
+    }
+
     /// Returns the link key rotation that the operation carries.
     pub fn rotation(&self) -> Option<&LinkKeyRotation> {
         match self {

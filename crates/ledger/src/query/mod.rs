@@ -122,6 +122,14 @@ pub struct AdminView {
     /// The daily limits of every depot.
     #[serde(default)]
     pub depot_limits: DepotLimits,
+    /// The `effective_height` for a proposal with `next_nonce` that applies at once. It is above 0 only for the first
+    /// operation after an upgrade to rule version 3.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub min_effective_height: u64,
+}
+
+fn is_zero(value: &u64) -> bool {
+    *value == 0
 }
 
 impl Ledger {
@@ -212,6 +220,7 @@ impl Ledger {
                 .map(|(depot, SuspendedDepot { weight })| DepotWeight { depot, weight })
                 .collect(),
             depot_limits: self.state.settings.depot_limits,
+            min_effective_height: self.create_executor().get_min_effective_height(),
         }
     }
 

@@ -146,11 +146,11 @@ pub struct EntryRequest {
     /// The sender's own name for a waybill.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reference: Option<String>,
-    /// States that no later count has made the change of a late issue, a count with `book_quantity`, a reversal or a
-    /// sender's return. It is part of the entry only for the last two.
+    /// States that no later count has made the change of a receipt, a confirmation, a late issue, a count with
+    /// `book_quantity`, a reversal or a sender's return. It is part of the entry only for the last two.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub ignore_later_counts: bool,
-    /// States that the goods of a late issue left, or that `book_quantity` was read, after this depot's entry with this
+    /// States that the goods arrived or left, or that `book_quantity` was read, after this depot's entry with this
     /// sequence number. Only later entries can then conflict. It is not part of the entry.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub after_sequence: Option<u64>,
@@ -194,9 +194,10 @@ impl EntryRequest {
         }
     }
 
-    /// Returns whether the request describes the stock of an earlier time, so that admission checks it against counts.
+    /// Returns whether the request may describe the stock of an earlier time, so that admission checks it against counts.
     pub fn is_backdated(&self) -> bool {
-        self.kind == EntryKind::LateIssue || self.book_quantity.is_some()
+        matches!(self.kind, EntryKind::LateIssue | EntryKind::Receive | EntryKind::Confirm)
+            || self.book_quantity.is_some()
     }
 
     /// Returns a request of `kind` with `item` and `quantity`.

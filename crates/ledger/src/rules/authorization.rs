@@ -54,9 +54,12 @@ impl Executor<'_> {
         let due_ids = (first_height, 0)..=(last_height, u32::MAX);
         let get_first_due = |executor: &Self| executor.transaction.scan(due_ids.clone()).next();
         while let Some((id, ScheduledProposal(proposal))) = get_first_due(self) {
-            self.transaction.delete::<ScheduledProposal>(id);
+            self.delete_scheduled_proposal(id);
             let result = self.run_atomically(|executor| executor.apply_proposal(&proposal));
-            self.record_result(&proposal, result.err());
+            self.record_result(&proposal, result.clone().err());
+            if result.is_err() {
+                self.record_dropped_proposal(proposal);
+            }
         }
     }
 
@@ -66,7 +69,7 @@ impl Executor<'_> {
         let ScheduledProposal(proposal) = record.ok_or_else(|| {
             AdminError::Invalid(format!("no operation with nonce {nonce} is scheduled for height {effective_height}"))
         })?;
-        self.transaction.delete::<ScheduledProposal>(id);
+        self.delete_scheduled_proposal(id);
         self.record_result(&proposal, Some(AdminError::Cancelled));
         Ok(())
     }
@@ -106,6 +109,7 @@ impl Executor<'_> {
     fn apply_or_schedule(&mut self, proposal: &Proposal) -> Result<(), AdminError> {
         let is_date_reached =
             !self.has_released_rules() && proposal.get_effective_date().is_some_and(|date| date <= self.globals.date);
+        self.check_never_rejected(proposal)?;
         if proposal.effective_height <= self.height || is_date_reached {
             self.apply_proposal(proposal)?;
             self.record_result(proposal, None);

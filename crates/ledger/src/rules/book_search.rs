@@ -11,6 +11,12 @@ use crate::{Date, Line, Movement, MovementKind, state::StockMove};
 /// A search ends when it has covered both this many entries and [`MAX_SHARED_BOOK_AGE_DAYS`].
 const MIN_SEARCH_ENTRIES: u64 = 50_000;
 
+/// Returns whether a count's `surplus` may be an arrival of `quantity`. Any surplus may, but a delivery after an ordinary
+/// count must need no statement.
+pub(super) fn may_include_arrival(surplus: u64, quantity: u64) -> bool {
+    (quantity / 2 + 1..=2 * quantity).contains(&surplus)
+}
+
 /// The entries after a reading of the stock that may not have happened after it.
 #[derive(Clone, Debug, Default)]
 pub(super) struct LaterEntries {
@@ -20,7 +26,8 @@ pub(super) struct LaterEntries {
     pub last_count: Option<(u64, Date)>,
     /// The sequence number and date of the latest standing count from another book quantity.
     pub other_count: Option<(u64, Date)>,
-    /// The dates of the standing late issues, and of the reversals of entries before the reading.
+    /// The dates of the standing late issues, of the reversals of entries before the reading, and of the arrivals that
+    /// may be the count's surplus.
     pub backdated_entries: BTreeMap<u64, Date>,
 }
 
@@ -53,6 +60,8 @@ pub struct BookSearch {
     /// An entry between that time and an earlier one, if the count's result depends on which one is meant.
     pub(super) ambiguous_entry: Option<(u64, Date)>,
     pub(super) is_finished: bool,
+    /// If present, the search is for the latest matching count after this date that the state has not logged.
+    pub(super) handover_date: Option<Date>,
 }
 
 impl BookSearch {
@@ -68,6 +77,14 @@ impl BookSearch {
 
     /// Adds the entry that precedes those already added. `reversed_by` is the sequence number of its reversal.
     pub fn add_entry(&mut self, sequence: u64, date: Date, movements: &[Movement], reversed_by: Option<u64>) {
+        let reversed_by = reversed_by.or(self.pending_reversals.get(&sequence).copied());
+        if let Some(handover_date) = self.handover_date {
+            self.is_finished |= date <= handover_date;
+            if !self.is_finished && reversed_by.is_none() && self.is_unlogged_count(sequence, movements) {
+                (self.added_entries.last_count, self.is_finished) = (Some((sequence, date)), true);
+            }
+            return;
+        }
         self.subtract_stock_moves(sequence + 1);
         self.is_finished |= self.latest_reading.is_some() && !self.may_follow_reading(sequence, date)
             || self.end_sequence - sequence > MIN_SEARCH_ENTRIES
@@ -76,11 +93,12 @@ impl BookSearch {
             return;
         }
         self.first_sequence = sequence;
-        let reversed_by = reversed_by.or(self.pending_reversals.get(&sequence).copied());
         let movements = Vec::from_iter(movements.iter().filter(|movement| self.is_relevant(movement, sequence)));
         let Some(&&Movement { kind, is_reversal, .. }) = movements.first() else { return };
         let change: i64 = movements.iter().map(|movement| movement.quantity).sum();
         self.level -= change;
+        let surplus = self.line.quantity.saturating_sub(self.book_quantity);
+        let may_be_surplus = u64::try_from(change).is_ok_and(|quantity| may_include_arrival(surplus, quantity));
         let entries = &mut self.added_entries;
         if kind == MovementKind::CountAdjustment {
             entries.count_difference += change;
@@ -91,10 +109,18 @@ impl BookSearch {
             }
         } else if let Some(reversing_sequence) = reversed_by {
             entries.backdated_entries.remove(&reversing_sequence);
-        } else if change != 0 && (is_reversal || kind == MovementKind::LateIssue) {
+        } else if change != 0 && (is_reversal || kind == MovementKind::LateIssue || may_be_surplus) {
             entries.backdated_entries.insert(sequence, date);
         }
         self.check_level();
+    }
+
+    fn is_unlogged_count(&self, sequence: u64, movements: &[Movement]) -> bool {
+        let is_matching_count = |movement: &Movement| {
+            (movement.kind, movement.item, movement.quantity) == (MovementKind::CountAdjustment, self.line.item, 0)
+                && (self.line.lot.is_none() || self.line.lot == movement.lot)
+        };
+        movements.iter().any(is_matching_count) && !self.logged_book_quantities.contains_key(&sequence)
     }
 
     /// Returns whether an entry may have followed the reading, if the ledger has also shown `book_quantity` after it.

@@ -28,6 +28,12 @@ impl Settings {
         })
     }
 
+    /// Returns the epoch of the last set-back that would have corrected `date`, for a record that has no epoch.
+    pub(super) fn find_set_back(&self, date: Date) -> Option<u32> {
+        let covers_date = |correction: &DateCorrection| matches!(*correction, DateCorrection::SetBack { from, to, .. } if to < date && date <= from);
+        self.date_corrections.iter().rposition(covers_date).map(|index| index as u32)
+    }
+
     pub(super) fn get_epoch(&self) -> u32 {
         self.date_corrections.len() as u32
     }
@@ -115,7 +121,7 @@ impl Executor<'_> {
     }
 
     fn change_date(&mut self, date: Date, is_reported: bool) {
-        self.record_date_jump(date);
+        self.record_date_jump(date, is_reported);
         let old_date = std::mem::replace(&mut self.globals.date, date);
         if self.has_version_3_rules() {
             self.update_date_history(old_date, is_reported);

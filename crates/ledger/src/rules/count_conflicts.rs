@@ -7,10 +7,14 @@ use std::collections::BTreeMap;
 
 use slotledger_crypto::NodeIndex;
 
-use super::{BookSearch, Executor, book_search::LaterEntries, counts::get_max_age_days};
+use super::{
+    BookSearch, Executor,
+    book_search::{LaterEntries, may_include_arrival},
+    counts::{MAX_BOOK_AGE_DAYS, get_max_age_days},
+};
 use crate::{
-    Date, EncodedEntry, Entry, Line, Movement,
-    state::{CountHistory, LoggedCount},
+    Date, EncodedEntry, Entry, ItemIndex, Line, Movement, Rejection,
+    state::{CountHistory, LoggedCount, Waybill},
 };
 
 /// An entry may repeat or undo the change of the depot's entry with this `sequence` number and `date`.
@@ -33,7 +37,7 @@ pub enum CountConflict {
     )]
     AmbiguousBookQuantity { sequence: u64, date: Date },
     #[error(
-        "entry {sequence} of {date}, a late issue, reversal or return, was booked after the ledger showed \
+        "entry {sequence} of {date}, an arrival, late issue, reversal or return, was booked after the ledger showed \
          book_quantity, and this count may include its goods; count again, omit book_quantity if the count is \
          current, or set ignore_later_counts if those goods moved after the count"
     )]
@@ -49,6 +53,11 @@ pub enum CountConflict {
          count, late issue or reversal of these goods has been booked since"
     )]
     UnknownBookQuantity,
+    #[error(
+        "the count of {date}, entry {sequence}, found a surplus that may be these goods; reverse it, submit this entry \
+         and count again, or set ignore_later_counts if the goods arrived after that count"
+    )]
+    CountedArrival { sequence: u64, date: Date },
 }
 
 /// A pending entry with the movements that it would cause now.
@@ -56,6 +65,8 @@ struct PendingEntry {
     sequence: u64,
     reversed_sequence: Option<u64>,
     movements: Vec<Movement>,
+    /// The items of a late issue, reversal or return that would be rejected now, but may be applied in its block.
+    uncertain_items: Vec<ItemIndex>,
 }
 
 impl Executor<'_> {
@@ -65,20 +76,25 @@ impl Executor<'_> {
         pending_entries: &[EncodedEntry],
         entry: &EncodedEntry,
         after_sequence: Option<u64>,
-        read_history: impl FnOnce(&mut BookSearch) -> Result<(), E>,
+        mut read_history: impl FnMut(&mut BookSearch) -> Result<(), E>,
     ) -> Result<(), E> {
         self.start_batch(depot);
         let first_pending_sequence = self.depot_record.next_sequence;
         let conflict = match entry.decode() {
             Entry::LateIssue { lines, issued_on, .. } => {
-                // Only these kinds change the history, and an import may have a full queue of other entries.
-                let is_logged = |it: &EncodedEntry| matches!(it.decode(), Entry::Count { .. } | Entry::Reverse { .. });
-                if pending_entries.iter().any(is_logged) {
-                    self.execute_pending_entries(pending_entries);
-                }
+                let pending_entries = self.execute_pending_counts(pending_entries);
                 let counts =
                     lines.iter().flat_map(|line| self.list_including_counts(line, issued_on, first_pending_sequence));
-                let count = counts.max().filter(|&(sequence, _)| Some(sequence) > after_sequence);
+                let mut count = counts.max();
+                // Earlier rule versions logged no count that matched.
+                for line in lines.into_iter().filter(|_| self.may_precede_upgrade(issued_on)) {
+                    let mut search = self.start_book_search(line, 0, after_sequence, &pending_entries);
+                    (search.handover_date, search.added_entries, search.is_finished) =
+                        (Some(issued_on), LaterEntries::default(), false);
+                    read_history(&mut search)?;
+                    count = count.max(search.added_entries.last_count);
+                }
+                let count = count.filter(|&(sequence, _)| Some(sequence) > after_sequence);
                 count.map(|(sequence, date)| CountConflict::CountedGoods { sequence, date })
             }
             Entry::Count { line, book_quantity: Some(book_quantity), .. } => {
@@ -86,21 +102,86 @@ impl Executor<'_> {
                 let mut search = self.start_book_search(line, book_quantity, after_sequence, &pending_entries);
                 read_history(&mut search)?;
                 search.subtract_stock_moves(0);
+                let is_uncertain = |entry: &&PendingEntry| entry.uncertain_items.contains(&search.line.item);
+                let uncertain_entry =
+                    pending_entries.iter().rfind(is_uncertain).filter(|_| search.line.quantity != book_quantity);
+                let date = self.globals.date;
                 self.find_book_conflict(&search)
+                    .or(uncertain_entry.map(|entry| CountConflict::BackdatedEntry { sequence: entry.sequence, date }))
+            }
+            Entry::Receive { line, .. } => {
+                let first_date = self.globals.date.subtract_days(MAX_BOOK_AGE_DAYS);
+                self.find_counted_arrival(pending_entries, &[(line, first_date)], after_sequence)
+            }
+            Entry::Confirm { line, counterparty, waybill, .. } => {
+                let arrivals = self.list_shipped_lines(vec![line], counterparty, waybill);
+                self.find_counted_arrival(pending_entries, &arrivals, after_sequence)
+            }
+            Entry::ConfirmLines { lines, counterparty, waybill, .. } => {
+                let arrivals = self.list_shipped_lines(lines, counterparty, Some(waybill));
+                self.find_counted_arrival(pending_entries, &arrivals, after_sequence)
             }
             _ => None,
         };
         conflict.map_or(Ok(()), |conflict| Err(conflict.into()))
     }
 
+    /// Executes `entries` if one of them changes the history of counts. An import may have a full queue of others.
+    fn execute_pending_counts(&mut self, entries: &[EncodedEntry]) -> Vec<PendingEntry> {
+        let is_logged = |entry: &EncodedEntry| matches!(entry.decode(), Entry::Count { .. } | Entry::Reverse { .. });
+        if entries.iter().any(is_logged) { self.execute_pending_entries(entries) } else { Vec::new() }
+    }
+
+    /// Returns each of `lines` that is in transit from `sender`, with the date on which its oldest waybill left.
+    fn list_shipped_lines(&self, lines: Vec<Line>, sender: NodeIndex, waybill: Option<u64>) -> Vec<(Line, Date)> {
+        let add_date = |line: Line| {
+            let route = ((self.depot, sender), line.item);
+            let ids = (route, waybill.unwrap_or(0))..=(route, waybill.unwrap_or(u64::MAX));
+            let (_, Waybill { sent_on, .. }) = self.transaction.scan(ids).next()?;
+            let epoch = self.settings.find_set_back(sent_on).unwrap_or(self.settings.get_epoch());
+            Some((line, self.settings.correct_recorded_date(sent_on, epoch)))
+        };
+        lines.into_iter().filter_map(add_date).collect()
+    }
+
+    /// Returns the last count whose surplus may be one of `arrivals`, each of which has its earliest possible date.
+    fn find_counted_arrival(
+        &mut self,
+        pending_entries: &[EncodedEntry],
+        arrivals: &[(Line, Date)],
+        after_sequence: Option<u64>,
+    ) -> Option<CountConflict> {
+        self.execute_pending_counts(pending_entries);
+        let find_count = |(line, first_date): &(Line, Date)| {
+            let history = self.get_count_history(line.item);
+            let counts = history.iter_surpluses(line.lot.as_ref());
+            let counts = counts.filter(|&(.., surplus)| may_include_arrival(surplus, line.quantity));
+            let counts = counts.map(|(sequence, date, _)| (sequence, self.resolve_date(date)));
+            counts.filter(|&(sequence, date)| Some(sequence) > after_sequence && date >= *first_date).max()
+        };
+        let (sequence, date) = arrivals.iter().filter_map(find_count).max()?;
+        Some(CountConflict::CountedArrival { sequence, date })
+    }
+
     fn execute_pending_entries(&mut self, entries: &[EncodedEntry]) -> Vec<PendingEntry> {
+        let mut counted_items = BTreeMap::new();
         let execute = |entry: &EncodedEntry| {
-            let sequence = self.depot_record.next_sequence;
-            let reversed_sequence = match (self.execute_entry(entry).is_applied(), entry.decode()) {
-                (true, Entry::Reverse { sequence, .. }) => Some(sequence),
-                _ => None,
-            };
-            PendingEntry { sequence, reversed_sequence, movements: std::mem::take(&mut self.movements) }
+            let (sequence, mut reversed_sequence, mut uncertain_items) =
+                (self.depot_record.next_sequence, None, Vec::new());
+            match (self.execute_entry(entry).rejection(), entry.decode()) {
+                (None, Entry::Reverse { sequence, .. }) => reversed_sequence = Some(sequence),
+                (None, Entry::Count { line, .. }) => _ = counted_items.insert(sequence, line.item),
+                (Some(_), Entry::LateIssue { lines, .. }) => uncertain_items.extend(lines.iter().map(|line| line.item)),
+                // That count may be rejected in its turn, if it waits for too long.
+                (Some(Rejection::CorrectedByCount(count)), _) => uncertain_items.extend(counted_items.get(count)),
+                _ => {}
+            }
+            PendingEntry {
+                sequence,
+                reversed_sequence,
+                movements: std::mem::take(&mut self.movements),
+                uncertain_items,
+            }
         };
         entries.iter().map(execute).collect()
     }
@@ -136,7 +217,7 @@ impl Executor<'_> {
             book_quantity,
             level: self.get_stock(line.item).get_lot_quantity(lot) as i64,
             today,
-            first_date: today.subtract_days(get_max_age_days(is_repeat)),
+            first_date: self.find_first_recorded_date(today.subtract_days(get_max_age_days(is_repeat))),
             after_sequence,
             logged_book_quantities: BTreeMap::from_iter(
                 history.counts.iter().map(|it| (it.sequence, it.book_quantity)),
@@ -149,6 +230,7 @@ impl Executor<'_> {
             latest_reading: None,
             ambiguous_entry: None,
             is_finished: false,
+            handover_date: None,
             line,
         };
         search.check_level();

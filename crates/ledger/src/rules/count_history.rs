@@ -5,38 +5,24 @@ use slotledger_crypto::NodeIndex;
 
 use super::{
     Executor,
-    counts::{MAX_COUNTS_PER_ITEM, MAX_COUNTS_PER_LOT, MAX_SHARED_BOOK_AGE_DAYS, get_max_age_days, insert_level},
+    counts::{
+        MAX_COUNTS_PER_ITEM, MAX_COUNTS_PER_LOT, MAX_SHARED_BOOK_AGE_DAYS, find_evicted_index, get_max_age_days,
+        insert_level,
+    },
 };
 use crate::{
-    Entry, ItemIndex, LotCode, Rejection,
+    ItemIndex, LotCode, Rejection,
     state::{
-        CountHistory, CountHorizon, CountLog, CountRecord, DateCorrection, DepotRecord, LoggedCount, Parcel,
-        RecordedDate, Stock, StockMove, UndoRecord,
+        CountHistory, CountHorizon, CountLog, CountRecord, DepotRecord, LoggedCount, Parcel, RecordedDate, Stock,
+        StockMove, UndoRecord,
     },
 };
 
 const MAX_HORIZONS: usize = 32;
 const MAX_STOCK_MOVES: usize = 64;
 
-/// Which later counts reject an entry that takes back an earlier movement.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum CountCheck {
-    /// The movement may never have happened, and any difference may then include it.
-    Difference,
-    /// The goods have come back, perhaps before a count.
-    Surplus,
-    /// The submitter states that no count includes the change.
-    Ignore,
-}
-
-impl From<&Entry> for CountCheck {
-    fn from(entry: &Entry) -> Self {
-        match entry {
-            _ if entry.ignores_later_counts() => Self::Ignore,
-            Entry::Return { .. } => Self::Surplus,
-            _ => Self::Difference,
-        }
-    }
+fn may_be_same_lot(lot: Option<&LotCode>, other_lot: &Option<LotCode>) -> bool {
+    lot.is_none() || other_lot.is_none() || other_lot.as_ref() == lot
 }
 
 impl CountHistory {
@@ -57,8 +43,15 @@ impl CountHistory {
         let horizons = self.horizons.iter().map(|horizon| (&horizon.lot, horizon.sequence, horizon.date));
         counts
             .chain(horizons)
-            .filter(move |(other_lot, ..)| lot.is_none() || other_lot.is_none() || other_lot.as_ref() == lot)
+            .filter(move |(other_lot, ..)| may_be_same_lot(lot, other_lot))
             .map(|(_, sequence, date)| (sequence, date))
+    }
+
+    /// Iterates over the sequence numbers, dates and surpluses of the counts of `lot`, or of every lot.
+    pub(super) fn iter_surpluses(&self, lot: Option<&LotCode>) -> impl Iterator<Item = (u64, RecordedDate, u64)> {
+        let counts = self.counts.iter().map(|it| (&it.lot, (it.sequence, it.date, it.get_surplus())));
+        let horizons = self.horizons.iter().map(|it| (&it.lot, (it.sequence, it.date, it.surplus)));
+        horizons.chain(counts).filter(move |(other_lot, _)| may_be_same_lot(lot, other_lot)).map(|(_, count)| count)
     }
 
     fn add_horizon(&mut self, horizon: CountHorizon) {
@@ -66,23 +59,20 @@ impl CountHistory {
         self.horizons.insert(index, horizon);
         if self.horizons.len() > MAX_HORIZONS {
             // The next horizon of its lot covers the oldest one, or else the next of any lot does.
-            let CountHorizon { lot, .. } = self.horizons.remove(0);
+            let CountHorizon { lot, surplus, .. } = self.horizons.remove(0);
             let index = self.horizons.iter().position(|other| other.lot == lot);
             let successor = &mut self.horizons[index.unwrap_or(0)];
             (successor.lot, successor.is_exact) = (index.and(lot), false);
+            successor.surplus = successor.surplus.max(surplus);
         }
     }
 
     fn push_count(&mut self, count: LoggedCount) {
-        let lot_indexes = Vec::from_iter((0..self.counts.len()).filter(|&index| self.counts[index].lot == count.lot));
-        let evicted_index = match lot_indexes.len() {
-            MAX_COUNTS_PER_LOT.. => Some(lot_indexes[0]),
-            _ => (self.counts.len() >= MAX_COUNTS_PER_ITEM).then_some(0),
-        };
-        if let Some(LoggedCount { lot, sequence, date, .. }) =
-            evicted_index.map(|index| self.counts.remove(index)).filter(LoggedCount::is_correction)
-        {
-            self.add_horizon(CountHorizon { lot, sequence, date, is_exact: true });
+        let evicted_index = find_evicted_index(self.counts.iter().map(|other| other.lot == count.lot));
+        if let Some(evicted) = evicted_index.map(|index| self.counts.remove(index)).filter(|it| !it.is_reversed) {
+            let surplus = evicted.get_surplus();
+            let LoggedCount { lot, sequence, date, .. } = evicted;
+            self.add_horizon(CountHorizon { lot, sequence, date, is_exact: true, surplus });
         }
         self.counts.push(count);
     }
@@ -101,6 +91,7 @@ impl Executor<'_> {
         (quantity, book_quantity): (u64, u64),
         difference: i64,
         reversed_sequence: Option<u64>,
+        is_opening: bool,
     ) {
         let mut history = self.get_count_history(item);
         for index in 0..history.counts.len() {
@@ -122,6 +113,7 @@ impl Executor<'_> {
             book_quantity,
             difference,
             is_reversed: reversed_sequence.is_some(),
+            is_opening,
             levels: vec![(level, level)],
         });
         self.put_count_history(item, &history);
@@ -203,43 +195,30 @@ impl Executor<'_> {
         Ok(sum)
     }
 
-    /// Rejects the executing entry, which takes back the movement of `lot` in entry `sequence`, if a count since then
-    /// meets `is_relevant` or is no longer logged.
+    /// Rejects the executing entry, which takes back the movement of `lot` in entry `sequence`, if a later count stands.
+    /// Even one that matched may include the change, because a second error can have cancelled it.
     pub(super) fn check_no_count_since(
         &self,
         sequence: u64,
         item: ItemIndex,
         lot: Option<&LotCode>,
-        is_relevant: impl Fn(&LoggedCount) -> bool,
     ) -> Result<(), Rejection> {
-        let history = self.get_count_history(item);
-        match history.iter_bounds(lot, is_relevant).map(|(count_sequence, _)| count_sequence).max() {
-            Some(count_sequence) if count_sequence > sequence && self.count_check != CountCheck::Ignore => {
-                Err(Rejection::CorrectedByCount(count_sequence))
-            }
-            _ => Ok(()),
+        if self.ignores_later_counts {
+            return Ok(());
         }
-    }
-
-    /// Rejects the reversal of the count `sequence` if a later one stands. Even one that matched has confirmed it.
-    pub(super) fn check_last_count(
-        &self,
-        sequence: u64,
-        item: ItemIndex,
-        lot: Option<&LotCode>,
-    ) -> Result<(), Rejection> {
-        self.check_no_count_since(sequence, item, lot, |count| !count.is_reversed)?;
-        // Only the undo log has a matching count that is evicted or of rule version 2, and without its lot.
         let history = self.get_count_history(item);
-        let unlogged_count = self.scan_undo_log(self.depot).find(|(later_sequence, record)| {
-            *later_sequence > sequence
-                && matches!(record, UndoRecord::Count { item: counted_item, parcels, .. } if *counted_item == item && parcels.is_empty())
-                && history.counts.iter().all(|count| count.sequence != *later_sequence)
-        });
-        match unlogged_count.filter(|_| self.count_check != CountCheck::Ignore) {
-            Some((later_sequence, _)) => Err(Rejection::CorrectedByCount(later_sequence)),
-            None => Ok(()),
-        }
+        let last_sequence = history.iter_bounds(lot, |count| !count.is_reversed).map(|(sequence, _)| sequence).max();
+        // Only the undo log has a matching count of rule version 2, and without its lot.
+        let find_unlogged_count = || {
+            let records = self.transaction.scan::<UndoRecord>((self.depot, sequence + 1)..=(self.depot, u64::MAX));
+            let mut sequences = records.filter_map(|((_, sequence), record)| match record {
+                UndoRecord::Count { item: other, parcels, .. } if other == item && parcels.is_empty() => Some(sequence),
+                _ => None,
+            });
+            sequences.find(|&sequence| history.iter_bounds(None, |_| true).all(|(other, _)| other != sequence))
+        };
+        let later_sequence = last_sequence.filter(|&other| other > sequence).or_else(find_unlogged_count);
+        later_sequence.map_or(Ok(()), |sequence| Err(Rejection::CorrectedByCount(sequence)))
     }
 
     fn put_count_history(&mut self, item: ItemIndex, history: &CountHistory) {
@@ -260,6 +239,7 @@ impl Executor<'_> {
                 sequence,
                 date: RecordedDate::new(date, 0),
                 is_exact: false,
+                surplus: 0,
             });
         }
         let CountLog(records) = self.transaction.get((self.depot, item)).unwrap_or_default();
@@ -271,7 +251,13 @@ impl Executor<'_> {
             let counts = Vec::from_iter(history.iter_counts(lot.as_ref()));
             if is_full && index == 0 || counts.len() == MAX_COUNTS_PER_LOT && counts[0].sequence == *sequence {
                 let lot = lot.clone().filter(|_| !is_full || index > 0);
-                history.add_horizon(CountHorizon { lot, sequence: *sequence, date: *date, is_exact: false });
+                history.add_horizon(CountHorizon {
+                    lot,
+                    sequence: *sequence,
+                    date: *date,
+                    is_exact: false,
+                    surplus: 0,
+                });
             }
         }
         history
@@ -280,14 +266,13 @@ impl Executor<'_> {
     fn convert_count_record(&self, record: CountRecord) -> LoggedCount {
         let CountRecord { lot, sequence, date, book_quantity, difference, is_reversed, mut levels } = record;
         // Version 2 recorded no epoch. Only a date after the ledger's is known to precede a set-back.
-        let is_later_set_back = |correction: &DateCorrection| matches!(*correction, DateCorrection::SetBack { from, to, .. } if to < date && date <= from);
-        let epoch = self.settings.date_corrections.iter().rposition(is_later_set_back);
-        let epoch = epoch.filter(|_| date > self.globals.date).map_or(self.settings.get_epoch(), |index| index as u32);
+        let epoch = self.settings.find_set_back(date).filter(|_| date > self.globals.date);
+        let epoch = epoch.unwrap_or(self.settings.get_epoch());
         if self.globals.date.count_days_since(date) > MAX_SHARED_BOOK_AGE_DAYS {
             // Version 2 has stopped recording the levels.
             levels = vec![(0, u64::MAX)];
         }
         let (date, quantity) = (RecordedDate::new(date, epoch), book_quantity.saturating_add_signed(difference));
-        LoggedCount { lot, sequence, date, quantity, book_quantity, difference, is_reversed, levels }
+        LoggedCount { lot, sequence, date, quantity, book_quantity, difference, is_reversed, is_opening: false, levels }
     }
 }

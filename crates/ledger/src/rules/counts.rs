@@ -2,10 +2,10 @@
 //!
 //! The [`CountLog`] serves rule version 2. Stored blocks must give their recorded results, so that code keeps its faults.
 
-use super::{Executor, count_history::CountCheck, stock::Cause};
+use super::{Executor, stock::Cause};
 use crate::{
-    Date, ItemIndex, Line, LotCode, MovementKind, Rejection,
-    state::{CountLog, CountRecord, LoggedCount, Parcel, Stock, StockLevels, UndoRecord, sum_quantities},
+    Date, ItemIndex, Line, LotCode, MovementKind, ReasonCode, Rejection,
+    state::{CountLog, CountRecord, Parcel, Stock, StockLevels, UndoRecord, sum_quantities},
 };
 
 pub(super) const MAX_COUNTS_PER_LOT: usize = 8;
@@ -19,6 +19,15 @@ pub const MAX_BOOK_AGE_DAYS: u16 = 7;
 /// Returns the age up to which a count is replaced by one that has the same book quantity if `is_same_start`.
 pub(super) fn get_max_age_days(is_same_start: bool) -> u16 {
     if is_same_start { MAX_SHARED_BOOK_AGE_DAYS } else { MAX_BOOK_AGE_DAYS }
+}
+
+/// Returns the index of the count that a new one evicts from a log. `lot_matches` has, for each logged count, whether
+/// it is of the new one's lot.
+pub(super) fn find_evicted_index(mut lot_matches: impl ExactSizeIterator<Item = bool> + Clone) -> Option<usize> {
+    match lot_matches.clone().filter(|&is_match| is_match).count() {
+        MAX_COUNTS_PER_LOT.. => lot_matches.position(|is_match| is_match),
+        _ => (lot_matches.len() >= MAX_COUNTS_PER_ITEM).then_some(0),
+    }
 }
 
 /// Adds `level`, and joins the two closest `ranges` if there are too many.
@@ -56,6 +65,7 @@ impl Executor<'_> {
         line: &Line,
         book_quantity: Option<u64>,
         expires_on: Option<Date>,
+        reason: Option<ReasonCode>,
     ) -> Result<(), Rejection> {
         self.require_lot_if_tracked(line)?;
         let (item, lot) = (line.item, line.lot.as_ref());
@@ -72,7 +82,14 @@ impl Executor<'_> {
         let applied_difference = self.sum_replaced_differences(item, lot, book_quantity)?;
         let difference = line.quantity as i64 - book_quantity as i64 - applied_difference;
         let (quantity, cause) = (difference.unsigned_abs(), MovementKind::CountAdjustment.into());
-        self.log_count(item, lot, (line.quantity, book_quantity), difference, None);
+        self.log_count(
+            item,
+            lot,
+            (line.quantity, book_quantity),
+            difference,
+            None,
+            reason == Some(ReasonCode::Opening),
+        );
         let mut parcels = Vec::new();
         if difference == 0 {
             self.record_movement(item, lot, 0, cause);
@@ -107,14 +124,14 @@ impl Executor<'_> {
             return Ok(());
         };
         if self.has_version_3_rules() {
-            self.check_last_count(sequence, item, lot)?;
+            self.check_no_count_since(sequence, item, lot)?;
         } else if let Some(count) = self.get_counts_after(sequence, item, lot).last() {
             return Err(Rejection::CorrectedByCount(count.sequence));
         }
         let difference = sum_quantities(parcels) as i64 * if is_surplus { -1 } else { 1 };
         let held_quantity = self.get_stock(item).get_lot_quantity(lot);
         let quantities = (held_quantity.saturating_add_signed(difference), held_quantity);
-        self.log_count(item, lot, quantities, difference, Some(sequence));
+        self.log_count(item, lot, quantities, difference, Some(sequence), false);
         let cause = Cause::create_reversal(MovementKind::CountAdjustment);
         if is_surplus { self.remove_parcels(item, parcels, cause) } else { self.add_stock(item, parcels, cause) }
     }
@@ -129,15 +146,7 @@ impl Executor<'_> {
         is_increase: bool,
     ) -> Result<(), Rejection> {
         if self.has_version_3_rules() {
-            let is_relevant = |count: &LoggedCount| {
-                count.is_correction()
-                    && (self.count_check != CountCheck::Surplus
-                        || count.difference > 0
-                        || count.quantity > count.book_quantity)
-            };
-            return parcels
-                .iter()
-                .try_for_each(|it| self.check_no_count_since(sequence, item, it.lot_code(), is_relevant));
+            return parcels.iter().try_for_each(|parcel| self.check_no_count_since(sequence, item, parcel.lot_code()));
         }
         for parcel in parcels {
             let counts = self.get_counts_after(sequence, item, parcel.lot_code());
@@ -229,9 +238,10 @@ impl Executor<'_> {
         (quantity, book_quantity): (u64, u64),
         difference: i64,
         reversed_sequence: Option<u64>,
+        is_opening: bool,
     ) {
         if self.has_version_3_rules() {
-            return self.record_count(item, lot, (quantity, book_quantity), difference, reversed_sequence);
+            return self.record_count(item, lot, (quantity, book_quantity), difference, reversed_sequence, is_opening);
         }
         if self.has_released_rules() || difference == 0 {
             return;
@@ -243,11 +253,8 @@ impl Executor<'_> {
                 count.levels.clear();
             }
         }
-        let lot_indexes = Vec::from_iter((0..counts.len()).filter(|&index| counts[index].lot.as_ref() == lot));
-        if lot_indexes.len() == MAX_COUNTS_PER_LOT {
-            counts.remove(lot_indexes[0]);
-        } else if counts.len() == MAX_COUNTS_PER_ITEM {
-            counts.remove(0);
+        if let Some(index) = find_evicted_index(counts.iter().map(|count| count.lot.as_ref() == lot)) {
+            counts.remove(index);
         }
         counts.push(CountRecord {
             lot: lot.cloned(),

@@ -39,7 +39,8 @@ impl DateAdvance {
         let is_return_to = |date: Date| (date..=date.add_days(1)).contains(&new_date);
         if old_date <= to {
             let is_refuted = if is_reported {
-                !is_confirmed && (!is_to_origin || new_date >= from)
+                // Clocks that were one day ahead caused no jump, so `from` may be a day too late.
+                !is_confirmed && (!is_to_origin || new_date.add_days(is_jump.into()) >= from)
             } else {
                 let is_return = is_return_to(from) || overshot_date.is_some_and(is_return_to);
                 is_return && (is_jump || !is_confirmed) || is_overshoot && is_jump && !is_confirmed
@@ -109,8 +110,11 @@ impl Executor<'_> {
     fn record_advance(&mut self, history: &mut DateHistory, advance: DateAdvance) {
         let (DateAdvance { old_date, new_date, .. }, settings) = (advance, Arc::make_mut(&mut self.settings));
         let set_backs = &mut history.open_set_backs;
+        let mut refuted_epoch = None;
         if let Some(index) = set_backs.iter().position(|&set_back| advance.refutes_set_back(set_back)) {
-            settings.undo_set_backs(settings.date_corrections.len() - set_backs.len() + index, old_date, new_date);
+            let correction_index = settings.date_corrections.len() - set_backs.len() + index;
+            settings.undo_set_backs(correction_index, old_date, new_date);
+            refuted_epoch = Some(correction_index as u32 + 1);
             let OpenSetBack { from, is_to_origin, .. } = set_backs[index];
             if from > new_date {
                 settings.date_corrections.push(create_set_back(from, new_date));
@@ -138,6 +142,7 @@ impl Executor<'_> {
         history.jump_origins.drain(..history.jump_origins.len().saturating_sub(MAX_JUMP_ORIGINS));
         let retention_step_days = if history.jump_origins.is_empty() { MAX_RETENTION_STEP_DAYS } else { 1 };
         settings.retention_date = settings.retention_date.add_days(retention_step_days).min(new_date);
+        refuted_epoch.into_iter().for_each(|epoch| self.reinstate_dated_operations(epoch));
     }
 
     fn record_set_back(&mut self, history: &mut DateHistory, from: Date, to: Date) {

@@ -1,69 +1,164 @@
 //! Takes back the operations that a wrong date applied early.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
     Executor,
     authorization::{MAX_SCHEDULED_OPERATIONS, RETAINED_RESULT_COUNT},
 };
 use crate::{
-    AdminError, Date, OperationResult, Proposal,
-    state::{AppliedProposal, ReleasedProposalCount, ScheduledProposal},
+    AdminError, Catalog, Date, ItemIndex, ItemUpdate, Operation, OperationResult, Proposal, RecipientIndex, Update,
+    state::{AppliedProposal, RescheduledProposal, ScheduledProposal, Setting, SettingValue},
 };
+
+/// Returns whether an operation that names `settings` needs the value that has replaced `old_value`.
+fn relies_on_value(settings: &BTreeSet<Setting>, (setting, old_value): &SettingValue) -> bool {
+    match (setting, old_value) {
+        (&Setting::Size(card), None) => settings.contains(&Setting::HomeDepot(card)),
+        (Setting::RegisterRequired, None) => {
+            settings.iter().any(|other| matches!(other, Setting::Size(_) | Setting::HomeDepot(_)))
+        }
+        (&Setting::Period(item), Some(Operation::SetRation { .. })) => settings.contains(&Setting::Limit(item)),
+        (&Setting::Limit(item), Some(Operation::SetRation { .. })) => settings.contains(&Setting::Period(item)),
+        _ => false,
+    }
+}
 
 impl Executor<'_> {
     /// Applies the operation of `proposal`. If it has an effective date, also records the values that it replaces.
     pub(super) fn apply_proposal(&mut self, proposal: &Proposal) -> Result<(), AdminError> {
-        let (operation, id) = (&proposal.operation, (proposal.effective_height, proposal.nonce as u32));
-        let ReleasedProposalCount(released_count) = self.transaction.get(()).unwrap_or_default();
-        let settings = if self.has_version_3_rules() { self.list_settings(operation) } else { Vec::new() };
-        let is_dated = proposal.get_effective_date().is_some();
-        let get_value = |setting: &_| Some((Clone::clone(setting), self.describe_setting(setting)?));
-        let old_values = Vec::from_iter(settings.iter().filter(|_| is_dated).filter_map(get_value));
-        if proposal.nonce < released_count {
-            self.apply_released_operation(operation)?;
-        } else {
-            self.apply_operation(operation)?;
+        if !self.has_version_3_rules() {
+            return self.apply_operation(&proposal.operation);
         }
-        if settings.is_empty() {
-            return Ok(());
+        let (mut proposal, is_dated) = (proposal.clone(), proposal.get_effective_date().is_some());
+        let mut old_values = self.list_setting_values(&proposal.operation);
+        let (catalog, was_register_unset) =
+            (self.catalog.clone(), self.describe_setting(&Setting::RegisterRequired).is_none());
+        self.check_suspension_order(&proposal)?;
+        self.apply_signed_operation(&proposal)?;
+        self.record_suspensions(&proposal, &old_values);
+        // A household has its settings only once it is registered, which may also make the register required.
+        let mut settings = BTreeSet::from_iter(old_values.iter().map(|(setting, _)| setting.clone()));
+        let mut new_settings = self.list_settings(&proposal.operation);
+        new_settings
+            .extend((was_register_unset && self.globals.is_register_required).then_some(Setting::RegisterRequired));
+        old_values.extend(new_settings.into_iter().filter(|it| settings.insert(it.clone())).map(|it| (it, None)));
+        if let Some((operation, values)) = self.describe_addition(&catalog, &proposal.operation) {
+            (proposal.operation, old_values) = (operation, values);
         }
-        // What this operation has set stands, even if one with a later effective date is taken back.
-        let settings = BTreeSet::from_iter(settings);
-        for (other_id, mut record) in Vec::from_iter(self.scan_applied_proposals(proposal.effective_height + 1)) {
-            record.old_values.retain(|(setting, _)| !settings.contains(setting));
-            self.transaction.put(other_id, &record);
-        }
-        if !old_values.is_empty() {
-            self.transaction.put(id, &AppliedProposal { proposal: proposal.clone(), old_values });
-            let ids = Vec::from_iter(self.scan_applied_proposals(0).map(|(id, _)| id));
-            for &id in ids.iter().rev().skip(MAX_SCHEDULED_OPERATIONS) {
-                self.transaction.delete::<AppliedProposal>(id);
-            }
+        self.update_later_proposals(&proposal, &settings, &mut old_values);
+        if is_dated && (!old_values.is_empty() || matches!(proposal.operation, Operation::Update(_))) {
+            self.put_applied_proposal(AppliedProposal { proposal, old_values });
         }
         Ok(())
     }
 
-    /// Takes back and schedules again each operation whose effective date is after `date`. One stays applied if officers
-    /// have since set all that it names, or if it set a period and the collections of the former one are incomplete.
+    /// If `operation` has added an item or a recipient to `old_catalog`, returns an operation that sets all its fields, and
+    /// the values that keep it from being served. Entries name it by its index, so it cannot leave the catalog.
+    fn describe_addition(
+        &self,
+        old_catalog: &Catalog,
+        operation: &Operation,
+    ) -> Option<(Operation, Vec<SettingValue>)> {
+        if let Some(recipient) = self.catalog.recipients.get(old_catalog.recipients.len()) {
+            let (code, kind) = (recipient.code.clone(), recipient.kind);
+            let suspension = Operation::Update(Update::SetRecipient { code, kind, is_suspended: Some(true) });
+            let setting = Setting::RecipientSuspension(old_catalog.recipients.len() as RecipientIndex);
+            return Some((Operation::SetRecipient(recipient.clone()), vec![(setting, Some(suspension))]));
+        }
+        let item = self.catalog.items.get(old_catalog.items.len())?;
+        let update = ItemUpdate { code: item.code.clone(), household_limit: Some(0), ..ItemUpdate::default() };
+        let value =
+            (Setting::Limit(old_catalog.items.len() as ItemIndex), Some(Operation::Update(Update::SetItem(update))));
+        Some((operation.clone(), Vec::from_iter(item.household_limit.map(|_| value))))
+    }
+
+    /// Keeps what `proposal` has set if an applied operation with a later effective date is taken back. If both have a
+    /// date, their `old_values` become those that the order of their dates would have given.
+    fn update_later_proposals(
+        &mut self,
+        proposal: &Proposal,
+        settings: &BTreeSet<Setting>,
+        old_values: &mut [SettingValue],
+    ) {
+        let is_dated = proposal.get_effective_date().is_some();
+        let mut own_values = BTreeMap::from_iter(old_values.iter_mut().map(|(setting, value)| (&*setting, value)));
+        let records = self.scan_applied_proposals(proposal.effective_height + 1).filter(|_| !settings.is_empty());
+        for (id, mut record) in Vec::from_iter(records) {
+            record.old_values.retain(|value| match settings.contains(&value.0) {
+                true => is_dated,
+                false => !relies_on_value(settings, value),
+            });
+            for (setting, value) in &mut record.old_values {
+                if let Some(own_value) = own_values.remove(setting) {
+                    *own_value = std::mem::replace(value, self.describe_setting(setting));
+                }
+            }
+            self.transaction.put(id, &record);
+        }
+    }
+
+    /// Records that the scheduled `proposal` has failed, because it may be valid once its date is really reached.
+    pub(super) fn record_dropped_proposal(&mut self, proposal: Proposal) {
+        if self.has_version_3_rules() && proposal.get_effective_date().is_some() {
+            self.put_applied_proposal(AppliedProposal { proposal, old_values: Vec::new() });
+        }
+    }
+
+    fn put_applied_proposal(&mut self, record: AppliedProposal) {
+        self.transaction.put((record.proposal.effective_height, record.proposal.nonce as u32), &record);
+        let ids = Vec::from_iter(self.scan_applied_proposals(0).map(|(id, _)| id));
+        for &id in ids.iter().rev().skip(MAX_SCHEDULED_OPERATIONS) {
+            self.transaction.delete::<AppliedProposal>(id);
+        }
+    }
+
+    /// Takes back and schedules again each operation whose effective date is after `date`. One stays applied if it
+    /// set a period and the collections of the former one have expired.
     pub(super) fn reschedule_dated_operations(&mut self, date: Date) {
         let first_height = Proposal::encode_effective_date(date) + 1;
         for (id, record) in Vec::from_iter(self.scan_applied_proposals(first_height)).into_iter().rev() {
             self.transaction.delete::<AppliedProposal>(id);
-            let AppliedProposal { proposal, old_values } = record;
+            let AppliedProposal { proposal, old_values } = &record;
+            let new_values = Vec::from_iter(old_values.iter().map(|(setting, _)| self.describe_setting(setting)));
             // An operation that fails here writes nothing.
-            let result = old_values.iter().try_for_each(|(setting, operation)| {
-                let is_unchanged = self.describe_setting(setting).as_ref() == Some(operation);
-                if is_unchanged { Ok(()) } else { self.restore_setting(setting, operation.clone()) }
-            });
-            if old_values.is_empty() || result.is_err() {
+            let result = old_values.iter().try_for_each(|value| self.restore_setting(value));
+            if result.is_err() {
                 continue;
             }
             let result_id = proposal.nonce % RETAINED_RESULT_COUNT;
-            if self.transaction.get::<OperationResult>(result_id).is_some_and(|result| result.nonce == proposal.nonce) {
+            let result = self.transaction.get::<OperationResult>(result_id).filter(|it| it.nonce == proposal.nonce);
+            if result.is_some() {
                 self.transaction.delete::<OperationResult>(result_id);
             }
-            self.transaction.put(id, &ScheduledProposal(proposal));
+            self.transaction.put(id, &ScheduledProposal(proposal.clone()));
+            let epoch = self.settings.get_epoch();
+            self.transaction.put(id, &RescheduledProposal { epoch, record, new_values, result });
+        }
+    }
+
+    /// Gives back their former effect to the due operations that were rescheduled from `first_epoch` on, by mistake.
+    /// Applying them again would override what officers have set since their dates.
+    pub(super) fn reinstate_dated_operations(&mut self, first_epoch: u32) {
+        let ids = (0, 0)..=(Proposal::encode_effective_date(self.globals.date), u32::MAX);
+        let records = self.transaction.scan::<RescheduledProposal>(ids).filter(|(_, it)| it.epoch >= first_epoch);
+        for (id, RescheduledProposal { record, new_values, result, .. }) in Vec::from_iter(records) {
+            // Officers who have set one of its values since the set-back expect it to apply.
+            let is_unchanged =
+                record.old_values.iter().all(|(setting, value)| self.describe_setting(setting) == *value);
+            let mut values = record.old_values.iter().map(|(setting, _)| setting.clone()).zip(new_values);
+            if is_unchanged && values.try_for_each(|value| self.restore_setting(&value)).is_ok() {
+                self.delete_scheduled_proposal(id);
+                self.put_applied_proposal(record);
+                result.iter().for_each(|result| _ = self.transaction.put(result.nonce % RETAINED_RESULT_COUNT, result));
+            }
+        }
+    }
+
+    pub(super) fn delete_scheduled_proposal(&mut self, id: (u64, u32)) {
+        self.transaction.delete::<ScheduledProposal>(id);
+        if self.transaction.get_size::<RescheduledProposal>(id) > 0 {
+            self.transaction.delete::<RescheduledProposal>(id);
         }
     }
 

@@ -15,7 +15,8 @@ impl Executor<'_> {
             return Ok(());
         };
         let horizon = self.get_retention_start(index).max(self.get_item_history(index).horizon);
-        let horizon = horizon.max(self.settings.history_start);
+        // The sums of earlier rule versions fit a period that the item has had since.
+        let horizon = if self.is_restoring_setting { horizon } else { horizon.max(self.settings.history_start) };
         let horizon = old_start.map_or(horizon, |date| date.min(horizon));
         let cause = if period.start.max(self.globals.start_date) < horizon {
             format!("collections are recorded only from {horizon}")
@@ -74,6 +75,7 @@ impl Executor<'_> {
             let last_date = self.settings.correct_date(usage);
             let first_date = match usage.ordinal {
                 Some(_) => self.settings.correct_recorded_date(usage.get_first_date(), usage.epoch),
+                None if self.is_restoring_setting => last_date,
                 None => self.get_period(item, last_date).map_or(self.globals.start_date, |period| period.start),
             };
             first_date < start_date && start_date <= last_date

@@ -72,7 +72,7 @@ impl Executor<'_> {
             dates.retain(|code, date| {
                 recalled_lots.0.contains(code) || self.get_age_days(*date) <= MAX_RELEASE_AGE_DAYS
             });
-            dates.insert(lot.clone(), self.get_ledger_date());
+            dates.insert(lot.clone(), self.get_operation_date());
             self.transaction.put(item, &RecallDates(dates));
         }
     }
@@ -109,7 +109,7 @@ impl Executor<'_> {
             iter_lots(parcels).any(|lot| is_drawn_since(lot) && iter_lots(parcels).any(|next| lot < next));
         let mut other_lots = iter_lots(&stock.parcels).chain(withdrawals.iter().map(|(lot, _)| lot)).filter(|other| {
             other.expires_on >= date
-                && !(recalled_codes.contains(&other.code) && is_changed_since(other) == Some(false))
+                && !(recalled_codes.contains(&other.code) && !is_changed_since(other).unwrap_or(is_before_history))
         });
         let may_precede = |other: &Lot, lot: &Lot| {
             let was_usable = lot.expires_on >= date && !recalled_codes.contains(&lot.code);
@@ -123,8 +123,22 @@ impl Executor<'_> {
         };
         let is_uncertain = horizon.is_some_and(is_since_handover)
             || has_early_spill
+            || is_before_history && self.may_have_held_other_lot(item, parcels, date)
             || other_lots.any(|other| iter_lots(parcels).any(|lot| may_precede(other, lot)));
         if is_uncertain { Err(Rejection::LotUncertain(self.get_item(item)?.code.clone())) } else { Ok(()) }
+    }
+
+    /// Returns whether the depot may have held a lot beside those of `parcels` that had not expired on `date`. Before the
+    /// history starts, only a complete undo log tells that.
+    fn may_have_held_other_lot(&self, item: ItemIndex, parcels: &[Parcel], date: Date) -> bool {
+        let is_other_lot = |lot: &Lot| lot.expires_on >= date && iter_lots(parcels).all(|taken| taken.code != lot.code);
+        self.depot_record.undo_log_start > 0
+            || self.scan_undo_log(self.depot).any(|(_, record)| iter_lots(&record.into_parcels(item)).any(is_other_lot))
+    }
+
+    /// Returns whether a block of an earlier rule version may have a later date than `date`.
+    pub(super) fn may_precede_upgrade(&self, date: Date) -> bool {
+        self.get_lot_history_start().0.is_some_and(|start| date < self.resolve_date(start))
     }
 
     fn get_lot_history_start(&self) -> LotHistoryStart {

@@ -11,6 +11,7 @@ mod count_history;
 mod counts;
 mod date_history;
 mod dated_operations;
+mod earlier_operations;
 mod expiry;
 mod flags;
 mod history;
@@ -36,7 +37,6 @@ use std::sync::Arc;
 use slotledger_crypto::{Digest, NodeIndex, Scheme};
 
 pub(crate) use self::allowances::Allowance;
-use self::count_history::CountCheck;
 pub use self::{
     book_search::BookSearch,
     count_conflicts::CountConflict,
@@ -86,8 +86,10 @@ pub(crate) struct Executor<'a> {
     depot_record: DepotRecord,
     /// The date that the depot has reported, if it is after the ledger's.
     reported_date: Date,
-    /// Which later counts reject the executing entry, if it is a reversal or a return.
-    count_check: CountCheck,
+    /// Whether the executing reversal or return states that no count includes its change.
+    ignores_later_counts: bool,
+    /// Whether the executing operation gives a setting back a value that it has had.
+    is_restoring_setting: bool,
     /// Whether an operation in the executing batch has failed authorization.
     has_failed_authorization: bool,
     /// Whether an entry of the block has announced a rule version.
@@ -167,7 +169,8 @@ impl<'a> Executor<'a> {
             depot: 0,
             depot_record: DepotRecord::default(),
             reported_date: Date::default(),
-            count_check: CountCheck::Difference,
+            ignores_later_counts: false,
+            is_restoring_setting: false,
             has_failed_authorization: false,
             has_announcement: false,
             rejected_operation: None,
@@ -183,6 +186,7 @@ impl<'a> Executor<'a> {
     fn execute_observed_block(mut self, block: &Block, mut observe: impl FnMut(&mut Self, usize)) -> BlockResult {
         let entry_count = block.count_entries();
         let (mut outcomes, mut sequences) = (Vec::with_capacity(entry_count), Vec::with_capacity(entry_count));
+        self.record_upgrade();
         self.collect_expired_households(entry_count);
         if !self.has_released_rules() {
             self.record_date_reports(block);
@@ -248,7 +252,7 @@ impl<'a> Executor<'a> {
         if self.has_released_rules() && submitter.is_some() || entry.get_rule_version() > self.parent.rule_version {
             return Err(Rejection::NewerRulesRequired);
         }
-        self.count_check = CountCheck::from(&entry);
+        self.ignores_later_counts = entry.ignores_later_counts();
         let submitter_name = submitter.map(|submitter| self.record_submitter(submitter)).transpose()?;
         match entry {
             Entry::Receive { line, expires_on } => self.execute_receive(&line, expires_on),
@@ -268,8 +272,8 @@ impl<'a> Executor<'a> {
             Entry::Flag(target) => self.execute_flag(target, submitter_name),
             Entry::CorrectExpiry { item, lot, expires_on } => self.execute_correct_expiry(item, lot, expires_on),
             Entry::WriteOff { line, .. } => self.execute_write_off(&line),
-            Entry::Count { line, book_quantity, expires_on, .. } => {
-                self.execute_count(&line, book_quantity, expires_on)
+            Entry::Count { line, book_quantity, expires_on, reason } => {
+                self.execute_count(&line, book_quantity, expires_on, reason)
             }
             Entry::Reverse { sequence, .. } => self.execute_reverse(sequence),
             Entry::ReplaceCard { old_card, new_card } => self.execute_replace_card(old_card, new_card),

@@ -199,7 +199,7 @@ impl Executor<'_> {
         self.replace_catalog(catalog)
     }
 
-    fn replace_catalog(&mut self, catalog: Catalog) -> Result<(), AdminError> {
+    pub(super) fn replace_catalog(&mut self, catalog: Catalog) -> Result<(), AdminError> {
         catalog.validate()?;
         self.transaction.put((), &catalog);
         self.catalog = Arc::new(catalog);

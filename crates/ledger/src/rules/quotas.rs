@@ -34,9 +34,13 @@ impl Executor<'_> {
         if !self.has_card_quota() {
             return Err(Rejection::CardQuotaExceeded);
         }
+        self.charge_card_quota();
+        Ok(())
+    }
+
+    pub(super) fn charge_card_quota(&mut self) {
         self.globals.quota_card_count += 1;
         self.update_quota_usage(self.depot, |usage| usage.card_count += 1);
-        Ok(())
     }
 
     pub(super) fn release_card_quota(&mut self, sponsor: NodeIndex) {
@@ -114,6 +118,7 @@ impl Executor<'_> {
             return allowances.all(|allowance| allowance.used == 0);
         }
         self.delete_expired_usages(&mut household.usages);
-        household.usages.is_empty()
+        // A replaced card still leads to this record, which must not pass to another household.
+        household.usages.is_empty() && household.first_card.is_none()
     }
 }

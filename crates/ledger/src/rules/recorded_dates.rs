@@ -1,16 +1,20 @@
 //! The dates of counts and lots, which follow later corrections of the ledger's date in both directions.
 
+use slotledger_crypto::NodeIndex;
+
 use super::Executor;
 use crate::{
     Date,
-    state::{DateJumps, LastRestart, RecordedDate},
+    state::{DateJump, DateJumps, LastRestart, RecordedDate},
 };
 
 const MAX_DATE_JUMPS: usize = 64;
+/// A jump of the date is taken to correct the lag of a power cut if it follows within this time.
+const MAX_LAG_AGE_DAYS: u16 = 7;
 
 impl RecordedDate {
     pub(super) fn new(date: Date, epoch: u32) -> Self {
-        Self { date, epoch, may_lag: false }
+        Self { date, epoch, restart_age_days: None }
     }
 }
 
@@ -26,17 +30,59 @@ impl Executor<'_> {
         if self.reported_date == ledger_date.date.add_days(1) {
             return RecordedDate { date: self.reported_date, ..ledger_date };
         }
-        let may_lag = self.transaction.get(self.depot).is_some_and(|LastRestart(date)| date == ledger_date);
-        RecordedDate { may_lag, ..ledger_date }
+        self.get_date_after_restart(self.find_recent_restart(self.depot))
+    }
+
+    /// Returns the date of the executing operation.
+    pub(super) fn get_operation_date(&self) -> RecordedDate {
+        self.get_date_after_restart(self.find_shared_restart())
+    }
+
+    fn get_date_after_restart(&self, restart_date: Option<Date>) -> RecordedDate {
+        let restart_age_days = restart_date.map(|date| self.globals.date.count_days_since(date) as u8);
+        RecordedDate { restart_age_days, ..self.get_ledger_date() }
+    }
+
+    /// Returns the latest recent date since which half of the members have restarted.
+    fn find_shared_restart(&self) -> Option<Date> {
+        let members = self.committee.members();
+        let mut dates = Vec::from_iter(members.iter().map(|depot| self.find_recent_restart(depot)));
+        *dates.select_nth_unstable(members.len() / 2).1
+    }
+
+    fn find_recent_restart(&self, depot: NodeIndex) -> Option<Date> {
+        let LastRestart(RecordedDate { date, epoch, .. }) = self.transaction.get(depot)?;
+        (epoch == self.settings.get_epoch() && self.globals.date.count_days_since(date) <= MAX_LAG_AGE_DAYS)
+            .then_some(date)
     }
 
     /// Returns the latest date on which something may have happened that was recorded under `recorded_date`.
     pub(super) fn resolve_date(&self, recorded_date: RecordedDate) -> Date {
-        let RecordedDate { mut date, epoch, may_lag } = recorded_date;
-        if may_lag && let Some(DateJumps(jumps)) = self.transaction.get(()) {
-            date = jumps.iter().find(|(from, _)| *from == RecordedDate::new(date, epoch)).map_or(date, |(_, to)| *to);
+        let RecordedDate { mut date, epoch, restart_age_days } = recorded_date;
+        if let Some(age_days) = restart_age_days
+            && let Some(DateJumps(jumps)) = self.transaction.get(())
+        {
+            let restart_date = date.subtract_days(age_days.into());
+            let is_lag = |jump: &&DateJump| {
+                jump.from.epoch == epoch && recorded_date.date <= jump.from.date && restart_date >= jump.lag_start
+            };
+            date =
+                jumps.iter().filter(is_lag).fold(date, |date, it| date.add_days(it.to.count_days_since(it.from.date)));
         }
         self.settings.correct_recorded_date(date, epoch)
+    }
+
+    /// Returns the earliest date that a block may have had since the true date was `date`.
+    pub(super) fn find_first_recorded_date(&self, mut date: Date) -> Date {
+        let DateJumps(jumps) = self.transaction.get(()).unwrap_or_default();
+        // Either side of a jump may be wrong.
+        for DateJump { from, to, .. } in jumps.iter().rev() {
+            let to = self.settings.correct_recorded_date(*to, from.epoch);
+            if to >= date {
+                date = date.subtract_days(to.count_days_since(from.date));
+            }
+        }
+        date
     }
 
     pub(super) fn get_age_days(&self, date: RecordedDate) -> u16 {
@@ -50,11 +96,20 @@ impl Executor<'_> {
         }
     }
 
-    /// Records that the ledger's date is about to change to `date`, if that skips a day.
-    pub(super) fn record_date_jump(&mut self, date: Date) {
-        if self.has_version_3_rules() && date.count_days_since(self.globals.date) > 1 {
+    /// Records that the ledger's date is about to advance to `date`, if that may correct a lag.
+    pub(super) fn record_date_jump(&mut self, date: Date, is_reported: bool) {
+        let from = self.get_ledger_date();
+        if !self.has_version_3_rules() || date <= from.date {
+            return;
+        }
+        // The date lags only after half of the depots have restarted, and only until the next jump.
+        let restart_date = self.find_shared_restart();
+        let may_be_midnight = is_reported && date == from.date.add_days(1);
+        if !may_be_midnight || restart_date == Some(from.date) {
             let DateJumps(mut jumps) = self.transaction.get(()).unwrap_or_default();
-            jumps.push((self.get_ledger_date(), date));
+            let last_jump = jumps.iter().rfind(|jump| jump.from.epoch == from.epoch && !jump.may_be_midnight);
+            let lag_start = restart_date.unwrap_or(from.date).max(last_jump.map_or(Date::default(), |jump| jump.to));
+            jumps.push(DateJump { from, to: date, lag_start, may_be_midnight });
             jumps.drain(..jumps.len().saturating_sub(MAX_DATE_JUMPS));
             self.transaction.put((), &DateJumps(jumps));
         }

@@ -2,10 +2,13 @@
 
 use super::Executor;
 use crate::{
-    AdminError, Card, CardNumber, ItemIndex, REGISTER_INDEX_BASE, Registration, Rejection,
+    AdminError, Card, CardNumber, ItemIndex, Operation, Proposal, REGISTER_INDEX_BASE, Registration, Rejection, Update,
     card::get_register_index,
     entry::SHORT_CARD_BITS,
-    state::{CardHash, CardRecord, Household, HouseholdStatus, IndexedCard, NextRegisterIndex},
+    state::{
+        CardHash, CardRecord, Household, HouseholdStatus, IndexedCard, NextRegisterIndex, Setting, SettingValue,
+        SuspensionNonce,
+    },
 };
 
 impl Executor<'_> {
@@ -94,6 +97,37 @@ impl Executor<'_> {
         Ok(())
     }
 
+    /// Rejects a scheduled size that would end a suspension which officers proposed after it.
+    pub(super) fn check_suspension_order(&self, proposal: &Proposal) -> Result<(), AdminError> {
+        if let Operation::Update(Update::RegisterHouseholds { card, size: Some(size @ 1..), .. }) = proposal.operation
+            && let Some((first_card, household)) = self.find_first_card(card)
+            && let Some(SuspensionNonce(nonce)) = self.transaction.get(first_card)
+            && household.get_size() == 0
+            && nonce > proposal.nonce
+        {
+            return Err(AdminError::create_suspension_error(card, size));
+        }
+        Ok(())
+    }
+
+    /// Records the suspensions in the applied `proposal`, whose settings had `old_values`.
+    pub(super) fn record_suspensions(&mut self, proposal: &Proposal, old_values: &[SettingValue]) {
+        let cards = proposal.operation.list_suspended_cards();
+        for (first_card, _) in Vec::from_iter(cards.into_iter().filter_map(|card| self.find_first_card(card))) {
+            let setting = Setting::Size(first_card);
+            let was_suspended = old_values.contains(&(setting.clone(), self.describe_setting(&setting)));
+            let old_nonce =
+                self.transaction.get(first_card).filter(|_| was_suspended).map_or(0, |SuspensionNonce(it)| it);
+            self.transaction.put(first_card, &SuspensionNonce(old_nonce.max(proposal.nonce)));
+        }
+    }
+
+    /// Returns the household that holds or held `card`, with the identifier of its first card.
+    pub(super) fn find_first_card(&self, card: Card) -> Option<(CardNumber, Household)> {
+        let (id, household) = self.find_former_holder(self.find_card_id(card)?)?;
+        Some((household.first_card.unwrap_or(id), household))
+    }
+
     pub(super) fn find_registered_household(&self, card: Card) -> Option<Household> {
         self.find_household(card).ok().map(|(_, household)| household).filter(Household::is_registered)
     }
@@ -125,6 +159,16 @@ impl Executor<'_> {
         let status = HouseholdStatus::Registered { size, home_depot, replacement_count: 0 };
         let household = record.unwrap_or(Household::create_unregistered(self.depot));
         self.put_household(current_card, Household { status, ..household });
+    }
+
+    /// Takes the household that holds or held `card` out of the register. It keeps its collections.
+    pub(super) fn unregister_household(&mut self, card: CardNumber) {
+        if let Some((card, household)) = self.find_former_holder(card).filter(|(_, it)| it.is_registered()) {
+            self.globals.registered_count -= 1;
+            self.charge_card_quota();
+            let status = HouseholdStatus::Unregistered { sponsor: self.depot };
+            self.put_household(card, Household { status, ..household });
+        }
     }
 
     pub(super) fn set_register_required(&mut self, is_required: bool) {

@@ -134,8 +134,9 @@ impl RegisterHistory {
                 self.state.rule_version > crate::FIRST_RULE_VERSION
                     && proposal.get_effective_date().is_some_and(|date| date <= self.state.globals.date)
             });
+            let executor = Executor::new(&self.state, self.chain_id, self.height + 1, &self.scheme);
             let height = match first_scheduled {
-                _ if is_date_reached => self.height + 1,
+                _ if is_date_reached || executor.is_first_version_3_block() => self.height + 1,
                 Some(((effective_height, _), _)) if effective_height <= last_height + 1 => effective_height - 1,
                 _ => return,
             };

@@ -1,9 +1,11 @@
 //! The single settings that an operation names, and their present values.
 
+use std::sync::Arc;
+
 use super::Executor;
 use crate::{
-    AdminError, Card, ItemUpdate, Operation, Update,
-    state::{RecalledLots, Setting},
+    AdminError, Card, Catalog, ItemUpdate, Operation, Update,
+    state::{RecalledLots, Setting, SettingValue},
 };
 
 impl Executor<'_> {
@@ -28,10 +30,7 @@ impl Executor<'_> {
             select_named([(true, Setting::RecipientKind(index)), (has_suspension, Setting::RecipientSuspension(index))])
         };
         let list_household = |card: Card, has_size, has_home_depot| {
-            let Some((id, household)) = self.find_card_id(card).and_then(|id| self.find_former_holder(id)) else {
-                return Vec::new();
-            };
-            let first_card = household.first_card.unwrap_or(id);
+            let Some((first_card, _)) = self.find_first_card(card) else { return Vec::new() };
             select_named([(has_size, Setting::Size(first_card)), (has_home_depot, Setting::HomeDepot(first_card))])
         };
         let list_late_issues = |[has_age, has_count, has_home_depot]: [bool; 3]| {
@@ -88,11 +87,19 @@ impl Executor<'_> {
             Operation::RecallLot { item, lot } | Operation::ReleaseLot { item, lot } => {
                 Vec::from_iter(self.catalog.find_operation_item(&item).map(|index| Setting::Recall(index, lot)))
             }
+            Operation::SetDepotName { depot, .. } => vec![Setting::DepotName(depot)],
+            Operation::SetWeight { depot, .. } => vec![Setting::Weight(depot)],
             _ => Vec::new(),
         }
     }
 
-    /// Returns an operation that gives `setting` its present value, unless none can.
+    /// Returns the present values of the settings that `operation` names.
+    pub(super) fn list_setting_values(&self, operation: &Operation) -> Vec<SettingValue> {
+        let settings = self.list_settings(operation).into_iter();
+        settings.map(|setting| (setting.clone(), self.describe_setting(&setting))).collect()
+    }
+
+    /// Returns an operation that gives `setting` its present value, or `None` if it has never been set.
     pub(super) fn describe_setting(&self, setting: &Setting) -> Option<Operation> {
         let (caps, limits) = (self.get_late_issue_caps(), self.settings.depot_limits);
         Some(Operation::Update(match *setting {
@@ -137,7 +144,17 @@ impl Executor<'_> {
                 Update::RegisterHouseholds { card, size, home_depot, is_existing: true, ends_suspension: true }
             }
             Setting::RegisterRequired => {
-                return Some(Operation::SetRegisterRequired(self.globals.is_register_required));
+                let is_required = self.globals.is_register_required;
+                let is_set = is_required || self.settings.is_register_choice_made;
+                return is_set.then_some(Operation::SetRegisterRequired(is_required));
+            }
+            Setting::DepotName(depot) => {
+                let name = self.catalog.depots.get(usize::from(depot)).map(|depot| depot.name.clone());
+                return Some(Operation::SetDepotName { depot, name: name.unwrap_or_default() });
+            }
+            Setting::Weight(depot) => {
+                let is_member = self.committee.members().contains(depot);
+                return is_member.then(|| Operation::SetWeight { depot, weight: self.committee.get_weight(depot) });
             }
             Setting::LateIssues if self.catalog.late_issues.is_none() => return Some(Operation::SetLateIssues(None)),
             Setting::LateIssues | Setting::LateIssueAge | Setting::LateIssueCount | Setting::LateIssueHomeDepot => {
@@ -164,8 +181,12 @@ impl Executor<'_> {
         }))
     }
 
-    /// Applies `operation`, which [`Executor::describe_setting`] has returned for `setting`, and changes nothing else.
-    pub(super) fn restore_setting(&mut self, setting: &Setting, mut operation: Operation) -> Result<(), AdminError> {
+    /// Gives a setting the value that [`Executor::describe_setting`] has returned, and changes nothing else.
+    pub(super) fn restore_setting(&mut self, (setting, value): &SettingValue) -> Result<(), AdminError> {
+        if self.describe_setting(setting) == *value {
+            return Ok(());
+        }
+        let Some(mut operation) = value.clone() else { return self.unset_setting(setting) };
         let stays_disabled = self.catalog.late_issues.is_none()
             && matches!(setting, Setting::LateIssueAge | Setting::LateIssueCount | Setting::LateIssueHomeDepot);
         match (setting, &mut operation) {
@@ -178,8 +199,28 @@ impl Executor<'_> {
             }
             _ => {}
         }
-        self.apply_operation(&operation)?;
+        self.is_restoring_setting = true;
+        let result = self.apply_operation(&operation);
+        self.is_restoring_setting = false;
+        result?;
         if stays_disabled { self.apply_operation(&Operation::SetLateIssues(None)) } else { Ok(()) }
+    }
+
+    fn unset_setting(&mut self, setting: &Setting) -> Result<(), AdminError> {
+        match *setting {
+            Setting::Size(card) => self.unregister_household(card),
+            Setting::RegisterRequired => {
+                self.globals.is_register_required = false;
+                Arc::make_mut(&mut self.settings).is_register_choice_made = false;
+            }
+            Setting::ItemName(index) => {
+                let mut catalog = Catalog::clone(&self.catalog);
+                catalog.items[usize::from(index)].name = None;
+                self.replace_catalog(catalog)?;
+            }
+            _ => {}
+        }
+        Ok(())
     }
 }
 

@@ -154,7 +154,7 @@ impl Executor<'_> {
             self.record_turnaround(sender, delivered, true);
         } else {
             let cause = match destination {
-                Destination::SenderStock => create_cause(TransferOut, receiver, false),
+                Destination::SenderStock => create_cause(TransferOut, receiver, self.has_version_3_rules()),
                 _ => create_cause(TransferIn, sender, true),
             };
             for Cargo { item, parcels, .. } in delivered {

@@ -1,5 +1,7 @@
 //! Undoes what stolen depots did to households.
 
+use std::collections::BTreeMap;
+
 use slotledger_crypto::NodeIndex;
 
 use super::Executor;
@@ -23,11 +25,12 @@ impl Executor<'_> {
     pub(super) fn undo_depots(&mut self, depots: &[NodeIndex], since: Date) -> Result<(), AdminError> {
         let scope = Scope { depots, since };
         let (mut charged_cards, mut replaced_cards, mut mixed_sum_card) = (Vec::new(), Vec::new(), None);
+        let mut sums = BTreeMap::new();
         for (card, record) in self.transaction.scan::<CardRecord>(0..=CardNumber::MAX) {
             if self.is_replacement_in_scope(scope, card, &record) {
                 replaced_cards.push(card);
             } else if let Some(household) = self.read_household(record) {
-                self.check_sums_not_split(scope, card, &household)?;
+                sums.extend(self.iter_sum_dates(scope, &household).map(|dates| (dates, card)));
                 if household.usages.iter().any(|usage| self.is_usage_in_scope(scope, usage)) {
                     charged_cards.push(card);
                 }
@@ -40,6 +43,7 @@ impl Executor<'_> {
                 mixed_sum_card = mixed_sum_card.or(household.usages.iter().any(is_recent_mixed_sum).then_some(card));
             }
         }
+        self.check_sums_not_split(since, &sums)?;
         let mut is_changed = !charged_cards.is_empty();
         for card in charged_cards {
             if let Some(mut household) = self.get_household(card) {
@@ -111,23 +115,32 @@ impl Executor<'_> {
         }
     }
 
-    fn check_sums_not_split(&self, scope: Scope, card: CardNumber, household: &Household) -> Result<(), AdminError> {
-        for usage in
-            household.usages.iter().filter(|usage| self.has_limit(usage.item) && self.is_usage_in_scope(scope, usage))
-        {
-            let [first_date, last_date] =
-                [usage.get_first_date(), usage.collection.date].map(|date| self.get_booking_date(usage, date));
-            if first_date < scope.since {
-                return Err(AdminError::Invalid(format!(
-                    "what depot {} booked for card {} from {first_date} to {last_date} is recorded only as a sum; \
-                     undo since {first_date} or {}",
-                    usage.collection.depot,
-                    self.get_card(card),
-                    last_date.add_days(1)
-                )));
-            }
+    /// Iterates over the first and last booking dates of the standing sums that the depots of `scope` have in `household`.
+    fn iter_sum_dates(&self, scope: Scope, household: &Household) -> impl Iterator<Item = [Date; 2]> {
+        let scope = Scope { since: Date::default(), ..scope };
+        let usages = household.usages.iter().filter(move |usage| {
+            usage.get_span_days() > 0 && self.has_limit(usage.item) && self.is_usage_in_scope(scope, usage)
+        });
+        usages
+            .map(|usage| [usage.get_first_date(), usage.collection.date].map(|date| self.get_booking_date(usage, date)))
+    }
+
+    /// Fails with the nearest dates that split none of `sums` if `since` splits one.
+    fn check_sums_not_split(&self, since: Date, sums: &BTreeMap<[Date; 2], CardNumber>) -> Result<(), AdminError> {
+        let find_split_sum = |date: Date| sums.iter().find(|([first, last], _)| *first < date && date <= *last);
+        let Some(([first_date, last_date], &card)) = find_split_sum(since) else { return Ok(()) };
+        let [mut earlier_date, mut later_date] = [since; 2];
+        while let Some(([date, _], _)) = find_split_sum(earlier_date) {
+            earlier_date = *date;
         }
-        Ok(())
+        while let Some(([_, date], _)) = find_split_sum(later_date).filter(|([_, date], _)| *date < date.add_days(1)) {
+            later_date = date.add_days(1);
+        }
+        Err(AdminError::Invalid(format!(
+            "what was booked for card {} from {first_date} to {last_date} is recorded only as a sum; undo since \
+             {earlier_date} or {later_date}",
+            self.get_card(card)
+        )))
     }
 
     /// Only `depot`'s undo log tells its share of a sum over several depots, such as that of `card`.

@@ -14,8 +14,8 @@ pub(crate) struct RecordedDate {
     pub date: Date,
     /// The number of date corrections before it.
     pub epoch: u32,
-    /// Whether the date had not changed since the depot restarted, as after a power cut that stopped the clocks.
-    pub may_lag: bool,
+    /// The days since the depot's restart, if that was recent. A power cut may have stopped the clocks.
+    pub restart_age_days: Option<u8>,
 }
 
 /// The counts of one depot and item. It replaces the [`super::CountLog`] when it is first written.
@@ -23,7 +23,7 @@ pub(crate) struct RecordedDate {
 pub(crate) struct CountHistory {
     /// The latest counts and reversals of counts, oldest first.
     pub counts: Vec<LoggedCount>,
-    /// Upper bounds for the corrections that `counts` lacks, oldest first.
+    /// Upper bounds for the standing counts that `counts` lacks, oldest first.
     pub horizons: Vec<CountHorizon>,
     /// The latest goods that officers moved here, oldest first. No entry of the depot needs to show them.
     pub stock_moves: Vec<StockMove>,
@@ -40,6 +40,8 @@ pub(crate) struct LoggedCount {
     pub difference: i64,
     /// Whether this is a reversed count or the reversal of one.
     pub is_reversed: bool,
+    /// Whether its `reason_code` is `opening`.
+    pub is_opening: bool,
     pub levels: StockLevels,
 }
 
@@ -47,6 +49,12 @@ impl LoggedCount {
     /// Returns whether the count stands, and disagreed with the ledger.
     pub fn is_correction(&self) -> bool {
         !self.is_reversed && (self.difference != 0 || self.quantity != self.book_quantity)
+    }
+
+    /// Returns by how much the count exceeded the ledger. An opening stock is no surplus.
+    pub fn get_surplus(&self) -> u64 {
+        let surplus = self.quantity.saturating_sub(self.book_quantity).max(self.difference.max(0) as u64);
+        if self.is_reversed || self.is_opening { 0 } else { surplus }
     }
 }
 
@@ -61,6 +69,8 @@ pub(crate) struct CountHorizon {
     pub date: RecordedDate,
     /// Whether it stands for the count `sequence` alone, and so ends with that count's reversal.
     pub is_exact: bool,
+    /// The largest known surplus of the counts that it stands for.
+    pub surplus: u64,
 }
 
 /// The stock of the depot `from` arrived before or in the receiver's entry `sequence`.
@@ -100,9 +110,19 @@ pub(crate) struct LotHistoryStart(pub Option<RecordedDate>);
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct LastRestart(pub RecordedDate);
 
-/// The latest advances of the date by more than a day, each with its old and its new date, oldest first.
+/// The latest advances of the date that may have corrected a lag, oldest first.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(crate) struct DateJumps(pub Vec<(RecordedDate, Date)>);
+pub(crate) struct DateJumps(pub Vec<DateJump>);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct DateJump {
+    pub from: RecordedDate,
+    pub to: Date,
+    /// The earliest date of a restart since which the date may have lagged.
+    pub lag_start: Date,
+    /// Whether the depots reported a step of one day, after which the date may still lag.
+    pub may_be_midnight: bool,
+}
 
 /// When the lots of an item were last recalled or released, as far as that happened under rule version 3.
 #[derive(Debug, Default, Serialize, Deserialize)]

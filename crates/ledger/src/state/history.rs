@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use slotledger_crypto::NodeIndex;
 
 use super::DepotActivity;
-use crate::{CardNumber, Date, ItemIndex, LotCode, RecipientIndex};
+use crate::{CardNumber, Date, ItemIndex, LotCode, Operation, RecipientIndex};
 
 /// The evidence by which a change of the date is related to earlier ones. It exists from the first under version 3.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -97,4 +97,27 @@ pub(crate) enum Setting {
     DailyHouseholds,
     DailyReplacements,
     Recall(ItemIndex, LotCode),
+    DepotName(NodeIndex),
+    Weight(NodeIndex),
+}
+
+/// A setting with the operation that gives it a value, or `None` if it has never been set.
+pub(crate) type SettingValue = (Setting, Option<Operation>);
+
+/// The state of administration at the first block of rule version 3, if earlier blocks had other rules.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct UpgradeRecord {
+    pub height: u64,
+    pub date: Date,
+    pub next_nonce: u64,
+    pub scheduled_operations: Vec<ScheduledSettings>,
+}
+
+/// The values that the settings of the scheduled operation `nonce` had at the upgrade.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct ScheduledSettings {
+    pub nonce: u64,
+    pub values: Vec<SettingValue>,
+    /// Whether an operation with a later nonce may have changed one of them before the upgrade.
+    pub may_have_changed: bool,
 }

@@ -7,7 +7,8 @@ use slotledger_crypto::NodeIndex;
 
 use super::{
     CardRecord, CountHistory, DateHistory, DateJumps, FormerActivity, ItemHistory, LastRestart, LotHistory,
-    LotHistoryStart, Reassignment, RecallDates, Record, RefundedRanges, ReplacementOrigin, Setting, UndoRecord,
+    LotHistoryStart, Reassignment, RecallDates, Record, RefundedRanges, ReplacementOrigin, SettingValue, UndoRecord,
+    UpgradeRecord,
 };
 use crate::{
     CardNumber, Catalog, Committee, Date, DepotLimits, ItemIndex, LateIssuePolicy, LinkKeyRotation, LotCode, Officers,
@@ -80,6 +81,9 @@ define_tables! {
     LotHistoryStart: (),
     LastRestart: NodeIndex,
     DateJumps: (),
+    UpgradeRecord: (),
+    SuspensionNonce: CardNumber,
+    RescheduledProposal: (u64, u32),
 }
 
 /// The secret from which [`crate::BlockSalt`]s are derived. It is absent until the first salted block.
@@ -366,6 +370,10 @@ pub(crate) struct FragmentRecord(pub Vec<u8>);
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct ScheduledProposal(pub Proposal);
 
+/// The highest nonce of the operations behind the last suspension of the household with this first card.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct SuspensionNonce(pub u64);
+
 /// The caps that late issues had when they were last disabled.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct DisabledLateIssues(pub LateIssuePolicy);
@@ -378,6 +386,17 @@ pub(crate) struct ReleasedProposalCount(pub u64);
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct AppliedProposal {
     pub proposal: Proposal,
-    /// The settings that it named and no later operation has, each with the operation that restores its former value.
-    pub old_values: Vec<(Setting, Operation)>,
+    /// The settings that it named and no later operation has, with their former values.
+    pub old_values: Vec<SettingValue>,
+}
+
+/// Supplements the [`ScheduledProposal`] with this identifier, which a set-back of the date has taken back.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct RescheduledProposal {
+    /// The number of date corrections up to that set-back.
+    pub epoch: u32,
+    pub record: AppliedProposal,
+    /// The values that replaced `record.old_values`.
+    pub new_values: Vec<Option<Operation>>,
+    pub result: Option<OperationResult>,
 }

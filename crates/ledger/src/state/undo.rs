@@ -3,7 +3,7 @@
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use slotledger_crypto::NodeIndex;
 
-use super::{Lot, Parcel, Shipment};
+use super::{Lot, Parcel, Shipment, sum_quantities};
 use crate::{
     CardNumber, Collection, Date, DecodeError, ItemIndex,
     entry::{FieldReader, FieldWriter},
@@ -57,6 +57,25 @@ impl UndoRecord {
             Self::Issue(handover) | Self::LateIssue(handover) | Self::Basket(handover) => Some(handover),
             _ => None,
         }
+    }
+
+    /// Returns the parcels of `item` that the entry moved.
+    pub fn into_parcels(self, item: ItemIndex) -> Vec<Parcel> {
+        let lines = match self {
+            Self::Receive { item, parcel } => vec![(item, vec![parcel])],
+            Self::WriteOff { item, parcels } | Self::Count { item, parcels, .. } => vec![(item, parcels)],
+            Self::CorrectExpiry { item, old_parcels, new_lot } => {
+                vec![(item, vec![Parcel { lot: Some(new_lot), quantity: sum_quantities(&old_parcels) }])]
+            }
+            Self::Settlement { settlement, .. } => {
+                settlement.delivered.into_iter().map(|cargo| (cargo.item, cargo.parcels)).collect()
+            }
+            record => {
+                let lines = record.into_handover().into_iter().flat_map(|handover| handover.lines);
+                lines.map(|line| (line.item, line.parcels)).collect()
+            }
+        };
+        lines.into_iter().filter(|(other, _)| *other == item).flat_map(|(_, parcels)| parcels).collect()
     }
 }
 

@@ -55,10 +55,10 @@ fn book_quantity_that_was_read_after_a_count_keeps_that_count() {
 }
 
 #[test]
-fn reversal_across_any_count_difference_needs_ignore_later_counts() {
+fn reversal_across_any_count_needs_ignore_later_counts() {
     let receive = json!({"kind": "receive", "item": "rice", "quantity": 900});
     for (request, change) in [(create_transfer(500, 1), -500), (create_issue(1, 50), -50), (receive, 900)] {
-        for difference in [-400, -2, 2, 400] {
+        for difference in [-400, -2, 0, 2, 400] {
             let (mut fixture, quantity) = (Fixture::new(), 100_000u64.strict_add_signed(change + difference));
             fixture.assert_applied(0, request.clone());
             fixture.assert_applied(0, create_count(quantity, None));
@@ -72,15 +72,30 @@ fn reversal_across_any_count_difference_needs_ignore_later_counts() {
 }
 
 #[test]
-fn return_across_a_surplus_needs_ignore_later_counts() {
+fn return_across_any_count_needs_ignore_later_counts() {
     let request = json!({"kind": "return", "waybill": 0});
-    assert_eq!(compute_final_stock([create_transfer(500, 1), create_count(99_498, None), request.clone()]), 99_998);
-    let mut fixture = Fixture::new();
-    fixture.assert_applied(0, create_transfer(500, 1));
-    fixture.assert_applied(0, create_count(99_502, None));
-    fixture.assert_rejected(0, request.clone(), "corrected_by_count");
-    fixture.assert_applied(0, ignore_later_counts(request));
-    assert_eq!(fixture.get_stock(0, "rice"), 100_002);
+    for quantity in [99_498, 99_500, 99_502] {
+        let mut fixture = Fixture::new();
+        fixture.assert_applied(0, create_transfer(500, 1));
+        fixture.assert_applied(0, create_count(quantity, None));
+        fixture.assert_rejected(0, request.clone(), "corrected_by_count");
+        fixture.assert_applied(0, ignore_later_counts(request.clone()));
+        assert_eq!(fixture.get_stock(0, "rice"), quantity + 500);
+    }
+}
+
+#[test]
+fn reason_code_of_a_count_does_not_show_that_it_excludes_an_entry() {
+    // The goods of each entry are on the shelf, and the count has found them.
+    for (request, correction) in
+        [(create_issue(1, 10), create_reverse(0)), (create_transfer(10, 1), json!({"kind": "return", "waybill": 0}))]
+    {
+        let mut fixture = Fixture::new();
+        fixture.assert_applied(0, request);
+        fixture
+            .assert_applied(0, json!({"kind": "count", "item": "rice", "quantity": 100_000, "reason_code": "found"}));
+        fixture.assert_rejected(0, correction, "corrected_by_count");
+    }
 }
 
 #[test]
@@ -144,8 +159,7 @@ fn count_that_a_later_one_has_confirmed_is_reversed_after_it() {
 }
 
 #[test]
-fn matching_count_or_another_lot_does_not_block_a_reversal() {
-    assert_eq!(compute_final_stock([create_issue(1, 50), create_count(99_950, None), create_reverse(0)]), 100_000);
+fn count_of_another_lot_does_not_block_a_reversal() {
     let mut fixture = Fixture::new();
     fixture.assert_applied(0, create_lot_receive("A", Some("2028-01-01")));
     let transfer =
@@ -203,7 +217,7 @@ fn create_late_issue(quantity: u64, issued_on: &str) -> Value {
 }
 
 /// Returns the sequence number of the count for which depot 0 refuses `request` after `pending_requests`.
-fn find_conflict(fixture: &Fixture, pending_requests: &[Value], request: Value) -> Option<u64> {
+pub fn find_conflict(fixture: &Fixture, pending_requests: &[Value], request: Value) -> Option<u64> {
     let depot = Depot::from(Fixture { genesis: fixture.genesis.clone(), ledger: fixture.ledger.clone() });
     depot.check_request(pending_requests, &request, 0).err().map(get_count_sequence)
 }
@@ -211,6 +225,7 @@ fn find_conflict(fixture: &Fixture, pending_requests: &[Value], request: Value) 
 /// Returns the sequence number of the count that `conflict` names.
 pub fn get_count_sequence(conflict: CountConflict) -> u64 {
     let (CountConflict::CountedGoods { sequence, .. }
+    | CountConflict::CountedArrival { sequence, .. }
     | CountConflict::OutdatedBookQuantity { sequence, .. }
     | CountConflict::AmbiguousBookQuantity { sequence, .. }) = conflict
     else {
@@ -267,14 +282,19 @@ fn late_issue_conflicts_with_a_matching_count_only_of_a_later_date() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: reversal across a matching count")]
 fn reversal_keeps_the_stock_of_a_count_in_which_two_errors_cancelled() {
-    // The issue never happened, and 50 kg are lost, so the count matches.
-    let mut fixture = Fixture::new();
-    let issue = fixture.assert_applied(0, create_issue(1, 50));
-    fixture.assert_applied(0, create_count(99_950, None));
-    fixture.submit_request(0, create_reverse(issue));
-    assert_eq!(fixture.get_stock(0, "rice"), 99_950, "known bug: reversal across a matching count");
+    for (rule_version, reversed_count_total) in [(2, 0), (3, 0), (3, 9)] {
+        // The issue never happened, and 50 kg are lost, so the count matches.
+        let mut fixture = Fixture::with_rule_version(rule_version);
+        let issue = fixture.assert_applied(0, create_issue(1, 50));
+        fixture.assert_applied(0, create_count(99_950, None));
+        fixture.announce_latest_rules();
+        for _ in 0..reversed_count_total {
+            let mistake = fixture.assert_applied(0, create_count(10_000, None));
+            fixture.assert_applied(0, create_reverse(mistake));
+        }
+        fixture.assert_rejected(0, create_reverse(issue), "corrected_by_count");
+    }
 }
 
 #[test]
@@ -308,6 +328,55 @@ fn count_between_a_restart_and_a_jump_of_the_date_may_be_of_the_new_date() {
         assert_eq!(find_conflict(&fixture, &[], create_late_issue(10, "2027-03-03")), has_restarted.then_some(count));
         assert_eq!(find_conflict(&fixture, &[], create_late_issue(10, "2027-03-05")), None);
     }
+}
+
+#[test]
+fn count_follows_the_lag_since_a_power_cut_until_a_later_one() {
+    for (midnight_count, lag_days, has_later_power_cut) in [(0, 1, false), (1, 3, false), (1, 3, true)] {
+        let mut fixture = Fixture::new();
+        let restart_depots =
+            |fixture: &mut Fixture| _ = fixture.commit_entries((0..7).map(|depot| (depot, Entry::Boot { boot_id: 1 })));
+        (0..2).for_each(|_| restart_depots(&mut fixture));
+        fixture.advance_days(midnight_count);
+        let count = fixture.assert_applied(0, create_count(99_990, None));
+        if has_later_power_cut {
+            restart_depots(&mut fixture);
+        }
+        fixture.set_day(midnight_count + lag_days);
+        let late_issue = create_late_issue(10, &fixture.ledger.date().to_string());
+        assert_eq!(find_conflict(&fixture, &[], late_issue), (!has_later_power_cut).then_some(count));
+    }
+}
+
+#[test]
+fn late_issue_conflicts_with_a_later_matching_count_that_is_evicted_or_of_an_earlier_rule_version() {
+    for (rule_version, reversed_count_total) in [(2, 0), (3, 9)] {
+        let mut depot = Depot::from(Fixture::with_rule_version(rule_version));
+        depot.fixture.advance_days(1);
+        let count = depot.apply_request(create_count(100_000, None));
+        for _ in 0..reversed_count_total {
+            let mistake = depot.apply_request(create_count(10_000, None));
+            depot.apply_request(create_reverse(mistake));
+        }
+        for _ in 0..2 {
+            let result = depot.check_request(&[], &create_late_issue(10, "2027-03-01"), 0);
+            assert_eq!(result.map_err(get_count_sequence), Err(count));
+            depot.fixture.announce_latest_rules();
+            depot.fixture.advance_days(1);
+            assert_eq!(depot.check_request(&[], &create_late_issue(10, "2027-03-03"), 0), Ok(()));
+        }
+    }
+}
+
+#[test]
+fn count_conflicts_with_the_reversal_of_a_return_since_its_book_quantity() {
+    let mut depot = Depot::new();
+    let waybill = depot.apply_request(create_transfer(1000, 1));
+    depot.apply_request(create_issue(1, 7));
+    let mistake = depot.apply_request(json!({"kind": "return", "waybill": waybill}));
+    let sequence = depot.apply_request(create_reverse(mistake));
+    let expected = CountConflict::BackdatedEntry { sequence, date: depot.fixture.ledger.date() };
+    assert_eq!(depot.check_request(&[], &create_count(98_993, Some(99_993)), 0), Err(expected));
 }
 
 #[test]

@@ -16,6 +16,13 @@ pub fn parse_date(text: &str) -> Date {
     text.parse().unwrap()
 }
 
+/// Returns the seeds of a property test. `FIRST_SEED` and `SEED_COUNT` in the environment select others.
+pub fn list_seeds(default_count: u64) -> std::ops::Range<u64> {
+    let read_number = |name, default| std::env::var(name).map_or(default, |text| text.parse().unwrap());
+    let first_seed = read_number("FIRST_SEED", 0);
+    first_seed..first_seed + read_number("SEED_COUNT", default_count)
+}
+
 pub fn create_officer_key(index: u16) -> SecretKey {
     create_key(1000 + index)
 }
@@ -166,7 +173,8 @@ impl Fixture {
     }
 
     pub fn create_proposal(&self, operation: Operation) -> Proposal {
-        Proposal { nonce: self.ledger.get_admin_view().next_nonce, effective_height: 0, operation }
+        let view = self.ledger.get_admin_view();
+        Proposal { nonce: view.next_nonce, effective_height: view.min_effective_height, operation }
     }
 
     /// Returns the reason if the operation is rejected.

@@ -1,6 +1,7 @@
 //! Tests of the ledger through its public API.
 
 mod administration;
+mod arrivals;
 mod blocks;
 mod book_quantities;
 mod bounds;
@@ -13,6 +14,7 @@ mod counter;
 mod counts;
 mod date_corrections;
 mod depot;
+mod earlier_operations;
 mod encoding;
 mod expiry;
 mod fixture;

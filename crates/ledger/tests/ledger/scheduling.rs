@@ -1,14 +1,15 @@
 //! An operation has the effect that the officers signed, whenever it applies.
 
 use serde_json::{Value, json};
-use slotledger_ledger::{CardStatus, Operation, Proposal};
+use slotledger_ledger::{CardStatus, Catalog, Operation, Proposal};
 
-use crate::fixture::{Fixture, create_issue, create_lot_receive, create_reverse};
+use crate::fixture::{Fixture, create_issue, create_lot_receive, create_reverse, seal_link_key};
 
 fn get_settings(fixture: &Fixture) -> Value {
     let (ledger, view) = (&fixture.ledger, fixture.ledger.get_admin_view());
     json!({
-        "catalog": ledger.catalog(),
+        "catalog": Catalog { depots: Vec::new(), ..ledger.catalog().clone() },
+        "depot": [json!(ledger.catalog().get_depot_name(2)), json!(ledger.committee().get_weight(2))],
         "household": [json!(ledger.get_household(1).size), json!(ledger.get_household(1).home_depot)],
         "limits": view.depot_limits,
         "lots": ledger.get_lots(None),
@@ -78,6 +79,9 @@ fn corrected_date_takes_back_the_operations_that_it_applied() {
         json!({"set_late_issues": null}),
         json!({"set_register_required": false}),
         json!({"set_ration": {"item": "rice"}}),
+        json!({"update": {"set_item": {"code": "rice", "name": "Long grain"}}}),
+        json!({"set_weight": {"depot": 2, "weight": 5}}),
+        json!({"set_depot_name": {"depot": 2, "name": "Hillside"}}),
     ];
     for operation in list_updates().into_iter().flatten().chain(other_operations) {
         let mut fixture = create_fixture();
@@ -92,6 +96,32 @@ fn corrected_date_takes_back_the_operations_that_it_applied() {
         fixture.advance_days(30);
         assert_eq!(get_settings(&fixture), new_settings, "{operation}");
     }
+}
+
+#[test]
+fn corrected_date_schedules_again_what_it_has_dropped() {
+    let (mut fixture, lot) = (create_fixture(), json!({"item": "amoxicillin", "lot": "A"}));
+    fixture.schedule_operation(30, json!({"release_lot": lot}));
+    fixture.set_day(31);
+    fixture.set_day(0);
+    fixture.apply_operation(json!({"recall_lot": lot}));
+    fixture.advance_days(30);
+    assert!(!fixture.ledger.get_lots(None)[0].is_recalled);
+}
+
+#[test]
+fn mistaken_set_back_applies_no_operation_again() {
+    let (mut fixture, lot) = (create_fixture(), json!({"item": "amoxicillin", "lot": "A"}));
+    fixture.schedule_operation(5, json!({"release_lot": lot}));
+    fixture.schedule_operation(5, json!({"update": {"register_households": {"card": 1, "size": 6, "home_depot": 2}}}));
+    fixture.report_day(10);
+    fixture.apply_operation(json!({"recall_lot": lot}));
+    fixture.apply_operation(json!({"update": {"register_households": {"card": 1, "size": 3}}}));
+    let (expected_settings, expected_results) = (get_settings(&fixture), fixture.ledger.get_admin_view().results);
+    fixture.set_day(0);
+    fixture.report_day(10);
+    assert_eq!(get_settings(&fixture), expected_settings);
+    assert!(fixture.ledger.get_admin_view().results.starts_with(&expected_results));
 }
 
 #[test]
@@ -241,28 +271,129 @@ fn reversal_undoes_no_later_replacement_with_the_same_card() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: an operation rejected before the upgrade applies later")]
-fn operation_that_rule_version_2_rejected_never_applies_later() {
-    let mut fixture = Fixture::with_rule_version(2);
-    fixture.schedule_operation(1, json!({"recall_lot": {"item": "amoxicillin", "lot": "A"}}));
-    let release = serde_json::from_value(json!({"release_lot": {"item": "amoxicillin", "lot": "A"}})).unwrap();
-    let proposal = fixture.sign_proposal(fixture.create_proposal(release), &[0, 1]);
-    fixture.submit_proposal(&proposal).unwrap_err();
-    fixture.announce_latest_rules();
-    fixture.report_day(1);
-    assert!(
-        fixture.submit_proposal(&proposal).is_err(),
-        "known bug: an operation rejected before the upgrade applies later"
-    );
+fn corrected_date_takes_back_a_first_registration() {
+    for card in [json!(7), json!("SV-7")] {
+        let mut fixture = create_fixture();
+        fixture.schedule_operation(20, json!({"register_households": [{"card": card, "size": 3, "home_depot": 0}]}));
+        fixture.report_day(20);
+        fixture.assert_applied(0, create_issue(card.clone(), 100));
+        fixture.assert_applied(0, json!({"kind": "replace_card", "household": card, "new_card": 8}));
+        fixture.set_day(0);
+        fixture.assert_rejected(0, create_issue(8, 1), "unregistered_card");
+        assert_eq!(fixture.ledger.get_admin_view().registered_count, 1);
+        fixture.advance_days(20);
+        assert_eq!(fixture.get_rice_allowance(8).remaining, 50);
+    }
 }
 
 #[test]
-#[should_panic(expected = "known bug: a corrected date leaves a first registration")]
-fn corrected_date_takes_back_a_first_registration() {
+fn corrected_date_lifts_the_register_that_only_it_has_required() {
+    let later_operations = [
+        (None, CardStatus::Unregistered, false),
+        (Some(json!({"register_households": [{"card": 8, "size": 1}]})), CardStatus::Unknown, true),
+        (Some(json!({"update": {"register_households": {"card": 7, "home_depot": 1}}})), CardStatus::Registered, true),
+    ];
+    for (later_operation, expected_status, is_required) in later_operations {
+        let mut fixture = Fixture::new();
+        fixture.schedule_operation(20, json!({"register_households": [{"card": 7, "size": 3}]}));
+        fixture.report_day(20);
+        later_operation.into_iter().for_each(|operation| fixture.apply_operation(operation));
+        fixture.set_day(0);
+        assert_eq!(fixture.ledger.get_household(7).status, expected_status);
+        assert_eq!(fixture.ledger.get_admin_view().is_register_required, is_required);
+        fixture.advance_days(20);
+        assert_eq!([7, 9].map(|card| fixture.ledger.get_household(card).size), [3, 0]);
+    }
+}
+
+#[test]
+fn corrected_date_stops_issues_of_a_new_item_and_to_a_new_recipient() {
     let mut fixture = create_fixture();
-    fixture.schedule_operation(30, json!({"register_households": [{"card": 7, "size": 3}]}));
+    let soap = json!({"code": "soap", "category": "ration", "unit": "bar", "household_limit": 2, "period_days": 30});
+    fixture.schedule_operation(20, json!({"set_item": soap}));
+    fixture.schedule_operation(20, json!({"update": {"set_recipient": {"code": "truck-1", "kind": "vehicle"}}}));
+    fixture.report_day(20);
+    fixture.assert_applied(0, json!({"kind": "receive", "item": "soap", "quantity": 10}));
+    fixture.set_day(0);
+    let household_issue = json!({"kind": "issue", "item": "soap", "quantity": 4, "household": 1});
+    let recipient_issue = json!({"kind": "issue", "item": "diesel", "quantity": 4, "recipient": "truck-1"});
+    fixture.assert_rejected(0, household_issue.clone(), "household_limit");
+    fixture.assert_rejected(0, recipient_issue.clone(), "suspended_recipient");
+    fixture.advance_days(20);
+    fixture.assert_applied(0, household_issue);
+    fixture.assert_applied(0, recipient_issue);
+}
+
+#[test]
+fn corrected_date_orders_two_changes_by_their_dates() {
+    let mut fixture = Fixture::new();
+    let create_ration = |limit| json!({"update": {"set_ration": {"item": "rice", "household_limit": limit}}});
+    fixture.schedule_operation(60, create_ration(10));
+    fixture.set_day(365);
+    fixture.schedule_operation(30, create_ration(30));
+    let limits = [0, 30, 60].map(|day_index| {
+        fixture.set_day(day_index);
+        fixture.get_rice_allowance(1).limit
+    });
+    assert_eq!(limits, [50, 30, 10]);
+}
+
+#[test]
+fn corrected_date_keeps_a_first_limit_of_which_officers_have_set_one_field() {
+    for (fields, expected) in [(json!({"household_limit": 10}), (10, 30)), (json!({"period_days": 7}), (20, 7))] {
+        let (mut fixture, mut update) = (Fixture::new(), fields);
+        fixture.schedule_operation(
+            10,
+            json!({"set_ration": {"item": "diesel", "household_limit": 20, "period_days": 30}}),
+        );
+        fixture.set_day(20);
+        update["item"] = "diesel".into();
+        fixture.apply_operation(json!({"update": {"set_ration": update}}));
+        fixture.set_day(0);
+        let item = &fixture.ledger.catalog().items[4];
+        assert_eq!(item.household_limit.zip(item.period_days), Some(expected));
+    }
+}
+
+#[test]
+fn period_of_the_upgrade_from_rule_version_1_is_taken_back() {
+    let mut fixture = Fixture::with_released_rules();
+    fixture.set_day(3);
+    fixture.assert_applied(0, create_issue(1, 50));
+    fixture.announce_latest_rules();
+    fixture.set_day(15);
+    fixture.schedule_operation(30, json!({"set_ration": {"item": "rice", "household_limit": 25, "period_days": 15}}));
+    fixture.set_day(380);
+    fixture.set_day(15);
+    fixture.assert_rejected(0, create_issue(1, 25), "household_limit");
+}
+
+#[test]
+fn scheduled_size_ends_only_a_suspension_that_was_proposed_before_it() {
+    let create_size =
+        |size: u8| json!({"update": {"register_households": {"card": 1, "size": size, "ends_suspension": size > 0}}});
+    for (is_suspended_again, expected_size) in [(false, 5), (true, 0)] {
+        let mut fixture = create_fixture();
+        fixture.schedule_operation(1, create_size(0));
+        fixture.schedule_operation(2, create_size(5));
+        if is_suspended_again {
+            fixture.apply_operation(create_size(0));
+        }
+        fixture.advance_days(2);
+        assert_eq!(fixture.ledger.get_household(1).size, expected_size);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug: a corrected date leaves an irreversible operation")]
+fn corrected_date_takes_back_the_removal_of_a_depot() {
+    let mut fixture = create_fixture();
+    let rotation = seal_link_key(&fixture.ledger.committee().remove_depot(6).unwrap());
+    fixture.schedule_operation(30, json!(Operation::RemoveDepot { depot: 6, rotation }));
     fixture.report_day(30);
     fixture.set_day(0);
-    let status = fixture.ledger.get_household(7).status;
-    assert!(status == CardStatus::Unknown, "known bug: a corrected date leaves a first registration");
+    assert!(
+        fixture.ledger.committee().members().contains(6),
+        "known bug: a corrected date leaves an irreversible operation"
+    );
 }

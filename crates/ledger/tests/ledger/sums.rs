@@ -88,3 +88,22 @@ fn operation_that_would_split_a_sum_is_rejected() {
     collect_daily(&mut fixture, 5);
     assert_eq!(fixture.get_rice_allowance(1).used, 3);
 }
+
+#[test]
+fn both_dates_that_a_rejected_undo_names_split_no_sum() {
+    let mut fixture = Fixture::new();
+    for day_index in 0..24 {
+        for (card, item_count) in [(17, 3), (18, 4)].into_iter().filter(|&(card, _)| card == 18 || day_index >= 2) {
+            let items = ["rice", "beans", "oil", "diesel"].into_iter().take(item_count);
+            let lines = Vec::from_iter(items.map(|item| json!({"item": item, "quantity": 1})));
+            fixture.assert_applied(1, json!({"kind": "basket", "household": card, "lines": lines}));
+        }
+        fixture.advance_days(1);
+    }
+    let operation = create_undo(&fixture, 1, 4);
+    let (error, ledger) = (get_error(&mut fixture, operation), fixture.ledger.clone());
+    for date in error.split_once("undo since ").unwrap().1.split(" or ") {
+        fixture.ledger = ledger.clone();
+        fixture.apply_operation(json!({"undo_depots": {"depots": [1], "since": date}}));
+    }
+}

@@ -141,6 +141,7 @@ export function openConfirmDialog(context, waybill) {
     ...lossOptions,
   ]);
   const remainderText = createHint("");
+  const ignoreCounts = createIgnoreCountsInput();
 
   function listMissingLines() {
     const lines = rows.map(({ line, getQuantity }) => ({ ...line, quantity: line.quantity - getQuantity() }));
@@ -172,8 +173,9 @@ export function openConfirmDialog(context, waybill) {
     const lossReason = LOSS_REASONS.find((code) => code === choice);
     // Rule version 1 has only the form for one item, whose loss_reason closes that item alone.
     const goods = lines.length === 1 && (rows.length === 1 || !lossReason) ? lines[0] : { lines };
+    const fields = { loss_reason: lossReason, ignore_later_counts: ignoreCounts.getValue() };
     return [
-      ...(lines.length > 0 || lossReason ? [{ kind: "confirm", ...address, ...goods, loss_reason: lossReason }] : []),
+      ...(lines.length > 0 || lossReason ? [{ kind: "confirm", ...address, ...goods, ...fields }] : []),
       ...(choice === "return" ? [{ kind: "return", ...address }] : []),
     ];
   }
@@ -187,6 +189,7 @@ export function openConfirmDialog(context, waybill) {
     createButton("Everything arrived", fillAll),
     createField("Any remainder", remainderSelect),
     remainderText,
+    ignoreCounts.element,
   ];
   openEntryDialog(context, `Confirm waybill ${waybill.sender}-${waybill.waybill}`, children, createRequests);
 }

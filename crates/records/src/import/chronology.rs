@@ -117,15 +117,16 @@ impl<'a> Chronology<'a> {
         self.check_dates(messages);
     }
 
-    /// Returns whether `entry` is a late issue that follows a count which is booked on or after its date. The node knows
-    /// only when a count was booked, so it needs `after_sequence`. [`Self::check_entries`] has checked the entry.
+    /// Returns whether `entry` is a late issue or an arrival that follows a count. The node knows only when a count was
+    /// booked, so it needs `after_sequence`. [`Self::check_entries`] has checked the entry.
     pub fn follows_count(&self, entry: &ImportedEntry) -> bool {
+        let is_arrival = get_sign(&entry.request) > 0;
         let is_booked_late = |count: &Event| {
             let is_earlier = count.line.is_some_and(|line| line < entry.line)
-                || count.stated_date.is_some() && count.stated_date < entry.date;
-            is_earlier && entry.date <= Some(count.submission.date)
+                || (is_arrival || count.stated_date.is_some()) && Some(count.get_date()) < entry.date;
+            is_earlier && (is_arrival || entry.date <= Some(count.submission.date))
         };
-        entry.request.kind == EntryKind::LateIssue
+        (is_arrival || entry.request.kind == EntryKind::LateIssue)
             && (self
                 .new_counts
                 .iter()

@@ -74,10 +74,9 @@ pub fn build_operation(change: Change, client: &Client, is_scheduled: bool) -> a
         Change::SetHousehold { card, size, home_depot } => {
             let home_depot = home_depot.as_deref().map(find_depot).transpose()?;
             let household = fetch_registered_household(client, card)?;
-            let is_suspension = |proposal: &Proposal| matches!(proposal.operation, Operation::Update(Update::RegisterHouseholds { card: other, size: Some(0), .. }) if other == card);
             let ends_suspension = size > Some(0)
                 && (household.as_ref().is_some_and(|household| household.size == 0)
-                    || view.scheduled.iter().any(is_suspension));
+                    || has_scheduled_suspension(client, &view.scheduled, card)?);
             Operation::Update(Update::RegisterHouseholds {
                 card,
                 size,
@@ -233,6 +232,18 @@ pub fn fetch_household(client: &Client, mut card: Card) -> anyhow::Result<Househ
         let Some(new_card) = household.replaced_by else { return Ok(household) };
         card = new_card;
     }
+}
+
+/// Returns whether one of the `scheduled` proposals suspends the household of `card`, by any of its cards.
+fn has_scheduled_suspension(client: &Client, scheduled: &[Proposal], card: Card) -> anyhow::Result<bool> {
+    let suspended_cards = scheduled.iter().flat_map(|proposal| proposal.operation.list_suspended_cards());
+    let present_card = fetch_household(client, card)?.card;
+    for card in suspended_cards {
+        if fetch_household(client, card)?.card == present_card {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Reads an item. If `catalog` has it, the file needs only `code` and the fields to change.

@@ -60,7 +60,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
 pub fn write_proposals(
     client: &Client,
     mut operations: Vec<Operation>,
-    effective_height: u64,
+    mut effective_height: u64,
     output_path: &Path,
     is_json: bool,
 ) -> anyhow::Result<()> {
@@ -71,6 +71,12 @@ pub fn write_proposals(
         ensure!(!is_dated && operations.iter().all(Operation::is_released), AdminError::NewerRulesRequired);
         if view.registered_count > 0 {
             operations.iter_mut().try_for_each(|operation| fill_home_depots(client, operation))?;
+        }
+    }
+    if view.min_effective_height > 0 {
+        let due_dates = [Date::default(), client.get_status()?.date].map(Proposal::encode_effective_date);
+        if effective_height < view.min_effective_height || (due_dates[0]..=due_dates[1]).contains(&effective_height) {
+            effective_height = view.min_effective_height;
         }
     }
     let mut warnings = BTreeSet::new();

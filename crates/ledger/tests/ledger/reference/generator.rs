@@ -6,7 +6,7 @@ use rand::{
 };
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
-use slotledger_ledger::{Card, Ledger, Operation, ProvenKey};
+use slotledger_ledger::{Card, Date, Ledger, Operation, ProvenKey};
 
 use super::stock::get_expiry_date;
 use crate::{
@@ -82,7 +82,7 @@ impl Generator {
             json!({"item": "amoxicillin", "lot": rng.random_range(0..3).to_string()}),
         );
         let create_new_key = || ProvenKey::new(&create_key(3000 + ledger.height() as u16));
-        let operation = match rng.random_range(0..28) {
+        let operation = match rng.random_range(0..29) {
             0 => {
                 json!({"set_item": {"code": "rice", "name": format!("Rice {depot}"), "category": "ration", "unit": "kg"}})
             }
@@ -92,14 +92,22 @@ impl Generator {
             }
             4 => json!({"set_recipient": {"code": "clinic-1", "kind": "clinic", "is_suspended": rng.random::<bool>()}}),
             5 => json!({"set_register_required": rng.random::<bool>()}),
-            6 => json!({"restore_allowance": {"card": card, "item": item}}),
+            6 => {
+                let has_collected = |card: &Card| ledger.get_household(*card).allowances.iter().any(|it| it.used > 0);
+                let card = self.cards.iter().copied().filter(has_collected).choose(rng).unwrap_or(card);
+                json!({"restore_allowance": {"card": card, "item": item}})
+            }
             7 => json!({"recall_lot": lot}),
             8 => json!({"release_lot": lot}),
             9 => json!({"set_date": ledger.date().add_days(rng.random_range(0..9))}),
             10 => {
                 json!({"set_officers": {"threshold": 2, "keys": Vec::from_iter((0..3).map(|index| ProvenKey::new(&create_officer_key(index))))}})
             }
-            11 => json!({"cancel_scheduled": {"nonce": 0, "effective_height": 9}}),
+            11 | 27 => {
+                let proposal = ledger.get_admin_view().scheduled.into_iter().choose(rng)?;
+                let nonce = proposal.nonce + u64::from(rng.random_bool(0.2));
+                json!({"cancel_scheduled": {"nonce": nonce, "effective_height": proposal.effective_height}})
+            }
             12 => json!({"set_weight": {"depot": depot, "weight": 5}}),
             13 => {
                 let key = create_new_key();
@@ -146,6 +154,17 @@ impl Generator {
             }
         };
         Some(serde_json::from_value(operation).unwrap())
+    }
+
+    /// Returns a later date for some of the operations that a correction of the date takes back.
+    pub fn generate_effective_date(&mut self, ledger: &Ledger, operation: &Operation) -> Option<Date> {
+        let date = ledger.date().add_days(self.rng.random_range(1..20));
+        let irreversible_names =
+            ["set_officers", "restore_allowance", "restore_card", "undo_depots", "set_date", "cancel_scheduled"];
+        (operation.rotation().is_none()
+            && !irreversible_names.contains(&operation.name())
+            && self.rng.random_bool(0.25))
+        .then_some(date)
     }
 
     /// Prefers the first cards, which the genesis registers.

@@ -11,13 +11,13 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 use slotledger_ledger::{
-    Card, CardStatus, Entry, EntryKind, Execution, GenesisParameters, LotView, MovementKind, Operation, Registration,
-    Rejection,
+    Card, CardStatus, Entry, EntryKind, Execution, GenesisParameters, LotView, MovementKind, Operation, Proposal,
+    Registration, Rejection,
 };
 use strum::{VariantArray, VariantNames};
 
 use self::{generator::Generator, model::Model, stock::Location};
-use crate::fixture::{DEPOT_COUNT, Fixture, create_parameters};
+use crate::fixture::{DEPOT_COUNT, Fixture, create_parameters, list_seeds};
 
 const STEP_COUNT: usize = 400;
 
@@ -49,7 +49,7 @@ impl Comparison {
             is_register_required: true,
             ..Model::default()
         };
-        model.apply_operation(Operation::RegisterHouseholds(households), DEPOT_COUNT).unwrap();
+        model.apply_operation(Operation::RegisterHouseholds(households), 0, DEPOT_COUNT).unwrap();
         let mut movement_sums = BTreeMap::new();
         for depot in 0..DEPOT_COUNT {
             for (index, item) in (0..).zip(&parameters.catalog.items) {
@@ -89,7 +89,7 @@ impl Comparison {
                 let (expected_views, date) = (self.get_views(), ledger.date());
                 let wrong_date =
                     if day_count < 4 { self.model.start_date } else { date.add_days(day_count * day_count * 8) };
-                [wrong_date, date].into_iter().for_each(|date| _ = self.commit_operation(Operation::SetDate(date)));
+                [wrong_date, date].into_iter().for_each(|date| _ = self.commit_operation(Operation::SetDate(date), 0));
                 assert_eq!(self.get_views(), expected_views, "after {wrong_date} was corrected to {date}");
             }
             3..=8 => self
@@ -143,18 +143,38 @@ impl Comparison {
             assert!(self.model.has_later_count(depot, request.target_sequence.or(request.waybill).unwrap()));
             result = None;
         }
+        // So do those in `late_lots.rs` for an uncertain lot. Here the lots must have changed since the handover.
+        if let Some(Rejection::LotUncertain(_)) = execution.outcomes[0].rejection() {
+            let is_named = request.lot.is_some();
+            assert!(!is_named && model.is_lot_uncertain(depot, request.issued_on.unwrap()), "{entry:?}");
+            result = None;
+        }
         self.compare_step(request.kind.into(), &format!("depot {depot}: {entry:?}"), &execution, result.map(|()| model))
     }
 
-    fn commit_operation(&mut self, operation: Operation) -> Execution {
-        let proposal = self.fixture.sign_proposal(self.fixture.create_proposal(operation), &[0, 1]);
+    fn commit_operation(&mut self, operation: Operation, effective_height: u64) -> Execution {
+        let proposal = Proposal { effective_height, ..self.fixture.create_proposal(operation) };
+        println!(
+            "on {}, effective {:?}: {}",
+            self.fixture.ledger.date(),
+            proposal.get_effective_date().map(|date| date.to_string()),
+            json!(proposal)
+        );
+        let proposal = self.fixture.sign_proposal(proposal, &[0, 1]);
         self.fixture.commit_requests(*self.model.members.last().unwrap(), &proposal.to_requests().unwrap())
     }
 
     fn submit_operation(&mut self, operation: Operation) {
         let mut model = self.model.clone();
-        let result = model.apply_operation(operation.clone(), self.fixture.ledger.committee().node_count() as u16);
-        let execution = self.commit_operation(operation.clone());
+        let date = self.generator.generate_effective_date(&self.fixture.ledger, &operation);
+        let effective_height = date.map_or(0, Proposal::encode_effective_date);
+        let (nonce, node_count) =
+            (self.fixture.ledger.get_admin_view().next_nonce, self.fixture.ledger.committee().node_count());
+        let result = match date {
+            Some(date) => model.schedule_operation(nonce, date, &operation),
+            None => model.apply_operation(operation.clone(), nonce, node_count as u16),
+        };
+        let execution = self.commit_operation(operation.clone(), effective_height);
         self.compare_step((&operation).into(), &format!("{operation:?}"), &execution, result.map(|()| model));
     }
 
@@ -167,7 +187,9 @@ impl Comparison {
     ) -> bool {
         let outcome = execution.outcomes.last().unwrap();
         assert_eq!(outcome.is_applied(), new_model.is_some(), "{step}: {outcome:?}");
-        if let Some(model) = new_model {
+        if let Some(mut model) = new_model {
+            model.apply_due_operations();
+            model.record_lot_changes(&self.model);
             self.model = model;
             self.applied_names.insert(name);
         }
@@ -180,6 +202,9 @@ impl Comparison {
             "{step}"
         );
         assert_eq!((ledger.date(), &ledger.catalog().items), (self.model.date, &self.model.catalog.items), "{step}");
+        let scheduled_nonces = ledger.get_admin_view().scheduled.into_iter().map(|proposal| proposal.nonce);
+        let expected_nonces = self.model.scheduled_operations.keys().map(|&(_, nonce)| nonce);
+        assert_eq!(Vec::from_iter(scheduled_nonces), Vec::from_iter(expected_nonces), "{step}");
         self.compare_stock(step);
         self.generator.cards.iter().for_each(|&card| self.compare_household(card, step));
         outcome.is_applied()
@@ -236,16 +261,15 @@ impl Comparison {
     }
 }
 
-/// `SEED_COUNT` in the environment runs more seeds.
 #[test]
 fn every_kind_and_operation_matches_the_reference_model() {
     let mut applied_names = BTreeSet::new();
-    for seed in 0..std::env::var("SEED_COUNT").map_or(16, |count| count.parse().unwrap()) {
+    for seed in list_seeds(16) {
         println!("seed {seed}");
         let mut comparison = Comparison::new(seed);
         (0..STEP_COUNT).for_each(|_| comparison.run_step());
         applied_names.append(&mut comparison.applied_names);
     }
     let names = EntryKind::VARIANTS.iter().map(Into::into).chain(Operation::VARIANTS.iter().copied());
-    assert_eq!(Vec::from_iter(names.filter(|name| !applied_names.contains(name))), ["admin", "cancel_scheduled"]);
+    assert_eq!(Vec::from_iter(names.filter(|name| !applied_names.contains(name))), ["admin"]);
 }

@@ -1,6 +1,6 @@
 //! The model's rules for officers' operations.
 
-use slotledger_ledger::{Collection, Operation, Update};
+use slotledger_ledger::{Collection, Date, Operation, Proposal, Update};
 
 use super::{
     model::{Model, require},
@@ -8,8 +8,25 @@ use super::{
 };
 
 impl Model {
+    pub fn schedule_operation(&mut self, nonce: u64, date: Date, operation: &Operation) -> Option<()> {
+        require(!matches!(operation, Operation::MoveStock { .. }))?;
+        self.scheduled_operations.insert((date, nonce), operation.clone());
+        Some(())
+    }
+
+    /// Applies the scheduled operations whose date is reached, and drops those that fail.
+    pub fn apply_due_operations(&mut self) {
+        while let Some(entry) = self.scheduled_operations.first_entry().filter(|entry| entry.key().0 <= self.date) {
+            let ((_, nonce), operation) = entry.remove_entry();
+            let mut model = self.clone();
+            if model.apply_operation(operation, nonce, 0).is_some() {
+                *self = model;
+            }
+        }
+    }
+
     /// `node_count` is the number of depots before the operation.
-    pub fn apply_operation(&mut self, operation: Operation, node_count: u16) -> Option<()> {
+    pub fn apply_operation(&mut self, operation: Operation, nonce: u64, node_count: u16) -> Option<()> {
         match operation {
             Operation::SetItem(item) => {
                 let index = usize::from(self.catalog.find_item(&item.code)?);
@@ -29,8 +46,8 @@ impl Model {
                     let index = self.ensure_household(registration.card);
                     let household = &mut self.households[index];
                     require(household.size != Some(0) || registration.size == 0)?;
-                    (household.size, household.home_depot) =
-                        (Some(registration.size), registration.home_depot.or(household.home_depot));
+                    household.set_size(registration.size, nonce)?;
+                    household.home_depot = registration.home_depot.or(household.home_depot);
                 }
             }
             Operation::ClearHomeDepot { card } => {
@@ -51,6 +68,7 @@ impl Model {
             Operation::RestoreCard { card } => {
                 let index = self.find_household(card)?;
                 require(self.households[index].withdraw_cards(|(other, _)| *other != card))?;
+                self.households[index].undone_cards.clear();
             }
             Operation::UndoDepots { depots, since } => {
                 let is_undone =
@@ -64,7 +82,13 @@ impl Model {
                         })
                         .count()
                         > 0;
-                    is_changed |= household.withdraw_cards(|(_, replacement)| is_undone(replacement));
+                    for (card, replacement) in &household.cards[1..] {
+                        if is_undone(replacement) && !household.undone_cards.contains(card) {
+                            household.undone_cards.push(*card);
+                            is_changed = true;
+                        }
+                    }
+                    household.withdraw_undone_cards();
                 }
                 require(is_changed)?;
             }
@@ -99,12 +123,16 @@ impl Model {
             Operation::Update(Update::RegisterHouseholds { card, size, home_depot, .. }) => {
                 let index = self.ensure_household(card);
                 let household = &mut self.households[index];
-                (household.size, household.home_depot) =
-                    (Some(size.or(household.size)?), home_depot.or(household.home_depot));
+                size.map_or(household.size.map(drop), |size| household.set_size(size, nonce))?;
+                household.home_depot = home_depot.or(household.home_depot);
             }
             Operation::Update(update) => unreachable!("the generator does not produce {update:?}"),
-            // The generator schedules nothing.
-            Operation::CancelScheduled { .. } => return None,
+            Operation::CancelScheduled { nonce, effective_height } => {
+                let is_named = |&(date, other): &(Date, u64), _: &mut Operation| {
+                    (Proposal::encode_effective_date(date), other) == (effective_height, nonce)
+                };
+                self.scheduled_operations.extract_if(.., is_named).next()?;
+            }
             Operation::SetOfficers { .. }
             | Operation::SetWeight { .. }
             | Operation::ReplaceKey { .. }

@@ -1,0 +1,172 @@
+//! Operations that were signed before rule version 3 started.
+
+use super::Executor;
+use crate::{
+    AdminError, Operation, OperationResult, Proposal, Registration,
+    state::{LotHistoryStart, ReleasedProposalCount, ScheduledProposal, ScheduledSettings, Setting, UpgradeRecord},
+};
+
+impl Operation {
+    /// If release 0.2.0 filled this operation's omitted fields at the proposal, returns the names of the operations
+    /// that can change them.
+    fn list_overlapping_names(&self) -> Option<&'static [&'static str]> {
+        Some(match self {
+            Self::SetItem(_) | Self::SetRation { household_limit: Some(_), .. } => &["set_item", "set_ration"],
+            Self::SetRecipient(_) => &["set_recipient"],
+            Self::RegisterHouseholds(registrations)
+                if matches!(registrations[..], [Registration { home_depot: Some(_), .. }]) =>
+            {
+                &["register_households"]
+            }
+            Self::SetLateIssues(Some(_)) => &["set_late_issues"],
+            Self::SetDepotLimits(_) => &["set_depot_limits"],
+            _ => return None,
+        })
+    }
+}
+
+impl Setting {
+    /// Returns whether a proposal of release 0.2.0 may have a value for the setting that its officers did not name.
+    fn may_be_copied(&self) -> bool {
+        !matches!(
+            self,
+            Self::ItemName(_) | Self::Pack(..) | Self::RecipientKind(_) | Self::HomeDepot(_) | Self::LateIssues
+        )
+    }
+}
+
+impl Executor<'_> {
+    /// Stores the [`UpgradeRecord`]. It must be the first step of a block.
+    pub(super) fn record_upgrade(&mut self) {
+        if let Some(record) = self.create_upgrade_record() {
+            self.transaction.put((), &record);
+        }
+    }
+
+    /// Returns the lowest `effective_height` that shows a proposal with the next nonce to be signed under the present
+    /// rules, or 0 if earlier rules cannot have rejected one with that nonce.
+    pub fn get_min_effective_height(&self) -> u64 {
+        self.get_unused_upgrade_record().map_or(0, |record| record.height)
+    }
+
+    /// An operation that earlier rules rejected has left its nonce unused and its signatures in a block. Rejects
+    /// `proposal` if it may be that operation, now that its cause has ended.
+    pub(super) fn check_never_rejected(&self, proposal: &Proposal) -> Result<(), AdminError> {
+        let Some(record) = self.get_unused_upgrade_record() else { return Ok(()) };
+        let was_due = match proposal.get_effective_date() {
+            Some(date) => date <= record.date,
+            None => proposal.effective_height < record.height,
+        };
+        if was_due && self.may_have_become_valid(&proposal.operation) {
+            return Err(AdminError::Invalid(format!(
+                "the operation may have been rejected before rule version 3 started at height {}; propose it again",
+                record.height
+            )));
+        }
+        Ok(())
+    }
+
+    /// Applies the operation of `proposal` with the meaning that it had for its signers.
+    pub(super) fn apply_signed_operation(&mut self, proposal: &Proposal) -> Result<(), AdminError> {
+        let ReleasedProposalCount(released_count) = self.transaction.get(()).unwrap_or_default();
+        if proposal.nonce < released_count {
+            return self.apply_released_operation(&proposal.operation);
+        }
+        let operations = self.get_upgrade_record().into_iter().flat_map(|record| record.scheduled_operations);
+        let Some(settings) = { operations }.find(|settings| settings.nonce == proposal.nonce) else {
+            return self.apply_operation(&proposal.operation);
+        };
+        let catalog = self.catalog.clone();
+        self.apply_named_fields(&proposal.operation, &settings).inspect_err(|_| self.catalog = catalog)
+    }
+
+    /// Applies `operation`, except for the fields in which it only repeats the values of `settings`.
+    fn apply_named_fields(&mut self, operation: &Operation, settings: &ScheduledSettings) -> Result<(), AdminError> {
+        let present_values = self.list_setting_values(operation);
+        self.apply_operation(operation)?;
+        let (repeated_values, changed_values): (Vec<_>, Vec<_>) =
+            settings.values.iter().partition(|(setting, value)| self.describe_setting(setting) == *value);
+        if settings.may_have_changed
+            && operation.list_suspended_cards().is_empty()
+            && changed_values.len() > 1
+            && changed_values.iter().any(|(setting, value)| setting.may_be_copied() && value.is_some())
+        {
+            return Err(AdminError::Invalid(
+                "the operation was scheduled before rule version 3, and may undo a later one in a field that its \
+                 proposal copied; propose it again"
+                    .to_owned(),
+            ));
+        }
+        // An operation that changes nothing was meant to restore its values.
+        let is_copied = |setting: &Setting| {
+            !changed_values.is_empty()
+                && setting.may_be_copied()
+                && repeated_values.iter().any(|(other, _)| other == setting)
+        };
+        present_values
+            .iter()
+            .filter(|(setting, _)| is_copied(setting))
+            .try_for_each(|value| self.restore_setting(value))
+    }
+
+    /// Returns whether entries, the date or scheduled operations can have ended a cause for rejecting `operation`.
+    fn may_have_become_valid(&self, operation: &Operation) -> bool {
+        let changes_period = |code: &str, period_days: Option<u16>, period_months: Option<u8>| {
+            let item = self.catalog.find_operation_item(code).and_then(|index| self.catalog.get_item(index));
+            item.is_some_and(|item| {
+                ![(None, None), (item.period_days, item.period_months)].contains(&(period_days, period_months))
+            })
+        };
+        match operation {
+            Operation::SetItem(item) => changes_period(&item.code, item.period_days, item.period_months),
+            Operation::SetRation { item, period_days, .. } => changes_period(item, *period_days, None),
+            Operation::SetRecipient(_)
+            | Operation::RegisterHouseholds(_)
+            | Operation::SetRegisterRequired(_)
+            | Operation::SetDate(_)
+            | Operation::SetOfficers { .. }
+            | Operation::SetLateIssues(_)
+            | Operation::SetDepotLimits(_)
+            | Operation::Update(_) => false,
+            _ => true,
+        }
+    }
+
+    /// Returns the [`UpgradeRecord`] until an operation uses a nonce under rule version 3.
+    fn get_unused_upgrade_record(&self) -> Option<UpgradeRecord> {
+        self.get_upgrade_record().filter(|record| record.next_nonce == self.globals.next_nonce)
+    }
+
+    fn get_upgrade_record(&self) -> Option<UpgradeRecord> {
+        self.transaction.get(()).or_else(|| self.create_upgrade_record())
+    }
+
+    /// Returns whether the block is the first of rule version 3.
+    pub(super) fn is_first_version_3_block(&self) -> bool {
+        self.has_version_3_rules() && self.parent.get::<LotHistoryStart>(()).is_none()
+    }
+
+    fn create_upgrade_record(&self) -> Option<UpgradeRecord> {
+        if !self.is_first_version_3_block() || self.height == 1 {
+            return None;
+        }
+        let results = Vec::from_iter(self.transaction.scan::<OperationResult>(0..=u64::MAX).map(|(_, result)| result));
+        let describe_proposal = |(_, ScheduledProposal(Proposal { nonce, operation, .. }))| {
+            let names = operation.list_overlapping_names()?;
+            let is_overlapping = |result: &OperationResult| {
+                result.nonce > nonce && result.error.is_none() && names.contains(&result.operation.as_str())
+            };
+            // The results of the operations that followed it may be overwritten.
+            let may_have_changed = results.iter().any(is_overlapping)
+                || self.globals.next_nonce - nonce > super::authorization::RETAINED_RESULT_COUNT;
+            Some(ScheduledSettings { nonce, values: self.list_setting_values(&operation), may_have_changed })
+        };
+        let proposals = self.transaction.scan::<ScheduledProposal>((0, 0)..=(u64::MAX, u32::MAX));
+        Some(UpgradeRecord {
+            height: self.height,
+            date: self.globals.date,
+            next_nonce: self.globals.next_nonce,
+            scheduled_operations: proposals.filter_map(describe_proposal).collect(),
+        })
+    }
+}

@@ -1,0 +1,92 @@
+//! Operations that were signed before rule version 3 started.
+
+use serde_json::{Value, json};
+use slotledger_ledger::SignedProposal;
+
+use crate::fixture::{Fixture, create_issue};
+
+fn sign_operation(fixture: &Fixture, operation: Value) -> SignedProposal {
+    fixture.sign_proposal(fixture.create_proposal(serde_json::from_value(operation).unwrap()), &[0, 1])
+}
+
+fn create_ration(household_limit: u64, period_days: u16) -> Value {
+    json!({"set_ration": {"item": "rice", "household_limit": household_limit, "period_days": period_days}})
+}
+
+fn get_ration(fixture: &Fixture) -> (u64, u16) {
+    let item = &fixture.ledger.catalog().items[0];
+    (item.household_limit.unwrap(), item.period_days.unwrap())
+}
+
+#[test]
+fn operation_that_rule_version_2_rejected_never_applies_later() {
+    let lot = json!({"item": "amoxicillin", "lot": "A"});
+    for operation in [json!({"release_lot": lot}), json!({"restore_allowance": {"card": 1, "item": "rice"}})] {
+        let mut fixture = Fixture::with_rule_version(2);
+        fixture.schedule_operation(1, json!({"recall_lot": lot}));
+        let proposal = sign_operation(&fixture, operation.clone());
+        fixture.submit_proposal(&proposal).unwrap_err();
+        fixture.announce_latest_rules();
+        let new_proposal = sign_operation(&fixture, operation);
+        fixture.report_day(1);
+        fixture.assert_applied(0, create_issue(1, 50));
+        let ledger = fixture.ledger.clone();
+        assert!(fixture.submit_proposal(&proposal).unwrap_err().ends_with("propose it again"));
+        fixture.ledger = ledger;
+        assert_eq!(fixture.submit_proposal(&new_proposal), Ok(()));
+        assert_eq!(fixture.ledger.get_admin_view().min_effective_height, 0);
+    }
+}
+
+#[test]
+fn operation_that_no_state_rejects_may_be_signed_before_the_upgrade() {
+    for operation in [create_ration(20, 30), json!({"register_households": [{"card": 1, "size": 2}]})] {
+        let mut fixture = Fixture::with_rule_version(2);
+        let proposal = sign_operation(&fixture, operation);
+        fixture.announce_latest_rules();
+        assert_eq!(fixture.submit_proposal(&proposal), Ok(()));
+    }
+}
+
+#[test]
+fn operation_that_rule_version_2_scheduled_keeps_a_later_change_of_a_copied_field() {
+    // The ration is 50 kg in 30 days at the proposal.
+    for (scheduled_ration, later_ration, expected) in
+        [((50, 15), (20, 30), (20, 15)), ((80, 30), (50, 10), (80, 10)), ((50, 30), (20, 10), (50, 30))]
+    {
+        let mut fixture = Fixture::with_rule_version(2);
+        fixture.schedule_operation(1, create_ration(scheduled_ration.0, scheduled_ration.1));
+        fixture.announce_latest_rules();
+        fixture.apply_operation(create_ration(later_ration.0, later_ration.1));
+        fixture.report_day(1);
+        assert_eq!(get_ration(&fixture), expected);
+    }
+}
+
+#[test]
+fn home_depot_that_rule_version_2_scheduled_keeps_a_later_size() {
+    let mut fixture = Fixture::with_rule_version(2);
+    fixture.apply_operation(json!({"register_households": [{"card": 1, "size": 6}]}));
+    fixture.schedule_operation(1, json!({"register_households": [{"card": 1, "size": 6, "home_depot": 2}]}));
+    fixture.announce_latest_rules();
+    fixture.apply_operation(json!({"update": {"register_households": {"card": 1, "size": 3}}}));
+    fixture.report_day(1);
+    let household = fixture.ledger.get_household(1);
+    assert_eq!((household.size, household.home_depot), (3, Some(2)));
+}
+
+#[test]
+fn operation_is_dropped_if_it_may_undo_a_change_from_before_the_upgrade() {
+    for has_later_change in [false, true] {
+        let mut fixture = Fixture::with_rule_version(2);
+        fixture.apply_operation(create_ration(if has_later_change { 50 } else { 20 }, 30));
+        fixture.schedule_operation(1, create_ration(50, 15));
+        if has_later_change {
+            fixture.apply_operation(create_ration(20, 30));
+        }
+        fixture.announce_latest_rules();
+        fixture.report_day(1);
+        assert_eq!(get_ration(&fixture), if has_later_change { (20, 30) } else { (50, 15) });
+        assert_eq!(fixture.ledger.get_admin_view().results[1].error.is_some(), has_later_change);
+    }
+}
