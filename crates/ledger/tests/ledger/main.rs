@@ -9,6 +9,7 @@ mod calendar;
 mod cards;
 mod certificates;
 mod checkpoints;
+mod collections;
 mod convoys;
 mod counter;
 mod counts;

@@ -1,0 +1,100 @@
+//! The steps in which the ledger's date is not the true one. Each ends with the right date.
+
+use rand::{Rng, seq::IndexedRandom};
+use serde_json::Value;
+use slotledger_ledger::Entry;
+
+use super::{Intent, Model};
+use crate::fixture::DEPOT_COUNT;
+
+impl Model {
+    fn run_stock_steps(&mut self) -> Result<(), String> {
+        (0..self.rng.random_range(0..8)).try_for_each(|_| {
+            self.run_stock_step();
+            self.check_stock()
+        })
+    }
+
+    /// Wrong clocks or a typo move the date once or twice, and it is put right on the same day.
+    pub(super) fn run_wrong_date(&mut self) -> Result<(), String> {
+        let mut wrong_day = self.day;
+        self.correction_day = Some(self.day);
+        if self.rng.random_bool(0.7) {
+            wrong_day += *[1, 2, 30, 365].choose(&mut self.rng).unwrap();
+            match self.rng.random() {
+                true => self.depot.fixture.report_day(wrong_day),
+                false => self.depot.fixture.set_day(wrong_day),
+            }
+            self.issue_rations()?;
+            self.run_stock_steps()?;
+        }
+        if self.rng.random_bool(0.4) {
+            wrong_day = self.day.saturating_sub(self.rng.random_range(1..40));
+            self.depot.fixture.set_day(wrong_day);
+            self.issue_rations()?;
+            self.run_stock_steps()?;
+        }
+        // The depots' clocks cannot set the date back. Left alone, they overrule a date in the past within seconds.
+        if wrong_day > self.day {
+            self.depot.fixture.set_day(self.day);
+        }
+        self.depot.fixture.report_day(self.day);
+        Ok(())
+    }
+
+    /// Nothing commits across one or more midnights. The node's queue may then commit before the date reports, unless
+    /// its result depends on the date.
+    pub(super) fn run_stall(&mut self) -> Result<(), String> {
+        let first_day = self.day;
+        self.is_stalled = true;
+        (0..self.rng.random_range(0..3)).for_each(|_| self.submit_correction());
+        for _ in 0..self.rng.random_range(1..4) {
+            self.day += 1;
+            for _ in 0..self.rng.random_range(0..6) {
+                let is_rice = self.rng.random();
+                match self.rng.random_range(0..4) {
+                    0 => self.issue_on_paper(is_rice),
+                    1 => self.issue_next_goods(),
+                    _ => self.submit_correction(),
+                }
+            }
+        }
+        self.is_stalled = false;
+        let fixture = &self.depot.fixture;
+        let waits_for_date = |(request, _): &(Value, Intent)| {
+            fixture.ledger.is_date_dependent(0, &fixture.resolve_request(request.clone()), fixture.get_date(self.day))
+        };
+        if !self.pending_entries.iter().any(waits_for_date) && self.rng.random_bool(0.8) {
+            self.booking_day = Some(first_day);
+            self.commit_pending_entries();
+            self.booking_day = None;
+        }
+        self.depot.fixture.report_day(self.day);
+        self.commit_pending_entries();
+        self.check_stock()
+    }
+
+    /// All hosts are off for days, during which goods leave on paper. Their clocks then lag until they are corrected.
+    pub(super) fn run_power_cut(&mut self) -> Result<(), String> {
+        // By the manual, a return to the wrong date on the day of its correction undoes that correction.
+        if self.correction_day == Some(self.day) {
+            self.advance_days();
+        }
+        let ledger_day = self.day;
+        for _ in 0..self.rng.random_range(1..5) {
+            self.day += 1;
+            let is_rice = self.rng.random();
+            self.issue_on_paper(is_rice);
+        }
+        let boot_entries = (0..DEPOT_COUNT).flat_map(|depot| [1, 2].map(|boot_id| (depot, Entry::Boot { boot_id })));
+        self.depot.fixture.commit_entries(boot_entries);
+        (self.is_lagging, self.booking_day) = (true, Some(ledger_day));
+        self.run_stock_steps()?;
+        (self.is_lagging, self.booking_day) = (false, None);
+        match self.rng.random() {
+            true => self.depot.fixture.report_day(self.day),
+            false => self.depot.fixture.set_day(self.day),
+        }
+        Ok(())
+    }
+}
