@@ -40,7 +40,7 @@ impl DateAdvance {
         if old_date <= to {
             let is_refuted = if is_reported {
                 // Clocks that were one day ahead caused no jump, so `from` may be a day too late.
-                !is_confirmed && (!is_to_origin || new_date.add_days(is_jump.into()) >= from)
+                !is_confirmed && (!is_to_origin || new_date.add_days(1) >= from)
             } else {
                 let is_return = is_return_to(from) || overshot_date.is_some_and(is_return_to);
                 is_return && (is_jump || !is_confirmed) || is_overshoot && is_jump && !is_confirmed

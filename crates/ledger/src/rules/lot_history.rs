@@ -109,7 +109,7 @@ impl Executor<'_> {
             iter_lots(parcels).any(|lot| is_drawn_since(lot) && iter_lots(parcels).any(|next| lot < next));
         let mut other_lots = iter_lots(&stock.parcels).chain(withdrawals.iter().map(|(lot, _)| lot)).filter(|other| {
             other.expires_on >= date
-                && !(recalled_codes.contains(&other.code) && !is_changed_since(other).unwrap_or(is_before_history))
+                && (!recalled_codes.contains(&other.code) || is_changed_since(other).unwrap_or(is_before_history))
         });
         let may_precede = |other: &Lot, lot: &Lot| {
             let was_usable = lot.expires_on >= date && !recalled_codes.contains(&lot.code);
