@@ -34,14 +34,18 @@ impl ConnectionArguments {
         self.open_client(|url, token, history_path| Client::connect_until(url, token, history_path, deadline))
     }
 
+    pub fn get_state_directory(&self) -> anyhow::Result<PathBuf> {
+        (self.state_dir.clone())
+            .or_else(|| Some(dirs::data_local_dir()?.join("slotledger")))
+            .context("no home directory: pass --state-dir or set SLOTLEDGER_STATE_DIR")
+    }
+
     fn open_client(
         &self,
         connect: impl Fn(&str, &str, &Path) -> Result<Client, ClientError>,
     ) -> anyhow::Result<Client> {
         let token = self.token.as_deref().context("no API token: pass --token or set SLOTLEDGER_TOKEN")?;
-        let state_directory = (self.state_dir.clone())
-            .or_else(|| Some(dirs::data_local_dir()?.join("slotledger")))
-            .context("no home directory: pass --state-dir or set SLOTLEDGER_STATE_DIR")?;
+        let state_directory = self.get_state_directory()?;
         let describe_failure = || format!("cannot create the state directory {}", state_directory.display());
         create_durable_directory(&state_directory).with_context(describe_failure)?;
         let client = connect(&self.url, token, &state_directory.join("client.sqlite"))?;

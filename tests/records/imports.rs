@@ -36,6 +36,20 @@ fn rows_that_are_appended_to_a_file_without_ids_are_booked_once() {
 }
 
 #[test]
+fn a_row_that_was_taken_for_a_typed_entry_is_not_booked_after_a_correction() {
+    let cluster = TestCluster::start(4);
+    expect_success(cluster.run_command_line(0, "submit receive diesel 500"));
+    let file = "id,kind,item,quantity\nG1,receive,diesel,500\n";
+    cluster.write_file("log.csv", file);
+    expect_failure(cluster.run_command_line(0, "import log.csv"), "the row equals entry");
+    for command_line in ["import log.csv --matching-rows skip", "import log.csv"] {
+        assert!(expect_success(cluster.run_command_line(0, command_line)).starts_with("0 applied, 1 imported earlier"));
+    }
+    cluster.write_file("log.csv", &file.replace("500", "550"));
+    expect_failure(cluster.run_command_line(0, "import log.csv"), "an edited form of entry");
+}
+
+#[test]
 fn rows_that_a_lost_disk_held_are_submitted_before_the_later_ones() {
     let mut cluster = TestCluster::start(4);
     let rows = format!("receive,rice,500\n{}count,rice,100500\n", format_receipts("paracetamol", 700));

@@ -2,6 +2,7 @@
 
 mod format;
 mod node_state;
+mod notes;
 mod submitter;
 
 use std::path::PathBuf;
@@ -13,13 +14,14 @@ use slotledger_ceremony::files::read_json;
 use slotledger_http_api::EntryStatus;
 use slotledger_ledger::{Date, EntryKind, Genesis, Operation, Registration};
 use slotledger_records::import::{
-    Content, ImportOptions, MatchingRows, Messages, ParsedFile, PlanOptions, parse_kind, plan_import,
+    Content, ImportNote, ImportOptions, MatchingRows, Messages, ParsedFile, PlanOptions, parse_kind, plan_import,
 };
 
 pub use self::format::FormatArguments;
 use self::{
     format::{Spreadsheet, check_messages},
     node_state::NodeReader,
+    notes::NoteDirectory,
     submitter::{OutdatedPlan, RowResult, Submitter},
 };
 use super::admin::write_proposals;
@@ -141,8 +143,10 @@ fn import_file(
         bail!("stopped after {submitted_count} entries, because the node's entries changed during the import")
     };
     let catalog = node.read("/v1/catalog", &[])?;
-    file.options.depot = Some(node.read_depot_state(&catalog)?);
-    file.options.catalog = Some(catalog);
+    let mut depot = node.read_depot_state(&catalog)?;
+    let history = arguments.proposal_path.is_none().then(|| node.read_history(&mut depot)).transpose()?;
+    let depot_index = depot.index;
+    (file.options.depot, file.options.catalog) = (Some(depot), Some(catalog));
     let ParsedFile { content, identity, mut messages } = file.parse_rows()?;
     let entries = match content {
         Content::Entries(entries) => entries,
@@ -152,9 +156,11 @@ fn import_file(
     };
     messages.errors.extend(node.check_cards(&entries)?.errors);
     report_messages(messages)?;
-    ensure!(arguments.proposal_path.is_none(), "--proposal applies to a register, and the file holds entries");
+    let mut history = history.context("--proposal applies to a register, and the file holds entries")?;
 
-    let mut history = node.read_history(file.options.depot.as_mut().context("the depot's state is missing")?)?;
+    let notes =
+        NoteDirectory::open(arguments.connection.get_state_directory()?, &node.read_status()?.chain_id, depot_index)?;
+    ImportNote::insert_all(notes.read_notes()?, &mut history.submissions);
     submitter.hide_own_rejections(&mut history);
     let options = PlanOptions {
         matching_rows: arguments.matching_rows,
@@ -163,9 +169,14 @@ fn import_file(
         retry_rejected: arguments.retry_rejected,
     };
     let plan = plan_import(&entries, &identity, &history.submissions, &file.options, options);
-    report_messages(plan.messages)?;
+    report_messages(plan.messages.clone())?;
     report_messages(submitter.check_steps(&plan.steps)?)?;
-    print_results(&submitter.submit_steps(&plan.steps, &history, &file.options)?, arguments.json)
+    let results = submitter.submit_steps(&plan.steps, &history, &file.options)?;
+    let sequences = results.iter().map(|result| result.reply.as_ref().filter(|reply| reply.is_applied())?.sequence);
+    if let Some(Err(error)) = plan.into_note(sequences).map(|note| notes.write_note(&note)) {
+        print_diagnostic(format!("warning: {error:#}; a later import may not recognize this version of the file"));
+    }
+    print_results(&results, arguments.json)
 }
 
 fn print_results(results: &[RowResult], is_json: bool) -> anyhow::Result<()> {

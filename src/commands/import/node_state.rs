@@ -6,7 +6,7 @@ use std::time::SystemTime;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use slotledger_client::{Client, encode_path_segment};
-use slotledger_http_api::{AtHeight, Balances, Entries, EntryReply, EntryStatus, Lots, Session, Waybills};
+use slotledger_http_api::{AtHeight, Balances, Entries, EntryReply, EntryStatus, Lots, NodeStatus, Session, Waybills};
 use slotledger_ledger::{
     AdminView, Card, CardStatus, Catalog, Date, EntryRequest, HouseholdView, Registration, RequestError,
 };
@@ -25,6 +25,8 @@ const MAX_STALL_DAYS: u16 = 7;
 pub(super) struct History {
     /// Oldest first. Those whose ids the node has lost precede the others.
     pub submissions: Vec<Submission>,
+    /// The id of the node's last submission.
+    pub last_id: String,
     /// `submissions` has every entry up to this height, except in a gap.
     pub height: u64,
 }
@@ -45,15 +47,14 @@ impl NodeReader<'_> {
         Ok(self.client.retry_until(self.timeout.compute_deadline(), |client| client.read(path, query))?)
     }
 
-    /// Returns the ledger's date.
-    pub fn read_date(&self) -> anyhow::Result<Date> {
-        Ok(self.client.retry_until(self.timeout.compute_deadline(), Client::get_status)?.date)
+    pub fn read_status(&self) -> anyhow::Result<NodeStatus> {
+        Ok(self.client.retry_until(self.timeout.compute_deadline(), Client::get_status)?)
     }
 
     pub fn read_depot_state(&self, catalog: &Catalog) -> anyhow::Result<DepotState> {
         let index = self.read::<Session>("/v1/session", &[])?.depot;
         let Lots { lots } = self.read("/v1/lots", &[("depot", index.to_string())])?;
-        let (date, GenesisDate { start_date }) = (self.read_date()?, self.read("/v1/genesis", &[])?);
+        let (date, GenesisDate { start_date }) = (self.read_status()?.date, self.read("/v1/genesis", &[])?);
         let ration_periods =
             catalog.items.iter().filter_map(|item| Some((item.code.clone(), item.get_period(start_date, date)?)));
         let unusable_lots = lots.iter().filter(|view| view.is_expired || view.is_recalled);
@@ -133,7 +134,7 @@ impl NodeReader<'_> {
         Ok(messages)
     }
 
-    /// Reads all of the depot's entries, and sets the dates of `depot` up to which they may be incomplete.
+    /// Reads all of the depot's entries, and sets the dates of `depot` that follow from them.
     pub fn read_history(&self, depot: &mut DepotState) -> anyhow::Result<History> {
         let AtHeight { height, content: AdminView { results, .. }, .. } = self.read("/v1/admin", &[])?;
         let moves = results.iter().filter(|result| result.operation == "move_stock" && result.error.is_none());
@@ -172,7 +173,11 @@ impl NodeReader<'_> {
             }
         }
         submissions.reverse();
-        Ok(History { submissions, height })
+        for Submission { request, date, .. } in &submissions {
+            depot.settlement_dates.extend(request.counterparty.zip(request.waybill).map(|waybill| (waybill, *date)));
+        }
+        let last_id = submissions.last().map(|submission| submission.id.clone()).unwrap_or_default();
+        Ok(History { submissions, last_id, height })
     }
 }
 

@@ -157,7 +157,7 @@ impl<'a> Submitter<'a> {
             Action::Submit { id, request, .. } => Some((id.as_str(), request)),
             Action::Keep(_) => None,
         }))?;
-        let mut previous_id = history.submissions.last().map_or("", |submission| &submission.id);
+        let mut previous_id = history.last_id.as_str();
         let (mut count_ids, mut count_sequence) = (Vec::new(), None);
         let mut date_check = None::<(Instant, Date)>;
         let bar = create_progress_bar("submitting", steps.len() as u64);

@@ -17,7 +17,7 @@ use super::{
 /// A standing entry, with its place in time.
 pub(super) struct Event<'a> {
     pub submission: &'a Submission,
-    /// The date that the entry or its row states.
+    /// The date that the entry or its row states, or the latest that a title or an unreadable cell allows.
     stated_date: Option<Date>,
     /// Its line, if the file has it. The file orders the rows of one date.
     pub line: Option<u64>,
@@ -42,7 +42,7 @@ impl Event<'_> {
     /// Returns the earliest date that its row may give it.
     pub fn get_earliest_date(&self) -> Option<Date> {
         let source = self.submission.source.as_ref();
-        self.stated_date.or(source.and_then(|source| source.possible_date.or(source.hint_date)))
+        source.and_then(|source| source.possible_date.or(source.hint_date)).or(self.stated_date)
     }
 
     /// Returns the change of stock that a count made, if it is known.
@@ -76,7 +76,9 @@ impl<'a> Chronology<'a> {
             submissions.iter().filter(|it| it.state == SubmissionState::Reversed).map(|it| (it.sequence, it)).collect();
         let events = submissions.iter().filter(|it| it.state == SubmissionState::Accepted).filter_map(|submission| {
             let row = rows.get(&&raw const *submission);
-            let stated_date = submission.get_stated_date().or(row.and_then(|entry| entry.date));
+            let latest_date =
+                submission.source.as_ref().and_then(|it| it.latest_date).map(|it| it.min(submission.date));
+            let stated_date = submission.get_stated_date().or(row.and_then(|entry| entry.date)).or(latest_date);
             // A reversed count is as if it had not been taken.
             let target = reversed_by_sequence.get(&submission.request.target_sequence);
             let undoes_count = submission.request.kind == EntryKind::Reverse

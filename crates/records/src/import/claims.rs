@@ -33,7 +33,7 @@ pub(super) enum Relation {
     Version,
     /// Its file had a rejected row that this one submits again. This file may have only such rows.
     Retry,
-    /// Its file had this name, and may be an earlier version or the previous sheet.
+    /// A version of its file had this name, and may be an earlier version or the previous sheet.
     Name,
     /// Its origin is not recorded, and it was submitted with a row of this file faster than two imports can follow each other.
     Batch,

@@ -103,7 +103,7 @@ pub struct FileIdentity {
     pub(super) title_hash: String,
     pub(super) header_line: u64,
     /// The items of a tally sheet's columns, in lower case.
-    tally_items: Vec<String>,
+    pub(super) tally_items: Vec<String>,
     pub(super) has_confirmation: bool,
     /// By each id and alias of a row, even of one that books nothing: its line, and whether it is cancelled.
     pub(super) rows_by_id: HashMap<String, (u64, bool)>,
@@ -128,6 +128,11 @@ impl FileIdentity {
             tally_items: header.item_columns().map(|(_, code)| code.to_ascii_lowercase()).collect(),
             ..Self::default()
         }
+    }
+
+    /// Returns the part of a source that names the file.
+    pub(super) fn create_source(&self) -> RowSource {
+        RowSource { file: self.hash.clone(), name: Some(self.name.base_hash.clone()), ..RowSource::default() }
     }
 
     /// Returns the line of the row whose id `submission` has, and whether that row is cancelled. The line is the
@@ -205,8 +210,6 @@ impl ImportedEntry {
     /// Returns the source of this row of `file`, without its relation to other files.
     pub(super) fn create_source(&self, file: &FileIdentity) -> RowSource {
         RowSource {
-            file: file.hash.clone(),
-            name: Some(file.name.base_hash.clone()),
             content: Some(self.identity.content_hash.clone()),
             columns: self.identity.file_hash.as_ref().map(|_| file.column_hash.clone()),
             uuid: self.identity.uuid_hash.clone(),
@@ -215,8 +218,9 @@ impl ImportedEntry {
             possible_date: self.unstated_date.possible_date,
             hint_date: self.unstated_date.hint_date,
             date_key: self.unstated_date.key.clone(),
+            latest_date: self.unstated_date.latest_date,
             is_derived: self.identity.is_derived(),
-            ..RowSource::default()
+            ..file.create_source()
         }
     }
 

@@ -21,6 +21,7 @@ mod ignored;
 mod links;
 mod matching;
 mod messages;
+mod note;
 mod number;
 mod options;
 mod plan;
@@ -45,6 +46,7 @@ pub use self::{
     file::{Content, ParsedFile, parse_file},
     identity::{FileIdentity, ImportedEntry},
     messages::{ImportError, LineMessage, MAX_FILE_BYTES, Messages},
+    note::ImportNote,
     number::{DecimalMark, GroupedCards},
     options::{DepotState, ImportOptions},
     plan::{Action, MatchingRows, Plan, PlanOptions, plan_import},

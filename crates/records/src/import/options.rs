@@ -63,6 +63,8 @@ pub struct DepotState {
     pub stocks: Option<(u64, Stocks)>,
     /// The open and recently closed waybills from and to the depot.
     pub waybills: Vec<WaybillView>,
+    /// By sender and waybill, the last date on which the depot confirmed or returned a part of it.
+    pub settlement_dates: HashMap<(NodeIndex, u64), Date>,
     /// The item code and the expiry date of each lot in stock that is expired or recalled.
     pub unusable_lots: Vec<(String, Date)>,
     /// The last date on which the depot may have booked an entry in a gap of the node's history.

@@ -11,6 +11,7 @@ use super::{
     links::{Links, MAX_LINK_COUNT},
     matching::{Comparison, Match, RowState, compare_file},
     messages::Messages,
+    note::ImportNote,
     options::ImportOptions,
     source::RowSource,
     submission::{Submission, SubmissionState},
@@ -65,10 +66,26 @@ pub struct Plan<'a> {
     pub steps: Vec<(&'a ImportedEntry, Action<'a>)>,
     /// Nothing may be submitted if there is an error.
     pub messages: Messages,
+    links: Links<'a>,
+    /// It lacks the links by sequence number.
+    note: ImportNote,
+    /// Whether `note` has something that no source will have.
+    is_note_needed: bool,
+}
+
+impl Plan<'_> {
+    /// Returns what the host must keep of the import, given the sequence number of each step that is applied.
+    pub fn into_note(mut self, sequences: impl IntoIterator<Item = Option<u64>>) -> Option<ImportNote> {
+        let entries = self.steps.iter().zip(sequences).filter_map(|((entry, _), sequence)| Some((*entry, sequence?)));
+        let links = self.links.create_sequence_links(entries);
+        let is_needed = self.is_note_needed || !links.is_empty();
+        self.note.source.links.extend(links);
+        is_needed.then_some(self.note)
+    }
 }
 
 /// Plans the import of the `entries` of `file`, which was read with `file_options`. `submissions` are all of the node's,
-/// oldest first.
+/// oldest first, after [`ImportNote::insert_all`].
 pub fn plan_import<'a>(
     entries: &'a [ImportedEntry],
     file: &'a FileIdentity,
@@ -172,8 +189,24 @@ pub fn plan_import<'a>(
             }
         }
     };
-    let steps = decisions.into_iter().map(|(entry, decision)| (entry, create_action(entry, decision))).collect();
-    Plan { steps, messages }
+    let steps: Vec<_> =
+        decisions.into_iter().map(|(entry, decision)| (entry, create_action(entry, decision))).collect();
+
+    let last_prefix = prefixes.last().filter(|_| new_entries.is_empty());
+    let source = RowSource {
+        parents,
+        kept,
+        links: link_chunks.flatten().cloned().collect(),
+        rows: last_prefix.map(|prefix| prefix.rows.clone()),
+        cells: last_prefix.map(|prefix| prefix.cells.clone()),
+        ..file.create_source()
+    };
+    let mut sources = submissions.iter().filter_map(|submission| submission.source.as_ref());
+    let is_recorded =
+        sources.rfind(|it| it.file == file.hash).is_some_and(|it| (&it.rows, &it.kept) == (&source.rows, &source.kept));
+    let is_note_needed = !source.links.is_empty() || new_entries.is_empty() && !is_recorded;
+    let time = file_options.depot.as_ref().map(|depot| (depot.date, depot.unix_ms)).unwrap_or_default();
+    Plan { steps, messages, links, note: ImportNote::new(source, submissions, time), is_note_needed }
 }
 
 /// Returns the clause of an error message on where `earlier` came from: `origin`, unless the node has lost its id.

@@ -32,6 +32,8 @@ pub(super) struct UnstatedDate {
     pub hint_date: Option<Date>,
     /// The earliest date in the row's own cells, which no export changes.
     pub cell_date: Option<Date>,
+    /// The latest date in those cells, or else in a title labelled `Date`. Even an export follows its events.
+    pub latest_date: Option<Date>,
     /// [`super::RowSource::date_key`].
     pub key: Option<String>,
 }
@@ -40,7 +42,7 @@ pub(super) struct DateFinder<'a> {
     header: &'a Header<'a>,
     /// The indexes of the unknown columns whose names suggest the date of the event.
     cell_indexes: Vec<usize>,
-    labelled_date: Option<Date>,
+    labelled_dates: Vec<Date>,
     title_dates: Vec<Date>,
     /// The earliest reading of the only date in the titles that may be that of the events.
     pub sheet_date: Option<Date>,
@@ -58,14 +60,14 @@ impl<'a> DateFinder<'a> {
         let event_titles = titles.iter().filter(|title| !has_word(title, FILE_DATE_WORDS));
         let sheet_dates = Vec::from_iter(event_titles.flat_map(|title| read_dates(title)));
         let is_one_date = sheet_dates.iter().all(|date| sheet_dates[..sheet_dates.len().min(2)].contains(date));
-        let labelled_date =
-            find_labelled_value(title_rows, Column::Date).and_then(|(_, text)| read_dates(text).into_iter().min());
+        let labelled_dates =
+            find_labelled_value(title_rows, Column::Date).map_or(Vec::new(), |(_, text)| read_dates(text));
         Self {
             header,
             cell_indexes: cells.map(|(cell_index, _)| cell_index).collect(),
-            labelled_date,
             title_dates: titles.iter().flat_map(|title| read_dates(title)).collect(),
-            sheet_date: labelled_date.or(sheet_dates.iter().copied().min().filter(|_| is_one_date)),
+            sheet_date: labelled_dates.iter().min().or(sheet_dates.iter().min().filter(|_| is_one_date)).copied(),
+            labelled_dates,
         }
     }
 
@@ -79,7 +81,11 @@ impl<'a> DateFinder<'a> {
         let cells = own_cell.map_or_else(|| other_cells.collect(), |text| vec![text]);
         let cell_dates = Vec::from_iter(cells.iter().flat_map(|text| find_any_dates(text, self.header)));
         let cell_date = cell_dates.iter().copied().min();
-        let possible_date = own_cell.map(|_| cell_date.unwrap_or(Date::from_epoch_days(0))).or(self.labelled_date);
+        let possible_date = own_cell.map(|_| cell_date.unwrap_or(Date::from_epoch_days(0))).or(self
+            .labelled_dates
+            .iter()
+            .copied()
+            .min());
         let hint_dates = cell_dates.iter().chain(&self.title_dates).copied().filter(is_recent);
         let key = match cells.is_empty() {
             true => self.sheet_date.map(|date| date.to_string()),
@@ -89,6 +95,7 @@ impl<'a> DateFinder<'a> {
             possible_date,
             hint_date: hint_dates.min().filter(|_| possible_date.is_none()),
             cell_date,
+            latest_date: if cells.is_empty() { &self.labelled_dates } else { &cell_dates }.iter().copied().max(),
             key: key.map(|key| hash_bytes(key.as_bytes())),
         }
     }

@@ -120,7 +120,8 @@ impl<'a> RowParser<'a> {
             new_card: header.parse_card(row, Column::NewCard)?,
             ..goods
         };
-        let waybill_error = self.parse_waybill(row, &mut request, messages)?;
+        let date = self.parse_event_date(row, &request, messages)?;
+        let waybill_error = self.parse_waybill(row, &mut request, date, messages)?;
         check_book_unit(&request, item)?;
         let mut bin = header.get_cell(row, Column::Bin).map(str::to_lowercase);
         if let Some(item) = item.filter(|item| !item.is_lot_tracked) {
@@ -131,7 +132,6 @@ impl<'a> RowParser<'a> {
             bin = request.lot.take().map(|lot| format!("{lot} {}", bin.as_deref().unwrap_or_default())).or(bin);
             request.expires_on = None;
         }
-        let date = self.parse_event_date(row, &request, messages)?;
         self.apply_date(row, &mut request, date, item)?;
         let is_on_paper = kind == EntryKind::LateIssue || header.layout == Layout::Tally;
         let unstated_date = date.map_or_else(|| self.dates.find_date(row), |_| UnstatedDate::default());
@@ -192,11 +192,12 @@ impl<'a> RowParser<'a> {
         }
     }
 
-    /// Returns the error for a reference that no listed waybill has. The row may be booked already.
+    /// Returns the error for a reference that no listed waybill has, or several. The row may be booked already.
     fn parse_waybill(
         &self,
         row: &Row,
         request: &mut EntryRequest,
+        date: Option<Date>,
         messages: &mut Messages,
     ) -> Result<Option<String>, String> {
         if let Some(WaybillView { sender, waybill, .. }) = self.find_received_waybill(row, request) {
@@ -208,11 +209,11 @@ impl<'a> RowParser<'a> {
         match request.kind {
             EntryKind::Transfer => request.reference = self.header.get_cell(row, Column::Waybill).map(Into::into),
             EntryKind::Confirm | EntryKind::Return => {
-                match self.header.parse_cell(row, Column::Waybill, |text| self.resolve_waybill(text, request))? {
-                    Some(Some((sender, number))) => (request.counterparty, request.waybill) = (sender, Some(number)),
-                    Some(None) => {
+                match self.header.parse_cell(row, Column::Waybill, |text| self.resolve_waybill(text, request, date))? {
+                    Some(Ok((sender, number))) => (request.counterparty, request.waybill) = (sender, Some(number)),
+                    Some(Err(cause)) => {
                         let text = self.header.get_cell(row, Column::Waybill).unwrap_or_default();
-                        return Ok(Some(format!("waybill {text:?}: no open waybill to this depot has this reference")));
+                        return Ok(Some(format!("waybill {text:?}: {cause}")));
                     }
                     None => {}
                 }
@@ -245,15 +246,21 @@ impl<'a> RowParser<'a> {
     }
 
     /// Returns the `counterparty` and the `waybill` of the confirmation or return `request`, which `text` names as `1042`,
-    /// as `3-1042` or by its reference. A return of the depot's own waybill has no counterparty.
-    fn resolve_waybill(&self, text: &str, request: &EntryRequest) -> Result<Option<WaybillNumber>, String> {
+    /// as `3-1042` or by its reference. A return of the depot's own waybill has no counterparty. The inner error counts only if
+    /// the row is not booked yet.
+    fn resolve_waybill(
+        &self,
+        text: &str,
+        request: &EntryRequest,
+        date: Option<Date>,
+    ) -> Result<Result<WaybillNumber, String>, String> {
         let other_depot = request.counterparty;
         let numbered = self.parse_waybill_number(text);
         let is_consistent =
             |(sender, _): &WaybillNumber| sender.zip(other_depot).is_none_or(|(left, right)| left == right);
         let unlisted = numbered.filter(is_consistent).map(|(sender, number)| (sender.or(other_depot), number));
         let Some(depot) = &self.options.depot else {
-            return unlisted.map(Some).ok_or_else(|| "a sender's reference cannot be resolved in a dry run".to_owned());
+            return unlisted.map(Ok).ok_or_else(|| "a sender's reference cannot be resolved in a dry run".to_owned());
         };
         let is_return = request.kind == EntryKind::Return;
         let is_candidate = |view: &&WaybillView| match view.receiver == depot.index {
@@ -261,17 +268,31 @@ impl<'a> RowParser<'a> {
             false => is_return && other_depot.is_none(),
         };
         let matches = depot.waybills.iter().filter(is_candidate).filter(|view| is_named_waybill(view, text, numbered));
-        let waybill = match matches.collect::<Vec<_>>()[..] {
-            [] => unlisted,
-            [view] => Some((Some(view.sender), view.waybill)),
-            [first, second, ..] => {
-                return Err(format!(
+        let mut matches = Vec::from_iter(matches);
+        // A truck's number serves as the reference of each of its loads. One day allows for time zones.
+        if let Some(date) = date.filter(|_| matches.len() > 1 && numbered.is_none()) {
+            let is_settled = |view: &WaybillView| {
+                !view.is_open
+                    && depot
+                        .settlement_dates
+                        .get(&(view.sender, view.waybill))
+                        .is_some_and(|last| last.add_days(1) < date)
+            };
+            matches.retain(|view| view.sent_on <= date.add_days(1) && !is_settled(view));
+        }
+        let (sender, number) = match (&matches[..], unlisted) {
+            ([], Some(waybill)) => waybill,
+            ([], None) => return Ok(Err("no open waybill to this depot has this reference".to_owned())),
+            ([view], _) => (Some(view.sender), view.waybill),
+            ([first, second, ..], _) => {
+                let cause = format!(
                     "it may be waybill {}-{} or {}-{}; write one of those",
                     first.sender, first.waybill, second.sender, second.waybill
-                ));
+                );
+                return if numbered.is_some() { Err(cause) } else { Ok(Err(cause)) };
             }
         };
-        Ok(waybill.map(|(sender, number)| (sender.filter(|&sender| !is_return || sender != depot.index), number)))
+        Ok(Ok((sender.filter(|&sender| !is_return || sender != depot.index), number)))
     }
 
     fn get_date_order(&self, column: Column) -> Option<DateOrder> {

@@ -47,6 +47,8 @@ pub struct RowSource {
     pub(super) possible_date: Option<Date>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(super) hint_date: Option<Date>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(super) latest_date: Option<Date>,
     /// Without `date`: the hash of the dates in the row's cells, or else of the one in a title that is not the export's.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(super) date_key: Option<String>,

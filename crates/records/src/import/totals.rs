@@ -19,8 +19,9 @@ const QUALIFIER_WORDS: &str = "grand sub sous page running carried brought balan
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Label {
     None,
-    /// A label in an ignored column after the row's first value, or one with digits, such as the id `Total-17`. A row
-    /// of figures beside merged cells counts as one too.
+    /// The row has only figures beside merged cells.
+    Merged,
+    /// A label in an ignored column after the row's first value, or one with digits, such as the id `Total-17`.
     Weak,
     /// The row's first value is a label, in an ignored column.
     Leading,
@@ -87,7 +88,7 @@ pub(super) fn remove_totals(rows: &mut Vec<Row>, header: &Header, messages: &mut
         let label = labels.next().unwrap_or(Label::None);
         let count_summed_rows = || {
             // A row with a weak label is itself a part of the file's sums.
-            let sums = [&running_sums, &section_sums].into_iter().chain((label != Label::Weak).then_some(&file_sums));
+            let sums = [&running_sums, &section_sums].into_iter().chain((!matches!(label, Label::Merged | Label::Weak)).then_some(&file_sums));
             let sums = sums.flat_map(|sums| list_keys(row).filter_map(|key| sums.get(&key)));
             sums.filter(|sums| sums.equals(&read_figures(row))).map(|sums| sums.row_count).max().unwrap_or(0)
         };
@@ -106,12 +107,13 @@ pub(super) fn remove_totals(rows: &mut Vec<Row>, header: &Header, messages: &mut
             },
             (Label::None, true) => Some(false),
             (Label::None, false) => Some(header.get_cell(row, Column::Kind).is_none() && count_summed_rows() > 1),
+            (Label::Merged, false) => Some(count_summed_rows() > 1),
             (Label::Weak, false) => Some(header.get_cell(row, Column::Kind).is_none() || count_summed_rows() > 0),
             (_, false) => Some(true),
             (Label::Weak, true) if !may_be_event(row) && has_plain_label(row, header) => {
                 (count_summed_rows() == 0).then_some(false)
             }
-            (Label::Weak, true) => (count_summed_rows() <= 1).then_some(false),
+            (Label::Merged | Label::Weak, true) => (count_summed_rows() <= 1).then_some(false),
             // No entry has a label as its date or kind.
             (Label::InField, true) if has_label(row, &[Column::Date, Column::Kind]) => {
                 (count_summed_rows() > 0).then_some(true)
@@ -160,7 +162,7 @@ fn find_label(row: &Row, header: &Header) -> Label {
         && row
             .values()
             .all(|(cell_index, _)| is_merged(cell_index) || header.list_figure_indexes().contains(&cell_index));
-    labels.chain(has_only_figures.then_some(Label::Weak)).max().unwrap_or(Label::None)
+    labels.chain(has_only_figures.then_some(Label::Merged)).max().unwrap_or(Label::None)
 }
 
 /// Returns whether an ignored cell of `row` is a label and nothing else, outside a column of suppliers.

@@ -47,7 +47,8 @@ pub(super) fn relate_lines<'a>(
     let last_version_index = submissions.iter().rposition(is_version);
     // The import of the last version has settled the differences from older files of this name.
     let newer_submissions = &submissions[last_version_index.unwrap_or(0)..];
-    let named_files: HashSet<_> = newer_submissions.iter().filter(|it| has_name(it)).filter_map(get_file).collect();
+    let named_files =
+        find_connected_files(newer_submissions.iter().filter(|it| has_name(it)).filter_map(get_file), submissions);
     let times = SubmissionTimes::new(shared_submissions.iter().copied().filter(|it| it.source.is_none()));
     // An unchanged file need not have the rows that were added to it under another name. The hash alone does not show
     // that: it omits punctuation and the cells' columns.

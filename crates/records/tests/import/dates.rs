@@ -334,3 +334,27 @@ fn a_title_of_a_tally_sheet_is_read_however_it_is_written() {
     assert_refused("Tally of 2027-02-08\ncard,Rice (kg)\n17,5\n", 3, "pass --date");
     assert_entries("Printed 2027-02-08\ncard,Rice (kg)\n17,5\n", &["issue rice 5 household=17"]);
 }
+
+#[test]
+fn a_booked_count_keeps_the_date_of_its_title() {
+    let mut node = Node::with_file("Date: 2027-02-07\nitem,counted\nrice,150\n");
+    node.set_count_difference(50);
+    node.options.file_stem = "deliveries".to_owned();
+    node.assert_refused("Date: 2027-02-06\nkind,item,qty\nreceive,rice,50\n", "the row may precede entry 0");
+    node.assert_booked("Date: 2027-02-09\nkind,item,qty\nreceive,rice,50\n", DEFAULT, &["receive rice 50"]);
+}
+
+#[test]
+fn the_date_of_a_confirmation_selects_among_the_waybills_with_its_reference() {
+    let create_file = |date| format!("date,kind,item,qty,waybill\n{date},confirm,rice,4,WB-77\n");
+    let mut node = Node::with_file(&create_file("2027-02-07"));
+    let depot = node.options.depot.as_mut().unwrap();
+    depot.waybills.push(WaybillView { waybill: 15, sent_on: parse_date("2027-02-08"), ..depot.waybills[0].clone() });
+    depot.waybills[0].is_open = false;
+    depot.settlement_dates.insert((3, 12), parse_date("2027-02-07"));
+    node.assert_booked(&create_file("2027-02-07"), DEFAULT, &[]);
+    node.options.file_stem = "second load".to_owned();
+    node.submissions[0].date = parse_date("2027-02-07");
+    node.assert_refused(&create_file("2027-02-08"), "it may be waybill 3-12 or 3-15");
+    node.assert_booked(&create_file("2027-02-09"), DEFAULT, &["confirm rice 4 counterparty=3 waybill=15"]);
+}

@@ -4,8 +4,8 @@ use std::collections::HashMap;
 
 use slotledger_ledger::{Date, EntryRequest};
 use slotledger_records::import::{
-    Action, DepotState, ImportOptions, MatchingRows, PlanOptions, RowSource, Submission, SubmissionState, parse_file,
-    plan_import,
+    Action, DepotState, ImportNote, ImportOptions, MatchingRows, PlanOptions, RowSource, Submission, SubmissionState,
+    parse_file, plan_import,
 };
 
 use crate::{create_catalog_options, format_request, parse_date, parse_entries};
@@ -20,14 +20,16 @@ pub const RETRY: PlanOptions = PlanOptions { retry_rejected: true, ..DEFAULT };
 pub struct Node {
     pub options: ImportOptions,
     pub submissions: Vec<Submission>,
-    /// By id, the date of the row that was submitted.
-    pub row_dates: HashMap<String, Option<Date>>,
+    /// By sequence number, the date of the row that was submitted.
+    pub row_dates: HashMap<u64, Option<Date>>,
+    /// The notes of the importing host, or `None` if each import runs on another.
+    pub notes: Option<Vec<ImportNote>>,
 }
 
 impl Node {
     pub fn new() -> Self {
         let options = ImportOptions { file_stem: "receipts".to_owned(), ..create_catalog_options() };
-        Self { options, submissions: Vec::new(), row_dates: HashMap::new() }
+        Self { options, submissions: Vec::new(), row_dates: HashMap::new(), notes: None }
     }
 
     pub fn with_file(file: &str) -> Self {
@@ -68,36 +70,47 @@ impl Node {
 
     /// Returns the entries that the import books, or its errors.
     pub fn run_import(&mut self, file: &str, plan_options: PlanOptions) -> Result<Vec<String>, Vec<String>> {
-        let (entries, earlier_submissions) = (parse_entries(file, &self.options), self.submissions.clone());
+        let (entries, mut earlier_submissions) = (parse_entries(file, &self.options), self.submissions.clone());
+        let earlier_count = earlier_submissions.len();
+        ImportNote::insert_all(self.notes.clone().unwrap_or_default(), &mut earlier_submissions);
         let identity = parse_file(file.as_bytes(), &self.options).unwrap().identity;
         let plan = plan_import(&entries, &identity, &earlier_submissions, &self.options, plan_options);
         if !plan.messages.errors.is_empty() {
             return Err(plan.messages.errors.iter().map(ToString::to_string).collect());
         }
         let DepotState { date, unix_ms, .. } = *self.options.depot.as_ref().unwrap();
-        for (entry, action) in plan.steps {
-            let Action::Submit { id, request, source } = action else { continue };
+        let mut sequences = Vec::new();
+        for (entry, action) in &plan.steps {
+            let sequence = self.submissions.len() as u64;
+            let (id, request, source) = match action {
+                Action::Keep(earlier) => {
+                    sequences.push(earlier.sequence.filter(|_| !earlier.is_orphan()));
+                    continue;
+                }
+                Action::Submit { id, request, source } => (id.clone(), request.clone(), source),
+            };
             assert!(self.submissions.iter().all(|submission| submission.id != id), "the node already has {id}");
-            self.row_dates.insert(id.clone(), entry.date);
+            sequences.push(Some(sequence));
+            self.row_dates.insert(sequence, entry.date);
             self.submissions.push(Submission {
-                source: RowSource::parse(&id, Some(&source)),
+                source: RowSource::parse(&id, Some(source)),
                 id,
                 request: EntryRequest { ignore_later_counts: false, after_sequence: None, ..request },
                 state: SubmissionState::Accepted,
                 date,
                 submitted_on: date,
                 movements: None,
-                sequence: Some(self.submissions.len() as u64),
-                height: Some(earlier_submissions.len() as u64),
+                sequence: Some(sequence),
+                height: Some(earlier_count as u64),
                 submitted_by: "amina".to_owned(),
                 submitted_unix_ms: unix_ms,
             });
         }
+        if let Some(notes) = &mut self.notes {
+            notes.extend(plan.into_note(sequences));
+        }
         self.advance_clock(1);
-        Ok(self.submissions[earlier_submissions.len()..]
-            .iter()
-            .map(|submission| format_request(&submission.request))
-            .collect())
+        Ok(self.submissions[earlier_count..].iter().map(|submission| format_request(&submission.request)).collect())
     }
 
     #[track_caller]

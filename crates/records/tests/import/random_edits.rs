@@ -126,7 +126,7 @@ impl Sheet {
 
     /// Returns whether anything shows that this is a version of `earlier`. Ids tell events apart, and a file of one name
     /// with a later date in each row is the next sheet.
-    fn is_version_of(&self, earlier: &Self, is_name_recorded: bool) -> bool {
+    fn is_version_of(&self, earlier: &Self) -> bool {
         let has_pair = |is_shared: &dyn Fn(&Row, &Row) -> bool| {
             self.rows.iter().any(|row| earlier.iter_live_rows().any(|other| is_shared(row, other)))
         };
@@ -134,8 +134,7 @@ impl Sheet {
             true => has_pair(&|row, other| row.id == other.id),
             false => {
                 let is_edited = |row: &Row, other: &Row| !row.is_cancelled && row.event.day <= other.event.day;
-                has_pair(&|row, other| row.event == other.event)
-                    || is_name_recorded && self.name == earlier.name && has_pair(&is_edited)
+                has_pair(&|row, other| row.event == other.event) || self.name == earlier.name && has_pair(&is_edited)
             }
         }
     }
@@ -148,7 +147,7 @@ fn assert_ledger_equals_sheet(node: &Node, sheet: &Sheet, history: &str) {
     let mut booked = Vec::from_iter(standing_submissions.map(|submission| {
         let request = &submission.request;
         let Some(Quantity::BaseUnits(quantity)) = request.quantity else { panic!("{request:?} has no base units") };
-        let date = node.row_dates[&submission.id].unwrap_or(parse_date("2027-02-10"));
+        let date = node.row_dates[&submission.sequence.unwrap()].unwrap_or(parse_date("2027-02-10"));
         Event {
             kind: if request.kind == EntryKind::LateIssue { "issue" } else { request.kind.into() },
             item: ITEMS.into_iter().find(|item| request.item.as_deref() == Some(item)).unwrap(),
@@ -184,7 +183,8 @@ fn after_random_edits_the_ledger_equals_the_last_file() {
     for seed in 0..get_seed_count() {
         let random = &mut ChaCha8Rng::seed_from_u64(seed);
         let (mut node, mut sheet, mut history) = (Node::new(), Sheet::draw(random), format!("seed {seed}\n"));
-        let (mut files, mut removed_events, mut recorded_name) = (HashSet::new(), HashSet::new(), String::new());
+        let (mut files, mut removed_events, mut recorded_sheet) = (HashSet::new(), HashSet::new(), sheet.clone());
+        node.notes = random.random::<bool>().then(Vec::new);
         let (mut edits, mut day) = (Vec::new(), 10);
         for _ in 0..VERSION_COUNT {
             let file = sheet.format_file();
@@ -193,8 +193,10 @@ fn after_random_edits_the_ledger_equals_the_last_file() {
             files.insert((node.options.file_stem.clone(), file.clone()));
             let submission_count = node.submissions.len();
             follow_advice(&mut node, &file, &mut history);
-            // An import that submits nothing leaves no trace of its file's name.
-            recorded_name = if node.submissions.len() > submission_count { sheet.name.clone() } else { recorded_name };
+            // An import that submits nothing leaves a trace only on its host.
+            if node.notes.is_some() || node.submissions.len() > submission_count {
+                recorded_sheet = sheet.clone();
+            }
             assert_ledger_equals_sheet(&node, &sheet, &history);
             edits
                 .iter()
@@ -208,7 +210,11 @@ fn after_random_edits_the_ledger_equals_the_last_file() {
             // A row whose entry was reversed on purpose stays reversed, and an old file is no edit of a later one.
             let has_removed_event = sheet.iter_live_rows().any(|row| removed_events.contains(&row.event));
             let is_old_file = files.contains(&(format!("{}{}", sheet.name, sheet.version_mark), sheet.format_file()));
-            if !sheet.is_version_of(&earlier_sheet, recorded_name == sheet.name) || has_removed_event || is_old_file {
+            if !sheet.is_version_of(&earlier_sheet)
+                || !sheet.is_version_of(&recorded_sheet)
+                || has_removed_event
+                || is_old_file
+            {
                 break;
             }
             let is_removed =

@@ -219,7 +219,7 @@ fn a_removed_row_without_a_source_is_noticed_by_its_block_or_its_time() {
 
 #[test]
 #[should_panic(expected = "known bug: removed_row_without_source")]
-fn a_removed_row_of_another_block_is_noticed_after_the_node_lost_its_disk() {
+fn another_host_notices_a_removed_row_of_another_block_after_the_node_lost_its_disk() {
     let mut node = Node::with_file(ROWS);
     node.lose_ids();
     node.submissions[1].height = Some(1);
@@ -356,8 +356,40 @@ fn a_row_that_was_taken_for_a_typed_entry_stays_tied_to_it() {
 }
 
 #[test]
+fn the_importing_host_keeps_the_links_that_no_submission_holds() {
+    for new_row in ["", "new,receive,rice,1\n"] {
+        let create_file = |format_id: fn(u32) -> String| {
+            let rows = (100..130).map(|quantity| format!("{},receive,diesel,{quantity}\n", format_id(quantity)));
+            format!("id,kind,item,qty\n{}", rows.collect::<String>())
+        };
+        let mut node = Node::without_sources(&create_file(|number| format!("{number:016}")));
+        node.notes = Some(Vec::new());
+        let file = create_file(|number| format!("G{number}")) + new_row;
+        assert_eq!(node.import_file(&file, SKIP).unwrap().len(), new_row.lines().count());
+        node.assert_booked(&file, DEFAULT, &[]);
+        assert_eq!(node.notes.as_ref().unwrap().len(), 1);
+        node.assert_any_error(&file.replace(",129", ",7"), "an edited form of entry 29 ");
+    }
+}
+
+#[test]
+fn the_importing_host_notices_any_removed_row_after_the_node_lost_its_disk() {
+    let mut node = Node::new();
+    node.notes = Some(Vec::new());
+    let (first_file, last_row) = ("kind,item,quantity\nreceive,diesel,40\n", "receive,rice,60\n");
+    node.import_file(first_file, DEFAULT).unwrap();
+    node.import_file(&[first_file, last_row].concat(), DEFAULT).unwrap();
+    node.lose_ids();
+    node.assert_booked(&[first_file, last_row].concat(), SKIP, &[]);
+    for (file, sequence) in [(first_file, 1), ("kind,item,quantity\nreceive,rice,60\n", 0)] {
+        let error = node.import_file(file, SKIP).unwrap_err();
+        assert!(error.contains(&format!("the file no longer has entry {sequence} ")), "{error}");
+    }
+}
+
+#[test]
 #[should_panic(expected = "known bug: match_without_submission")]
-fn a_row_stays_tied_to_a_typed_entry_if_its_import_submitted_nothing() {
+fn another_host_knows_the_links_of_an_import_that_submitted_nothing() {
     let (mut node, file) = (Node::without_sources(TYPED_RECEIPT), "id,kind,item,qty\nG1,receive,diesel,500\n");
     node.assert_booked(file, SKIP, &[]);
     assert!(node.import_file(&file.replace("500", "550"), DEFAULT).is_err(), "known bug: match_without_submission");

@@ -150,3 +150,14 @@ fn date_beyond_the_calendar_is_an_error_only_where_it_is_read() {
 fn card_of_16_digits_that_is_stored_as_a_number_is_refused() {
     assert_refused(build_workbook(&["household,rice", "1234567890123450,5"], |_| ()), 2, "may have rounded");
 }
+
+#[test]
+fn row_without_a_card_beside_a_merged_date_is_a_total_only_if_it_is_a_sum() {
+    let build = |last_row| {
+        build_workbook(&["date,household,rice", ",17,10", ",18,20", last_row], |sheet| {
+            sheet.merge_range(1, 0, 3, 0, "2027-02-09", &Format::new()).unwrap();
+        })
+    };
+    assert_refused(build(",,7"), 4, "household");
+    assert_eq!(crate::format_entries(build(",,30"), &crate::create_catalog_options()).len(), 2);
+}
