@@ -29,10 +29,10 @@ a daily sheet of drums. That is asked once, and the answer is the evidence from 
 |---|---|
 | Any file that starts with an earlier one | It drops Tuesday's first rows if they equal Monday's sheet |
 | Trusting a prefix of several distinct rows | A standing order and a list of households repeat exactly |
-| Pairing rows with the entries of earlier versions, in any order | A new row was paired with an old reversed one and dropped |
+| Pairing rows with the entries of earlier versions, in any order | A new row would be paired with an old reversed one, and dropped |
 | `--matching-rows book` for the appended rows alone | Scripts pass it to book a whole sheet. `--changed-rows book` does that instead. |
 
-The third option was rejected on paper, and not run.
+These were rejected on paper, and not run.
 
 ## Cost and tests
 

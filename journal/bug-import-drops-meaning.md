@@ -26,3 +26,11 @@ ignored, and the expiry date of a blank count was taken for a title's date. Titl
 registered a second time, as printed cards.
 
 **Tests:** `crates/records/tests/import/misreadings.rs`.
+
+**Later finds** of a model acting as tester, tested in `misreadings.rs` and `dates.rs`:
+
+| How it showed | Now |
+|---|---|
+| Totals by item under one label `TOTALS`, and a `Subtotal` of one row in a column of remarks, were booked. | A row after a totals row that equals its item's sum is ignored under a heading, and otherwise refused. So is such a subtotal. |
+| The title `17/01/27` or `Sunday 17 January` between a tally's rows was read as a card, and `Tally of 2027-01-16` ignored. | Each is refused. |
+| A register's `n/a` or `NaN` became a card. Found with generated variants of five samples, whose 308 files showed no other misreading. | Refused |

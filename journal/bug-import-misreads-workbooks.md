@@ -7,6 +7,8 @@
 | How it showed | Now |
 |---|---|
 | `drums` merged over two rows gave 403 l for 1,000. A merged `Cancelled` or lot held for the first row only. | A merged cell fills its data rows. A merged quantity is refused, since it may be for each row or for all. |
+| A value merged across two columns held for the first only, and a value that LibreOffice keeps under a merge was booked. | A merge over a column that is read is refused, except in a title. Covered cells are blank. |
+| A label `Date:` or `Depot:` merged over two columns lost its value. | The value is the next cell that has one. |
 | 12500 in `0.0," kg"` was booked as 12,500 kg, and 500 under a conditional format as 500 t. | A format that scales, hides or has a condition is refused in a column that is read. |
 | `"LOT-"#` turned lot 41 into `41LOT-`. | `#`, `?`, `General` and `@` are placeholders, and a format with a prefix or leading zeros is a code. |
 | A formula with XlsxWriter's placeholder 0 counted the stock as 0. | With `fullCalcOnLoad`, a result of 0 is refused like an absent one. A totals row may have either. |
@@ -16,7 +18,8 @@
 calamine reports neither hidden rows nor `fullCalcOnLoad`, so `xlsx_display.rs` reads them with quick-xml.
 
 The first fix caused a new bug, which a later tester found: an unlabelled sum beside a merged item got that item, and doubled the count.
-A row that has only figures of its own is now refused if they are the sums of the rows above it.
+A row that has only figures of its own is now refused if they are the sums of the rows above it. That in turn dropped a row that
+lacked its card beside a merged date; it is a total only if it sums two rows or more.
 
 **Rejected:** skipping hidden rows. A filter that was left on would drop real rows. Filling merged cells before the header is found: a
 name that is merged over the row of units would hide that row, and the file's hash, which is in the ids of earlier imports, would change.

@@ -49,22 +49,41 @@ A second tester found regressions in that version, which `versions.rs` and `date
 | A tally's `1/rice` matched the id `1` of any file | Only of a tally with that column |
 | Dates in UTC changed the derived ids of release 0.2.0 | Ids keep the written date |
 
+A third tester, and the property test once it ran 100,000 seeds over several days, found these:
+
+| Trigger | Cause | Fix |
+|---|---|---|
+| Equal rows of several dates, with `skip`: half were booked twice | The oldest row took the newest entry, and left none for the newest row | Pair equal dates first, then the oldest rows with the oldest entries |
+| A row that was skipped for a typed entry, then corrected, cancelled or reversed | Nothing recorded the link | The file's other sources hold it, 12 each, and a note on the importing host the rest |
+| The same, or a renamed file, when the import submitted nothing | No source existed | The note |
+| A row removed after a lost disk, or after an earlier release booked it | The entry had no file | The note has each row's sequence number. Without it, an entry in the same block as a row's, or within 0.1 s, needs a row: an import waits for its commits, so two share neither. |
+| A known id with another date in a title, an ignored column or an unreadable cell: dropped | Only `Date:` was compared, and all unreadable dates were equal | A hash of those dates, except in a title such as `Exported` |
+| `--changed-rows skip` on an export of the latest rows dropped a new id | It was taken for the edited id of a row that had left | That also needs `--matching-rows skip` |
+| The next dated sheet, imported the morning after, was questioned | Its date was compared with the booking date | With the stated one, unless half of its rows are equal |
+| A count whose bins or units release 0.1.0 ignored was booked again | The sum equals none of its entries | It is questioned if each row equals one |
+| A renamed correction with a date in a title, or with a delivery note's number | Neither was compared | Both are |
+| The ids of `submit` gained the prefix `@N-`, so a typed entry was no longer compared | The pattern of random ids | It allows the prefix |
+
 ## Left
 
-A file without ids and dates that is corrected in every row, renamed and imported on a later day has the same bytes and meets the same ledger as
-the next day's delivery. No rule separates them. On the same day it is now questioned, if only its quantities differ. That also questions a second delivery note
-of the same form and goods on one day. Without the condition on the columns, the rule refused an ordinary pair of files.
-An entry whose source was lost with a disk, or that an earlier release booked under the file's own id, looks like a scan or a row of
-any other file, so its removal from the file goes unnoticed. An import that submits nothing leaves no trace of its name.
+A file without ids, dates and document numbers that is corrected in every row, renamed and imported on a later day cannot be recognized.
+`receive,diesel,45` on Tuesday under a new name, after `receive,diesel,40` on Monday, is the same input whether it corrects Monday's delivery
+or records Tuesday's, and the latter must pass without a question. On the same day it is questioned, if only its quantities differ and its
+columns are the same. Without the condition on the columns, the rule refused an ordinary pair of files. Any equal ignored cell as evidence was
+rejected, because a price or a row number repeats each day.
+
+On a host without the notes, a removed row that had a block to itself is the same on the ledger as a scan or a file of one row, and
+an import that submitted nothing is unknown. Storing notes on the node would close the second case but not the first, since a lost disk
+takes them along; it needs a new request and table, and was not tried.
 
 ## Cost
 
-A source takes 90 to 200 bytes on its node, and never goes on air. Reading the whole history takes about 55 µs for each submission:
+A source takes 140 to 300 bytes, and 27 more for each link, on its node, and never goes on air. Reading the whole history takes about 55 µs for each submission:
 with 40,000 of them, repeating a file of one row took 2.2, 2.2 and 3.3 s, against 1.1, 1.2 and 1.3 s with release 0.2.0, which read
 20,000 (alternating runs on a loaded machine; the new command was a dev build). A file that drops old rows, such as an export of the last week
 or a file of corrections alone, now needs `--changed-rows`.
 
 ## Tests
 
-`crates/records/tests/import/random_edits.rs` fails on release 0.2.0's planner at its first seed.
-It runs 2,000 seeds. Also `versions.rs` and `dates.rs` beside it.
+`crates/records/tests/import/random_edits.rs` fails on release 0.2.0's planner at seed 3.
+It runs 2,000 seeds, or `SEED_COUNT`. Also `versions.rs` and `dates.rs` beside it.

@@ -23,4 +23,5 @@ which `set-date` reschedules an operation. Executing every entry would take as l
 **Cost:** the register is built from the genesis once more. On the year of docs/performance.md, `exceptions` and `distribution` take about twice as long.
 
 **Tests:** `crates/records/tests/report_history.rs`. Its seeded test compares the reports with the ledger after random operations, dates,
-replacements and upgrades from each rule version.
+replacements and upgrades from each rule version. `report_totals.rs` compares the totals of all five reports with a model that reads only
+the exported entries.

@@ -10,6 +10,7 @@ use super::{
     chronology::check_row_order,
     columns::Column,
     counts::merge_counts,
+    header::Header,
     identity::{FileIdentity, IdAssigner, ImportedEntry, number_entries},
     messages::Messages,
     row::Row,
@@ -60,7 +61,7 @@ pub(super) fn parse_entries(table: &Table, messages: &mut Messages) -> (Vec<Impo
             None => validate_request(&mut entry.request, catalog),
             Some(_) => validate_without_waybill(&mut entry.request, catalog),
         };
-        messages.record_result(entry.line, result).is_some()
+        messages.record_result(entry.line, result).is_some() && check_lot(entry, header, messages)
     });
     check_row_order(&entries, messages);
     number_entries(&mut entries, header.options);
@@ -68,6 +69,20 @@ pub(super) fn parse_entries(table: &Table, messages: &mut Messages) -> (Vec<Impo
         messages.add_error(entry.line, format!("id is longer than {MAX_ID_BYTES} bytes"));
     }
     (entries, file)
+}
+
+/// Returns whether `entry` has the lot without which the ledger would reject it, and otherwise adds a message.
+fn check_lot(ImportedEntry { line, request, .. }: &ImportedEntry, header: &Header, messages: &mut Messages) -> bool {
+    let needs_lot =
+        request.lot.is_none() && matches!(request.kind, EntryKind::Receive | EntryKind::Count | EntryKind::WriteOff);
+    let item = request.item.as_ref().and_then(|code| header.options.find_item(code));
+    let Some(Item { code, .. }) = item.filter(|item| needs_lot && item.is_lot_tracked) else { return true };
+    // OpenBoxes lists a product without stock that way. Each lot in stock needs a row of its own there.
+    match header.is_openboxes && request.quantity == Some(0.into()) {
+        true => messages.add_notice(*line, format!("ignored: the row counts no lot of {code}")),
+        false => messages.add_error(*line, format!("{code} is tracked by lot; fill in a column lot")),
+    }
+    false
 }
 
 /// Gives the ids of a second copy of an upload to the `entries` of the first, which is on `line`.

@@ -97,7 +97,7 @@ impl<'a> Header<'a> {
         }
         let strip_brackets = |value: &'_ str| value.trim_matches(['(', ')', '[', ']']).to_owned();
         let is_unit_row = |row: &&Row| {
-            row.values().all(|(cell_index, value)| {
+            row.values().filter(|(_, value)| !is_dash(value)).all(|(cell_index, value)| {
                 let holds_quantities = |cell: &HeaderCell| {
                     use Column::{BookQuantity, Counted, Quantity};
                     cell.unit.is_none()
@@ -108,7 +108,10 @@ impl<'a> Header<'a> {
             })
         };
         if let Some(unit_row) = rows.get(row_index + 1).filter(is_unit_row) {
-            unit_row.values().for_each(|(cell_index, value)| cells[cell_index].unit = Some(strip_brackets(value)));
+            unit_row
+                .values()
+                .filter(|(_, value)| !is_dash(value))
+                .for_each(|(cell_index, value)| cells[cell_index].unit = Some(strip_brackets(value)));
             row_indexes.end = row_indexes.end.max(row_index + 2);
         }
         let mut best_cells = [None::<(Rank, usize)>; Column::COUNT];

@@ -4,7 +4,16 @@ use std::collections::HashMap;
 
 use slotledger_ledger::Registration;
 
-use super::{columns::Column, messages::Messages, row::Row, table::Table};
+use super::{
+    columns::Column,
+    messages::Messages,
+    row::Row,
+    table::Table,
+    words::{is_among, normalize_key},
+};
+
+/// What people and programs write into a cell without a value.
+const PLACEHOLDER_WORDS: &str = "na nan inf null none nil unknown missing pending tbd tbc";
 
 /// Returns the valid households of `table`, and adds an error to `messages` for each other row.
 pub(super) fn parse_register(table: &Table, messages: &mut Messages) -> Vec<Registration> {
@@ -13,6 +22,9 @@ pub(super) fn parse_register(table: &Table, messages: &mut Messages) -> Vec<Regi
     let (mut lines_by_card, mut first_unresolved_line) = (HashMap::new(), None);
     let mut parse_row = |row: &Row| {
         let card = header.parse_card(row, Column::Household)?.ok_or("household is blank")?;
+        if is_among(&normalize_key(&card.to_string()), PLACEHOLDER_WORDS) {
+            return Err(format!("household {card} stands for a missing value; fill in the card"));
+        }
         let size = header.parse_integer(row, Column::Size)?.ok_or("size is blank")?;
         if size == 0 {
             return Err("size is 0, but a household has at least one person".to_owned());

@@ -60,8 +60,11 @@ impl Submission {
     pub(super) fn has_random_id(&self) -> bool {
         let is_hexadecimal =
             |text: &str, length| text.len() == length && text.bytes().all(|byte| byte.is_ascii_hexdigit());
-        let is_random = self.id.strip_prefix("console-").is_some_and(|digits| is_hexadecimal(digits, 32))
-            || is_hexadecimal(&self.id, 16);
+        // An id may start with its depot, as in `@3-`.
+        let name =
+            self.id.strip_prefix('@').and_then(|id| id.split_once('-')).map_or(self.id.as_str(), |(_, name)| name);
+        let is_random =
+            name.strip_prefix("console-").is_some_and(|digits| is_hexadecimal(digits, 32)) || is_hexadecimal(name, 16);
         is_random && self.source.is_none()
     }
 

@@ -181,3 +181,25 @@ fn totals_by_item_are_no_entries() {
     let file = format!("{rows}Total,,,350\n,receive,diesel,50\n");
     assert_entries(file, &[&expected[..], &["receive diesel 50"]].concat());
 }
+
+#[test]
+fn a_row_without_the_lot_that_the_ledger_requires_is_refused_before_any_other_is_submitted() {
+    for kind in ["receive", "count", "write_off"] {
+        assert_refused(format!("kind,item,qty\nreceive,rice,5\n{kind},amoxicillin,5\n"), 3, "tracked by lot");
+    }
+    let file = "Product code,Lot number,Physical QOH\namoxicillin,,0\n";
+    assert_refused(file, 2, "the depot holds lot AMX1");
+    let file = format!("{file}amoxicillin,AMX1,4\namoxicillin,AMX2,0\n");
+    assert_entries(file, &["count amoxicillin 4 lot=AMX1", "count amoxicillin 0 lot=AMX2"]);
+}
+
+#[test]
+fn a_placeholder_is_neither_a_card_nor_a_unit() {
+    for card in ["n/a", "NaN", "None"] {
+        assert_refused(format!("household,size\n17,4\n{card},2\n"), 3, "missing value");
+    }
+    assert_entries(
+        "household,oil,rice\n-,l,-\n17,2,5\n",
+        &["issue oil 2000 household=17", "issue rice 5 household=17"],
+    );
+}

@@ -221,7 +221,9 @@ fn a_scanned_row_does_not_make_the_other_rows_edits_of_other_scans() {
 
 #[test]
 fn a_row_with_an_id_that_was_typed_on_its_day_needs_a_decision() {
-    for random_id in ["console-0123456789abcdef0123456789abcdef", "0123456789abcdef", "0123456789012345"] {
+    for random_id in
+        ["console-0123456789abcdef0123456789abcdef", "0123456789abcdef", "0123456789012345", "@0-0123456789abcdef"]
+    {
         let mut node = Node::without_sources(&format!("id,kind,item,qty\n{random_id},receive,rice,5\n"));
         let file = "id,kind,item,qty,date\nGRN-7,receive,rice,5,2027-02-10\n";
         node.assert_refused(file, "the row equals entry 0");
