@@ -1,7 +1,13 @@
 //! `slotledger restore`.
 
-use std::path::PathBuf;
+use std::fs::{self, DirBuilder};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, chown};
+use std::path::{Path, PathBuf};
 
+use anyhow::Context;
+use rustix::process::{Gid, Uid, geteuid};
+use rustix::thread::{set_thread_gid, set_thread_groups, set_thread_uid};
 use slotledger_node::{Config, Loss, RestoreSummary, restore, restore_with_loss};
 use slotledger_records::archive::CertificateCheck;
 
@@ -32,6 +38,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let config = Config::load(&arguments.config_path)?;
     verify_archive_file(&arguments.archive_path, &config.load_genesis()?, CertificateCheck::All)?;
     let archive = open_blocks(&arguments.archive_path)?;
+    if geteuid().is_root() {
+        switch_to_owner(&config.data_dir, &arguments.config_path)
+            .with_context(|| format!("cannot act as the owner of {}", config.data_dir.display()))?;
+    }
     let bar = create_progress_bar("restoring", archive.get_height());
     let blocks = archive.segments().iter().flat_map(|segment| {
         bar.set_position(segment.first_height);
@@ -57,4 +67,22 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         ))?;
     }
     print_line(format!("the node's height was {previous_height} and is now {height}"))
+}
+
+/// Makes this thread act as the owner of `data_directory`, so that the node can use or delete every file that an
+/// interrupted `restore` leaves. A missing directory gets the owner of `config_path`.
+fn switch_to_owner(data_directory: &Path, config_path: &Path) -> io::Result<()> {
+    if !data_directory.try_exists()? {
+        let config_metadata = fs::metadata(config_path)?;
+        data_directory.parent().map_or(Ok(()), fs::create_dir_all)?;
+        DirBuilder::new().mode(0o700).create(data_directory)?;
+        chown(data_directory, Some(config_metadata.uid()), Some(config_metadata.gid()))?;
+    }
+    let metadata = fs::metadata(data_directory)?;
+    if metadata.uid() != 0 {
+        set_thread_groups(&[])?;
+        set_thread_gid(Gid::from_raw(metadata.gid()))?;
+        set_thread_uid(Uid::from_raw(metadata.uid()))?;
+    }
+    Ok(())
 }

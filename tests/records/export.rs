@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
-use std::os::unix::fs::{PermissionsExt, symlink};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown, symlink};
 use std::process::Stdio;
 
 use serde_json::{Value, json};
@@ -116,6 +116,26 @@ fn an_export_reads_the_archive_only_after_another_export_has_ended() {
     drop(other_export_lock);
     assert!(lines.any(|line| line.contains("invalid archive header")) && !export.wait().unwrap().success());
     assert_eq!(fs::read_to_string(cluster.get_path("usb/ledger.archive")).unwrap(), "the other export's file");
+}
+
+#[test]
+fn restore_creates_every_file_as_the_user_of_the_node() {
+    let mut cluster = TestCluster::start(4);
+    expect_success(cluster.run_command_line(0, "export archive ledger.archive"));
+    cluster.kill_node(0).unwrap();
+    let data_directory = cluster.manifest().nodes[0].data_dir.clone();
+    let config_path = cluster.directory().get_node_directory(0).join("node.toml");
+    fs::set_permissions(cluster.get_path(""), fs::Permissions::from_mode(0o755)).unwrap();
+    // Only root may do this, and only root can restore for another user.
+    let _ = chown(&config_path, Some(65534), None);
+    fs::remove_dir_all(&data_directory).unwrap();
+    let get_owner = |path| fs::metadata(path).unwrap().uid();
+    for _ in 0..2 {
+        expect_success(cluster.run_offline(&format!("restore ledger.archive --config {}", config_path.display())));
+        let paths = fs::read_dir(&data_directory).unwrap().map(|entry| entry.unwrap().path());
+        let owners = Vec::from_iter(paths.chain([data_directory.clone()]).map(get_owner));
+        assert!(owners.len() >= 3 && owners.iter().all(|&owner| owner == get_owner(config_path.clone())), "{owners:?}");
+    }
 }
 
 #[test]

@@ -2,7 +2,6 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::{MetadataExt, chown};
 use std::path::{Path, PathBuf};
 
 use slotledger_crypto::NodeIndex;
@@ -53,11 +52,6 @@ impl Replacement {
         run_in_directory(&directory, || {
             let copy_directory = has_losses.then(|| copy_database(&directory)).transpose()?;
             let staged_path = self.staging_directory.join(DATABASE_FILE);
-            // The node's user must be able to write a database that root has restored.
-            let owner = lock.metadata()?;
-            if fs::metadata(&staged_path)?.uid() == 0 && owner.uid() != 0 {
-                chown(&staged_path, Some(owner.uid()), Some(owner.gid()))?;
-            }
             fs::rename(staged_path, directory.join(RESTORED_FILE))?;
             finish_replacement(&directory)?;
             Ok((lock, copy_directory))

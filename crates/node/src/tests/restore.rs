@@ -1,7 +1,6 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::fs;
-use std::os::unix::fs::MetadataExt;
 
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -93,7 +92,7 @@ fn restore_replaces_damaged_blocks_or_fails() {
 }
 
 /// Returns a depot with votes, the committed submissions `issue` and `reversal`, an orphan and the pending `unsent`.
-fn create_depot_with_submissions() -> Depot {
+pub fn create_depot_with_submissions() -> Depot {
     let mut depot = Depot::new();
     let requests = [
         create_issue(1),
@@ -223,16 +222,6 @@ fn restore_never_keeps_votes_above_the_height_that_it_reaches() {
     assert_error_contains(crate::restore(&depot.config, list_blocks()), "height is unreadable");
     assert_eq!(restore_with_loss(&depot.config, list_blocks()).unwrap().0.height, 3);
     assert_eq!(Reader::open(&depot.config.data_dir).unwrap().get_voting_state().unwrap(), None);
-}
-
-#[test]
-fn restored_database_belongs_to_the_owner_of_the_directory() {
-    let depot = create_depot_with_history();
-    // Only root may do this, and only root can restore into another user's directory.
-    let _ = std::os::unix::fs::chown(&depot.config.data_dir, Some(65534), None);
-    depot.restore_blocks().unwrap();
-    let get_owner = |name| fs::metadata(depot.config.data_dir.join(name)).unwrap().uid();
-    assert_eq!(get_owner("ledger.db"), get_owner("."));
 }
 
 #[test]
