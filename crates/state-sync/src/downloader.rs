@@ -95,7 +95,7 @@ impl Downloader {
                 .then_some(())?;
             let mut chain = CommitteeChain::new(ledger);
             extend_chain(&scheme, &mut chain, header.committee_changes, &header.proof).ok()?;
-            let mut stream = StreamReceiver::new(header.proof);
+            let mut stream = StreamReceiver::new(header.proof, ledger);
             let mut verified_units = Vec::new();
             stream.state.append_bytes(units, &mut verified_units).ok()?;
             (verified_units.len() == units.len()).then_some(Download {
@@ -176,7 +176,7 @@ impl Downloader {
                 return Ok(None);
             }
         }
-        let stream = is_last_offer.then(|| StreamReceiver::new(proof));
+        let stream = is_last_offer.then(|| StreamReceiver::new(proof, ledger));
         let write = stream.is_some().then(|| {
             tracing::info!(height, "downloading a checkpoint");
             let committee_changes = chain.changes().to_vec();

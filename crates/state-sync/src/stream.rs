@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use slotledger_ledger::{CheckpointError, CommitProof, StateDownload};
+use slotledger_ledger::{CheckpointError, CommitProof, Ledger, StateDownload};
 
 use crate::SEGMENT_BYTES;
 
@@ -18,9 +18,9 @@ pub struct StreamReceiver {
 }
 
 impl StreamReceiver {
-    /// `proof` is verified.
-    pub fn new(proof: CommitProof) -> Self {
-        Self { proof, state: StateDownload::new(proof.header), waiting_segments: BTreeMap::new() }
+    /// `proof` is verified, and `ledger` is the state that the node holds meanwhile.
+    pub fn new(proof: CommitProof, ledger: &Ledger) -> Self {
+        Self { proof, state: StateDownload::with_base(proof.header, ledger), waiting_segments: BTreeMap::new() }
     }
 
     pub fn height(&self) -> u64 {

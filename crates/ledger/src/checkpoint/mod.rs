@@ -98,6 +98,13 @@ impl StateDownload {
         Self { header, decoder: StreamDecoder::new(header.state_root), verified_bytes: 0, unverified: Vec::new() }
     }
 
+    /// Like [`StateDownload::new`], but the records that equal those of `base` need no further memory.
+    pub fn with_base(header: Header, base: &Ledger) -> Self {
+        let mut download = Self::new(header);
+        download.decoder.base = base.state.trie.clone();
+        download
+    }
+
     /// Returns the offset of the next byte that [`StateDownload::append_bytes`] expects.
     pub fn get_offset(&self) -> usize {
         self.verified_bytes + self.unverified.len()

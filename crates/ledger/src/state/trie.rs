@@ -92,6 +92,12 @@ impl Trie {
         Self(update_node(self.0.as_ref(), writes))
     }
 
+    /// Returns an equal trie that shares with `base` each equal subtree from the key `start` on, and so needs no memory
+    /// for it.
+    fn share_subtrees(&self, base: &Self, start: Key) -> Self {
+        Self(self.0.as_ref().map(|node| share_node(node, base, start)))
+    }
+
     /// Writes all records to `output`.
     pub fn write_to(&self, output: &mut impl io::Write) -> io::Result<()> {
         write_records(self.iter_from(0), output)
@@ -168,6 +174,25 @@ fn iter_records(root: Option<&Node>, start: Key) -> impl Iterator<Item = Record<
         }
     });
     leaves.flatten().skip_while(move |&(key, _)| key < start)
+}
+
+fn share_node(node: &Arc<Node>, base: &Trie, start: Key) -> Arc<Node> {
+    let mut base_path = std::iter::successors(base.0.as_ref(), |parent| match &parent.body {
+        Body::Branch { shift, children } => children[get_digit(node.first_key, *shift)].as_ref(),
+        Body::Leaf(_) => None,
+    });
+    match (base_path.find(|base_node| base_node.hash == node.hash), &node.body) {
+        (Some(base_node), _) => Arc::clone(base_node),
+        (None, Body::Leaf(_)) => Arc::clone(node),
+        (None, &Body::Branch { shift, ref children }) => {
+            let share_child = |child: &Arc<Node>| match child.first_key >> shift >= start >> shift {
+                true => share_node(child, base, start),
+                false => Arc::clone(child),
+            };
+            let children = children.each_ref().map(|child| child.as_ref().map(share_child));
+            Arc::new(Node { body: Body::Branch { shift, children }, ..**node })
+        }
+    }
 }
 
 fn get_hash(node: &Option<Arc<Node>>) -> Digest {
@@ -290,6 +315,29 @@ mod tests {
     fn generate_value() -> impl Strategy<Value = Vec<u8>> {
         (prop_oneof![100 => 0..8_usize, 1 => 400..1200_usize], any::<u8>())
             .prop_map(|(length, byte)| vec![byte; length])
+    }
+
+    fn list_leaves(node: &Arc<Node>) -> Vec<*const Node> {
+        match &node.body {
+            Body::Leaf(_) => vec![Arc::as_ptr(node)],
+            Body::Branch { children, .. } => children.iter().flatten().flat_map(list_leaves).collect(),
+        }
+    }
+
+    #[test]
+    fn decoded_stream_shares_every_unchanged_leaf_with_its_base() {
+        let base = Trie::default().update(&Vec::from_iter((0..20_000).map(|key| (key, Some(&[7; 9][..])))));
+        let (changed, mut stream) = (base.update(&[(5, None), (12_345, Some(&[8]))]), Vec::new());
+        changed.write_stream(&mut stream).unwrap();
+        let (mut decoder, mut offset) = (StreamDecoder::new(changed.root()), 0);
+        decoder.base = base.clone();
+        while let Some(unit_bytes) = decoder.decode_unit(&stream[offset..]).unwrap() {
+            offset += unit_bytes;
+        }
+        let decoded = decoder.get_complete_trie().unwrap();
+        assert!(decoded.root() == changed.root() && decoded.iter_from(0).eq(changed.iter_from(0)));
+        let [base_leaves, leaves] = [&base, decoded].map(|trie| list_leaves(trie.0.as_ref().unwrap()));
+        assert_eq!(leaves.iter().filter(|leaf| !base_leaves.contains(leaf)).count(), 2);
     }
 
     proptest! {

@@ -133,7 +133,7 @@ impl Checkpoints {
     pub(super) fn load_base(&self, height: u64, genesis_ledger: &Ledger) -> Result<Ledger, StorageError> {
         let decode_state = |bytes: Vec<u8>| {
             let (checkpoint, stream) = parse_file(height, &bytes, FORMAT_VERSION)?;
-            let mut download = StateDownload::new(checkpoint.proof.header);
+            let mut download = StateDownload::with_base(checkpoint.proof.header, genesis_ledger);
             download.append_bytes(stream, &mut Vec::new()).ok()?;
             download.build_ledger(genesis_ledger)
         };

@@ -201,6 +201,8 @@ impl<'trie> UnitEncoder<'_, 'trie> {
 pub(crate) struct StreamDecoder {
     /// The records of the verified units.
     trie: Trie,
+    /// An earlier trie that stays in memory anyway. Its equal subtrees are not stored again.
+    pub base: Trie,
     model: RecordModel,
     /// The hashes of the subtrees that are still to come, the next one last.
     frontier: Vec<Digest>,
@@ -208,7 +210,7 @@ pub(crate) struct StreamDecoder {
 
 impl StreamDecoder {
     pub fn new(root: Digest) -> Self {
-        Self { trie: Trie::default(), model: RecordModel::new(), frontier: vec![root] }
+        Self { trie: Trie::default(), base: Trie::default(), model: RecordModel::new(), frontier: vec![root] }
     }
 
     /// Returns a decoder for streams of format version 1.
@@ -254,7 +256,8 @@ impl StreamDecoder {
         self.frontier.truncate(remaining_hashes.len());
         self.frontier.extend(unit.deferred_hashes.iter().rev());
         let writes: Vec<Write> = unit.records.iter().map(|(key, value)| (*key, Some(&value[..]))).collect();
-        (self.trie, self.model) = (self.trie.update(&writes), unit.model);
+        let start = writes.first().map_or(0, |&(key, _)| key);
+        (self.trie, self.model) = (self.trie.update(&writes).share_subtrees(&self.base, start), unit.model);
         Ok(Some(LENGTH_BYTES + length))
     }
 }
