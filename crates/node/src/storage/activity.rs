@@ -8,6 +8,7 @@ use slotledger_ledger::{
 };
 use slotledger_replica::{Position, Submission, SubmissionState};
 
+use super::copies::select_twice;
 use super::error::StorageFault;
 use super::orphan_entries;
 use super::rows::{decode_submission, decode_value, encode_value, select_submissions, store_variable};
@@ -18,6 +19,8 @@ pub(super) const NO_CARD_KEY: i64 = i64::MIN;
 pub(super) const HAS_CHANGED_SPELLINGS: &str = "has_changed_spellings";
 /// The ticket in `effects` of an entry that no submission explains.
 const ORPHAN_TICKET: Ticket = 0;
+const REVERSED_SUBMISSIONS: &str =
+    "{reversal_heights} CROSS JOIN {effects} USING (sequence) WHERE height > :reversed_after";
 
 /// What only the execution of a committed entry could tell.
 #[derive(Serialize, Deserialize)]
@@ -236,6 +239,9 @@ pub(super) fn select_movements(connection: &Connection, sequence: u64) -> Result
 }
 
 pub(super) fn select_reversal(connection: &Connection, sequence: u64) -> Result<Option<Reversal>, StorageFault> {
+    if select_twice(connection, "SELECT sequence FROM {reversals} WHERE sequence = ?1", [sequence])?.is_empty() {
+        return Ok(None);
+    }
     select_by_sequence(connection, "reversals", sequence)
 }
 
@@ -280,36 +286,35 @@ fn select_matching_submissions(
 ) -> Result<Vec<Submission>, StorageFault> {
     // The most selective condition yields the candidates through its index. Every condition then checks them.
     let candidates = match filter {
-        SubmissionFilter { sequence: Some(_), .. } => "effects WHERE sequence = :sequence",
-        SubmissionFilter { is_pending_only: true, .. } => "submissions WHERE is_pending",
-        SubmissionFilter { card: Some(_), .. } => "search_keys WHERE key IN (:card, :card_index)",
-        SubmissionFilter { reversed_after_height: Some(_), .. } => {
-            "reversals CROSS JOIN effects USING (sequence) WHERE height > :reversed_after"
-        }
+        SubmissionFilter { sequence: Some(_), .. } => "{effects} WHERE sequence = :sequence",
+        SubmissionFilter { is_pending_only: true, .. } => "{pending} WHERE is_pending",
+        SubmissionFilter { card: Some(_), .. } => "{search_keys} WHERE key IN (:card, :card_index)",
+        SubmissionFilter { reversed_after_height: Some(_), .. } => REVERSED_SUBMISSIONS,
         // The index on `id` has the tickets, so limiting them here avoids reading the row of every match.
         SubmissionFilter { id_prefix: Some(_), .. } => {
-            "(SELECT ticket FROM submissions WHERE id >= :prefix AND id < :prefix || x'ff' AND +ticket < :before
+            "(SELECT ticket FROM {ids} WHERE id >= :prefix AND id < :prefix || x'ff' AND +ticket < :before
               ORDER BY +ticket DESC LIMIT iif(:item IS NULL AND :no_card IS NULL, :limit, -1))"
         }
-        SubmissionFilter { is_without_card: true, .. } => "search_keys WHERE key = :no_card",
-        SubmissionFilter { item: Some(_), .. } => "search_keys WHERE key = :item",
-        _ => "submissions",
+        SubmissionFilter { is_without_card: true, .. } => "{search_keys} WHERE key = :no_card",
+        SubmissionFilter { item: Some(_), .. } => "{search_keys} WHERE key = :item",
+        _ => "{submissions} WHERE id NOT NULL",
     };
-    let clause = format!(
-        "ticket IN (
-             SELECT ticket FROM (SELECT ticket FROM {candidates}) AS candidate CROSS JOIN submissions USING (ticket)
-             WHERE candidate.ticket < :before AND +id NOT NULL
-                 AND (is_pending OR NOT :is_pending_only)
-                 AND (:prefix IS NULL OR +id >= :prefix AND +id < :prefix || x'ff')
-                 AND (:card IS NULL OR EXISTS (
-                     SELECT 1 FROM search_keys WHERE key IN (:card, :card_index) AND ticket = candidate.ticket))
-                 AND (:item IS NULL OR EXISTS (SELECT 1 FROM search_keys WHERE key = :item AND ticket = candidate.ticket))
-                 AND (:no_card IS NULL OR EXISTS (
-                     SELECT 1 FROM search_keys WHERE key = :no_card AND ticket = candidate.ticket))
-                 AND (:reversed_after IS NULL OR candidate.ticket IN (
-                     SELECT ticket FROM reversals CROSS JOIN effects USING (sequence) WHERE height > :reversed_after))
-             ORDER BY candidate.ticket DESC LIMIT :limit)
-         ORDER BY ticket DESC"
+    // Both runs would read the id from the same row.
+    let prefix_condition =
+        if candidates.contains("{ids}") { "true" } else { "+id >= :prefix AND +id < :prefix || x'ff'" };
+    let query = format!(
+        "SELECT ticket FROM (SELECT ticket FROM {candidates}) AS candidate CROSS JOIN {{submissions}} USING (ticket)
+         WHERE candidate.ticket < :before AND id NOT NULL
+             AND (NOT :is_pending_only OR candidate.ticket IN (SELECT ticket FROM {{pending}} WHERE is_pending))
+             AND (:prefix IS NULL OR {prefix_condition})
+             AND (:card IS NULL OR EXISTS (
+                 SELECT 1 FROM {{search_keys}} WHERE key IN (:card, :card_index) AND ticket = candidate.ticket))
+             AND (:item IS NULL OR EXISTS (
+                 SELECT 1 FROM {{search_keys}} WHERE key = :item AND ticket = candidate.ticket))
+             AND (:no_card IS NULL OR EXISTS (
+                 SELECT 1 FROM {{search_keys}} WHERE key = :no_card AND ticket = candidate.ticket))
+             AND (:reversed_after IS NULL OR candidate.ticket IN (SELECT ticket FROM {REVERSED_SUBMISSIONS}))
+         ORDER BY candidate.ticket DESC LIMIT :limit"
     );
     let to_key = |number: u64| i64::try_from(number).unwrap_or(i64::MAX);
     let parameters = named_params! {
@@ -325,7 +330,13 @@ fn select_matching_submissions(
     };
     let sequence = filter.sequence.map(to_key);
     let parameters = [parameters, &named_params! {":sequence": sequence}[..usize::from(sequence.is_some())]].concat();
-    select_submissions(connection, &clause, &*parameters)
+    let mut tickets = select_twice(connection, &query, &*parameters)?;
+    tickets.dedup();
+    let select_submission = |ticket| {
+        let submission = select_submissions(connection, "ticket = ?1", [ticket])?.pop();
+        submission.ok_or_else(|| StorageFault::Corrupt(format!("submission {ticket} differs from its search index")))
+    };
+    tickets.into_iter().map(select_submission).collect()
 }
 
 pub(super) fn get_card_key(card: Card) -> i64 {
@@ -439,6 +450,8 @@ mod tests {
     use super::*;
     use crate::storage::rows::encode_submission;
 
+    const COPY_INDEX: &str = "CREATE INDEX reversals_copy ON reversals (sequence)";
+
     #[test]
     fn migration_finds_the_applied_reversals_of_format_version_1() {
         let connection = Connection::open_in_memory().unwrap();
@@ -458,6 +471,7 @@ mod tests {
             connection.execute("INSERT INTO submissions VALUES (?1, ?2, 0, ?3)", row).unwrap();
         }
         create_tables(&connection).unwrap();
+        connection.execute_batch(COPY_INDEX).unwrap();
         let get_reversal =
             |target| select_reversal(&connection, target).unwrap().map(|reversal| (reversal.sequence, reversal.height));
         assert_eq!([1, 2].map(get_reversal), [Some((11, 7)), None]);
@@ -467,6 +481,7 @@ mod tests {
     fn second_applied_reversal_of_one_entry_leaves_the_first() {
         let connection = Connection::open_in_memory().unwrap();
         connection.execute_batch(include_str!("activity.sql")).unwrap();
+        connection.execute_batch(COPY_INDEX).unwrap();
         for (sequence, height) in [(20, 8), (10, 5), (30, 9)] {
             let entry = Entry::Reverse { sequence: 1, reason: None, ignores_later_counts: false };
             insert_reversal(&connection, &entry, &Outcome::Applied, sequence, height).unwrap();

@@ -9,6 +9,7 @@ use slotledger_crypto::NodeIndex;
 use slotledger_ledger::{Genesis, Ledger};
 use slotledger_replica::Transaction;
 
+use super::copies::check_small_tables;
 use super::counters::check_counters;
 use super::error::StorageFault;
 use super::files::{DATABASE_FILE, sync_directory};
@@ -71,6 +72,7 @@ pub(super) fn finish_opening(
         transaction.commit()?;
         wal::truncate_log(directory, connection)?;
     }
+    check_small_tables(connection)?;
     match find_committed_pending_ticket(connection)? {
         Some(ticket) => Err(StorageFault::Corrupt(format!("submission {ticket} is both pending and in a block"))),
         None => Ok(()),

@@ -3,6 +3,7 @@
 mod activity;
 mod checkpoints;
 mod committed_entries;
+mod copies;
 mod counters;
 mod daily_issues;
 mod database;

@@ -9,6 +9,7 @@ use slotledger_crypto::NodeIndex;
 use slotledger_ledger::{CertifiedBlock, Genesis};
 use slotledger_replica::{Gap, Submission};
 
+use super::copies::check_table;
 use super::counters::{check_counters, select_height};
 use super::database::{SCHEMA, find_committed_pending_ticket, read_version};
 use super::error::{StorageError, StorageFault, run_in_directory};
@@ -124,9 +125,7 @@ impl OldDatabase {
         let select_votes = || {
             let query = "SELECT data FROM voting_state";
             let Some(data): Option<Vec<u8>> = self.connection.query_row(query, [], |row| row.get(0)).optional()? else {
-                let query = "PRAGMA integrity_check(voting_state)";
-                let is_intact = self.connection.query_row(query, [], |row| row.get::<_, String>(0))? == "ok";
-                return is_intact.then_some(None).ok_or(StorageFault::Corrupt("the voting state is unreadable".into()));
+                return check_table(&self.connection, "voting_state").map(|()| None);
             };
             let bytes = strip_checksum(&[], &data);
             Ok(Some(bytes.ok_or(StorageFault::Corrupt("the voting state fails its checksum".into()))?.to_vec()))

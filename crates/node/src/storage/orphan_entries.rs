@@ -9,6 +9,7 @@ use super::activity::{
     NO_CARD_KEY, SubmissionFilter, get_card_key, get_item_key, has_goods_without_card, list_search_keys,
     list_target_keys,
 };
+use super::copies::select_twice;
 use super::error::StorageFault;
 use super::rows::{decode_submission, encode_submission};
 
@@ -85,24 +86,23 @@ pub(super) fn search_entries(
     filter: &SubmissionFilter,
 ) -> Result<Vec<Submission>, StorageFault> {
     let candidates = match filter {
-        SubmissionFilter { sequence: Some(_), .. } => "orphan_sequences WHERE sequence = :sequence",
-        SubmissionFilter { card: Some(_), .. } => "orphan_keys WHERE key IN (:card, :card_index)",
-        SubmissionFilter { is_without_card: true, .. } => "orphan_keys WHERE key = :no_card",
-        SubmissionFilter { item: Some(_), .. } => "orphan_keys WHERE key = :item",
-        _ => "orphan_entries",
+        SubmissionFilter { sequence: Some(_), .. } => "{orphan_sequences} WHERE sequence = :sequence",
+        SubmissionFilter { card: Some(_), .. } => "{orphan_keys} WHERE key IN (:card, :card_index)",
+        SubmissionFilter { is_without_card: true, .. } => "{orphan_keys} WHERE key = :no_card",
+        SubmissionFilter { item: Some(_), .. } => "{orphan_keys} WHERE key = :item",
+        _ => "{orphan_entries}",
     };
     let query = format!(
-        "SELECT ticket, data FROM orphan_entries WHERE ticket IN (
-             SELECT ticket FROM (SELECT ticket FROM {candidates}) AS candidate
-             WHERE ticket < :before
-                 AND (:sequence IS NULL OR ticket IN (SELECT ticket FROM orphan_sequences WHERE sequence = :sequence))
-                 AND (:card IS NULL OR EXISTS (
-                     SELECT 1 FROM orphan_keys WHERE key IN (:card, :card_index) AND ticket = candidate.ticket))
-                 AND (:item IS NULL OR EXISTS (SELECT 1 FROM orphan_keys WHERE key = :item AND ticket = candidate.ticket))
-                 AND (:no_card IS NULL OR EXISTS (
-                     SELECT 1 FROM orphan_keys WHERE key = :no_card AND ticket = candidate.ticket))
-             ORDER BY ticket DESC LIMIT :limit)
-         ORDER BY ticket DESC"
+        "SELECT DISTINCT ticket FROM (SELECT ticket FROM {candidates}) AS candidate
+         WHERE ticket < :before
+             AND (:sequence IS NULL OR ticket IN (SELECT ticket FROM {{orphan_sequences}} WHERE sequence = :sequence))
+             AND (:card IS NULL OR EXISTS (
+                 SELECT 1 FROM {{orphan_keys}} WHERE key IN (:card, :card_index) AND ticket = candidate.ticket))
+             AND (:item IS NULL OR EXISTS (
+                 SELECT 1 FROM {{orphan_keys}} WHERE key = :item AND ticket = candidate.ticket))
+             AND (:no_card IS NULL OR EXISTS (
+                 SELECT 1 FROM {{orphan_keys}} WHERE key = :no_card AND ticket = candidate.ticket))
+         ORDER BY ticket DESC LIMIT :limit"
     );
     let parameters = named_params! {
         ":before": filter.before_ticket.min(i64::MAX as u64),
@@ -113,5 +113,10 @@ pub(super) fn search_entries(
         ":sequence": filter.sequence.map(|sequence| sequence.min(i64::MAX as u64)),
         ":limit": filter.limit,
     };
-    connection.prepare_cached(&query)?.query_and_then(parameters, decode_row)?.collect()
+    let mut statement = connection.prepare_cached("SELECT ticket, data FROM orphan_entries WHERE ticket = ?1")?;
+    let select_entry = |ticket| {
+        let entry = statement.query_and_then([ticket], decode_row)?.next();
+        entry.unwrap_or_else(|| Err(StorageFault::Corrupt(format!("orphan {ticket} differs from its search index"))))
+    };
+    select_twice(connection, &query, parameters)?.into_iter().map(select_entry).collect()
 }

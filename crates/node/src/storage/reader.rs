@@ -11,6 +11,7 @@ use slotledger_ledger::{BookSearch, CommitteeChange, Date, EncodedEntry, Header,
 use slotledger_replica::{Gap, Store, Submission, SubmissionState};
 
 use super::activity::{self, Effects, HAS_CHANGED_SPELLINGS, Reversal, SubmissionFilter};
+use super::copies::select_twice;
 use super::daily_issues::{IssueTotals, select_issue_totals};
 use super::error::{StorageError, StorageFault, run_in_directory};
 use super::files::DATABASE_FILE;
@@ -32,7 +33,7 @@ impl Reader {
             let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_NO_MUTEX;
             let connection = Connection::open_with_flags(directory.join(DATABASE_FILE), flags)?;
             connection.execute_batch("PRAGMA cell_size_check = ON; PRAGMA cache_size = -512;")?;
-            connection.set_prepared_statement_cache_capacity(32);
+            connection.set_prepared_statement_cache_capacity(48);
             Ok(Self { directory: directory.into(), connection })
         })
     }
@@ -122,6 +123,7 @@ impl Reader {
 
     /// Returns the clients' submissions that match `filter`, newest first.
     pub fn search_submissions(&self, filter: &SubmissionFilter) -> Result<Vec<Submission>, StorageError> {
+        let _snapshot = self.start_snapshot()?;
         run_in_directory(&self.directory, || activity::search_submissions(&self.connection, filter))
     }
 
@@ -194,24 +196,8 @@ impl Reader {
         })
     }
 
-    /// Runs `query` with each of `sources` in place of `{source}`. They must yield the same numbers.
-    fn query_twice(
-        &self,
-        query: &str,
-        sources: [&str; 2],
-        parameters: impl Params + Copy,
-    ) -> Result<Vec<u64>, StorageError> {
-        let _snapshot = self.start_snapshot()?;
-        run_in_directory(&self.directory, || {
-            let [first, second] = sources.map(|source| {
-                let mut statement = self.connection.prepare_cached(&query.replace("{source}", source))?;
-                statement.query_map(parameters, |row| row.get(0))?.collect::<Result<Vec<u64>, _>>()
-            });
-            let (first, second) = (first?, second?);
-            (first == second)
-                .then_some(first)
-                .ok_or_else(|| StorageFault::Corrupt(format!("{} differs from its copy", sources[0])))
-        })
+    fn query_twice(&self, query: &str, parameters: impl Params + Copy) -> Result<Vec<u64>, StorageError> {
+        run_in_directory(&self.directory, || select_twice(&self.connection, query, parameters))
     }
 
     /// Returns the submission with `ticket`, which an index yielded, and checks that it `is_expected`.
@@ -270,22 +256,19 @@ impl Store for Reader {
 
     fn get_pending_submissions(&self) -> Result<Vec<Submission>, StorageError> {
         let _snapshot = self.start_snapshot()?;
-        let query = "SELECT ticket FROM submissions INDEXED BY {source} WHERE is_pending ORDER BY ticket";
-        let tickets = self.query_twice(query, ["pending_submissions", "pending_submissions_copy"], [])?;
+        let tickets = self.query_twice("SELECT ticket FROM {pending} WHERE is_pending ORDER BY ticket", [])?;
         let is_pending = |submission: &Submission| matches!(submission.state, SubmissionState::Pending);
         tickets.into_iter().map(|ticket| self.get_indexed_submission(ticket, is_pending)).collect()
     }
 
     fn find_submission(&self, id: &str) -> Result<Option<Submission>, StorageError> {
         let _snapshot = self.start_snapshot()?;
-        let query = "SELECT ticket FROM submissions INDEXED BY {source} WHERE id = ?1";
-        let ticket = self.query_twice(query, ["sqlite_autoindex_submissions_1", "submission_ids_copy"], [id])?.pop();
+        let ticket = self.query_twice("SELECT ticket FROM {ids} WHERE id = ?1", [id])?.pop();
         ticket.map(|ticket| self.get_indexed_submission(ticket, |found| found.id.as_deref() == Some(id))).transpose()
     }
 
     fn find_orphan(&self, content: &EncodedEntry) -> Result<Option<u64>, StorageError> {
-        let query = "SELECT height FROM orphans INDEXED BY {source} WHERE entry = ?1";
-        Ok(self.query_twice(query, ["sqlite_autoindex_orphans_1", "orphans_copy"], [content.as_bytes()])?.pop())
+        Ok(self.query_twice("SELECT height FROM {orphans} WHERE entry = ?1", [content.as_bytes()])?.pop())
     }
 
     fn is_last_sender(&self) -> Result<bool, StorageError> {

@@ -18,6 +18,7 @@ pub(super) fn migrate(
 ) -> Result<(), StorageFault> {
     expand_orphans(connection, ledger, depot)?;
     activity::migrate_to_version_5(connection)?;
+    connection.execute_batch(include_str!("key_copies.sql"))?;
     daily_issues::migrate_to_version_5(connection, version, ledger.height())?;
     store_height(connection, ledger.height())?;
     Counters::select(connection)?.store(connection)

@@ -9,6 +9,7 @@ mod diagnosis;
 mod disk_faults;
 mod faulty_disk;
 mod fixture;
+mod hidden_rows;
 mod migration;
 mod random_retries;
 mod reads;

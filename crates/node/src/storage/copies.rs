@@ -1,0 +1,59 @@
+//! Finds damage that hides a row. A checksum cannot, so each key is also in a second b-tree.
+
+use rusqlite::{Connection, Params, ffi};
+
+use super::error::StorageFault;
+
+/// The tables that stay small enough to compare with their indexes at each start.
+const SMALL_TABLES: [&str; 6] = ["voting_state", "variables", "gaps", "committees", "daily_issues", "issue_dates"];
+/// The name that a query has in braces, its table, and the two b-trees that it stands for. `None` is the table's own.
+const SOURCES: [(&str, &str, [Option<&str>; 2]); 11] = [
+    ("submissions", "submissions", [None, Some("submissions_copy")]),
+    ("ids", "submissions", [Some("sqlite_autoindex_submissions_1"), Some("submission_ids_copy")]),
+    ("pending", "submissions", [Some("pending_submissions"), Some("pending_submissions_copy")]),
+    ("search_keys", "search_keys", [Some("sqlite_autoindex_search_keys_1"), Some("search_keys_copy")]),
+    ("effects", "effects", [None, Some("effects_copy")]),
+    ("reversals", "reversals", [None, Some("reversals_copy")]),
+    ("reversal_heights", "reversals", [Some("reversals_by_height"), Some("reversal_heights_copy")]),
+    ("orphans", "orphans", [Some("sqlite_autoindex_orphans_1"), Some("orphans_copy")]),
+    ("orphan_entries", "orphan_entries", [None, Some("orphan_entries_copy")]),
+    ("orphan_sequences", "orphan_sequences", [None, Some("orphan_sequences_copy")]),
+    ("orphan_keys", "orphan_keys", [Some("sqlite_autoindex_orphan_keys_1"), Some("orphan_keys_copy")]),
+];
+
+pub(super) fn check_small_tables(connection: &Connection) -> Result<(), StorageFault> {
+    SMALL_TABLES.iter().try_for_each(|table| check_table(connection, table))
+}
+
+/// Compares `table` with its indexes, and checks the structure of their pages.
+pub(super) fn check_table(connection: &Connection, table: &str) -> Result<(), StorageFault> {
+    let finding: String = connection.query_row(&format!("PRAGMA integrity_check({table})"), [], |row| row.get(0))?;
+    if finding == "ok" {
+        return Ok(());
+    }
+    // The pragma reports a failed read as a finding, and the conversion tells the two apart.
+    let cause = format!("the table {table} is damaged: {finding}");
+    Err(rusqlite::Error::SqliteFailure(ffi::Error::new(ffi::SQLITE_CORRUPT), Some(cause)).into())
+}
+
+/// Runs `query` on each of the two b-trees of its [`SOURCES`], and returns the numbers that both runs yield.
+pub(super) fn select_twice(
+    connection: &Connection,
+    query: &str,
+    parameters: impl Params + Copy,
+) -> Result<Vec<u64>, StorageFault> {
+    let _snapshot = connection.is_autocommit().then(|| connection.unchecked_transaction()).transpose()?;
+    let sources = Vec::from_iter(SOURCES.iter().filter(|(name, ..)| query.contains(&format!("{{{name}}}"))));
+    let [first, second] = [0, 1].map(|run_index| {
+        let query = sources.iter().fold(query.to_owned(), |query, (name, table, indexes)| {
+            let clause = indexes[run_index].map_or("NOT INDEXED".into(), |index| format!("INDEXED BY {index}"));
+            query.replace(&format!("{{{name}}}"), &format!("{table} {clause}"))
+        });
+        connection.prepare_cached(&query)?.query_map(parameters, |row| row.get(0))?.collect::<Result<Vec<u64>, _>>()
+    });
+    let (first, second) = (first?, second?);
+    (first == second).then_some(first).ok_or_else(|| {
+        let names = Vec::from_iter(sources.iter().map(|(name, ..)| *name));
+        StorageFault::Corrupt(format!("the index of {} differs from its copy", names.join(" or ")))
+    })
+}

@@ -1,0 +1,21 @@
+# A flipped bit hid a row from a search
+
+**Found by** a model that read the fix for damaged search rows, which checked only the rows that a search returns.
+
+**How it showed.** One bit in a key of `search_keys`, or in a page's count of cells, removed an entry from `GET /v1/entries` without
+an error. The console and `import` use that search to see whether a ration is booked already. A reversal, a gap, a change of the
+committee or the voting state could vanish in the same way.
+
+**Cause.** A checksum covers a row that is read, and says nothing about one that the b-tree no longer yields.
+
+**Fix.** Every searched key is in a second b-tree, as the ids were already. A search runs on both, and a difference stops the node as
+damage. The small tables are compared with their indexes at each start. `restore` rebuilds all of them.
+
+SQLite's page checksums would cover every table, but need a C extension and a `VACUUM` of the whole database. The first version took a
+failed read in `PRAGMA integrity_check` for damage, which the seeded test of disk faults showed.
+
+**What remains.** Damage that reaches a small table while the node runs is found at its next start.
+
+**Test.** `crates/node/src/tests/hidden_rows.rs` flips bits in the header and the cells of every table and index.
+
+**Cost.** On 35 generated days of the busiest depot, the copies are 23 MB of a database of 217 MB. A page of 200 results takes 1.6 to 3.8 ms.
