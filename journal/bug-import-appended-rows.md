@@ -28,6 +28,7 @@ a daily sheet of drums. That is asked once, and the answer is the evidence from 
 | Rejected | Why |
 |---|---|
 | Any file that starts with an earlier one | It drops Tuesday's first rows if they equal Monday's sheet |
+| Taking any file with versions on two days for a log | A daily sheet that is corrected the next morning has them too |
 | Trusting a prefix of several distinct rows | A standing order and a list of households repeat exactly |
 | Pairing rows with the entries of earlier versions, in any order | A new row would be paired with an old reversed one, and dropped |
 | `--matching-rows book` for the appended rows alone | Scripts pass it to book a whole sheet. `--changed-rows book` does that instead. |

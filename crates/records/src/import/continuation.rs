@@ -63,27 +63,34 @@ impl<'a> Continuation<'a> {
         let mut last_sources = Vec::from_iter(sources.filter(|(_, source)| visited_files.insert(&source.file)));
         let named_index = last_sources.iter().find(|(_, it)| it.file.ends_with(&file.name.suffix)).map(|it| it.0);
         last_sources.sort_by_key(|(_, source)| source.file != file.hash);
-        last_sources.into_iter().find_map(|(index, source)| {
-            let entry_count: usize = *counts_by_hash.get(source.rows.as_ref()?)?;
-            let has_grown = entry_count < entries.len();
-            let (entries, last) = (&entries[..entry_count], &submissions[index]);
-            let version_files = find_connected_files([source.file.as_str()].into_iter(), &submissions[..=index]);
-            let version_rows = submissions[..=index].iter().filter_map(|it| Some((it, it.source.as_ref()?)));
-            let version_rows = Vec::from_iter(version_rows.filter(|(_, it)| version_files.contains(it.file.as_str())));
-            // A file that has grown from one day to another is no daily sheet.
-            let is_log =
-                version_rows.iter().any(|(it, other)| other.file != source.file && it.date < last.submitted_on);
-            let is_same_file = has_grown
+        let get_count = |(index, source): (usize, &'a RowSource)| {
+            Some((index, source, *counts_by_hash.get(source.rows.as_ref()?)?))
+        };
+        let candidates: Vec<(_, _, usize)> = last_sources.into_iter().filter_map(get_count).collect();
+        candidates.iter().find_map(|&(index, source, entry_count)| {
+            let is_same_file = entry_count < entries.len()
                 && named_index == Some(index)
                 && source.cells.as_ref() == Some(&prefixes[entry_count - 1].cells);
-            let is_continued = match entries.iter().all(has_id_or_date) {
+            let (entries, last) = (&entries[..entry_count], &submissions[index]);
+            let has_ids_or_dates = entries.iter().all(has_id_or_date);
+            if source.file != file.hash && !is_same_file && !has_ids_or_dates {
+                return None;
+            }
+            let version_files = find_connected_files([source.file.as_str()].into_iter(), &submissions[..=index]);
+            // A file that has grown from one day to another is no daily sheet.
+            let is_log = candidates.iter().any(|&(other_index, other, other_count)| {
+                other_count < entry_count
+                    && submissions[other_index].date < last.submitted_on
+                    && version_files.contains(other.file.as_str())
+            });
+            let is_continued = match has_ids_or_dates {
                 true => is_same_file || is_log,
-                false => is_same_file && (is_of_today(last, depot) || is_log && !has_new_period(entries, last, depot)),
+                false => is_of_today(last, depot) || is_log && !has_new_period(entries, last, depot),
             };
             (source.file == file.hash || is_continued).then(|| Self {
                 entry_count,
                 last_line: entries[entry_count - 1].line,
-                attempts: index_attempts(&version_rows, source),
+                attempts: index_attempts(&submissions[..=index], &version_files, source),
                 compared_submissions: &submissions[..=index],
             })
         })
@@ -120,13 +127,17 @@ fn has_new_period(entries: &[ImportedEntry], submission: &Submission, depot: &De
     items.filter_map(|item| depot.ration_periods.get(item)).any(|period| submission.submitted_on < period.start)
 }
 
-/// Returns [`Continuation::attempts`] from the submissions of all versions, oldest first.
+/// Returns [`Continuation::attempts`] from those of `submissions` that `version_files` made.
 fn index_attempts<'a>(
-    version_rows: &[(&'a Submission, &RowSource)],
+    submissions: &'a [Submission],
+    version_files: &HashSet<&str>,
     last_source: &RowSource,
 ) -> HashMap<&'a str, &'a Submission> {
     let mut attempts = HashMap::new();
-    for &(submission, source) in version_rows {
+    for submission in submissions {
+        let Some(source) = submission.source.as_ref().filter(|it| version_files.contains(it.file.as_str())) else {
+            continue;
+        };
         let Some(id) = submission.id.strip_suffix(&source.file).and_then(|id| id.strip_suffix('/')) else { continue };
         // An edit between two versions may have renumbered equal rows.
         match source.file == last_source.file || submission.state == SubmissionState::Rejected {

@@ -15,6 +15,9 @@ pub(super) const MAX_LINK_COUNT: usize = 12;
 /// The length of each half of a link: the key of the entry's line, then that of the row's id if it has one.
 const KEY_LENGTH: usize = 12;
 
+/// The id and 0, or the empty string and the sequence number if the node has lost the id.
+type SubmissionName<'a> = (&'a str, u64);
+
 /// The links in the sources of a depot's submissions.
 #[derive(Debug)]
 pub(super) struct Links<'a> {
@@ -36,13 +39,17 @@ impl<'a> Links<'a> {
     /// Returns the file whose row stands for `item` of `submission`, which has no source.
     pub fn find_file(&self, submission: &Submission, item: &str) -> Option<&'a str> {
         let may_be_linked = submission.source.is_none() && !self.links.is_empty();
-        may_be_linked.then(|| self.files_by_line.get(hash_line(submission, item).as_str()).copied())?
+        may_be_linked.then(|| self.files_by_line.get(hash_line(get_name(submission), item).as_str()).copied())?
     }
 
-    /// Returns the unrecorded links of `entries` by their sequence numbers.
-    pub fn create_sequence_links<'e>(&self, entries: impl Iterator<Item = (&'e ImportedEntry, u64)>) -> Vec<String> {
-        let links = entries.flat_map(|(entry, sequence)| list_sequence_links(entry, sequence));
-        links.filter(|link| !self.files_by_line.contains_key(link.as_str())).collect()
+    /// Returns the unrecorded links by which `entries` of `file` are found once the node knows only their sequence numbers.
+    pub fn create_sequence_links<'e>(
+        &self,
+        entries: impl Iterator<Item = (&'e ImportedEntry, u64)>,
+        file: &FileIdentity,
+    ) -> Vec<String> {
+        let links = entries.flat_map(|(entry, sequence)| list_links(entry, file, ("", sequence)));
+        links.filter(|link| !self.files_by_line.contains_key(&link[..KEY_LENGTH])).collect()
     }
 
     /// Returns the files that had a linked row with one of the ids of `file`.
@@ -57,35 +64,35 @@ impl<'a> Links<'a> {
     /// related as parent and child.
     pub fn create_links(&self, matched_entries: &[(&ImportedEntry, &Submission)], file: &FileIdentity) -> Vec<String> {
         let recorded_links: HashSet<_> = self.links.iter().map(|&(link, _)| link).collect();
-        let links = matched_entries.iter().flat_map(|&(entry, earlier)| {
-            // The id of a tally sheet's cell is its row's, followed by the item.
-            let ids = [Some(entry.id.as_str()), entry.id.rsplit_once('/').map(|(id, _)| id)];
-            let row_key =
-                ids.into_iter().flatten().find(|id| file.rows_by_id.contains_key(*id)).map(|id| hash_row_id(id, file));
-            let is_needed = row_key.is_some() || earlier.source.is_none();
-            let lines = Line::split_request(&entry.request, None).into_iter().filter(move |_| is_needed);
-            lines.map(move |line| hash_line(earlier, line.item) + row_key.as_deref().unwrap_or_default())
-        });
+        let needs_link = |(entry, earlier): &&(&ImportedEntry, &Submission)| {
+            !entry.identity.is_derived() || earlier.source.is_none()
+        };
+        let links = matched_entries
+            .iter()
+            .filter(needs_link)
+            .flat_map(|(entry, earlier)| list_links(entry, file, get_name(earlier)));
         links.filter(|link| !recorded_links.contains(link.as_str())).collect()
     }
 }
 
-/// Returns the links by which the lines of `entry` are found once the node knows only its `sequence`.
-fn list_sequence_links(entry: &ImportedEntry, sequence: u64) -> Vec<String> {
-    Line::split_request(&entry.request, None).iter().map(|line| hash_position("", sequence, line.item)).collect()
+/// Returns a link from each line of `entry` to the submission with `name`.
+fn list_links(entry: &ImportedEntry, file: &FileIdentity, name: SubmissionName) -> Vec<String> {
+    // The id of a tally sheet's cell is its row's, followed by the item.
+    let mut ids = [entry.id.as_str()].into_iter().chain(entry.id.rsplit_once('/').map(|(id, _)| id));
+    let row_key = ids.find(|id| file.rows_by_id.contains_key(*id)).map(|id| hash_row_id(id, file)).unwrap_or_default();
+    Line::split_request(&entry.request, None).iter().map(|line| hash_line(name, line.item) + &row_key).collect()
 }
 
-/// The ids of a tally sheet name other events than those of a list of entries.
+fn get_name(submission: &Submission) -> SubmissionName<'_> {
+    (&submission.id, submission.sequence.filter(|_| submission.is_orphan()).unwrap_or_default())
+}
+
+/// The ids of a tally sheet name other events than those of a sheet with other columns.
 fn hash_row_id(id: &str, file: &FileIdentity) -> String {
-    hash_key(&format!("{},{id}", file.tally_items.is_empty()))
+    hash_key(&format!("{},{id}", file.tally_items.concat()))
 }
 
-fn hash_line(submission: &Submission, item: &str) -> String {
-    let sequence = submission.sequence.filter(|_| submission.is_orphan()).unwrap_or_default();
-    hash_position(&submission.id, sequence, item)
-}
-
-fn hash_position(id: &str, sequence: u64, item: &str) -> String {
+fn hash_line((id, sequence): SubmissionName, item: &str) -> String {
     hash_key(&format!("{id},{sequence},{}", item.to_ascii_lowercase()))
 }
 

@@ -66,6 +66,7 @@ pub struct Plan<'a> {
     pub steps: Vec<(&'a ImportedEntry, Action<'a>)>,
     /// Nothing may be submitted if there is an error.
     pub messages: Messages,
+    file: &'a FileIdentity,
     links: Links<'a>,
     /// It lacks the links by sequence number.
     note: ImportNote,
@@ -77,7 +78,7 @@ impl Plan<'_> {
     /// Returns what the host must keep of the import, given the sequence number of each step that is applied.
     pub fn into_note(mut self, sequences: impl IntoIterator<Item = Option<u64>>) -> Option<ImportNote> {
         let entries = self.steps.iter().zip(sequences).filter_map(|((entry, _), sequence)| Some((*entry, sequence?)));
-        let links = self.links.create_sequence_links(entries);
+        let links = self.links.create_sequence_links(entries, self.file);
         let is_needed = self.is_note_needed || !links.is_empty();
         self.note.source.links.extend(links);
         is_needed.then_some(self.note)
@@ -206,7 +207,7 @@ pub fn plan_import<'a>(
         sources.rfind(|it| it.file == file.hash).is_some_and(|it| (&it.rows, &it.kept) == (&source.rows, &source.kept));
     let is_note_needed = !source.links.is_empty() || new_entries.is_empty() && !is_recorded;
     let time = file_options.depot.as_ref().map(|depot| (depot.date, depot.unix_ms)).unwrap_or_default();
-    Plan { steps, messages, links, note: ImportNote::new(source, submissions, time), is_note_needed }
+    Plan { steps, messages, file, links, note: ImportNote::new(source, submissions, time), is_note_needed }
 }
 
 /// Returns the clause of an error message on where `earlier` came from: `origin`, unless the node has lost its id.

@@ -44,6 +44,13 @@ fn a_longer_file_that_may_be_the_next_sheet_needs_a_decision() {
         apply_change(&mut node);
         node.assert_any_error(&longer_file, "line 2: the row equals entry 0");
     }
+    // A correction on the next day does not make a sheet a log.
+    let (mut node, corrected_file) = (Node::with_file(&ROWS.replace("60", "6")), ROWS);
+    node.set_date("2027-02-11");
+    node.submissions[1].state = SubmissionState::Reversed;
+    node.assert_booked(corrected_file, SKIP, &["receive diesel 60"]);
+    node.set_date("2027-02-12");
+    node.assert_refused(&longer_file, "line 2: the row equals entry 0");
     for file in [
         "Truck 1\nkind,item,qty\nreceive,diesel,40\n",
         "Date: 2027-02-01\nkind,item,qty\nreceive,diesel,40\n",

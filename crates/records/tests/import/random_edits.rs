@@ -205,6 +205,11 @@ fn after_random_edits_the_ledger_equals_the_last_file() {
             let earlier_sheet = sheet.clone();
             edits = (0..random.random_range(1..=3)).map(|_| *EDITS.choose(random).unwrap()).collect();
             edits.iter().for_each(|edit| sheet.apply_edit(edit, random));
+            // An entry loses its row's date with its id.
+            if node.notes.is_some() && !sheet.has_dates && random.random_ratio(1, 4) {
+                node.lose_ids();
+                history += "the node lost its disk\n";
+            }
             day += [0, 0, 1, 3].choose(random).unwrap();
             node.set_date(&format!("2027-02-{day}"));
             // A row whose entry was reversed on purpose stays reversed, and an old file is no edit of a later one.
