@@ -81,7 +81,7 @@ class Client:
 
 async def wait_after_refusal(exchange: Exchange) -> bool:
     """If `exchange` has to be repeated, wait as long as the node asked and return True."""
-    if exchange.status not in (None, 429, 503):
+    if not exchange.is_unanswered() and exchange.status not in (429, 503):
         return False
     await asyncio.sleep(float(exchange.headers.get("retry-after", RETRY_DELAY_S)))
     return True

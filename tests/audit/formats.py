@@ -11,6 +11,7 @@ Json = dict[str, Any]
 Content = str
 FaultKind = Literal["crash", "wipe", "rollback", "pause", "cut_off", "slow_disk", "clock_step", "hostile"]
 
+DISK_LOSS_KINDS: tuple[FaultKind, ...] = ("wipe", "rollback")
 ENTRIES_PATH = "/v1/entries"
 COMMITTEE_CHANGES_PATH = "/v1/committee/changes"
 CONTENT_FIELDS = (
@@ -47,6 +48,10 @@ class Exchange:
     def is_success(self) -> bool:
         return self.status in (200, 202)
 
+    def is_unanswered(self) -> bool:
+        """Return whether a POST may have been accepted although no reply says so."""
+        return self.status in (None, 504)
+
     def get_node_height(self) -> int | None:
         """Return the height that a successful reply reports for the node."""
         if not self.is_success():
@@ -71,7 +76,7 @@ class Fault:
     disk_time_s: float = 0
 
     def is_disk_lost(self) -> bool:
-        return self.kind in ("wipe", "rollback")
+        return self.kind in DISK_LOSS_KINDS
 
     def is_restart(self) -> bool:
         return self.kind == "crash" or self.is_disk_lost()

@@ -6,7 +6,17 @@ from dataclasses import dataclass, field
 from functools import cached_property
 from math import inf
 
-from .formats import COMMITTEE_CHANGES_PATH, ENTRIES_PATH, Content, Exchange, Fault, Json, get_content
+from .formats import (
+    COMMITTEE_CHANGES_PATH,
+    DISK_LOSS_KINDS,
+    ENTRIES_PATH,
+    Content,
+    Exchange,
+    Fault,
+    FaultKind,
+    Json,
+    get_content,
+)
 
 # Whether the promise held in one case, and the message to print if it did not.
 Observations = Iterator[tuple[bool, str]]
@@ -119,8 +129,11 @@ class History:
 
     def is_disk_lost_between(self, node: int, start_s: float, end_s: float) -> bool:
         """Return whether `node` may have lost, by `end_s`, what it wrote after `start_s`."""
+        return self.has_fault_between(DISK_LOSS_KINDS, node, start_s, end_s)
+
+    def has_fault_between(self, kinds: tuple[FaultKind, ...], node: int, start_s: float, end_s: float) -> bool:
         return any(
-            fault.is_disk_lost() and node in fault.nodes and start_s < fault.end_s and fault.start_s < end_s
+            fault.kind in kinds and node in fault.nodes and start_s < fault.end_s and fault.start_s < end_s
             for fault in self.faults
         )
 

@@ -1,7 +1,7 @@
 """The rules of docs/ledger.md that the workload reaches within the first ration period, written apart from the product.
 
-It relies on the workload's restrictions: no counted or lot-tracked item is reversed, no lot expires, and late issues
-and card replacements follow the officers' operations.
+It relies on the workload's restrictions: no count or lot-tracked item is reversed, a lot expires only by a correction
+of its date, and late issues and card replacements follow the officers' operations.
 """
 
 from collections import Counter
@@ -10,7 +10,7 @@ from typing import TypeVar
 
 from .formats import Json
 from .history import SYSTEM_KINDS
-from .workload import REGISTERED_CARDS
+from .workload import EXPIRED_DATE, LOT_GOODS, REGISTERED_CARDS
 
 Key = TypeVar("Key")
 
@@ -55,6 +55,8 @@ class ModelLedger:
         # These two are indexed by depot and sequence number.
         self.waybills: dict[tuple[int, int], Waybill] = {}
         self.reversible_effects: dict[tuple[int, int], Effect] = {}
+        # The sequence number of the last count that found a difference, by depot and item.
+        self.correction_sequences: dict[tuple[int, str], int] = {}
         # A household is named by its first card.
         self.households = {card: card for card in REGISTERED_CARDS}
         self.replaced_cards: set[int] = set()
@@ -88,7 +90,9 @@ class ModelLedger:
             case "receive":
                 return self.execute_receive(entry)
             case "count":
-                return Effect(Counter({entry["item"]: entry["quantity"] - self.stock[depot, entry["item"]]}))
+                if difference := entry["quantity"] - self.stock[depot, entry["item"]]:
+                    self.correction_sequences[depot, entry["item"]] = position[1]
+                return Effect(Counter({entry["item"]: difference}))
             case "correct_expiry":
                 return self.execute_correct_expiry(entry)
             case "issue" | "basket" | "late_issue" | "transfer" | "write_off":
@@ -115,7 +119,8 @@ class ModelLedger:
             is_over_limit = any(self.usage[key] + used > self.limits[key[1]] for key, used in effect.usage.items())
             if entry["kind"] != "late_issue" and (is_over_limit or entry["household"] in self.replaced_cards):
                 return None
-        if not self.has_stock_for(entry["depot"], effect):
+        is_expired = entry.get("item") == LOT_GOODS["item"] and self.get_expiry_date(entry) == EXPIRED_DATE
+        if is_expired or not self.has_stock_for(entry["depot"], effect):
             return None
         if entry["kind"] == "transfer":
             self.waybills[position] = Waybill(entry["counterparty"], goods)
@@ -174,7 +179,8 @@ class ModelLedger:
             return None
         effect = Effect(negate_counts(original.stock), negate_counts(original.usage))
         is_waybill_used = target in self.waybills and self.waybills[target].remainder != effect.stock
-        if is_waybill_used or not self.has_stock_for(entry["depot"], effect):
+        is_counted = any(self.correction_sequences.get((target[0], item), 0) > target[1] for item in effect.stock)
+        if is_waybill_used or is_counted or not self.has_stock_for(entry["depot"], effect):
             return None
         self.waybills.pop(target, None)
         del self.reversible_effects[target]

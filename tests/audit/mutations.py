@@ -165,6 +165,12 @@ def accept_other_content(history: History) -> None:
 
 
 @register_mutation(submission_checks.check_refusals)
+def time_out_with_a_working_disk(history: History) -> None:
+    post = history.posts[0]
+    post.status, post.reply, post.headers = 504, {"detail": ""}, {"content-type": "application/problem+json"}
+
+
+@register_mutation(submission_checks.check_refusals)
 def omit_retry_after(history: History) -> None:
     del next(each for each in history.exchanges if each.status == 503).headers["retry-after"]
 

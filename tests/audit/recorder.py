@@ -91,6 +91,7 @@ class Recorder:
         await run_operations(program, officer_key, self.nodes[0])
         status = await Client("officers", self.transport).call_until_answered(self.nodes[0], "/v1/status", {})
         self.workload.ledger_date = status.reply["date"]
+        self.workload.has_rule_version_3 = status.reply["rule_version"] >= 3
 
     async def generate_load(self) -> list[asyncio.Task[None]]:
         start_s, tasks = self.transport.get_time_s(), []

@@ -29,7 +29,7 @@ def check_single_application(history: History) -> Observations:
     """No retry applies twice, no two ids share an entry, and no refused or unsent entry commits."""
     possible_ids: dict[tuple[int, Content], set[str]] = defaultdict(set)
     for post in history.posts:
-        if post.body is not None and is_valid_post(post) and (post.status is None or post.is_success()):
+        if post.body is not None and is_valid_post(post) and (post.is_unanswered() or post.is_success()):
             possible_ids[post.node, get_content(post.body)].add(post.body["id"])
     for key, heights in history.entry_heights.items():
         if key[0] not in history.hostile_starts_s:
@@ -113,7 +113,8 @@ def get_allowed_post_statuses(history: History, post: Exchange) -> set[int]:
     may_need_height = "first_tried_height" not in post.body and (
         history.is_disk_lost_between(post.node, 0, post.received_s) or history.gaps[post.node]
     )
-    statuses = {200, 202, 429, 503} | ({428} if may_need_height else set())
+    is_disk_blocked = history.has_fault_between(("slow_disk", "pause"), post.node, post.sent_s, post.received_s)
+    statuses = {200, 202, 429, 503} | ({428} if may_need_height else set()) | ({504} if is_disk_blocked else set())
     if is_disk_lost:
         return statuses | {409}
     return statuses if submission.content == get_content(post.body) else {409, 503}

@@ -17,18 +17,21 @@ RESHUFFLE_INTERVAL_S = 150
 # A visit has three entries on average, so three quarters of the entries are issues.
 BASIC_WEIGHTS = {"visit": 50, "basket": 8, "receive": 8, "transfer": 8, "confirm": 7, "write_off": 3, "count": 3}
 KIND_WEIGHTS = BASIC_WEIGHTS | {
+    "supply": 8,
     "reverse": 4,
+    "reverse_counted": 2,
     "late_issue": 2,
     "return": 2,
     "flag": 1,
-    "correct_expiry": 1,
+    "correct_expiry": 2,
     "replace_card": 1,
 }
 ITEM_WEIGHTS = {"rice": 6, "diesel": 3, "paracetamol": 1}
-# No entry of these two items is reversed or late, so the rules for later counts and for single lots never decide.
+# No entry of these items is late. Only the issues of the first are reversed, and only under rule version 3.
 COUNTED_ITEM = "soap"
 LOT_GOODS = {"item": "amoxicillin", "lot": "AX-7"}
-EXPIRY_DATES = ("2098-01-31", "2099-07-31")
+EXPIRED_DATE = "2020-01-31"
+EXPIRY_DATES = ("2098-01-31", "2099-07-31", EXPIRED_DATE)
 REVERSED_KINDS = ("issue", "basket", "late_issue", "receive", "transfer", "write_off")
 TARGET_COUNT = 20
 
@@ -61,11 +64,15 @@ class Workload:
         self.generator = generator
         # Set once rule version 2 and the officers' operations are in force. Until then only `BASIC_WEIGHTS` apply.
         self.ledger_date: str | None = None
+        self.has_rule_version_3 = False
         self.cards = list(SHARED_CARDS)
         self.targets: dict[int, deque[int]] = defaultdict(lambda: deque(maxlen=TARGET_COUNT))
+        self.counted_targets: dict[int, deque[int]] = defaultdict(lambda: deque(maxlen=TARGET_COUNT))
         self.waybills: dict[int, list[tuple[int, int, Json]]] = defaultdict(list)
 
     def record_commit(self, depot: int, entry: Json, sequence: int) -> None:
+        if entry["kind"] == "issue" and entry["item"] == COUNTED_ITEM and self.has_rule_version_3:
+            self.counted_targets[depot].append(sequence)
         if entry["kind"] in REVERSED_KINDS and entry.get("item") not in (COUNTED_ITEM, LOT_GOODS["item"]):
             self.targets[depot].append(sequence)
         if entry["kind"] == "transfer":
@@ -101,7 +108,7 @@ class Workload:
         return {"kind": "issue", "item": item, "quantity": self.generator.randint(1, 50), "recipient": "clinic"}
 
     def create_fields(self, depot: int, kind: str) -> Json | None:
-        """Return the fields of an entry of `kind`, or None if `depot` has no earlier entry that it could name."""
+        """Return the fields of an entry of `kind`, or None for an issue to a recipient in its stead."""
         generator = self.generator
         match kind:
             case "basket":
@@ -128,7 +135,10 @@ class Workload:
                 return {"household": card, "new_card": self.cards[-1]}
             case "flag":
                 return {"household": self.choose_card()}
-        return {"target_sequence": generator.choice(self.targets[depot])} if self.targets[depot] else None
+            case "supply":
+                return None
+        targets = (self.counted_targets if kind == "reverse_counted" else self.targets)[depot]
+        return {"kind": "reverse", "target_sequence": generator.choice(targets)} if targets else None
 
     def create_waybill_fields(self, depot: int, kind: str) -> Json | None:
         """Return the fields of a `confirm` or `return` of one of `depot`'s last waybills, which may be closed."""
