@@ -7,7 +7,10 @@ found them. The receipt was sent later, and the stock was 500 l too high. Confir
 
 **Cause.** The check for an earlier entry related a count to the entries before it, but not to those that reach the node after it.
 
-**Fix.** The check before each try holds the entry as "Not sent" behind a count of its goods that the dialog had not seen. A count
-that precedes the dialog raises no question, so a delivery can follow a count at once.
+**Fix.** The check holds the entry behind a count of its goods that its page had not shown. Only a count that the same device entered
+before the dialog raises no question, so a delivery can follow it at once.
 
-**Test.** "holds a saved receipt if its item was counted since…" in `tests/console/duplicates.test.js`, which fails without the fix.
+**Failed attempt.** The first fix accepted every count that the dialog found at Submit. A tester entered one while the dialog was
+open. It also held a correction of an expiry date, which moves no goods.
+
+**Tests.** The three about counts in `tests/console/check-scope.test.js`.

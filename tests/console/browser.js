@@ -231,7 +231,7 @@ export async function blockRequests(page, pattern) {
 
 /**
  * Makes the requests that match `pattern` hang.
- * @param {Page} page
+ * @param {Page | import("playwright-core").BrowserContext} page
  * @param {string | RegExp} pattern
  * @returns {Promise<() => void>} Sends them on, and lets later ones through.
  */
@@ -258,4 +258,29 @@ export async function patchReplies(page, pattern, getChanges) {
       if (!/closed|disposed/.test(String(error))) throw error;
     }
   });
+}
+
+/**
+ * Submits the dialog that receives `quantity` of `item`, without waiting for it to close.
+ * @param {Page} page
+ * @param {string} item
+ * @param {string} quantity
+ */
+export async function submitReceipt(page, item, quantity) {
+  await clickButton(locateRow(page, "Stock", item), "Receive");
+  const dialog = await fillDialog(page, { Quantity: quantity });
+  await clickButton(dialog, "Submit");
+  return dialog;
+}
+
+/**
+ * The node keeps receiving the true time, so that the cluster's date stays the same for the other tests.
+ * @param {Page} page
+ * @param {number} durationMs
+ */
+export async function advanceDeviceClock(page, durationMs) {
+  await page.route("**/v1/**", (route) =>
+    route.fallback({ headers: { ...route.request().headers(), "slotledger-client-time": String(Date.now()) } }),
+  );
+  await page.clock.setFixedTime(Date.now() + durationMs);
 }

@@ -194,6 +194,8 @@ describeOnDevices("scans", 3, ({ node, decimalMark, openAs, openCounter }) => {
     const page = await openCounter(test);
     const unblock = await blockRequests(page, "**/v1/session");
     await page.reload();
+    // Chromium discards key events until it has drawn the new page.
+    await page.evaluate(() => new Promise((resolve) => requestAnimationFrame(() => requestAnimationFrame(resolve))));
     for (const card of [71, 72]) await scanCard(page, card);
     unblock();
     await page.getByRole("navigation").waitFor();

@@ -15,12 +15,11 @@ import {
   scanCard,
   setBasket,
   submitDialog,
+  submitReceipt,
   waitForText,
 } from "./browser.js";
 import { waitUntil } from "./cluster.js";
 import { createCard, startFixture } from "./fixture.js";
-
-/** @import { Page } from "playwright-core" */
 
 /** The console ignores a second tap within this time. */
 const DOUBLE_TAP_MS = 500;
@@ -35,19 +34,6 @@ const [desktop, phone] = devices;
  */
 async function countSubmissions({ node }, query) {
   return (await waitUntil(() => node.sendRequest(`entries?${query}`))).entries.length;
-}
-
-/**
- * Submits the dialog that receives `quantity` of `item`, without waiting for it to close.
- * @param {Page} page
- * @param {string} item
- * @param {string} quantity
- */
-async function submitReceipt(page, item, quantity) {
-  await clickButton(locateRow(page, "Stock", item), "Receive");
-  const dialog = await fillDialog(page, { Quantity: quantity });
-  await clickButton(dialog, "Submit");
-  return dialog;
 }
 
 describe("duplicates", { concurrency: 2 }, () => {
@@ -80,9 +66,12 @@ describe("duplicates", { concurrency: 2 }, () => {
     it("asks before it repeats an issue that is in a gap of the node's history", async (test) => {
       const [page, card, otherCard] = [await openCounter(test), createCard(), createCard()];
       await node.commitEntry({ kind: "issue", item: "rice", quantity: 5, household: card });
-      await patchReplies(page, /entries\?card=/, () => ({ entries: [] }));
-      await patchReplies(page, "**/v1/status", () => ({ history_gaps: [{}] }));
-      for (let count = 0; count < 3; count++) await page.waitForResponse("**/v1/status");
+      const { date } = await node.sendRequest("status");
+      await patchReplies(page, /entries\?card=/, (/** @type {{entries: object[]}} */ { entries }) => ({
+        // The node still compares `checked_id` with the entry, so only its effect is hidden.
+        entries: entries.map((submission) => ({ ...submission, outcome: "rejected" })),
+        gap_end_date: date,
+      }));
       for (const barcode of [otherCard, card]) await scanCard(page, barcode);
       await assertVerdict(page, `Card ${otherCard}`, "Hand over");
       await clickButton(await assertVerdict(page, `Card ${card}`, "Do not hand over"), "Issue again");
@@ -265,20 +254,17 @@ describe("duplicates", { concurrency: 2 }, () => {
   });
 
   describe("at a node that loses its disk", { concurrency: 1 }, () => {
-    it("holds a saved receipt if its item was counted since, but not if it was counted before", async (test) => {
-      const page = await phone.openAs(test, "clerk", "Stock");
-      await locateRow(page, "Stock", "diesel").waitFor();
-      const unblock = await blockRequests(page, "**/v1/**");
-      await (await submitReceipt(page, "diesel", "500")).waitFor({ state: "detached" });
-      await phone.node.commitEntry({ kind: "count", item: "diesel", quantity: 20_500 });
+    it("does not offer to cancel a receipt that applied before the node lost its id", async (test) => {
+      const { node, openAs } = phone;
+      const page = await openAs(test, "clerk", "Stock");
+      const unblock = await blockRequests(page, /\/v1\/entries\//);
+      await submitReceipt(page, "diesel", "400");
+      await waitForText(locateRow(page, "Stock", "diesel"), /20.400/);
+      await node.kill();
+      await rm(node.dataDirectory, { recursive: true });
+      node.start();
       unblock();
-      const verdict = await assertVerdict(page, "Receive", "Not sent");
-      await waitForText(verdict, /has counted this item since/);
-      await clickButton(verdict, "Cancel");
-
-      await phone.node.sendRequest("entries", { id: "count", kind: "count", item: "diesel", quantity: 20_400 });
-      await submitReceipt(page, "diesel", "300");
-      await assertVerdict(page, "Receive", "Recorded");
+      await assertVerdict(page, "Receive", "Outcome unknown");
     });
 
     it("issues once although the node lost its disk between a check and its try", async (test) => {

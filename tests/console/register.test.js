@@ -57,6 +57,17 @@ describeOnDevices("register", 2, ({ depot, node, openAs }) => {
     );
   });
 
+  it("does not issue again to a card that was replaced between the gate and the scoop", async (test) => {
+    const [card, newCard] = [await registerCard(4), `SV-${createCard()}-C`];
+    await node.commitEntry({ kind: "issue", item: "rice", quantity: 5, household: card });
+    await node.commitEntry({ kind: "replace_card", household: card, new_card: newCard });
+    const page = await openAs(test, "clerk", "Counter");
+    await setBasket(page, { rice: "5" });
+    await scanCard(page, newCard);
+    await assertVerdict(page, `Card ${newCard}`, "Issued earlier");
+    assert.equal(await node.getUsedQuantity(newCard, "rice"), 5);
+  });
+
   it("looks up a household and replaces its card without a fresh ration", async (test) => {
     const [card, newCard] = [await registerCard(2), `SV ${createCard()}/B`];
     await node.commitEntry({ kind: "issue", item: "rice", quantity: 20, household: card });

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { it } from "node:test";
 import { DAY_MS } from "../../crates/node/console/format.js";
 import {
+  advanceDeviceClock,
   assertVerdict,
   blockRequests,
   clickButton,
@@ -21,18 +22,6 @@ import { waitUntil } from "./cluster.js";
 import { createCard, startFixture, switchUser } from "./fixture.js";
 
 const { cluster, browser, describeOnDevices } = await startFixture();
-
-/**
- * The node keeps receiving the true time, so that the cluster's date stays the same for the other tests.
- * @param {import("playwright-core").Page} page
- * @param {number} durationMs
- */
-async function advanceDeviceClock(page, durationMs) {
-  await page.route("**/v1/**", (route) =>
-    route.fallback({ headers: { ...route.request().headers(), "slotledger-client-time": String(Date.now()) } }),
-  );
-  await page.clock.setFixedTime(Date.now() + durationMs);
-}
 
 describeOnDevices("verdicts", 3, ({ node, decimalMark, openAs, openCounter }) => {
   /** @param {import("node:test").TestContext} test */

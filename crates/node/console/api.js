@@ -138,14 +138,23 @@ export class Api {
 
   /**
    * @param {Record<string, string | number | boolean | undefined>} filter
+   * @param {(submission: Submission) => boolean} [isLast] The search continues until a page has such a match.
    * @returns {Promise<{submissions: Submission[], gapEndDate?: string}>} The latest matches, newest first, followed by those
    *   whose ids the node has lost. A gap in its history may hide further ones up to `gapEndDate`.
    */
-  async searchSubmissions(filter) {
+  async searchSubmissions(filter, isLast = () => true) {
+    const limit = Number(filter.limit ?? SEARCH_LIMIT);
     const replies = await Promise.all(
-      [undefined, true].map((isWithoutId) =>
-        this.read("entries", { ...filter, without_id: isWithoutId, limit: SEARCH_LIMIT }),
-      ),
+      [undefined, true].map(async (isWithoutId) => {
+        /** @type {Submission[]} */
+        const entries = [];
+        for (;;) {
+          const before = entries.at(-1)?.ticket;
+          const page = await this.read("entries", { ...filter, without_id: isWithoutId, before, limit });
+          entries.push(...page.entries);
+          if (page.entries.length < limit || page.entries.some(isLast)) return { ...page, entries };
+        }
+      }),
     );
     return { submissions: replies.flatMap(({ entries }) => entries), gapEndDate: replies[1].gap_end_date ?? undefined };
   }

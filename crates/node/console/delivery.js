@@ -1,7 +1,13 @@
 /** @file Sends the queue's entries, and retries each with its id until the node gives a final answer. */
 
 import { ApiError, INVALID_REQUEST_STATUSES, hasStatus } from "./api.js";
-import { fetchCandidates, findEarlierIssue, hasUnlistedCollection, selectDuplicates } from "./duplicates.js";
+import {
+  fetchCandidates,
+  findEarlierIssue,
+  mayBeLostTry,
+  mayHaveUnlistedIssue,
+  selectDuplicates,
+} from "./duplicates.js";
 import { describeResult } from "./entry-text.js";
 import { createIssueRequest, getLines, getSubmissionState, isIssue, multiplyLines } from "./entry.js";
 import { describeError, startPolling } from "./polling.js";
@@ -12,6 +18,10 @@ import { isCardChecked, isFinal } from "./queue.js";
 
 const POLL_INTERVAL_MS = 1000;
 const COMMIT_WAIT_S = 5;
+/** The node has recorded nothing for a try with one of these statuses, and would refuse it again. */
+const FINAL_REFUSAL_STATUSES = [...INVALID_REQUEST_STATUSES, 403, 404, 409];
+/** The node has recorded nothing for a try with one of these statuses, but may accept the next. */
+const TEMPORARY_REFUSAL_STATUSES = [412, 429];
 
 /**
  * @param {Submission} submission
@@ -34,6 +44,14 @@ export function convertToChanges(submission) {
  */
 function adoptIssue(earlierIssue) {
   return { ...convertToChanges(earlierIssue), isAdopted: true, isRescanned: true };
+}
+
+/**
+ * @param {QueueEntry} entry
+ * @returns {Partial<QueueEntry>} An entry of which the node has refused every try is as if it had none.
+ */
+function closeRefusedTry({ openTryCount = 1, firstTriedHeight }) {
+  return { openTryCount: openTryCount - 1, firstTriedHeight: openTryCount > 1 ? firstTriedHeight : null };
 }
 
 /** Dispatches `change` when `error` changes. */
@@ -80,10 +98,14 @@ export class Delivery extends EventTarget {
       } catch (error) {
         // Another device was faster. The next run starts at once, and checks this entry again before any later one.
         if (hasStatus(error, 412)) return;
-        if (!hasStatus(error, ...INVALID_REQUEST_STATUSES, 403, 404, 409)) throw error;
-        // The refusal of a retry does not show that the earlier try was refused.
-        const state = entry.firstTriedHeight === null ? "refused" : "unknown";
-        await this.#updateOpenEntry(entry.id, { state, reason: describeError(error) });
+        if (!hasStatus(error, ...FINAL_REFUSAL_STATUSES)) throw error;
+        await this.#queue.updateEntry(entry.id, (stored) => {
+          // Another tab may have had its try accepted, or may have given up while this tab's was open.
+          if (!["queued", "unknown"].includes(stored.state)) return null;
+          if (stored.firstTriedHeight === null) return { state: "refused", reason: describeError(error) };
+          // The refusal of a retry does not show that the earlier try was refused.
+          return entry.firstTriedHeight === null ? null : { state: "unknown", reason: describeError(error) };
+        });
       }
     }
   }
@@ -97,43 +119,69 @@ export class Delivery extends EventTarget {
     if (author !== this.#api.session.name || entry.duplicates) return;
     const prerequisite = this.#queue.entries.find((other) => other.id === entry.prerequisiteId);
     if (prerequisite && firstTriedHeight === null && prerequisite.state !== "applied") {
-      if (isFinal(prerequisite))
-        await this.#updateOpenEntry(id, { state: "refused", reason: "The entry before it failed." });
+      const cause = prerequisite.state === "unknown" ? "has no known result" : "failed";
+      const reason = `The entry before it ${cause}. Check the waybill, and enter what it lacks.`;
+      if (isFinal(prerequisite)) await this.#updateOpenEntry(id, { state: "refused", reason });
       return;
     }
 
-    if (firstTriedHeight === null && isIssue(entry.request) && this.#queue.classifyVisit(entry) === "earlier") {
-      const reason = "Nothing was issued: the depot's computer could not be reached for hours after the scan.";
-      await this.#queue.updateEntry(id, (stored) =>
-        isFinal(stored) || stored.firstTriedHeight !== null ? null : { state: "refused", reason },
-      );
-      return;
-    }
+    const isOutdated = isIssue(entry.request) && this.#queue.classifyVisit(entry) === "earlier";
+    if (isOutdated && firstTriedHeight === null) return this.#abandonIssue(entry, "refused");
 
     // Another device may have entered the same since the last try, so each try has a check of its own.
-    const { request: checkedRequest, duplicateCheck } = entry;
+    const { request: checkedRequest, duplicateCheck, createdUnixMs } = entry;
     const isChecked = duplicateCheck !== undefined || isCardChecked(entry);
-    const { candidates = [], checkedId } = isChecked ? await fetchCandidates(this.#services, checkedRequest) : {};
+    const { candidates = [], checkedId } = isChecked
+      ? await fetchCandidates(this.#services, checkedRequest, duplicateCheck, createdUnixMs)
+      : {};
     // Another tab may have sent the entry meanwhile.
     if (duplicateCheck && !candidates.some((candidate) => candidate.id === id)) {
-      const duplicates = selectDuplicates(this.#services, candidates, checkedRequest, duplicateCheck);
+      const duplicates = selectDuplicates(this.#services, candidates, checkedRequest, duplicateCheck, createdUnixMs);
+      if (duplicates.some((duplicate) => mayBeLostTry(duplicate, entry)))
+        return this.#updateOpenEntry(id, { state: "unknown" });
       if (duplicates.length > 0) return this.#updateOpenEntry(id, { duplicates });
     }
     const earlierIssue = isCardChecked(entry) ? findEarlierIssue(this.#services, candidates, entry) : undefined;
-    if (earlierIssue?.status === "pending") return;
+    if (earlierIssue?.status === "pending") {
+      if (entry.awaitedId !== earlierIssue.id) await this.#updateOpenEntry(id, { awaitedId: earlierIssue.id });
+      return;
+    }
     // An issue without an id may be this entry's earlier try.
     if (earlierIssue && firstTriedHeight !== null)
       return this.#updateOpenEntry(id, earlierIssue.id ? adoptIssue(earlierIssue) : { state: "unknown" });
+    // The node has no earlier try under its id, but may have lost one with its disk.
+    if (isOutdated) return this.#abandonIssue(entry, "unknown");
 
     const changes = firstTriedHeight === null ? await this.#prepareFirstTry(entry, candidates, earlierIssue) : {};
     const oldEntry = await this.#queue.updateEntry(id, (stored) => {
       if (isFinal(stored) || stored.duplicates) return null;
-      return stored.firstTriedHeight === null ? changes : {};
+      if (stored.firstTriedHeight !== null) return { openTryCount: (stored.openTryCount ?? 1) + 1 };
+      // If another tab's refusal has made this a first try, the next run prepares it.
+      return firstTriedHeight === null ? { ...changes, openTryCount: 1 } : null;
     });
     if (!oldEntry) return;
     const { request, state } = oldEntry.firstTriedHeight === null ? { ...oldEntry, ...changes } : oldEntry;
     if (state !== "queued") return;
-    await this.#submitEntry(id, request, oldEntry.firstTriedHeight, checkedId);
+    try {
+      await this.#submitEntry(id, request, oldEntry.firstTriedHeight, checkedId);
+    } catch (error) {
+      if (hasStatus(error, ...FINAL_REFUSAL_STATUSES, ...TEMPORARY_REFUSAL_STATUSES))
+        await this.#queue.updateEntry(id, closeRefusedTry);
+      throw error;
+    }
+  }
+
+  /**
+   * Ends an issue whose household has left, unless another tab has tried it meanwhile.
+   * @param {QueueEntry} entry
+   * @param {"refused" | "unknown"} state
+   */
+  async #abandonIssue({ id, firstTriedHeight }, state) {
+    const cause = "the depot's computer could not be reached for hours after the scan.";
+    const reason = state === "refused" ? `Nothing was issued: ${cause}` : cause;
+    await this.#queue.updateEntry(id, (stored) =>
+      isFinal(stored) || stored.firstTriedHeight !== firstTriedHeight ? null : { state, reason },
+    );
   }
 
   /**
@@ -171,9 +219,9 @@ export class Delivery extends EventTarget {
     // The ledger's refusal names the earlier collection and what remains.
     if (earlierIssue && rejectionCode !== "household_limit")
       return { ...adoptIssue(earlierIssue), request, isPerPerson: false };
-    if (isCardChecked(entry) && !reason && (await hasUnlistedCollection(this.#services, candidates, request))) {
-      const cause = "This card has collected here today, in an entry that the depot's computer does not have.";
-      return { request, isPerPerson: false, state: "refused", reason: cause, isRescanned: true };
+    if (isCardChecked(entry) && !reason && (await mayHaveUnlistedIssue(this.#services, candidates, entry))) {
+      const cause = "This card may have collected here just now, in an entry that the depot's computer does not have.";
+      return { request, isPerPerson: false, state: "refused", reason: cause, isRescanned: true, isGapRefusal: true };
     }
     // A refusal that still holds is not worth a second entry's airtime.
     if (reason && entry.isAfterRefusal)

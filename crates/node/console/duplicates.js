@@ -2,17 +2,17 @@
 
 import { describeGoods, describeSubject } from "./entry-text.js";
 import { getLines, getSubmissionState, isIssue } from "./entry.js";
-import { DAY_MS, formatDate } from "./format.js";
+import { GAP_ID, isImportedFromBefore, isRecent, mayRecordRow } from "./event-times.js";
+import { formatDate, getLocalDate, getUtcDate } from "./format.js";
 import { SHIFT_DURATION_MS, VISIT_DURATION_MS, isFinal } from "./queue.js";
+import { hasEqualLine, isCountBefore, isPossibleDuplicate } from "./similarity.js";
 
-/** @import { Catalog, Context, DuplicateCheck, EntryRequest, Household, Line, QueueEntry, Submission } from "./types.js" */
+/** @import { Card, Catalog, Context, DuplicateCheck, EntryRequest, Household, QueueEntry, Submission } from "./types.js" */
 
 /** @typedef {Pick<Context, "api" | "queue" | "statusFeed">} Services */
 
-/** The id of a candidate that stands for the tally rows and scans in a gap of the node's history. */
-const GAP_ID = "history gap";
-/** @type {(keyof EntryRequest)[]} */
-const SUBJECT_FIELDS = ["kind", "household", "recipient", "counterparty", "waybill", "target_sequence", "issued_on"];
+/** A question lists this many entries with other quantities, and counts the rest. */
+const MAX_LISTED_COUNT = 3;
 
 /**
  * @param {Submission} submission
@@ -32,104 +32,75 @@ function isStanding(submission) {
 
 /**
  * @param {Services} services
- * @param {Submission} submission
- * @param {number} maxAgeMs
- * @returns {boolean} Uses the ledger's date as well as the node's clock, because that may have been reset.
- */
-function isRecent({ api, statusFeed }, { id, date, submitted_unix_ms: submittedUnixMs }, maxAgeMs) {
-  if (!date) return api.nodeUnixMs - submittedUnixMs < maxAgeMs;
-  const ledgerAgeMs = Date.parse(statusFeed.lastStatus.date) - Date.parse(date);
-  // An entry whose id is lost has only its date.
-  const latestUnixMs = id ? submittedUnixMs : Date.parse(date) + DAY_MS;
-  const hadWrongClock = latestUnixMs < Date.parse(date) - DAY_MS;
-  return ledgerAgeMs <= DAY_MS && (hadWrongClock || api.nodeUnixMs - latestUnixMs < maxAgeMs);
-}
-
-/**
- * @param {Line} left
- * @param {Line} right
- * @returns {boolean} A line without a lot may be of any.
- */
-function mayBeSameGoods(left, right) {
-  return left.item === right.item && (!left.lot || !right.lot || left.lot.toUpperCase() === right.lot.toUpperCase());
-}
-
-/**
- * @param {EntryRequest} earlier
- * @param {EntryRequest} later
- * @returns {boolean} Whether only `earlier` is a count. It may include the goods of `later` if that waited on its device.
- */
-export function isCountBefore(earlier, later) {
-  return earlier.kind === "count" && later.kind !== "count";
-}
-
-/**
- * @param {EntryRequest} earlier
- * @param {EntryRequest} later
- * @returns {boolean} Whether the requests may record the same event.
- */
-function isPossibleDuplicate(earlier, later) {
-  // Goods of any entry but an issue move before it is recorded, so a count already includes them.
-  const counted = later.kind === "count" ? earlier : isCountBefore(earlier, later) && !later.issued_on && later;
-  const isInCount = counted && !isIssue(counted) && getLines(counted).length > 0;
-  const isAlsoScanned = later.kind === "late_issue" && isIssue(earlier) && earlier.household === later.household;
-  if (!isInCount && !isAlsoScanned && SUBJECT_FIELDS.some((field) => earlier[field] !== later[field])) return false;
-  const [earlierLines, laterLines] = [getLines(earlier), getLines(later)];
-  if (earlierLines.length === 0 || laterLines.length === 0) return true;
-  return earlierLines.some((line) => laterLines.some((other) => mayBeSameGoods(line, other)));
-}
-
-/**
- * @param {EntryRequest} earlier
- * @param {EntryRequest} later
- * @returns {boolean} Whether both move the same quantity of some item. A count moves nothing.
- */
-function hasEqualLine(earlier, later) {
-  return (
-    later.kind !== "count" &&
-    earlier.kind !== "count" &&
-    getLines(later).some(({ item, quantity }) =>
-      getLines(earlier).some((line) => line.item === item && line.quantity === quantity),
-    )
-  );
-}
-
-/**
- * @param {Services} services
  * @param {Submission[]} submissions
  * @param {EntryRequest} request
  * @param {DuplicateCheck} check
+ * @param {number} createdUnixMs
  * @returns {Submission[]} Those of `submissions` that `request` may repeat, and that the user has not accepted.
  */
-export function selectDuplicates(services, submissions, request, { displayedHeight, acceptedKeys }) {
+export function selectDuplicates(services, submissions, request, { displayedHeight, acceptedKeys }, createdUnixMs) {
   return submissions.filter((submission) => {
-    const { status, height, date, entry } = submission;
+    const { id, status, height, entry } = submission;
     if (!isStanding(submission) || !isPossibleDuplicate(entry, request)) return false;
     if (acceptedKeys.includes(getSubmissionKey(submission))) return false;
     if (status === "pending") return true;
-    // A row of a tally sheet may have been booked or scanned at any time since its date.
-    if (request.issued_on) return !date || date >= request.issued_on;
+    if (request.issued_on) return mayRecordRow(submission, request);
     // A page displays totals, in which the user cannot recognize a recent entry.
-    const isRepeated = hasEqualLine(entry, request) && isRecent(services, submission, VISIT_DURATION_MS);
+    const isRepeated =
+      id !== GAP_ID && hasEqualLine(entry, request) && isRecent(services, submission, createdUnixMs, VISIT_DURATION_MS);
     return isRepeated || Number(height) > displayedHeight;
   });
 }
 
 /**
  * @param {Services} services
- * @param {EntryRequest} request
- * @returns {Promise<{candidates: Submission[], checkedId: string}>} The node's latest entries that may concern `request`,
- *   and the `checked_id` with which the node refuses `request` once they are outdated.
+ * @param {Card} card
+ * @returns {ReturnType<Services["api"]["searchSubmissions"]>} The entries of `card`, followed by those of the cards that it
+ *   has replaced at this depot, as if they named `card`.
  */
-export async function fetchCandidates({ api }, request) {
-  const { household: card, issued_on: issuedOn } = request;
-  // A busy counter soon fills the unfiltered list.
-  const filters = card === undefined ? [{ without_card: true }, {}] : [{ card }];
-  const results = await Promise.all(filters.map((filter) => api.searchSubmissions(filter)));
-  const [candidates, date] = [results.flatMap(({ submissions }) => submissions), results[0]?.gapEndDate];
+async function searchHousehold({ api }, card) {
+  const { submissions, gapEndDate } = await api.searchSubmissions({ card }, () => false);
+  const cards = new Set([card]);
+  // The loop also visits the entries that it appends.
+  for (const { entry, outcome } of submissions) {
+    const oldCard = entry.household ?? card;
+    if (outcome !== "applied" || !cards.has(entry.new_card ?? "") || cards.has(oldCard)) continue;
+    cards.add(oldCard);
+    const older = (await api.searchSubmissions({ card: oldCard }, () => false)).submissions;
+    submissions.push(
+      ...older.map((each) => (each.entry.new_card ? each : { ...each, entry: { ...each.entry, household: card } })),
+    );
+  }
+  return { submissions, gapEndDate };
+}
+
+/**
+ * @param {Services} services
+ * @param {EntryRequest} request
+ * @param {DuplicateCheck | undefined} check
+ * @param {number} createdUnixMs
+ * @returns {Promise<{candidates: Submission[], checkedId: string}>} The node's entries that may concern `request`, and the
+ *   `checked_id` with which the node refuses `request` once they are outdated.
+ */
+export async function fetchCandidates(services, request, check, createdUnixMs) {
+  const [{ api }, { household: card }] = [services, request];
+  /** @param {Submission} submission */
+  const isDisplayed = ({ height }) => typeof height === "number" && height <= (check?.displayedHeight ?? Infinity);
+  /** @param {Submission} submission */
+  const isOld = (submission) =>
+    isDisplayed(submission) && !isRecent(services, submission, createdUnixMs, VISIT_DURATION_MS);
+  const results = await Promise.all(
+    card === undefined
+      ? [api.searchSubmissions({ without_card: true }, isOld), api.searchSubmissions({}, isDisplayed)]
+      : [searchHousehold(services, card)],
+  );
+  const submissions = results.flatMap((result) => result.submissions);
+  const candidates = [...new Map(submissions.map((each) => [getSubmissionKey(each), each])).values()];
+  const date = results[0]?.gapEndDate;
   const checkedId = results[0]?.submissions[0]?.id ?? "";
-  if (!issuedOn || !date) return { candidates, checkedId };
-  const fields = { id: GAP_ID, ticket: 0, entry: request, date, submitted_by: "", submitted_unix_ms: 0 };
+  if (!date) return { candidates, checkedId };
+  const height = Math.max(...(await api.getStatus()).history_gaps.map((gap) => gap.last_height));
+  const fields = { id: GAP_ID, ticket: 0, entry: request, date, height, submitted_by: "", submitted_unix_ms: 0 };
   return { candidates: [...candidates, { ...fields, status: "committed", outcome: "applied" }], checkedId };
 }
 
@@ -152,7 +123,7 @@ export function listLocalCandidates({ queue }) {
  * @param {EntryRequest} request
  * @returns {string}
  */
-export function describeDuplicate(catalog, duplicate, request) {
+function describeDuplicate(catalog, duplicate, request) {
   if (duplicate.id === GAP_ID) {
     return `The depot's computer lacks entries up to ${formatDate(duplicate.date ?? "")}, so this may be booked already. Restore an archive there to check.`;
   }
@@ -162,7 +133,23 @@ export function describeDuplicate(catalog, duplicate, request) {
   const date = duplicate.entry.issued_on ?? duplicate.date;
   const parts = [describeSubject(catalog, duplicate.entry), ...describeGoods(catalog, duplicate)];
   if (date) parts.push(`on ${formatDate(date)}`);
-  return `Already entered by ${duplicate.submitted_by}: ${parts.join(", ")}. This would be recorded as well.`;
+  return `Already entered by ${duplicate.submitted_by}: ${parts.join(", ")}.`;
+}
+
+/**
+ * @param {Catalog} catalog
+ * @param {Submission[]} duplicates
+ * @param {EntryRequest} request
+ * @returns {string} The question whose answer accepts all `duplicates`. It names each one that is not merely of the same item.
+ */
+export function describeDuplicates(catalog, duplicates, request) {
+  /** @param {Submission} duplicate */
+  const isClose = ({ entry }) => hasEqualLine(entry, request) || isCountBefore(entry, request);
+  const others = duplicates.filter((duplicate) => !isClose(duplicate));
+  const listed = [...duplicates.filter(isClose), ...others.splice(0, MAX_LISTED_COUNT)];
+  const sentences = listed.map((duplicate) => describeDuplicate(catalog, duplicate, request));
+  if (others.length > 0) sentences.push(`${others.length} more entries have other quantities.`);
+  return [...sentences, "This would be recorded as well."].join(" ");
 }
 
 /**
@@ -175,38 +162,65 @@ export function findEarlierIssue(services, submissions, scan) {
   const items = getLines(scan.request).map(({ item }) => item);
   const issues = services.queue.entries.filter(({ request }) => isIssue(request));
   // A scan that waited through an outage may be on that day's tally sheet too.
-  const scanDates = [new Date(scan.createdUnixMs).toISOString().slice(0, 10), services.statusFeed.lastStatus.date];
+  const [{ createdUnixMs }, ledgerDate] = [scan, services.statusFeed.lastStatus.date];
+  const hasWrongClock = getUtcDate(Date.now()) !== ledgerDate;
+  const scanDates = [getLocalDate(createdUnixMs), ...(hasWrongClock ? [ledgerDate] : [])];
   /** @param {Submission} submission */
   const isInQueue = ({ id, sequence }) =>
     issues.some((entry) => entry.id === id) ||
     (typeof sequence === "number" &&
-      (sequence === scan.unclearedSequence || issues.some((entry) => entry.submission?.sequence === sequence)));
+      ([scan.unclearedSequence, ...(scan.acceptedSequences ?? [])].includes(sequence) ||
+        issues.some((entry) => entry.submission?.sequence === sequence)));
   return submissions.find(
     (submission) =>
       (isIssue(submission.entry) || scanDates.includes(submission.entry.issued_on ?? "")) &&
+      submission.id !== GAP_ID &&
       isStanding(submission) &&
       getLines(submission.entry).some(({ item }) => items.includes(item)) &&
       !isInQueue(submission) &&
-      (submission.status === "pending" || isRecent(services, submission, SHIFT_DURATION_MS)),
+      (hasWrongClock || !isImportedFromBefore(submission, createdUnixMs - SHIFT_DURATION_MS)) &&
+      (submission.status === "pending" ||
+        submission.id === scan.awaitedId ||
+        isRecent(services, submission, createdUnixMs, SHIFT_DURATION_MS)),
   );
 }
 
 /**
- * A node that caught up from a checkpoint lacks the entries before it, but its state has each card's last collection.
- * @param {Services} services
- * @param {Submission[]} submissions Those of the card of `request`.
- * @param {EntryRequest} request
- * @returns {Promise<boolean>} Whether the card got one of the items here today, in an entry that the node lacks.
+ * @param {Submission} submission A duplicate of `entry`.
+ * @param {QueueEntry} entry
+ * @returns {boolean} Whether it may be an earlier try of `entry` whose id the node has lost.
  */
-export async function hasUnlistedCollection({ api, statusFeed }, submissions, request) {
-  const { date, history_gaps: gaps } = statusFeed.status?.stale === false ? statusFeed.status : await api.getStatus();
-  if (gaps.length === 0) return false;
+export function mayBeLostTry(submission, { request, firstTriedHeight }) {
+  const { id, height, entry } = submission;
+  const hasSameGoods = getLines(request).length === 0 || hasEqualLine(entry, request);
+  return !id && Number(height) > (firstTriedHeight ?? Infinity) && entry.kind === request.kind && hasSameGoods;
+}
+
+/**
+ * A node that caught up from a checkpoint lacks the entries before it, but its state has each card's last collection of
+ * the items that have a limit.
+ * @param {Services} services
+ * @param {Submission[]} submissions Those of the card of `scan`.
+ * @param {QueueEntry} scan
+ * @returns {Promise<boolean>} Whether the card may have got the basket within a shift, in an entry that the node lacks.
+ */
+export async function mayHaveUnlistedIssue(services, submissions, { request, createdUnixMs, isGapAccepted }) {
+  const gap = submissions.find(({ id }) => id === GAP_ID);
+  if (!gap || isGapAccepted || !isRecent(services, gap, createdUnixMs, SHIFT_DURATION_MS)) return false;
   /** @type {Household} */
-  const { allowances } = await api.read(`households/${encodeURIComponent(request.household ?? "")}`);
-  return allowances.some(({ item, last_collection: collection }) => {
-    /** @param {EntryRequest} other */
-    const hasItem = (other) => getLines(other).some((line) => line.item === item);
-    const isListed = submissions.some((other) => isStanding(other) && other.date === date && hasItem(other.entry));
-    return hasItem(request) && collection?.depot === api.session.depot && collection.date === date && !isListed;
-  });
+  const { allowances } = await services.api.read(`households/${encodeURIComponent(request.household ?? "")}`);
+  const basketAllowances = allowances.filter(({ item }) => getLines(request).some((line) => line.item === item));
+  /** @param {Household["allowances"][number]} allowance */
+  const isUnexplained = ({ item, last_collection: collection }) => {
+    const date = collection?.date;
+    if (!date || !isRecent(services, { ...gap, date }, createdUnixMs, SHIFT_DURATION_MS)) return false;
+    /** @param {Submission} other */
+    const isCollection = (other) =>
+      other !== gap &&
+      isStanding(other) &&
+      other.date === date &&
+      getLines(other.entry).some((line) => line.item === item);
+    return !submissions.some(isCollection);
+  };
+  return basketAllowances.length === 0 || basketAllowances.some(isUnexplained);
 }

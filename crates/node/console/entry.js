@@ -33,6 +33,14 @@ export function hasWaybill({ kind, counterparty }) {
 
 /**
  * @param {EntryRequest} request
+ * @returns {boolean} Whether a clerk's token cannot submit `request`.
+ */
+export function needsSupervisor(request) {
+  return !isIssue(request) && !hasWaybill(request) && !["receive", "confirm", "flag"].includes(request.kind);
+}
+
+/**
+ * @param {EntryRequest} request
  * @returns {Line[]}
  */
 export function getLines({ lines, item, quantity = 0, lot }) {

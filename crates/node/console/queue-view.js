@@ -3,7 +3,7 @@
 import { createAlert, createButton, createElement, updateChildren, updateText } from "./dom.js";
 import { getSubmissionKey } from "./duplicates.js";
 import { describeDetails, describeGoods, describeLine, describeSubject } from "./entry-text.js";
-import { createIssueRequest, getLines, isIssue } from "./entry.js";
+import { createIssueRequest, getLines, isIssue, needsSupervisor } from "./entry.js";
 import { formatQuantity, formatTime, getItemName } from "./format.js";
 import { describeError } from "./polling.js";
 import { isCardChecked, isFinal, isRemovable } from "./queue.js";
@@ -70,16 +70,17 @@ function acceptDuplicates({ duplicateCheck, duplicates }) {
  * @param {QueueEntry} entry
  * @returns {Action[]} The actions that every page offers, except the one that removes the card.
  */
-function listCommonActions({ api, queue }, entry) {
-  const { id, state, author, request, basketText } = entry;
+function listCommonActions({ api, queue, hasRole }, entry) {
+  const { id, state, author, request, basketText, acceptedSequences, isGapAccepted } = entry;
   if (entry.duplicates) return [["Submit it anyway", () => queue.updateEntry(id, acceptDuplicates)]];
   if (state === "queued" && author !== api.session.name) {
+    if (!hasRole(needsSupervisor(request) ? "supervisor" : "clerk")) return [];
     return [["Send in my name", () => queue.updateEntry(id, () => ({ author: api.session.name }))]];
   }
   const lines = listRemainingLines(entry);
-  const needsCardCheck = isCardChecked(entry);
+  const check = { needsCardCheck: isCardChecked(entry), acceptedSequences, isGapAccepted };
   const issueRemainder = () =>
-    queue.addEntry(createIssueRequest(request, lines), { replacedId: id, basketText, needsCardCheck });
+    queue.addEntry(createIssueRequest(request, lines), { replacedId: id, basketText, ...check });
   return lines.length > 0 ? [["Issue what remains", issueRemainder]] : [];
 }
 

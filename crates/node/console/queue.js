@@ -12,13 +12,14 @@ import { QueueStore } from "./queue-store.js";
 export const VISIT_DURATION_MS = 30 * 60_000;
 /** After this time it is taken to belong to an earlier visit. In between, the clerk is asked. */
 export const SHIFT_DURATION_MS = 8 * 3_600_000;
+export const ID_PREFIX = "console-";
 /** An applied entry that nobody cleared is removed after this time. It remains on the node. */
 const RETENTION_MS = 7 * DAY_MS;
 
 /** @returns {string} 128 random bits. `crypto.randomUUID` is unavailable over plain HTTP. */
 function generateId() {
   const words = crypto.getRandomValues(new Uint32Array(4));
-  return `console-${Array.from(words, (word) => word.toString(16).padStart(8, "0")).join("")}`;
+  return `${ID_PREFIX}${Array.from(words, (word) => word.toString(16).padStart(8, "0")).join("")}`;
 }
 
 /**
@@ -107,7 +108,8 @@ export class Queue extends EventTarget {
     const { date, stale } = this.#statusFeed.lastStatus;
     const dayCount = ledgerDate && !stale ? (Date.parse(date) - Date.parse(ledgerDate)) / DAY_MS : 0;
     if (ageMs > SHIFT_DURATION_MS || dayCount > 1) return "earlier";
-    return Math.abs(ageMs) > VISIT_DURATION_MS || dayCount !== 0 ? "uncertain" : "current";
+    const isAfterMidnight = dayCount === 1 && Math.abs(Date.now() - Date.parse(date)) < VISIT_DURATION_MS;
+    return Math.abs(ageMs) > VISIT_DURATION_MS || (dayCount !== 0 && !isAfterMidnight) ? "uncertain" : "current";
   }
 
   /**

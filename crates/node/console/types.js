@@ -67,6 +67,7 @@
  * @property {number} ticket
  * @property {string} submitted_by
  * @property {number} submitted_unix_ms
+ * @property {string | null} [source]
  * @property {EntryRequest} entry
  * @property {string | null} [date]
  * @property {Movement[] | null} [movements]
@@ -171,7 +172,7 @@
  * @property {boolean} stale
  * @property {string} date
  * @property {string | null} [date_alarm]
- * @property {unknown[]} history_gaps
+ * @property {{last_height: number}[]} history_gaps
  * @property {string} software_version
  * @property {number} rule_version
  * @property {number} member_count
@@ -228,6 +229,11 @@
  * @property {number | null} [unclearedSequence] The issue of an earlier visit whose card this entry replaced.
  * @property {string} [replacedId] The entry that is removed when this one is inserted.
  * @property {boolean} [needsCardCheck] Whether the node is asked for an earlier issue, as for a scan.
+ * @property {number[]} [acceptedSequences] The earlier issues in spite of which the clerk has issued again.
+ * @property {boolean} [isGapAccepted] Whether the clerk has issued again although a gap in the history may hide an issue.
+ * @property {boolean} [isGapRefusal] Whether the entry was refused for that reason.
+ * @property {string} [awaitedId] A pending issue to the same card. It counts as recent, however long it takes to commit.
+ * @property {number} [openTryCount] The tries that the node has not refused.
  * @property {boolean} [isAdopted] Whether `submission` is an earlier issue, which the scan found at the node.
  * @property {DuplicateCheck} [duplicateCheck] A dialog's check, which runs again before each try.
  * @property {Submission[]} [duplicates] What that check found. The entry waits until the user accepts them.

@@ -1,6 +1,6 @@
 /** @file What the user must do about a queue entry. */
 
-import { describeDuplicate } from "./duplicates.js";
+import { describeDuplicates } from "./duplicates.js";
 import { isIssue } from "./entry.js";
 import { formatSentence, formatTime } from "./format.js";
 
@@ -80,8 +80,8 @@ export function getVerdict(context, entry) {
   /** @type {(heading: string, detail: string) => Verdict} */
   const createRefusal = (heading, detail) =>
     createVerdict("stop", isIssue(request) ? "Do not hand over" : heading, detail);
-  const duplicate = entry.duplicates?.[0];
-  if (duplicate) return createVerdict("check", "Not sent", describeDuplicate(context.catalog, duplicate, request));
+  if (entry.duplicates)
+    return createVerdict("check", "Not sent", describeDuplicates(context.catalog, entry.duplicates, request));
   switch (state) {
     case "queued":
       return author === context.api.session.name

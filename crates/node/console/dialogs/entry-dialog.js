@@ -3,10 +3,9 @@
 import { INVALID_REQUEST_STATUSES, hasStatus } from "../api.js";
 import { createElement } from "../dom.js";
 import {
-  describeDuplicate,
+  describeDuplicates,
   fetchCandidates,
   getSubmissionKey,
-  isCountBefore,
   listLocalCandidates,
   selectDuplicates,
 } from "../duplicates.js";
@@ -15,18 +14,19 @@ import { formatSentence } from "../format.js";
 import { openDialog } from "../forms.js";
 
 /** @import { Child } from "../dom.js" */
-/** @import { Context, EntryRequest, Submission } from "../types.js" */
+/** @import { Context, DuplicateCheck, EntryRequest, Submission } from "../types.js" */
 
 /**
  * @param {Context} context
  * @param {EntryRequest} request
+ * @param {DuplicateCheck} check
  * @returns {Promise<{rejection: string | null, candidates: Submission[]}>} Throws if the node refuses `request`.
  */
-async function queryNode(context, request) {
+async function queryNode(context, request, check) {
   try {
     const [{ reason }, { candidates }] = await Promise.all([
       context.api.predictOutcome(request),
-      fetchCandidates(context, request),
+      fetchCandidates(context, request, check, Date.now()),
     ]);
     return { rejection: reason, candidates };
   } catch (error) {
@@ -46,6 +46,8 @@ async function queryNode(context, request) {
  */
 export function openEntryDialog(context, title, children, createRequests, handleSuccess) {
   const displayedHeight = context.displayedHeight ?? context.api.getKnownHeight();
+  // The user knows the counts that this device has entered, so other entries may follow them at once.
+  const ownCountIds = context.queue.entries.filter(({ request }) => request.kind === "count").map(({ id }) => id);
   const overrideInput = createElement("input", { type: "checkbox" });
   const override = createElement("label", { className: "checkbox", hidden: true }, overrideInput, "Submit it anyway");
   let displayedWarning = "";
@@ -54,26 +56,28 @@ export function openEntryDialog(context, title, children, createRequests, handle
   async function submit(isOpen) {
     const [request, ...dependentRequests] = [createRequests()].flat();
     if (!request) throw new Error("Enter a quantity.");
-    const { rejection, candidates } = await queryNode(context, request);
+    const check = { displayedHeight, acceptedKeys: request.kind === "count" ? [] : ownCountIds };
+    const { rejection, candidates } = await queryNode(context, request, check);
     if (!isOpen()) return;
     const localCandidates = listLocalCandidates(context).filter(
       ({ id }) => !candidates.some((other) => other.id === id),
     );
-    const duplicates = selectDuplicates(context, [...localCandidates, ...candidates], request, {
-      displayedHeight,
-      acceptedKeys: [],
-    });
-    // Only a count that is entered while this entry waits raises a question.
-    const duplicate = duplicates.find(({ entry }) => !isCountBefore(entry, request));
-    const warning = duplicate
-      ? describeDuplicate(context.catalog, duplicate, request)
-      : rejection && `This will be refused. ${formatSentence(rejection)}`;
+    const duplicates = selectDuplicates(context, [...localCandidates, ...candidates], request, check, Date.now());
+    const warning = [
+      duplicates.length > 0 && describeDuplicates(context.catalog, duplicates, request),
+      rejection && `This will be refused. ${formatSentence(rejection)}`,
+    ]
+      .filter(Boolean)
+      .join(" ");
     if (warning && (override.hidden || !overrideInput.checked || warning !== displayedWarning)) {
       displayedWarning = warning;
       overrideInput.checked = override.hidden = false;
       throw new Error(warning);
     }
-    const duplicateCheck = { displayedHeight, acceptedKeys: duplicates.map(getSubmissionKey) };
+    const duplicateCheck = {
+      displayedHeight,
+      acceptedKeys: [...check.acceptedKeys, ...duplicates.map(getSubmissionKey)],
+    };
     const { id } = await context.queue.addEntry(request, { duplicateCheck });
     for (const dependentRequest of dependentRequests)
       await context.queue.addEntry(dependentRequest, { prerequisiteId: id });

@@ -127,7 +127,11 @@ export function createCounterPage(context) {
     const previous = await queue.updateEntry(previousId, ({ isRescanned }) =>
       isRescanned ? { isRescanned: false } : null,
     );
-    if (previous) await issueBasket(card, { needsCardCheck: previous.state === "unknown" });
+    if (!previous) return;
+    // The clerk overrides only what the card has displayed.
+    const acceptedSequences = [...(previous.acceptedSequences ?? []), previous.submission?.sequence ?? []].flat();
+    const isGapAccepted = previous.isGapAccepted || previous.isGapRefusal;
+    await issueBasket(card, { needsCardCheck: true, acceptedSequences, isGapAccepted });
   }
 
   function updateSummary() {

@@ -29,12 +29,15 @@ export function createStockPage(context) {
   /** @type {number | undefined} An entry of this depot that precedes the displayed stock. */
   let afterSequence;
 
-  /** @returns {Promise<number | undefined>} The number of the last committed one of the depot's latest entries. */
+  /** @returns {Promise<number | undefined>} The number of the depot's last committed entry. */
   async function fetchLastSequence() {
     if (!hasRole("supervisor")) return undefined;
-    /** @type {{entries: Submission[]}} */
-    const { entries } = await api.read("entries", { limit: RECENT_ENTRY_COUNT, allow_stale: true });
-    return entries.find(({ status }) => status === "committed")?.sequence ?? undefined;
+    /** @param {Submission} submission */
+    const isCommitted = ({ status }) => status === "committed";
+    const filter = { limit: RECENT_ENTRY_COUNT, allow_stale: true };
+    const { submissions } = await api.searchSubmissions(filter, isCommitted);
+    const sequences = submissions.filter(isCommitted).map(({ sequence }) => Number(sequence));
+    return sequences.length > 0 ? Math.max(...sequences) : undefined;
   }
 
   /** @param {Balance | Lot} goods */

@@ -1,0 +1,76 @@
+/** @file When the event of a submission may have happened. */
+
+import { DAY_MS, getLocalDate, getUtcDate } from "./format.js";
+import { ID_PREFIX, SHIFT_DURATION_MS } from "./queue.js";
+import { hasEqualLine } from "./similarity.js";
+
+/** @import { Services } from "./duplicates.js" */
+/** @import { EntryRequest, Submission } from "./types.js" */
+
+/** The id of a candidate that stands for the entries in a gap of the node's history. */
+export const GAP_ID = "history gap";
+
+/**
+ * @param {Submission} submission
+ * @returns {number} The latest time at which it may have been submitted. An entry whose id is lost has only its date.
+ */
+function getLatestUnixMs({ id, date, submitted_unix_ms: submittedUnixMs }) {
+  return date && (!id || id === GAP_ID) ? Date.parse(date) + DAY_MS - 1 : submittedUnixMs;
+}
+
+/**
+ * @param {Services} services
+ * @param {Submission} submission
+ * @param {number} createdUnixMs The device's time of a new entry, which may have waited since.
+ * @param {number} windowMs
+ * @returns {boolean} Whether `submission` is at most `windowMs` older than that entry. Uses the ledger's date as well as
+ *   the node's clock, because that may have been reset.
+ */
+export function isRecent({ api, statusFeed }, submission, createdUnixMs, windowMs) {
+  const [latestUnixMs, waitMs] = [getLatestUnixMs(submission), Math.max(0, Date.now() - createdUnixMs)];
+  const isInWindow = api.nodeUnixMs - waitMs - latestUnixMs < windowMs;
+  if (!submission.date) return isInWindow;
+  const dateUnixMs = Date.parse(submission.date);
+  const hadWrongClock = latestUnixMs < dateUnixMs - DAY_MS;
+  const ledgerAgeMs = Date.parse(statusFeed.lastStatus.date) - dateUnixMs;
+  return ledgerAgeMs < DAY_MS + waitMs + windowMs && (hadWrongClock || isInWindow);
+}
+
+/**
+ * @param {Submission} submission
+ * @returns {string[]} The dates that the row may have from which `submission` was imported, if it has any.
+ */
+function listRowDates({ source }) {
+  try {
+    const { date, possible_date: possibleDate } = JSON.parse(source ?? "");
+    return [date, possibleDate].filter(Boolean);
+  } catch {
+    // Other clients than `import` send no source, or any text.
+    return [];
+  }
+}
+
+/**
+ * @param {Submission} submission
+ * @param {number} unixMs
+ * @returns {boolean} Whether `submission` is an imported row whose date is before that of `unixMs`, locally and in UTC.
+ */
+export function isImportedFromBefore(submission, unixMs) {
+  const [rowDates, dates] = [listRowDates(submission), [getLocalDate(unixMs), getUtcDate(unixMs)]];
+  return rowDates.length > 0 && rowDates.every((rowDate) => dates.every((date) => rowDate < date));
+}
+
+/**
+ * @param {Submission} submission A committed entry.
+ * @param {EntryRequest} row Of a tally sheet.
+ * @returns {boolean} Whether `submission` may record the handover of `row`. A scan is submitted within a shift of its own,
+ *   but another client may have copied the row on any later day.
+ */
+export function mayRecordRow(submission, row) {
+  const [{ id, date, entry }, unixMs, sheetDate] = [submission, getLatestUnixMs(submission), row.issued_on ?? ""];
+  if (!date || (entry.issued_on && id !== GAP_ID)) return true;
+  const isEarlier = date < sheetDate && getLocalDate(unixMs) < sheetDate;
+  const isLater = date > sheetDate && getLocalDate(unixMs - SHIFT_DURATION_MS) > sheetDate;
+  const isLaterScan = isLater && (id.startsWith(ID_PREFIX) || !hasEqualLine(entry, row));
+  return !isEarlier && !isLaterScan;
+}
