@@ -34,7 +34,8 @@ overtakes the queue, as a boot entry does. Inserting it at the head of the queue
 head, and the next batch would repeat that entry. Nothing else is sent until the report commits, and it is sent only when no own entry is in flight.
 
 Only entries that have waited through a stall, a restart or 60 s are held, so an ordinary midnight delays none. At a depot whose clock is
-wrong, a hold lasts for the gate's timeout. A batch that a leader collected before midnight cannot be withdrawn.
+wrong, a hold lasts for the gate's timeout. A batch that a leader collected before midnight cannot be withdrawn, and a block that is locked
+at a power cut must commit with the result that was signed. Its entries show the earlier `date`; `count_that_is_in_a_block_at_a_power_cut_*` is the expected failure.
 
 ## Test
 

@@ -121,6 +121,33 @@ fn entry_that_is_pending_across_midnight_commits_once_and_under_the_new_date() {
     }
 }
 
+/// The power fails during a stream of counts, so a block with some of them may be locked.
+#[test]
+#[should_panic(expected = "known bug: a locked block commits under the earlier date")]
+fn count_that_is_in_a_block_at_a_power_cut_commits_under_the_new_date() {
+    let has_old_date = |seed| {
+        let faults = vec![create_fault(FaultKind::Crash, &[0, 1, 2, 3, 4, 5, 6], 60, 70)];
+        let scenario = Scenario { workload: Vec::new(), ..create_scenario(faults) };
+        let mut simulation = Simulation::new(&scenario, &create_settings(seed)).unwrap();
+        let mut last_ledger = None;
+        for time_ms in (50_000..60_000).step_by(100) {
+            simulation.run_until(time_ms * 1000);
+            let ledger = last_ledger.insert(simulation.get_ledger(0).unwrap().clone());
+            let count = EntryRequest::with_item(EntryKind::Count, &ledger.catalog().items[0].code, time_ms as u64);
+            _ = simulation.submit_entry(0, format!("c{time_ms}"), ledger.resolve_request(&count).unwrap());
+        }
+        simulation.run_until(65 * SECOND_US);
+        (0..7).for_each(|node| simulation.set_clock_error(node, 3));
+        let last_ledger = last_ledger.unwrap();
+        (71_000..150_000).step_by(20).any(|time_ms| {
+            simulation.run_until(time_ms * 1000);
+            let ledger = simulation.get_ledger(0).unwrap();
+            ledger.date() == last_ledger.date() && ledger.get_stock(0, 0) != last_ledger.get_stock(0, 0)
+        })
+    };
+    assert!(!(1..=10).any(has_old_date), "known bug: a locked block commits under the earlier date");
+}
+
 #[test]
 fn entry_that_a_wrong_clock_holds_commits_after_the_timeout() {
     assert_eq!(list_count_days(&[], &[1], 1), [0; 4]);
