@@ -60,6 +60,8 @@ pub struct BookSearch {
     /// An entry between that time and an earlier one, if the count's result depends on which one is meant.
     pub(super) ambiguous_entry: Option<(u64, Date)>,
     pub(super) is_finished: bool,
+    /// Whether the search needed an entry that is not stored.
+    pub(super) has_gap: bool,
     /// If present, the search is for the latest matching count after this date that the state has not logged.
     pub(super) handover_date: Option<Date>,
 }
@@ -72,6 +74,7 @@ impl BookSearch {
 
     /// Ends the search because the next earlier entry is not stored.
     pub fn stop_at_gap(&mut self) {
+        self.has_gap |= !self.is_finished;
         self.is_finished = true;
     }
 
@@ -149,19 +152,15 @@ impl BookSearch {
         self.ambiguous_entry = if earlier.count_difference != later.count_difference {
             earlier.last_count
         } else {
-            let mut entries = self.iter_backdated_entries(earlier);
+            let mut entries = earlier.backdated_entries.iter().filter(|_| self.is_correction(earlier));
             entries.find(|(sequence, _)| !later.backdated_entries.contains_key(sequence)).map(|(&it, &date)| (it, date))
         };
         self.is_finished = self.ambiguous_entry.is_some();
     }
 
-    /// Iterates over the backdated ones of `entries`, unless the count matched and replaces no difference.
-    pub(super) fn iter_backdated_entries<'a>(
-        &self,
-        entries: &'a LaterEntries,
-    ) -> impl DoubleEndedIterator<Item = (&'a u64, &'a Date)> {
-        let is_correction = self.line.quantity != self.book_quantity || entries.count_difference != 0;
-        entries.backdated_entries.iter().filter(move |_| is_correction)
+    /// Returns whether the count has a difference, or replaces one among `entries`.
+    pub(super) fn is_correction(&self, entries: &LaterEntries) -> bool {
+        self.line.quantity != self.book_quantity || entries.count_difference != 0
     }
 
     /// Returns whether `movement` of the entry `sequence` changed the counted stock, and is not one of `stock_moves`.

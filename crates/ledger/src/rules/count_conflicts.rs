@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{
     Date, EncodedEntry, Entry, ItemIndex, Line, Movement, Rejection,
-    state::{CountHistory, LoggedCount, Waybill},
+    state::{CountHistory, Destination, LoggedCount, Settlement, UndoRecord, Waybill},
 };
 
 /// An entry may repeat or undo the change of the depot's entry with this `sequence` number and `date`.
@@ -231,6 +231,7 @@ impl Executor<'_> {
             latest_reading: None,
             ambiguous_entry: None,
             is_finished: false,
+            has_gap: false,
             handover_date: None,
             line,
         };
@@ -245,7 +246,7 @@ impl Executor<'_> {
         let (history, lot) = (self.get_count_history(line.item), line.lot.as_ref());
         let found_difference = line.quantity as i64 - *book_quantity as i64;
         let find_backdated_entry = |entries: &LaterEntries| {
-            let (&sequence, &date) = search.iter_backdated_entries(entries).next_back()?;
+            let (&sequence, &date) = entries.backdated_entries.last_key_value()?;
             Some(CountConflict::BackdatedEntry { sequence, date })
         };
         let last_change = history.iter_bounds(lot, |count| count.difference != 0).max_by_key(|(sequence, _)| *sequence);
@@ -265,13 +266,40 @@ impl Executor<'_> {
             let (sequence, date) = entries.last_count.or(last_change)?;
             return Some(CountConflict::OutdatedBookQuantity { sequence, date });
         }
-        if let Some((sequence, date)) = search.ambiguous_entry.or_else(|| self.find_unsearched_count(&history, search))
+        let ambiguous_entry = search.ambiguous_entry.or_else(|| self.find_unsearched_count(&history, search));
+        let has_gap = search.has_gap && search.is_correction(entries);
+        if let Some((sequence, date)) =
+            ambiguous_entry.or_else(|| has_gap.then(|| self.find_unsearched_entry(search))?)
         {
             return Some(CountConflict::AmbiguousBookQuantity { sequence, date });
         }
         let other_count = entries.other_count.filter(|_| found_difference != entries.count_difference);
         find_backdated_entry(entries)
             .or(other_count.map(|(sequence, date)| CountConflict::NewerCount { sequence, date }))
+    }
+
+    /// Returns a reversal, return or late issue that the search may have missed at a gap, and that the reading may precede.
+    fn find_unsearched_entry(&self, search: &BookSearch) -> Option<(u64, Date)> {
+        // The log's start stands for what it has evicted. Only an issue records its date, which bounds the earlier ones.
+        let mut sequences = Vec::from_iter(Some(self.depot_record.undo_log_start).filter(|&start| start > 0));
+        let mut issue_dates = BTreeMap::new();
+        for (sequence, record) in self.scan_undo_log(self.depot) {
+            match record {
+                // The record has no item.
+                UndoRecord::Reversed { reversed_by } => sequences.push(reversed_by),
+                UndoRecord::Issue(handover) | UndoRecord::Basket(handover) => {
+                    _ = issue_dates.insert(sequence, handover.date)
+                }
+                UndoRecord::LateIssue(_)
+                | UndoRecord::Settlement {
+                    settlement: Settlement { destination: Destination::SenderStock, .. }, ..
+                } => sequences.extend((!record.into_parcels(search.line.item).is_empty()).then_some(sequence)),
+                _ => {}
+            }
+        }
+        let sequence = sequences.into_iter().filter(|&sequence| sequence < search.first_sequence).max()?;
+        let date = issue_dates.range(sequence..).next().map_or(search.today, |(_, &date)| date);
+        search.may_follow_reading(sequence, date).then_some((sequence, date))
     }
 
     /// Returns a count that the search has missed at a gap, and that the reading may precede.

@@ -107,10 +107,13 @@ impl Executor<'_> {
         let is_drawn_since = |lot: &Lot| withdrawals.iter().any(|(other, _)| other.code == lot.code);
         let has_early_spill =
             iter_lots(parcels).any(|lot| is_drawn_since(lot) && iter_lots(parcels).any(|next| lot < next));
-        let mut other_lots = iter_lots(&stock.parcels).chain(withdrawals.iter().map(|(lot, _)| lot)).filter(|other| {
-            other.expires_on >= date
-                && (!recalled_codes.contains(&other.code) || is_changed_since(other).unwrap_or(is_before_history))
-        });
+        let mut other_lots = iter_lots(&stock.parcels)
+            .chain(iter_lots(parcels))
+            .chain(withdrawals.iter().map(|(lot, _)| lot))
+            .filter(|other| {
+                other.expires_on >= date
+                    && (!recalled_codes.contains(&other.code) || is_changed_since(other).unwrap_or(is_before_history))
+            });
         let may_precede = |other: &Lot, lot: &Lot| {
             let was_usable = lot.expires_on >= date && !recalled_codes.contains(&lot.code);
             let is_skipped = other < lot && iter_lots(parcels).all(|taken| taken.code != other.code);

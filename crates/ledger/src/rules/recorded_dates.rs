@@ -61,13 +61,10 @@ impl Executor<'_> {
         let RecordedDate { mut date, epoch, restart_age_days } = recorded_date;
         if let Some(age_days) = restart_age_days
             && let Some(DateJumps(jumps)) = self.transaction.get(())
+            && let Some(jump) = jumps.iter().find(|jump| jump.from.epoch == epoch && date <= jump.from.date)
+            && date.subtract_days(age_days.into()) >= jump.lag_start
         {
-            let restart_date = date.subtract_days(age_days.into());
-            let is_lag = |jump: &&DateJump| {
-                jump.from.epoch == epoch && recorded_date.date <= jump.from.date && restart_date >= jump.lag_start
-            };
-            date =
-                jumps.iter().filter(is_lag).fold(date, |date, it| date.add_days(it.to.count_days_since(it.from.date)));
+            date = date.add_days(jump.to.count_days_since(jump.from.date));
         }
         self.settings.correct_recorded_date(date, epoch)
     }
@@ -96,20 +93,14 @@ impl Executor<'_> {
         }
     }
 
-    /// Records that the ledger's date is about to advance to `date`, if that may correct a lag.
+    /// Records that the ledger's date is about to advance to `date`, unless the depots have reported a midnight.
     pub(super) fn record_date_jump(&mut self, date: Date, is_reported: bool) {
-        let from = self.get_ledger_date();
-        if !self.has_version_3_rules() || date <= from.date {
-            return;
-        }
-        // The date lags only after half of the depots have restarted, and only until the next jump.
-        let restart_date = self.find_shared_restart();
-        let may_be_midnight = is_reported && date == from.date.add_days(1);
-        if !may_be_midnight || restart_date == Some(from.date) {
-            let DateJumps(mut jumps) = self.transaction.get(()).unwrap_or_default();
-            let last_jump = jumps.iter().rfind(|jump| jump.from.epoch == from.epoch && !jump.may_be_midnight);
-            let lag_start = restart_date.unwrap_or(from.date).max(last_jump.map_or(Date::default(), |jump| jump.to));
-            jumps.push(DateJump { from, to: date, lag_start, may_be_midnight });
+        if self.has_version_3_rules() && date.count_days_since(self.globals.date) > u16::from(is_reported) {
+            let (DateJumps(mut jumps), from) = (self.transaction.get(()).unwrap_or_default(), self.get_ledger_date());
+            // The date lags only after half of the depots have restarted, and only until the next jump.
+            let last_date = jumps.last().filter(|jump| jump.from.epoch == from.epoch).map(|jump| jump.to);
+            let lag_start = self.find_shared_restart().unwrap_or(from.date).max(last_date.unwrap_or_default());
+            jumps.push(DateJump { from, to: date, lag_start });
             jumps.drain(..jumps.len().saturating_sub(MAX_DATE_JUMPS));
             self.transaction.put((), &DateJumps(jumps));
         }

@@ -110,7 +110,7 @@ pub(crate) struct LotHistoryStart(pub Option<RecordedDate>);
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct LastRestart(pub RecordedDate);
 
-/// The latest advances of the date that may have corrected a lag, oldest first.
+/// The latest advances of the date that were no midnight, oldest first.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct DateJumps(pub Vec<DateJump>);
 
@@ -120,8 +120,6 @@ pub(crate) struct DateJump {
     pub to: Date,
     /// The earliest date of a restart since which the date may have lagged.
     pub lag_start: Date,
-    /// Whether the depots reported a step of one day, after which the date may still lag.
-    pub may_be_midnight: bool,
 }
 
 /// When the lots of an item were last recalled or released, as far as that happened under rule version 3.

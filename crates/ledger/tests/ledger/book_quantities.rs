@@ -167,6 +167,48 @@ fn count_conflicts_with_a_late_issue_or_a_reversal_since_its_book_quantity() {
 }
 
 #[test]
+fn matching_count_conflicts_with_a_late_issue_since_its_book_quantity() {
+    let mut depot = Depot::new();
+    let sequence = depot.apply_request(
+        json!({"kind": "late_issue", "item": "rice", "quantity": 20, "household": 1, "issued_on": "2027-03-01"}),
+    );
+    let expected = CountConflict::BackdatedEntry { sequence, date: depot.fixture.ledger.date() };
+    assert_eq!(depot.check_count(&[], &create_count(100_000, 100_000), true), Err(expected));
+}
+
+#[test]
+fn count_conflicts_with_a_reversal_in_a_gap_unless_after_sequence_follows_it() {
+    let (mut depot, mut count) = (Depot::new(), create_count(100_000, 100_500));
+    let mistake = depot.apply_request(create_movement(500));
+    let sequence = depot.apply_request(create_reverse(mistake));
+    depot.apply_request(create_movement(500));
+    for (after_sequence, expected) in [(None, Err(sequence)), (Some(mistake), Err(sequence)), (Some(sequence), Ok(()))]
+    {
+        count["after_sequence"] = after_sequence.into();
+        assert_eq!(depot.check_count(&[], &count, false).map_err(get_count_sequence), expected);
+    }
+}
+
+#[test]
+fn count_conflicts_with_a_pending_reversal_that_only_a_pending_count_would_reject() {
+    let mut depot = Depot::new();
+    let mistake = depot.apply_request(create_movement(500));
+    let (count, date) = (create_count(100_000, 100_500), depot.fixture.ledger.date());
+    let result = depot.check_count(&[count.clone(), create_reverse(mistake)], &count, true);
+    assert_eq!(result, Err(CountConflict::BackdatedEntry { sequence: 2, date }));
+}
+
+#[test]
+fn book_quantity_that_recurs_conflicts_under_a_wrong_date_too() {
+    let (mut depot, count) = (Depot::new(), create_count(100_000, 100_500));
+    let mistake = depot.apply_request(create_movement(500));
+    depot.apply_request(create_reverse(mistake));
+    depot.apply_request(create_movement(500));
+    depot.fixture.set_day(365);
+    assert!(matches!(depot.check_count(&[], &count, true), Err(CountConflict::AmbiguousBookQuantity { .. })));
+}
+
+#[test]
 fn count_passes_an_entry_that_was_booked_and_reversed_since_its_book_quantity() {
     let (mut depot, count) = (Depot::new(), create_count(99_990, 100_000));
     depot.apply_request(create_issue(1, 5));

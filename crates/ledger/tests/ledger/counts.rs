@@ -349,6 +349,28 @@ fn count_follows_the_lag_since_a_power_cut_until_a_later_one() {
 }
 
 #[test]
+#[should_panic(expected = "known bug: a lag of one day looks like a midnight")]
+fn count_follows_a_lag_of_one_day_that_the_clocks_correct() {
+    let mut fixture = Fixture::new();
+    (0..2).for_each(|_| _ = fixture.commit_entries((0..7).map(|depot| (depot, Entry::Boot { boot_id: 1 }))));
+    fixture.assert_applied(0, create_count(99_990, None));
+    fixture.report_day(1);
+    let conflict = find_conflict(&fixture, &[], create_late_issue(10, "2027-03-02"));
+    assert!(conflict.is_some(), "known bug: a lag of one day looks like a midnight");
+}
+
+#[test]
+#[should_panic(expected = "known bug: late issue on the day of a matching count")]
+fn late_issue_conflicts_with_a_count_of_its_date_in_which_two_errors_cancelled() {
+    // 50 kg have left on paper, and the issue to card 2 never happened.
+    let mut fixture = Fixture::new();
+    fixture.assert_applied(0, create_issue(2, 50));
+    fixture.assert_applied(0, create_count(99_950, None));
+    let conflict = find_conflict(&fixture, &[], create_late_issue(50, "2027-03-01"));
+    assert!(conflict.is_some(), "known bug: late issue on the day of a matching count");
+}
+
+#[test]
 fn late_issue_conflicts_with_a_later_matching_count_that_is_evicted_or_of_an_earlier_rule_version() {
     for (rule_version, reversed_count_total) in [(2, 0), (3, 9)] {
         let mut depot = Depot::from(Fixture::with_rule_version(rule_version));

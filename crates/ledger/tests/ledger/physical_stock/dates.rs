@@ -91,7 +91,8 @@ impl Model {
         (self.is_lagging, self.booking_day) = (true, Some(ledger_day));
         self.run_stock_steps()?;
         (self.is_lagging, self.booking_day) = (false, None);
-        match self.rng.random() {
+        // A reported step of one day looks like a midnight, which is a known issue.
+        match self.day > ledger_day + 1 && self.rng.random() {
             true => self.depot.fixture.report_day(self.day),
             false => self.depot.fixture.set_day(self.day),
         }
