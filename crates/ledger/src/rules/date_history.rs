@@ -37,7 +37,7 @@ impl DateAdvance {
         let Self { old_date, new_date, is_reported, is_confirmed } = self;
         let (is_jump, is_overshoot) = (self.get_day_count() > 1, overshot_date.is_some());
         let is_return_to = |date: Date| (date..=date.add_days(1)).contains(&new_date);
-        if old_date <= to {
+        if old_date <= to && to < new_date {
             let is_refuted = if is_reported {
                 // Clocks that were one day ahead caused no jump, so `from` may be a day too late.
                 !is_confirmed && (!is_to_origin || new_date.add_days(1) >= from)

@@ -93,9 +93,10 @@ impl Executor<'_> {
         }
     }
 
-    /// Records that the ledger's date is about to advance to `date`, unless the depots have reported a midnight.
+    /// Records that the ledger's date is about to advance to `date`, if that may correct a lag.
     pub(super) fn record_date_jump(&mut self, date: Date, is_reported: bool) {
-        if self.has_version_3_rules() && date.count_days_since(self.globals.date) > u16::from(is_reported) {
+        let min_day_count = if is_reported || self.find_shared_restart().is_none() { 2 } else { 1 };
+        if self.has_version_3_rules() && date.count_days_since(self.globals.date) >= min_day_count {
             let (DateJumps(mut jumps), from) = (self.transaction.get(()).unwrap_or_default(), self.get_ledger_date());
             // The date lags only after half of the depots have restarted, and only until the next jump.
             let last_date = jumps.last().filter(|jump| jump.from.epoch == from.epoch).map(|jump| jump.to);

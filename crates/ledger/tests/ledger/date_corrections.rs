@@ -191,3 +191,31 @@ fn depot_caps_hold_across_a_corrected_date() {
     fixture.assert_rejected(0, create_issue(3, 1), "daily_household_limit");
     fixture.assert_applied(0, create_issue(2, 1));
 }
+
+#[test]
+fn mistaken_set_back_leaves_the_correction_before_it() {
+    let mut fixture = Fixture::new();
+    fixture.advance_days(31);
+    fixture.set_day(30);
+    fixture.report_day(30);
+    let issued_on = fixture.get_date(28);
+    fixture.assert_applied(
+        0,
+        json!({"kind": "late_issue", "item": "rice", "quantity": 50, "household": 1, "issued_on": issued_on}),
+    );
+    fixture.set_day(25);
+    fixture.report_day(30);
+    assert_eq!(fixture.get_rice_allowance(1).used, 0);
+}
+
+#[test]
+fn depots_overrule_a_set_back_to_the_start_of_an_outage_from_a_day_too_late() {
+    let mut fixture = Fixture::new();
+    fixture.advance_days(27);
+    fixture.report_day(30);
+    fixture.assert_applied(0, create_issue(1, 50));
+    fixture.report_day(31);
+    fixture.set_day(28);
+    fixture.report_day(30);
+    assert_eq!(fixture.get_rice_allowance(1).used, 50);
+}
