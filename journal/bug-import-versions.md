@@ -83,6 +83,11 @@ with 40,000 of them, repeating a file of one row took 2.2, 2.2 and 3.3 s, agains
 20,000 (alternating runs on a loaded machine; the new command was a dev build). A file that drops old rows, such as an export of the last week
 or a file of corrections alone, now needs `--changed-rows`.
 
+A note takes about 35 bytes for each row. With 20,000 submissions and their notes, repeating a file of one row took 1.7, 1.9 and 1.7 s,
+against 1.5 s each time before the notes (alternating runs of dev builds on a loaded machine).
+
+Each of the 20 pairing passes was disabled in turn. All were needed; three lacked a test, and have one now.
+
 ## Tests
 
 `crates/records/tests/import/random_edits.rs` fails on release 0.2.0's planner at seed 3.

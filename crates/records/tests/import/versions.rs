@@ -394,3 +394,21 @@ fn another_host_knows_the_links_of_an_import_that_submitted_nothing() {
     node.assert_booked(file, SKIP, &[]);
     assert!(node.import_file(&file.replace("500", "550"), DEFAULT).is_err(), "known bug: match_without_submission");
 }
+
+#[test]
+fn a_renamed_file_without_ids_is_recognized_after_its_pack_changed() {
+    let file = "kind,item,qty\nreceive,rice,2 bags\n";
+    let mut node = Node::with_file(file);
+    node.options.catalog.as_mut().unwrap().items[0].packs.insert("bag".to_owned(), 50);
+    node.options.file_stem = "renamed".to_owned();
+    node.assert_refused(file, "the row equals entry 0 ");
+}
+
+#[test]
+fn a_waybill_is_not_sent_again_under_another_id() {
+    let file = "id,kind,item,qty,to,waybill\nT-1,transfer,rice,70,2,W-1\n";
+    let mut node = Node::with_file(file);
+    node.options.file_stem = "renamed".to_owned();
+    node.assert_refused(&file.replace("T-1", "7"), "the row equals entry 0 ");
+    node.assert_refused(&file.replace("T-1", "7").replace("70", "75"), "an edited form of entry 0 ");
+}
