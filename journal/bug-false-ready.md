@@ -9,6 +9,8 @@ Models that acted as testers found three ways, on unchanged processes.
 | A new slot grid without a quorum | Joining a grid counted as a certificate, for 19 s. | A recovered node counts from its last real certificate. |
 
 A certificate holds only a quorum's votes, so the absence of a node's vote shows nothing. A dead transmitter therefore shows only once
-the depot has an entry.
+the depot has an entry. Until then the other depots name it as not heard, and it reports `ready`
+itself; `node_without_entries_whose_frames_reach_nobody_is_not_ready` is the expected failure. No fix was tried: it needs an
+acknowledgement that no frame carries, or a periodic entry from every depot.
 
 Tests: `crates/sim/tests/rejoin.rs`, `crates/consensus/tests/safety/diagnosis.rs`.

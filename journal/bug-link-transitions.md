@@ -10,3 +10,7 @@ Models that acted as testers found the first two on unchanged processes, and an 
 
 Keeping the first deadline in every case failed `new_member_is_heard_at_once_with_or_without_the_ledger`: a laggard that already used
 the right key switched before its peers had the next rotation.
+
+One case has no fix. A member that no frame has reached since a rotation is in the same state as if there had been none, and must
+then transmit under its key, or any short outage would end the ledger. The removed node has that key and can read those frames.
+`removed_node_reads_no_member_that_is_cut_off_with_it` is the expected failure.

@@ -31,6 +31,7 @@ Rebuilding the derived tables in place was rejected: `DROP TABLE` reads the dama
 | A damaged last page of `blocks` | A pending entry that equalled a committed one became `unknown`; with an old archive the votes were ahead of the blocks | The height has a copy in `variables`. Entries that a submission explains never reach the pending queue. |
 | One bit in `identity` | `--accept-loss` dropped every submission | Reading continues, also past a damaged table definition |
 | Root's `restore` was interrupted | The node could not delete root's staging directory, and never started | Root's `restore` acts as the owner of the data directory, once it has opened the archive |
+| A garbled length in a cell of an index | SQLite's "out of memory" or "too big" counted as a disk failure, so no `restore` succeeded | Both count as damage |
 
 ## Tests
 

@@ -6,7 +6,7 @@ mod common;
 use common::{create_fault, create_scenario, create_settings};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use slotledger_core_api::{LocalFault, Options, State};
+use slotledger_core_api::{LocalFault, Options, PeerProblem, State};
 use slotledger_scenario::*;
 use slotledger_sim::officers::{Change, Officers};
 use slotledger_sim::{RecordFault, Settings, Simulation};
@@ -146,6 +146,52 @@ fn node_whose_frames_reach_nobody_is_not_ready() {
         let (status, _) = simulation.get_status(0).unwrap();
         assert_eq!((status.state, status.local_fault), expected, "at {time_s} s");
     }
+}
+
+/// Only an entry that does not commit shows the fault; see `journal/bug-false-ready.md`.
+#[test]
+#[should_panic(expected = "known bug: a dead transmitter reports ready")]
+fn node_without_entries_whose_frames_reach_nobody_is_not_ready() {
+    let scenario =
+        create_quiet_scenario(4, 200, vec![create_fault(FaultKind::Byzantine(Strategy::Silent), &[1], 40, 999)]);
+    let mut simulation = start_simulation(&scenario, 0, 1);
+    simulation.run_until(199 * SECOND_US);
+    assert!(!simulation.get_status(0).unwrap().0.heard_nodes.contains(1));
+    assert_ne!(simulation.get_status(1).unwrap().0.state, State::Ready, "known bug: a dead transmitter reports ready");
+}
+
+#[test]
+fn restarted_node_is_never_reported_deaf() {
+    let create_outage = |index: i64| create_fault(FaultKind::Crash, &[0, 1, 2, 3], 30 + 20 * index, 31 + 20 * index);
+    let scenario = create_quiet_scenario(4, 160, (0..6).map(create_outage).collect());
+    for seed in 0..8 {
+        let mut simulation = start_simulation(&scenario, 0, seed);
+        for time_us in (0..scenario.duration_us).step_by(100_000) {
+            simulation.run_until(time_us);
+            let mut peers = (0..4).filter_map(|node| simulation.get_status(node)).flat_map(|(status, _)| status.peers);
+            assert_eq!(peers.find(|peer| peer.problem == Some(PeerProblem::Deaf)), None, "seed {seed}, {time_us} us");
+        }
+    }
+}
+
+/// The number of heard nodes falls through the range in which one lost disk would prevent a quorum.
+#[test]
+fn partition_beside_one_lost_disk_is_not_reported_as_lost_disks() {
+    let mut faults = vec![create_fault(FaultKind::Wipe, &[1], 30, 41)];
+    faults.extend(
+        [(6, 40, 150), (5, 40, 150), (4, 70, 150)]
+            .map(|(node, at_s, until_s)| create_fault(FaultKind::Partition, &[node], at_s, until_s)),
+    );
+    let scenario = create_quiet_scenario(7, 240, faults);
+    let (mut simulation, mut has_seen_range) = (start_simulation(&scenario, 0, 1), false);
+    for time_s in 1..240 {
+        simulation.run_until(time_s * SECOND_US);
+        let (status, _) = simulation.get_status(0).unwrap();
+        let has_lost_peer = status.peers.iter().any(|peer| peer.problem == Some(PeerProblem::DiskLost));
+        has_seen_range |= has_lost_peer && status.heard_nodes.len() == 5 && status.state != State::Ready;
+        assert_ne!(status.state, State::DisksLost, "at {time_s} s");
+    }
+    assert!(has_seen_range);
 }
 
 #[test]

@@ -16,8 +16,8 @@ use slotledger_consensus::statement::get_plan_message;
 use slotledger_consensus::wire::*;
 use slotledger_consensus::{Node, compose_round};
 use slotledger_core_api::Core;
-use slotledger_crypto::{Aggregate, NodeIndex, NodeSet, Scheme, SecretKey, Signature};
-use slotledger_ledger::Date;
+use slotledger_crypto::{Aggregate, MAX_NODE_COUNT, NodeIndex, NodeSet, Scheme, SecretKey, Signature};
+use slotledger_ledger::{CommitProof, CommitteeChange, Date};
 use slotledger_link::{GridTime, LocalTime};
 use slotledger_radio::MAX_PAYLOAD_BYTES;
 
@@ -95,6 +95,16 @@ impl Forger {
         if self.rng.random() { Position::Chain(height) } else { Position::Checkpoint(height, 1) }
     }
 
+    fn create_attestation(&mut self, round: u64, required: NodeSet, lease: Lease, votes: Votes) -> Attestation {
+        let origins = [
+            Origin::Chained(round),
+            Origin::Notarize(round),
+            Origin::Released { round, needs_owners: true, signatures: Some(votes) },
+        ];
+        let origin = *origins.choose(&mut self.rng).unwrap();
+        Attestation { origin, required, lease, votes: votes.0, confirmations: Some(votes) }
+    }
+
     fn create_proposal(&mut self, node: &Node, leader: NodeIndex, slot: u32) -> Proposal {
         let (height, view, votes) = (node.chain().height() + 1, node.chain().view(), self.create_votes(node));
         let lease = node.leadership().tenure().unwrap_or_default();
@@ -106,13 +116,7 @@ impl Forger {
         // The batch is empty, so that no block has an entry that was not submitted.
         let rows = if self.rng.random() { Rows { depots, batches: vec![Vec::new()] } } else { Rows::default() };
         let body = Body { rows, signatures: self.rng.random_bool(0.2).then_some(votes), bound_signers: depots };
-        let origins = [
-            Origin::Chained(round),
-            Origin::Notarize(round),
-            Origin::Released { round, needs_owners: true, signatures: Some(votes) },
-        ];
-        let origin = *origins.choose(&mut self.rng).unwrap();
-        let invented = Attestation { origin, required: depots, lease, votes: votes.0, confirmations: Some(votes) };
+        let invented = self.create_attestation(round, depots, lease, votes);
         let attestation = view.tip().map_or(invented, |tip| tip.attestation);
         let prefix = get_hash_prefix(&view.get_tip_ledger().block_hash());
         let motion = match self.rng.random_range(0..4) {
@@ -128,7 +132,14 @@ impl Forger {
         let height = node.chain().height();
         let chain = build_segment(node.chain(), height - 1, 2).or_else(|| build_segment(node.chain(), height - 1, 1));
         let checkpoint = CheckpointSegment { height, index: 1, blocks: encode(&chain), bytes: vec![1; 8] };
-        let segment = chain.filter(|_| self.rng.random()).unwrap_or(Segment::Checkpoint(checkpoint));
+        let mut segment = chain.filter(|_| self.rng.random()).unwrap_or(Segment::Checkpoint(checkpoint));
+        // A real tip is rare, and seldom has confirmations.
+        if let Segment::Chain { tip: tip @ None, .. } = &mut segment {
+            let lease = Lease { standby: Some(Standby { node: 1, recall_count: 1 }), ..Lease::default() };
+            let (votes, has_tip) = (self.create_votes(node), self.rng.random_bool(0.5));
+            let attestation = self.create_attestation(1, NodeSet::full(3), lease, votes);
+            *tip = has_tip.then(|| Box::new((Rows::default(), attestation)));
+        }
         self.edit_value("segment", segment)
     }
 
@@ -281,6 +292,10 @@ impl Forger {
     }
 }
 
+fn get_seed_count() -> u64 {
+    std::env::var("SEED_COUNT").map_or(SEED_COUNT, |text| text.parse().unwrap())
+}
+
 /// Delivers `transmissions`. The nodes' own frames are lost meanwhile, unless `has_answers`.
 fn deliver_transmissions(cluster: &mut Cluster, transmissions: Vec<Transmission>, has_answers: bool) {
     let mut payloads = BTreeSet::from_iter(transmissions.iter().map(|transmission| transmission.payload.clone()));
@@ -295,9 +310,8 @@ fn deliver_transmissions(cluster: &mut Cluster, transmissions: Vec<Transmission>
 
 #[test]
 fn extreme_values_neither_stop_nor_halt_a_cluster() {
-    let seed_count = std::env::var("SEED_COUNT").map_or(SEED_COUNT, |text| text.parse().unwrap());
     let mut coverage = BTreeMap::new();
-    for seed in 0..seed_count {
+    for seed in 0..get_seed_count() {
         println!("seed {seed}");
         let mut forger = Forger { rng: ChaCha8Rng::seed_from_u64(seed), coverage };
         let (mut cluster, mut submitted) = (Cluster::start(), BTreeSet::new());
@@ -319,6 +333,97 @@ fn extreme_values_neither_stop_nor_halt_a_cluster() {
         coverage = forger.coverage;
     }
     for field in ["plan/height", "plan/claim/start", "proposal/lease/end", "bulletin/position/Checkpoint/1"] {
+        assert_eq!(coverage.get(field), Some(&[true; 2]), "{field}");
+    }
+    // A short batch or set has a field for each byte, and some lengths are rare.
+    coverage.retain(|field, is_covered| *is_covered != [true; 2] && !field.ends_with(char::is_numeric));
+    assert_eq!(coverage, BTreeMap::new());
+}
+
+/// Returns one of the extreme `values`, or else `usual`.
+fn choose_value<T: Copy>(rng: &mut ChaCha8Rng, usual: T, values: &[T]) -> T {
+    if rng.random_ratio(2, 5) { *values.choose(rng).unwrap() } else { usual }
+}
+
+impl Forger {
+    /// Returns a beacon that member 3 has signed, a key grant, a request for proofs, or the symbols of a proof.
+    fn create_control_payloads(&mut self, node: &Node, slot: u32) -> Vec<Vec<u8>> {
+        let (link, rng, height) = (node.link(), &mut self.rng, node.chain().height());
+        let genuine = link.seal_beacon(slot);
+        let (marker, key_id) = (&genuine[..3], &genuine[13..21]);
+        let indexes = [0, MAX_NODE_COUNT as u16 - 1, u16::MAX - 1];
+        let ring_sizes = [0, 1, MAX_NODE_COUNT as u16, u16::MAX];
+        let sender = choose_value(rng, 3, &indexes).to_be_bytes();
+        let key_id = choose_value(rng, key_id, &[&[0; 8], &[0xff; 8]]);
+        let proof = match rng.random_range(0..6) {
+            0..3 => {
+                let slot = choose_value(rng, slot, &[0, 18_000, MAX_SLOT, u32::MAX - 864_001, u32::MAX]).to_be_bytes();
+                let epoch = choose_value(rng, 0, &[1, u32::MAX]).to_be_bytes();
+                let [ring_size, used_ring_size] = [(); 2].map(|()| choose_value(rng, 4, &ring_sizes).to_be_bytes());
+                let fields = [&sender[..], &slot, &epoch, key_id, &ring_size].concat();
+                let message = [b"slotledger/2/beacon", &node.ledger().chain_id()[..], &fields].concat();
+                let signature = Scheme::stand_in().sign(&SecretKey::from_seed(&[3; 32]), &message);
+                let payload = [marker, &fields, &signature.0, &used_ring_size, &[0; 4]].concat();
+                assert_eq!(payload.len(), genuine.len());
+                return vec![payload];
+            }
+            3 => {
+                return vec![
+                    [marker, &sender, key_id, &choose_value(rng, 1, &indexes).to_be_bytes(), &[0; 16]].concat(),
+                ];
+            }
+            4 => return vec![link.encode_cleartext(&encode(&(0_u8, self.edit_value("request", (3_u16, height)))))],
+            _ => {
+                let (header, certificate) =
+                    (*node.ledger().header(), node.chain().get_block(height).unwrap().certificate);
+                let (proof, committee) =
+                    (CommitProof { parent: header, header, certificate }, node.ledger().committee());
+                let change = CommitteeChange::new(proof, committee, &committee.set_weight(1, 2).unwrap());
+                match rng.random() {
+                    true => encode(&(0_u8, self.edit_value("change", change))),
+                    false => encode(&(1_u8, self.edit_value("commit", (height + 1, certificate)))),
+                }
+            }
+        };
+        let encoder = Encoder::new(ObjectKind::Segment, &proof, 40).unwrap();
+        let encode_symbol =
+            |index| link.encode_cleartext(&encode(&(1_u8, Frame::Symbol(encoder.encode_symbol(index)).to_bytes())));
+        (0..encoder.get_source_count() as u16).map(encode_symbol).collect()
+    }
+}
+
+#[test]
+fn extreme_values_in_control_frames_neither_stop_nor_halt_a_cluster() {
+    let mut coverage = BTreeMap::new();
+    for seed in 0..get_seed_count() {
+        println!("seed {seed}");
+        let mut forger = Forger { rng: ChaCha8Rng::seed_from_u64(seed), coverage };
+        let (mut cluster, mut submitted) = (Cluster::start(), BTreeSet::new());
+        commit_pending_entries(&mut cluster);
+        for ticket in 1..=PLANS_PER_SEED {
+            let depot = forger.rng.random_range(0..NODE_COUNT - 1);
+            // A node that has just booted trusts a beacon most.
+            if forger.rng.random_ratio(1, 20) {
+                cluster.nodes[usize::from(depot)] = cluster.boot_node(depot);
+            } else if cluster.nodes[usize::from(depot)].submit(cluster.now_us, ticket, create_entry(ticket)).is_ok() {
+                submitted.insert((depot.into(), create_entry(ticket)));
+            }
+            let (node, now) = (&cluster.nodes[3], LocalTime(cluster.now_us));
+            let slot = node.link().to_grid(now).unwrap_or_default().slot() + 1;
+            let start_us = node.link().to_local(GridTime::of_slot(slot)).unwrap_or(now).0;
+            let payloads = forger.create_control_payloads(node, slot);
+            let create_transmission = |payload| Transmission { sender: 3, start_us, payload };
+            deliver_transmissions(&mut cluster, payloads.into_iter().map(create_transmission).collect(), true);
+            for _ in 0..*[0, 10, 70].choose(&mut forger.rng).unwrap() {
+                let frame = cluster.take_next_frame();
+                cluster.deliver_frame(&frame, u8::MAX);
+            }
+            cluster.nodes.iter().for_each(|node| drop(node.get_status(cluster.now_us)));
+        }
+        check_recovery(cluster, submitted);
+        coverage = forger.coverage;
+    }
+    for field in ["request/1", "change/proof/header/height", "commit/1/round"] {
         assert_eq!(coverage.get(field), Some(&[true; 2]), "{field}");
     }
 }

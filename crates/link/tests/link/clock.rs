@@ -81,6 +81,17 @@ fn cold_start_ends_although_liars_support_every_side() {
     }
 }
 
+/// Without a quorum, f liars look like f honest nodes; see `journal/link-layer.md`.
+#[test]
+#[should_panic(expected = "known bug: clock liars delay a cold start")]
+fn cold_start_under_49_liars_takes_under_a_minute() {
+    let measure_start = |seed| {
+        Network::new(Conditions { attack: Attack::Echo(2), ..VALLEY }, seed).measure_time_s(200, Network::is_converged)
+    };
+    let slow_start_s = (0..5).map(measure_start).find(|duration_s| *duration_s >= 60.0);
+    assert_eq!(slow_start_s, None, "known bug: clock liars delay a cold start");
+}
+
 #[test]
 fn rebooted_and_unpaused_nodes_return_in_3_s_on_average() {
     let mut network = Network::start(Conditions { demand: Demand::Normal, ..VALLEY }, 0);

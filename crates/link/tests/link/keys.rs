@@ -238,6 +238,24 @@ fn node_that_is_cut_off_just_after_a_new_depot_returns_to_the_new_ring() {
     }
 }
 
+/// No member can act on a rotation of which no frame has reached it; see `journal/bug-link-transitions.md`.
+#[test]
+#[should_panic(expected = "known bug: a removed node reads a member that missed the rotation")]
+fn removed_node_reads_no_member_that_is_cut_off_with_it() {
+    let mut network = start_network(5, 0);
+    network.channel.set_partitions(&[[3, 4].into_iter().collect()]);
+    network.history.remove_depot(4);
+    (0..3).for_each(|index| network.commit_history(index));
+    network.run_for(10 * SECOND_US);
+    let opened_count = network.get_node(4).opened_count;
+    network.run_for(10 * SECOND_US);
+    assert_eq!(
+        network.get_node(4).opened_count,
+        opened_count,
+        "known bug: a removed node reads a member that missed the rotation"
+    );
+}
+
 #[test]
 fn quick_rotations_do_not_prolong_the_use_of_a_revoked_key() {
     let mut network = start_network(5, 0);

@@ -85,11 +85,15 @@ impl From<rusqlite::Error> for StorageFault {
             (Some(ErrorCode::DiskFull), _) => Self::DiskFull,
             // SQLite reports a read that fails with one of those codes as SQLITE_CORRUPT.
             (Some(ErrorCode::DatabaseCorrupt), _) if has_read_failed => system_error.into(),
-            (Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase), _)
+            // No value is near the limit on length, unless the length in its cell is damaged.
+            (Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase | ErrorCode::TooBig), _)
             | (_, FromSqlConversionFailure(..) | IntegralValueOutOfRange(..) | InvalidColumnType(..)) => {
                 Self::Corrupt(error.to_string())
             }
-            (Some(ErrorCode::ConstraintViolation | ErrorCode::Unknown) | None, _) => Self::Statement(error.to_string()),
+            // Such a length can also exceed the largest allocation.
+            (Some(ErrorCode::ConstraintViolation | ErrorCode::OutOfMemory | ErrorCode::Unknown) | None, _) => {
+                Self::Statement(error.to_string())
+            }
             (Some(ErrorCode::SystemIoFailure | ErrorCode::CannotOpen), _) => match system_error.into() {
                 Self::Io(cause) => Self::Io(format!("{error}: {cause}")),
                 fault => fault,

@@ -183,6 +183,28 @@ fn restore_after_any_flipped_bit_gives_the_intact_database_or_names_the_loss() {
     assert!(repair_count > 100 && loss_count > 10, "{repair_count} repairs and {loss_count} losses");
 }
 
+#[test]
+fn restore_passes_a_cell_whose_length_exceeds_every_limit() {
+    for name in ["submission_ids_copy", "sqlite_autoindex_submissions_1", "submissions"] {
+        let depot = create_depot_with_submissions();
+        let (path, query) =
+            (depot.config.data_dir.join("ledger.db"), "SELECT rootpage FROM sqlite_schema WHERE name = ?1");
+        let page: usize = Connection::open(&path).unwrap().query_row(query, [name], |row| row.get(0)).unwrap();
+        let mut bytes = fs::read(&path).unwrap();
+        let page = &mut bytes[(page - 1) * 4096..][..4096];
+        // The first cell moves to offset 1024. Its payload has 2^31 - 1 bytes, and its header 2^14.
+        let header: &[u8] = if name == "submissions" { &[1, 0x81, 0x80, 0] } else { &[0x81, 0x80, 0] };
+        let cell = [&[0x87, 0xff, 0xff, 0xff, 0x7f], header].concat();
+        page[1024..][..cell.len()].copy_from_slice(&cell);
+        page[5..7].copy_from_slice(&1024_u16.to_be_bytes());
+        page[8..10].copy_from_slice(&1024_u16.to_be_bytes());
+        fs::write(path, bytes).unwrap();
+        let (_, loss) =
+            restore_with_loss(&depot.config, depot.blocks.iter().cloned().map(Ok::<_, Infallible>)).unwrap();
+        assert_eq!(loss.is_some(), name == "submissions", "{name}");
+    }
+}
+
 /// Overwrites the root page of `table` with zeros.
 fn erase_table(depot: &Depot, table: &str) {
     let (path, query) = (depot.config.data_dir.join("ledger.db"), "SELECT rootpage FROM sqlite_schema WHERE name = ?1");

@@ -3,9 +3,13 @@
 use std::path::Path;
 use std::{fs, io};
 
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use slotledger_crypto::Digest;
 use slotledger_replica::WriteBatch;
 
+use super::faulty_disk::{Fault, FaultyDisk, Operation};
 use super::fixture::{Depot, create_key};
 use crate::vote_record::VoteFiles;
 use crate::{Config, adopt_vote_record, create_vote_record, move_founding_marker, record_join};
@@ -179,6 +183,50 @@ fn a_torn_write_leaves_the_previous_record() {
         fs::write(&path, bytes).unwrap();
         assert_eq!(read_files(&config, CHAIN_ID).0, Some(vec![vote]));
     }
+}
+
+#[test]
+fn faults_in_a_row_lose_no_vote_that_a_process_has_written_or_read() {
+    let Depot { config, directory, .. } = Depot::new();
+    let (key_directory, public_key) = (directory.path().join("keys"), create_key(1).public_key());
+    let config = Config { secret_key_file: key_directory.join("node.key"), ..config };
+    let mut repeated_fault_count = 0;
+    for seed in 0..200 {
+        let generator = &mut ChaCha8Rng::seed_from_u64(seed);
+        let _ = fs::remove_dir_all(&key_directory);
+        let mut disk = FaultyDisk::new(&key_directory);
+        disk.run_with_disk(None, || create_vote_record(&config.secret_key_file, &public_key)).unwrap();
+        // The model's power cut makes a copy of each file.
+        let (mut confirmed_vote, mut may_be_copy, mut has_failed) = (0, false, false);
+        for _ in 0..10 {
+            let operation = *[Operation::Sync, Operation::Sync, Operation::Write].choose(generator).unwrap();
+            let errno = *[None, Some(libc::EIO)].choose(generator).unwrap();
+            let fault = Fault { operation, skip_count: generator.random_range(0..7), errno };
+            let vote_count = generator.random_range(0..4);
+            let result = disk.run_with_disk(Some(fault), || {
+                let (mut files, record) = VoteFiles::open(&config, &public_key, CHAIN_ID)?;
+                let vote = record.unwrap().first().copied().unwrap_or(0);
+                assert!(vote >= confirmed_vote, "seed {seed}: vote {vote}, expected {confirmed_vote}");
+                assert!(may_be_copy || !files.is_record_copy(), "seed {seed}");
+                confirmed_vote = vote;
+                (vote + 1..=vote + vote_count).try_for_each(|vote| {
+                    let batch = WriteBatch { vote_record: Some(vec![vote]), ..WriteBatch::default() };
+                    files.write_batch(&batch).map(|()| (confirmed_vote, may_be_copy) = (vote, false))
+                })
+            });
+            assert_eq!(result.is_err(), disk.has_failed, "seed {seed}: {result:?}");
+            repeated_fault_count += u32::from(std::mem::replace(&mut has_failed, disk.has_failed) && has_failed);
+            match generator.random_range(0..4) {
+                0 => {
+                    disk.cut_power(generator);
+                    may_be_copy = true;
+                }
+                1 => disk.evict_cache(),
+                _ => {}
+            }
+        }
+    }
+    assert!(repeated_fault_count > 200, "repeated_fault_count is {repeated_fault_count}");
 }
 
 #[test]

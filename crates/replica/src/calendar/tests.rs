@@ -123,6 +123,36 @@ fn f_liars_do_not_move_the_date_by_restarts_or_by_forged_bulletins() {
 }
 
 #[test]
+fn f_liars_do_not_move_the_date_beside_any_correct_clocks_devices_and_forged_bulletins() {
+    let forged_sets = [&[][..], &[2], &[2, 3], &[2, 3, 4, 5]];
+    for (lead_days, forged_depots) in
+        [1, 2, 40, 92, 93, 3650].into_iter().flat_map(|days| forged_sets.map(|set| (days, set)))
+    {
+        for (clock_count, device_count) in [0, 3, 7].into_iter().flat_map(|count| [(count, 0), (count, 1)]) {
+            let liars = (vec![0, 1], lead_days);
+            let mut cluster = Cluster { forged_depots: forged_depots.into(), liars, ..Cluster::new() };
+            let days = [(); 3].map(|()| cluster.run_morning(&[0; 7][..clock_count], 0, &[0][..device_count]));
+            assert_eq!(
+                days, [0; 3],
+                "{lead_days} days, {forged_depots:?}, {clock_count} clocks, {device_count} devices"
+            );
+        }
+    }
+}
+
+#[test]
+fn f_wrong_clocks_or_devices_do_not_move_the_date() {
+    let errors = [1, 2, 40, 92, 93, 3650];
+    for wrong_days in errors.into_iter().flat_map(|first| errors.map(|second| [first, second])) {
+        for (clock_count, device_days) in [(2, &[][..]), (1, &wrong_days[1..]), (0, &wrong_days)] {
+            let mut cluster = Cluster::new();
+            let days = [(); 3].map(|()| cluster.run_morning(&wrong_days[..clock_count], 0, device_days));
+            assert_eq!(days, [0; 3], "{wrong_days:?}, {clock_count} of them clocks");
+        }
+    }
+}
+
+#[test]
 fn minority_of_devices_moves_the_date_by_at_most_one_uncontradicted_day() {
     for device_days in [&[40, 40, 60, 0][..], &[40, 40, 40], &[1, 1, 1, 0]] {
         assert_eq!(Cluster::new().run_morning(&[], 0, device_days), 0, "{device_days:?}");
