@@ -56,3 +56,4 @@ the rewrite, its 200 random seeds still pass, since the window is one sync wide;
 One more page in each transaction, and one more sync for each group of new entries. On four processes, three alternating runs
 of 100 submissions each: the median time to HTTP 202 was 2.1, 2.2 and 2.7 ms before, and 2.9, 2.4 and 2.7 ms after. The new
 figures include the other changes since release 0.2.0, and the machine was loaded. An SD card pays one of its own syncs.
+A tester measured that a vote beside a new entry then waited for three syncs in series, so the count file and the vote record now sync together.

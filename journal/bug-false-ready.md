@@ -13,4 +13,7 @@ the depot has an entry. Until then the other depots name it as not heard, and it
 itself; `node_without_entries_whose_frames_reach_nobody_is_not_ready` is the expected failure. No fix was tried: it needs an
 acknowledgement that no frame carries, or a periodic entry from every depot.
 
+A later tester blocked a sync under load for minutes. The node went on committing in memory, and its queue of writes exceeded 64 MiB.
+It now commits nothing from those 20 s on, and catches up afterwards.
+
 Tests: `crates/sim/tests/rejoin.rs`, `crates/consensus/tests/safety/diagnosis.rs`.

@@ -17,11 +17,17 @@ the record to a new file by an atomic rename, so an earlier backup is a copy eve
 another link, both of its slots are first bound to no file. A crash leaves the old record, the new one or a copy, and none of them forks.
 `cluster up` adopts the copies in its directory, because it starts every node of that ledger.
 
-**What remains** is the same bytes in the same file, which no program can tell from a record that never changed
+A second tester found two errors in that fix. A start wrote the old directory's votes to the copy and so made it the original, which
+forked after one more restore. And a copy stayed one until the node's next vote, which an idle ledger never asks for. Now a record that a
+lost disk writes is marked incomplete, and the commit of the node's start writes a complete one.
+
+**What remains** is what no program can tell from a record that never changed
 ([the argument](bug-fork-after-lost-disks.md#what-no-design-can-prevent)):
 
 - an image of the file system;
 - a copy from since the node's last start that is written over the existing file;
+- a copy of both directories from release 0.2.0 or earlier. Those kept no record, so it equals a node at its first start after the upgrade.
+  Taking that for a lost disk would halt every upgrade of more than f nodes at once;
 - an original that was moved aside (`mv`) while the key ran with another record, and is moved back after that record and the data directory are deleted.
 
 | Rejected | Why |

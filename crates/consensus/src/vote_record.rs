@@ -2,7 +2,7 @@
 //!
 //! Each voting state lists the records that can be beside it. A later record shows that the data directory is an old
 //! copy, and supplies the votes that it lacks. An earlier record is a backup, and so is no evidence. Neither is a
-//! record that `is_copy`, although its votes still bind the key.
+//! copied or incomplete record, although its votes still bind the key.
 
 use serde::{Deserialize, Serialize};
 use slotledger_core_api::{DiskState, WriteId};
@@ -18,6 +18,8 @@ pub struct VoteRecord {
     /// The height of the votes; 0 if the key has not voted.
     pub height: u64,
     pub votes: ChainedVoter<Digest>,
+    /// Whether a lost disk wrote the record, so that the key may have later votes.
+    pub is_incomplete: bool,
 }
 
 impl VoteRecord {
@@ -61,7 +63,7 @@ impl VoteRecorder {
         let is_key_unused = record == Some(VoteRecord::default());
         // The boot ids of an old copy may have committed before its lost votes, so they count only beside their record.
         let (founding, lost) = (DiskState::Founding(Vec::new()), DiskState::Lost(Vec::new()));
-        if is_copy {
+        if is_copy || record.is_some_and(|record| record.is_incomplete) {
             return lost;
         }
         let Some(state) = stored else { return if has_founding_marker && is_key_unused { founding } else { lost } };
@@ -82,7 +84,8 @@ impl VoteRecorder {
 
     /// Returns the votes that bind the key at `height`: the later of the recorded ones and `stored_votes`.
     pub fn get_votes(&self, height: u64, stored_votes: ChainedVoter<Digest>) -> ChainedVoter<Digest> {
-        let (recorded, stored) = (self.get_latest_record(), VoteRecord { height, votes: stored_votes });
+        let (recorded, stored) =
+            (self.get_latest_record(), VoteRecord { height, votes: stored_votes, is_incomplete: false });
         if recorded.height == height && recorded.get_rank() > stored.get_rank() { recorded.votes } else { stored_votes }
     }
 

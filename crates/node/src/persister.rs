@@ -1,6 +1,6 @@
 //! The storage thread: makes writes durable, and only then tells the core and the clients.
 
-use std::thread::{Scope, ScopedJoinHandle};
+use std::thread::{Builder, Scope, ScopedJoinHandle};
 use std::time::{Duration, Instant};
 
 use slotledger_core_api::CertifiedState;
@@ -61,6 +61,22 @@ impl Persister {
         Ok(())
     }
 
+    /// The vote record and the count file each follow the transaction. They sync together, since a vote waits for all three.
+    fn write_batch(&mut self, batch: &WriteBatch) -> Result<(), NodeError> {
+        let Self { writer, vote_files, .. } = self;
+        if batch.vote_record.is_none() || batch.submissions.is_empty() {
+            writer.write_batch(batch)?;
+            return Ok(vote_files.write_batch(batch)?);
+        }
+        writer.commit_batch(batch)?;
+        std::thread::scope(|scope| {
+            let record_thread = Builder::new().spawn_scoped(scope, || vote_files.write_batch(batch));
+            let record_thread = record_thread.map_err(NodeError::System)?;
+            writer.finish_batch(batch)?;
+            Ok(record_thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?)
+        })
+    }
+
     fn persist_batch(&mut self, shared: &Shared, batch: WriteBatch) -> Result<(), NodeError> {
         // The transaction that opens a gap is the commit point, so the state must be durable before it.
         for step in &batch.chain_steps {
@@ -69,8 +85,7 @@ impl Persister {
             }
         }
         let start = Instant::now();
-        self.writer.write_batch(&batch)?;
-        self.vote_files.write_batch(&batch)?;
+        self.write_batch(&batch)?;
         shared.metrics.sync_duration.observe(start.elapsed().as_secs_f64());
         for step in &batch.chain_steps {
             let (height, block_hash, state_root) = match step {

@@ -19,6 +19,10 @@ impl Node {
         if !self.chain.is_next(candidate) {
             return;
         }
+        // Every later block would stay in memory. The node catches up once the write returns, maybe from the same segment.
+        if self.is_disk_blocked(self.now) {
+            return self.dissemination.discard_segments();
+        }
         let was_recovered = self.mempool.is_recovered();
         let (resolution, is_disk_confirmed) =
             self.mempool.resolve_block(&candidate.block, self.outbox.get_next_write_id());
@@ -36,7 +40,8 @@ impl Node {
         }
         self.follow_ledger(&candidate.parent, is_committee_changed);
         if is_disk_confirmed {
-            self.save_voting_state();
+            // Every earlier vote is now at a decided height, so the record is complete even without a new one.
+            self.save_state_and_record(Some(self.create_vote_record()));
         }
         if self.mempool.is_recovered() && !was_recovered {
             self.link.record_quorum(self.now);

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use slotledger_core_api::{Write, WriteId};
+use slotledger_core_api::{DiskState, Write, WriteId};
 use slotledger_crypto::{Aggregate, Signature};
 use slotledger_link::LocalTime;
 
@@ -151,17 +151,25 @@ impl Node {
         }
     }
 
+    pub(super) fn create_vote_record(&self) -> VoteRecord {
+        let is_incomplete = matches!(self.mempool.recovery().disk_state(), DiskState::Lost(_));
+        VoteRecord { height: self.chain.height() + 1, votes: self.voter.record(), is_incomplete }
+    }
+
     /// Returns this node's votes, if the vote record lacks one of them.
     pub(super) fn find_unrecorded_votes(&self) -> Option<VoteRecord> {
-        let record = VoteRecord { height: self.chain.height() + 1, votes: self.voter.record() };
+        let record = self.create_vote_record();
         // The votes of an old copy must not replace the record of later ones.
         let is_outdated = !self.mempool.is_recovered() && record.height < self.vote_recorder.get_latest_record().height;
         (self.vote_recorder.is_new_record(&record) && !is_outdated).then_some(record)
     }
 
     pub(super) fn save_voting_state(&mut self) -> WriteId {
+        self.save_state_and_record(self.find_unrecorded_votes())
+    }
+
+    pub(super) fn save_state_and_record(&mut self, vote_record: Option<VoteRecord>) -> WriteId {
         let (tip, disk_state) = (self.chain.view().tip(), self.mempool.recovery().disk_state());
-        let vote_record = self.find_unrecorded_votes();
         let state = VotingState {
             height: self.chain.height() + 1,
             record: self.voter.record(),

@@ -3,7 +3,7 @@
 use slotledger_consensus::wire::*;
 use slotledger_core_api::{Core, LocalFault, PeerProblem, State, SubmitError};
 
-use crate::harness::{LEADER, Script, create_issue};
+use crate::harness::{LEADER, PEERS, Script, create_issue};
 
 /// In a stall, such as that of an upgrade, nodes that miss the plans report a lag at the latest height.
 #[test]
@@ -38,4 +38,18 @@ fn a_node_with_a_blocked_disk_is_silent_and_refuses_entries_until_the_write_comp
     script.host.is_disk_paused = false;
     assert_eq!(script.wait_for_appeal(), [create_issue(1)]);
     assert_ne!(script.host.node.get_status(script.host.now_us).local_fault, Some(LocalFault::DiskBlocked));
+}
+
+#[test]
+fn a_node_with_a_blocked_disk_queues_no_further_block() {
+    let mut script = Script::new();
+    script.host.is_disk_paused = true;
+    script.commit_block(&Script::create_siblings(&script.get_ledger())[0]);
+    (0..2).for_each(|_| script.wait_for_stall());
+    let (ledger, [block, _]) = (script.get_ledger(), Script::create_siblings(&script.get_ledger()));
+    script.serve_block(&block, script.sign_aggregate(&PEERS, &Script::get_commit_message(&block)));
+    assert_eq!(script.get_ledger().height(), ledger.height());
+    script.host.is_disk_paused = false;
+    script.wait_for_stall();
+    script.commit_block(&block);
 }

@@ -1,5 +1,6 @@
 //! A node votes before its recovery point only if its data directory and its vote record agree (rule R3).
 
+use slotledger_consensus::encode_idle_voting_state;
 use slotledger_consensus::wire::Frame;
 use slotledger_core_api::Core;
 
@@ -59,6 +60,46 @@ fn a_copied_record_permits_no_early_vote_beside_any_data_directory() {
 }
 
 #[test]
+fn a_start_on_an_old_data_directory_does_not_make_the_record_evidence_for_it() {
+    for is_vote_record_copy in [true, false] {
+        let mut script = Script::new();
+        let [block, other] = Script::create_siblings(&script.get_ledger());
+        let vote_record = script.host.disk.vote_record.clone().filter(|_| is_vote_record_copy);
+        assert_eq!(script.poll_notarize(&block, 1), Ok(()));
+        let old_copy = script.host.disk.clone();
+        script.host.disk = Disk { vote_record, is_vote_record_copy, ..old_copy.clone() };
+        script.restart_into_stall();
+        script.host.disk.replace_data_directory(old_copy);
+        script.restart_into_stall();
+        assert_eq!(script.poll_notarize(&other, 2), INELIGIBLE, "is_vote_record_copy: {is_vote_record_copy}");
+    }
+}
+
+#[test]
+fn a_committed_start_confirms_a_copied_record_without_a_vote() {
+    let mut script = Script::new();
+    script.host.disk.is_vote_record_copy = true;
+    script.host.restart_node();
+    script.commit_boot_entry();
+    script.restart_into_stall();
+    assert_eq!(script.poll_notarize(&Script::create_siblings(&script.get_ledger())[0], 1), Ok(()));
+}
+
+/// It has the same bytes as a directory at its first start after the upgrade; see `journal/bug-hard-linked-key-backup.md`.
+#[test]
+#[should_panic(expected = "known bug: a backup from before the upgrade is trusted")]
+fn a_backup_of_both_directories_from_before_the_upgrade_does_not_vote_at_a_decided_height() {
+    let mut script = Script::new();
+    let voting_state = Some(encode_idle_voting_state());
+    let backup = Disk { blocks: script.host.disk.blocks.clone(), voting_state, ..Disk::default() };
+    let [committed, other] = Script::create_siblings(&script.get_ledger());
+    assert_eq!(script.poll_finalize(&committed, 1, None), Ok(()));
+    script.host.disk = backup;
+    script.restart_into_stall();
+    assert_eq!(script.poll_notarize(&other, 2), INELIGIBLE, "known bug: a backup from before the upgrade is trusted");
+}
+
+#[test]
 fn a_record_is_accepted_only_if_a_crash_explains_its_age() {
     let mut script = Script::new();
     let [block, _] = Script::create_siblings(&script.get_ledger());
@@ -73,7 +114,10 @@ fn a_record_is_accepted_only_if_a_crash_explains_its_age() {
         script.restart_into_stall();
         assert_eq!(is_disk_lost(&script), is_lost);
         // The node may repeat its latest vote, so the record must have it.
-        assert_eq!(script.host.disk.vote_record, disk.vote_record);
+        let mut expected = disk.vote_record.clone().unwrap();
+        // The last byte says whether the record is incomplete.
+        *expected.last_mut().unwrap() = is_lost.into();
+        assert_eq!(script.host.disk.vote_record, Some(expected));
     }
 }
 

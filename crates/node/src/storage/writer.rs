@@ -62,6 +62,12 @@ impl Writer {
 
     /// Writes `batch` atomically and syncs it.
     pub fn write_batch(&mut self, batch: &WriteBatch) -> Result<(), StorageError> {
+        self.commit_batch(batch)?;
+        self.finish_batch(batch)
+    }
+
+    /// Makes the transaction of `batch` durable. [`Writer::finish_batch`] must follow before it is confirmed.
+    pub fn commit_batch(&mut self, batch: &WriteBatch) -> Result<(), StorageError> {
         self.check_files()?;
         run_in_directory(&self.directory, || {
             let transaction = self.connection.transaction()?;
@@ -72,13 +78,15 @@ impl Writer {
             batch.write_to(&mut SqlTransaction(&transaction), &mut self.committee)?;
             transaction.commit()?;
             self.wal_stamp.record_write(&self.directory, WAL_FILE)?;
-            self.count_file.write_count(self.counters.transaction_count)?;
-            // No other disk has a new entry, so its loss must be noticed even after a power cut.
-            if !batch.submissions.is_empty() {
-                self.count_file.sync_count()?;
-            }
-            Ok(())
-        })?;
+            self.count_file.write_count(self.counters.transaction_count)
+        })
+    }
+
+    pub fn finish_batch(&self, batch: &WriteBatch) -> Result<(), StorageError> {
+        // No other disk has a new entry, so its loss must be noticed even after a power cut.
+        if !batch.submissions.is_empty() {
+            run_in_directory(&self.directory, || self.count_file.sync_count())?;
+        }
         self.check_files()
     }
 

@@ -257,7 +257,9 @@ impl Host {
         for (id, write) in self.unsynced_writes.extract_if(.., |_| !self.is_disk_paused) {
             match write {
                 Write::VotingState(bytes) => self.disk.voting_state = Some(bytes),
-                Write::VoteRecord(bytes) => self.disk.vote_record = Some(bytes),
+                Write::VoteRecord(bytes) => {
+                    (self.disk.vote_record, self.disk.is_vote_record_copy) = (Some(bytes), false)
+                }
                 Write::Commit(commit) => self.disk.blocks.push(commit.block),
                 _ => {}
             }
