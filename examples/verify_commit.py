@@ -105,8 +105,9 @@ def derive_committee(genesis: Json, height: int) -> Committee:
 
 
 def compute_entries_root(entries: list[Json], salt: bytes) -> bytes:
-    """Return the root of the salted Merkle tree of `entries` and their outcomes."""
-    entry_salts = blake3(b"slotledger/2/entry salts" + salt).digest(16 * len(entries))
+    """Return the root of the salted Merkle tree of `entries` and their outcomes, and of the card tree in `salt`."""
+    secret, card_root = salt[:16], salt[16:]
+    entry_salts = blake3(b"slotledger/2/entry salts" + secret).digest(16 * len(entries))
     level = []
     for index, entry in enumerate(entries):
         fields = index.to_bytes(8) + entry["depot"].to_bytes(2) + bytes([entry["outcome"] == "applied"])
@@ -115,7 +116,7 @@ def compute_entries_root(entries: list[Json], salt: bytes) -> bytes:
     while len(level) > 1:
         pairs = (sorted(level[index : index + 2]) for index in range(0, len(level), 2))
         level = [blake3(b"".join(pair), key=BRANCH_KEY).digest() if len(pair) == 2 else pair[0] for pair in pairs]
-    return level[0]
+    return blake3(b"".join(sorted([level[0], card_root])), key=BRANCH_KEY).digest() if card_root else level[0]
 
 
 def verify_entries(block: Json) -> None:
@@ -147,7 +148,8 @@ def encode_unit_issue(household: int, item_index: int) -> bytes:
 def main() -> None:
     genesis = json.loads(Path(os.environ["SLOTLEDGER_GENESIS"]).read_text())
     chain_id = bytes.fromhex(genesis["chain_id"])
-    request = {"id": str(uuid.uuid4()), "kind": "issue", "item": "rice", "quantity": 1, "household": HOUSEHOLD}
+    entry_id = f"@{call_node('/v1/session')['depot']}-{uuid.uuid4()}"
+    request = {"id": entry_id, "kind": "issue", "item": "rice", "quantity": 1, "household": HOUSEHOLD}
     reply = call_node("/v1/entries?wait_s=120", request)
     require(reply["status"] == "committed", f"the entry is {reply['status']}")
 

@@ -13,6 +13,8 @@ use slotledger_core_api::PeerStatus;
 use slotledger_crypto::NodeIndex;
 use slotledger_ledger::{Date, DepotCalendar, Ledger};
 
+use crate::date_gate::get_wall_date;
+
 /// A device's or a peer's date counts for this long after it was last heard.
 const WITNESS_TIMEOUT_US: i64 = 600_000_000;
 /// The time for which a node listens for a contradiction before it follows other depots to the next day.
@@ -102,6 +104,13 @@ impl Calendar {
     /// that of stopped clocks. The node cannot tell which is right.
     pub fn claimed_date(&self) -> Option<Date> {
         self.claimed_date
+    }
+
+    /// Returns the later of the wall clock's date and the devices', if it is plausible, for a `ledger` that may be old.
+    pub fn estimate_local_date(&mut self, ledger: &Ledger, clock: HostClock) -> Option<Date> {
+        let is_plausible = |date: &Date| DepotCalendar::is_plausible(*date, ledger.date());
+        let device_date = self.list_device_dates(clock.monotonic_us).into_iter().filter(is_plausible).min();
+        device_date.max(Some(get_wall_date(clock.unix_ms)).filter(is_plausible))
     }
 
     pub fn estimate_dates(&mut self, ledger: &Ledger, peers: &[PeerStatus], clock: HostClock) -> Dates {

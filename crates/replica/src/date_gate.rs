@@ -21,6 +21,8 @@ pub(crate) struct DateGate {
     follows_wall_clock: bool,
     /// The monotonic time since which the ledger has been running with the report of `own_date`.
     report_time_us: Option<i64>,
+    /// Whether that has lasted for [`REPORT_TIMEOUT_US`], however many depots share the report.
+    is_doubted: bool,
     is_overruled: bool,
 }
 
@@ -40,6 +42,7 @@ impl DateGate {
         self.ledger_date = ledger.date();
         self.follows_wall_clock = own_date == get_wall_date(clock.unix_ms);
         // The other depots may pass midnight during a stall.
+        self.is_doubted &= is_running;
         self.is_overruled &= is_running;
         if !is_running || ledger.get_date_report(depot) != Some(own_date) {
             self.report_time_us = None;
@@ -47,7 +50,16 @@ impl DateGate {
         }
         let is_shared = ledger.count_date_reports() > ledger.committee().max_faulty();
         let timeout_us = if is_shared { SHARED_REPORT_TIMEOUT_US } else { REPORT_TIMEOUT_US };
-        self.is_overruled |= clock.monotonic_us - *self.report_time_us.get_or_insert(clock.monotonic_us) >= timeout_us;
+        let age_us = clock.monotonic_us - *self.report_time_us.get_or_insert(clock.monotonic_us);
+        self.is_doubted |= age_us >= REPORT_TIMEOUT_US;
+        self.is_overruled |= age_us >= timeout_us;
+    }
+
+    /// Returns the date for which an entry that was admitted at `admission_unix_ms` must wait at `unix_ms`. One that has
+    /// passed the gate on that date waits only until the other depots can have reported a midnight during a stall.
+    pub fn get_hold_date(&self, ledger: &Ledger, admission_unix_ms: u64, unix_ms: u64) -> Option<Date> {
+        self.get_awaited_date(ledger, unix_ms)
+            .filter(|&date| !self.is_doubted || get_wall_date(admission_unix_ms) < date)
     }
 
     /// Returns whether `entry`, which is submitted at `unix_ms`, must wait for the ledger's date to advance.
@@ -56,7 +68,7 @@ impl DateGate {
     }
 
     /// Returns the depot's date at `unix_ms`, unless the running ledger has shown that it is wrong.
-    pub fn get_awaited_date(&self, ledger: &Ledger, unix_ms: u64) -> Option<Date> {
+    fn get_awaited_date(&self, ledger: &Ledger, unix_ms: u64) -> Option<Date> {
         // Since the last update, midnight may have passed, or officers may have set back the date that the node counts from.
         let wall_date = get_wall_date(unix_ms);
         let date = if self.follows_wall_clock && DepotCalendar::is_plausible(wall_date, ledger.date()) {
@@ -70,7 +82,7 @@ impl DateGate {
     }
 }
 
-fn get_wall_date(unix_ms: u64) -> Date {
+pub(crate) fn get_wall_date(unix_ms: u64) -> Date {
     Date::from_unix_seconds((unix_ms / 1000) as i64)
 }
 

@@ -1,7 +1,7 @@
 //! A node's dealings with its clients, and the entries that it submits by itself.
 
 use slotledger_core_api::{Hold, PeerProblem, State, Status, SubmitError, Ticket};
-use slotledger_ledger::{Date, DepotCalendar, EncodedEntry, RuleAnnouncer};
+use slotledger_ledger::{Date, EncodedEntry, RuleAnnouncer};
 
 use crate::admission::{Admission, AdmissionError, NewSubmission, Refusal};
 use crate::calendar::{Calendar, DateAlarm, HostClock};
@@ -21,8 +21,10 @@ const MIN_HOLD_AGE_MS: u64 = 60_000;
 
 /// What [`Replica::review_state`] has for the core. Pass it to [`BatchingCore::apply_review`](crate::BatchingCore::apply_review).
 pub struct Review {
-    pub(crate) witnessed_date: Option<Date>,
-    pub(crate) hold: Option<Hold>,
+    /// The date to tell the peers.
+    pub witnessed_date: Option<Date>,
+    /// The entries that must not go on air.
+    pub hold: Option<Hold>,
 }
 
 /// The fields of the core's [`Setup`](slotledger_core_api::Setup) that come from the store.
@@ -78,6 +80,8 @@ pub struct Replica {
     date_gate: DateGate,
     /// The last ticket of an earlier process, or from the last stall.
     overdue_ticket: Ticket,
+    /// Whether a new entry would wait behind a hold while the ledger runs, and so might be late.
+    is_queue_held: bool,
     logged_state: Option<State>,
     /// The number of consecutive reviews in which lost disks seemed to prevent a quorum.
     disk_lack_count: i64,
@@ -93,6 +97,7 @@ impl Replica {
             date_wait: DateWait::default(),
             date_gate: DateGate::default(),
             overdue_ticket: view.last_ticket,
+            is_queue_held: false,
             logged_state: None,
             disk_lack_count: 0,
         }
@@ -120,7 +125,7 @@ impl Replica {
                     .claimed_date()
                     .is_some_and(|date| view.ledger.is_date_dependent(view.depot, entry, date))
         };
-        if view.get_stale_reason().is_none() && (!self.is_date_settled(view) || is_blocked()) {
+        if view.get_stale_reason().is_none() && (!self.is_date_settled(view) || self.is_queue_held || is_blocked()) {
             return Err(Refusal::DateUnsettled.into());
         }
         self.admission.create_submission(view, store, new_submission, submit)
@@ -170,9 +175,8 @@ impl Replica {
         if view.get_stale_reason().is_some() {
             self.log_state(view, status);
             // The stored entries go on air as soon as the boot entry commits, which may be before the next review.
-            let date = Date::from_unix_seconds((clock.unix_ms / 1000) as i64);
-            let date = Some(date).filter(|&date| DepotCalendar::is_plausible(date, view.ledger.date()));
-            let hold = self.create_hold(view, store, date, None, clock)?;
+            let date = self.calendar.estimate_local_date(&view.ledger, clock);
+            let hold = self.create_hold(view, store, |_| date, None, clock)?;
             return Ok(Review { witnessed_date: None, hold });
         }
         let (ledger, now_us) = (&*view.ledger, clock.monotonic_us);
@@ -186,8 +190,13 @@ impl Replica {
         };
         self.log_state(view, status);
         let report = ledger.create_date_report(view.depot, dates.own);
-        let gate_date = self.date_gate.get_awaited_date(ledger, clock.unix_ms);
-        let hold = self.create_hold(view, store, gate_date, report.clone(), clock)?;
+        let get_date = |pending: &Submission| {
+            self.date_gate
+                .get_hold_date(ledger, pending.submitted_unix_ms, clock.unix_ms)
+                .max(self.calendar.claimed_date())
+        };
+        let hold = self.create_hold(view, store, get_date, report.clone(), clock)?;
+        self.is_queue_held = hold.is_some() && !is_stalled;
         if hold.is_none()
             && let Some(entry) = report.or_else(|| self.announcer.poll_entry(ledger, view.depot, now_us))
             && !self.admission.has_generated_entry(view, store)?
@@ -212,20 +221,19 @@ impl Replica {
         Ok(Review { witnessed_date: dates.witnessed, hold })
     }
 
-    /// Returns the hold from the first overdue entry whose result depends on the ledger reaching `date`.
+    /// Returns the hold from the first overdue entry whose result depends on the ledger reaching the date from `get_date`.
     fn create_hold<S: Store>(
         &self,
         view: &View,
         store: &S,
-        date: Option<Date>,
+        get_date: impl Fn(&Submission) -> Option<Date>,
         date_report: Option<EncodedEntry>,
         clock: HostClock,
     ) -> Result<Option<Hold>, S::Error> {
-        let Some(date) = date.filter(|&date| date > view.ledger.date()) else { return Ok(None) };
         let must_wait = |pending: &Submission| {
             (pending.ticket <= self.overdue_ticket
                 || clock.unix_ms.abs_diff(pending.submitted_unix_ms) >= MIN_HOLD_AGE_MS)
-                && view.ledger.is_date_dependent(view.depot, &pending.entry, date)
+                && get_date(pending).is_some_and(|date| view.ledger.is_date_dependent(view.depot, &pending.entry, date))
         };
         let first_submission = store.get_pending_submissions()?.into_iter().find(must_wait);
         Ok(first_submission.map(|pending| Hold { first_ticket: pending.ticket, date_report }))

@@ -154,6 +154,26 @@ fn entry_that_a_wrong_clock_holds_commits_after_the_timeout() {
 }
 
 #[test]
+fn restart_at_a_wrong_clock_delays_no_new_entry_and_its_pending_count_by_under_a_minute() {
+    let scenario = Scenario { workload: Vec::new(), duration_us: 600 * SECOND_US, ..create_scenario(Vec::new()) };
+    let mut simulation = start_simulation(&scenario);
+    (0..3).for_each(|node| simulation.set_clock_error(node, 3));
+    simulation.run_until(400 * SECOND_US);
+    let ledger = simulation.get_ledger(0).unwrap().clone();
+    let create_entry =
+        |kind| ledger.resolve_request(&EntryRequest::with_item(kind, &ledger.catalog().items[0].code, 7_u64)).unwrap();
+    simulation.submit_entry(0, "count".into(), create_entry(EntryKind::Count)).unwrap();
+    simulation.run_until(400 * SECOND_US + 20_000);
+    simulation.restart_node(0);
+    let acceptance_s = (401..460).find(|time_s| {
+        simulation.run_until(time_s * SECOND_US);
+        simulation.submit_entry(0, "receipt".into(), create_entry(EntryKind::Receive)).is_ok()
+    });
+    simulation.run_until((acceptance_s.unwrap() + 5) * SECOND_US);
+    assert_eq!(simulation.get_ledger(0).unwrap().get_stock(0, 0), 14);
+}
+
+#[test]
 fn entries_that_are_pending_at_a_key_replacement_commit_from_the_same_disk() {
     let scenario = Scenario { workload: Vec::new(), ..create_scenario(Vec::new()) };
     let mut simulation = start_simulation(&scenario);

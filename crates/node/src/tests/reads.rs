@@ -9,7 +9,7 @@ use slotledger_http_api::{AtHeight, Entries};
 use slotledger_ledger::{
     Committee, CountConflict, EncodedEntry, LateIssuePolicy, LinkKeyRotation, Operation, ProvenKey, Registration,
 };
-use slotledger_replica::{StaleReason, View, WriteBatch};
+use slotledger_replica::{HostClock, Replica, StaleReason, View, WriteBatch};
 
 use super::activity::search_ids;
 use super::checkpoints::replay_state;
@@ -248,6 +248,28 @@ fn missing_link_key_makes_a_recovered_view_stale() {
     let mut view = depot.load_recovered_view(&Reader::open(&depot.config.data_dir).unwrap());
     view.is_link_key_missing = true;
     assert_eq!(view.get_stale_reason(), Some(StaleReason::LinkKeyMissing));
+}
+
+#[test]
+fn pending_entry_is_held_for_the_date_of_a_device_before_and_after_the_recovery() {
+    let mut depot = Depot::new();
+    depot.append_block(Vec::new());
+    depot.store_blocks();
+    store_pending_submission(&depot, 1, "a", &depot.encode_entry(create_diesel_issue(1)));
+    store_pending_submission(&depot, 2, "b", &depot.encode_entry(create_issue(1)));
+    let reader = Reader::open(&depot.config.data_dir).unwrap();
+    let to_unix_ms = |day| u64::from(depot.ledger.date().add_days(day).to_epoch_days()) * 86_400_000;
+    let clock = HostClock { unix_ms: to_unix_ms(0), monotonic_us: 0, is_continuous: false };
+    for (device_day, expected_ticket) in [(0, None), (40, Some(2))] {
+        let mut view = depot.load_recovered_view(&reader);
+        let mut replica = Replica::new(&view);
+        replica.record_device_time("amina", to_unix_ms(device_day), 0);
+        for is_recovered in [false, true] {
+            view.is_recovered = is_recovered;
+            let review = replica.review_state(&view, &reader, &Default::default(), clock, |_| Ok(())).unwrap();
+            assert_eq!(review.hold.map(|hold| hold.first_ticket), expected_ticket, "{device_day} {is_recovered}");
+        }
+    }
 }
 
 #[test]
