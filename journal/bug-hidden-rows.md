@@ -14,6 +14,9 @@ damage. The small tables are compared with their indexes at each start. `restore
 SQLite's page checksums would cover every table, but need a C extension and a `VACUUM` of the whole database. The first version took a
 failed read in `PRAGMA integrity_check` for damage, which the seeded test of disk faults showed.
 
+A tester then hid a row of `effects`, and entries without an id lost their date and movements. That lookup, the comparison with
+the latest orphans and the search for a book quantity now use both b-trees too.
+
 **What remains.** Damage that reaches a small table while the node runs is found at its next start.
 
 **Test.** `crates/node/src/tests/hidden_rows.rs` flips bits in the header and the cells of every table and index.

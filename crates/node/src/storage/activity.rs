@@ -198,7 +198,7 @@ pub(super) fn run_book_search(
     let query = "SELECT sequence, effects.data, reversals.data FROM effects LEFT JOIN reversals USING (sequence)
          WHERE sequence < ?1 ORDER BY sequence DESC";
     let mut statement = connection.prepare_cached(query)?;
-    let mut rows = statement.query([end_sequence])?;
+    let (mut rows, start_sequence) = (statement.query([end_sequence])?, end_sequence);
     while !search.is_finished()
         && let Some(row) = rows.next()?
     {
@@ -214,6 +214,13 @@ pub(super) fn run_book_search(
             reversal_data.map(|data| decode_value("reversals", &key, &data)).transpose()?;
         search.add_entry(sequence, date, &movements, reversal.map(|reversal| reversal.sequence));
         end_sequence = sequence;
+    }
+    // A hidden row would pass for a boot entry, or for the end of the history.
+    let range = (if search.is_finished() { end_sequence } else { 0 }, start_sequence);
+    for table in ["{effects}", "{reversals}"] {
+        let query =
+            format!("SELECT sequence FROM {table} WHERE sequence >= ?1 AND sequence < ?2 ORDER BY sequence DESC");
+        select_twice(connection, &query, range)?;
     }
     if gap_height.is_some() && end_sequence > 0 {
         search.stop_at_gap();
@@ -239,9 +246,6 @@ pub(super) fn select_movements(connection: &Connection, sequence: u64) -> Result
 }
 
 pub(super) fn select_reversal(connection: &Connection, sequence: u64) -> Result<Option<Reversal>, StorageFault> {
-    if select_twice(connection, "SELECT sequence FROM {reversals} WHERE sequence = ?1", [sequence])?.is_empty() {
-        return Ok(None);
-    }
     select_by_sequence(connection, "reversals", sequence)
 }
 
@@ -438,6 +442,11 @@ fn select_by_sequence<T: serde::de::DeserializeOwned>(
     table: &str,
     sequence: u64,
 ) -> Result<Option<T>, StorageFault> {
+    if select_twice(connection, &format!("SELECT sequence FROM {{{table}}} WHERE sequence = ?1"), [sequence])?
+        .is_empty()
+    {
+        return Ok(None);
+    }
     let mut statement = connection.prepare_cached(&format!("SELECT data FROM {table} WHERE sequence = ?1"))?;
     let data: Option<Vec<u8>> = statement.query_row([sequence], |row| row.get(0)).optional()?.flatten();
     data.map(|data| decode_value(table, &sequence.to_le_bytes(), &data)).transpose()

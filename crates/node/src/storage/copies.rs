@@ -1,13 +1,13 @@
 //! Finds damage that hides a row. A checksum cannot, so each key is also in a second b-tree.
 
-use rusqlite::{Connection, Params, ffi};
+use rusqlite::{Connection, Params, Statement, ffi};
 
 use super::error::StorageFault;
 
 /// The tables that stay small enough to compare with their indexes at each start.
 const SMALL_TABLES: [&str; 6] = ["voting_state", "variables", "gaps", "committees", "daily_issues", "issue_dates"];
 /// The name that a query has in braces, its table, and the two b-trees that it stands for. `None` is the table's own.
-const SOURCES: [(&str, &str, [Option<&str>; 2]); 11] = [
+const SOURCES: [(&str, &str, [Option<&str>; 2]); 12] = [
     ("submissions", "submissions", [None, Some("submissions_copy")]),
     ("ids", "submissions", [Some("sqlite_autoindex_submissions_1"), Some("submission_ids_copy")]),
     ("pending", "submissions", [Some("pending_submissions"), Some("pending_submissions_copy")]),
@@ -16,6 +16,7 @@ const SOURCES: [(&str, &str, [Option<&str>; 2]); 11] = [
     ("reversals", "reversals", [None, Some("reversals_copy")]),
     ("reversal_heights", "reversals", [Some("reversals_by_height"), Some("reversal_heights_copy")]),
     ("orphans", "orphans", [Some("sqlite_autoindex_orphans_1"), Some("orphans_copy")]),
+    ("orphan_heights", "orphans", [Some("orphans_by_height"), Some("orphan_heights_copy")]),
     ("orphan_entries", "orphan_entries", [None, Some("orphan_entries_copy")]),
     ("orphan_sequences", "orphan_sequences", [None, Some("orphan_sequences_copy")]),
     ("orphan_keys", "orphan_keys", [Some("sqlite_autoindex_orphan_keys_1"), Some("orphan_keys_copy")]),
@@ -42,6 +43,17 @@ pub(super) fn select_twice(
     query: &str,
     parameters: impl Params + Copy,
 ) -> Result<Vec<u64>, StorageFault> {
+    run_twice(connection, query, |statement| {
+        Ok(statement.query_map(parameters, |row| row.get(0))?.collect::<Result<_, _>>()?)
+    })
+}
+
+/// Like [`select_twice`], for any result that `read_rows` derives from the statement.
+pub(super) fn run_twice<T: PartialEq>(
+    connection: &Connection,
+    query: &str,
+    read_rows: impl Fn(&mut Statement) -> Result<T, StorageFault>,
+) -> Result<T, StorageFault> {
     let _snapshot = connection.is_autocommit().then(|| connection.unchecked_transaction()).transpose()?;
     let sources = Vec::from_iter(SOURCES.iter().filter(|(name, ..)| query.contains(&format!("{{{name}}}"))));
     let [first, second] = [0, 1].map(|run_index| {
@@ -49,7 +61,7 @@ pub(super) fn select_twice(
             let clause = indexes[run_index].map_or("NOT INDEXED".into(), |index| format!("INDEXED BY {index}"));
             query.replace(&format!("{{{name}}}"), &format!("{table} {clause}"))
         });
-        connection.prepare_cached(&query)?.query_map(parameters, |row| row.get(0))?.collect::<Result<Vec<u64>, _>>()
+        read_rows(&mut *connection.prepare_cached(&query)?)
     });
     let (first, second) = (first?, second?);
     (first == second).then_some(first).ok_or_else(|| {

@@ -14,3 +14,4 @@ CREATE INDEX gaps_copy ON gaps (height);
 CREATE INDEX committees_copy ON committees (height);
 CREATE INDEX daily_issues_copy ON daily_issues (date, depot);
 CREATE INDEX issue_dates_copy ON issue_dates (depot, sequence);
+CREATE INDEX orphan_heights_copy ON orphans (height);

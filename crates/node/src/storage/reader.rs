@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
-use rusqlite::{Connection, OpenFlags, OptionalExtension, Params, Transaction};
+use rusqlite::{Connection, OpenFlags, OptionalExtension, Params, Statement, Transaction};
 use serde_json::value::RawValue;
 use slotledger_core_api::Ticket;
 use slotledger_crypto::Digest;
@@ -11,7 +11,7 @@ use slotledger_ledger::{BookSearch, CommitteeChange, Date, EncodedEntry, Header,
 use slotledger_replica::{Gap, Store, Submission, SubmissionState};
 
 use super::activity::{self, Effects, HAS_CHANGED_SPELLINGS, Reversal, SubmissionFilter};
-use super::copies::select_twice;
+use super::copies::{run_twice, select_twice};
 use super::daily_issues::{IssueTotals, select_issue_totals};
 use super::error::{StorageError, StorageFault, run_in_directory};
 use super::files::DATABASE_FILE;
@@ -179,9 +179,7 @@ impl Reader {
         min_height: u64,
         is_match: impl Fn(&EncodedEntry) -> bool,
     ) -> Result<Option<u64>, StorageError> {
-        run_in_directory(&self.directory, || {
-            let query = "SELECT entry, height FROM orphans WHERE height > ?1 ORDER BY height DESC";
-            let mut statement = self.connection.prepare_cached(query)?;
+        let find_height = |statement: &mut Statement| {
             for (index, row) in
                 statement.query_map([min_height.min(i64::MAX as u64)], |row| row.try_into())?.enumerate()
             {
@@ -193,7 +191,9 @@ impl Reader {
                 }
             }
             Ok(None)
-        })
+        };
+        let query = "SELECT entry, height FROM {orphan_heights} WHERE height > ?1 ORDER BY height DESC";
+        run_in_directory(&self.directory, || run_twice(&self.connection, query, find_height))
     }
 
     fn query_twice(&self, query: &str, parameters: impl Params + Copy) -> Result<Vec<u64>, StorageError> {

@@ -5,7 +5,8 @@ use std::fs;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rusqlite::Connection;
-use slotledger_ledger::Card;
+use serde_json::json;
+use slotledger_ledger::{Card, CountConflict};
 use slotledger_replica::Store;
 
 use super::faulty_disk::FaultyDisk;
@@ -36,9 +37,21 @@ fn read_answers(depot: &Depot) -> Result<Vec<String>, StorageError> {
         let mut filter = SubmissionFilter::for_card(&depot.ledger, None);
         (filter.is_without_id, filter.is_without_card) = (is_without_id, false);
         edit(&mut filter);
-        let tickets = reader.search_submissions(&filter)?.into_iter().map(|submission| submission.ticket);
-        answers.push(format!("{:?}", Vec::from_iter(tickets)));
+        let mut rows = Vec::new();
+        for submission in reader.search_submissions(&filter)? {
+            rows.push((submission.ticket, reader.get_effects(&submission)?.map(|effects| effects.movements)));
+        }
+        answers.push(format!("{rows:?}"));
     }
+    answers.push(format!("{:?}", reader.find_matching_orphan(0, |_| true)?));
+    let count = depot.encode_entry(json!({"kind": "count", "item": "rice", "quantity": 1, "book_quantity": 100_000}));
+    let mut search_result = Ok(String::new());
+    let _: Result<(), CountConflict> = depot.ledger.check_later_counts(1, &[], &count, None, |search| {
+        search_result =
+            reader.run_book_search(search, depot.ledger.get_next_sequence(1)).map(|()| format!("{search:?}"));
+        Ok(())
+    });
+    answers.push(search_result?);
     answers.push(format!("{:?}", reader.get_reversal(0)?.map(|reversal| reversal.sequence)));
     answers.push(format!("{:?}", reader.get_issue_totals(depot.ledger.date(), 7)?.quantities));
     answers.push(reader.get_committee_changes(1..=u64::MAX, u32::MAX)?.len().to_string());

@@ -295,7 +295,8 @@ fn request_is_compared_with_a_bounded_number_of_orphans_and_may_equal_the_older_
         };
         (reader.find_matching_orphan(min_height, is_match).unwrap(), comparison_count.take())
     };
+    // The search runs on two b-trees.
     assert_eq!(find_orphan(0, "4500").0, Some(5));
-    assert_eq!(find_orphan(5, "4500"), (None, 3000));
-    assert_eq!(find_orphan(0, "1"), (Some(3), 5000));
+    assert_eq!(find_orphan(5, "4500"), (None, 2 * 3000));
+    assert_eq!(find_orphan(0, "1"), (Some(3), 2 * 5000));
 }
