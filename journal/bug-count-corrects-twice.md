@@ -26,17 +26,46 @@ had reported, and an evicted count still blocked entries after its reversal.
 
 **Rejected.**
 
-- Deciding by `reason_code`. A supervisor also writes `found` for a surplus that a wrong issue caused, and its reversal
-  would then apply twice, which 0.2.0 prevented. Any threshold on the size fails for a mistyped last digit. So three finds
-  that asked for an unasked reversal or return behind an unrelated difference (6 of 10 kg, 2 of 1,002 l, 2 of 2 l) get a
-  rejection that names `ignore_later_counts`.
 - Comparing readings over the whole history. The stock of an item that is issued one by one takes every value in every
   supply cycle, so nearly every count would be ambiguous. The console sends `after_sequence`, and needs no window.
-- Rejecting a reversal behind a count that matched. Booking an issue again for the right card is common, and the
-  reversal is wrong only if two errors cancelled exactly.
 
-**Tests.** `counts.rs` and `book_quantities.rs` have each find. `physical_stock.rs` plays 300 histories of 250 steps against
-a model of the shelf; under rule version 2 most of them end with wrong stock. It found two holes in the first form of this
+**Later finds**, by a model acting as tester and by the histories of `physical_stock.rs`.
+
+| Find | Fix |
+|---|---|
+| A reversal behind a count that matched, or a sender's return behind a shortage. A thief who books a false issue causes just that. | Any standing count rejects both |
+| A late issue behind a matching count that was evicted, or of an earlier release | Every evicted count leaves a horizon, and the node searches its own entries from before the upgrade |
+| A receipt or confirmation of goods that a count had seen, in either order | Refused if the surplus is over half and at most twice the quantity |
+| A count behind the reversal of a return | That movement is a reversal under rule version 3 |
+| A matching count behind a late issue | Refused like any other |
+| A book quantity from a gap in the node's history | The gap is a possible reading, and the undo log and the horizons tell what it may hold |
+| A book quantity that recurred under a wrong date | The 7 days are counted across jumps |
+| A pending reversal that admission took for rejected, but that applied | It conflicts whatever its predicted outcome |
+| A count under a date that lagged by one day, or beyond a midnight | The lag lasts from the restart of half of the depots to the next jump |
+
+**No rule can apply an unasked reversal behind an unrelated difference.** Three finds ask for that. A build that skipped counts
+with `reason_code` `found`, and without `entry_error` also differences up to half, passed all three and the finds that oppose them. On
+real processes it then gave wrong stock for each of these histories, whose requests up to the reversal are the same, field for field.
+
+| Requests | The find's history | The other history | That build's stock in it |
+|---|---|---|---|
+| Send 100 l, confirm 98, count +2 `found`, `return` | The 2 l are still on the truck | They are the 2 l that were found | 19,904 for 19,902 |
+| Issue 10 kg, count +6 `found`, `reverse` | The household brings 10 kg back | It took 4 kg, which are booked next | 100,002 for 99,996 |
+| Confirm 1,002 l, count -2, `reverse` | 2 l are lost, and the whole confirmation is wrong | 1,000 l came, which are confirmed next | 20,998 for 21,000 |
+
+The direction of a difference tells nothing either, because a loss can outweigh the goods. So both histories get a rejection
+that names `ignore_later_counts`.
+
+**Open.** In each case ordinary work sends the same entries, and would be refused.
+
+| Case | Tried |
+|---|---|
+| An arrival behind a surplus of another size, or a receipt more than 7 days after the count | Without the upper bound, `book_quantities.rs` exceeded its limit of a third of the counts refused |
+| A late issue on the day of a count in which two errors cancelled | Refusing it works, and also refuses the afternoon's paper issues after a correct count in the morning |
+| A count under a date that lagged by one day, which the clocks then corrected | Taking the first midnight after a restart for that correction works, and refuses the next day's paper issues after every upgrade or short power cut |
+
+**Tests.** `arrivals.rs`, `counts.rs` and `book_quantities.rs` have each find. `physical_stock.rs` plays 300 histories of 350 steps against
+a model of the shelf and of the households' collections; under rule version 2 most of them end with wrong stock. It found two holes in the first form of this
 fix: a matching count that replaced a difference across a reversal, and a late issue that fell back on an expired lot.
 
 **Cost.** More refusals, each with a way through. Checking a count through `POST /v1/predictions` behind 4,000 entries of

@@ -25,7 +25,12 @@ and its former limit.
 Never undoing a correction by a step of one day was rejected: it gives a second ration if that correction was the mistake.
 Half of the clocks still move the date, and start a period early if they are wrong. Two of four clocks that are a week ahead commit
 the same entries as two right ones beside two that lost a week in a power cut, so no rule can refuse the first ration and grant
-the second.
+the second. The finds of a repeated wrong jump and of deleted collections also need two of four clocks to move the date.
+
+The histories of `physical_stock.rs` then found that overruling a mistaken set-back also undid the confirmed one before it, and that a
+set-back to the start of an outage stood if the date had been a day ahead. Both are fixed. An outage that ends on the very date that
+officers have just corrected still undoes the correction: it has the entries of a mistaken set-back that lagging clocks confirmed, and
+the other reading would give a second ration.
 
 ## Test
 

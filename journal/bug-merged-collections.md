@@ -24,6 +24,8 @@ sum that spanned a collection which another sum held. A household's record can n
 In one run each of `measure_state 30` on a loaded host, all of version 3 took 12.3 µs per entry against 10.4 with `registered`, and
 11.5 against 10.9 with `hostile`. Memory did not grow.
 
+A tester found that a rejected `undo-depots` named dates that split another household's sum. It now names the nearest two that split none.
+
 ## Test
 
 `sums.rs` and `rations.rs` in the ledger's tests.

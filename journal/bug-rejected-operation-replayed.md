@@ -12,10 +12,13 @@ The rollback of the rejected entry also restored the nonce.
 
 ## Fix
 
-Under rule version 3 an authorized operation uses its nonce whatever its outcome, and `admin status` lists the cause. The
-upgrade does not skip a nonce, since that would void proposals that officers are signing; an operation that version 2 rejected
-stays replayable until the next one.
+Under rule version 3 an authorized operation uses its nonce whatever its outcome, and `admin status` lists the cause.
+
+The state has no trace of an operation that an earlier version rejected, but it can only have the nonce of the upgrade. So at that
+nonce the ledger rejects an operation that was due before the upgrade and whose validity entries, the date or scheduled operations
+can change. `admin propose` marks a new one with the upgrade's height. Skipping the nonce would have voided every proposal that was
+being signed, a whole register too. An operation that version 1 rejected only as too new, and that no state rejects, still applies.
 
 ## Test
 
-`rejected_operation_never_applies_later`.
+`rejected_operation_never_applies_later`, and `operation_that_rule_version_2_rejected_never_applies_later`.

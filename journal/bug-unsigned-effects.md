@@ -23,14 +23,33 @@ An operation was completed from the state at its proposal, and applied to anothe
 `Operation::Update` has optional fields, which the ledger fills when it applies it. Before version 3, `propose` fills them and
 refuses to schedule such a change. A register skips suspended households in the ledger, and is rejected for a withdrawn card. A unit never
 changes: binding each entry to its unit would have changed the format of every entry. A dated operation records the settings
-that it replaces (`rules/dated_operations.rs`). Changes of the committee or the officers, new catalog entries and first
-registrations are not taken back. An operation that went through rule version 2 while it was scheduled keeps that version's
-meaning, because the state does not say under which version it was signed.
+that it replaces (`rules/dated_operations.rs`). An operation that went through rule version 2 while it was scheduled keeps
+that version's meaning, because the state does not say under which version it was signed. The first block of version 3 records the
+values of its settings, and one that it only repeats counts as omitted (`rules/earlier_operations.rs`).
 
 A tester broke the first take-back, which compared whole objects: it ended a suspension that officers had repeated, and gave up after an
 unrelated change. It now follows single settings (`rules/settings.rs`), and a shorter period deletes nothing for 14 days. A scheduled
 size also ended a later suspension, so an update now states whether it ends one.
 
+A second tester, and the reference model once it scheduled operations, found more:
+
+| Find | Fix |
+|---|---|
+| A first registration, a first name, a new recipient or a new ration stayed | A setting can be unset; a catalog entry is suspended or gets limit 0 |
+| An operation that the wrong date dropped, or that officers overrode, was lost | It is scheduled again |
+| A mistaken set-back applied operations a second time, over later ones | Its undoing restores their former effect |
+| Two dated changes were taken back in the order of their submission | They exchange their former values |
+| Taking back a first period removed a limit that officers had set since | Both stay |
+| The period of the upgrade from 0.1.0 could not be restored | The sums of version 1 fit a period that the item has had |
+| A scheduled size ended a later suspension, or missed one on the household's other card | The ledger records the nonce of each suspension, and `propose` compares households |
+
+## Open
+
+These stay applied. A change of members has replaced the link key, and only a proposer can draw a new one. New officers have signed the
+correction itself, and taking them back would empower revoked keys. A cleared collection may have been reversed since, and a withdrawn
+card may have passed to another household. Entries name an item by its index. Refusing a date for all these worked, and was withdrawn
+because it refused documented work to prevent harm that needs a wrong date.
+
 ## Test
 
-`scheduling.rs` and `withdrawn_cards.rs` in the ledger's tests, and `pack_that_is_another_spelling_of_a_unit_is_rejected`.
+`scheduling.rs`, `earlier_operations.rs` and `withdrawn_cards.rs` in the ledger's tests, and `pack_that_is_another_spelling_of_a_unit_is_rejected`.

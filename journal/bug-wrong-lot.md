@@ -17,6 +17,14 @@ The first form recorded only a lot's first arrival and its running out. A tester
 back by a `return`, a lot that was replenished, sheets booked out of date order, and an arrival under 0.2.0. The history now has
 every arrival with its quantity, and the last withdrawal of each lot.
 
+Three later finds: a lot that the late issue itself would empty was not compared with the recalled one; a lot that ran out before
+version 3 was unknown, for which the undo log is now read, and an incomplete one rejects; and a recall under 0.2.0 rejected late
+issues for good. A recall under a lagging date now follows that date's correction.
+
+**Open.** A handover that is booked before an earlier paper issue can take the lot that the earlier one had used up. The ledger has
+the same entries as if there were no earlier sheet. A build that required `lot` whenever a second usable lot is held prevented it for late
+issues, and refused the plain sheet of any depot with two lots. The earlier sheet is rejected when it comes, which shows the mistake.
+
 **Tests.** `late_lots.rs`, `count_cannot_name_one_of_two_expiry_dates`, and the lots in `physical_stock.rs`.
 
 **Cost.** At most 64 arrivals and 64 withdrawals per depot and item. A lot's issues write once a day. Not timed.

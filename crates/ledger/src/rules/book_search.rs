@@ -74,7 +74,13 @@ impl BookSearch {
 
     /// Ends the search because the next earlier entry is not stored.
     pub fn stop_at_gap(&mut self) {
-        self.has_gap |= !self.is_finished;
+        // The stock may also have been `book_quantity` within the gap.
+        let may_precede_search =
+            self.after_sequence.is_none_or(|sequence| sequence.saturating_add(1) < self.first_sequence);
+        if !self.is_finished && may_precede_search && self.handover_date.is_none() {
+            self.has_gap = true;
+            self.compare_readings();
+        }
         self.is_finished = true;
     }
 
@@ -144,10 +150,13 @@ impl BookSearch {
         if self.is_finished || self.level != self.book_quantity as i64 {
             return;
         }
-        let Some(later) = &self.latest_reading else {
-            self.latest_reading = Some(self.added_entries.clone());
-            return;
-        };
+        self.compare_readings();
+        self.latest_reading.get_or_insert_with(|| self.added_entries.clone());
+    }
+
+    /// Ends the search if a reading before the added entries gives the count another result than the latest one.
+    fn compare_readings(&mut self) {
+        let Some(later) = &self.latest_reading else { return };
         let earlier = &self.added_entries;
         self.ambiguous_entry = if earlier.count_difference != later.count_difference {
             earlier.last_count

@@ -304,9 +304,13 @@ impl Executor<'_> {
 
     /// Returns a count that the search has missed at a gap, and that the reading may precede.
     fn find_unsearched_count(&self, history: &CountHistory, search: &BookSearch) -> Option<(u64, Date)> {
-        let counts = history.iter_counts(search.line.lot.as_ref());
-        let counts = counts.filter(|count| count.difference != 0 && count.sequence < search.first_sequence);
-        let mut counts = counts.map(|count| (count.sequence, self.resolve_date(count.date)));
-        counts.rfind(|&(sequence, date)| search.may_follow_reading(sequence, date))
+        let lot = search.line.lot.as_ref();
+        let counts = history.iter_counts(lot).filter(|count| count.difference != 0).map(|it| (it.sequence, it.date));
+        let has_evicted_counts = search.has_gap && !history.counts.is_empty();
+        let counts = counts.chain(history.iter_bounds(lot, |_| false).filter(|_| has_evicted_counts));
+        let counts = counts.map(|(sequence, date)| (sequence, self.resolve_date(date)));
+        counts
+            .filter(|&(sequence, date)| sequence < search.first_sequence && search.may_follow_reading(sequence, date))
+            .max()
     }
 }

@@ -190,6 +190,21 @@ fn count_conflicts_with_a_reversal_in_a_gap_unless_after_sequence_follows_it() {
 }
 
 #[test]
+fn book_quantity_from_a_gap_conflicts_with_a_later_reversal_and_an_evicted_count() {
+    let (mut depot, count) = (Depot::new(), create_count(100_000, 100_500));
+    let mistake = depot.apply_request(create_movement(500));
+    depot.apply_request(create_movement(7));
+    let sequence = depot.apply_request(create_reverse(mistake));
+    depot.apply_request(create_movement(493));
+    assert_eq!(depot.check_request(&[], &count, 2).map_err(get_count_sequence), Err(sequence));
+
+    let (mut depot, count) = (Depot::new(), create_count(100_200, 100_000));
+    (0..10).for_each(|_| _ = depot.apply_request(create_count(100_200, depot.get_stock())));
+    depot.apply_request(create_movement(-200));
+    assert!(matches!(depot.check_count(&[], &count, false), Err(CountConflict::AmbiguousBookQuantity { .. })));
+}
+
+#[test]
 fn count_conflicts_with_a_pending_reversal_that_only_a_pending_count_would_reject() {
     let mut depot = Depot::new();
     let mistake = depot.apply_request(create_movement(500));

@@ -219,3 +219,17 @@ fn depots_overrule_a_set_back_to_the_start_of_an_outage_from_a_day_too_late() {
     fixture.report_day(30);
     assert_eq!(fixture.get_rice_allowance(1).used, 50);
 }
+
+#[test]
+#[should_panic(expected = "known bug: an outage undoes a correction of the date")]
+fn outage_that_ends_on_a_corrected_wrong_date_leaves_the_correction() {
+    let mut fixture = Fixture::new();
+    fixture.advance_days(28);
+    fixture.set_day(30);
+    fixture.set_day(28);
+    fixture.report_day(28);
+    fixture.assert_applied(0, create_issue(1, 50));
+    // The power fails for two days, after which officers set the true date.
+    fixture.set_day(30);
+    assert_eq!(fixture.get_rice_allowance(1).used, 0, "known bug: an outage undoes a correction of the date");
+}

@@ -5,13 +5,19 @@ use std::time::SystemTime;
 use slotledger_client::Client;
 use slotledger_crypto::NodeIndex;
 use slotledger_http_api::{Lots, Transfers};
-use slotledger_ledger::{AdminView, CardStatus, Date, LotCode, Operation, Registration, Update};
+use slotledger_ledger::{AdminView, CardStatus, Date, LotCode, Operation, Proposal, Registration, Update};
 
 use super::build::fetch_household;
 
 /// Returns the consequences of `operation` that its author may not intend.
 pub fn collect_warnings(client: &Client, view: &AdminView, operation: &Operation) -> anyhow::Result<Vec<String>> {
     let mut warnings = Vec::new();
+    if operation.rotation().is_some() && !matches!(operation, Operation::RotateLinkKey { .. }) {
+        let proposals = view.scheduled.iter().filter(|proposal| proposal.operation.rotation().is_some());
+        warnings.extend(proposals.map(|Proposal { nonce, .. }| {
+            format!("whichever of this and the scheduled operation {nonce} applies second may be dropped")
+        }));
+    }
     match operation {
         Operation::RecallLot { item, lot } if !is_lot_held(client, item, lot)? => {
             warnings.push(format!("no depot holds lot {lot} of {item}, and none is in transit; check the code"));
