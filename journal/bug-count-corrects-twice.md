@@ -36,6 +36,7 @@ had reported, and an evicted count still blocked entries after its reversal.
 | A reversal behind a count that matched, or a sender's return behind a shortage. A thief who books a false issue causes just that. | Any standing count rejects both |
 | A late issue behind a matching count that was evicted, or of an earlier release | Every evicted count leaves a horizon, and the node searches its own entries from before the upgrade |
 | A receipt or confirmation of goods that a count had seen, in either order | Refused if the surplus is over half and at most twice the quantity |
+| Against that first form: a confirmation of two lots, or of a waybill that was booked late; a delivery that had been passed on made a count ambiguous | Lots are compared singly, the 7 days hold for confirmations too, and only arrivals after the latest reading count |
 | A count behind the reversal of a return | That movement is a reversal under rule version 3 |
 | A matching count behind a late issue | Refused like any other |
 | A book quantity from a gap in the node's history | The gap is a possible reading, and the undo log and the horizons tell what it may hold |

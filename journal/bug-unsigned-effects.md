@@ -43,6 +43,10 @@ A second tester, and the reference model once it scheduled operations, found mor
 | The period of the upgrade from 0.1.0 could not be restored | The sums of version 1 fit a period that the item has had |
 | A scheduled size ended a later suspension, or missed one on the household's other card | The ledger records the nonce of each suspension, and `propose` compares households |
 
+A third tester broke those fixes in four ways: a home depot of a first registration stayed, a suspension kept the register required,
+the nonce of a suspension survived its take-back, and an ambiguous operation of 0.2.0 was dropped only on its date. It is now dropped at the
+upgrade, also after an operation on another item or card, because the state has only the names of past operations.
+
 ## Open
 
 These stay applied. A change of members has replaced the link key, and only a proposer can draw a new one. New officers have signed the

@@ -133,7 +133,7 @@ impl Executor<'_> {
         (0..stored_count).for_each(|index| self.transaction.delete::<FragmentRecord>((self.depot, index)));
     }
 
-    fn record_result(&mut self, proposal: &Proposal, error: Option<AdminError>) {
+    pub(super) fn record_result(&mut self, proposal: &Proposal, error: Option<AdminError>) {
         self.transaction.put(proposal.nonce % RETAINED_RESULT_COUNT, &self.create_result(proposal, error));
     }
 

@@ -26,9 +26,10 @@ pub(super) struct LaterEntries {
     pub last_count: Option<(u64, Date)>,
     /// The sequence number and date of the latest standing count from another book quantity.
     pub other_count: Option<(u64, Date)>,
-    /// The dates of the standing late issues, of the reversals of entries before the reading, and of the arrivals that
-    /// may be the count's surplus.
+    /// The dates of the standing late issues, and of the reversals of entries before the reading.
     pub backdated_entries: BTreeMap<u64, Date>,
+    /// The sequence number and date of the latest arrival that may be the count's surplus.
+    pub surplus_arrival: Option<(u64, Date)>,
 }
 
 /// A search from the latest entry of a depot backwards.
@@ -118,8 +119,10 @@ impl BookSearch {
             }
         } else if let Some(reversing_sequence) = reversed_by {
             entries.backdated_entries.remove(&reversing_sequence);
-        } else if change != 0 && (is_reversal || kind == MovementKind::LateIssue || may_be_surplus) {
+        } else if change != 0 && (is_reversal || kind == MovementKind::LateIssue) {
             entries.backdated_entries.insert(sequence, date);
+        } else if may_be_surplus {
+            entries.surplus_arrival.get_or_insert((sequence, date));
         }
         self.check_level();
     }

@@ -110,8 +110,7 @@ impl Executor<'_> {
                     .or(uncertain_entry.map(|entry| CountConflict::BackdatedEntry { sequence: entry.sequence, date }))
             }
             Entry::Receive { line, .. } => {
-                let first_date = self.globals.date.subtract_days(MAX_BOOK_AGE_DAYS);
-                self.find_counted_arrival(pending_entries, &[(line, first_date)], after_sequence)
+                self.find_counted_arrival(pending_entries, &[(line, self.globals.date)], after_sequence)
             }
             Entry::Confirm { line, counterparty, waybill, .. } => {
                 let arrivals = self.list_shipped_lines(vec![line], counterparty, waybill);
@@ -132,19 +131,39 @@ impl Executor<'_> {
         if entries.iter().any(is_logged) { self.execute_pending_entries(entries) } else { Vec::new() }
     }
 
-    /// Returns each of `lines` that is in transit from `sender`, with the date on which its oldest waybill left.
+    /// Returns each lot that `lines` may take out of transit from `sender`, with the date of its oldest waybill. A lot
+    /// appears with the confirmed quantity, and with that on all waybills, which may have arrived together.
     fn list_shipped_lines(&self, lines: Vec<Line>, sender: NodeIndex, waybill: Option<u64>) -> Vec<(Line, Date)> {
-        let add_date = |line: Line| {
-            let route = ((self.depot, sender), line.item);
-            let ids = (route, waybill.unwrap_or(0))..=(route, waybill.unwrap_or(u64::MAX));
-            let (_, Waybill { sent_on, .. }) = self.transaction.scan(ids).next()?;
-            let epoch = self.settings.find_set_back(sent_on).unwrap_or(self.settings.get_epoch());
-            Some((line, self.settings.correct_recorded_date(sent_on, epoch)))
-        };
-        lines.into_iter().filter_map(add_date).collect()
+        let mut shipped_lines = Vec::new();
+        for line in lines.into_iter().filter(|line| line.quantity > 0) {
+            let (route, mut lots) = (((self.depot, sender), line.item), BTreeMap::new());
+            for ((_, number), Waybill { sent_on, parcels, .. }) in self.transaction.scan((route, 0)..=(route, u64::MAX))
+            {
+                let epoch = self.settings.find_set_back(sent_on).unwrap_or(self.settings.get_epoch());
+                for parcel in parcels.iter().filter(|parcel| line.allows_parcel(parcel)) {
+                    let (named_quantity, total_quantity, date) =
+                        lots.entry(parcel.lot_code().cloned()).or_insert((0, 0, None));
+                    *total_quantity += parcel.quantity;
+                    if waybill.is_none_or(|waybill| waybill == number) {
+                        *named_quantity += parcel.quantity;
+                        date.get_or_insert(self.settings.correct_recorded_date(sent_on, epoch));
+                    }
+                }
+            }
+            for (lot, (named_quantity, total_quantity, date)) in lots {
+                let lines = [line.quantity.min(named_quantity), total_quantity].map(|quantity| Line {
+                    item: line.item,
+                    quantity,
+                    lot: lot.clone(),
+                });
+                shipped_lines.extend(lines.into_iter().filter_map(|line| Some((line, date?))));
+            }
+        }
+        shipped_lines
     }
 
-    /// Returns the last count whose surplus may be one of `arrivals`, each of which has its earliest possible date.
+    /// Returns the last count whose surplus may be one of `arrivals`, each of which has the date of its booking or
+    /// its waybill. Either may be booked late.
     fn find_counted_arrival(
         &mut self,
         pending_entries: &[EncodedEntry],
@@ -152,12 +171,13 @@ impl Executor<'_> {
         after_sequence: Option<u64>,
     ) -> Option<CountConflict> {
         self.execute_pending_counts(pending_entries);
-        let find_count = |(line, first_date): &(Line, Date)| {
+        let find_count = |(line, date): &(Line, Date)| {
+            let first_date = self.globals.date.subtract_days(MAX_BOOK_AGE_DAYS).min(*date);
             let history = self.get_count_history(line.item);
             let counts = history.iter_surpluses(line.lot.as_ref());
             let counts = counts.filter(|&(.., surplus)| may_include_arrival(surplus, line.quantity));
             let counts = counts.map(|(sequence, date, _)| (sequence, self.resolve_date(date)));
-            counts.filter(|&(sequence, date)| Some(sequence) > after_sequence && date >= *first_date).max()
+            counts.filter(|&(sequence, date)| Some(sequence) > after_sequence && date >= first_date).max()
         };
         let (sequence, date) = arrivals.iter().filter_map(find_count).max()?;
         Some(CountConflict::CountedArrival { sequence, date })
@@ -246,7 +266,8 @@ impl Executor<'_> {
         let (history, lot) = (self.get_count_history(line.item), line.lot.as_ref());
         let found_difference = line.quantity as i64 - *book_quantity as i64;
         let find_backdated_entry = |entries: &LaterEntries| {
-            let (&sequence, &date) = entries.backdated_entries.last_key_value()?;
+            let last_entry = entries.backdated_entries.last_key_value().map(|(&sequence, &date)| (sequence, date));
+            let (sequence, date) = last_entry.or(entries.surplus_arrival)?;
             Some(CountConflict::BackdatedEntry { sequence, date })
         };
         let last_change = history.iter_bounds(lot, |count| count.difference != 0).max_by_key(|(sequence, _)| *sequence);

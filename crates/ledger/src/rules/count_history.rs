@@ -211,11 +211,8 @@ impl Executor<'_> {
         // Only the undo log has a matching count of rule version 2, and without its lot.
         let find_unlogged_count = || {
             let records = self.transaction.scan::<UndoRecord>((self.depot, sequence + 1)..=(self.depot, u64::MAX));
-            let mut sequences = records.filter_map(|((_, sequence), record)| match record {
-                UndoRecord::Count { item: other, parcels, .. } if other == item && parcels.is_empty() => Some(sequence),
-                _ => None,
-            });
-            sequences.find(|&sequence| history.iter_bounds(None, |_| true).all(|(other, _)| other != sequence))
+            let is_unlogged = |record: &UndoRecord| matches!(record, UndoRecord::Count { item: other, parcels, is_surplus: false } if *other == item && parcels.is_empty());
+            records.filter(|(_, record)| is_unlogged(record)).map(|((_, sequence), _)| sequence).last()
         };
         let later_sequence = last_sequence.filter(|&other| other > sequence).or_else(find_unlogged_count);
         later_sequence.map_or(Ok(()), |sequence| Err(Rejection::CorrectedByCount(sequence)))

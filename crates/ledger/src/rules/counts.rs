@@ -100,7 +100,8 @@ impl Executor<'_> {
             parcels = self.remove_stock(&Line { quantity, ..line.clone() }, cause)?;
         }
         if !self.has_released_rules() {
-            self.append_undo_record(&UndoRecord::Count { item, parcels, is_surplus: difference > 0 });
+            let is_surplus = difference > 0 || difference == 0 && self.has_version_3_rules();
+            self.append_undo_record(&UndoRecord::Count { item, parcels, is_surplus });
         } else if difference != 0 {
             let mut stock = self.get_stock(item);
             let last_sequence = if difference > 0 { &mut stock.surplus_sequence } else { &mut stock.shortage_sequence };

@@ -25,6 +25,8 @@ struct DateAdvance {
     is_reported: bool,
     /// Whether the depots had confirmed the last set-back.
     is_confirmed: bool,
+    /// Whether any depot had.
+    has_confirmation: bool,
 }
 
 impl DateAdvance {
@@ -34,13 +36,14 @@ impl DateAdvance {
 
     /// Returns whether the advance shows `set_back` to have been a mistake.
     fn refutes_set_back(self, OpenSetBack { from, to, is_to_origin, overshot_date }: OpenSetBack) -> bool {
-        let Self { old_date, new_date, is_reported, is_confirmed } = self;
+        let Self { old_date, new_date, is_reported, is_confirmed, has_confirmation } = self;
         let (is_jump, is_overshoot) = (self.get_day_count() > 1, overshot_date.is_some());
         let is_return_to = |date: Date| (date..=date.add_days(1)).contains(&new_date);
         if old_date <= to && to < new_date {
             let is_refuted = if is_reported {
                 // Clocks that were one day ahead caused no jump, so `from` may be a day too late.
-                !is_confirmed && (!is_to_origin || new_date.add_days(1) >= from)
+                let tolerance_days = u16::from(is_jump || !has_confirmation);
+                !is_confirmed && (!is_to_origin || new_date.add_days(tolerance_days) >= from)
             } else {
                 let is_return = is_return_to(from) || overshot_date.is_some_and(is_return_to);
                 is_return && (is_jump || !is_confirmed) || is_overshoot && is_jump && !is_confirmed
@@ -67,7 +70,9 @@ impl Executor<'_> {
             Ordering::Equal => {}
             Ordering::Greater => {
                 let is_confirmed = self.is_set_back_confirmed(&history);
-                self.record_advance(&mut history, DateAdvance { old_date, new_date, is_reported, is_confirmed });
+                let has_confirmation = !history.confirming_depots.is_empty();
+                let advance = DateAdvance { old_date, new_date, is_reported, is_confirmed, has_confirmation };
+                self.record_advance(&mut history, advance);
             }
             Ordering::Less => self.record_set_back(&mut history, old_date, new_date),
         }

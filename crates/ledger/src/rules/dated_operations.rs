@@ -11,19 +11,6 @@ use crate::{
     state::{AppliedProposal, RescheduledProposal, ScheduledProposal, Setting, SettingValue},
 };
 
-/// Returns whether an operation that names `settings` needs the value that has replaced `old_value`.
-fn relies_on_value(settings: &BTreeSet<Setting>, (setting, old_value): &SettingValue) -> bool {
-    match (setting, old_value) {
-        (&Setting::Size(card), None) => settings.contains(&Setting::HomeDepot(card)),
-        (Setting::RegisterRequired, None) => {
-            settings.iter().any(|other| matches!(other, Setting::Size(_) | Setting::HomeDepot(_)))
-        }
-        (&Setting::Period(item), Some(Operation::SetRation { .. })) => settings.contains(&Setting::Limit(item)),
-        (&Setting::Limit(item), Some(Operation::SetRation { .. })) => settings.contains(&Setting::Period(item)),
-        _ => false,
-    }
-}
-
 impl Executor<'_> {
     /// Applies the operation of `proposal`. If it has an effective date, also records the values that it replaces.
     pub(super) fn apply_proposal(&mut self, proposal: &Proposal) -> Result<(), AdminError> {
@@ -87,7 +74,7 @@ impl Executor<'_> {
         for (id, mut record) in Vec::from_iter(records) {
             record.old_values.retain(|value| match settings.contains(&value.0) {
                 true => is_dated,
-                false => !relies_on_value(settings, value),
+                false => !self.relies_on_value(settings, value),
             });
             for (setting, value) in &mut record.old_values {
                 if let Some(own_value) = own_values.remove(setting) {
@@ -95,6 +82,23 @@ impl Executor<'_> {
                 }
             }
             self.transaction.put(id, &record);
+        }
+    }
+
+    /// Returns whether an applied operation that names `settings` needs the value that has replaced `old_value`.
+    fn relies_on_value(&self, settings: &BTreeSet<Setting>, (setting, old_value): &SettingValue) -> bool {
+        let names_active_household = |setting: &Setting| match *setting {
+            Setting::Size(card) | Setting::HomeDepot(card) => {
+                self.find_former_holder(card).is_some_and(|(_, household)| household.get_size() > 0)
+            }
+            _ => false,
+        };
+        match (setting, old_value) {
+            (&Setting::Size(card), None) => settings.contains(&Setting::HomeDepot(card)),
+            (Setting::RegisterRequired, None) => settings.iter().any(names_active_household),
+            (&Setting::Period(item), Some(Operation::SetRation { .. })) => settings.contains(&Setting::Limit(item)),
+            (&Setting::Limit(item), Some(Operation::SetRation { .. })) => settings.contains(&Setting::Period(item)),
+            _ => false,
         }
     }
 
@@ -132,6 +136,7 @@ impl Executor<'_> {
                 self.transaction.delete::<OperationResult>(result_id);
             }
             self.transaction.put(id, &ScheduledProposal(proposal.clone()));
+            self.update_suspension_nonces(proposal, |nonces, _| _ = nonces.remove(&proposal.nonce));
             let epoch = self.settings.get_epoch();
             self.transaction.put(id, &RescheduledProposal { epoch, record, new_values, result });
         }
@@ -149,6 +154,7 @@ impl Executor<'_> {
             let mut values = record.old_values.iter().map(|(setting, _)| setting.clone()).zip(new_values);
             if is_unchanged && values.try_for_each(|value| self.restore_setting(&value)).is_ok() {
                 self.delete_scheduled_proposal(id);
+                self.update_suspension_nonces(&record.proposal, |nonces, _| _ = nonces.insert(record.proposal.nonce));
                 self.put_applied_proposal(record);
                 result.iter().for_each(|result| _ = self.transaction.put(result.nonce % RETAINED_RESULT_COUNT, result));
             }

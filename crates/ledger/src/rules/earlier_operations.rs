@@ -1,6 +1,6 @@
 //! Operations that were signed before rule version 3 started.
 
-use super::Executor;
+use super::{Executor, authorization::RETAINED_RESULT_COUNT};
 use crate::{
     AdminError, Operation, OperationResult, Proposal, Registration,
     state::{LotHistoryStart, ReleasedProposalCount, ScheduledProposal, ScheduledSettings, Setting, UpgradeRecord},
@@ -36,11 +36,42 @@ impl Setting {
 }
 
 impl Executor<'_> {
-    /// Stores the [`UpgradeRecord`]. It must be the first step of a block.
+    /// Stores the [`UpgradeRecord`], and drops the operations whose meaning is unknown, while officers still have time to
+    /// propose them again. It must be the first step of a block.
     pub(super) fn record_upgrade(&mut self) {
-        if let Some(record) = self.create_upgrade_record() {
-            self.transaction.put((), &record);
+        let Some(record) = self.create_upgrade_record() else { return };
+        self.transaction.put((), &record);
+        for (id, ScheduledProposal(proposal)) in Vec::from_iter(self.transaction.scan((0, 0)..=(u64::MAX, u32::MAX))) {
+            if self.may_undo_later_operation(&proposal) {
+                let message = "the operation was scheduled before rule version 3, and may undo a later one in a field \
+                               that its proposal copied; propose it again";
+                self.delete_scheduled_proposal(id);
+                self.record_result(&proposal, Some(AdminError::Invalid(message.to_owned())));
+            }
         }
+    }
+
+    /// Returns whether `proposal` changes several settings, of which one may be a copy from before another operation.
+    /// The state has only the names of those operations.
+    fn may_undo_later_operation(&mut self, Proposal { nonce, operation, .. }: &Proposal) -> bool {
+        let Some(names) = operation.list_overlapping_names() else { return false };
+        let has_later_operation = self.globals.next_nonce - nonce > RETAINED_RESULT_COUNT
+            || self.transaction.scan::<OperationResult>(0..=u64::MAX).any(|(_, result)| {
+                result.nonce > *nonce && result.error.is_none() && names.contains(&result.operation.as_str())
+            });
+        let ReleasedProposalCount(released_count) = self.transaction.get(()).unwrap_or_default();
+        if !has_later_operation || *nonce < released_count || !operation.list_suspended_cards().is_empty() {
+            return false;
+        }
+        let (catalog, mut values) = (self.catalog.clone(), self.list_setting_values(operation));
+        // The error rolls the trial back.
+        _ = self.run_atomically(|executor| {
+            let is_applied = executor.apply_operation(operation).is_ok();
+            values.retain(|(setting, value)| is_applied && executor.describe_setting(setting) != *value);
+            Err(())
+        });
+        self.catalog = catalog;
+        values.len() > 1 && values.iter().any(|(setting, value)| setting.may_be_copied() && value.is_some())
     }
 
     /// Returns the lowest `effective_height` that shows a proposal with the next nonce to be signed under the present
@@ -86,17 +117,6 @@ impl Executor<'_> {
         self.apply_operation(operation)?;
         let (repeated_values, changed_values): (Vec<_>, Vec<_>) =
             settings.values.iter().partition(|(setting, value)| self.describe_setting(setting) == *value);
-        if settings.may_have_changed
-            && operation.list_suspended_cards().is_empty()
-            && changed_values.len() > 1
-            && changed_values.iter().any(|(setting, value)| setting.may_be_copied() && value.is_some())
-        {
-            return Err(AdminError::Invalid(
-                "the operation was scheduled before rule version 3, and may undo a later one in a field that its \
-                 proposal copied; propose it again"
-                    .to_owned(),
-            ));
-        }
         // An operation that changes nothing was meant to restore its values.
         let is_copied = |setting: &Setting| {
             !changed_values.is_empty()
@@ -150,16 +170,10 @@ impl Executor<'_> {
         if !self.is_first_version_3_block() || self.height == 1 {
             return None;
         }
-        let results = Vec::from_iter(self.transaction.scan::<OperationResult>(0..=u64::MAX).map(|(_, result)| result));
         let describe_proposal = |(_, ScheduledProposal(Proposal { nonce, operation, .. }))| {
-            let names = operation.list_overlapping_names()?;
-            let is_overlapping = |result: &OperationResult| {
-                result.nonce > nonce && result.error.is_none() && names.contains(&result.operation.as_str())
-            };
-            // The results of the operations that followed it may be overwritten.
-            let may_have_changed = results.iter().any(is_overlapping)
-                || self.globals.next_nonce - nonce > super::authorization::RETAINED_RESULT_COUNT;
-            Some(ScheduledSettings { nonce, values: self.list_setting_values(&operation), may_have_changed })
+            operation
+                .list_overlapping_names()
+                .map(|_| ScheduledSettings { nonce, values: self.list_setting_values(&operation) })
         };
         let proposals = self.transaction.scan::<ScheduledProposal>((0, 0)..=(u64::MAX, u32::MAX));
         Some(UpgradeRecord {

@@ -1,13 +1,15 @@
 //! The household register, and the indexes by which entries name long cards.
 
-use super::Executor;
+use std::collections::BTreeSet;
+
+use super::{Executor, authorization::MAX_SCHEDULED_OPERATIONS};
 use crate::{
     AdminError, Card, CardNumber, ItemIndex, Operation, Proposal, REGISTER_INDEX_BASE, Registration, Rejection, Update,
     card::get_register_index,
     entry::SHORT_CARD_BITS,
     state::{
         CardHash, CardRecord, Household, HouseholdStatus, IndexedCard, NextRegisterIndex, Setting, SettingValue,
-        SuspensionNonce,
+        SuspensionNonces,
     },
 };
 
@@ -101,9 +103,9 @@ impl Executor<'_> {
     pub(super) fn check_suspension_order(&self, proposal: &Proposal) -> Result<(), AdminError> {
         if let Operation::Update(Update::RegisterHouseholds { card, size: Some(size @ 1..), .. }) = proposal.operation
             && let Some((first_card, household)) = self.find_first_card(card)
-            && let Some(SuspensionNonce(nonce)) = self.transaction.get(first_card)
+            && let Some(SuspensionNonces(nonces)) = self.transaction.get(first_card)
             && household.get_size() == 0
-            && nonce > proposal.nonce
+            && nonces.last() > Some(&proposal.nonce)
         {
             return Err(AdminError::create_suspension_error(card, size));
         }
@@ -112,13 +114,30 @@ impl Executor<'_> {
 
     /// Records the suspensions in the applied `proposal`, whose settings had `old_values`.
     pub(super) fn record_suspensions(&mut self, proposal: &Proposal, old_values: &[SettingValue]) {
+        self.update_suspension_nonces(proposal, |nonces, size| {
+            // The household was not suspended before.
+            if !old_values.contains(size) {
+                nonces.clear();
+            }
+            nonces.insert(proposal.nonce);
+        });
+    }
+
+    /// Calls `update` with the nonces and the present size of each household that `proposal` suspends.
+    pub(super) fn update_suspension_nonces(
+        &mut self,
+        proposal: &Proposal,
+        update: impl Fn(&mut BTreeSet<u64>, &SettingValue),
+    ) {
         let cards = proposal.operation.list_suspended_cards();
         for (first_card, _) in Vec::from_iter(cards.into_iter().filter_map(|card| self.find_first_card(card))) {
+            let SuspensionNonces(mut nonces) = self.transaction.get(first_card).unwrap_or_default();
             let setting = Setting::Size(first_card);
-            let was_suspended = old_values.contains(&(setting.clone(), self.describe_setting(&setting)));
-            let old_nonce =
-                self.transaction.get(first_card).filter(|_| was_suspended).map_or(0, |SuspensionNonce(it)| it);
-            self.transaction.put(first_card, &SuspensionNonce(old_nonce.max(proposal.nonce)));
+            update(&mut nonces, &(setting.clone(), self.describe_setting(&setting)));
+            if nonces.len() > MAX_SCHEDULED_OPERATIONS + 1 {
+                nonces.pop_first();
+            }
+            self.transaction.put(first_card, &SuspensionNonces(nonces));
         }
     }
 

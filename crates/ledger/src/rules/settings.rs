@@ -99,7 +99,7 @@ impl Executor<'_> {
         settings.map(|setting| (setting.clone(), self.describe_setting(&setting))).collect()
     }
 
-    /// Returns an operation that gives `setting` its present value, or `None` if it has never been set.
+    /// Returns an operation that gives `setting` its present value, or `None` if it has none.
     pub(super) fn describe_setting(&self, setting: &Setting) -> Option<Operation> {
         let (caps, limits) = (self.get_late_issue_caps(), self.settings.depot_limits);
         Some(Operation::Update(match *setting {
@@ -138,7 +138,7 @@ impl Executor<'_> {
                 let household = self.find_registered_household(card)?;
                 let (size, home_depot) = match (setting, household.get_home_depot()) {
                     (Setting::Size(_), _) => (Some(household.get_size()), None),
-                    (_, None) => return Some(Operation::ClearHomeDepot { card }),
+                    (_, None) => return None,
                     (_, home_depot) => (None, home_depot),
                 };
                 Update::RegisterHouseholds { card, size, home_depot, is_existing: true, ends_suspension: true }
@@ -209,6 +209,7 @@ impl Executor<'_> {
     fn unset_setting(&mut self, setting: &Setting) -> Result<(), AdminError> {
         match *setting {
             Setting::Size(card) => self.unregister_household(card),
+            Setting::HomeDepot(card) => self.clear_home_depot(self.get_card(card))?,
             Setting::RegisterRequired => {
                 self.globals.is_register_required = false;
                 Arc::make_mut(&mut self.settings).is_register_choice_made = false;

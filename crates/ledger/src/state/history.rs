@@ -101,7 +101,7 @@ pub(crate) enum Setting {
     Weight(NodeIndex),
 }
 
-/// A setting with the operation that gives it a value, or `None` if it has never been set.
+/// A setting with the operation that gives it a value, or `None` if it has none.
 pub(crate) type SettingValue = (Setting, Option<Operation>);
 
 /// The state of administration at the first block of rule version 3, if earlier blocks had other rules.
@@ -118,6 +118,4 @@ pub(crate) struct UpgradeRecord {
 pub(crate) struct ScheduledSettings {
     pub nonce: u64,
     pub values: Vec<SettingValue>,
-    /// Whether an operation with a later nonce may have changed one of them before the upgrade.
-    pub may_have_changed: bool,
 }

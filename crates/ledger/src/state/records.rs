@@ -82,7 +82,7 @@ define_tables! {
     LastRestart: NodeIndex,
     DateJumps: (),
     UpgradeRecord: (),
-    SuspensionNonce: CardNumber,
+    SuspensionNonces: CardNumber,
     RescheduledProposal: (u64, u32),
 }
 
@@ -370,9 +370,9 @@ pub(crate) struct FragmentRecord(pub Vec<u8>);
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct ScheduledProposal(pub Proposal);
 
-/// The highest nonce of the operations behind the last suspension of the household with this first card.
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct SuspensionNonce(pub u64);
+/// The highest nonces of the operations behind the last suspension of the household with this first card.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct SuspensionNonces(pub BTreeSet<u64>);
 
 /// The caps that late issues had when they were last disabled.
 #[derive(Debug, Default, Serialize, Deserialize)]

@@ -28,6 +28,7 @@ pub(crate) enum UndoRecord {
         reversed_by: u64,
     },
     LateIssue(Handover),
+    /// A matching count has no `parcels`, and `is_surplus` if the [`super::CountHistory`] has logged it.
     Count {
         item: ItemIndex,
         parcels: Vec<Parcel>,

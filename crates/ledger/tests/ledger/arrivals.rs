@@ -6,7 +6,7 @@ use slotledger_ledger::CountConflict;
 use crate::{
     counts::find_conflict,
     depot::Depot,
-    fixture::{Fixture, create_transfer},
+    fixture::{Fixture, create_lot_receive, create_transfer},
 };
 
 fn create_count(quantity: u64) -> Value {
@@ -64,16 +64,44 @@ fn arrival_conflicts_with_an_evicted_surplus_until_that_is_too_old() {
 }
 
 #[test]
-fn opening_count_reversed_count_and_count_before_the_transfer_block_no_arrival() {
+fn opening_count_reversed_count_and_old_count_before_the_transfer_block_no_arrival() {
     let mut fixture = Fixture::new();
     fixture.assert_applied(0, json!({"kind": "count", "item": "rice", "quantity": 100_500, "reason_code": "opening"}));
     let mistake = fixture.assert_applied(0, create_count(101_000));
     fixture.assert_applied(0, json!({"kind": "reverse", "target_sequence": mistake}));
     assert_eq!(find_conflict(&fixture, &[], create_receive(500)), None);
     fixture.assert_applied(0, create_count(101_000));
-    fixture.advance_days(1);
+    fixture.set_day(1);
     fixture.assert_applied(1, create_transfer(500, 0));
-    assert_eq!(list_arrivals().map(|arrival| find_conflict(&fixture, &[], arrival)), [Some(3), None, None]);
+    assert_eq!(list_arrivals().map(|arrival| find_conflict(&fixture, &[], arrival)), [Some(3); 3]);
+    fixture.advance_days(7);
+    assert_eq!(list_arrivals().map(|arrival| find_conflict(&fixture, &[], arrival)), [None; 3]);
+}
+
+#[test]
+fn confirmation_is_compared_by_lot_and_with_all_waybills() {
+    let mut fixture = Fixture::new();
+    let count =
+        |lot| json!({"kind": "count", "item": "amoxicillin", "quantity": 10, "lot": lot, "expires_on": "2029-01-01"});
+    for lot in ["A", "B"] {
+        fixture.assert_applied(1, create_lot_receive(lot, Some("2029-01-01")));
+    }
+    fixture.assert_applied(1, json!({"kind": "transfer", "item": "amoxicillin", "quantity": 20, "counterparty": 0}));
+    let confirmation = json!({"kind": "confirm", "item": "amoxicillin", "quantity": 20, "counterparty": 1});
+    assert_eq!(["A", "C"].map(|lot| find_conflict(&fixture, &[count(lot)], confirmation.clone())), [Some(0), None]);
+
+    (0..3).for_each(|_| _ = fixture.assert_applied(1, create_transfer(500, 0)));
+    let [_, confirmation, _] = list_arrivals();
+    assert_eq!(find_conflict(&fixture, &[create_count(101_500)], confirmation), Some(0));
+}
+
+#[test]
+fn count_passes_an_arrival_that_has_left_again_before_its_book_quantity() {
+    let mut depot = Depot::new();
+    depot.apply_request(create_receive(20));
+    depot.apply_request(create_transfer(20, 1));
+    let count = json!({"kind": "count", "item": "rice", "quantity": 100_015, "book_quantity": 100_000});
+    assert_eq!(depot.check_request(&[], &count, 0), Ok(()));
 }
 
 #[test]

@@ -168,6 +168,9 @@ fn count_of_another_lot_does_not_block_a_reversal() {
         0,
         json!({"kind": "count", "item": "amoxicillin", "quantity": 5, "lot": "B", "expires_on": "2029-01-01"}),
     );
+    for _ in 0..50 {
+        fixture.assert_applied(0, json!({"kind": "count", "item": "amoxicillin", "quantity": 5, "lot": "B"}));
+    }
     fixture.assert_applied(0, create_reverse(transfer));
     assert_eq!(fixture.list_lots(0), ["A 10", "B 5"]);
 }

@@ -233,3 +233,15 @@ fn outage_that_ends_on_a_corrected_wrong_date_leaves_the_correction() {
     fixture.set_day(30);
     assert_eq!(fixture.get_rice_allowance(1).used, 0, "known bug: an outage undoes a correction of the date");
 }
+
+#[test]
+fn midnight_leaves_a_set_back_of_two_days_that_half_of_the_depots_have_confirmed() {
+    let mut fixture = Fixture::with_depot_count(4);
+    (1..=29).for_each(|day_index| fixture.report_day(day_index));
+    fixture.report_day(31);
+    fixture.set_day(29);
+    fixture.report_date(0..2, "2027-03-30");
+    fixture.assert_applied(0, create_issue(1, 50));
+    fixture.report_day(30);
+    fixture.assert_applied(0, create_issue(1, 50));
+}

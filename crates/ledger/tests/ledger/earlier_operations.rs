@@ -85,6 +85,11 @@ fn operation_is_dropped_if_it_may_undo_a_change_from_before_the_upgrade() {
             fixture.apply_operation(create_ration(20, 30));
         }
         fixture.announce_latest_rules();
+        fixture.commit_entries([]);
+        assert_eq!(
+            (fixture.ledger.get_admin_view().scheduled.is_empty(), get_ration(&fixture)),
+            (has_later_change, (20, 30))
+        );
         fixture.report_day(1);
         assert_eq!(get_ration(&fixture), if has_later_change { (20, 30) } else { (50, 15) });
         assert_eq!(fixture.ledger.get_admin_view().results[1].error.is_some(), has_later_change);

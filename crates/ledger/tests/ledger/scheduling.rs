@@ -125,6 +125,31 @@ fn mistaken_set_back_applies_no_operation_again() {
 }
 
 #[test]
+fn mistaken_set_back_repeats_no_first_registration() {
+    let mut fixture = Fixture::new();
+    let households = [7, 8].map(|card| json!({"card": card, "size": 9, "home_depot": 0}));
+    fixture.schedule_operation(1, json!({"register_households": households}));
+    fixture.report_day(1);
+    fixture.apply_operation(json!({"update": {"register_households": {"card": 7, "size": 2}}}));
+    fixture.set_day(0);
+    fixture.report_day(1);
+    let households = [7, 8].map(|card| fixture.ledger.get_household(card));
+    assert_eq!(households.map(|household| (household.size, household.home_depot)), [(2, Some(0)), (9, Some(0))]);
+}
+
+#[test]
+fn suspension_that_was_taken_back_outlasts_no_earlier_end() {
+    let create_size =
+        |size: u8| json!({"update": {"register_households": {"card": 1, "size": size, "ends_suspension": size > 0}}});
+    let mut fixture = create_fixture();
+    fixture.apply_operation(create_size(0));
+    fixture.schedule_operation(1, create_size(4));
+    fixture.schedule_operation(60, create_size(0));
+    [365, 0, 1].into_iter().for_each(|day_index| fixture.set_day(day_index));
+    assert_eq!(fixture.ledger.get_household(1).size, 4);
+}
+
+#[test]
 fn corrected_date_keeps_what_officers_have_set_since() {
     let suspension = json!({"register_households": [{"card": 1, "size": 0}]});
     for [dated_update, immediate_update] in list_updates().into_iter().chain([[suspension.clone(), suspension]]) {
@@ -290,6 +315,7 @@ fn corrected_date_takes_back_a_first_registration() {
 fn corrected_date_lifts_the_register_that_only_it_has_required() {
     let later_operations = [
         (None, CardStatus::Unregistered, false),
+        (Some(json!({"register_households": [{"card": 8, "size": 0}]})), CardStatus::Unregistered, false),
         (Some(json!({"register_households": [{"card": 8, "size": 1}]})), CardStatus::Unknown, true),
         (Some(json!({"update": {"register_households": {"card": 7, "home_depot": 1}}})), CardStatus::Registered, true),
     ];
