@@ -7,7 +7,7 @@ use std::time::SystemTime;
 use anyhow::{Context, ensure};
 use slotledger_crypto::{MAX_NODE_COUNT, NodeIndex};
 use slotledger_ledger::{Catalog, Date, Genesis, GenesisParameters, ProvenKey};
-use slotledger_node::{Config, adopt_vote_record, record_join};
+use slotledger_node::{Config, adopt_vote_record, create_founding_marker};
 
 use crate::ports::get_loopback_address;
 use slotledger_ceremony::files::read_json;
@@ -55,9 +55,9 @@ impl ClusterDirectory {
                 medium_address: get_loopback_address(0).to_string(),
             };
             let directory = get_node_directory(&path, index);
+            // The record stays unjoined until its first vote, so that `genesis join` can still deploy an unused key.
+            create_founding_marker(&directory.join(&settings.data_dir))?;
             create_node_directory(&directory, index, &link_key, settings)?;
-            let public_key = &genesis.committee().public_keys()[usize::from(index)];
-            record_join(&Config::load(&directory.join(NODE_CONFIG_FILE))?, public_key, genesis.chain_id())?;
         }
         Ok(Self { path, genesis })
     }
@@ -118,4 +118,23 @@ fn get_node_directory(path: &Path, index: NodeIndex) -> PathBuf {
 
 fn get_officer_key_stems(path: &Path) -> impl Iterator<Item = PathBuf> {
     (0..OFFICER_COUNT).map(|index| path.join(format!("officers/officer-{index}")))
+}
+
+#[cfg(test)]
+mod tests {
+    use slotledger_node::record_join;
+
+    use super::*;
+
+    #[test]
+    fn key_that_has_never_voted_founds_the_ledger_after_its_first_join() {
+        let temporary_directory = tempfile::tempdir().unwrap();
+        let directory = ClusterDirectory::create(temporary_directory.path(), 4, Catalog::create_sample()).unwrap();
+        let config = Config::load(&directory.get_node_directory(0).join(NODE_CONFIG_FILE)).unwrap();
+        let public_key = &directory.genesis.committee().public_keys()[0];
+        for is_founder in [true, false] {
+            fs::remove_dir_all(&config.data_dir).unwrap();
+            assert_eq!(record_join(&config, public_key, directory.genesis.chain_id()).unwrap(), is_founder);
+        }
+    }
 }

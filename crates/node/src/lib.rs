@@ -37,4 +37,6 @@ pub use restore::{Loss, RestoreError, RestoreSummary, restore, restore_with_loss
 pub use runtime::{Server, configure_allocator, run, wait_for_signal};
 pub use slotledger_http_api::{Role, decode_history};
 pub use storage::{StorageError, StorageFault};
-pub use vote_record::{VoteRecordError, adopt_vote_record, create_vote_record, move_founding_marker, record_join};
+pub use vote_record::{
+    VoteRecordError, adopt_vote_record, create_founding_marker, create_vote_record, move_founding_marker, record_join,
+};

@@ -233,7 +233,7 @@ pub fn adopt_vote_record(config: &Config, public_key: &PublicKey) -> Result<(), 
 }
 
 /// Durably creates the founding marker, and `directory` if it is missing.
-fn create_founding_marker(directory: &Path) -> Result<(), VoteRecordError> {
+pub fn create_founding_marker(directory: &Path) -> Result<(), VoteRecordError> {
     run_with_marker(directory, |path| {
         let absolute_path = path::absolute(path)?;
         let new_paths = Vec::from_iter(absolute_path.ancestors().take_while(|ancestor| !ancestor.exists()));
