@@ -13,10 +13,10 @@ Entries at depots without a fault waited up to 94 s.
 | Witnesses judged a round before its proposal arrived, and counted depots that had failed since their request. | They judge after the proposal, and leave out depots that have not reported for three rounds. |
 | A node that was so far heard only through a summary looked like terrain, and the blocks shrank to a few bytes per depot. | Such a node needs a weak link too. A block gets at least 1.6 s. |
 | A poll that lacked a few votes first served laggards for 2 s, on a lease that was not yet granted. The term then expired. | Service waits for the certificate, unless a second pass lacks votes too. |
-| A new leader's lease of 8.6 s held one poll, one service and the next poll, but no retry. | Trials and short leases have 2.2 s more, from rule version 3, since earlier nodes refuse them. The pace follows 3/4 of the measured round, not half. |
+| A new leader's lease of 8.6 s held one poll, one service and the next poll, but no retry. | Longer leases and a higher pace, which [helped hostile leaders too](bug-regression-under-attack.md). The service is now limited instead. |
 | A resumed node accepted entries before it had noticed its lag. | It refuses entries for 6 s after a pause of over 22 s. |
 
-**Figures**, in the simulator, on 100 seeds that were not used for tuning. A run misses if an entry takes over 45 s.
+**Figures** before [the later fixes](bug-rounds-wasted.md), in the simulator, on 100 seeds that were not used for tuning. A run misses if an entry takes over 45 s.
 
 | Case | Runs that miss, before | After | Longest wait s, before | After |
 |---|---|---|---|---|
@@ -35,10 +35,6 @@ with a false height. Only the first absence after a certified lease counts now (
 **Open.** A depot that fails between its grant and its vote still costs an amendment and a round without batches. Several in a row,
 or a failed leader during the restarts, exceed the deadline.
 
-**Tests.** `crates/sim/tests/returning_nodes.rs`, `a_depot_refuses_entries_right_after_a_long_pause` and
-`short_lease_has_time_for_a_retry_from_rule_version_3`.
+**Tests.** `crates/sim/tests/returning_nodes.rs` and `a_depot_refuses_entries_right_after_a_long_pause`.
 
-**Cost.** A hostile leader can waste 2.2 s more per trial. Laggards are served one plan later when a poll needs a retry.
-A member that jams until the lease ends, and then announces a false height, delays that election by 43 s. The deadline is missed more often
-under two attacks, on seeds from 77001: `counter_mixed` in 5 of 13 runs (before: 0), and `garbage` in 9 of 13 (before: 5 of 14).
-On seeds 1 to 10, a tester saw `garbage` miss in 8 runs (before: 4), by up to 136 s. On seed 1, the longest wait under `eclipse` is 98 s (before: 34).
+**Cost.** Laggards are served one plan later when a poll needs a retry.

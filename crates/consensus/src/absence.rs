@@ -22,6 +22,11 @@ impl Absence {
         }
     }
 
+    /// Returns the slot in which the absence has ended.
+    pub fn get_end(self) -> Option<Slot> {
+        if let Self::Ended(end_slot) = self { Some(end_slot) } else { None }
+    }
+
     /// Returns whether the absence lasts, or has ended fewer than `timeout_slots` before `slot`.
     pub fn is_recent(self, slot: Slot, timeout_slots: Slot) -> bool {
         match self {

@@ -86,7 +86,8 @@ impl Attack {
         let faults = create_strategy_faults(strategy);
         // The harm of these depends on who wins the first lotteries.
         let seed_count = match strategy {
-            Strategy::FalseActivity | Strategy::JamBids => 4,
+            Strategy::JamBids => 10,
+            Strategy::FalseActivity | Strategy::Usurp => 4,
             Strategy::Withhold | Strategy::Split => 3,
             _ => 1,
         };

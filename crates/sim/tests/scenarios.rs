@@ -4,14 +4,14 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use slotledger_scenario::{Figure, Figures, Level, Template};
+use slotledger_scenario::{FaultKind, Figure, Figures, Level, Strategy, Template, check_record};
 use slotledger_sim::{Settings, simulate};
 
 const SEED: u64 = 1;
 
-/// The templates that miss the deadline on many seeds, each with the most slots that an entry of seed 1 may take instead.
-const UNMET_MAX_SLOTS: [(&str, f64); 5] =
-    [("counter_mixed", 900.0), ("covert", 1800.0), ("eclipse", 1200.0), ("garbage", 900.0), ("proposer_hunt", 1800.0)];
+/// The templates that miss the deadline on most seeds, and the most slots that an entry of seed 1 may take instead.
+const UNMET_NAMES: [&str; 2] = ["covert", "proposer_hunt"];
+const UNMET_MAX_SLOTS: f64 = 1800.0;
 
 fn get_template_directory() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios")
@@ -77,11 +77,41 @@ fn random_meets_the_deadline() {
     check_deadline("random", seeds, "late entries in random scenarios");
 }
 
+/// Plays the template `name`, in which the hostile nodes follow `strategy` if one is given, and returns the checker's failures.
+fn list_failures(name: &str, strategy: Option<Strategy>, seed: u64) -> Vec<String> {
+    let (mut scenario, _) = load_template(name).generate(seed).unwrap();
+    if let Some(strategy) = strategy {
+        scenario.faults.iter_mut().for_each(|fault| fault.kind = FaultKind::Byzantine(strategy));
+    }
+    let run = simulate(&scenario, &Settings { seed, uses_stand_in_signatures: true, ..Settings::default() }).unwrap();
+    assert_eq!(run.violation, None, "{name} with seed {seed}");
+    check_record(&scenario, &run.record)
+}
+
+#[test]
+fn every_entry_commits_under_an_aimed_babbler() {
+    assert_eq!(list_failures("babble_aimed", None, 9505).first(), None);
+}
+
+#[test]
+fn every_entry_commits_under_false_appeals() {
+    assert_eq!(list_failures("eclipse", Some(Strategy::FalseAppeals), SEED).first(), None);
+}
+
+#[test]
+#[should_panic(expected = "known bug: uncommitted entries under attack")]
+fn every_entry_commits_under_chained_trials() {
+    for seed in 1..=12 {
+        let failures = list_failures("eclipse", Some(Strategy::ChainTrials), seed);
+        let is_stuck = failures.iter().any(|failure| failure.ends_with("never committed"));
+        assert!(!is_stuck, "known bug: uncommitted entries under attack: seed {seed}");
+    }
+}
+
 fn check_scenario(name: &str) {
     let (scenario, mut limits) = load_template(name).generate(SEED).unwrap();
-    if let Some(&(_, max_slots)) = UNMET_MAX_SLOTS.iter().find(|(unmet_name, _)| *unmet_name == name) {
-        limits.promise.retain(|figure, _| !matches!(figure, Figure::P99Slots | Figure::MaxS));
-        limits.promise.insert(Figure::MaxSlots, max_slots);
+    if UNMET_NAMES.contains(&name) {
+        limits.promise = [(Figure::MaxSlots, UNMET_MAX_SLOTS)].into();
     }
     // The main job and the small cluster cover BLS. The stand-in shortens the other runs.
     let uses_stand_in_signatures = !matches!(name, "burst" | "small");

@@ -1,6 +1,7 @@
 //! Attacks on the election of a leader.
 
 use slotledger_consensus::election::{BID_SLOTS, LOTTERY_SLOTS, Lottery, is_ticket_low, list_bid_windows, rank_ticket};
+use slotledger_consensus::peers::MAX_NEAR_LAG_BLOCKS;
 use slotledger_consensus::schedule::{Duty, Schedule};
 use slotledger_consensus::statement::get_ticket_message;
 use slotledger_consensus::timing::{LEAD_US, MAX_BODY_BYTES, Slot};
@@ -143,7 +144,8 @@ impl Tactic for BlockElection {
         match self.signal {
             ElectionSignal::FalseHeight => {
                 let (plan, start) = create_plan(context);
-                send_plan(context, Plan { height: plan.height + 1_000, ..plan }, start);
+                // A node that knows a recent lease would ignore a greater height.
+                send_plan(context, Plan { height: plan.height + MAX_NEAR_LAG_BLOCKS, ..plan }, start);
                 self.next_slot = slot + 20;
             }
             ElectionSignal::FrameBursts(frame_count) => {

@@ -22,6 +22,10 @@ const FRAME_OVERHEAD_BYTES: usize = 15;
 /// Up to this many retried voters repeat their votes, which is quicker than a chain of aggregates.
 const MAX_DIRECT_VOTER_COUNT: usize = 3;
 
+/// The least delay after a transfer. Without a pause, a short window takes the first gap between the plan's own symbols,
+/// where its sender cannot know of it yet.
+const MIN_DELAY_US: i64 = 1000;
+
 /// A plan under construction.
 pub struct Planner<'a> {
     context: &'a Context<'a>,
@@ -85,7 +89,7 @@ impl<'a> Planner<'a> {
         };
         let window_us = self.context.timing.get_window_us(SYMBOL_HEADER_BYTES + usize::from(transfer.symbol_bytes));
         let vote_us = if is_vote_due { LEAD_US / 2 + self.context.host_speed.vote_us } else { 0 };
-        self.pending_delay_us = (self.pending_delay_us - count as i64 * window_us).max(vote_us);
+        self.pending_delay_us = (self.pending_delay_us - count as i64 * window_us).max(vote_us).max(MIN_DELAY_US);
         self.sections.push(Section::Repair(transfer));
         self.targets = self
             .targets
@@ -98,7 +102,7 @@ impl<'a> Planner<'a> {
                 self.add_pause();
             }
             self.sections.push(section);
-            self.pending_delay_us = 0;
+            self.pending_delay_us = MIN_DELAY_US;
         }
         self.targets = self.targets.union(&receivers);
     }

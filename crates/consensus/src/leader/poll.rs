@@ -65,6 +65,13 @@ impl Poll {
         self.quorum.saturating_sub(self.get_signers().len())
     }
 
+    /// Returns whether the quorum is far off, and nodes that lack only a few blocks have half of the missing votes.
+    pub fn needs_laggards(&self, context: &Context) -> bool {
+        let laggards = context.filter_by_progress(Progress::is_lagging);
+        let near_count = laggards.iter().filter(|&node| super::serving::is_near(context, node)).count();
+        10 * self.count_missing_votes() > self.quorum && 2 * near_count >= self.count_missing_votes()
+    }
+
     pub fn get_certificate(&self) -> Option<Aggregate> {
         self.votes.filter(|_| self.count_missing_votes() == 0)
     }

@@ -139,11 +139,15 @@ fn build_body(context: &Context, mut batches: Vec<OfferedBatch>, model: &RowMode
 }
 
 /// Returns the longest lease that the voters are likely to grant after rounds of `round_slots`. They judge later than the leader.
-pub fn select_lease(context: &Context, motion: &Motion, round_slots: Slot) -> Lease {
+/// One that has missed the election takes any lease for the first, so the term's `min_pace` limits the rise.
+pub fn select_lease(context: &Context, motion: &Motion, round_slots: Slot, min_pace: Pace) -> Lease {
     let (leadership, slot) = (context.leadership, context.start.slot());
-    let target = Pace::new(round_slots, context.timing).min(leadership.get_max_pace(slot));
-    let pace = Pace::new(context.tenure.pace, context.timing).approach(target, 1);
-    let end = leadership.get_max_lease_end(slot, pace, encode(motion).len());
+    let target = Pace::new(round_slots, context.timing).min(leadership.get_max_pace_from(min_pace, slot));
+    let pace = match leadership.is_certified() {
+        true => Pace::new(context.tenure.pace, context.timing).approach(target, 1),
+        false => min_pace.approach(target.min(min_pace), 1),
+    };
+    let end = leadership.get_common_lease_end(slot, pace, encode(motion).len());
     let is_idle = matches!(motion, Motion::Renew) && is_long_idle(context);
     let end = leadership.get_idle_lease_end(slot, pace).filter(|_| is_idle).unwrap_or(end);
     Lease { end, pace: pace.to_wire(), ..context.tenure }

@@ -11,6 +11,8 @@ const MAX_SHORT_FRAME_OBJECT_BYTES: usize = 4000;
 pub const DESIGN_LOSS: f32 = 0.3;
 /// The share of the receivers that may miss a plan or a proposal at the design loss.
 const MAX_FAILURE_RATE: f64 = 0.004;
+/// The share of the proposals that may reach no relay, if all nodes lose the same frames.
+const MAX_COMMON_FAILURE_RATE: f64 = 0.02;
 /// Fewer, longer symbols would be more efficient, but a periodic jammer hits every long frame.
 const SYMBOLS_PER_SLOT: std::ops::RangeInclusive<usize> = 5..=13;
 
@@ -31,6 +33,14 @@ pub fn count_symbols(needed_count: usize, failure_rate: f64) -> usize {
 /// Returns the shortest transfer of an object of `object_bytes`, in which relays add `relay_ratio` of the symbols.
 pub fn select_transfer(object_bytes: usize, relay_ratio: f32, timing: &Timing) -> Transfer {
     select_transfer_with(1.0, object_bytes, relay_ratio, timing)
+}
+
+/// Returns `transfer` with enough symbols of the leader itself. Relays cannot decode from frames that have reached nobody.
+pub fn add_common_loss_margin(transfer: Transfer, object_bytes: usize) -> Transfer {
+    let source_count = (OBJECT_HEADER_BYTES + object_bytes).div_ceil(transfer.symbol_bytes.into());
+    let leader_count = transfer.leader_count.max(count_symbols(source_count, MAX_COMMON_FAILURE_RATE) as u16);
+    let relay_count = transfer.relay_count.saturating_sub((leader_count - transfer.leader_count) / 2);
+    Transfer { leader_count, relay_count, ..transfer }
 }
 
 /// Like [`select_transfer`]. With an `excess_loss` above 1, the leader sends that much more, in frames no longer than a vote.
@@ -63,6 +73,15 @@ mod tests {
     use rand::{Rng, SeedableRng};
 
     use super::*;
+
+    #[test]
+    fn leader_alone_sends_a_decodable_proposal_under_common_loss() {
+        let timing = Timing::new(slotledger_radio::RadioParameters::DEFAULT, 150);
+        let transfer = select_transfer(3000, 1.2, &timing);
+        let source_count = (OBJECT_HEADER_BYTES + 3000).div_ceil(transfer.symbol_bytes.into());
+        assert!(usize::from(transfer.leader_count) < count_symbols(source_count, 0.2));
+        assert!(usize::from(add_common_loss_margin(transfer, 3000).leader_count) >= count_symbols(source_count, 0.05));
+    }
 
     #[test]
     fn symbol_count_is_the_least_that_meets_the_failure_rate() {

@@ -1,5 +1,7 @@
 //! Chooses the segments that a plan serves to laggards, and those that the leader fetches for itself (rule S1).
 
+use std::ops::Range;
+
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use slotledger_crypto::{MAX_NODE_COUNT, NodeIndex, NodeSet};
@@ -143,6 +145,7 @@ impl Server {
             laggards.sort_by_key(|&(tier, position, node)| (tier, (!is_near(context, node)).then_some(position.0)));
         }
         let (mut sections, mut served_nodes, mut used_bytes) = (Vec::new(), NodeSet::new(), 0);
+        let mut served_ranges: Vec<Range<Position>> = Vec::new();
         while let Some(&(tier, std::cmp::Reverse(first_position), _)) =
             laggards.first().filter(|_| used_bytes < limits.budget_bytes)
         {
@@ -150,8 +153,11 @@ impl Server {
             let near_positions = laggards.iter().filter(|laggard| {
                 laggard.0 <= tier + 1 && (is_near(context, laggard.2) || shares_download(laggard.1.0, first_position))
             });
-            let start =
-                near_positions.map(|laggard| laggard.1.0).chain([first_position]).min().unwrap_or(first_position);
+            let mut positions: Vec<_> = near_positions.map(|laggard| laggard.1.0).collect();
+            positions.sort_unstable();
+            // If a poll waits, a few liars must not spend the budget on blocks that most of its laggards have.
+            let index = if limits.is_urgent { positions.len().saturating_sub(1) / 2 } else { 0 };
+            let start = positions.get(index).map_or(first_position, |&position| position.min(first_position));
             let budget_bytes = if 2 * tier < MAX_STRIKE_COUNT {
                 limits.budget_bytes
             } else {
@@ -183,6 +189,16 @@ impl Server {
                     .filter(|laggard| (start..end).contains(&laggard.1.0))
                     .map(|laggard| laggard.2)
                     .collect();
+                // The laggards keep the segments that they overhear.
+                if !context.peers.has_terrain()
+                    && let Some(range) = served_ranges.iter().find(|range| range.contains(&position))
+                {
+                    position = range.end;
+                    continue;
+                }
+                served_ranges.extend(
+                    matches!(route_position(context.chain, position), Position::Chain(_)).then_some(position..end),
+                );
                 let (mut senders, surplus) = self.select_senders(context, receivers, helpers, limits.relay_ratio, rng);
                 position = route_position(context.chain, position);
                 // Each node's offer has its own certificates.

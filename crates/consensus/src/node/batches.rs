@@ -1,17 +1,20 @@
 //! Prepares this depot's batches and appeals, and receives those of others (rules E1, B1 and C1).
 
 use slotledger_crypto::{Digest, NodeIndex};
-use slotledger_ledger::Batch;
+use slotledger_ledger::{Batch, Ledger};
 use slotledger_row_codec::RowModel;
 
 use super::Node;
 use super::outbox::Computed;
 
-use crate::batch::{BatchSignature, Envelope, OfferedBatch, PAIR_KEY_DOMAIN};
+use crate::batch::{Envelope, OfferedBatch, PAIR_KEY_DOMAIN};
 use crate::schedule::Duty;
 use crate::statement::get_batch_message;
 use crate::timing::{SLOT_US, Slot};
 use crate::wire::{APPEAL_HEADER_BYTES, Appeal, HashPrefix, Progress, SizeClass};
+
+/// The first sequence number of an appeal, and its parent's hash if that is not committed.
+pub type AppealKey = (u64, Option<Digest>);
 
 /// Identifies a grant and how this depot answers it. A repeated grant gets the same bytes, so that chunks add up.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -182,8 +185,9 @@ impl Node {
         }
     }
 
-    /// Returns whether this depot's next entry is overdue, and follows only committed ones.
-    fn should_appeal(&self) -> bool {
+    /// Returns the state that this depot's appeal follows, if its next entry is overdue. In an open window, that may be the
+    /// parent of the plan's grants, so that a depot whose granted windows are jammed gets into every block (rule J1).
+    fn find_appeal_parent(&self, is_open_window: bool) -> Option<&Ledger> {
         let (committed, latest) = (self.chain.ledger(), self.get_latest_ledger());
         let oldest_time = self.mempool.get_oldest_time(committed, latest);
         // An entry is requested in one round and proposed in the next, however long the rounds are.
@@ -192,54 +196,56 @@ impl Node {
             self.count_slots_since(time)
                 >= if is_skipped { self.timing.get_appeal_slots() } else { self.timing.get_short_term_slots() }
         };
-        oldest_time.is_some_and(is_overdue)
-            && latest.get_next_sequence(self.signer.index) == committed.get_next_sequence(self.signer.index)
+        let is_due = oldest_time.is_some_and(is_overdue)
             && self.is_member()
             && (self.mempool.is_recovered() || !self.is_lagging())
-            && !matches!(self.describe_lag(), Progress::FarBehind(_) | Progress::Downloading(_))
+            && !matches!(self.describe_lag(), Progress::FarBehind(_) | Progress::Downloading(_));
+        if latest.get_next_sequence(self.signer.index) == committed.get_next_sequence(self.signer.index) {
+            return is_due.then_some(committed);
+        }
+        let grants = self.schedule()?.plan.find_grants().filter(|_| is_due && is_open_window)?;
+        latest.block_hash().starts_with(&grants.parent).then_some(latest)
+    }
+
+    /// Returns what the signature of an appeal after `parent` covers.
+    fn get_appeal_key(&self, parent: &Ledger) -> AppealKey {
+        let is_committed = parent.height() == self.chain.height();
+        (parent.get_next_sequence(self.signer.index), (!is_committed).then(|| parent.block_hash()))
     }
 
     /// Signs an appeal, if one is due and this node has an owner window or an open window soon after `slot`.
     pub(super) fn prepare_appeal(&mut self, slot: Slot) {
         let has_open_window =
-            |plan: &super::ActivePlan| plan.own_windows.iter().any(|window| window.duty == Duty::Open);
+            (self.grid.plan.iter()).any(|plan| plan.own_windows.iter().any(|window| window.duty == Duty::Open));
         let is_needed = self.link.get_owner(slot + 1) == self.signer.index
-            || self.grid.plan.as_ref().is_some_and(has_open_window) && self.get_own_appeal().is_none();
-        if !is_needed || !self.should_appeal() {
-            return;
-        }
-        let (ledger, max_bytes) = (self.chain.ledger(), self.timing.get_owner_body_bytes() - APPEAL_HEADER_BYTES);
-        let Some((offer, rows)) = self.mempool.create_offer(ledger, &RowModel::new(), max_bytes) else {
-            return;
+            || has_open_window && self.get_own_appeal(true).is_none();
+        let Some(parent) = is_needed.then(|| self.find_appeal_parent(has_open_window)).flatten() else { return };
+        let (key, max_bytes) = (self.get_appeal_key(parent), self.timing.get_owner_body_bytes() - APPEAL_HEADER_BYTES);
+        let offer = match key.1 {
+            Some(_) => (self.chain.view().get_model(parent.height() + 1))
+                .and_then(|model| self.mempool.create_offer(parent, model, max_bytes)),
+            None => self.mempool.create_offer(parent, &RowModel::new(), max_bytes),
         };
-        let (signer, chain_id) = (self.signer.clone(), ledger.chain_id());
+        let Some((offer, rows)) = offer else { return };
+        let (signer, chain_id) = (self.signer.clone(), parent.chain_id());
         self.outbox.request_job(self.now + SLOT_US / 2, move || {
-            let signature = signer.sign(&get_batch_message(&chain_id, &offer.batch, offer.first_sequence, None));
-            let appeal = Appeal { sequence: offer.first_sequence as u8, signature, rows };
-            Computed::OwnAppeal(offer.first_sequence, appeal)
+            let signature = signer.sign(&get_batch_message(&chain_id, &offer.batch, offer.first_sequence, key.1));
+            Computed::OwnAppeal(key, Appeal { sequence: offer.first_sequence as u8, signature, rows })
         });
     }
 
-    pub(super) fn get_own_appeal(&self) -> Option<&Appeal> {
-        let (sequence, appeal) = self.prepared.appeal.as_ref()?;
-        (*sequence == self.chain.ledger().get_next_sequence(self.signer.index) && self.should_appeal())
-            .then_some(appeal)
+    pub(super) fn get_own_appeal(&self, is_open_window: bool) -> Option<&Appeal> {
+        let (key, appeal) = self.prepared.appeal.as_ref()?;
+        (*key == self.get_appeal_key(self.find_appeal_parent(is_open_window)?)).then_some(appeal)
     }
 
     /// Passes `appeal` to this node's collector, if it leads.
     pub(super) fn handle_appeal(&mut self, depot: NodeIndex, appeal: Appeal) {
         let Some(term) = &mut self.grid.own_term else { return };
-        let first_sequence = self.chain.ledger().get_next_sequence(depot);
-        let Some(entries) = RowModel::new().decode(&appeal.rows).ok().filter(|entries| !entries.is_empty()) else {
-            return;
-        };
-        if first_sequence as u8 != appeal.sequence {
-            return;
+        if let Some(offer) = term.leader.collector.decode_appeal(depot, &appeal, self.chain.ledger()) {
+            term.unverified_count += 1;
+            self.request_offer_check(offer);
         }
-        term.unverified_count += 1;
-        let signature = Some(BatchSignature { signature: appeal.signature, parent_hash: None });
-        let offer = OfferedBatch { batch: Batch { depot, entries }, first_sequence, signature };
-        self.request_offer_check(offer);
     }
 
     fn request_offer_check(&mut self, offer: OfferedBatch) {

@@ -40,7 +40,7 @@ pub enum Computed {
     OtherResult(Option<(Mismatch, NodeIndex)>),
     Bid(Option<Bid>),
     /// This depot's appeal, with its first sequence number.
-    OwnAppeal(u64, Appeal),
+    OwnAppeal(super::batches::AppealKey, Appeal),
     Offer(Option<OfferedBatch>),
     Attestation(Option<Box<crate::chain::AttestedBlock>>),
     OwnConfirmation((NodeIndex, crate::wire::HashPrefix), Vec<u8>),

@@ -50,12 +50,17 @@ impl Node {
         let reports_divergence = self.get_divergence_state() != DivergenceState::None && self.rng.random_bool(0.5);
         // Before the first plan no leader hears an appeal, and the candidates wait for the heights in the bulletins.
         let needs_bulletin = reports_divergence || self.chain.height() == 0 && self.schedule().is_none();
-        if let Some(appeal) = self.get_own_appeal().filter(|_| !yields_window && !needs_bulletin) {
+        if let Some(appeal) = self.get_own_appeal(false).filter(|_| !yields_window && !needs_bulletin) {
             return Frame::Appeal(report, appeal.clone());
         }
-        if !report.has_complaint && !report.progress.is_lagging() || yields_window {
+        let is_free = !report.has_complaint && !report.progress.is_lagging() || yields_window;
+        // The poll counts on a scheduled vote, which carries the complaint too.
+        let is_voter = self.get_vote().is_some()
+            && self.schedule().is_some_and(|schedule| schedule.find_window(start, 0).is_some());
+        let is_repeater = slot <= self.grid.repetition_end && !report.progress.is_lagging();
+        if is_free || is_voter || is_repeater {
             let repeats_certificate = slot <= self.grid.repetition_end || is_stalled && self.rng.random_bool(0.3);
-            let served_height = self.catch_up.get_served_height(slot, self.chain.height());
+            let served_height = self.catch_up.get_served_height(slot, self.chain.height()).filter(|_| is_free);
             let window = self.schedule().and_then(|schedule| schedule.find_window(start, 0)).copied();
             let is_required = self.ballot().is_some_and(|ballot| ballot.required.contains(self.signer.index));
             let frame = (window

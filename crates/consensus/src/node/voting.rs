@@ -33,9 +33,10 @@ impl Node {
             }
             if let Motion::Notarize(_, body) | Motion::Finalize(_, _, Some(body)) = &proposal.motion
                 && self.get_planned_proposal() == Some(object.id())
-                && let Some(grants) = self.grid.grants.take()
             {
-                self.grid.peers.record_grant_use(&grants, &body.rows);
+                if let Some(grants) = self.grid.grants.take() {
+                    self.grid.peers.record_grant_use(&grants, &body.rows);
+                }
                 self.grid.peers.record_block(
                     &body.rows,
                     proposal.height + u64::from(matches!(proposal.motion, Motion::Finalize(..))),
@@ -50,7 +51,7 @@ impl Node {
         }
     }
 
-    fn get_planned_proposal(&self) -> Option<ObjectId> {
+    pub(super) fn get_planned_proposal(&self) -> Option<ObjectId> {
         self.schedule()?.plan.proposal
     }
 

@@ -8,6 +8,7 @@ mod confirmations;
 mod diagnosis;
 mod divergence;
 mod harness;
+mod liveness;
 mod persistence;
 mod proofs;
 mod upgrade;

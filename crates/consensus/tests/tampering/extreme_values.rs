@@ -24,7 +24,7 @@ use slotledger_radio::MAX_PAYLOAD_BYTES;
 use super::cluster::{Cluster, NODE_COUNT, Transmission};
 use super::property::{check_recovery, commit_pending_entries, create_entry, seal_body};
 
-const SEED_COUNT: u64 = 40;
+const SEED_COUNT: u64 = 64;
 const PLANS_PER_SEED: u64 = 80;
 const SYMBOL_BYTES: u8 = 200;
 /// The probability with which a field is changed. With many changes, few plans would have a schedule.

@@ -179,6 +179,12 @@ impl Host {
         }
     }
 
+    /// Advances by `duration_us` in which no frame arrives.
+    pub fn skip_time(&mut self, duration_us: i64) {
+        self.now_us += duration_us;
+        self.transmissions.clear();
+    }
+
     /// Advances to the middle of the next slot, and delivers `frame` to the target as lent-time traffic.
     pub fn deliver_frame(&mut self, frame: &Frame) {
         self.deliver_frame_at(GridTime::of_slot(self.get_time().slot() + 1) + SLOT_US / 2, frame);

@@ -264,6 +264,15 @@ impl Script {
 
     /// Lets the target lead until `condition` holds. The peers report, and vote on whatever it proposes.
     pub fn follow_target_until(&mut self, condition: impl Fn(&Host) -> bool) {
+        self.follow_target_with_reports(|_| Report::default(), condition);
+    }
+
+    /// Like [`Self::follow_target_until`], with the reports of `get_report`. A peer that reports a lag does not vote.
+    pub fn follow_target_with_reports(
+        &mut self,
+        get_report: impl Fn(NodeIndex) -> Report,
+        condition: impl Fn(&Host) -> bool,
+    ) {
         let find_peer_window = |host: &Host| {
             let mut windows = host.node.schedule()?.windows.iter().filter(|window| window.start > host.get_time());
             windows
@@ -275,10 +284,12 @@ impl Script {
         for _ in 0..1000 {
             self.host.wait_until(|host| condition(host) || find_peer_window(host).is_some());
             let Some(window) = find_peer_window(&self.host).filter(|_| !condition(&self.host)) else { return };
-            let frame = match self.host.node.ballot().filter(|_| window.duty == Duty::Vote) {
-                Some(ballot) => Frame::Vote(Report::default(), self.sign_message(window.sender, &ballot.message)),
-                None => Frame::Status(Report::default()),
-            };
+            let report = get_report(window.sender);
+            let frame =
+                match self.host.node.ballot().filter(|_| window.duty == Duty::Vote && !report.progress.is_lagging()) {
+                    Some(ballot) => Frame::Vote(report, self.sign_message(window.sender, &ballot.message)),
+                    None => Frame::Status(report),
+                };
             self.host.deliver_frame_at(window.start, &frame);
         }
         panic!("the condition is false after 1000 windows");

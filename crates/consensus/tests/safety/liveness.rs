@@ -1,0 +1,120 @@
+//! The target's plans, reports and candidacies keep entries moving.
+
+use slotledger_consensus::schedule::Duty;
+use slotledger_consensus::statement::get_renew_message;
+use slotledger_consensus::timing::SLOT_US;
+use slotledger_consensus::wire::*;
+use slotledger_crypto::{NodeIndex, NodeSet};
+
+use crate::harness::{Host, LEADER, PEERS, Script, TARGET};
+
+fn create_status_plan(reporters: &[NodeIndex], height: u64) -> Plan {
+    let reporters: NodeSet = reporters.iter().copied().collect();
+    let reports = Section::Reports { reporters, aggregate_count: 1, spacing_ms: 0, summary_count: 0, summary_bytes: 0 };
+    Plan { height, relays: vec![LEADER], sections: vec![reports], ..Plan::default() }
+}
+
+fn is_target_leading(host: &Host) -> bool {
+    host.node.schedule().is_some_and(|schedule| schedule.plan.leader == TARGET)
+}
+
+/// A short chunk fits in the gaps between the plan's own symbols, where its depot has not decoded the plan yet.
+#[test]
+fn no_grant_precedes_its_plan_while_a_laggard_is_served() {
+    let mut script = Script::new();
+    let get_report = |node| match node {
+        3 => Report { progress: Progress::Behind(0), ..Report::default() },
+        _ => Report { request: SizeClass::round_up(3), ..Report::default() },
+    };
+    let mut plan_start = None;
+    for _ in 0..30 {
+        script.follow_target_with_reports(get_report, |host| {
+            host.node.schedule().is_some_and(|schedule| {
+                Some(schedule.start) != plan_start
+                    && !schedule.chunks.is_empty()
+                    && schedule.plan.sections.iter().any(|section| matches!(section, Section::Serve { .. }))
+            })
+        });
+        let schedule = script.host.node.schedule().unwrap();
+        let first_chunk = schedule.windows.iter().position(|window| matches!(window.duty, Duty::Chunk(_)));
+        assert!(first_chunk > schedule.windows.iter().rposition(|window| matches!(window.duty, Duty::Plan(_))));
+        plan_start = Some(schedule.start);
+    }
+}
+
+#[test]
+fn a_relay_without_the_proposal_does_not_leave_the_channel_silent() {
+    let mut script = Script::new();
+    script.ensure_lease();
+    let transfer = Transfer { symbol_bytes: 40, leader_count: 1, relay_count: 3 };
+    let sections = vec![Section::Proposal(transfer)];
+    script.run_plan(Plan { proposal: Some([9; 8]), relays: vec![TARGET], sections, ..Plan::default() });
+    assert_eq!(script.host.frames.iter().filter(|frame| matches!(frame, Frame::Status(_))).count(), 3);
+}
+
+#[test]
+fn a_plan_of_an_impossible_height_does_not_make_a_node_lag() {
+    for (height, progress) in [(100, Progress::Behind(1)), (1000, Progress::READY)] {
+        let mut script = Script::new();
+        script.ensure_lease();
+        script.run_plan(create_status_plan(&[TARGET], height));
+        let find_progress =
+            |frame: &Frame| if let Frame::Status(report) = frame { Some(report.progress) } else { None };
+        assert_eq!(script.host.frames.iter().find_map(find_progress), Some(progress), "height {height}");
+    }
+}
+
+/// The member first forges reports of a lag, so that the bulletins no longer refute the height of its plans.
+#[test]
+fn a_false_height_after_jamming_does_not_delay_the_election() {
+    let mut script = Script::new();
+    let lease = script.ensure_lease();
+    while script.host.get_time().slot() + 15 < lease.end {
+        script.run_plan(Plan::default());
+    }
+    // The target hears nothing until after the lease's end.
+    script.host.skip_time(30 * SLOT_US);
+    let (end_us, height) = (script.host.now_us + 200 * SLOT_US, script.get_ledger().height());
+    let bulletin = Bulletin { position: Position::Chain(height), relay: None, weak_link_count: 0, profile: None };
+    let lag_report = Report { progress: Progress::Behind(0), ..Report::default() };
+    while script.host.now_us < end_us {
+        for _ in 0..2 {
+            script.send_plan(create_status_plan(&PEERS[1..], height + 100), LEADER);
+            if is_target_leading(&script.host) {
+                return;
+            }
+            let (time, windows) = (script.host.get_time(), script.host.node.schedule().unwrap().windows.clone());
+            for window in windows.iter().filter(|window| window.start > time && window.sender != LEADER) {
+                script.host.deliver_frame_at(window.start, &Frame::Status(lag_report));
+            }
+            script.finish_plan();
+        }
+        for peer in PEERS {
+            script.host.deliver_as_owner(peer, &Frame::Bulletin(Report::default(), bulletin));
+        }
+    }
+    panic!("the target has not stood within 20 s");
+}
+
+#[test]
+fn owners_repeat_a_certificate_in_a_contested_term() {
+    let mut script = Script::new();
+    let complaint = Frame::Status(Report { has_complaint: true, ..Report::default() });
+    let lease = script.ensure_lease();
+    while !script.host.node.leadership().is_contested() {
+        script.send_plan(create_status_plan(&PEERS[1..], 0), LEADER);
+        script.host.deliver_in_window(PEERS[1], &complaint);
+        script.finish_plan();
+    }
+    let ledger = script.get_ledger();
+    let has_repeated = (1..8).any(|extension_slots| {
+        let lease = Lease { end: lease.end + 40 + extension_slots, ..lease };
+        let votes = script.sign_aggregate(&PEERS, &get_renew_message(&ledger.chain_id(), &ledger.block_hash(), &lease));
+        let proposal = Proposal { height: ledger.height() + 1, lease, motion: Motion::Renew };
+        let id = script.send_object(ObjectKind::Proposal, &encode(&proposal));
+        script.run_plan(Plan { proposal: Some(id), certificate: Some(Votes(votes)), ..Plan::default() });
+        assert!(script.host.node.leadership().is_contested());
+        script.host.frames.iter().any(|frame| matches!(frame, Frame::Aggregate(..)))
+    });
+    assert!(has_repeated);
+}

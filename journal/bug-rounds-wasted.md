@@ -1,0 +1,25 @@
+# Honest nodes waste rounds
+
+**Found by** a model, in the simulator's logs of runs with late entries.
+
+**How it showed.** With one restart per second and no hostile node, 13 of 100 runs had late entries. Under `false_appeals` and an aimed babbler,
+entries stayed uncommitted.
+
+| Cause | Fix | Test |
+|---|---|---|
+| After a segment, a short chunk's window fell in a gap between the plan's own symbols. Its depot could not know of it, round after round. | A pause follows each transfer. | `no_grant_precedes_its_plan_while_a_laggard_is_served` |
+| After any complaint, owners sent a bulletin instead of their scheduled vote or the certificate. | Those go first. | `owners_repeat_a_certificate_in_a_contested_term` |
+| Service used up the lease, came twice for an amended block, and repeated segments within a plan. | Rule E6; each segment once per plan. | `returning_nodes.rs` |
+| The standby asked for its own long trial as a lease, and a candidate for a pace that voters with a later lease refused. | It asks for the ordinary lease, and retries once at the last known pace. | `standby_asks_for_a_lease_that_a_node_with_a_shorter_trial_allows` |
+| Under common loss no relay decoded a large proposal, and their empty windows started an election. | The leader sends enough by itself, and relays send a status. | `leader_alone_sends_a_decodable_proposal_under_common_loss`, `a_relay_without_the_proposal_does_not_leave_the_channel_silent` |
+| Amendments made depots look neglected, and a mistaken witness stayed silent for the rest of the term. | Only blocks skip a depot. A later lease brings the witness back. | `only_a_round_with_a_block_skips_a_depot`, `witness_returns_whenever_a_lease_was_granted_after_its_notice` |
+| Nodes that voted staged a neglect with appeals that the leader did not hear. | Such an appeal does not count. Liars that also abstain can still stage one. | `appeal_of_a_voter_without_a_request_shows_no_neglect` |
+| A deposed leader transmitted over its successor until its lease ended. | Rule C5. | None of its own |
+| A jammed depot's appeal followed only committed entries, so it got five entries into every third block. | Rule J1: it may follow the grants' parent. | `every_entry_commits_under_an_aimed_babbler` |
+
+[performance.md](../docs/performance.md#under-faults-and-attacks) has the figures.
+
+**Failed.** Every candidate resigning when it hears foreign frames: under `chain_trials` at 150 nodes nothing committed any more.
+Finalizing first after 16 s instead of 22 s was measured only together with a defect, and is not decided.
+
+**Cost.** Laggards are served once per block, not once per round. After a stall, one round has no new block.
