@@ -24,8 +24,17 @@ Seconds from the images' grid to their first proof, simulated at three images of
 Waiting to hear other members failed because the images' frames collide too. The rate of requests follows the quorum instead, so one
 returning node of 150 sends one in 20 s.
 
-**Cost.** With f liars, commits resume 38 to 50 s after a power cut, and without any after 17 to 27 s (4 to 150 nodes, simulated).
+A tester then showed that the shorter wait forked images beside one to three intact depots, in 11 of 12 runs against 2 of 6 before: so few
+owners cannot send a proof in 30 s. And depots that booted a few seconds after the images were still listening when those voted. Now a node
+that hears no quorum answers a lagging beacon or a request in lent time, even before its clock is synchronized. The 30 s count from
+the first grid, since requests need no shared one. Beside one intact depot, images fork on 0 of 120 seeds. Answering only beacons left 3 of 120.
+
+**What remains.** Without a proof, a claim may be a liar's, and the restart is promised within 60 s. So images fork if loss or
+jamming keeps every proof from them for 30 s, or if the link key was rotated without any change of the committee and no block reaches them.
+
+**Cost.** With f liars, the second block after a power cut commits within 54 s on 245 of 246 seeds, and after 61 s on one; without any, after 17 to 27 s
+(4 to 150 nodes, simulated). Two earlier versions took 65 and 67 s. In one, the requests filled so many owner windows that no candidate
+heard enough owners, so they become rare once the wait has ended. In the other, a lease restarted the wait.
 A request needs no recorded beacon any more, so any radio can make the owners send proofs.
 
-**Tests.** `false_claim_of_a_later_rotation_delays_a_restart_by_less_than_a_minute` and
-`old_images_of_the_founders_get_their_proofs_on_a_busy_channel` in `crates/sim/tests/rejoin.rs`.
+**Tests.** `false_claim_of_a_later_or_earlier_rotation_delays_a_restart_by_less_than_a_minute` and the tests `old_images_*` in `crates/sim/tests/rejoin.rs`.

@@ -7,7 +7,7 @@ use rand::Rng;
 use serde::{Deserialize, Serialize};
 use slotledger_crypto::{NodeIndex, NodeSet};
 use slotledger_ledger::{Certificate, CommitteeChain, CommitteeChange, Ledger};
-use slotledger_link::{GridTime, MAX_CLEARTEXT_BODY_BYTES};
+use slotledger_link::{GridTime, LocalTime, MAX_CLEARTEXT_BODY_BYTES};
 
 use crate::chain::Chain;
 use crate::dissemination::Dissemination;
@@ -19,6 +19,10 @@ use crate::wire::{Frame, ObjectKind, SYMBOL_HEADER_BYTES, decode, encode};
 const SLOTS_PER_PROOF: Slot = 60;
 /// One request yields this many proofs. They last longer than a laggard waits for its next request.
 const PROOFS_PER_REQUEST: Slot = 16;
+/// Nodes without a quorum use lent time for this long in each [`BURST_INTERVAL_US`]. Their frames may collide so often
+/// that they hear no quorum, so a liar must not be able to prolong that.
+const BURST_US: i64 = 25_000_000;
+const BURST_INTERVAL_US: i64 = 100_000_000;
 /// The variant and the length of [`ProofFrame::Symbol`].
 const FRAME_HEADER_BYTES: usize = 2;
 
@@ -29,6 +33,8 @@ pub enum ProofFrame {
     Request(NodeIndex, u64),
     /// An encoded [`Frame::Symbol`] of a [`Proof`].
     Symbol(Vec<u8>),
+    /// The sender's ledger has a rotation at this height, which a member's beacon lacks.
+    Rotation(u64),
 }
 
 /// What a laggard lacks next.
@@ -63,6 +69,8 @@ struct Request {
 #[derive(Default)]
 pub struct ProofServer {
     request: Option<Request>,
+    /// When the node last began to use lent time.
+    burst_start: Option<LocalTime>,
 }
 
 impl ProofServer {
@@ -74,6 +82,12 @@ impl ProofServer {
             _ => slot,
         };
         self.request = Some(Request { sender, turn_slot, slot, height });
+    }
+
+    /// Returns whether the node may use lent time at `now`, and starts a burst if one is due.
+    pub fn update_burst(&mut self, now: LocalTime) -> bool {
+        self.burst_start.take_if(|start| now - *start > BURST_INTERVAL_US);
+        now - *self.burst_start.get_or_insert(now) < BURST_US
     }
 
     /// Returns the frame for the owner window of `slot`, if a proof is due.
@@ -94,6 +108,8 @@ pub struct ProofReceiver {
     dissemination: Dissemination,
     committee_chain: Option<CommitteeChain>,
     pub is_verifying: bool,
+    /// The greatest height in a [`ProofFrame::Rotation`].
+    pub claimed_height: u64,
 }
 
 impl ProofReceiver {

@@ -106,29 +106,55 @@ fn old_images_of_the_founders_get_their_proofs_on_a_busy_channel() {
     (0..4).for_each(|seed| play_old_images(30, Some(20.0), seed));
 }
 
-/// Returns the seconds from the end of a power cut until the next commit, if `liar_count` members claim a later rotation.
-fn measure_restart_s(node_count: usize, liar_count: NodeIndex, seed: u64) -> Option<i64> {
+/// Cuts the power of ten nodes, and starts images of three founders and, `delay_s` later, the `intact_nodes`.
+fn is_forked_by_images(intact_nodes: &[NodeIndex], delay_s: i64, seed: u64) -> bool {
+    let rollback = FaultKind::Rollback { snapshot_at_us: 18 * SECOND_US };
+    let absent_nodes = Vec::from_iter([0, 4, 5, 6, 7, 8, 9].into_iter().filter(|node| !intact_nodes.contains(node)));
+    let mut faults = vec![
+        create_fault(rollback, &[1, 2, 3], 200, 220),
+        create_fault(FaultKind::Crash, intact_nodes, 200, 220 + delay_s),
+    ];
+    faults.extend((!absent_nodes.is_empty()).then(|| create_fault(FaultKind::Crash, &absent_nodes, 200, 999)));
+    let scenario = create_quiet_scenario(10, 320, faults);
+    let mut simulation = start_simulation(&scenario, 6, seed);
+    (1..4).for_each(|node| simulation.set_record_fault(node, RecordFault::Image));
+    play_changes(&mut simulation, &[Change::AddDepot; 6], 25, 199);
+    simulation.finish().violation.is_some()
+}
+
+#[test]
+fn old_images_do_not_fork_beside_intact_nodes_that_have_no_quorum() {
+    let all_nodes = [0, 4, 5, 6, 7, 8, 9];
+    let cases = [(&[0][..], -8), (&[7], 3), (&[0, 7], -8), (&[4, 5, 6], -8), (&all_nodes, 5)];
+    for ((intact_nodes, delay_s), seed) in cases.into_iter().flat_map(|case| (0..4).map(move |seed| (case, seed))) {
+        assert!(!is_forked_by_images(intact_nodes, delay_s, seed), "{intact_nodes:?}, {delay_s} s, seed {seed}");
+    }
+}
+
+/// Returns the seconds from the end of a power cut until the next commit, if `liar_count` members claim a rotation at `epoch`.
+fn measure_restart_s(node_count: usize, liar_count: NodeIndex, epoch: u32, seed: u64) -> Option<i64> {
     let nodes = Vec::from_iter(0..node_count as NodeIndex);
-    let scenario = create_quiet_scenario(node_count, 250, vec![create_fault(FaultKind::Crash, &nodes, 60, 65)]);
+    let scenario = create_quiet_scenario(node_count, 280, vec![create_fault(FaultKind::Crash, &nodes, 90, 95)]);
     let mut simulation = start_simulation(&scenario, 0, seed);
     let get_height = |simulation: &Simulation| simulation.get_ledger(0).unwrap().height();
-    simulation.run_until(65 * SECOND_US + 1);
+    play_changes(&mut simulation, &[Change::RotateLinkKey], 0, 89);
+    simulation.run_until(95 * SECOND_US + 1);
     let height = get_height(&simulation);
-    (1..=liar_count).for_each(|node| simulation.set_false_epoch(node, 1_000_000));
+    (1..=liar_count).for_each(|node| simulation.set_false_epoch(node, epoch));
     (1..180).find(|time_s| {
-        simulation.run_until((65 + time_s) * SECOND_US);
+        simulation.run_until((95 + time_s) * SECOND_US);
         get_height(&simulation) > height + 1
     })
 }
 
 #[test]
-fn false_claim_of_a_later_rotation_delays_a_restart_by_less_than_a_minute() {
+fn false_claim_of_a_later_or_earlier_rotation_delays_a_restart_by_less_than_a_minute() {
     for (node_count, liar_count, seed_count) in [(4, 1, 5), (7, 2, 5), (31, 10, 3), (150, 49, 1)] {
-        for seed in 0..seed_count {
-            let duration_s = measure_restart_s(node_count, liar_count, seed);
+        for (seed, epoch) in (0..seed_count).flat_map(|seed| [(seed, 1_000_000), (seed, 0)]) {
+            let duration_s = measure_restart_s(node_count, liar_count, epoch, seed);
             assert!(
                 duration_s.is_some_and(|duration_s| duration_s < 60),
-                "{liar_count} of {node_count} nodes, seed {seed}: {duration_s:?} s"
+                "{liar_count} of {node_count} nodes, epoch {epoch}, seed {seed}: {duration_s:?} s"
             );
         }
     }

@@ -12,9 +12,9 @@ use crate::wire::{decode, encode};
 
 /// The nodes that repeat a rotation's certificate together send one symbol in this many slots.
 const CERTIFICATE_INTERVAL_SLOTS: u32 = 10;
-/// A quorum that awaits a proof sends one request in this many slots.
-const REQUEST_INTERVAL_SLOTS: u32 = 2;
-/// Each such node leaves this share of its owner windows unused, since each of its frames can destroy one of another grid.
+/// A quorum that awaits a proof sends one frame of lent time in this many slots, and so do its servers in a stall.
+const LENT_INTERVAL_SLOTS: u32 = 2;
+/// A node that awaits a proof leaves this share of its owner windows unused, since each of its frames can destroy one of another grid.
 const UNUSED_WINDOW_SHARE: f64 = 0.8;
 
 impl Node {
@@ -23,12 +23,27 @@ impl Node {
         self.chain.height().max(self.proof_receiver.get_proven_height())
     }
 
+    /// Returns the greatest height at which an unverified frame claims a rotation. Beyond beacons, only those count that
+    /// can withhold an early vote.
+    pub(super) fn get_claimed_rotation(&self) -> u64 {
+        let height = if self.mempool.is_recovered() { 0 } else { self.proof_receiver.claimed_height };
+        self.link.get_claimed_epoch(self.now).max(height)
+    }
+
     /// Returns whether a beacon has recently claimed a rotation that this node can neither prove nor fetch.
     fn needs_proofs(&self) -> bool {
         let progress_time = self.health.quorum_time.max(self.health.commit_time);
-        self.link.get_claimed_epoch(self.now) > self.get_proven_height()
+        self.get_claimed_rotation() > self.get_proven_height()
             && self.count_slots_since(progress_time) > self.timing.get_appeal_slots() / 2
             && self.state_sync.get_request(self.now).is_none()
+    }
+
+    /// Returns whether the wait for a proof has ended, and the node hears enough members that a quorum may form.
+    fn may_elect_early(&self) -> bool {
+        let ledger = self.chain.ledger();
+        !self.mempool.is_recovered()
+            && self.mempool.recovery().may_vote(ledger)
+            && self.get_heard_nodes(self.now).len() > ledger.committee().max_faulty() / 2 + 1
     }
 
     /// Returns the cleartext body for this node's owner window in `slot`, in place of a frame with `demand`. Beacons and
@@ -37,22 +52,51 @@ impl Node {
         let may_serve = if demand == Demand::Urgent { slot % 8 == 3 } else { slot % 4 >= 2 };
         let request = ProofFrame::Request(self.signer.index, self.get_proven_height());
         let symbol = may_serve.then(|| self.proof_server.build_frame(&self.chain, slot)).flatten();
-        symbol.or((slot % 4 == 3 && self.needs_proofs()).then_some(request)).map(|frame| encode(&frame))
+        // A candidate stands only if it hears enough owners, and a request does not count as an owner's frame.
+        let interval_slots = if self.may_elect_early() { 32 } else { 4 };
+        symbol.or((slot % interval_slots == 3 && self.needs_proofs()).then_some(request)).map(|frame| encode(&frame))
     }
 
     /// Asks for proofs in the lent time of `slot`, while an unproven rotation withholds an early vote
     /// (rule R2). The owner windows may coincide with those of a running ledger's grid, so the request has a
     /// random offset. Returns whether the node leaves the owner window unused, to hear the reply.
     pub(super) fn await_proof(&mut self, slot: Slot) -> bool {
-        if !self.is_vote_withheld_by_rotation() || !self.link.is_synchronized() {
+        if !self.is_vote_withheld_by_rotation() || self.link.is_key_missing() {
             return false;
         }
-        if self.rng.random_ratio(1, REQUEST_INTERVAL_SLOTS * self.chain.ledger().committee().quorum() as u32) {
+        if self.rng.random_ratio(1, LENT_INTERVAL_SLOTS * self.chain.ledger().committee().quorum() as u32) {
             let request = ProofFrame::Request(self.signer.index, self.get_proven_height());
-            let start = GridTime::of_slot(slot) + self.rng.random_range(SLOT_US / 4..SLOT_US * 9 / 10);
-            self.transmit_payload(start, self.link.encode_cleartext(&encode(&request)));
+            self.transmit_at_random_offset(slot, &request);
         }
         self.rng.random_bool(UNUSED_WINDOW_SHARE)
+    }
+
+    /// Announces the last rotation, or sends a requested proof, in the lent time of `slot`, if a member lacks it
+    /// and this node hears no quorum (rule K8). Old images would vote before the few owner windows had reached them.
+    pub(super) fn inform_laggards(&mut self, slot: Slot) {
+        let (ledger, committee) = (self.chain.ledger(), self.chain.ledger().committee());
+        if self.mempool.is_recovered() && !self.is_stalled(self.now) {
+            return;
+        }
+        let is_lagging = |node| self.link.has_lagging_beacon(self.now, node);
+        let sender_count = self.get_heard_nodes(self.now).iter().filter(|&node| !is_lagging(node)).count();
+        if sender_count >= committee.quorum() {
+            return;
+        }
+        let symbol = self.proof_server.build_frame(&self.chain, slot);
+        if let Some((epoch, _)) = ledger.get_link_key_envelope(self.signer.index)
+            && (symbol.is_some() || committee.members().iter().any(is_lagging))
+            && self.proof_server.update_burst(self.now)
+            && self.rng.random_ratio(1, LENT_INTERVAL_SLOTS * sender_count.max(1) as u32)
+        {
+            let symbol = symbol.filter(|_| self.rng.random_ratio(7, 8));
+            self.transmit_at_random_offset(slot, &symbol.unwrap_or(ProofFrame::Rotation(epoch)));
+        }
+    }
+
+    fn transmit_at_random_offset(&mut self, slot: Slot, frame: &ProofFrame) {
+        let start = GridTime::of_slot(slot) + self.rng.random_range(SLOT_US / 4..SLOT_US * 4 / 5);
+        self.transmit_payload(start, self.link.encode_cleartext(&encode(frame)));
     }
 
     /// Repeats the certificate of the last block in the lent time of `slot`, if that block has rotated the link key and
@@ -75,11 +119,14 @@ impl Node {
     /// Handles the `body` of a cleartext frame, which anybody may have sent.
     pub(super) fn handle_proof_frame(&mut self, body: &[u8]) {
         let Ok(frame) = decode(body) else { return };
-        let may_lack_rotation = self.link.get_claimed_epoch(self.now) > self.chain.height()
+        let may_lack_rotation = self.get_claimed_rotation() > self.chain.height()
             || self.count_slots_since(self.health.quorum_time) > self.timing.get_appeal_slots();
         match frame {
             ProofFrame::Request(sender, height) if self.chain.ledger().committee().members().contains(sender) => {
                 self.proof_server.record_request(sender, height, self.get_slot());
+            }
+            ProofFrame::Rotation(height) => {
+                self.proof_receiver.claimed_height = self.proof_receiver.claimed_height.max(height);
             }
             ProofFrame::Symbol(bytes) if may_lack_rotation && !self.proof_receiver.is_verifying => {
                 match self.proof_receiver.handle_symbol(&bytes, &mut self.rng) {

@@ -346,7 +346,7 @@ fn choose_value<T: Copy>(rng: &mut ChaCha8Rng, usual: T, values: &[T]) -> T {
 }
 
 impl Forger {
-    /// Returns a beacon that member 3 has signed, a key grant, a request for proofs, or the symbols of a proof.
+    /// Returns a beacon that member 3 has signed, a key grant, a request for proofs, a claim, or the symbols of a proof.
     fn create_control_payloads(&mut self, node: &Node, slot: u32) -> Vec<Vec<u8>> {
         let (link, rng, height) = (node.link(), &mut self.rng, node.chain().height());
         let genuine = link.seal_beacon(slot);
@@ -355,7 +355,7 @@ impl Forger {
         let ring_sizes = [0, 1, MAX_NODE_COUNT as u16, u16::MAX];
         let sender = choose_value(rng, 3, &indexes).to_be_bytes();
         let key_id = choose_value(rng, key_id, &[&[0; 8], &[0xff; 8]]);
-        let proof = match rng.random_range(0..6) {
+        let proof = match rng.random_range(0..7) {
             0..3 => {
                 let slot = choose_value(rng, slot, &[0, 18_000, MAX_SLOT, u32::MAX - 864_001, u32::MAX]).to_be_bytes();
                 let epoch = choose_value(rng, 0, &[1, u32::MAX]).to_be_bytes();
@@ -372,6 +372,7 @@ impl Forger {
                     [marker, &sender, key_id, &choose_value(rng, 1, &indexes).to_be_bytes(), &[0; 16]].concat(),
                 ];
             }
+            6 => return vec![link.encode_cleartext(&encode(&(2_u8, self.edit_value("rotation", height))))],
             4 => return vec![link.encode_cleartext(&encode(&(0_u8, self.edit_value("request", (3_u16, height)))))],
             _ => {
                 let (header, certificate) =
