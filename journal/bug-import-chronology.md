@@ -17,11 +17,11 @@ Found by several models acting as testers, on real processes.
 | A backdated issue took today's lot; a future row was booked | Not checked | Refused |
 | A basket across two periods was refused | Each line decided its own lateness | One late line makes the basket late |
 | A `return` took an incoming waybill of the same number; a `receive` named one by number; old confirmations were refused | Each kind resolved waybills its own way, before the ids were compared | One resolver, whose error counts only for a new row |
-| A count's `book_quantity` lacked a backdated row, which then applied twice | Only late issues were compared with the figure | The import computes the stock on the count's date with those rows, and the figure must be one of that day's |
+| A count's `book_quantity` lacked a backdated row, which then applied twice | Only late issues were compared with the figure | The import computes the stock on the count's date with those rows, and the figure must be one of that day's. A first version undid a reversal without its target. |
 | An undated row crossed a booked count of its file | The checks needed a date | The line orders it |
 | A count erased a depot's first receipt | Any first undated receipt was taken for opening stock | The exception is gone |
 | An issue took a lot that arrived on an earlier line of its file | Only booked arrivals were seen | The file's arrivals count too |
-| A booked count forgot its title's date, and refused later rows | The source had only the earliest reading | It has the latest too |
+| A booked count forgot its title's date, and refused later rows | The source had only the earliest reading | It has the latest too. Taking that from an ignored column was a mistake: a dispatch date moved a receipt before a count. |
 | A closed waybill with the same reference blocked a confirmation, and its own file | The ambiguity was an error of the parser | The row's date rules out later loads and settled ones, and the error counts only for a new row |
 | A row without its lot was rejected in the middle of a file | Only the ledger checked it | It is an invalid row |
 

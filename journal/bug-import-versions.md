@@ -54,15 +54,24 @@ A third tester, and the property test once it ran 100,000 seeds over several day
 | Trigger | Cause | Fix |
 |---|---|---|
 | Equal rows of several dates, with `skip`: half were booked twice | The oldest row took the newest entry, and left none for the newest row | Pair equal dates first, then the oldest rows with the oldest entries |
-| A row that was skipped for a typed entry, then corrected, cancelled or reversed | Nothing recorded the link | The file's other sources hold it, 12 each, and a note on the importing host the rest |
+| A row that was skipped for a typed entry, then corrected, cancelled or reversed | Nothing recorded the link | The file's other sources hold as many links as fit, and a note on the importing host all |
 | The same, or a renamed file, when the import submitted nothing | No source existed | The note |
-| A row removed after a lost disk, or after an earlier release booked it | The entry had no file | The note has each row's sequence number. Without it, an entry in the same block as a row's, or within 0.1 s, needs a row: an import waits for its commits, so two share neither. |
+| A row removed after a lost disk, or after an earlier release booked it | The entry had no file | The note has each row's id, source and sequence number. Without it, an entry in the same block as a row's, or within 0.1 s, needs a row: an import waits for its commits, so two share neither. |
 | A known id with another date in a title, an ignored column or an unreadable cell: dropped | Only `Date:` was compared, and all unreadable dates were equal | A hash of those dates, except in a title such as `Exported` |
 | `--changed-rows skip` on an export of the latest rows dropped a new id | It was taken for the edited id of a row that had left | That also needs `--matching-rows skip` |
 | The next dated sheet, imported the morning after, was questioned | Its date was compared with the booking date | With the stated one, unless half of its rows are equal |
 | A count whose bins or units release 0.1.0 ignored was booked again | The sum equals none of its entries | It is questioned if each row equals one |
 | A renamed correction with a date in a title, or with a delivery note's number | Neither was compared | Both are |
 | The ids of `submit` gained the prefix `@N-`, so a typed entry was no longer compared | The pattern of random ids | It allows the prefix |
+
+A fourth tester broke several of those fixes:
+
+| Mistake | Correction |
+|---|---|
+| A link only named the entry's file, and each pairing rule had to allow for it. Five did not: linked rows were questioned again, brought reversed entries back, and made the next file look like an edit. | A link has the row's id, source and content, and the entry is presented to the planner as if that row had booked it. The planner has no rule for links. |
+| One hash of all ignored dates made a known id a conflict when a payment date was filled in, a date was reformatted, or the title was `Report date:` | Each column is compared alone, by its readings |
+| `Receipt log 2027` was a document's number | A year or a date is none |
+| The next sheet with a title `Date:` was questioned if one row recurred | It passes if at most half do |
 
 ## Left
 
@@ -78,13 +87,10 @@ takes them along; it needs a new request and table, and was not tried.
 
 ## Cost
 
-A source takes 140 to 300 bytes, and 27 more for each link, on its node, and never goes on air. Reading the whole history takes about 55 µs for each submission:
+A source takes 140 to 300 bytes, and about 300 more for each link, on its node, and never goes on air. Reading the whole history takes about 55 µs for each submission:
 with 40,000 of them, repeating a file of one row took 2.2, 2.2 and 3.3 s, against 1.1, 1.2 and 1.3 s with release 0.2.0, which read
 20,000 (alternating runs on a loaded machine; the new command was a dev build). A file that drops old rows, such as an export of the last week
 or a file of corrections alone, now needs `--changed-rows`.
-
-A note takes about 35 bytes for each row. With 20,000 submissions and their notes, repeating a file of one row took 1.7, 1.9 and 1.7 s,
-against 1.5 s each time before the notes (alternating runs of dev builds on a loaded machine).
 
 Each of the 20 pairing passes was disabled in turn. All were needed; three lacked a test, and have one now.
 

@@ -160,7 +160,9 @@ fn import_file(
 
     let notes =
         NoteDirectory::open(arguments.connection.get_state_directory()?, &node.read_status()?.chain_id, depot_index)?;
-    ImportNote::insert_all(notes.read_notes()?, &mut history.submissions);
+    let earlier_notes = notes.read_notes(history.submissions.first().is_some_and(|it| it.is_orphan()))?;
+    let rebooked_file = Some(&identity).filter(|_| arguments.matching_rows == Some(MatchingRows::Book));
+    history.submissions = ImportNote::apply_all(earlier_notes, history.submissions, rebooked_file);
     submitter.hide_own_rejections(&mut history);
     let options = PlanOptions {
         matching_rows: arguments.matching_rows,

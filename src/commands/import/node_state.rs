@@ -205,6 +205,7 @@ fn convert_reply(reply: EntryReply, today: Date) -> Submission {
     let movements = reply.movements.map(|all| all.into_iter().map(|it| (it.item, it.lot, it.quantity)).collect());
     Submission {
         id,
+        node_id: None,
         request,
         source,
         state,

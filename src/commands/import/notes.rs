@@ -1,10 +1,14 @@
-//! The notes of this host's earlier imports at one depot. Each is a file in the state directory.
+//! The notes of this host's earlier imports at one depot. Each is one or two files in the state directory.
 
 use std::{fs, path::PathBuf};
 
 use anyhow::Context;
-use slotledger_ceremony::files::{Access, format_json, read_json, replace_file};
+use slotledger_ceremony::files::{Access, read_json, replace_file};
 use slotledger_records::import::ImportNote;
+
+const NOTE_EXTENSION: &str = "json";
+/// The file with [`ImportNote::booked_rows`].
+const ROWS_EXTENSION: &str = "rows";
 
 pub(super) struct NoteDirectory(PathBuf);
 
@@ -16,14 +20,32 @@ impl NoteDirectory {
         Ok(Self(path))
     }
 
-    pub fn read_notes(&self) -> anyhow::Result<Vec<ImportNote>> {
+    /// Reads the booked rows only if the node `has_lost_ids`.
+    pub fn read_notes(&self, has_lost_ids: bool) -> anyhow::Result<Vec<ImportNote>> {
         let entries = fs::read_dir(&self.0).and_then(Iterator::collect::<Result<Vec<_>, _>>);
-        let paths =
-            entries.with_context(|| format!("cannot read {}", self.0.display()))?.into_iter().map(|it| it.path());
-        paths.filter(|path| path.extension().is_some_and(|it| it == "json")).map(|path| read_json(&path)).collect()
+        let entries = entries.with_context(|| format!("cannot read {}", self.0.display()))?.into_iter();
+        let paths = entries.filter(|entry| !entry.file_name().to_string_lossy().starts_with('.')).map(|it| it.path());
+        let read_note = |path: PathBuf| {
+            let mut note: ImportNote = read_json(&path)?;
+            let rows_path = path.with_extension(ROWS_EXTENSION);
+            if has_lost_ids && rows_path.exists() {
+                note.booked_rows = read_json(&rows_path)?;
+            }
+            anyhow::Ok(note)
+        };
+        let notes = paths.filter(|path| path.extension().is_some_and(|it| it == NOTE_EXTENSION)).map(read_note);
+        notes.collect::<Result<_, _>>().context("the note of an earlier import is damaged; restore or delete that file")
     }
 
     pub fn write_note(&self, note: &ImportNote) -> anyhow::Result<()> {
-        replace_file(&self.0.join(note.format_name() + ".json"), &format_json(note)?, Access::Public)
+        let path = self.0.join(note.format_name());
+        if !note.booked_rows.is_empty() {
+            replace_file(
+                &path.with_extension(ROWS_EXTENSION),
+                &serde_json::to_string(&note.booked_rows)?,
+                Access::Secret,
+            )?;
+        }
+        replace_file(&path.with_extension(NOTE_EXTENSION), &serde_json::to_string(note)?, Access::Secret)
     }
 }

@@ -163,7 +163,7 @@ impl<'a> Submitter<'a> {
         let bar = create_progress_bar("submitting", steps.len() as u64);
         for (entry, action) in bar.wrap_iter(steps.iter()) {
             let id = match action {
-                Action::Keep(earlier) => &earlier.id,
+                Action::Keep(earlier) => earlier.get_node_id(),
                 Action::Submit { id, .. } => id,
             };
             count_ids.extend(Some(id).filter(|id| entry.request.kind == EntryKind::Count && !id.is_empty()));
@@ -200,7 +200,7 @@ impl<'a> Submitter<'a> {
                 result => result.map(drop).map_err(anyhow::Error::from),
             };
             result.with_context(|| describe_failure(entry.line))?;
-            self.submitted_ids.insert(id.clone());
+            self.submitted_ids.insert(id.to_owned());
             previous_id = id;
             // The node knows a printed card only once its replacement has committed.
             if request.new_card.is_some_and(|card| card.to_number().is_none()) {
@@ -209,8 +209,8 @@ impl<'a> Submitter<'a> {
         }
         let read_result = |(entry, action): &Step| {
             let (id, is_repeat) = match action {
-                Action::Keep(earlier) => (&earlier.id, earlier.sequence.is_some() || earlier.is_orphan()),
-                Action::Submit { id, .. } => (id, false),
+                Action::Keep(earlier) => (earlier.get_node_id(), earlier.sequence.is_some() || earlier.is_orphan()),
+                Action::Submit { id, .. } => (id.as_str(), false),
             };
             let reply = (!id.is_empty()).then(|| self.wait_for_commit(id)).transpose();
             let reply = reply.with_context(|| describe_failure(entry.line))?;

@@ -1,7 +1,7 @@
 //! A count with `book_quantity` changes the stock by its difference from that figure. A movement that precedes the count
 //! and is missing from the figure is a part of that difference, so booking both applies it twice.
 
-use slotledger_ledger::Quantity;
+use slotledger_ledger::{EntryKind, Quantity};
 
 use super::{
     chronology::{Chronology, Event, is_count, sum_change},
@@ -31,7 +31,9 @@ impl Chronology<'_> {
             None => sum_change(&event.submission.request, &count.request),
         };
         let is_in_stock = |event: &Event| event.submission.height.is_some_and(|own_height| own_height <= *height);
-        let events = self.events.iter().filter(|event| event.submission.date >= date && get_change(event) != 0);
+        // A reversal and its target, which is no event, cancel out in the stock.
+        let events = self.events.iter().filter(|event| event.submission.request.kind != EntryKind::Reverse);
+        let events = events.filter(|event| event.submission.date >= date && get_change(event) != 0);
         let (earlier_events, later_events): (Vec<_>, Vec<_>) = events.partition(|event| is_earlier(event));
         let is_earlier_row =
             |entry: &&&ImportedEntry| entry.line < count.line && entry.get_earliest_date() <= Some(date);

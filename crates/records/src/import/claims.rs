@@ -45,13 +45,13 @@ pub(super) enum Relation {
 pub(super) struct EarlierLine<'a> {
     pub line: Line<'a>,
     pub submission: &'a Submission,
-    /// The file whose row was taken for this line, if the entry has no source.
-    pub linked_file: Option<&'a str>,
     pub relation: Relation,
     /// Whether a row stands for this line. One row at most does.
     pub is_claimed: bool,
     /// Whether the user has kept it although the last version had no row for it.
     pub is_kept: bool,
+    /// Whether a title `Date:` shows that its file was an earlier sheet.
+    pub is_of_earlier_sheet: bool,
 }
 
 /// A line of a row that is not booked under its own id.
@@ -148,9 +148,9 @@ impl<'a> EarlierLine<'a> {
         self.submission.source.as_ref()
     }
 
-    /// Returns the [`RowSource::file`] that had a row for this line.
+    /// Returns [`RowSource::file`].
     pub fn get_file(&self) -> Option<&'a str> {
-        self.get_source().map(|source| source.file.as_str()).or(self.linked_file)
+        Some(&self.get_source()?.file)
     }
 
     /// Returns whether the file must account for it.

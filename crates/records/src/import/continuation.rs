@@ -60,8 +60,9 @@ impl<'a> Continuation<'a> {
         let counts_by_hash: HashMap<_, _> = prefixes.iter().map(|prefix| &prefix.rows).zip(1..).collect();
         let mut visited_files = HashSet::new();
         let sources = submissions.iter().enumerate().rev().filter_map(|(index, it)| Some((index, it.source.as_ref()?)));
-        let mut last_sources = Vec::from_iter(sources.filter(|(_, source)| visited_files.insert(&source.file)));
-        let named_index = last_sources.iter().find(|(_, it)| it.file.ends_with(&file.name.suffix)).map(|it| it.0);
+        let named_file = sources.clone().map(|(_, source)| &source.file).find(|it| it.ends_with(&file.name.suffix));
+        let mut last_sources =
+            Vec::from_iter(sources.filter(|(_, it)| it.rows.is_some() && visited_files.insert(&it.file)));
         last_sources.sort_by_key(|(_, source)| source.file != file.hash);
         let get_count = |(index, source): (usize, &'a RowSource)| {
             Some((index, source, *counts_by_hash.get(source.rows.as_ref()?)?))
@@ -69,7 +70,7 @@ impl<'a> Continuation<'a> {
         let candidates: Vec<(_, _, usize)> = last_sources.into_iter().filter_map(get_count).collect();
         candidates.iter().find_map(|&(index, source, entry_count)| {
             let is_same_file = entry_count < entries.len()
-                && named_index == Some(index)
+                && named_file == Some(&source.file)
                 && source.cells.as_ref() == Some(&prefixes[entry_count - 1].cells);
             let (entries, last) = (&entries[..entry_count], &submissions[index]);
             let has_ids_or_dates = entries.iter().all(has_id_or_date);

@@ -3,6 +3,7 @@
 
 use super::{
     columns::Column,
+    date::find_dates,
     header::Role,
     row::Row,
     source::hash_bytes,
@@ -53,7 +54,10 @@ fn strip_label(words: &[String]) -> Option<&[String]> {
     Some(&rest[rest.iter().take_while(|word| is_among(word, NUMBER_WORDS)).count()..])
 }
 
+/// Returns the number in `words`, unless it is a year or a date.
 fn parse_number(words: &[String]) -> Option<String> {
     let text = words.concat();
-    (text.find(char::is_numeric)? <= MAX_PREFIX_LENGTH && text.len() >= MIN_NUMBER_LENGTH).then_some(text)
+    let digits = text.replace(|character: char| !character.is_numeric(), "");
+    let is_date = digits.len() == 4 && digits.starts_with("20") || !find_dates(&words.join(" "), None).is_empty();
+    (text.find(char::is_numeric)? <= MAX_PREFIX_LENGTH && text.len() >= MIN_NUMBER_LENGTH && !is_date).then_some(text)
 }

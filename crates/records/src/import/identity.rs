@@ -6,7 +6,6 @@ use serde::Serialize;
 use slotledger_ledger::{Date, EntryKind, EntryRequest, Item, Quantity};
 
 use super::{
-    claims::are_compatible,
     columns::Column,
     documents::DocumentNumbers,
     entries::take_lines,
@@ -103,7 +102,7 @@ pub struct FileIdentity {
     pub(super) title_hash: String,
     pub(super) header_line: u64,
     /// The items of a tally sheet's columns, in lower case.
-    pub(super) tally_items: Vec<String>,
+    tally_items: Vec<String>,
     pub(super) has_confirmation: bool,
     /// By each id and alias of a row, even of one that books nothing: its line, and whether it is cancelled.
     pub(super) rows_by_id: HashMap<String, (u64, bool)>,
@@ -181,8 +180,7 @@ impl ImportedEntry {
     /// Returns whether the entry and the row of `earlier` differ in a date that neither states. That shows another sheet,
     /// but no correction.
     pub(super) fn has_other_date_key(&self, earlier: &Submission) -> bool {
-        let earlier_key = earlier.source.as_ref().and_then(|source| source.date_key.as_ref());
-        !are_compatible(self.unstated_date.key.as_ref(), earlier_key)
+        earlier.source.as_ref().is_some_and(|source| self.unstated_date.keys.contradict(&source.date_keys))
     }
 
     /// Returns whether the entry is an issue of an earlier ration period, and `earlier` an imported one of the present one.
@@ -217,7 +215,7 @@ impl ImportedEntry {
             date: self.date,
             possible_date: self.unstated_date.possible_date,
             hint_date: self.unstated_date.hint_date,
-            date_key: self.unstated_date.key.clone(),
+            date_keys: self.unstated_date.keys.clone(),
             latest_date: self.unstated_date.latest_date,
             is_derived: self.identity.is_derived(),
             ..file.create_source()

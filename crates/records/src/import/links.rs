@@ -1,101 +1,98 @@
-//! A row that the user takes for an existing entry submits nothing. The file's other submissions record that link, so
-//! that the next version must account for the entry.
+//! A link makes an entry look as if a row had booked it: one that the user took for the row, or one whose id and source the
+//! node has lost. The planner then needs no rule of its own for such a row.
 
 use std::collections::{HashMap, HashSet};
 
+use serde::{Deserialize, Serialize};
+use slotledger_ledger::EntryRequest;
+
 use super::{
-    claims::Line,
-    identity::{FileIdentity, ImportedEntry},
-    source::hash_bytes,
-    submission::Submission,
+    entries::take_lines,
+    source::RowSource,
+    submission::{Movements, Submission, SubmissionState},
 };
 
-/// The number of links that fit into one source.
-pub(super) const MAX_LINK_COUNT: usize = 12;
-/// The length of each half of a link: the key of the entry's line, then that of the row's id if it has one.
-const KEY_LENGTH: usize = 12;
-
-/// The id and 0, or the empty string and the sequence number if the node has lost the id.
-type SubmissionName<'a> = (&'a str, u64);
-
-/// The links in the sources of a depot's submissions.
-#[derive(Debug)]
-pub(super) struct Links<'a> {
-    /// By the key of an entry's line, the last file that had a row for it.
-    files_by_line: HashMap<&'a str, &'a str>,
-    /// Each link, with the file of its source.
-    links: Vec<(&'a str, &'a str)>,
+/// A row, and the entry that stands for it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Link {
+    /// The entry's id at the node, or the empty string if it is lost.
+    pub(super) entry_id: String,
+    /// The entry's number, unless it was pending.
+    pub(super) sequence: Option<u64>,
+    /// The id under which the row was or would have been submitted.
+    pub(super) id: String,
+    pub(super) source: RowSource,
+    /// The row's content, unless the row booked the entry.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) request: Option<EntryRequest>,
 }
 
-impl<'a> Links<'a> {
-    pub fn new(submissions: &'a [Submission]) -> Self {
-        let sources = submissions.iter().filter_map(|submission| submission.source.as_ref());
-        let links = sources.flat_map(|source| source.links.iter().map(|link| (link.as_str(), source.file.as_str())));
-        let links = Vec::from_iter(links);
-        let files_by_line = links.iter().filter_map(|&(link, file)| Some((link.get(..KEY_LENGTH)?, file))).collect();
-        Self { files_by_line, links }
+/// Returns `submissions` with `links` applied in order, each with its 1-based position in `submissions`.
+pub(super) fn apply_links(submissions: Vec<Submission>, links: Vec<Link>) -> Vec<(usize, Submission)> {
+    let mut links_by_index = HashMap::<usize, Vec<Link>>::new();
+    if !links.is_empty() {
+        let indexes_by_id: HashMap<_, _> = submissions.iter().map(|it| it.id.as_str()).zip(0..).collect();
+        let indexes_by_sequence: HashMap<_, _> = submissions.iter().map(|it| it.sequence).zip(0..).collect();
+        let mut linked_ids = HashSet::new();
+        for link in links {
+            let index = match link.sequence {
+                Some(_) => indexes_by_sequence.get(&link.sequence),
+                None => indexes_by_id.get(link.entry_id.as_str()),
+            };
+            let is_entry = |&&index: &&usize| submissions[index].is_orphan() || submissions[index].id == link.entry_id;
+            // The node's own submission under the row's id takes precedence.
+            if let Some(&index) = index.filter(is_entry)
+                && !indexes_by_id.contains_key(link.id.as_str())
+                && linked_ids.insert(link.id.clone())
+            {
+                links_by_index.entry(index).or_default().push(link);
+            }
+        }
     }
-
-    /// Returns the file whose row stands for `item` of `submission`, which has no source.
-    pub fn find_file(&self, submission: &Submission, item: &str) -> Option<&'a str> {
-        let may_be_linked = submission.source.is_none() && !self.links.is_empty();
-        may_be_linked.then(|| self.files_by_line.get(hash_line(get_name(submission), item).as_str()).copied())?
+    let mut linked_submissions = Vec::with_capacity(submissions.len());
+    for (index, submission) in submissions.into_iter().enumerate() {
+        match links_by_index.remove(&index) {
+            None => linked_submissions.push((index + 1, submission)),
+            Some(links) => {
+                linked_submissions.extend(split_entry(&submission, links).into_iter().map(|it| (index + 1, it)))
+            }
+        }
     }
+    linked_submissions
+}
 
-    /// Returns the unrecorded links by which `entries` of `file` are found once the node knows only their sequence numbers.
-    pub fn create_sequence_links<'e>(
-        &self,
-        entries: impl Iterator<Item = (&'e ImportedEntry, u64)>,
-        file: &FileIdentity,
-    ) -> Vec<String> {
-        let links = entries.flat_map(|(entry, sequence)| list_links(entry, file, ("", sequence)));
-        links.filter(|link| !self.files_by_line.contains_key(&link[..KEY_LENGTH])).collect()
+/// Returns a submission for each of `links`, after one with the lines of `entry` that none of them has.
+fn split_entry(entry: &Submission, links: Vec<Link>) -> Vec<Submission> {
+    let mut parts = vec![entry.clone()];
+    for Link { id, source, request, .. } in links {
+        let request = request.unwrap_or_else(|| entry.request.clone());
+        let mut movements = entry.movements.as_ref().map(|_| Vec::new());
+        let items = take_lines(&mut request.clone()).into_iter().flatten().map(|line| Some(line.item));
+        let mut items = Vec::from_iter(items);
+        // A reversal, a return and a card's replacement name no goods.
+        items.resize(items.len().max(1), None);
+        for item in items {
+            let moved = parts.iter_mut().find_map(|part| remove_line(part, item.as_deref()));
+            movements.iter_mut().zip(moved).for_each(|(movements, moved)| movements.extend(moved));
+        }
+        let node_id = Some(entry.id.clone());
+        parts.push(Submission { id, node_id, request, source: Some(source), movements, ..entry.clone() });
     }
+    parts
+}
 
-    /// Returns the files that had a linked row with one of the ids of `file`.
-    pub fn find_files_by_id(&self, file: &FileIdentity) -> Vec<&'a str> {
-        let keys: HashSet<_> =
-            file.rows_by_id.keys().filter(|_| !self.links.is_empty()).map(|id| hash_row_id(id, file)).collect();
-        let has_id = |link: &str| link.get(KEY_LENGTH..).is_some_and(|key| keys.contains(key));
-        self.links.iter().filter(|(link, _)| has_id(link)).map(|&(_, file)| file).collect()
+/// Removes the first line of `item` from `part`, and returns the item's movements. Of the last line only the source remains.
+fn remove_line(part: &mut Submission, item: Option<&str>) -> Option<Movements> {
+    let has_item = |code: &String| item.is_none_or(|item| item.eq_ignore_ascii_case(code));
+    let mut lines = take_lines(&mut part.request.clone()).unwrap_or_default();
+    let index = lines.iter().position(|line| has_item(&line.item)).or(item.is_none().then_some(0));
+    let index = index.filter(|_| !part.is_placeholder())?;
+    let movements = part.movements.iter_mut().flat_map(|all| all.extract_if(.., |(code, ..)| has_item(code))).collect();
+    if lines.len() > 1 {
+        lines.remove(index);
+        part.request.lines = Some(lines);
+    } else {
+        (part.id, part.state, part.sequence) = (Submission::PLACEHOLDER_ID.to_owned(), SubmissionState::Rejected, None);
     }
-
-    /// Returns the unrecorded links of `matched_entries` of `file`. Two rows without ids need none, since their files are
-    /// related as parent and child.
-    pub fn create_links(&self, matched_entries: &[(&ImportedEntry, &Submission)], file: &FileIdentity) -> Vec<String> {
-        let recorded_links: HashSet<_> = self.links.iter().map(|&(link, _)| link).collect();
-        let needs_link = |(entry, earlier): &&(&ImportedEntry, &Submission)| {
-            !entry.identity.is_derived() || earlier.source.is_none()
-        };
-        let links = matched_entries
-            .iter()
-            .filter(needs_link)
-            .flat_map(|(entry, earlier)| list_links(entry, file, get_name(earlier)));
-        links.filter(|link| !recorded_links.contains(link.as_str())).collect()
-    }
-}
-
-/// Returns a link from each line of `entry` to the submission with `name`.
-fn list_links(entry: &ImportedEntry, file: &FileIdentity, name: SubmissionName) -> Vec<String> {
-    // The id of a tally sheet's cell is its row's, followed by the item.
-    let mut ids = [entry.id.as_str()].into_iter().chain(entry.id.rsplit_once('/').map(|(id, _)| id));
-    let row_key = ids.find(|id| file.rows_by_id.contains_key(*id)).map(|id| hash_row_id(id, file)).unwrap_or_default();
-    Line::split_request(&entry.request, None).iter().map(|line| hash_line(name, line.item) + &row_key).collect()
-}
-
-fn get_name(submission: &Submission) -> SubmissionName<'_> {
-    (&submission.id, submission.sequence.filter(|_| submission.is_orphan()).unwrap_or_default())
-}
-
-/// The ids of a tally sheet name other events than those of a sheet with other columns.
-fn hash_row_id(id: &str, file: &FileIdentity) -> String {
-    hash_key(&format!("{},{id}", file.tally_items.concat()))
-}
-
-fn hash_line((id, sequence): SubmissionName, item: &str) -> String {
-    hash_key(&format!("{id},{sequence},{}", item.to_ascii_lowercase()))
-}
-
-fn hash_key(text: &str) -> String {
-    hash_bytes(text.as_bytes())[..KEY_LENGTH].to_owned()
+    Some(movements)
 }

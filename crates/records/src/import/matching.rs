@@ -8,11 +8,10 @@ use slotledger_ledger::{Date, Quantity};
 use super::{
     claims::{Claims, EarlierLine, FIELD_INDEXES, Line, NewLine, QUANTITY_INDEX, Relation, are_compatible},
     identity::{FileIdentity, ImportedEntry},
-    links::Links,
     options::{DepotState, ImportOptions},
     source::RowSource,
     submission::{Submission, SubmissionState},
-    versions::{Versions, find_connected_files, relate_lines},
+    versions::{Versions, find_connected_files, mark_earlier_sheets, relate_lines},
 };
 
 /// An earlier entry that a row may repeat.
@@ -50,13 +49,13 @@ pub(super) struct Comparison<'a> {
 pub(super) fn compare_file<'a>(
     (entries, file): (&'a [ImportedEntry], &'a FileIdentity),
     states: &[RowState<'a>],
-    (submissions, links): (&'a [Submission], &Links<'a>),
+    submissions: &'a [Submission],
     options: &'a ImportOptions,
     first_new_index: Option<usize>,
 ) -> Comparison<'a> {
     let are_equal_rows_new = first_new_index.is_some();
     let mut matcher =
-        Matcher { claims: create_claims(entries, file, states, (submissions, links)), depot: options.depot.as_ref() };
+        Matcher { claims: create_claims(entries, file, states, submissions), depot: options.depot.as_ref() };
     // A row may be any entry that was booked on or after its date, so the oldest rows take the oldest entries.
     let is_new =
         |new: &NewLine| first_new_index.is_some_and(|first| new.entry_index.is_none_or(|index| index >= first));
@@ -64,6 +63,7 @@ pub(super) fn compare_file<'a>(
         .claims
         .new_lines
         .sort_by_key(|new| (new.entry_index.is_none(), is_new(new), new.line.date.is_none(), new.line.date));
+    mark_earlier_sheets(&mut matcher.claims);
     matcher.claim_equal_lines(true);
     matcher.claim_equal_lines(false);
     let own_submissions = states.iter().filter_map(|state| match state {
@@ -77,10 +77,7 @@ pub(super) fn compare_file<'a>(
     });
     let named_submissions = submissions.iter().filter(|submission| file.find_row(submission).is_some());
     let shared_submissions = Vec::from_iter(own_submissions.chain(named_submissions).chain(equal_submissions));
-    let linked_files =
-        matcher.claims.iter_pairs().filter_map(|(new, earlier)| earlier.linked_file.filter(|_| !is_new(new)));
-    let linked_files = Vec::from_iter(linked_files.chain(links.find_files_by_id(file)));
-    let mut versions = relate_lines(&mut matcher.claims, file, (&shared_submissions, linked_files), submissions);
+    let mut versions = relate_lines(&mut matcher.claims, file, &shared_submissions, submissions);
     let conflicting_ids: HashSet<_> = (states.iter())
         .filter_map(|state| if let RowState::Conflicting(earlier) = state { Some(earlier.id.as_str()) } else { None })
         .collect();
@@ -124,7 +121,7 @@ fn create_claims<'a>(
     entries: &'a [ImportedEntry],
     file: &'a FileIdentity,
     states: &[RowState<'a>],
-    (submissions, links): (&'a [Submission], &Links<'a>),
+    submissions: &'a [Submission],
 ) -> Claims<'a> {
     let new_entries = entries.iter().enumerate().filter(|(index, _)| matches!(states[*index], RowState::New(..)));
     let new_entries = (new_entries.map(|(index, entry)| (Some(index), entry)))
@@ -140,12 +137,12 @@ fn create_claims<'a>(
     let earlier_lines = submissions.iter().filter(is_unknown).flat_map(|submission| {
         let lines = Line::split_request(&submission.request, submission.get_stated_date()).into_iter();
         lines.map(move |line| EarlierLine {
-            linked_file: links.find_file(submission, line.item),
             line,
             submission,
             relation: Relation::Unrelated,
             is_claimed: false,
             is_kept: false,
+            is_of_earlier_sheet: false,
         })
     });
     // A row must not silently bring back its own reversed entry.
@@ -505,7 +502,7 @@ fn is_reversed(earlier: &EarlierLine) -> bool {
 }
 
 fn have_own_ids(new: &NewLine, earlier: &EarlierLine) -> bool {
-    !new.entry.identity.is_derived() && !earlier.submission.is_derived() && earlier.linked_file.is_none()
+    !new.entry.identity.is_derived() && !earlier.submission.is_derived()
 }
 
 fn is_of_same_day(new: &NewLine, earlier: &EarlierLine, depot: Option<&DepotState>) -> bool {
@@ -535,7 +532,8 @@ fn is_same_line(new: &NewLine, earlier: &EarlierLine, depot: Option<&DepotState>
 fn may_be_booked_as(new: &NewLine, earlier: &EarlierLine, depot: Option<&DepotState>, may_be_any_row: bool) -> bool {
     let submission = earlier.submission;
     let Some(date) = new.line.date else {
-        return !new.entry.has_other_date_key(submission) || new.entry.unstated_date.cell_date <= Some(submission.date);
+        let is_later = new.entry.unstated_date.cell_date > Some(submission.date) || earlier.is_of_earlier_sheet;
+        return !(is_later && new.entry.has_other_date_key(submission));
     };
     // East of UTC, today's events can bear the ledger's next date.
     let may_be_ahead = may_be_any_row || depot.is_some_and(|depot| date > depot.date);

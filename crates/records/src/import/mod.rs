@@ -45,6 +45,7 @@ pub use self::{
     date::DateOrder,
     file::{Content, ParsedFile, parse_file},
     identity::{FileIdentity, ImportedEntry},
+    links::Link,
     messages::{ImportError, LineMessage, MAX_FILE_BYTES, Messages},
     note::ImportNote,
     number::{DecimalMark, GroupedCards},

@@ -8,7 +8,7 @@ use super::{
     chronology::{Chronology, check_gap},
     continuation::{Continuation, PrefixHashes, hash_prefixes},
     identity::{FileIdentity, ImportedEntry, normalize_request},
-    links::{Links, MAX_LINK_COUNT},
+    links::Link,
     matching::{Comparison, Match, RowState, compare_file},
     messages::Messages,
     note::ImportNote,
@@ -19,6 +19,8 @@ use super::{
 
 /// The number of earlier versions that a row's source names.
 const MAX_PARENT_COUNT: usize = 8;
+/// The longest source that a node accepts.
+const MAX_SOURCE_LENGTH: usize = 1024;
 
 /// The user's decision about rows that resemble entries of an earlier import.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -66,27 +68,49 @@ pub struct Plan<'a> {
     pub steps: Vec<(&'a ImportedEntry, Action<'a>)>,
     /// Nothing may be submitted if there is an error.
     pub messages: Messages,
-    file: &'a FileIdentity,
-    links: Links<'a>,
-    /// It lacks the links by sequence number.
+    /// It lacks the sequence numbers of pending entries, and the booked rows.
     note: ImportNote,
-    /// Whether `note` has something that no source will have.
-    is_note_needed: bool,
+    /// Whether the import submits nothing, and no source says what `note` does.
+    is_unrecorded: bool,
+    /// Whether the host has no note of this file.
+    has_no_note: bool,
 }
 
 impl Plan<'_> {
     /// Returns what the host must keep of the import, given the sequence number of each step that is applied.
     pub fn into_note(mut self, sequences: impl IntoIterator<Item = Option<u64>>) -> Option<ImportNote> {
-        let entries = self.steps.iter().zip(sequences).filter_map(|((entry, _), sequence)| Some((*entry, sequence?)));
-        let links = self.links.create_sequence_links(entries, self.file);
-        let is_needed = self.is_note_needed || !links.is_empty();
-        self.note.source.links.extend(links);
-        is_needed.then_some(self.note)
+        let mut sequences_by_id = HashMap::new();
+        for ((_, action), sequence) in self.steps.iter().zip(sequences).filter(|(_, sequence)| sequence.is_some()) {
+            let (id, source) = match action {
+                Action::Submit { id, source, .. } => (id, RowSource::parse(id, Some(source))),
+                Action::Keep(earlier) => {
+                    sequences_by_id.insert(earlier.get_node_id(), sequence);
+                    // An earlier run of the command may have been interrupted before its note.
+                    let is_unnoted = |it: &&RowSource| {
+                        it.file == self.note.source.file && earlier.node_id.is_none() && self.has_no_note
+                    };
+                    (&earlier.id, earlier.source.as_ref().filter(is_unnoted).cloned())
+                }
+            };
+            let create_link = |source| Link {
+                entry_id: id.clone(),
+                sequence,
+                id: id.clone(),
+                source: RowSource { links: Vec::new(), ..source },
+                request: None,
+            };
+            self.note.booked_rows.extend(source.map(create_link));
+        }
+        for link in &mut self.note.source.links {
+            link.sequence = link.sequence.or(sequences_by_id.get(link.entry_id.as_str()).copied().flatten());
+        }
+        let has_links = !self.note.booked_rows.is_empty() || !self.note.source.links.is_empty();
+        (self.is_unrecorded || has_links).then_some(self.note)
     }
 }
 
 /// Plans the import of the `entries` of `file`, which was read with `file_options`. `submissions` are all of the node's,
-/// oldest first, after [`ImportNote::insert_all`].
+/// oldest first, after [`ImportNote::apply_all`].
 pub fn plan_import<'a>(
     entries: &'a [ImportedEntry],
     file: &'a FileIdentity,
@@ -111,17 +135,16 @@ pub fn plan_import<'a>(
     planner.continue_import(entries, &prefixes, submissions);
     let (options, book_option) = (planner.options, planner.get_book_option());
     let states = Vec::from_iter(entries.iter().map(|entry| planner.get_row_state(entry)));
-    let links = Links::new(submissions);
     let first_new_index = (options.matching_rows == Some(MatchingRows::Book))
         .then(|| planner.continuation.as_ref().map_or(0, |continuation| continuation.entry_count));
     let Comparison { matches, missing_entries, versions } =
-        compare_file((entries, file), &states, (submissions, &links), file_options, first_new_index);
+        compare_file((entries, file), &states, submissions, file_options, first_new_index);
     let has_changed_row = matches.iter().any(|found_match| matches!(found_match, Some(Match::Changed(_))));
     missing_entries.into_iter().for_each(|(earlier, row)| planner.check_missing_entry(earlier, row, has_changed_row));
 
     let ignores_changed_row = planner.get_changed_rows() == Some(MatchingRows::Skip) && has_changed_row;
     let has_known_row = states.iter().any(|state| matches!(state, RowState::Known(_)));
-    let mut matched_entries = Vec::new();
+    let mut links = Vec::new();
     let decisions = entries.iter().zip(states).zip(matches).filter_map(|((entry, state), found_match)| {
         let result = match state {
             RowState::Known(earlier) => planner.plan_known_entry(entry, earlier),
@@ -133,9 +156,21 @@ pub fn plan_import<'a>(
                      ledger has an equal entry"
                     .to_owned())
             }
-            RowState::New(id, _) => planner.plan_new_entry(entry, id, found_match).inspect(|decision| {
-                if let Decision::Keep(earlier) = decision {
-                    matched_entries.push((entry, *earlier));
+            RowState::New(id, _) => planner.plan_new_entry(entry, id.clone(), found_match).inspect(|decision| {
+                // Two rows without ids are matched again through their files. An ignored edit stays a difference.
+                if let Decision::Keep(earlier) = decision
+                    && !(entry.identity.is_derived() && earlier.is_derived())
+                    && (matches!(found_match, Some(Match::Equal(_)))
+                        || has_same_content(entry, earlier) && !entry.has_other_date(earlier))
+                {
+                    let (entry_id, request) = (earlier.get_node_id().to_owned(), Some(entry.request.clone()));
+                    links.push(Link {
+                        entry_id,
+                        sequence: earlier.sequence,
+                        id,
+                        source: entry.create_source(file),
+                        request,
+                    });
                 }
             }),
         };
@@ -166,27 +201,30 @@ pub fn plan_import<'a>(
     // Rows are submitted in order, so each submission shows that all rows before the next one are settled.
     let next_entries = new_entries.iter().skip(1).map(|&next| entries.element_offset(next).unwrap_or_default());
     let mut settled_counts = next_entries.chain([entries.len()]);
-    let new_links = links.create_links(&matched_entries, file);
-    let mut link_chunks = new_links.chunks(MAX_LINK_COUNT);
+    let mut unsent_links = links.iter().peekable();
     let mut create_action = |entry: &ImportedEntry, decision| match decision {
         Decision::Keep(earlier) => Action::Keep(earlier),
         Decision::Submit(id) => {
             let prefix = settled_counts.next().map(|count| &prefixes[count - 1]);
-            let source = RowSource {
+            let mut source = RowSource {
                 parents: parents.clone(),
                 kept: kept.clone(),
-                links: link_chunks.next().unwrap_or_default().to_vec(),
                 rows: prefix.map(|prefix| prefix.rows.clone()),
                 cells: prefix.map(|prefix| prefix.cells.clone()),
                 ..entry.create_source(file)
             };
+            while let Some(link) = unsent_links.next_if(|link| {
+                format_json(&source).len() + format_json(link).len() + r#","links":[]"#.len() <= MAX_SOURCE_LENGTH
+            }) {
+                source.links.push(link.clone());
+            }
             let ignore_later_counts = options.ignore_later_counts && entry.request.is_backdated();
             let after_sequence =
                 Some(last_sequence).filter(|_| !ignore_later_counts && chronology.follows_count(entry));
             Action::Submit {
                 id,
                 request: EntryRequest { ignore_later_counts, after_sequence, ..entry.request.clone() },
-                source: serde_json::to_string(&source).expect("a source is representable in JSON"),
+                source: format_json(&source),
             }
         }
     };
@@ -197,7 +235,7 @@ pub fn plan_import<'a>(
     let source = RowSource {
         parents,
         kept,
-        links: link_chunks.flatten().cloned().collect(),
+        links,
         rows: last_prefix.map(|prefix| prefix.rows.clone()),
         cells: last_prefix.map(|prefix| prefix.cells.clone()),
         ..file.create_source()
@@ -205,9 +243,15 @@ pub fn plan_import<'a>(
     let mut sources = submissions.iter().filter_map(|submission| submission.source.as_ref());
     let is_recorded =
         sources.rfind(|it| it.file == file.hash).is_some_and(|it| (&it.rows, &it.kept) == (&source.rows, &source.kept));
-    let is_note_needed = !source.links.is_empty() || new_entries.is_empty() && !is_recorded;
+    let is_unrecorded = new_entries.is_empty() && !is_recorded;
+    let has_no_note =
+        !submissions.iter().any(|it| it.is_placeholder() && it.source.iter().any(|it| it.file == file.hash));
     let time = file_options.depot.as_ref().map(|depot| (depot.date, depot.unix_ms)).unwrap_or_default();
-    Plan { steps, messages, file, links, note: ImportNote::new(source, submissions, time), is_note_needed }
+    Plan { steps, messages, note: ImportNote::new(source, submissions, time), is_unrecorded, has_no_note }
+}
+
+fn format_json(value: &impl serde::Serialize) -> String {
+    serde_json::to_string(value).expect("a source is representable in JSON")
 }
 
 /// Returns the clause of an error message on where `earlier` came from: `origin`, unless the node has lost its id.

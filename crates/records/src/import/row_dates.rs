@@ -1,5 +1,8 @@
 //! The dates that a file gives a row outside a readable `date`: in a title, in an ignored column or in an unreadable cell.
 
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
 use slotledger_ledger::Date;
 
 use super::{
@@ -9,19 +12,23 @@ use super::{
     row::Row,
     source::hash_bytes,
     table::Table,
-    words::{is_among, split_words},
+    words::{is_among, normalize_key, split_words},
 };
 
 /// An older date in a title or in an ignored column is not that of the event.
 pub(super) const MAX_HINT_AGE_DAYS: u16 = 366;
+/// The most columns, and the most readings of each, that a source has room for.
+const MAX_COLUMN_COUNT: usize = 4;
+const MAX_READING_COUNT: usize = 3;
 /// Words of a column that may hold the date of the event, and words that make it another date.
 const EVENT_DATE_WORDS: &str = "date day when time delivery delivered received receipt arrival arrived handover dispatch \
                                 dispatched sent issued counted stocktake";
 const OTHER_DATE_WORDS: &str = "previous last prior next expected planned due order ordered invoice manufactured manufacture \
-                                manufacturing mfg production birth registered registration modified updated printed";
+                                manufacturing mfg production birth registered registration \
+                                payment paid";
 /// Words of a title whose date is that of the file or of its form, and not that of its events.
 const FILE_DATE_WORDS: &str = "export exported printed generated created updated modified downloaded saved as until to \
-                               form revised version";
+                               form revised version report print extract extracted run sync synced status";
 
 /// What is known about the date of a row that states none.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -32,10 +39,38 @@ pub(super) struct UnstatedDate {
     pub hint_date: Option<Date>,
     /// The earliest date in the row's own cells, which no export changes.
     pub cell_date: Option<Date>,
-    /// The latest date in those cells, or else in a title labelled `Date`. Even an export follows its events.
+    /// The latest reading of the row's cell `date`, or else of a title labelled `Date`. Even an export follows its events.
     pub latest_date: Option<Date>,
-    /// [`super::RowSource::date_key`].
-    pub key: Option<String>,
+    pub keys: DateKeys,
+}
+
+/// By the hash of a column's name, or the empty string for a title: the readings of its date, or the hash of its text.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct DateKeys(BTreeMap<String, DateKey>);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(untagged)]
+enum DateKey {
+    Readings(Vec<Date>),
+    TextHash(String),
+}
+
+impl DateKeys {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Returns whether a column that both have holds two dates. A spreadsheet may have made one of them ambiguous.
+    pub fn contradict(&self, other: &Self) -> bool {
+        self.0.iter().any(|(name, key)| match (key, other.0.get(name)) {
+            (DateKey::Readings(left), Some(DateKey::Readings(right))) => match (&left[..], &right[..]) {
+                ([date], dates) | (dates, [date]) => !dates.contains(date),
+                _ => left != right,
+            },
+            (DateKey::TextHash(left), Some(DateKey::TextHash(right))) => left != right,
+            _ => false,
+        })
+    }
 }
 
 pub(super) struct DateFinder<'a> {
@@ -54,7 +89,7 @@ impl<'a> DateFinder<'a> {
         let cells = header.cells.iter().enumerate().filter(|(_, cell)| {
             cell.role == Role::Unknown
                 && has_word(&cell.name, EVENT_DATE_WORDS)
-                && !has_word(&cell.name, OTHER_DATE_WORDS)
+                && ![OTHER_DATE_WORDS, FILE_DATE_WORDS].iter().any(|words| has_word(&cell.name, words))
         });
         let titles = Vec::from_iter(title_rows.iter().map(Row::join_values));
         let event_titles = titles.iter().filter(|title| !has_word(title, FILE_DATE_WORDS));
@@ -64,7 +99,7 @@ impl<'a> DateFinder<'a> {
             find_labelled_value(title_rows, Column::Date).map_or(Vec::new(), |(_, text)| read_dates(text));
         Self {
             header,
-            cell_indexes: cells.map(|(cell_index, _)| cell_index).collect(),
+            cell_indexes: cells.map(|(cell_index, _)| cell_index).take(MAX_COLUMN_COUNT).collect(),
             title_dates: titles.iter().flat_map(|title| read_dates(title)).collect(),
             sheet_date: labelled_dates.iter().min().or(sheet_dates.iter().min().filter(|_| is_one_date)).copied(),
             labelled_dates,
@@ -76,10 +111,22 @@ impl<'a> DateFinder<'a> {
         let is_recent =
             |date: &Date| today.is_some_and(|today| (today.subtract_days(MAX_HINT_AGE_DAYS)..=today).contains(date));
         let own_cell = self.header.get_cell(row, Column::Date);
-        let other_cells = self.cell_indexes.iter().filter_map(|&cell_index| row.get_value(cell_index));
-        let other_cells = other_cells.filter(|text| !find_any_dates(text, self.header).is_empty());
-        let cells = own_cell.map_or_else(|| other_cells.collect(), |text| vec![text]);
-        let cell_dates = Vec::from_iter(cells.iter().flat_map(|text| find_any_dates(text, self.header)));
+        let cell_indexes = own_cell.and(self.header.get_index(Column::Date));
+        let cell_indexes = if cell_indexes.is_some() { cell_indexes.as_slice() } else { &self.cell_indexes };
+        let (mut keys, mut cell_dates) = (BTreeMap::new(), Vec::new());
+        for (cell_index, text) in cell_indexes.iter().filter_map(|&index| Some((index, row.get_value(index)?))) {
+            let mut dates = find_any_dates(text, self.header);
+            dates.dedup();
+            cell_dates.extend(&dates);
+            let key = match dates.len() {
+                0 if own_cell.is_none() => continue,
+                1..=MAX_READING_COUNT => DateKey::Readings(dates),
+                _ => DateKey::TextHash(hash_bytes(normalize_key(text).as_bytes())),
+            };
+            keys.insert(hash_bytes(normalize_key(&self.header.cells[cell_index].name).as_bytes())[..4].to_owned(), key);
+        }
+        let title_date = self.sheet_date.filter(|_| keys.is_empty());
+        keys.extend(title_date.map(|date| (String::new(), DateKey::Readings(vec![date]))));
         let cell_date = cell_dates.iter().copied().min();
         let possible_date = own_cell.map(|_| cell_date.unwrap_or(Date::from_epoch_days(0))).or(self
             .labelled_dates
@@ -87,16 +134,12 @@ impl<'a> DateFinder<'a> {
             .copied()
             .min());
         let hint_dates = cell_dates.iter().chain(&self.title_dates).copied().filter(is_recent);
-        let key = match cells.is_empty() {
-            true => self.sheet_date.map(|date| date.to_string()),
-            false => Some(cells.iter().map(|text| normalize_date(text, self.header)).collect()),
-        };
         UnstatedDate {
             possible_date,
             hint_date: hint_dates.min().filter(|_| possible_date.is_none()),
             cell_date,
-            latest_date: if cells.is_empty() { &self.labelled_dates } else { &cell_dates }.iter().copied().max(),
-            key: key.map(|key| hash_bytes(key.as_bytes())),
+            latest_date: if own_cell.is_none() { &self.labelled_dates } else { &cell_dates }.iter().copied().max(),
+            keys: DateKeys(keys),
         }
     }
 }
@@ -109,18 +152,6 @@ pub(super) fn find_any_dates(text: &str, header: &Header) -> Vec<Date> {
         dates.extend(find_short_dates(text, header.options.date_order).filter(|date| recent_dates.contains(date)));
     }
     dates
-}
-
-/// Returns the date in `text` in a form that does not depend on how a spreadsheet pads or separates its parts.
-fn normalize_date(text: &str, header: &Header) -> String {
-    match find_dates(text, header.options.date_order)[..] {
-        [first, second] if first == second => first.to_string(),
-        _ => (text.split(|character: char| !character.is_alphanumeric()))
-            .map(|part| {
-                part.parse::<u32>().map_or_else(|_| part.to_lowercase(), |number| format!("{},", number % 2000))
-            })
-            .collect(),
-    }
 }
 
 fn has_word(text: &str, keywords: &str) -> bool {

@@ -5,9 +5,9 @@ use slotledger_ledger::{Date, EntryKind, EntryRequest, Item, LotCode, Quantity, 
 use strum::VariantArray;
 
 use super::{
-    columns::Column,
+    columns::{Column, OVERRIDE_RANK},
     date::{DateOrder, find_date_order, find_dates, parse_date, parse_expiry, parse_timestamp},
-    header::{Header, Layout, Role, find_labelled_value},
+    header::{Header, HeaderCell, Layout, Role, find_labelled_value},
     identity::ImportedEntry,
     ignored::TitleHints,
     messages::Messages,
@@ -134,8 +134,10 @@ impl<'a> RowParser<'a> {
         }
         self.apply_date(row, &mut request, date, item)?;
         let is_on_paper = kind == EntryKind::LateIssue || header.layout == Layout::Tally;
-        let unstated_date = date.map_or_else(|| self.dates.find_date(row), |_| UnstatedDate::default());
-        let local_date = (header.get_cell(row, Column::Date))
+        let blank_row = Row::default();
+        let date_row = if self.has_date_column(kind) { row } else { &blank_row };
+        let unstated_date = date.map_or_else(|| self.dates.find_date(date_row), |_| UnstatedDate::default());
+        let local_date = (header.get_cell(date_row, Column::Date))
             .and_then(|text| parse_date(text, self.get_date_order(Column::Date)).ok())
             .filter(|local_date| Some(*local_date) != date);
         Ok(ImportedEntry {
@@ -306,6 +308,10 @@ impl<'a> RowParser<'a> {
         request: &EntryRequest,
         messages: &mut Messages,
     ) -> Result<Option<Date>, String> {
+        if !self.has_date_column(request.kind) {
+            self.ignore_cell(row, Column::Date, "it is that of the goods' arrival", messages);
+            return Ok(self.default_date);
+        }
         let result =
             self.header.parse_cell(row, Column::Date, |text| parse_timestamp(text, self.get_date_order(Column::Date)));
         match result.map(|date| date.or(self.default_date)) {
@@ -321,6 +327,15 @@ impl<'a> RowParser<'a> {
             }
             result => result,
         }
+    }
+
+    /// Returns false if the dates are those of a column such as `Date received`, which a count sheet has for each lot.
+    fn has_date_column(&self, kind: EntryKind) -> bool {
+        let cell = self.header.get_index(Column::Date).map(|index| &self.header.cells[index]);
+        let is_arrival_date = |cell: &HeaderCell| {
+            normalize_key(&cell.name).contains("received") && cell.role != Role::Field(Column::Date, OVERRIDE_RANK)
+        };
+        kind != EntryKind::Count || !cell.is_some_and(is_arrival_date)
     }
 
     fn is_late(&self, request: &EntryRequest) -> bool {

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use slotledger_ledger::Date;
 
-use super::words::is_among;
+use super::{links::Link, row_dates::DateKeys, words::is_among};
 
 /// The words that people and programs add to the name of an edited copy of a file.
 const VERSION_WORDS: &str = "copy of corrected correction fixed fix final new edited edit updated update revised rev";
@@ -49,12 +49,12 @@ pub struct RowSource {
     pub(super) hint_date: Option<Date>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(super) latest_date: Option<Date>,
-    /// Without `date`: the hash of the dates in the row's cells, or else of the one in a title that is not the export's.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub(super) date_key: Option<String>,
-    /// The entries that rows of the file were taken for, as [`super::links`] encodes them.
+    /// Without `date`: the dates in the row's cells, or else the one in a title that is not the export's.
+    #[serde(skip_serializing_if = "DateKeys::is_empty")]
+    pub(super) date_keys: DateKeys,
+    /// The entries that rows of the file were taken for.
     #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub(super) links: Vec<String>,
+    pub(super) links: Vec<Link>,
     /// Whether the file gave the row no id.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub(super) is_derived: bool,

@@ -4,6 +4,9 @@ use slotledger_ledger::{Catalog, Date, EntryRequest, LotCode};
 
 use super::source::RowSource;
 
+/// The item, the lot and the size of each change of stock.
+pub(super) type Movements = Vec<(String, Option<LotCode>, i64)>;
+
 /// The progress of a [`Submission`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SubmissionState {
@@ -22,6 +25,8 @@ pub enum SubmissionState {
 pub struct Submission {
     /// Its id; empty if the node lost it with a disk.
     pub id: String,
+    /// Its id at the node, if a link has given it that of a row.
+    pub node_id: Option<String>,
     /// Its content, in base units.
     pub request: EntryRequest,
     /// Its row, if it is known to be imported.
@@ -32,9 +37,8 @@ pub struct Submission {
     pub date: Date,
     /// The earliest date on which it may have been submitted. It precedes `date` if the entry waited through a stall.
     pub submitted_on: Date,
-    /// The item, the lot and the size of each change of stock that it made, unless it is pending or older than release
-    /// 0.2.0.
-    pub movements: Option<Vec<(String, Option<LotCode>, i64)>>,
+    /// What it changed, unless it is pending or older than release 0.2.0.
+    pub movements: Option<Movements>,
     /// Its number at the depot, once it is committed.
     pub sequence: Option<u64>,
     /// The height of its block, once it is committed.
@@ -46,6 +50,18 @@ pub struct Submission {
 }
 
 impl Submission {
+    /// The id of a submission that only holds a source.
+    pub(super) const PLACEHOLDER_ID: &str = "\0";
+
+    /// Returns its id at the node, which is empty if the node lost it.
+    pub fn get_node_id(&self) -> &str {
+        self.node_id.as_deref().unwrap_or(&self.id)
+    }
+
+    pub(super) fn is_placeholder(&self) -> bool {
+        self.id == Self::PLACEHOLDER_ID
+    }
+
     /// Returns whether the node lost the id, and with it the origin of the entry.
     pub fn is_orphan(&self) -> bool {
         self.id.is_empty()

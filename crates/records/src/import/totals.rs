@@ -59,6 +59,8 @@ pub(super) fn remove_totals(rows: &mut Vec<Row>, header: &Header, messages: &mut
         let is_stated = |column| header.get_cell(row, column).is_some() && !has_label(row, &[column]);
         [Column::Id, Column::KoboId, Column::Date].into_iter().any(is_stated) || has_label(row, &[Column::Origin])
     };
+    let has_unread_value =
+        |row: &Row| row.values().any(|(cell_index, _)| header.cells[cell_index].role == Role::Unknown);
     let labels: Vec<_> = rows.iter().map(|row| find_label(row, header)).collect();
     let is_candidate = |row: &Row, label| label != Label::None || !has_key(row);
     if !rows.iter().zip(&labels).any(|(row, &label)| is_candidate(row, label)) {
@@ -82,7 +84,7 @@ pub(super) fn remove_totals(rows: &mut Vec<Row>, header: &Header, messages: &mut
         add_row(&mut file_sums, row);
     }
     let mut labels = labels.into_iter();
-    // The item of the last row, if that is a totals row, and whether it is a heading or under one.
+    // The item of the last row, if that is a totals row, and whether it has no figures.
     let mut last_total = None::<(Option<String>, bool)>;
     rows.retain(|row| {
         let label = labels.next().unwrap_or(Label::None);
@@ -101,8 +103,8 @@ pub(super) fn remove_totals(rows: &mut Vec<Row>, header: &Header, messages: &mut
         let previous_total = last_total.take().filter(|_| label == Label::None && !may_be_event(row));
         let is_total = match (label, has_key(row)) {
             (Label::None, true) if let Some((last_item, has_heading)) = &previous_total => match count_item_rows() {
-                1.. if *has_heading => Some(true),
-                1 if last_item.is_none() || *last_item == item => Some(false),
+                // The next section may start with an equal delivery, which names its supplier.
+                1 if has_unread_value(row) || !has_heading && (last_item.is_none() || *last_item == item) => Some(false),
                 row_count => (row_count == 0).then_some(false),
             },
             (Label::None, true) => Some(false),
@@ -125,10 +127,8 @@ pub(super) fn remove_totals(rows: &mut Vec<Row>, header: &Header, messages: &mut
             Some(true) => {
                 messages.add_notice(row.line, "ignored: a totals row");
                 let is_heading = read_figures(row).iter().all(|figure| *figure == 0.0);
-                if previous_total.is_none() {
-                    previous_sums.clone_from(&section_sums);
-                }
-                last_total = Some((item, is_heading || previous_total.is_some_and(|(_, has_heading)| has_heading)));
+                previous_sums.clone_from(&section_sums);
+                last_total = Some((item.filter(|_| has_key(row)), is_heading));
                 section_sums.retain(|key, _| has_key(row) && !list_keys(row).any(|own_key| own_key == *key));
             }
             None => messages.add_error(

@@ -25,12 +25,12 @@ pub(super) struct Versions<'a> {
     pub missing_hash: Option<String>,
 }
 
-/// Sets the relation of each earlier line to `file`, whose rows stand for `shared_submissions` and for linked rows of
-/// `linked_files`. Marks the lines that the user has kept before.
+/// Sets the relation of each earlier line to `file`, whose rows stand for `shared_submissions`. Marks the lines that the
+/// user has kept before.
 pub(super) fn relate_lines<'a>(
     claims: &mut Claims<'a>,
     file: &'a FileIdentity,
-    (shared_submissions, linked_files): (&[&'a Submission], Vec<&'a str>),
+    shared_submissions: &[&'a Submission],
     submissions: &'a [Submission],
 ) -> Versions<'a> {
     let get_file = |submission: &'a Submission| Some(submission.source.as_ref()?.file.as_str());
@@ -41,7 +41,7 @@ pub(super) fn relate_lines<'a>(
     if submissions.iter().any(|it| get_file(it).is_some_and(|hash| retried_files.contains(hash)) && has_name(it)) {
         version_rows.extend(retried_rows);
     }
-    let shared_files: HashSet<_> = version_rows.into_iter().filter_map(get_file).chain(linked_files).collect();
+    let shared_files: HashSet<_> = version_rows.into_iter().filter_map(get_file).collect();
     let version_files = find_connected_files(shared_files.iter().copied().chain([file.hash.as_str()]), submissions);
     let is_version = |submission: &'a Submission| get_file(submission).is_some_and(|it| version_files.contains(it));
     let last_version_index = submissions.iter().rposition(is_version);
@@ -81,6 +81,21 @@ pub(super) fn relate_lines<'a>(
     let mut unlisted_files = shared_files;
     let parents = submissions.iter().rev().filter_map(get_file).filter(|hash| unlisted_files.remove(hash)).collect();
     Versions { parents, missing_hash }
+}
+
+/// Marks the lines that were booked before the date of the title, unless the file repeats most lines of their file. It may
+/// then be a log whose title has the date of its export. A count of a later date is a new one in either case.
+pub(super) fn mark_earlier_sheets(claims: &mut Claims) {
+    let title_date = claims.new_lines.iter().map(|new| new.entry.unstated_date.possible_date).min().flatten();
+    let keys: HashSet<_> = claims.new_lines.iter().map(|new| new.line.key).filter(|_| title_date.is_some()).collect();
+    // By file, the number of its lines that recur less that of the others.
+    let mut margins = HashMap::<_, i64>::new();
+    for earlier in claims.earlier_lines.iter().filter(|it| title_date > Some(it.submission.date)) {
+        *margins.entry(earlier.get_file()).or_default() += if keys.contains(&earlier.line.key) { 1 } else { -1 };
+    }
+    for earlier in claims.earlier_lines.iter_mut().filter(|it| title_date > Some(it.submission.date)) {
+        earlier.is_of_earlier_sheet = earlier.line.is_count() || margins[&earlier.get_file()] <= 0;
+    }
 }
 
 /// Returns `files` and those that the sources of `submissions` link to them.

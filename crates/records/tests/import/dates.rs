@@ -358,3 +358,57 @@ fn the_date_of_a_confirmation_selects_among_the_waybills_with_its_reference() {
     node.assert_refused(&create_file("2027-02-08"), "it may be waybill 3-12 or 3-15");
     node.assert_booked(&create_file("2027-02-09"), DEFAULT, &["confirm rice 4 counterparty=3 waybill=15"]);
 }
+
+#[test]
+fn the_date_of_an_export_or_a_payment_and_a_reformatted_date_change_no_row() {
+    for (title, names, [cells, later_cells]) in [
+        ("", "Export date", ["2027-02-09", "2027-02-10"]),
+        ("", "Delivery date,Arrival date", ["2027-02-02,", "2027-02-02,2027-02-09"]),
+        ("", "Delivery date", ["2027-01-02", "02/01/2027"]),
+        ("Report date: CELLS\n", "remark", ["2027-02-09", "2027-02-10"]),
+    ] {
+        let file = format!("{title}id,kind,item,qty,{names}\n1,receive,diesel,200,CELLS\n");
+        let longer_file = format!("{file}2,receive,rice,5,CELLS\n").replace("CELLS", later_cells);
+        Node::with_file(&file.replace("CELLS", cells)).assert_booked(&longer_file, DEFAULT, &["receive rice 5"]);
+    }
+}
+
+#[test]
+fn a_date_in_an_ignored_column_moves_no_booked_entry_before_a_count() {
+    let mut node = Node::with_file("id,kind,item,qty,Dispatch date\na,receive,rice,50,2027-02-05\n");
+    node.assert_refused("date,item,counted\n2027-02-08,rice,90\n", "would overwrite entry 0");
+    let mut node = Node::with_file("id,item,counted,Date received\na,rice,150,2027-02-04\n");
+    node.set_count_difference(50);
+    node.assert_refused(RECEIPT, "the row may precede entry 0");
+}
+
+#[test]
+fn a_later_title_date_shows_the_next_sheet_unless_most_rows_recur() {
+    for (kind, rice_rows, is_next_sheet) in
+        [("receive", &[20][..], true), ("receive", &[10, 20], false), ("count", &[10], true)]
+    {
+        let create_file = |date, quantities: &[u32]| {
+            let rows = quantities.iter().map(|quantity| format!("{kind},rice,{quantity}\n"));
+            format!("Date: {date}\nkind,item,qty\n{kind},diesel,500\n{}", rows.collect::<String>())
+        };
+        let mut node = Node::with_file(&create_file("2027-02-10", &[10]));
+        node.set_date("2027-02-11");
+        let booked_count =
+            node.import_file(&create_file("2027-02-11", rice_rows), DEFAULT).map(|entries| entries.len());
+        assert_eq!(booked_count.ok(), is_next_sheet.then_some(2), "{kind} {rice_rows:?}");
+    }
+}
+
+#[test]
+fn a_reversed_entry_does_not_shift_the_book_quantity() {
+    let mut node = Node::with_file(RECEIPT);
+    node.import_file("id,kind,item,qty,target_sequence\na,write_off,rice,30,\nb,reverse,,,1\n", BOOK).unwrap();
+    node.submissions[1].state = SubmissionState::Reversed;
+    node.submissions[2].movements = Some(vec![("rice".to_owned(), None, 30)]);
+    node.options.depot.as_mut().unwrap().stocks = Some((9, [(("rice".to_owned(), None), 150)].into()));
+    node.assert_booked(
+        "date,item,counted,book\n2027-02-09,rice,140,150\n",
+        DEFAULT,
+        &["count rice 140 book_quantity=150"],
+    );
+}

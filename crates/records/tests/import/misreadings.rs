@@ -170,7 +170,8 @@ fn misspelt_item_is_noticed_whatever_its_first_cell() {
 fn totals_by_item_are_no_entries() {
     let rows = "remarks,kind,item,qty\n,receive,rice,100\n,receive,rice,200\n,receive,diesel,50\n";
     let expected = ["receive rice 100", "receive rice 200", "receive diesel 50"];
-    assert_entries(format!("{rows}TOTALS,,,\n,receive,rice,300\n,receive,diesel,50\n"), &expected);
+    assert_refused(format!("{rows}TOTALS,,,\n,receive,rice,300\n,receive,diesel,50\n"), 6, "sums the rows above it");
+    assert_refused(format!("{rows}TOTALS,,,\n,receive,diesel,50\n"), 6, "sums the rows above it");
     assert_refused(format!("{rows}Total,receive,rice,300\n,receive,diesel,50\n"), 6, "sums the rows above it");
     assert_refused(
         "kind,item,qty,remarks\nreceive,diesel,120,\nreceive,diesel,120,Subtotal\n",
@@ -178,8 +179,12 @@ fn totals_by_item_are_no_entries() {
         "labelled as a total",
     );
     // The next section may start with an equal delivery.
-    let file = format!("{rows}Total,,,350\n,receive,diesel,50\n");
-    assert_entries(file, &[&expected[..], &["receive diesel 50"]].concat());
+    for last_rows in ["Total,,,350\n", ",,Total,350\n", "Carried forward,,,\nEngen"] {
+        assert_entries(
+            format!("{rows}{last_rows},receive,diesel,50\n"),
+            &[&expected[..], &["receive diesel 50"]].concat(),
+        );
+    }
 }
 
 #[test]

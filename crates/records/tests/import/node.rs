@@ -70,10 +70,11 @@ impl Node {
 
     /// Returns the entries that the import books, or its errors.
     pub fn run_import(&mut self, file: &str, plan_options: PlanOptions) -> Result<Vec<String>, Vec<String>> {
-        let (entries, mut earlier_submissions) = (parse_entries(file, &self.options), self.submissions.clone());
-        let earlier_count = earlier_submissions.len();
-        ImportNote::insert_all(self.notes.clone().unwrap_or_default(), &mut earlier_submissions);
+        let (entries, earlier_count) = (parse_entries(file, &self.options), self.submissions.len());
         let identity = parse_file(file.as_bytes(), &self.options).unwrap().identity;
+        let rebooked_file = Some(&identity).filter(|_| plan_options.matching_rows == BOOK.matching_rows);
+        let earlier_submissions =
+            ImportNote::apply_all(self.notes.clone().unwrap_or_default(), self.submissions.clone(), rebooked_file);
         let plan = plan_import(&entries, &identity, &earlier_submissions, &self.options, plan_options);
         if !plan.messages.errors.is_empty() {
             return Err(plan.messages.errors.iter().map(ToString::to_string).collect());
@@ -84,17 +85,19 @@ impl Node {
             let sequence = self.submissions.len() as u64;
             let (id, request, source) = match action {
                 Action::Keep(earlier) => {
-                    sequences.push(earlier.sequence.filter(|_| !earlier.is_orphan()));
+                    sequences.push(earlier.sequence.filter(|_| !earlier.get_node_id().is_empty()));
                     continue;
                 }
                 Action::Submit { id, request, source } => (id.clone(), request.clone(), source),
             };
             assert!(self.submissions.iter().all(|submission| submission.id != id), "the node already has {id}");
+            assert!(source.len() <= 1024, "a node refuses the source {source}");
             sequences.push(Some(sequence));
             self.row_dates.insert(sequence, entry.date);
             self.submissions.push(Submission {
                 source: RowSource::parse(&id, Some(source)),
                 id,
+                node_id: None,
                 request: EntryRequest { ignore_later_counts: false, after_sequence: None, ..request },
                 state: SubmissionState::Accepted,
                 date,

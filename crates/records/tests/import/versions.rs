@@ -346,7 +346,7 @@ fn a_row_that_was_taken_for_a_typed_entry_stays_tied_to_it() {
         node.assert_booked(&file, SKIP, &["receive rice 9"]);
         node.assert_booked(&file, DEFAULT, &[]);
         let corrected_file = file.replace("500", "550");
-        node.assert_refused(&corrected_file, "line 2: the row may be an edited form of entry 0 ");
+        node.assert_refused(&corrected_file, "entry 0 of 2027-02-10 (receive, 500 l of diesel)");
         node.assert_any_error(&file.replacen("done", "cancelled", 1), "entry 0 of");
         node.assert_any_error(&file.replace(&row, ""), "the file no longer has entry 0 ");
         node.submissions[0].state = SubmissionState::Reversed;
@@ -368,7 +368,7 @@ fn the_importing_host_keeps_the_links_that_no_submission_holds() {
         assert_eq!(node.import_file(&file, SKIP).unwrap().len(), new_row.lines().count());
         node.assert_booked(&file, DEFAULT, &[]);
         assert_eq!(node.notes.as_ref().unwrap().len(), 1);
-        node.assert_any_error(&file.replace(",129", ",7"), "an edited form of entry 29 ");
+        node.assert_any_error(&file.replace(",129", ",7"), "other content or another date, for entry 29 ");
     }
 }
 
@@ -380,7 +380,7 @@ fn the_importing_host_notices_any_removed_row_after_the_node_lost_its_disk() {
     node.import_file(first_file, DEFAULT).unwrap();
     node.import_file(&[first_file, last_row].concat(), DEFAULT).unwrap();
     node.lose_ids();
-    node.assert_booked(&[first_file, last_row].concat(), SKIP, &[]);
+    node.assert_booked(&[first_file, last_row].concat(), DEFAULT, &[]);
     for (file, sequence) in [(first_file, 1), ("kind,item,quantity\nreceive,rice,60\n", 0)] {
         let error = node.import_file(file, SKIP).unwrap_err();
         assert!(error.contains(&format!("the file no longer has entry {sequence} ")), "{error}");
@@ -411,4 +411,61 @@ fn a_waybill_is_not_sent_again_under_another_id() {
     node.options.file_stem = "renamed".to_owned();
     node.assert_refused(&file.replace("T-1", "7"), "the row equals entry 0 ");
     node.assert_refused(&file.replace("T-1", "7").replace("70", "75"), "an edited form of entry 0 ");
+}
+
+#[test]
+fn a_skipped_row_behaves_as_one_that_the_import_booked() {
+    let create_node = |file: &str| {
+        let mut node =
+            Node::without_sources("id,kind,item,qty,reason\n0123456789abcdef,write_off,diesel,500,damaged\n");
+        node.notes = Some(Vec::new());
+        node.assert_booked(file, SKIP, &[]);
+        node
+    };
+    let (header, row) = ("id,kind,item,qty\n", "W1,write_off,diesel,500\n");
+    let mut node = create_node(&[header, row].concat());
+    node.set_date("2027-02-11");
+    node.assert_booked(&[header, "W2,write_off,rice,7\n", row].concat(), DEFAULT, &["write_off rice 7"]);
+    node.assert_booked(&[header, "W3,write_off,oil,9\n"].concat(), DEFAULT, &["write_off oil 9"]);
+    node.submissions[0].state = SubmissionState::Reversed;
+    node.assert_booked(&[header, "W2,write_off,rice,7\n", row].concat(), DEFAULT, &[]);
+
+    let file = "date,kind,item,qty,status\n2027-02-10,write_off,diesel,500,done\n";
+    create_node(file).assert_refused(&file.replace("done", "cancelled"), "the row is cancelled");
+    create_node(file).assert_booked(file, BOOK, &["write_off diesel 500"]);
+    let mut node = create_node(file);
+    node.options.file_stem = "renamed".to_owned();
+    node.assert_refused(&file.replace("500", "550"), "an edited form of entry 0 ");
+}
+
+#[test]
+fn each_line_of_a_scanned_basket_has_its_own_link() {
+    let mut node = Node::without_sources("id,kind,item,qty,card\nscan,basket,kerosene,1,17\nscan,basket,rice,5,17\n");
+    node.notes = Some(Vec::new());
+    node.assert_booked("id,card,Rice (kg)\nT1,17,5\n", SKIP, &[]);
+    node.options.file_stem = "fuel".to_owned();
+    let file = "id,card,Kerosene (l)\nF1,17,1\n";
+    node.assert_refused(file, "the row equals entry 0 ");
+    node.assert_booked(file, SKIP, &[]);
+    node.lose_ids();
+    node.assert_booked(file, DEFAULT, &[]);
+}
+
+#[test]
+fn the_next_file_of_a_name_needs_no_decision_after_the_node_lost_its_disk() {
+    let mut node = Node::new();
+    node.notes = Some(Vec::new());
+    node.import_file("id,kind,item,qty\nG1,receive,diesel,40\n", DEFAULT).unwrap();
+    node.lose_ids();
+    node.assert_booked("id,kind,item,qty\nG2,receive,oil,7\n", DEFAULT, &["receive oil 7"]);
+    node.assert_refused("id,kind,item,qty\nG1,write_off,rice,3\n", "was used with other content");
+}
+
+#[test]
+fn a_year_or_a_date_is_no_number_of_a_document() {
+    for title in ["Receipt log 2027", "Goods received note - Jan 2027", "Receipt 1 January 2027"] {
+        let mut node = Node::with_file(&format!("{title}\nkind,item,qty\nreceive,diesel,40\n"));
+        node.options.file_stem = "tuesday".to_owned();
+        node.assert_booked(&format!("{title}\nkind,item,qty\nreceive,rice,7\n"), DEFAULT, &["receive rice 7"]);
+    }
 }
