@@ -92,6 +92,9 @@ with 40,000 of them, repeating a file of one row took 2.2, 2.2 and 3.3 s, agains
 20,000 (alternating runs on a loaded machine; the new command was a dev build). A file that drops old rows, such as an export of the last week
 or a file of corrections alone, now needs `--changed-rows`.
 
+A note takes about 200 bytes for each booked row, which are read only after a lost disk. With 20,000 submissions, repeating a file of one row
+took 1.7 s in each of three runs, against 1.7, 1.3 and 1.4 s before the notes (alternating runs of dev builds on a loaded machine).
+
 Each of the 20 pairing passes was disabled in turn. All were needed; three lacked a test, and have one now.
 
 ## Tests

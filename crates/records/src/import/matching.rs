@@ -223,7 +223,7 @@ impl<'a> Matcher<'a> {
             |new| new.entry.identity.is_derived().then_some(new.line.key),
             is_equal,
         );
-        claims.claim_lines(|earlier| earlier.submission.is_orphan().then_some(earlier.line.key), get_key, is_equal);
+        claims.claim_lines(|earlier| earlier.submission.has_lost_id().then_some(earlier.line.key), get_key, is_equal);
         // A handover on paper may also have been scanned or typed, under an id that the sheet cannot have.
         claims.claim_lines(
             |earlier| Some(earlier.line.key),
@@ -513,7 +513,7 @@ fn is_of_same_day(new: &NewLine, earlier: &EarlierLine, depot: Option<&DepotStat
 /// and a cancelled row says nothing about a scan.
 fn is_same_line(new: &NewLine, earlier: &EarlierLine, depot: Option<&DepotState>) -> bool {
     let (request, other) = (new.line.request, earlier.line.request);
-    let is_corrected = have_own_ids(new, earlier) && !earlier.submission.is_orphan()
+    let is_corrected = have_own_ids(new, earlier) && !earlier.submission.has_lost_id()
         || new.line.lot != earlier.line.lot
         || (request.expires_on, request.reason_code, request.loss_reason, &request.book_quantity)
             != (other.expires_on, other.reason_code, other.loss_reason, &other.book_quantity)
@@ -550,10 +550,12 @@ fn may_be_booked_as(new: &NewLine, earlier: &EarlierLine, depot: Option<&DepotSt
         || !is_booked_before && (may_be_any_row || !is_other_visit)
 }
 
-/// A count sets the stock, so a second one adds nothing unless it corrects the same sheet.
+/// A count sets the stock, so a second one adds nothing unless it corrects the same sheet. A row with goods replaces no
+/// reversal or flag of unknown origin.
 fn may_be_edited_form(new: &NewLine, earlier: &EarlierLine, depot: Option<&DepotState>) -> bool {
     let is_same_sheet = earlier.relation != Relation::Name && earlier.relation != Relation::Unrelated;
     new.line.is_count() == earlier.line.is_count()
+        && (earlier.submission.source.is_some() || new.line.item.is_empty() == earlier.line.item.is_empty())
         && (!new.line.is_count() || is_same_sheet || new.entry_index.is_none())
         && may_be_booked_as(new, earlier, depot, false)
 }

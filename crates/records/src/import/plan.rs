@@ -256,7 +256,7 @@ fn format_json(value: &impl serde::Serialize) -> String {
 
 /// Returns the clause of an error message on where `earlier` came from: `origin`, unless the node has lost its id.
 fn describe_origin(earlier: &Submission, origin: &'static str) -> &'static str {
-    if earlier.is_orphan() { "whose id the node lost with its disk" } else { origin }
+    if earlier.has_lost_id() { "whose id the node lost with its disk" } else { origin }
 }
 
 enum Decision<'a> {
@@ -436,7 +436,14 @@ impl<'a> Planner<'a> {
         if earlier.state == SubmissionState::Rejected {
             return Err(format!("{conflict}, which was rejected; pass --retry-rejected to book this row"));
         }
-        if self.options.matching_rows != Some(MatchingRows::Skip) {
+        // The user may still pass `--matching-rows skip` for the decision that made the link.
+        if earlier.node_id.is_some() && self.options.changed_rows != Some(MatchingRows::Skip) {
+            return Err(format!(
+                "the row may be an edited form of {description}, which stands for id {id:?}; to correct that entry, \
+                 reverse it and import again; give a new event another id; or pass --changed-rows skip to keep the entry"
+            ));
+        }
+        if earlier.node_id.is_none() && self.options.matching_rows != Some(MatchingRows::Skip) {
             let prefix_advice = if has_known_row { "" } else { ", or pass --id-prefix if all rows are new" };
             return Err(format!(
                 "{conflict}; to correct that entry, reverse it and import again; give a new event another id\

@@ -346,7 +346,7 @@ fn a_row_that_was_taken_for_a_typed_entry_stays_tied_to_it() {
         node.assert_booked(&file, SKIP, &["receive rice 9"]);
         node.assert_booked(&file, DEFAULT, &[]);
         let corrected_file = file.replace("500", "550");
-        node.assert_refused(&corrected_file, "entry 0 of 2027-02-10 (receive, 500 l of diesel)");
+        node.assert_refused(&corrected_file, "line 2: the row may be an edited form of entry 0 ");
         node.assert_any_error(&file.replacen("done", "cancelled", 1), "entry 0 of");
         node.assert_any_error(&file.replace(&row, ""), "the file no longer has entry 0 ");
         node.submissions[0].state = SubmissionState::Reversed;
@@ -368,7 +368,7 @@ fn the_importing_host_keeps_the_links_that_no_submission_holds() {
         assert_eq!(node.import_file(&file, SKIP).unwrap().len(), new_row.lines().count());
         node.assert_booked(&file, DEFAULT, &[]);
         assert_eq!(node.notes.as_ref().unwrap().len(), 1);
-        node.assert_any_error(&file.replace(",129", ",7"), "other content or another date, for entry 29 ");
+        node.assert_any_error(&file.replace(",129", ",7"), "an edited form of entry 29 ");
     }
 }
 
@@ -458,7 +458,7 @@ fn the_next_file_of_a_name_needs_no_decision_after_the_node_lost_its_disk() {
     node.import_file("id,kind,item,qty\nG1,receive,diesel,40\n", DEFAULT).unwrap();
     node.lose_ids();
     node.assert_booked("id,kind,item,qty\nG2,receive,oil,7\n", DEFAULT, &["receive oil 7"]);
-    node.assert_refused("id,kind,item,qty\nG1,write_off,rice,3\n", "was used with other content");
+    node.assert_refused("id,kind,item,qty\nG1,write_off,rice,3\n", "an edited form of entry 0 ");
 }
 
 #[test]
@@ -468,4 +468,14 @@ fn a_year_or_a_date_is_no_number_of_a_document() {
         node.options.file_stem = "tuesday".to_owned();
         node.assert_booked(&format!("{title}\nkind,item,qty\nreceive,rice,7\n"), DEFAULT, &["receive rice 7"]);
     }
+}
+
+#[test]
+fn a_corrected_row_is_no_edit_of_a_reversal_whose_id_is_lost() {
+    let mut node = Node::with_file(ROWS);
+    node.import_file("id,kind,target_sequence\nundo,reverse,1\n", BOOK).unwrap();
+    node.lose_ids();
+    node.submissions.iter_mut().for_each(|submission| submission.submitted_unix_ms = 0);
+    node.submissions[1].state = SubmissionState::Reversed;
+    node.assert_booked(&ROWS.replace("60", "65"), SKIP, &["receive rice 65"]);
 }
