@@ -50,6 +50,8 @@ pub(super) struct EarlierLine<'a> {
     pub is_claimed: bool,
     /// Whether the user has kept it although the last version had no row for it.
     pub is_kept: bool,
+    /// Whether the node lost the entry's id, and the file has none that a link gave it.
+    pub may_have_any_id: bool,
     /// Whether a title `Date:` shows that its file was an earlier sheet.
     pub is_of_earlier_sheet: bool,
 }

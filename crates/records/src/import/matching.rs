@@ -142,6 +142,7 @@ fn create_claims<'a>(
             relation: Relation::Unrelated,
             is_claimed: false,
             is_kept: false,
+            may_have_any_id: submission.has_lost_id() && file.find_row(submission).is_none(),
             is_of_earlier_sheet: false,
         })
     });
@@ -223,7 +224,7 @@ impl<'a> Matcher<'a> {
             |new| new.entry.identity.is_derived().then_some(new.line.key),
             is_equal,
         );
-        claims.claim_lines(|earlier| earlier.submission.has_lost_id().then_some(earlier.line.key), get_key, is_equal);
+        claims.claim_lines(|earlier| earlier.may_have_any_id.then_some(earlier.line.key), get_key, is_equal);
         // A handover on paper may also have been scanned or typed, under an id that the sheet cannot have.
         claims.claim_lines(
             |earlier| Some(earlier.line.key),
@@ -513,7 +514,7 @@ fn is_of_same_day(new: &NewLine, earlier: &EarlierLine, depot: Option<&DepotStat
 /// and a cancelled row says nothing about a scan.
 fn is_same_line(new: &NewLine, earlier: &EarlierLine, depot: Option<&DepotState>) -> bool {
     let (request, other) = (new.line.request, earlier.line.request);
-    let is_corrected = have_own_ids(new, earlier) && !earlier.submission.has_lost_id()
+    let is_corrected = have_own_ids(new, earlier) && !earlier.may_have_any_id
         || new.line.lot != earlier.line.lot
         || (request.expires_on, request.reason_code, request.loss_reason, &request.book_quantity)
             != (other.expires_on, other.reason_code, other.loss_reason, &other.book_quantity)

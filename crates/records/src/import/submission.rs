@@ -58,7 +58,7 @@ impl Submission {
         self.node_id.as_deref().unwrap_or(&self.id)
     }
 
-    /// Returns whether the node lost the id, even if a link has given it a row's. Another host may know it under a third.
+    /// Returns whether the node lost the id, even if a link has given it a row's.
     pub(super) fn has_lost_id(&self) -> bool {
         self.get_node_id().is_empty()
     }
