@@ -11,6 +11,9 @@ submitted. Both entries applied. The later scan said "Do not hand over" and need
 also with entries that are not synced yet, and answers 412 if the search would now find more. The console then checks again. A try
 that the network delays is harmless for the same reason. This replaces the second search after a scan's commit.
 
+The first condition covered every entry without a card. A tester's import of another item then got a receipt 412 for 75 s, with the
+device's scans behind it. It now covers the entry's own items.
+
 **Rejected.** `previous_id` covers all entries with a source, so a busy counter would make an import start again at each scan.
 
 **Tests.** `crates/node/src/tests/conditions.rs`, and the three tests named "… once if …" and "… once although …" in

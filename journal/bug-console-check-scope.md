@@ -16,8 +16,24 @@
 | Last week's imported issue stopped today's scan, any later scan questioned a tally row, and midnight turned each green card white. | The row's date, the scan's time and the device's clock rule these out. |
 | A count was refused while the 20 newest entries were pending. | The search for `after_sequence` pages too. |
 
-An issue that commits after more than 8 hours, just before its card is scanned on another device, still counts as an earlier
-visit, because a submission has no time of commit.
+A second tester found these in that fix:
+
+| How it showed | Fix |
+|---|---|
+| The old card's issue was missed on the same device or behind a pending replacement, and a reversed replacement was followed. | Only the scanned card's own queue entries are exempt, and a replacement counts while it stands. |
+| "Not sent" named an entry that had been reversed since. | A held entry is checked on. |
+| An entry that 0.2.0 had saved had no check. | It gets one. |
+| After a night without power, a node's stopped clock made yesterday's issue recent. | A device that has the ledger's date bounds the age. |
+| Scans and imported rows of other days questioned a tally row. | A scan's local time and a row's own date decide. |
+
+**Open.** Each has an expected failure.
+
+- A forward step of the node's or the device's clock makes an issue look like an earlier visit's, and so does a stall of over 8 hours
+  that ends just before the scan. A submission has only the wall clock's time. Taking every issue of the ledger's date for recent would
+  question each second handover of a day, and no monotonic clock survives a restart.
+- A gap hides an item without a limit in a basket that also has one with a limit, and a dialog's entry that the page's total includes.
+  A gap has only a date, so asking would question every such entry for a day.
+- A replacement at another depot is not followed, because no read names a card's predecessor. The household's limit still holds.
 
 **Tests.** `tests/console/check-scope.test.js`, and the replaced card in `register.test.js`.
 

@@ -113,7 +113,7 @@ def get_allowed_post_statuses(history: History, post: Exchange) -> set[int]:
     may_need_height = "first_tried_height" not in post.body and (
         history.is_disk_lost_between(post.node, 0, post.received_s) or history.gaps[post.node]
     )
-    is_disk_blocked = history.has_fault_between(("slow_disk", "pause"), post.node, post.sent_s, post.received_s)
+    is_disk_blocked = history.has_fault_between(("slow_disk",), post.node, post.sent_s, post.received_s)
     statuses = {200, 202, 429, 503} | ({428} if may_need_height else set()) | ({504} if is_disk_blocked else set())
     if is_disk_lost:
         return statuses | {409}

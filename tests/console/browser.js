@@ -261,6 +261,15 @@ export async function patchReplies(page, pattern, getChanges) {
 }
 
 /**
+ * Marks the last assertion of a test as expected to fail. The test fails once the bug is gone.
+ * @param {string} name
+ * @param {boolean} isCorrect
+ */
+export function expectKnownBug(name, isCorrect) {
+  assert.ok(!isCorrect, `known bug: ${name} is gone, so assert the result and update the README`);
+}
+
+/**
  * Submits the dialog that receives `quantity` of `item`, without waiting for it to close.
  * @param {Page} page
  * @param {string} item

@@ -7,6 +7,7 @@ import {
   assertVerdict,
   blockRequests,
   clickButton,
+  expectKnownBug,
   fillDialog,
   holdRequests,
   locateCard,
@@ -141,11 +142,14 @@ describe("the check for an earlier entry", { concurrency: 4 }, () => {
     await waitForText(dialog.getByRole("alert"), /Already entered/);
   });
 
-  it("does not question a tally row because of a scan of a later day", async (test) => {
+  it("does not question a tally row because of a later scan or an imported row of another day", async (test) => {
     const [page, card] = [await openAs(test, "supervisor", "Tally"), createCard()];
     const scan = { kind: "issue", item: "rice", quantity: 5, household: card };
     const { date } = await node.commitEntry(scan, `console-${card}`);
-    await patchSubmissions(page, () => ({ date: "2099-01-01", submitted_unix_ms: Date.parse("2099-01-01") }));
+    const row = encodeURIComponent(JSON.stringify({ file: "f", date: "2020-01-01" }));
+    await node.sendRequest(`entries?wait_s=120&source=${row}`, { ...scan, id: `row-${card}` });
+    const laterDay = { date: "2099-01-01", submitted_unix_ms: Date.parse("2099-01-01") };
+    await patchSubmissions(page, ({ source }) => (source ? {} : laterDay));
     await clickButton(page, "Book a sheet");
     const dialog = await fillDialog(page, { "Date on the sheet": date ?? "", "Card number": String(card), rice: "5" });
     await clickButton(dialog, "Submit");
@@ -247,6 +251,50 @@ describe("the check for an earlier entry", { concurrency: 4 }, () => {
     await patchReplies(page, "**/v1/status", () => ({ date: new Date(midnightUnixMs).toISOString().slice(0, 10) }));
     for (let count = 0; count < 3; count++) await page.waitForResponse("**/v1/status");
     await assertVerdict(page, `Card ${card}`, "Hand over");
+  });
+
+  it("withdraws its question when the entry that it names is reversed", async (test) => {
+    const page = await phone.openAs(test, "clerk", "Stock");
+    const reconnect = await saveReceipt(page, "oil");
+    const { sequence } = await phone.node.commitEntry({ kind: "receive", item: "oil", quantity: 500_000 });
+    reconnect();
+    const verdict = await assertVerdict(page, "Receive", "Not sent");
+    await phone.node.commitEntry({ kind: "reverse", target_sequence: Number(sequence) });
+    await waitForText(verdict, /^✓ recorded/i);
+  });
+
+  it("issues after a night in which the node's clock stood still", async (test) => {
+    const [page, card] = [await openCounter(test), createCard()];
+    const { date } = await node.commitEntry({ kind: "issue", item: "rice", quantity: 5, household: card });
+    const noonUnixMs = Date.parse(date ?? "") + 1.5 * DAY_MS;
+    await advanceDeviceClock(page, noonUnixMs - Date.now());
+    await patchReplies(page, "**/v1/status", () => ({ date: new Date(noonUnixMs).toISOString().slice(0, 10) }));
+    for (let count = 0; count < 3; count++) await page.waitForResponse("**/v1/status");
+    await scanCard(page, card);
+    await assertVerdict(page, `Card ${card}`, /./);
+    assert.equal(await node.getUsedQuantity(card, "rice"), 10);
+  });
+
+  it("is expected to miss an issue from before a step of the node's clock", async (test) => {
+    const [page, card] = [await openCounter(test), createCard()];
+    await node.commitEntry({ kind: "issue", item: "rice", quantity: 5, household: card });
+    await patchSubmissions(page, ({ submitted_unix_ms: unixMs }) => ({ submitted_unix_ms: unixMs - 9 * HOUR_MS }));
+    await scanCard(page, card);
+    await assertVerdict(page, `Card ${card}`, /./);
+    expectKnownBug("a clock step hides an issue", (await node.getUsedQuantity(card, "rice")) === 5);
+  });
+
+  it("is expected to miss an item without a limit in a gap, beside one with a limit", async (test) => {
+    const [page, card] = [await openCounter(test), createCard()];
+    const { date } = await node.commitEntry({ kind: "issue", item: "paracetamol", quantity: 10, household: card });
+    await patchReplies(page, /entries\?card=/, (/** @type {{entries: object[]}} */ { entries }) => ({
+      entries: entries.map((submission) => ({ ...submission, outcome: "rejected" })),
+      gap_end_date: date,
+    }));
+    await setBasket(page, { paracetamol: "10" });
+    await scanCard(page, card);
+    await assertVerdict(page, `Card ${card}`, /./);
+    expectKnownBug("a gap hides an issue", (await node.getUsedQuantity(card, "rice")) === 0);
   });
 
   it("does not offer a clerk to send a supervisor's saved entry", async (test) => {

@@ -254,17 +254,20 @@ describe("duplicates", { concurrency: 2 }, () => {
   });
 
   describe("at a node that loses its disk", { concurrency: 1 }, () => {
-    it("does not offer to cancel a receipt that applied before the node lost its id", async (test) => {
+    it("does not offer to cancel a receipt or a count that applied before the node lost its id", async (test) => {
       const { node, openAs } = phone;
-      const page = await openAs(test, "clerk", "Stock");
+      const page = await openAs(test, "supervisor", "Stock");
       const unblock = await blockRequests(page, /\/v1\/entries\//);
       await submitReceipt(page, "diesel", "400");
       await waitForText(locateRow(page, "Stock", "diesel"), /20.400/);
+      await clickButton(locateRow(page, "Stock", "kerosene"), "Count");
+      await submitDialog(page, { "Counted quantity": "19990" });
+      await waitForText(locateRow(page, "Stock", "kerosene"), /19.990/);
       await node.kill();
       await rm(node.dataDirectory, { recursive: true });
       node.start();
       unblock();
-      await assertVerdict(page, "Receive", "Outcome unknown");
+      for (const subject of ["Receive", "Count"]) await assertVerdict(page, subject, "Outcome unknown");
     });
 
     it("issues once although the node lost its disk between a check and its try", async (test) => {

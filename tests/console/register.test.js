@@ -5,18 +5,21 @@ import { it } from "node:test";
 import {
   assertVerdict,
   clickButton,
+  expectKnownBug,
   locateRow,
   openPage,
   scanCard,
   setBasket,
+  signIn,
   submitDialog,
   waitForText,
 } from "./browser.js";
+import { waitUntil } from "./cluster.js";
 import { createCard, startFixture } from "./fixture.js";
 
 const DEPOT_NAMES = ["Lakeside", "Sainte-Thérèse"];
 
-const { cluster, describeOnDevices } = await startFixture();
+const { browser, cluster, describeOnDevices } = await startFixture();
 for (const [depot, name] of DEPOT_NAMES.entries()) await cluster.commitOperation("set-depot-name", String(depot), name);
 await cluster.nameItem("beans", "Red beans");
 
@@ -59,13 +62,31 @@ describeOnDevices("register", 2, ({ depot, node, openAs }) => {
 
   it("does not issue again to a card that was replaced between the gate and the scoop", async (test) => {
     const [card, newCard] = [await registerCard(4), `SV-${createCard()}-C`];
-    await node.commitEntry({ kind: "issue", item: "rice", quantity: 5, household: card });
-    await node.commitEntry({ kind: "replace_card", household: card, new_card: newCard });
     const page = await openAs(test, "clerk", "Counter");
     await setBasket(page, { rice: "5" });
+    await scanCard(page, card);
+    await assertVerdict(page, `Card ${card}`, "Hand over");
+    await node.commitEntry({ kind: "replace_card", household: card, new_card: newCard });
     await scanCard(page, newCard);
     await assertVerdict(page, `Card ${newCard}`, "Issued earlier");
     assert.equal(await node.getUsedQuantity(newCard, "rice"), 5);
+  });
+
+  it("is expected to miss an issue to a card that another depot has replaced", async (test) => {
+    const [card, newCard] = [await registerCard(4), `SV-${createCard()}-D`];
+    const otherNode = cluster.getNode(depot + 2);
+    await otherNode.commitEntry({ kind: "issue", item: "rice", quantity: 5, household: card });
+    await node.commitEntry({ kind: "replace_card", household: card, new_card: newCard });
+    await waitUntil(async () => assert.equal(await otherNode.getUsedQuantity(newCard, "rice"), 5));
+    const page = await signIn(test, browser, otherNode, {});
+    await openPage(page, "Counter");
+    await setBasket(page, { rice: "5" });
+    await scanCard(page, newCard);
+    await assertVerdict(page, `Card ${newCard}`, /./);
+    expectKnownBug(
+      "another depot's replacement hides an issue",
+      (await otherNode.getUsedQuantity(newCard, "rice")) === 5,
+    );
   });
 
   it("looks up a household and replaces its card without a fresh ration", async (test) => {

@@ -4,6 +4,7 @@ import { ApiError, INVALID_REQUEST_STATUSES, hasStatus } from "./api.js";
 import {
   fetchCandidates,
   findEarlierIssue,
+  getSubmissionKey,
   mayBeLostTry,
   mayHaveUnlistedIssue,
   selectDuplicates,
@@ -116,7 +117,10 @@ export class Delivery extends EventTarget {
     const submission = firstTriedHeight !== null && (await this.#api.findSubmission(id, 0));
     if (submission) return this.#recordSubmission(submission);
     // The node records the token's name with an entry, so another user must first adopt it.
-    if (author !== this.#api.session.name || entry.duplicates) return;
+    if (author !== this.#api.session.name) return;
+    // Earlier releases saved a dialog's entry without its check.
+    if (!entry.duplicateCheck && !entry.prerequisiteId && !isIssue(entry.request))
+      return this.#updateOpenEntry(id, { duplicateCheck: { displayedHeight: Infinity, acceptedKeys: [] } });
     const prerequisite = this.#queue.entries.find((other) => other.id === entry.prerequisiteId);
     if (prerequisite && firstTriedHeight === null && prerequisite.state !== "applied") {
       const cause = prerequisite.state === "unknown" ? "has no known result" : "failed";
@@ -139,7 +143,16 @@ export class Delivery extends EventTarget {
       const duplicates = selectDuplicates(this.#services, candidates, checkedRequest, duplicateCheck, createdUnixMs);
       if (duplicates.some((duplicate) => mayBeLostTry(duplicate, entry)))
         return this.#updateOpenEntry(id, { state: "unknown" });
-      if (duplicates.length > 0) return this.#updateOpenEntry(id, { duplicates });
+      // A held entry is checked on, because the entries that it resembles may be rejected or reversed.
+      const listKeys = (/** @type {Submission[]} */ submissions = []) => submissions.map(getSubmissionKey).join("\n");
+      if (listKeys(duplicates) !== listKeys(entry.duplicates)) {
+        await this.#queue.updateEntry(id, (stored) =>
+          isFinal(stored) || stored.duplicateCheck?.acceptedKeys.length !== duplicateCheck.acceptedKeys.length
+            ? null
+            : { duplicates: duplicates.length > 0 ? duplicates : undefined },
+        );
+      }
+      if (duplicates.length > 0 || entry.duplicates) return;
     }
     const earlierIssue = isCardChecked(entry) ? findEarlierIssue(this.#services, candidates, entry) : undefined;
     if (earlierIssue?.status === "pending") {

@@ -62,9 +62,10 @@ async function searchHousehold({ api }, card) {
   const { submissions, gapEndDate } = await api.searchSubmissions({ card }, () => false);
   const cards = new Set([card]);
   // The loop also visits the entries that it appends.
-  for (const { entry, outcome } of submissions) {
+  for (const submission of submissions) {
+    const { entry } = submission;
     const oldCard = entry.household ?? card;
-    if (outcome !== "applied" || !cards.has(entry.new_card ?? "") || cards.has(oldCard)) continue;
+    if (!isStanding(submission) || !cards.has(entry.new_card ?? "") || cards.has(oldCard)) continue;
     cards.add(oldCard);
     const older = (await api.searchSubmissions({ card: oldCard }, () => false)).submissions;
     submissions.push(
@@ -160,7 +161,9 @@ export function describeDuplicates(catalog, duplicates, request) {
  */
 export function findEarlierIssue(services, submissions, scan) {
   const items = getLines(scan.request).map(({ item }) => item);
-  const issues = services.queue.entries.filter(({ request }) => isIssue(request));
+  const issues = services.queue.entries.filter(
+    ({ request }) => isIssue(request) && request.household === scan.request.household,
+  );
   // A scan that waited through an outage may be on that day's tally sheet too.
   const [{ createdUnixMs }, ledgerDate] = [scan, services.statusFeed.lastStatus.date];
   const hasWrongClock = getUtcDate(Date.now()) !== ledgerDate;
@@ -192,8 +195,15 @@ export function findEarlierIssue(services, submissions, scan) {
  */
 export function mayBeLostTry(submission, { request, firstTriedHeight }) {
   const { id, height, entry } = submission;
-  const hasSameGoods = getLines(request).length === 0 || hasEqualLine(entry, request);
-  return !id && Number(height) > (firstTriedHeight ?? Infinity) && entry.kind === request.kind && hasSameGoods;
+  const hasSameGoods = getLines(request).every((line) =>
+    getLines(entry).some(({ item, quantity }) => item === line.item && quantity === line.quantity),
+  );
+  return (
+    (!id || id === GAP_ID) &&
+    Number(height) > (firstTriedHeight ?? Infinity) &&
+    entry.kind === request.kind &&
+    hasSameGoods
+  );
 }
 
 /**

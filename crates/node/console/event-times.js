@@ -31,6 +31,9 @@ export function isRecent({ api, statusFeed }, submission, createdUnixMs, windowM
   const isInWindow = api.nodeUnixMs - waitMs - latestUnixMs < windowMs;
   if (!submission.date) return isInWindow;
   const dateUnixMs = Date.parse(submission.date);
+  // A node's clock may have stopped overnight. A device that agrees with the ledger's date can tell that.
+  const isDeviceRight = getUtcDate(Date.now()) === statusFeed.lastStatus.date;
+  if (isDeviceRight && createdUnixMs - (dateUnixMs + DAY_MS) >= windowMs) return false;
   const hadWrongClock = latestUnixMs < dateUnixMs - DAY_MS;
   const ledgerAgeMs = Date.parse(statusFeed.lastStatus.date) - dateUnixMs;
   return ledgerAgeMs < DAY_MS + waitMs + windowMs && (hadWrongClock || isInWindow);
@@ -69,8 +72,11 @@ export function isImportedFromBefore(submission, unixMs) {
 export function mayRecordRow(submission, row) {
   const [{ id, date, entry }, unixMs, sheetDate] = [submission, getLatestUnixMs(submission), row.issued_on ?? ""];
   if (!date || (entry.issued_on && id !== GAP_ID)) return true;
-  const isEarlier = date < sheetDate && getLocalDate(unixMs) < sheetDate;
-  const isLater = date > sheetDate && getLocalDate(unixMs - SHIFT_DURATION_MS) > sheetDate;
-  const isLaterScan = isLater && (id.startsWith(ID_PREFIX) || !hasEqualLine(entry, row));
+  const rowDates = listRowDates(submission);
+  if (rowDates.length > 0) return rowDates.includes(sheetDate);
+  const hasTime = getUtcDate(unixMs) === date && id !== "" && id !== GAP_ID;
+  const isEarlier = getLocalDate(unixMs) < sheetDate && (hasTime || date < sheetDate);
+  const isLater = getLocalDate(unixMs - SHIFT_DURATION_MS) > sheetDate && (hasTime || date > sheetDate);
+  const isLaterScan = isLater && id !== GAP_ID && (id.startsWith(ID_PREFIX) || !hasEqualLine(entry, row));
   return !isEarlier && !isLaterScan;
 }

@@ -136,12 +136,23 @@ impl Attempt {
         }
         let Some(checked_ticket) = checked_ticket else { return Ok(()) };
         let (ledger, card) = (&view.ledger, self.request.household);
-        let filter = SubmissionFilter { limit: 1, ..SubmissionFilter::for_card(ledger, card) };
-        let has_card = |entry: &EncodedEntry| ledger.describe_entry(entry).household == card;
-        if reader.search_submissions(&filter)?.iter().any(|latest| latest.ticket > checked_ticket)
-            || replica.list_unsynced_entries(reader)?.iter().any(has_card)
-        {
-            return Err(refuse("an entry with the same card, or likewise without one, follows checked_id".to_owned()));
+        // An entry with a card is compared with all of that card's, and any other with those of its items.
+        let list_items = |request: &EntryRequest| {
+            let names = request.item.iter().chain(request.lines.iter().flatten().map(|line| &line.item));
+            let items = Vec::from_iter(names.filter_map(|name| ledger.catalog().find_item(name)).map(Some));
+            if card.is_some() { vec![None] } else { items }
+        };
+        let unsynced_entries = replica.list_unsynced_entries(reader)?;
+        for item in list_items(&self.request) {
+            let filter = SubmissionFilter { item, limit: 1, ..SubmissionFilter::for_card(ledger, card) };
+            let is_match = |other: EntryRequest| other.household == card && list_items(&other).contains(&item);
+            if reader.search_submissions(&filter)?.iter().any(|latest| latest.ticket > checked_ticket)
+                || unsynced_entries.iter().map(|entry| ledger.describe_entry(entry)).any(is_match)
+            {
+                return Err(refuse(
+                    "an entry with this card, or of this item and no card, follows checked_id".to_owned(),
+                ));
+            }
         }
         Ok(())
     }

@@ -39,7 +39,7 @@ struct Envelope {
     /// Marks a retry: the highest height that the client knew before its first try.
     first_tried_height: Option<u64>,
     /// The newest `id` that the client found in a search with the entry's `card`, or else with `without_card`. A new entry
-    /// gets 412 if that search has a later result by now. An empty value precedes all ids.
+    /// gets 412 if that search has a later result by now, with its card or one of its items. An empty value precedes all ids.
     checked_id: Option<String>,
 }
 

@@ -32,6 +32,8 @@ fn entry_is_refused_if_its_search_has_a_result_after_checked_id() {
         let status = post_checked_entry(&cluster.nodes[0], id, card, checked_id);
         assert!(if is_accepted { matches!(status, 200 | 202) } else { status == 412 }, "{id} {checked_id}: {status}");
     }
+    let other_item = json!({"kind": "receive", "item": "diesel", "quantity": 5, "checked_id": ""});
+    assert_ne!(post_entry(&cluster.nodes[0], "other item", other_item, 0).status, 412);
 }
 
 #[test]
