@@ -11,7 +11,7 @@ Found by models acting as testers.
 | `reversed_by` returned to null when a replacement was made again | It compared only the present card | It also compares the depot, and looks for a later equal entry |
 | A flipped bit in an index returned another household's entry | Results were not checked | Each result is checked against the filter, and needs its row in `effects` |
 
-A flipped bit that only hides a row of `search_keys` stays undetected. Copying the state's reversals into the database at
+A flipped bit that only hides a row has [its own fix](bug-hidden-rows.md). Copying the state's reversals into the database at
 an installation was rejected: the log may have evicted them by then, so the mark is needed anyway.
 
 ## Cost
@@ -21,4 +21,7 @@ the gap, as a restarted one did before.
 
 ## Tests
 
-`crates/node/src/tests/reads.rs`
+In `crates/node/src/tests/reads.rs`: `entry_that_a_gap_may_have_reversed_never_reads_as_standing`,
+`gap_with_entries_of_another_process_leaves_no_pending_entry_to_confirm`, `missing_link_key_makes_a_recovered_view_stale`,
+`search_finds_pending_and_orphaned_reversals_and_flags_of_an_orphan`, `undone_card_replacement_stays_undone_when_it_is_made_again` and
+`damaged_search_index_or_effects_row_stops_the_node_without_an_answer`

@@ -28,4 +28,5 @@ genesis, execution decodes each entry once more; the time was not measured.
 
 `a_receipt_names_a_card_that_was_registered_after_the_genesis_and_no_other` in `crates/records/tests/receipts.rs`
 
-A tester found that `examples/verify_commit.py` took the longer salt for the secret, and so rejected such blocks. It now splits the salt.
+A tester found that `examples/verify_commit.py` took the longer salt for the secret, and so rejected such blocks. It now splits the salt, which
+`tests/verify_card_tree.py` checks.

@@ -129,20 +129,23 @@ fn count_that_is_in_a_block_at_a_power_cut_commits_under_the_new_date() {
         let faults = vec![create_fault(FaultKind::Crash, &[0, 1, 2, 3, 4, 5, 6], 60, 70)];
         let scenario = Scenario { workload: Vec::new(), ..create_scenario(faults) };
         let mut simulation = Simulation::new(&scenario, &create_settings(seed)).unwrap();
-        let mut last_ledger = None;
         for time_ms in (50_000..60_000).step_by(100) {
             simulation.run_until(time_ms * 1000);
-            let ledger = last_ledger.insert(simulation.get_ledger(0).unwrap().clone());
+            let ledger = simulation.get_ledger(0).unwrap().clone();
             let count = EntryRequest::with_item(EntryKind::Count, &ledger.catalog().items[0].code, time_ms as u64);
             _ = simulation.submit_entry(0, format!("c{time_ms}"), ledger.resolve_request(&count).unwrap());
         }
+        simulation.run_until(60 * SECOND_US - 1);
+        let ledgers = (0..7).map(|node| simulation.get_ledger(node).unwrap());
+        let last_ledger = ledgers.max_by_key(|ledger| ledger.height()).unwrap().clone();
         simulation.run_until(65 * SECOND_US);
         (0..7).for_each(|node| simulation.set_clock_error(node, 3));
-        let last_ledger = last_ledger.unwrap();
         (71_000..150_000).step_by(20).any(|time_ms| {
             simulation.run_until(time_ms * 1000);
             let ledger = simulation.get_ledger(0).unwrap();
-            ledger.date() == last_ledger.date() && ledger.get_stock(0, 0) != last_ledger.get_stock(0, 0)
+            ledger.height() > last_ledger.height()
+                && ledger.date() == last_ledger.date()
+                && ledger.get_stock(0, 0) != last_ledger.get_stock(0, 0)
         })
     };
     assert!(!(1..=10).any(has_old_date), "known bug: a locked block commits under the earlier date");
