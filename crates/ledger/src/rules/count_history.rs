@@ -83,16 +83,8 @@ impl Executor<'_> {
         self.transaction.get((self.depot, item)).unwrap_or_else(|| self.convert_count_log(item))
     }
 
-    /// Logs the executing count, or its reversal of the count `reversed_sequence`, before it changes the stock.
-    pub(super) fn record_count(
-        &mut self,
-        item: ItemIndex,
-        lot: Option<&LotCode>,
-        (quantity, book_quantity): (u64, u64),
-        difference: i64,
-        reversed_sequence: Option<u64>,
-        is_opening: bool,
-    ) {
+    /// Logs the executing count, or its reversal of the count `reversed_sequence`.
+    pub(super) fn record_count(&mut self, item: ItemIndex, count: LoggedCount, reversed_sequence: Option<u64>) {
         let mut history = self.get_count_history(item);
         for index in 0..history.counts.len() {
             let (count, later_counts) = history.counts[index..].split_first_mut().expect("index is within counts");
@@ -104,18 +96,7 @@ impl Executor<'_> {
             }
         }
         history.horizons.retain(|horizon| !horizon.is_exact || Some(horizon.sequence) != reversed_sequence);
-        let level = self.get_stock(item).get_lot_quantity(lot).saturating_add_signed(difference);
-        history.push_count(LoggedCount {
-            lot: lot.cloned(),
-            sequence: self.depot_record.next_sequence,
-            date: self.get_depot_date(),
-            quantity,
-            book_quantity,
-            difference,
-            is_reversed: reversed_sequence.is_some(),
-            is_opening,
-            levels: vec![(level, level)],
-        });
+        history.push_count(count);
         self.put_count_history(item, &history);
     }
 

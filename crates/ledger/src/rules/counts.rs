@@ -5,7 +5,7 @@
 use super::{Executor, stock::Cause};
 use crate::{
     Date, ItemIndex, Line, LotCode, MovementKind, ReasonCode, Rejection,
-    state::{CountLog, CountRecord, Parcel, Stock, StockLevels, UndoRecord, sum_quantities},
+    state::{CountLog, CountRecord, LoggedCount, Parcel, Stock, StockLevels, UndoRecord, sum_quantities},
 };
 
 pub(super) const MAX_COUNTS_PER_LOT: usize = 8;
@@ -242,7 +242,19 @@ impl Executor<'_> {
         is_opening: bool,
     ) {
         if self.has_version_3_rules() {
-            return self.record_count(item, lot, (quantity, book_quantity), difference, reversed_sequence, is_opening);
+            let level = self.get_stock(item).get_lot_quantity(lot).saturating_add_signed(difference);
+            let count = LoggedCount {
+                lot: lot.cloned(),
+                sequence: self.depot_record.next_sequence,
+                date: self.get_depot_date(),
+                quantity,
+                book_quantity,
+                difference,
+                is_reversed: reversed_sequence.is_some(),
+                is_opening,
+                levels: vec![(level, level)],
+            };
+            return self.record_count(item, count, reversed_sequence);
         }
         if self.has_released_rules() || difference == 0 {
             return;
