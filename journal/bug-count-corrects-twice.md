@@ -33,10 +33,10 @@ had reported, and an evicted count still blocked entries after its reversal.
 
 | Find | Fix |
 |---|---|
-| A reversal behind a count that matched, or a sender's return behind a shortage. A thief who books a false issue causes just that. | Any standing count rejects both |
+| A sender's return behind a count whose shortage hid the returned goods | Any difference rejects it |
 | A late issue behind a matching count that was evicted, or of an earlier release | Every evicted count leaves a horizon, and the node searches its own entries from before the upgrade |
-| A receipt or confirmation of goods that a count had seen, in either order | Refused if the surplus is over half and at most twice the quantity |
-| Against that first form: a confirmation of two lots, or of a waybill that was booked late; a delivery that had been passed on made a count ambiguous | Lots are compared singly, the 7 days hold for confirmations too, and only arrivals after the latest reading count |
+| A confirmation of goods that a count had seen, in either order | Refused if the surplus is over half and at most twice the quantity |
+| Against that first form: a confirmation of two lots, or of a waybill that was booked late; a delivery that had been passed on made a count ambiguous | Lots are compared singly, the last 7 days count too, and only arrivals after the latest reading count |
 | A count behind the reversal of a return | That movement is a reversal under rule version 3 |
 | A matching count behind a late issue | Refused like any other |
 | A book quantity from a gap in the node's history | The gap is a possible reading, and the undo log and the horizons tell what it may hold |
@@ -61,8 +61,10 @@ that names `ignore_later_counts`.
 
 | Case | Tried |
 |---|---|
-| An arrival behind a surplus of another size, or a receipt more than 7 days after the count | Without the upper bound, `book_quantities.rs` exceeded its limit of a third of the counts refused |
-| A late issue on the day of a count in which two errors cancelled | Refusing it works, and also refuses the afternoon's paper issues after a correct count in the morning |
+| A reversal or a return behind a count in which two errors cancelled, as when a thief books a false issue | Rejecting it behind any standing count passed every find, and was withdrawn: a depot that counts daily could correct no wrong card without an override |
+| A receipt of goods that a count has seen | The rule for confirmations was withdrawn for receipts. Nothing shows that their goods predate the count, so it refused a first count of 500 followed by a delivery of 500. |
+| A confirmation behind a surplus of another size, or behind one of release 0.1.0, whose size is not recorded | Without the upper bound, `book_quantities.rs` exceeded its limit of a third of the counts refused |
+| A late issue behind a count in which two errors cancelled, if that is of its day, of release 0.1.0, or of 0.2.0 and in a gap | Refusing it works, and also refuses the afternoon's paper issues after a correct count in the morning |
 | A count under a date that lagged by one day, which the clocks then corrected | Taking the first midnight after a restart for that correction works, and refuses the next day's paper issues after every upgrade or short power cut |
 
 **Tests.** `arrivals.rs`, `counts.rs` and `book_quantities.rs` have each find. `physical_stock.rs` plays 300 histories of 350 steps against

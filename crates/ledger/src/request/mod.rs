@@ -146,7 +146,7 @@ pub struct EntryRequest {
     /// The sender's own name for a waybill.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reference: Option<String>,
-    /// States that no later count has made the change of a receipt, a confirmation, a late issue, a count with
+    /// States that no later count has made the change of a confirmation, a late issue, a count with
     /// `book_quantity`, a reversal or a sender's return. It is part of the entry only for the last two.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub ignore_later_counts: bool,
@@ -196,8 +196,7 @@ impl EntryRequest {
 
     /// Returns whether the request may describe the stock of an earlier time, so that admission checks it against counts.
     pub fn is_backdated(&self) -> bool {
-        matches!(self.kind, EntryKind::LateIssue | EntryKind::Receive | EntryKind::Confirm)
-            || self.book_quantity.is_some()
+        matches!(self.kind, EntryKind::LateIssue | EntryKind::Confirm) || self.book_quantity.is_some()
     }
 
     /// Returns a request of `kind` with `item` and `quantity`.

@@ -37,7 +37,7 @@ pub enum CountConflict {
     )]
     AmbiguousBookQuantity { sequence: u64, date: Date },
     #[error(
-        "entry {sequence} of {date}, an arrival, late issue, reversal or return, was booked after the ledger showed \
+        "entry {sequence} of {date}, a confirmation, late issue, reversal or return, was booked after the ledger showed \
          book_quantity, and this count may include its goods; count again, omit book_quantity if the count is \
          current, or set ignore_later_counts if those goods moved after the count"
     )]
@@ -109,9 +109,6 @@ impl Executor<'_> {
                 self.find_book_conflict(&search)
                     .or(uncertain_entry.map(|entry| CountConflict::BackdatedEntry { sequence: entry.sequence, date }))
             }
-            Entry::Receive { line, .. } => {
-                self.find_counted_arrival(pending_entries, &[(line, self.globals.date)], after_sequence)
-            }
             Entry::Confirm { line, counterparty, waybill, .. } => {
                 let arrivals = self.list_shipped_lines(vec![line], counterparty, waybill);
                 self.find_counted_arrival(pending_entries, &arrivals, after_sequence)
@@ -162,8 +159,8 @@ impl Executor<'_> {
         shipped_lines
     }
 
-    /// Returns the last count whose surplus may be one of `arrivals`, each of which has the date of its booking or
-    /// its waybill. Either may be booked late.
+    /// Returns the last count whose surplus may be one of `arrivals`, each of which has the date of its waybill.
+    /// That may have been booked late.
     fn find_counted_arrival(
         &mut self,
         pending_entries: &[EncodedEntry],
@@ -214,7 +211,7 @@ impl Executor<'_> {
             count.is_correction() || !count.is_reversed && self.resolve_date(count.date) > issued_on
         };
         let counts = history
-            .iter_bounds(line.lot.as_ref(), is_relevant)
+            .iter_bounds(line.lot.as_ref(), true, is_relevant)
             .map(|(sequence, date)| (sequence, self.resolve_date(date)));
         // The ledger's date may lag at this node, so a pending count follows every handover.
         counts.filter(|&(sequence, date)| sequence >= first_pending_sequence || date >= issued_on).collect()
@@ -270,7 +267,8 @@ impl Executor<'_> {
             let (sequence, date) = last_entry.or(entries.surplus_arrival)?;
             Some(CountConflict::BackdatedEntry { sequence, date })
         };
-        let last_change = history.iter_bounds(lot, |count| count.difference != 0).max_by_key(|(sequence, _)| *sequence);
+        let last_change =
+            history.iter_bounds(lot, false, |count| count.difference != 0).max_by_key(|(sequence, _)| *sequence);
         let last_change = last_change.map(|(sequence, date)| (sequence, self.resolve_date(date)));
         let replaced_difference = self.sum_replaced_differences(line.item, lot, *book_quantity).ok();
         let Some(entries) = &search.latest_reading else {
@@ -328,7 +326,7 @@ impl Executor<'_> {
         let lot = search.line.lot.as_ref();
         let counts = history.iter_counts(lot).filter(|count| count.difference != 0).map(|it| (it.sequence, it.date));
         let has_evicted_counts = search.has_gap && !history.counts.is_empty();
-        let counts = counts.chain(history.iter_bounds(lot, |_| false).filter(|_| has_evicted_counts));
+        let counts = counts.chain(history.iter_bounds(lot, false, |_| false).filter(|_| has_evicted_counts));
         let counts = counts.map(|(sequence, date)| (sequence, self.resolve_date(date)));
         counts
             .filter(|&(sequence, date)| sequence < search.first_sequence && search.may_follow_reading(sequence, date))

@@ -31,18 +31,19 @@ impl CountHistory {
         self.counts.iter().filter(move |count| count.lot.as_ref() == lot)
     }
 
-    /// Iterates over the sequence numbers and dates of the counts that meet `is_relevant`, and of the horizons. Without
-    /// `lot`, those of every lot are included.
+    /// Iterates over the sequence numbers and dates of the counts that meet `is_relevant`, and of the horizons: those of
+    /// corrections, or all if `includes_matches`. Without `lot`, those of every lot are included.
     pub(super) fn iter_bounds(
         &self,
         lot: Option<&LotCode>,
+        includes_matches: bool,
         is_relevant: impl Fn(&LoggedCount) -> bool,
     ) -> impl Iterator<Item = (u64, RecordedDate)> {
         let counts = self.counts.iter().filter(move |count| is_relevant(count));
         let counts = counts.map(|count| (&count.lot, count.sequence, count.date));
-        let horizons = self.horizons.iter().map(|horizon| (&horizon.lot, horizon.sequence, horizon.date));
+        let horizons = self.horizons.iter().filter(move |horizon| includes_matches || horizon.is_correction);
         counts
-            .chain(horizons)
+            .chain(horizons.map(|horizon| (&horizon.lot, horizon.sequence, horizon.date)))
             .filter(move |(other_lot, ..)| may_be_same_lot(lot, other_lot))
             .map(|(_, sequence, date)| (sequence, date))
     }
@@ -58,11 +59,13 @@ impl CountHistory {
         let index = self.horizons.partition_point(|other| other.sequence < horizon.sequence);
         self.horizons.insert(index, horizon);
         if self.horizons.len() > MAX_HORIZONS {
-            // The next horizon of its lot covers the oldest one, or else the next of any lot does.
-            let CountHorizon { lot, surplus, .. } = self.horizons.remove(0);
-            let index = self.horizons.iter().position(|other| other.lot == lot);
-            let successor = &mut self.horizons[index.unwrap_or(0)];
-            (successor.lot, successor.is_exact) = (index.and(lot), false);
+            // The next horizon of its lot covers the oldest one, or else the next of any lot does. Matching counts go first.
+            let index = self.horizons[..MAX_HORIZONS].iter().position(|other| !other.is_correction).unwrap_or(0);
+            let CountHorizon { lot, is_correction, surplus, .. } = self.horizons.remove(index);
+            let offset = self.horizons[index..].iter().position(|other| other.lot == lot);
+            let successor = &mut self.horizons[index + offset.unwrap_or(0)];
+            (successor.lot, successor.is_exact) = (offset.and(lot), false);
+            successor.is_correction |= is_correction;
             successor.surplus = successor.surplus.max(surplus);
         }
     }
@@ -70,9 +73,9 @@ impl CountHistory {
     fn push_count(&mut self, count: LoggedCount) {
         let evicted_index = find_evicted_index(self.counts.iter().map(|other| other.lot == count.lot));
         if let Some(evicted) = evicted_index.map(|index| self.counts.remove(index)).filter(|it| !it.is_reversed) {
-            let surplus = evicted.get_surplus();
+            let (is_correction, surplus) = (evicted.is_correction(), evicted.get_surplus());
             let LoggedCount { lot, sequence, date, .. } = evicted;
-            self.add_horizon(CountHorizon { lot, sequence, date, is_exact: true, surplus });
+            self.add_horizon(CountHorizon { lot, sequence, date, is_exact: true, is_correction, surplus });
         }
         self.counts.push(count);
     }
@@ -176,26 +179,43 @@ impl Executor<'_> {
         Ok(sum)
     }
 
-    /// Rejects the executing entry, which takes back the movement of `lot` in entry `sequence`, if a later count stands.
-    /// Even one that matched may include the change, because a second error can have cancelled it.
-    pub(super) fn check_no_count_since(
+    /// Rejects the executing entry, which takes back the movement of `lot` in entry `sequence`, if a later count has found
+    /// a difference.
+    pub(super) fn check_no_correction_since(
         &self,
         sequence: u64,
         item: ItemIndex,
         lot: Option<&LotCode>,
     ) -> Result<(), Rejection> {
-        if self.ignores_later_counts {
-            return Ok(());
-        }
         let history = self.get_count_history(item);
-        let last_sequence = history.iter_bounds(lot, |count| !count.is_reversed).map(|(sequence, _)| sequence).max();
+        self.check_count_sequences(sequence, history.iter_bounds(lot, false, LoggedCount::is_correction).map(|it| it.0))
+    }
+
+    /// Rejects the reversal of the count `sequence` if a later one stands. Even one that matched has confirmed it.
+    pub(super) fn check_last_count(
+        &self,
+        sequence: u64,
+        item: ItemIndex,
+        lot: Option<&LotCode>,
+    ) -> Result<(), Rejection> {
+        let history = self.get_count_history(item);
+        self.check_count_sequences(
+            sequence,
+            history.iter_bounds(lot, true, |count| !count.is_reversed).map(|it| it.0),
+        )?;
         // Only the undo log has a matching count of rule version 2, and without its lot.
-        let find_unlogged_count = || {
-            let records = self.transaction.scan::<UndoRecord>((self.depot, sequence + 1)..=(self.depot, u64::MAX));
-            let is_unlogged = |record: &UndoRecord| matches!(record, UndoRecord::Count { item: other, parcels, is_surplus: false } if *other == item && parcels.is_empty());
-            records.filter(|(_, record)| is_unlogged(record)).map(|((_, sequence), _)| sequence).last()
-        };
-        let later_sequence = last_sequence.filter(|&other| other > sequence).or_else(find_unlogged_count);
+        let unlogged_counts = self.scan_undo_log(self.depot).filter(|(_, record)| {
+            matches!(record, UndoRecord::Count { item: other, parcels, is_surplus: false } if *other == item && parcels.is_empty())
+        });
+        self.check_count_sequences(sequence, unlogged_counts.map(|(sequence, _)| sequence))
+    }
+
+    fn check_count_sequences(
+        &self,
+        sequence: u64,
+        count_sequences: impl Iterator<Item = u64>,
+    ) -> Result<(), Rejection> {
+        let later_sequence = count_sequences.max().filter(|&other| other > sequence && !self.ignores_later_counts);
         later_sequence.map_or(Ok(()), |sequence| Err(Rejection::CorrectedByCount(sequence)))
     }
 
@@ -217,6 +237,7 @@ impl Executor<'_> {
                 sequence,
                 date: RecordedDate::new(date, 0),
                 is_exact: false,
+                is_correction: true,
                 surplus: 0,
             });
         }
@@ -234,6 +255,7 @@ impl Executor<'_> {
                     sequence: *sequence,
                     date: *date,
                     is_exact: false,
+                    is_correction: true,
                     surplus: 0,
                 });
             }

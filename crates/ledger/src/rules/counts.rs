@@ -125,7 +125,7 @@ impl Executor<'_> {
             return Ok(());
         };
         if self.has_version_3_rules() {
-            self.check_no_count_since(sequence, item, lot)?;
+            self.check_last_count(sequence, item, lot)?;
         } else if let Some(count) = self.get_counts_after(sequence, item, lot).last() {
             return Err(Rejection::CorrectedByCount(count.sequence));
         }
@@ -147,7 +147,9 @@ impl Executor<'_> {
         is_increase: bool,
     ) -> Result<(), Rejection> {
         if self.has_version_3_rules() {
-            return parcels.iter().try_for_each(|parcel| self.check_no_count_since(sequence, item, parcel.lot_code()));
+            return parcels
+                .iter()
+                .try_for_each(|parcel| self.check_no_correction_since(sequence, item, parcel.lot_code()));
         }
         for parcel in parcels {
             let counts = self.get_counts_after(sequence, item, parcel.lot_code());

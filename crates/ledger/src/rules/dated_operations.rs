@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::{
     Executor,
     authorization::{MAX_SCHEDULED_OPERATIONS, RETAINED_RESULT_COUNT},
+    settings::describe_suspension,
 };
 use crate::{
     AdminError, Catalog, Date, ItemIndex, ItemUpdate, Operation, OperationResult, Proposal, RecipientIndex, Update,
@@ -48,8 +49,7 @@ impl Executor<'_> {
         operation: &Operation,
     ) -> Option<(Operation, Vec<SettingValue>)> {
         if let Some(recipient) = self.catalog.recipients.get(old_catalog.recipients.len()) {
-            let (code, kind) = (recipient.code.clone(), recipient.kind);
-            let suspension = Operation::Update(Update::SetRecipient { code, kind, is_suspended: Some(true) });
+            let suspension = describe_suspension(recipient, true);
             let setting = Setting::RecipientSuspension(old_catalog.recipients.len() as RecipientIndex);
             return Some((Operation::SetRecipient(recipient.clone()), vec![(setting, Some(suspension))]));
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::Executor;
 use crate::{
-    AdminError, Card, Catalog, ItemUpdate, Operation, Update,
+    AdminError, Card, Catalog, ItemUpdate, Operation, Recipient, RecipientKind, Update,
     state::{RecalledLots, Setting, SettingValue},
 };
 
@@ -128,10 +128,16 @@ impl Executor<'_> {
                 }
                 Update::SetItem(update)
             }
-            Setting::RecipientKind(index) | Setting::RecipientSuspension(index) => {
-                let recipient = self.catalog.recipients.get(usize::from(index))?;
-                let is_suspended = matches!(setting, Setting::RecipientSuspension(_)).then_some(recipient.is_suspended);
-                Update::SetRecipient { code: recipient.code.clone(), kind: recipient.kind, is_suspended }
+            Setting::RecipientKind(index) => {
+                let Recipient { code, kind, .. } = self.catalog.recipients.get(usize::from(index))?.clone();
+                Update::SetRecipient { code, kind, is_suspended: None }
+            }
+            Setting::RecipientSuspension(index) => {
+                return self
+                    .catalog
+                    .recipients
+                    .get(usize::from(index))
+                    .map(|it| describe_suspension(it, it.is_suspended));
             }
             Setting::Size(id) | Setting::HomeDepot(id) => {
                 let card = self.get_card(id);
@@ -223,6 +229,12 @@ impl Executor<'_> {
         }
         Ok(())
     }
+}
+
+/// Returns a value of [`Setting::RecipientSuspension`]. Its `kind` is a placeholder, so that it equals any other kind's.
+pub(super) fn describe_suspension(recipient: &Recipient, is_suspended: bool) -> Operation {
+    let code = recipient.code.clone();
+    Operation::Update(Update::SetRecipient { code, kind: RecipientKind::Other, is_suspended: Some(is_suspended) })
 }
 
 fn select_named<const N: usize>(settings: [(bool, Setting); N]) -> Vec<Setting> {

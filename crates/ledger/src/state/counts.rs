@@ -69,6 +69,8 @@ pub(crate) struct CountHorizon {
     pub date: RecordedDate,
     /// Whether it stands for the count `sequence` alone, and so ends with that count's reversal.
     pub is_exact: bool,
+    /// Whether one of those counts may have disagreed with the ledger.
+    pub is_correction: bool,
     /// The largest known surplus of the counts that it stands for.
     pub surplus: u64,
 }

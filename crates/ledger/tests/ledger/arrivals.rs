@@ -13,14 +13,9 @@ fn create_count(quantity: u64) -> Value {
     json!({"kind": "count", "item": "rice", "quantity": quantity})
 }
 
-fn create_receive(quantity: u64) -> Value {
-    json!({"kind": "receive", "item": "rice", "quantity": quantity})
-}
-
-/// Returns the three forms of an arrival of 500 kg, which depot 1 has sent on waybill 0.
-fn list_arrivals() -> [Value; 3] {
+/// Returns the two forms of a confirmation of 500 kg, which depot 1 has sent on waybill 0.
+fn list_arrivals() -> [Value; 2] {
     [
-        create_receive(500),
         json!({"kind": "confirm", "item": "rice", "quantity": 500, "counterparty": 1}),
         json!({"kind": "confirm", "lines": [{"item": "rice", "quantity": 500}], "counterparty": 1, "waybill": 0}),
     ]
@@ -55,12 +50,11 @@ fn arrival_conflicts_with_a_surplus_that_may_be_its_goods() {
 }
 
 #[test]
-fn arrival_conflicts_with_an_evicted_surplus_until_that_is_too_old() {
+fn arrival_conflicts_with_an_evicted_surplus_of_any_age_since_its_waybill() {
     let mut fixture = create_fixture();
     (0..12).for_each(|_| _ = fixture.assert_applied(0, create_count(100_500)));
-    assert_eq!(list_arrivals().map(|arrival| find_conflict(&fixture, &[], arrival)), [Some(0); 3]);
     fixture.advance_days(8);
-    assert_eq!(list_arrivals().map(|arrival| find_conflict(&fixture, &[], arrival)), [None, Some(0), Some(0)]);
+    assert_eq!(list_arrivals().map(|arrival| find_conflict(&fixture, &[], arrival)), [Some(0); 2]);
 }
 
 #[test]
@@ -69,13 +63,16 @@ fn opening_count_reversed_count_and_old_count_before_the_transfer_block_no_arriv
     fixture.assert_applied(0, json!({"kind": "count", "item": "rice", "quantity": 100_500, "reason_code": "opening"}));
     let mistake = fixture.assert_applied(0, create_count(101_000));
     fixture.assert_applied(0, json!({"kind": "reverse", "target_sequence": mistake}));
-    assert_eq!(find_conflict(&fixture, &[], create_receive(500)), None);
+    let ledger = fixture.ledger.clone();
+    fixture.assert_applied(1, create_transfer(500, 0));
+    assert_eq!(list_arrivals().map(|arrival| find_conflict(&fixture, &[], arrival)), [None; 2]);
+    fixture.ledger = ledger;
     fixture.assert_applied(0, create_count(101_000));
     fixture.set_day(1);
     fixture.assert_applied(1, create_transfer(500, 0));
-    assert_eq!(list_arrivals().map(|arrival| find_conflict(&fixture, &[], arrival)), [Some(3); 3]);
+    assert_eq!(list_arrivals().map(|arrival| find_conflict(&fixture, &[], arrival)), [Some(3); 2]);
     fixture.advance_days(7);
-    assert_eq!(list_arrivals().map(|arrival| find_conflict(&fixture, &[], arrival)), [None; 3]);
+    assert_eq!(list_arrivals().map(|arrival| find_conflict(&fixture, &[], arrival)), [None; 2]);
 }
 
 #[test]
@@ -91,14 +88,14 @@ fn confirmation_is_compared_by_lot_and_with_all_waybills() {
     assert_eq!(["A", "C"].map(|lot| find_conflict(&fixture, &[count(lot)], confirmation.clone())), [Some(0), None]);
 
     (0..3).for_each(|_| _ = fixture.assert_applied(1, create_transfer(500, 0)));
-    let [_, confirmation, _] = list_arrivals();
+    let [confirmation, _] = list_arrivals();
     assert_eq!(find_conflict(&fixture, &[create_count(101_500)], confirmation), Some(0));
 }
 
 #[test]
 fn count_passes_an_arrival_that_has_left_again_before_its_book_quantity() {
-    let mut depot = Depot::new();
-    depot.apply_request(create_receive(20));
+    let mut depot = Depot::from(create_fixture());
+    depot.apply_request(json!({"kind": "confirm", "item": "rice", "quantity": 20, "counterparty": 1}));
     depot.apply_request(create_transfer(20, 1));
     let count = json!({"kind": "count", "item": "rice", "quantity": 100_015, "book_quantity": 100_000});
     assert_eq!(depot.check_request(&[], &count, 0), Ok(()));
@@ -119,13 +116,19 @@ fn count_conflicts_with_an_arrival_since_its_book_quantity_that_may_be_its_surpl
 }
 
 #[test]
-#[should_panic(expected = "known bug: arrival behind a surplus of another size")]
-fn receipt_conflicts_with_every_count_that_has_seen_its_goods() {
+#[should_panic(expected = "known bug: a receipt repeats a count")]
+fn receipt_conflicts_with_a_count_that_has_seen_its_goods() {
+    let (mut fixture, receipt) = (Fixture::new(), json!({"kind": "receive", "item": "rice", "quantity": 500}));
+    fixture.assert_applied(0, create_count(100_500));
+    assert!(find_conflict(&fixture, &[], receipt).is_some(), "known bug: a receipt repeats a count");
+}
+
+#[test]
+#[should_panic(expected = "known bug: confirmation behind a surplus of another size")]
+fn confirmation_conflicts_with_every_count_that_has_seen_its_goods() {
     // The count has seen the 500 kg, and a loss of 300 kg.
-    let mut fixture = Fixture::new();
+    let (mut fixture, [confirmation, _]) = (create_fixture(), list_arrivals());
     fixture.assert_applied(0, create_count(100_200));
-    assert!(
-        find_conflict(&fixture, &[], create_receive(500)).is_some(),
-        "known bug: arrival behind a surplus of another size"
-    );
+    let conflict = find_conflict(&fixture, &[], confirmation);
+    assert!(conflict.is_some(), "known bug: confirmation behind a surplus of another size");
 }

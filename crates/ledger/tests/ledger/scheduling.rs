@@ -138,6 +138,19 @@ fn mistaken_set_back_repeats_no_first_registration() {
 }
 
 #[test]
+fn mistaken_set_back_keeps_the_later_kind_of_a_new_recipient() {
+    let mut fixture = Fixture::new();
+    let create_recipient = |kind| json!({"update": {"set_recipient": {"code": "unit-9", "kind": kind}}});
+    fixture.schedule_operation(1, create_recipient("generator"));
+    fixture.report_day(1);
+    fixture.apply_operation(create_recipient("vehicle"));
+    let expected_catalog = fixture.ledger.catalog().clone();
+    fixture.set_day(0);
+    fixture.report_day(1);
+    assert_eq!(*fixture.ledger.catalog(), expected_catalog);
+}
+
+#[test]
 fn suspension_that_was_taken_back_outlasts_no_earlier_end() {
     let create_size =
         |size: u8| json!({"update": {"register_households": {"card": 1, "size": size, "ends_suspension": size > 0}}});

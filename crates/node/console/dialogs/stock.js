@@ -44,18 +44,11 @@ export function openReceiveDialog(context, balance) {
   const isLotTracked = getItem(context.catalog, balance.item).is_lot_tracked;
   const lot = createScannableInput();
   const expiry = createElement("input", { required: true, type: "date" });
-  const ignoreCounts = createIgnoreCountsInput();
   openQuantityDialog(context, balance, {
     kind: "receive",
     verb: "Receive",
-    children: [
-      ...(isLotTracked ? [createField("Lot", lot), createField("Expiry date", expiry)] : []),
-      ignoreCounts.element,
-    ],
-    getFields: () => ({
-      ...(isLotTracked ? { lot: lot.value.trim(), expires_on: expiry.value } : {}),
-      ignore_later_counts: ignoreCounts.getValue(),
-    }),
+    children: isLotTracked ? [createField("Lot", lot), createField("Expiry date", expiry)] : [],
+    getFields: () => (isLotTracked ? { lot: lot.value.trim(), expires_on: expiry.value } : {}),
   });
 }
 

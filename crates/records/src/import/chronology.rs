@@ -119,22 +119,29 @@ impl<'a> Chronology<'a> {
         self.check_dates(messages);
     }
 
-    /// Returns whether `entry` is a late issue or an arrival that follows a count. The node knows only when a count was
+    /// Returns whether `entry` is a late issue or a confirmation that follows a count. The node knows only when a count was
     /// booked, so it needs `after_sequence`. [`Self::check_entries`] has checked the entry.
     pub fn follows_count(&self, entry: &ImportedEntry) -> bool {
-        let is_arrival = get_sign(&entry.request) > 0;
-        let is_booked_late = |count: &Event| {
-            let is_earlier = count.line.is_some_and(|line| line < entry.line)
-                || (is_arrival || count.stated_date.is_some()) && Some(count.get_date()) < entry.date;
-            is_earlier && (is_arrival || entry.date <= Some(count.submission.date))
-        };
-        (is_arrival || entry.request.kind == EntryKind::LateIssue)
-            && (self
-                .new_counts
-                .iter()
-                .any(|count| count.line < entry.line && has_goods(&entry.request, &count.request))
-                || (self.iter_counts())
-                    .any(|count| is_booked_late(count) && has_goods(&entry.request, &count.submission.request)))
+        let mut counts = self.iter_counts().filter(|count| has_goods(&entry.request, &count.submission.request));
+        let is_earlier_row = |count: &Event| count.line.is_some_and(|line| line < entry.line);
+        let follows_new_count =
+            self.new_counts.iter().any(|count| count.line < entry.line && has_goods(&entry.request, &count.request));
+        match entry.request.kind {
+            EntryKind::LateIssue => {
+                follows_new_count
+                    || counts.any(|count| {
+                        (is_earlier_row(count) || count.stated_date.is_some() && count.stated_date < entry.date)
+                            && entry.date <= Some(count.submission.date)
+                    })
+            }
+            // The node must still check a confirmation against any count that may follow it.
+            EntryKind::Confirm => {
+                let are_earlier =
+                    Vec::from_iter(counts.map(|it| is_earlier_row(it) || Some(it.get_date()) < entry.date));
+                follows_new_count || !are_earlier.is_empty() && !are_earlier.contains(&false)
+            }
+            _ => false,
+        }
     }
 
     /// Fails if a count without a date and `book_quantity` would overwrite a booked row that follows it in its file.

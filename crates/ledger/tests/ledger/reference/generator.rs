@@ -33,7 +33,7 @@ impl Generator {
         let expires_on = line["lot"].as_str().map(|lot| get_expiry_date(&lot.parse().unwrap()));
         let (counterparty, sequence) =
             (rng.random_range(0..4), ledger.get_next_sequence(depot).saturating_sub(rng.random_range(0..25)));
-        let (kind_index, loss_reason) = (rng.random_range(0..24), rng.random_bool(0.3).then_some("missing"));
+        let (kind_index, loss_reason) = (rng.random_range(0..25), rng.random_bool(0.3).then_some("missing"));
         let transfers = ledger.get_transfers(Some(depot));
         let sent_waybill = transfers.iter().filter(|it| it.sender == depot).choose(rng).map_or(0, |it| it.waybill);
         if let Some(transfer) = transfers.iter().filter(|it| it.receiver == depot && kind_index < 4).choose(rng) {
@@ -56,6 +56,11 @@ impl Generator {
             11 => vec![line, json!({"kind": "issue", "recipient": "clinic-1"})],
             12 => vec![json!({"kind": "basket", "lines": lines, "household": card})],
             13 => vec![line, json!({"kind": "late_issue", "household": card, "issued_on": issued_on})],
+            24 => {
+                let issued_on = ledger.date().subtract_days(rng.random_range(0..3));
+                let goods = json!({"item": "amoxicillin", "quantity": line["quantity"], "issued_on": issued_on});
+                vec![goods, json!({"kind": "late_issue", "recipient": "clinic-1"})]
+            }
             14 => vec![line, json!({"kind": "transfer", "counterparty": counterparty})],
             15 => vec![json!({"kind": "transfer", "lines": lines, "counterparty": counterparty})],
             16 => vec![line, json!({"kind": "write_off"})],

@@ -20,6 +20,7 @@ use self::{generator::Generator, model::Model, stock::Location};
 use crate::fixture::{DEPOT_COUNT, Fixture, create_parameters, list_seeds};
 
 const STEP_COUNT: usize = 400;
+const IMPLIED_LOT_NAME: &str = "late_issue from one of several lots";
 
 struct Comparison {
     fixture: Fixture,
@@ -90,6 +91,7 @@ impl Comparison {
                 let wrong_date =
                     if day_count < 4 { self.model.start_date } else { date.add_days(day_count * day_count * 8) };
                 [wrong_date, date].into_iter().for_each(|date| _ = self.commit_operation(Operation::SetDate(date), 0));
+                self.model.end_date_lag();
                 assert_eq!(self.get_views(), expected_views, "after {wrong_date} was corrected to {date}");
             }
             3..=8 => self
@@ -149,6 +151,10 @@ impl Comparison {
             assert!(!is_named && model.is_lot_uncertain(depot, request.issued_on.unwrap()), "{entry:?}");
             result = None;
         }
+        let has_implied_lot = request.lot.is_none() && execution.movements.iter().any(|it| it.lot.is_some());
+        if request.kind == EntryKind::LateIssue && has_implied_lot && self.model.count_lots(depot) > 1 {
+            self.applied_names.insert(IMPLIED_LOT_NAME);
+        }
         self.compare_step(request.kind.into(), &format!("depot {depot}: {entry:?}"), &execution, result.map(|()| model))
     }
 
@@ -189,7 +195,7 @@ impl Comparison {
         assert_eq!(outcome.is_applied(), new_model.is_some(), "{step}: {outcome:?}");
         if let Some(mut model) = new_model {
             model.apply_due_operations();
-            model.record_lot_changes(&self.model);
+            model.record_lot_changes(&self.model, name == "set_date");
             self.model = model;
             self.applied_names.insert(name);
         }
@@ -271,5 +277,6 @@ fn every_kind_and_operation_matches_the_reference_model() {
         applied_names.append(&mut comparison.applied_names);
     }
     let names = EntryKind::VARIANTS.iter().map(Into::into).chain(Operation::VARIANTS.iter().copied());
+    let names = names.chain([IMPLIED_LOT_NAME]);
     assert_eq!(Vec::from_iter(names.filter(|name| !applied_names.contains(name))), ["admin"]);
 }
