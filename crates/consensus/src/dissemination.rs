@@ -44,10 +44,26 @@ impl Dissemination {
         rng: &mut impl Rng,
     ) -> Delivery {
         self.symbol_count += 1;
-        if let Some(object) = self.objects.iter().find(|object| object.is_named_by(&symbol)) {
-            let polluter = sender.filter(|_| !object.verify_symbol(&symbol));
-            return Delivery { object: None, polluters: polluter.into_iter().collect(), has_faded: false };
+        let Some(object) = self.objects.iter().find(|object| object.is_named_by(&symbol)) else {
+            return self.decode_symbol(sender, symbol, suspects, rng);
+        };
+        let is_segment = symbol.kind == ObjectKind::Segment;
+        if sender.is_none() && !is_segment || object.verify_symbol(&symbol) {
+            return Delivery::default();
         }
+        // A member can predict a segment, and send another object with its short tag first.
+        let delivery = is_segment.then(|| self.decode_symbol(sender, symbol, suspects, rng));
+        let blame = || Delivery { polluters: sender.into_iter().collect(), ..Delivery::default() };
+        delivery.filter(|delivery| delivery.object.is_some()).unwrap_or_else(blame)
+    }
+
+    fn decode_symbol(
+        &mut self,
+        sender: Option<NodeIndex>,
+        symbol: Symbol,
+        suspects: &NodeSet,
+        rng: &mut impl Rng,
+    ) -> Delivery {
         let index = self.decoders.iter().position(|(decoder, _)| decoder.accepts_symbol(&symbol));
         let index = index.unwrap_or_else(|| self.add_decoder());
         self.decoders[index].1 = self.symbol_count;
@@ -111,6 +127,23 @@ mod tests {
     use rand_chacha::ChaCha8Rng;
 
     use super::*;
+
+    #[test]
+    fn forged_object_with_the_same_tag_does_not_hide_a_segment() {
+        let create_segment =
+            |number: u32| Encoder::new(ObjectKind::Segment, &number.to_le_bytes().repeat(9), 20).unwrap();
+        let (segment, mut rng) = (create_segment(0), ChaCha8Rng::seed_from_u64(1));
+        let forgery = (1..).map(create_segment).find(|forgery| forgery.is_named_by(&segment.encode_symbol(0))).unwrap();
+        let mut dissemination = Dissemination::default();
+        for encoder in [&forgery, &segment] {
+            let object = (0..encoder.get_source_count() as u16).find_map(|index| {
+                dissemination
+                    .handle_symbol(Some(1), encoder.encode_symbol(100 + index), &NodeSet::new(), &mut rng)
+                    .object
+            });
+            assert_eq!(object.map(|object| object.id()), Some(encoder.id()));
+        }
+    }
 
     #[test]
     fn invented_objects_do_not_displace_a_transfer() {
