@@ -23,7 +23,6 @@ A second tester found these in that fix:
 | The old card's issue was missed on the same device or behind a pending replacement, and a reversed replacement was followed. | Only the scanned card's own queue entries are exempt, and a replacement counts while it stands. |
 | "Not sent" named an entry that had been reversed since. | A held entry is checked on. |
 | An entry that 0.2.0 had saved had no check. | It gets one. |
-| After a night without power, a node's stopped clock made yesterday's issue recent. | A device that has the ledger's date bounds the age. |
 | Scans and imported rows of other days questioned a tally row. | A scan's local time and a row's own date decide. |
 
 **Open.** Each has an expected failure.
@@ -31,6 +30,8 @@ A second tester found these in that fix:
 - A forward step of the node's or the device's clock makes an issue look like an earlier visit's, and so does a stall of over 8 hours
   that ends just before the scan. A submission has only the wall clock's time. Taking every issue of the ledger's date for recent would
   question each second handover of a day, and no monotonic clock survives a restart.
+- After a night without power, a node's stopped clock makes yesterday's issue recent, so the clerk is asked. Bounding the age by the
+  device's clock was tried and undone: a third tester showed that a scan from just before the date advanced was then issued again.
 - A gap hides an item without a limit in a basket that also has one with a limit, and a dialog's entry that the page's total includes.
   A gap has only a date, so asking would question every such entry for a day.
 - A replacement at another depot is not followed, because no read names a card's predecessor. The household's limit still holds.

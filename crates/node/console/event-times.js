@@ -31,9 +31,6 @@ export function isRecent({ api, statusFeed }, submission, createdUnixMs, windowM
   const isInWindow = api.nodeUnixMs - waitMs - latestUnixMs < windowMs;
   if (!submission.date) return isInWindow;
   const dateUnixMs = Date.parse(submission.date);
-  // A node's clock may have stopped overnight. A device that agrees with the ledger's date can tell that.
-  const isDeviceRight = getUtcDate(Date.now()) === statusFeed.lastStatus.date;
-  if (isDeviceRight && createdUnixMs - (dateUnixMs + DAY_MS) >= windowMs) return false;
   const hadWrongClock = latestUnixMs < dateUnixMs - DAY_MS;
   const ledgerAgeMs = Date.parse(statusFeed.lastStatus.date) - dateUnixMs;
   return ledgerAgeMs < DAY_MS + waitMs + windowMs && (hadWrongClock || isInWindow);
