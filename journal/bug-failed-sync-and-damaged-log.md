@@ -56,4 +56,14 @@ the rewrite, its 200 random seeds still pass, since the window is one sync wide;
 One more page in each transaction, and one more sync for each group of new entries. On four processes, three alternating runs
 of 100 submissions each: the median time to HTTP 202 was 2.1, 2.2 and 2.7 ms before, and 2.9, 2.4 and 2.7 ms after. The new
 figures include the other changes since release 0.2.0, and the machine was loaded. An SD card pays one of its own syncs.
-A tester measured that a vote beside a new entry then waited for three syncs in series, so the count file and the vote record now sync together.
+
+A tester measured that a vote then waited for up to three syncs in series, which the simulator counts as one. So the count file now syncs
+on a thread of its own, and only the client's reply waits for it. `slow_host` (200 ms a sync), with the simulator changed to count them:
+
+| Syncs that the storage thread waits for | p99 s | Maximum s | Seeds |
+|---|---|---|---|
+| One, as simulated | 12.6 | 16.8 to 18.0 | 2 |
+| Two for a vote or a new entry | 20.3 to 51.1 | 30.6 to 62.7; two seeds miss the deadline | 5 |
+| **Two for a vote** | 13.4 to 13.7 | 16.7 to 19.2 | 5 |
+
+The last row leaves out the reply's own wait, and assumes that two syncs at once take no longer than one.

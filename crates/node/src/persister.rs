@@ -10,7 +10,7 @@ use slotledger_replica::{ChainStep, Gap, View, WriteBatch};
 use crate::commit_log::CommitLog;
 use crate::error::NodeError;
 use crate::shared::Shared;
-use crate::storage::{SnapshotSchedule, StorageError, StorageFault, Writer, write_snapshot};
+use crate::storage::{CountSync, SnapshotSchedule, StorageError, StorageFault, Writer, write_snapshot};
 use crate::threads::spawn_thread;
 use crate::vote_record::VoteFiles;
 
@@ -35,12 +35,14 @@ impl Persister {
     ) -> Result<(), NodeError> {
         let mut snapshot_thread: Option<ScopedJoinHandle<()>> = None;
         let mut checkpoint_thread: Option<ScopedJoinHandle<()>> = None;
+        let mut count_thread = None;
         while let Some(mut batch) = shared.write_queue.take_batch(FILE_CHECK_INTERVAL) {
             if batch.is_empty() {
+                join_count_thread(&mut count_thread)?;
                 self.writer.check_files()?;
             } else {
                 self.due_checkpoint = batch.checkpoint.take().or(self.due_checkpoint.take());
-                self.persist_batch(shared, batch)?;
+                self.persist_batch(shared, scope, &mut count_thread, batch)?;
                 self.writer.run_due_wal_checkpoint()?;
             }
             if checkpoint_thread.as_ref().is_some_and(|thread| !thread.is_finished()) {
@@ -58,26 +60,18 @@ impl Persister {
                 snapshot_thread = spawn_thread(scope, "snapshot", &shared.failures, task);
             }
         }
-        Ok(())
+        Ok(join_count_thread(&mut count_thread)?)
     }
 
-    /// The vote record and the count file each follow the transaction. They sync together, since a vote waits for all three.
-    fn write_batch(&mut self, batch: &WriteBatch) -> Result<(), NodeError> {
-        let Self { writer, vote_files, .. } = self;
-        if batch.vote_record.is_none() || batch.submissions.is_empty() {
-            writer.write_batch(batch)?;
-            return Ok(vote_files.write_batch(batch)?);
-        }
-        writer.commit_batch(batch)?;
-        std::thread::scope(|scope| {
-            let record_thread = Builder::new().spawn_scoped(scope, || vote_files.write_batch(batch));
-            let record_thread = record_thread.map_err(NodeError::System)?;
-            writer.finish_batch(batch)?;
-            Ok(record_thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?)
-        })
-    }
-
-    fn persist_batch(&mut self, shared: &Shared, batch: WriteBatch) -> Result<(), NodeError> {
+    /// Only the clients wait for the count file. `count_thread` syncs it beside the next batch, since on a slow disk a
+    /// vote that queued behind that sync would miss its window.
+    fn persist_batch<'scope>(
+        &mut self,
+        shared: &'scope Shared,
+        scope: &'scope Scope<'scope, '_>,
+        count_thread: &mut CountThread<'scope>,
+        batch: WriteBatch,
+    ) -> Result<(), NodeError> {
         // The transaction that opens a gap is the commit point, so the state must be durable before it.
         for step in &batch.chain_steps {
             if let ChainStep::Install(installation) = step {
@@ -85,7 +79,8 @@ impl Persister {
             }
         }
         let start = Instant::now();
-        self.write_batch(&batch)?;
+        let count_sync = self.writer.commit_batch(&batch)?;
+        self.vote_files.write_batch(&batch)?;
         shared.metrics.sync_duration.observe(start.elapsed().as_secs_f64());
         for step in &batch.chain_steps {
             let (height, block_hash, state_root) = match step {
@@ -111,11 +106,30 @@ impl Persister {
             shared.driver.confirm_sync(write_id);
         }
         // A batch with only votes does not wake the HTTP thread.
-        if View::is_changed_by(&batch) {
-            shared.view.send_modify(|view| view.apply_batch(batch));
+        if !View::is_changed_by(&batch) {
+            return Ok(());
         }
+        join_count_thread(count_thread)?;
+        // The snapshot that follows an installation takes its state from the view.
+        let is_installation = batch.chain_steps.iter().any(|step| matches!(step, ChainStep::Install(_)));
+        let is_deferred = count_sync.is_some() && !is_installation;
+        let publish_batch = move || {
+            count_sync.map_or(Ok(()), CountSync::sync_count)?;
+            shared.view.send_modify(|view| view.apply_batch(batch));
+            Ok(())
+        };
+        if !is_deferred {
+            return Ok(publish_batch()?);
+        }
+        *count_thread = Some(Builder::new().spawn_scoped(scope, publish_batch).map_err(NodeError::System)?);
         Ok(())
     }
+}
+
+type CountThread<'scope> = Option<ScopedJoinHandle<'scope, Result<(), StorageError>>>;
+
+fn join_count_thread(count_thread: &mut CountThread) -> Result<(), StorageError> {
+    count_thread.take().map_or(Ok(()), |thread| thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
 }
 
 /// Runs `write_file`, and repeats it while no file descriptor is free.

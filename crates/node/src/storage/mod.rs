@@ -40,7 +40,7 @@ use slotledger_crypto::NodeIndex;
 use slotledger_ledger::{CommitProof, Genesis, Ledger};
 use slotledger_replica::Store;
 pub(crate) use snapshot::{SnapshotSchedule, write_snapshot};
-pub(crate) use writer::Writer;
+pub(crate) use writer::{CountSync, Writer};
 
 /// An open data directory.
 pub(crate) struct Storage {

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use rusqlite::Connection;
 use slotledger_ledger::{Committee, Ledger};
@@ -25,7 +26,7 @@ pub(crate) struct Writer {
     database_stamp: FileStamp,
     wal_stamp: FileStamp,
     counters: Counters,
-    count_file: CountFile,
+    count_file: Arc<CountFile>,
     committee: Committee,
     /// The connection's count of changed rows at the last WAL checkpoint.
     wal_checkpoint_row_count: u64,
@@ -33,6 +34,19 @@ pub(crate) struct Writer {
     is_wal_empty: bool,
     /// Declared after `connection`, so that the lock is released only once the database is closed.
     _directory_lock: File,
+}
+
+/// The outstanding sync of the transaction count. It may overlap the next transaction.
+#[must_use]
+pub(crate) struct CountSync {
+    directory: PathBuf,
+    count_file: Arc<CountFile>,
+}
+
+impl CountSync {
+    pub fn sync_count(self) -> Result<(), StorageError> {
+        run_in_directory(&self.directory, || self.count_file.sync_count())
+    }
 }
 
 impl Writer {
@@ -43,7 +57,7 @@ impl Writer {
         ledger: &Ledger,
     ) -> Result<Self, StorageError> {
         run_in_directory(directory, || {
-            let count_file = CountFile::open(directory)?;
+            let count_file = Arc::new(CountFile::open(directory)?);
             directory_lock.sync_all()?;
             Ok(Self {
                 directory: directory.into(),
@@ -62,12 +76,11 @@ impl Writer {
 
     /// Writes `batch` atomically and syncs it.
     pub fn write_batch(&mut self, batch: &WriteBatch) -> Result<(), StorageError> {
-        self.commit_batch(batch)?;
-        self.finish_batch(batch)
+        self.commit_batch(batch)?.map_or(Ok(()), CountSync::sync_count)
     }
 
-    /// Makes the transaction of `batch` durable. [`Writer::finish_batch`] must follow before it is confirmed.
-    pub fn commit_batch(&mut self, batch: &WriteBatch) -> Result<(), StorageError> {
+    /// Makes the transaction of `batch` durable. No client may learn of a new entry before the returned sync.
+    pub fn commit_batch(&mut self, batch: &WriteBatch) -> Result<Option<CountSync>, StorageError> {
         self.check_files()?;
         run_in_directory(&self.directory, || {
             let transaction = self.connection.transaction()?;
@@ -79,15 +92,11 @@ impl Writer {
             transaction.commit()?;
             self.wal_stamp.record_write(&self.directory, WAL_FILE)?;
             self.count_file.write_count(self.counters.transaction_count)
-        })
-    }
-
-    pub fn finish_batch(&self, batch: &WriteBatch) -> Result<(), StorageError> {
+        })?;
+        self.check_files()?;
         // No other disk has a new entry, so its loss must be noticed even after a power cut.
-        if !batch.submissions.is_empty() {
-            run_in_directory(&self.directory, || self.count_file.sync_count())?;
-        }
-        self.check_files()
+        let create_sync = || CountSync { directory: self.directory.clone(), count_file: Arc::clone(&self.count_file) };
+        Ok((!batch.submissions.is_empty()).then(create_sync))
     }
 
     /// Fails if a restart would not find what this connection wrote.
