@@ -30,8 +30,8 @@ The evidence now lives outside the data directory (rules V6 and R3).
   the record names its own inode and creation time, and a copy gets no marker. The marker is in the data directory, so it is lost with the votes.
 - **`resume_height`** holds neither below that height nor below the recorded vote, and the recorded lock binds the node again. A
   height that is too low therefore stalls the ledger instead of forking it, wherever the records have survived.
-- **An image of the whole machine** has a matching record. Such a node withholds its early vote for 30 s if any beacon claims a later
-  rotation, or any member claims two more blocks. Unproven claims must expire, or one liar could prevent every restart. Meanwhile the others send it blocks, or [proofs of the later committees](bug-unknown-committee.md).
+- **An image of the whole machine** has a matching record. Such a node withholds its early vote for 120 s if any beacon claims a later
+  rotation, and for 30 s if any member claims two more blocks. Unproven claims must expire, or one liar could prevent every restart. Meanwhile the others send it blocks, or [proofs of the later committees](bug-unknown-committee.md).
   One proof forbids early votes until it has caught up.
 
 | Rejected | Why |

@@ -32,7 +32,7 @@ The fault search found that last case (an added depot with an empty disk), and a
 ## Cost
 
 Anybody with a radio can make the owners spend half of their non-urgent windows
-and an eighth of the urgent ones on proofs. A forged beacon of a later rotation [delays the restart](bug-false-rotation-claim.md) after a power cut by 20 to 35 s.
+and an eighth of the urgent ones on proofs. A forged beacon of a later rotation [delays the restart](bug-false-rotation-claim.md) after a power cut to 120 s.
 
 ## Tests
 

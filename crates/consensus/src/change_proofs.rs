@@ -5,8 +5,8 @@
 
 use rand::Rng;
 use serde::{Deserialize, Serialize};
-use slotledger_crypto::{NodeIndex, NodeSet};
-use slotledger_ledger::{Certificate, CommitteeChain, CommitteeChange, Ledger};
+use slotledger_crypto::{Digest, NodeIndex, NodeSet};
+use slotledger_ledger::{Certificate, CertifiedBlock, CommitteeChain, CommitteeChange, Ledger};
 use slotledger_link::{GridTime, LocalTime, MAX_CLEARTEXT_BODY_BYTES};
 
 use crate::chain::Chain;
@@ -35,6 +35,8 @@ pub enum ProofFrame {
     Symbol(Vec<u8>),
     /// The sender's ledger has a rotation at this height, which a member's beacon lacks.
     Rotation(u64),
+    /// Like [`Self::Request`], from a node that will vote at the next height unless any later block is proven.
+    VoterRequest(NodeIndex, u64),
 }
 
 /// What a laggard lacks next.
@@ -44,6 +46,8 @@ pub enum Proof {
     Change(Box<CommitteeChange>),
     /// The certificate of the block at this height, which the laggard probably holds.
     Commit(u64, Certificate),
+    /// The height, hash, state root and certificate of a block. Its honest signers have committed the block before it.
+    Height(u64, Digest, Digest, Certificate),
 }
 
 impl Proof {
@@ -69,6 +73,8 @@ struct Request {
 #[derive(Default)]
 pub struct ProofServer {
     request: Option<Request>,
+    /// The height and the slot of the last [`ProofFrame::VoterRequest`].
+    pub voter_request: Option<(u64, Slot)>,
     /// When the node last began to use lent time.
     burst_start: Option<LocalTime>,
 }
@@ -92,12 +98,25 @@ impl ProofServer {
 
     /// Returns the frame for the owner window of `slot`, if a proof is due.
     pub fn build_frame(&self, chain: &Chain, slot: Slot) -> Option<ProofFrame> {
+        self.find_change(chain, slot).or_else(|| self.find_later_block(chain, slot))?.build_frame(slot)
+    }
+
+    fn find_later_block(&self, chain: &Chain, slot: Slot) -> Option<Proof> {
+        let (height, _) = self.voter_request.filter(|(_, start)| slot.wrapping_sub(*start) < SLOTS_PER_PROOF)?;
+        let height = height.checked_add(2).filter(|&height| height <= chain.height())?;
+        // A gap may hide that block, and no change of the committee follows it.
+        let certified = chain.get_block(height).or_else(|| chain.get_block(chain.height()))?;
+        let CertifiedBlock { block, block_hash, state_root, certificate } = certified;
+        Some(Proof::Height(block.height, block_hash, state_root, certificate))
+    }
+
+    fn find_change(&self, chain: &Chain, slot: Slot) -> Option<Proof> {
         let request = self.request?;
         let proof_index =
             Some(slot.checked_sub(request.slot)? / SLOTS_PER_PROOF).filter(|&n| n < PROOFS_PER_REQUEST)?;
         let get_next = |change: &CommitteeChange| chain.store().get_committee_change(change.proof.header.height);
         let mut changes = std::iter::successors(chain.store().get_committee_change(request.height), get_next);
-        Proof::Change(changes.nth(proof_index as usize)?.into()).build_frame(slot)
+        Some(Proof::Change(changes.nth(proof_index as usize)?.into()))
     }
 }
 
@@ -110,6 +129,8 @@ pub struct ProofReceiver {
     pub is_verifying: bool,
     /// The greatest height in a [`ProofFrame::Rotation`].
     pub claimed_height: u64,
+    /// The greatest height of a verified [`Proof::Height`].
+    pub certified_height: u64,
 }
 
 impl ProofReceiver {

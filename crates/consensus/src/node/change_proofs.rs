@@ -1,6 +1,7 @@
 //! Asks for, serves and verifies the cleartext proofs of later blocks (rules K8 and K9).
 
 use rand::Rng;
+use slotledger_crypto::Digest;
 use slotledger_ledger::{Certificate, CertifiedBlock, CommitteeChain, CommitteeChange};
 use slotledger_link::{Demand, GridTime};
 
@@ -21,6 +22,11 @@ impl Node {
     /// Returns the height after which this node knows the committee.
     pub(super) fn get_proven_height(&self) -> u64 {
         self.chain.height().max(self.proof_receiver.get_proven_height())
+    }
+
+    /// Returns whether a cleartext proof shows a committed block that this node lacks.
+    pub(super) fn has_proof_of_lag(&self) -> bool {
+        self.get_proven_height().max(self.proof_receiver.certified_height.saturating_sub(1)) > self.chain.height()
     }
 
     /// Returns the greatest height at which an unverified frame claims a rotation. Beyond beacons, only those count that
@@ -65,7 +71,7 @@ impl Node {
             return false;
         }
         if self.rng.random_ratio(1, LENT_INTERVAL_SLOTS * self.chain.ledger().committee().quorum() as u32) {
-            let request = ProofFrame::Request(self.signer.index, self.get_proven_height());
+            let request = ProofFrame::VoterRequest(self.signer.index, self.get_proven_height());
             self.transmit_at_random_offset(slot, &request);
         }
         self.rng.random_bool(UNUSED_WINDOW_SHARE)
@@ -122,8 +128,13 @@ impl Node {
         let may_lack_rotation = self.get_claimed_rotation() > self.chain.height()
             || self.count_slots_since(self.health.quorum_time) > self.timing.get_appeal_slots();
         match frame {
-            ProofFrame::Request(sender, height) if self.chain.ledger().committee().members().contains(sender) => {
+            ProofFrame::Request(sender, height) | ProofFrame::VoterRequest(sender, height)
+                if self.chain.ledger().committee().members().contains(sender) =>
+            {
                 self.proof_server.record_request(sender, height, self.get_slot());
+                if matches!(frame, ProofFrame::VoterRequest(..)) {
+                    self.proof_server.voter_request = Some((height, self.get_slot()));
+                }
             }
             ProofFrame::Rotation(height) => {
                 self.proof_receiver.claimed_height = self.proof_receiver.claimed_height.max(height);
@@ -132,6 +143,9 @@ impl Node {
                 match self.proof_receiver.handle_symbol(&bytes, &mut self.rng) {
                     Some(Proof::Change(change)) => self.request_change_check(*change),
                     Some(Proof::Commit(height, certificate)) => self.request_commit_check(height, certificate),
+                    Some(Proof::Height(height, block_hash, state_root, certificate)) => {
+                        self.request_height_check(height, block_hash, state_root, certificate);
+                    }
                     None => {}
                 }
             }
@@ -155,6 +169,24 @@ impl Node {
             self.prepared.pair_keys.clear();
             self.proof_receiver.set_committee_chain(*chain);
         }
+    }
+
+    fn request_height_check(&mut self, height: u64, block_hash: Digest, state_root: Digest, certificate: Certificate) {
+        if !self.is_vote_withheld_by_rotation() {
+            return;
+        }
+        let (ledger, signer) = (self.chain.ledger().clone(), self.signer.clone());
+        self.proof_receiver.is_verifying = true;
+        self.outbox.request_job(self.now + SLOT_US, move || {
+            let (committee, chain_id) = (ledger.committee(), ledger.chain_id());
+            let result = certificate.verify(&signer.scheme, committee, &chain_id, height, &block_hash, &state_root);
+            Computed::CertifiedHeight(if result.is_ok() { height } else { 0 })
+        });
+    }
+
+    pub(super) fn apply_certified_height(&mut self, height: u64) {
+        self.proof_receiver.is_verifying = false;
+        self.proof_receiver.certified_height = self.proof_receiver.certified_height.max(height);
     }
 
     fn request_commit_check(&mut self, height: u64, certificate: Certificate) {

@@ -33,6 +33,8 @@ pub enum Computed {
     Sum(GridTime, Summation),
     Segment(Box<VerifiedSegment>),
     CommitteeChain(Option<Box<CommitteeChain>>),
+    /// The height of a certificate, or 0 if it is invalid.
+    CertifiedHeight(u64),
     /// A block with its certificate.
     Commit(Option<(Arc<Candidate>, Certificate)>),
     Download(Box<Downloader>, Box<SegmentOutcome>),

@@ -373,7 +373,14 @@ impl Forger {
                 ];
             }
             6 => return vec![link.encode_cleartext(&encode(&(2_u8, self.edit_value("rotation", height))))],
-            4 => return vec![link.encode_cleartext(&encode(&(0_u8, self.edit_value("request", (3_u16, height)))))],
+            4 => {
+                return vec![
+                    link.encode_cleartext(&encode(&(
+                        3 * (slot % 2) as u8,
+                        self.edit_value("request", (3_u16, height)),
+                    ))),
+                ];
+            }
             _ => {
                 let (header, certificate) =
                     (*node.ledger().header(), node.chain().get_block(height).unwrap().certificate);
@@ -382,6 +389,9 @@ impl Forger {
                 let change = CommitteeChange::new(proof, committee, &committee.set_weight(1, 2).unwrap());
                 match rng.random() {
                     true => encode(&(0_u8, self.edit_value("change", change))),
+                    false if slot.is_multiple_of(2) => {
+                        encode(&(2_u8, self.edit_value("height", (height + 2, [[0_u8; 32]; 2], certificate))))
+                    }
                     false => encode(&(1_u8, self.edit_value("commit", (height + 1, certificate)))),
                 }
             }
