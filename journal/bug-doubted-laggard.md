@@ -1,6 +1,6 @@
 # A slow catch-up after a quick restart on an empty disk
 
-A fault script replaces a node's disk and restarts it at once. In 2 of 3 runs the node had not fetched 14,000 entries after 150 s;
+A model found it while rerunning the fault scripts on real processes. One of them replaces a node's disk and restarts it at once. In 2 of 3 runs the node had not fetched 14,000 entries after 150 s;
 the other took 89 s.
 
 **Cause.** A report of a lag within 10 s after the node was ready counts as a lie (rule B4). The leader then serves it in only one plan

@@ -19,4 +19,6 @@ lists such a gap in `unproven_gaps` until `restore` fills it. That includes ever
 Putting the count into the committee's hash would refuse the offer at once, and not after the download. It would also change the
 committee's form in receipts, archives and `link-keys.json`.
 
-**Tests.** `crates/state-sync/tests/transfer.rs`, whose committee now returns to earlier values.
+**Tests.** `state_is_refused_if_its_offer_omitted_changes_that_cancel_each_other` and
+`changes_under_rule_version_2_are_complete_from_an_honest_server_and_never_proven` in `crates/state-sync/tests/transfer.rs`;
+`committee_changes_name_a_gap_whose_changes_are_unproven` in `crates/node/src/tests/reads.rs`.

@@ -130,11 +130,14 @@ fn restore_creates_every_file_as_the_user_of_the_node() {
     let _ = chown(&config_path, Some(65534), None);
     fs::remove_dir_all(&data_directory).unwrap();
     let get_owner = |path| fs::metadata(path).unwrap().uid();
+    let expected_owner = get_owner(config_path.clone());
     for _ in 0..2 {
         expect_success(cluster.run_offline(&format!("restore ledger.archive --config {}", config_path.display())));
         let paths = fs::read_dir(&data_directory).unwrap().map(|entry| entry.unwrap().path());
         let owners = Vec::from_iter(paths.chain([data_directory.clone()]).map(get_owner));
-        assert!(owners.len() >= 3 && owners.iter().all(|&owner| owner == get_owner(config_path.clone())), "{owners:?}");
+        assert!(owners.len() >= 3 && owners.iter().all(|&owner| owner == expected_owner), "{owners:?}");
+        // Once the directory exists, its owner counts.
+        let _ = chown(&config_path, Some(0), None);
     }
 }
 

@@ -46,6 +46,8 @@ pub struct DownloadedState {
     pub state: CertifiedState,
     /// The changes of the committee that lead from the node's ledger to `state`, each with its result.
     pub committee_changes: Vec<(CommitteeChange, Committee)>,
+    /// Whether `state` proves that no change is missing.
+    pub has_all_changes: bool,
 }
 
 /// The effects of one segment. It can complete valid units before an invalid one.
@@ -210,7 +212,8 @@ impl Downloader {
             // With incomplete changes, the download starts again from a new offer.
             self.download = None;
             outcome.write = committee_changes.is_err().then(|| Write::StartDownload(Vec::new()));
-            outcome.finished = Some(Box::new(DownloadedState { state, committee_changes: committee_changes? }));
+            let (committee_changes, has_all_changes) = (committee_changes?, ledger.counts_committee_changes());
+            outcome.finished = Some(Box::new(DownloadedState { state, committee_changes, has_all_changes }));
         } else if !verified_units.is_empty() {
             (*progress_us, outcome.write) = (now_us, Some(Write::ExtendDownload(verified_units)));
         }

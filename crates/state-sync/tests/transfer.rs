@@ -153,7 +153,7 @@ impl Laggard {
         }
         let finished = self.finished.as_ref().expect("the download did not finish");
         assert_eq!(finished.state.ledger.state_root(), store.checkpoint.proof.header.state_root);
-        assert_eq!(finished.committee_changes.len(), CHANGE_COUNT);
+        assert_eq!((finished.committee_changes.len(), finished.has_all_changes), (CHANGE_COUNT, true));
         segment_count
     }
 }
@@ -239,15 +239,18 @@ fn state_is_refused_if_its_offer_omitted_changes_that_cancel_each_other() {
 
 /// No offer says whether it lacks changes, and rule version 2 does not count them.
 #[test]
-fn honest_offers_yield_every_change_under_rule_version_2() {
-    let store = create_store_with_rules(CHECKPOINT_HEIGHT, 2);
-    let mut downloader = Laggard::boot(Vec::new()).downloader;
-    let fetch_segment = |_| {
-        let id = downloader.get_request(0).or(choose_checkpoint(&store, 0)).unwrap();
-        downloader.handle_segment(id, &get_segment(&store, id).unwrap(), &store.genesis, 0).finished
-    };
-    assert_eq!((0..1000).find_map(fetch_segment).unwrap().committee_changes.len(), CHANGE_COUNT);
-    assert!(!store.genesis.counts_committee_changes() && STORE.genesis.counts_committee_changes());
+fn changes_under_rule_version_2_are_complete_from_an_honest_server_and_never_proven() {
+    for omitted_count in [0, 3] {
+        let mut store = create_store_with_rules(CHECKPOINT_HEIGHT, 2);
+        store.changes.drain(3..3 + omitted_count);
+        let mut downloader = Laggard::boot(Vec::new()).downloader;
+        let fetch_segment = |_| {
+            let id = downloader.get_request(0).or(choose_checkpoint(&store, 0)).unwrap();
+            downloader.handle_segment(id, &get_segment(&store, id).unwrap(), &store.genesis, 0).finished
+        };
+        let finished = (0..1000).find_map(fetch_segment).unwrap();
+        assert_eq!((finished.committee_changes.len(), finished.has_all_changes), (CHANGE_COUNT - omitted_count, false));
+    }
 }
 
 #[test]

@@ -65,7 +65,7 @@ impl Node {
         self.update_download();
     }
 
-    fn install_state(&mut self, DownloadedState { state, mut committee_changes }: DownloadedState) {
+    fn install_state(&mut self, DownloadedState { state, mut committee_changes, has_all_changes }: DownloadedState) {
         let (previous, first_height) = (self.chain.ledger().clone(), self.chain.height() + 1);
         // Blocks may have committed while the job ran.
         committee_changes.retain(|(change, _)| change.proof.header.height >= first_height);
@@ -75,7 +75,6 @@ impl Node {
         let (has_own_entries, unknown_tickets) = self.mempool.resolve_gap(&state.ledger, has_kept_key);
         tracing::info!(first_height, height = state.ledger.height(), has_own_entries, "installing a checkpoint");
         self.chain.install(state.ledger.clone());
-        let has_all_changes = previous.counts_committee_changes();
         let installation =
             Installation { state, first_height, committee_changes, has_all_changes, has_own_entries, unknown_tickets };
         self.outbox.request_write(Write::Install(Box::new(installation)));
