@@ -12,11 +12,6 @@ Found by models acting as testers, on real processes, except the certificates, w
 
 The first lock was on the archive's directory. A node and a local cluster lock theirs too, so an export into one never ended.
 
-## Not fixed
-
-A receipt names a printed card that was registered after the genesis only by its index. The entry has only the index. A proof
-from the state would disclose the up to 63 other cards of its leaf, and one from the officers' operation the whole register.
-
 ## Tests
 
 `tests/records/export.rs`, `crates/records/tests/archive.rs` and `receipts.rs`.
