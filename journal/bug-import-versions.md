@@ -73,6 +73,10 @@ A fourth tester broke several of those fixes:
 | `Receipt log 2027` was a document's number | A year or a date is none |
 | The next sheet with a title `Date:` was questioned if one row recurred | It passes if at most half do |
 
+A second property test repeats each import with the same random options. It found that a repeat could book a row that `--changed-rows skip`
+had ignored, because the ignored entry's file was not recorded, or because `book` left it an equal entry. It also found unchanged files that
+were refused after an entry was kept or a twin booked, and an id that a link had hidden.
+
 ## Left
 
 A file without ids, dates and document numbers that is corrected in every row, renamed and imported on a later day cannot be recognized.

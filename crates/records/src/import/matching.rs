@@ -54,8 +54,10 @@ pub(super) fn compare_file<'a>(
     first_new_index: Option<usize>,
 ) -> Comparison<'a> {
     let are_equal_rows_new = first_new_index.is_some();
-    let mut matcher =
-        Matcher { claims: create_claims(entries, file, states, submissions), depot: options.depot.as_ref() };
+    let mut matcher = Matcher {
+        claims: create_claims(entries, file, states, submissions, first_new_index),
+        depot: options.depot.as_ref(),
+    };
     // A row may be any entry that was booked on or after its date, so the oldest rows take the oldest entries.
     let is_new =
         |new: &NewLine| first_new_index.is_some_and(|first| new.entry_index.is_none_or(|index| index >= first));
@@ -66,6 +68,10 @@ pub(super) fn compare_file<'a>(
     mark_earlier_sheets(&mut matcher.claims);
     matcher.claim_equal_lines(true);
     matcher.claim_equal_lines(false);
+    matcher
+        .claims
+        .new_lines
+        .retain(|new| new.entry_index.is_none_or(|index| matches!(states[index], RowState::New(..))));
     let own_submissions = states.iter().filter_map(|state| match state {
         RowState::Known(earlier) | RowState::Conflicting(earlier) => Some(*earlier),
         RowState::New(_, earlier) => *earlier,
@@ -122,17 +128,25 @@ fn create_claims<'a>(
     file: &'a FileIdentity,
     states: &[RowState<'a>],
     submissions: &'a [Submission],
+    first_new_index: Option<usize>,
 ) -> Claims<'a> {
-    let new_entries = entries.iter().enumerate().filter(|(index, _)| matches!(states[*index], RowState::New(..)));
+    let new_entries = entries.iter().enumerate().filter(|&(index, _)| match states[index] {
+        RowState::New(..) => true,
+        // A row that this file booked beside an equal entry claims it again, or a repeat would give it to another row.
+        RowState::Known(earlier) => {
+            first_new_index.is_some_and(|first| index >= first) && earlier.source.iter().any(|it| it.file == file.hash)
+        }
+        RowState::Conflicting(_) => false,
+    });
     let new_entries = (new_entries.map(|(index, entry)| (Some(index), entry)))
         .chain(file.cancelled_entries.iter().map(|entry| (None, entry)));
     let new_lines = new_entries.flat_map(|(entry_index, entry)| {
         let lines = Line::split_request(&entry.request, entry.date).into_iter();
         lines.map(move |line| NewLine { line, entry, entry_index, earlier_index: None, is_equal: false })
     });
-    let known_ids: HashSet<_> = (states.iter())
-        .filter_map(|state| if let RowState::Known(earlier) = state { Some(&earlier.id) } else { None })
-        .collect();
+    let known_submissions =
+        || states.iter().filter_map(|state| if let RowState::Known(earlier) = state { Some(*earlier) } else { None });
+    let known_ids: HashSet<_> = known_submissions().map(|earlier| &earlier.id).collect();
     let is_unknown = |submission: &&Submission| submission.was_accepted() && !known_ids.contains(&submission.id);
     let earlier_lines = submissions.iter().filter(is_unknown).flat_map(|submission| {
         let lines = Line::split_request(&submission.request, submission.get_stated_date()).into_iter();
@@ -152,10 +166,15 @@ fn create_claims<'a>(
     if entries.iter().all(|entry| entry.date.is_none()) {
         earlier_lines.reverse();
     }
-    // Those of this very file come first, then those of a file with its name, then other imported ones.
+    let known_files = known_submissions().filter_map(|it| Some(it.source.as_ref()?.file.as_str()));
+    let version_files = find_connected_files(known_files.chain([file.hash.as_str()]), submissions);
+    // Those of a known version come first, then those of a file with this name, then other imported ones.
     earlier_lines.sort_by_cached_key(|earlier| {
         let source = earlier.get_source();
-        let origin = (earlier.get_file() != Some(&file.hash), !source.is_some_and(|it| file.name.is_shared_with(it)));
+        let origin = (
+            !earlier.get_file().is_some_and(|it| version_files.contains(it)),
+            !source.is_some_and(|it| file.name.is_shared_with(it)),
+        );
         (is_reversed(earlier), origin, source.is_none())
     });
     Claims { new_lines: new_lines.collect(), earlier_lines }
@@ -454,7 +473,10 @@ impl<'a> Matcher<'a> {
     fn claim_renamed_file(&mut self, file: &FileIdentity) {
         let (claims, depot) = (&mut self.claims, self.depot);
         let is_unpaired = |new: &NewLine| {
-            new.earlier_index.is_none() && new.entry.identity.file_hash.is_some() && !new.line.is_count()
+            new.entry_index.is_some()
+                && new.earlier_index.is_none()
+                && new.entry.identity.file_hash.is_some()
+                && !new.line.is_count()
         };
         let Some(first_line) = claims.new_lines.first().filter(|_| claims.new_lines.iter().all(is_unpaired)) else {
             return;

@@ -1,6 +1,6 @@
 //! Compares a file's entries with the node's submissions, and decides which to submit under which id.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use slotledger_ledger::{Catalog, EntryKind, EntryRequest};
 
@@ -124,7 +124,7 @@ pub fn plan_import<'a>(
         options,
         file,
         file_options,
-        by_id: named_submissions.map(|it| (it.id.as_str(), it)).collect(),
+        by_id: named_submissions.flat_map(|it| [(it.get_node_id(), it), (it.id.as_str(), it)]).collect(),
         by_uuid: uuid_submissions.collect(),
         used_prefixes: HashMap::new(),
         continuation: None,
@@ -143,6 +143,13 @@ pub fn plan_import<'a>(
     missing_entries.into_iter().for_each(|(earlier, row)| planner.check_missing_entry(earlier, row, has_changed_row));
 
     let ignores_changed_row = planner.get_changed_rows() == Some(MatchingRows::Skip) && has_changed_row;
+    // A repeat must compare an ignored row with the same files, whichever of their entries the other rows claim.
+    let replaced_files = matches.iter().flatten().filter(|_| ignores_changed_row);
+    let replaced_files =
+        replaced_files.filter_map(|(Match::Changed(it) | Match::Equal(it))| Some(it.source.as_ref()?.file.as_str()));
+    let mut listed_files = HashSet::from([file.hash.as_str()]);
+    let parents = replaced_files.chain(versions.parents).filter(|parent| listed_files.insert(parent));
+    let parents = Vec::from_iter(parents.take(MAX_PARENT_COUNT).map(str::to_owned));
     let has_known_row = states.iter().any(|state| matches!(state, RowState::Known(_)));
     let mut links = Vec::new();
     let decisions = entries.iter().zip(states).zip(matches).filter_map(|((entry, state), found_match)| {
@@ -193,8 +200,6 @@ pub fn plan_import<'a>(
     // Missing entries come last, because a row's own error may explain them.
     messages.errors.sort_by_key(|error| error.line == file.header_line);
 
-    let parents = versions.parents.into_iter().filter(|parent| *parent != file.hash).take(MAX_PARENT_COUNT);
-    let parents = Vec::from_iter(parents.map(str::to_owned));
     // A row that was ignored in favour of an entry must be compared with that entry again.
     let kept = versions.missing_hash.filter(|_| !ignores_changed_row);
     let last_sequence = submissions.iter().filter_map(|submission| submission.sequence).max().unwrap_or(0);
@@ -241,8 +246,9 @@ pub fn plan_import<'a>(
         ..file.create_source()
     };
     let mut sources = submissions.iter().filter_map(|submission| submission.source.as_ref());
+    let last_source = sources.rfind(|it| it.file == file.hash);
     let is_recorded =
-        sources.rfind(|it| it.file == file.hash).is_some_and(|it| (&it.rows, &it.kept) == (&source.rows, &source.kept));
+        last_source.is_some_and(|it| it.rows == source.rows && (source.kept.is_none() || it.kept == source.kept));
     let is_unrecorded = new_entries.is_empty() && !is_recorded;
     let has_no_note =
         !submissions.iter().any(|it| it.is_placeholder() && it.source.iter().any(|it| it.file == file.hash));

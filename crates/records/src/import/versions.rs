@@ -8,7 +8,7 @@ use slotledger_ledger::EntryKind;
 use super::{
     claims::{Claims, Relation},
     identity::FileIdentity,
-    source::hash_bytes,
+    source::{RowSource, hash_bytes},
     submission::{Submission, SubmissionState},
 };
 
@@ -75,7 +75,9 @@ pub(super) fn relate_lines<'a>(
     let get_id = |it: &'a Submission| (&it.id, it.sequence.filter(|_| it.is_orphan()));
     let missing_ids: BTreeSet<_> = missing_lines.iter().map(|it| (get_id(it.submission), it.line.item)).collect();
     let missing_hash = (!missing_ids.is_empty()).then(|| hash_bytes(format!("{missing_ids:?}").as_bytes()));
-    if last_version_index.is_some_and(|index| submissions[index].source.iter().any(|it| it.kept == missing_hash)) {
+    let has_kept_lines =
+        |it: &RowSource| it.kept == missing_hash || is_unchanged && it.file == file.hash && it.kept.is_some();
+    if last_version_index.is_some_and(|index| submissions[index].source.iter().any(has_kept_lines)) {
         missing_lines.into_iter().for_each(|earlier| earlier.is_kept = true);
     }
     let mut unlisted_files = shared_files;

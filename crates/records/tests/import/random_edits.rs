@@ -7,7 +7,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use slotledger_ledger::{EntryKind, Quantity};
-use slotledger_records::import::{PlanOptions, SubmissionState};
+use slotledger_records::import::{MatchingRows, PlanOptions, SubmissionState};
 
 use crate::{
     node::{Node, SKIP},
@@ -229,6 +229,28 @@ fn after_random_edits_the_ledger_equals_the_last_file() {
     }
     assert_eq!(checked_counts.len(), 4 * EDITS.len(), "each edit needs files with and without ids and dates");
     assert!(checked_counts.values().all(|&count| count > get_seed_count() / 50), "{checked_counts:?}");
+}
+
+#[test]
+fn repeating_an_import_with_the_same_options_books_nothing() {
+    let decisions = [None, Some(MatchingRows::Skip), Some(MatchingRows::Book)];
+    for seed in 0..get_seed_count() / 2 {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let (mut node, mut sheet, mut history) = (Node::new(), Sheet::draw(random), format!("seed {seed}\n"));
+        node.notes = random.random::<bool>().then(Vec::new);
+        for _ in 0..VERSION_COUNT {
+            let [matching_rows, changed_rows] = [(); 2].map(|()| *decisions.choose(random).unwrap());
+            let (file, plan_options) = (sheet.format_file(), PlanOptions { matching_rows, changed_rows, ..SKIP });
+            node.options.file_stem = format!("{}{}", sheet.name, sheet.version_mark);
+            let result = node.run_import(&file, plan_options);
+            history +=
+                &format!("{} with {matching_rows:?}, {changed_rows:?}:\n{file}{result:?}\n", node.options.file_stem);
+            if result.is_ok() {
+                assert_eq!(node.run_import(&file, plan_options), Ok(Vec::new()), "{history}");
+            }
+            (0..random.random_range(1..=3)).for_each(|_| sheet.apply_edit(EDITS.choose(random).unwrap(), random));
+        }
+    }
 }
 
 #[test]
