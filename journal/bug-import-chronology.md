@@ -21,7 +21,7 @@ Found by several models acting as testers, on real processes.
 | An undated row crossed a booked count of its file | The checks needed a date | The line orders it |
 | A count erased a depot's first receipt | Any first undated receipt was taken for opening stock | The exception is gone |
 | An issue took a lot that arrived on an earlier line of its file | Only booked arrivals were seen | The file's arrivals count too |
-| A booked count forgot its title's date, and refused later rows | The source had only the earliest reading | It has the latest too. Taking that from an ignored column was a mistake: a dispatch date moved a receipt before a count. |
+| A booked count forgot its title's date, and refused later rows | The source had only the earliest reading | It has the latest too. Taking that from an ignored column was a mistake: a dispatch date moved a receipt before a count, and `Date received` on a count sheet the count. In a file with a column `kind`, that column dates the counts too. |
 | A closed waybill with the same reference blocked a confirmation, and its own file | The ambiguity was an error of the parser | The row's date rules out later loads and settled ones, and the error counts only for a new row |
 | A row without its lot was rejected in the middle of a file | Only the ledger checked it | It is an invalid row |
 

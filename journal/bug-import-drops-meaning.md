@@ -31,6 +31,6 @@ registered a second time, as printed cards.
 
 | How it showed | Now |
 |---|---|
-| Totals by item under one label `TOTALS`, and a `Subtotal` of one row in a column of remarks, were booked. | A row after a totals row that equals its item's sum is refused, and so is such a subtotal. Ignoring it under a heading dropped a real row after `Carried forward`. |
+| Totals by item under one label `TOTALS`, and a `Subtotal` of one row in a column of remarks, were booked. | A row after a totals row that equals its item's sum is refused, and so is such a subtotal. Ignoring it under a heading dropped a real row after `Carried forward`, and exempting rows with a value in an ignored column booked totals that had a category. |
 | The title `17/01/27` or `Sunday 17 January` between a tally's rows was read as a card, and `Tally of 2027-01-16` ignored. | Each is refused. |
 | A register's `n/a` or `NaN` became a card. Found with generated variants of five samples, whose 308 files showed no other misreading. | Refused |

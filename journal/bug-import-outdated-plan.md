@@ -34,3 +34,6 @@ One more request for each backdated row, and at most four a second for the date.
 ## Tests
 
 `crates/node/src/tests/retries.rs`, `tests/records/commands.rs`
+
+A first version wrote each row's depot to the state directory as it submitted the row, so a paused import kept that database locked and
+made other commands fail. All rows are now bound in one transaction before the first submission. No test shows this alone.

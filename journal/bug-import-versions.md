@@ -73,6 +73,9 @@ A fourth tester broke several of those fixes:
 | `Receipt log 2027` was a document's number | A year or a date is none |
 | The next sheet with a title `Date:` was questioned if one row recurred | It passes if at most half do |
 
+A fifth tester found that two of those corrections went too far. A log's appended rows were judged as a sheet of their own, so only a file
+with one version counts as an earlier sheet. Note 2041 was taken for a year, so only this year and the last are, and not after `No.`.
+
 A second property test repeats each import with the same random options. It found that a repeat could book a row that `--changed-rows skip`
 had ignored, because the ignored entry's file was not recorded, or because `book` left it an equal entry. It also found unchanged files that
 were refused after an entry was kept or a twin booked, and an id that a link had hidden.

@@ -102,7 +102,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             Content::Register(households) => print_line(format!("{} valid households", households.len())),
         };
     }
-    let client = arguments.connection.connect_until(arguments.timeout.compute_deadline())?;
+    let client = arguments.connection.connect()?;
     let node = NodeReader { client: &client, timeout: &arguments.timeout };
     let mut submitter = Submitter::new(&node);
     let (mut deadline, mut is_first_plan) = (arguments.timeout.compute_deadline(), true);

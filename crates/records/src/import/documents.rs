@@ -32,8 +32,14 @@ impl DocumentNumbers {
             Role::Unknown | Role::Excluded => strip_label(&split_words(&cell.name)).is_some_and(<[_]>::is_empty),
             ref role => matches!(role, Role::Field(Column::Waybill, _)),
         });
-        let title_number =
-            title_rows.iter().find_map(|row| parse_number(strip_label(&split_words(&row.join_values()))?));
+        let years = header.options.depot.iter().flat_map(|depot| [depot.date, depot.date.subtract_days(365)]);
+        let years = Vec::from_iter(years.map(|date| date.to_string()[..4].to_owned()));
+        let title_number = title_rows.iter().find_map(|row| {
+            let words = split_words(&row.join_values());
+            let is_labelled = words.iter().any(|word| is_among(word, NUMBER_WORDS));
+            let is_year = |text: &str| years.iter().any(|year| text.trim_start_matches(char::is_alphabetic) == year);
+            parse_number(strip_label(&words)?).filter(|number| is_labelled || !is_year(number))
+        });
         Self { cell_indexes: cells.map(|(cell_index, _)| cell_index).collect(), title_number }
     }
 
@@ -54,10 +60,9 @@ fn strip_label(words: &[String]) -> Option<&[String]> {
     Some(&rest[rest.iter().take_while(|word| is_among(word, NUMBER_WORDS)).count()..])
 }
 
-/// Returns the number in `words`, unless it is a year or a date.
+/// Returns the number in `words`, unless it is a date.
 fn parse_number(words: &[String]) -> Option<String> {
     let text = words.concat();
-    let digits = text.replace(|character: char| !character.is_numeric(), "");
-    let is_date = digits.len() == 4 && digits.starts_with("20") || !find_dates(&words.join(" "), None).is_empty();
+    let is_date = !find_dates(&words.join(" "), None).is_empty();
     (text.find(char::is_numeric)? <= MAX_PREFIX_LENGTH && text.len() >= MIN_NUMBER_LENGTH && !is_date).then_some(text)
 }

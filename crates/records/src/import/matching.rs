@@ -65,7 +65,7 @@ pub(super) fn compare_file<'a>(
         .claims
         .new_lines
         .sort_by_key(|new| (new.entry_index.is_none(), is_new(new), new.line.date.is_none(), new.line.date));
-    mark_earlier_sheets(&mut matcher.claims);
+    mark_earlier_sheets(&mut matcher.claims, submissions);
     matcher.claim_equal_lines(true);
     matcher.claim_equal_lines(false);
     matcher
@@ -484,7 +484,10 @@ impl<'a> Matcher<'a> {
         let get_key = |line: &Line<'a>| (line.mask_key(QUANTITY_INDEX), line.lot, line.request.waybill);
         let mut keys_by_file = HashMap::<_, Vec<_>>::new();
         for earlier in claims.earlier_lines.iter().filter(|earlier| is_of_same_day(first_line, earlier, depot)) {
-            let has_columns = earlier.get_source().is_some_and(|it| it.columns.as_ref() == Some(&file.column_hash));
+            let has_columns = earlier.get_source().is_some_and(|it| {
+                it.columns.as_ref() == Some(&file.column_hash)
+                    && are_compatible(it.document.as_ref(), first_line.entry.identity.document_hash.as_ref())
+            });
             if has_columns && earlier.relation == Relation::Unrelated && !is_reversed(earlier) {
                 keys_by_file.entry(earlier.get_file()).or_default().push(get_key(&earlier.line));
             }

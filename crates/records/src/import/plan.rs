@@ -167,6 +167,7 @@ pub fn plan_import<'a>(
                 // Two rows without ids are matched again through their files. An ignored edit stays a difference.
                 if let Decision::Keep(earlier) = decision
                     && !(entry.identity.is_derived() && earlier.is_derived())
+                    && file.find_row(earlier).is_none()
                     && (matches!(found_match, Some(Match::Equal(_)))
                         || has_same_content(entry, earlier) && !entry.has_other_date(earlier))
                 {

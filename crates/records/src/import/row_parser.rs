@@ -335,7 +335,7 @@ impl<'a> RowParser<'a> {
         let is_arrival_date = |cell: &HeaderCell| {
             normalize_key(&cell.name).contains("received") && cell.role != Role::Field(Column::Date, OVERRIDE_RANK)
         };
-        kind != EntryKind::Count || !cell.is_some_and(is_arrival_date)
+        kind != EntryKind::Count || self.header.contains(Column::Kind) || !cell.is_some_and(is_arrival_date)
     }
 
     fn is_late(&self, request: &EntryRequest) -> bool {

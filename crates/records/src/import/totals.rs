@@ -13,6 +13,7 @@ use super::{
 };
 
 const LABEL_WORDS: &str = "total totals subtotal subtotals sum totaux totale totales summe gesamt forward";
+const SECTION_WORDS: &str = "subtotal sub page forward";
 const SUPPLIER_WORDS: &str = "supplier vendor donor station company brand";
 const QUALIFIER_WORDS: &str = "grand sub sous page running carried brought balance";
 
@@ -59,8 +60,6 @@ pub(super) fn remove_totals(rows: &mut Vec<Row>, header: &Header, messages: &mut
         let is_stated = |column| header.get_cell(row, column).is_some() && !has_label(row, &[column]);
         [Column::Id, Column::KoboId, Column::Date].into_iter().any(is_stated) || has_label(row, &[Column::Origin])
     };
-    let has_unread_value =
-        |row: &Row| row.values().any(|(cell_index, _)| header.cells[cell_index].role == Role::Unknown);
     let labels: Vec<_> = rows.iter().map(|row| find_label(row, header)).collect();
     let is_candidate = |row: &Row, label| label != Label::None || !has_key(row);
     if !rows.iter().zip(&labels).any(|(row, &label)| is_candidate(row, label)) {
@@ -84,7 +83,7 @@ pub(super) fn remove_totals(rows: &mut Vec<Row>, header: &Header, messages: &mut
         add_row(&mut file_sums, row);
     }
     let mut labels = labels.into_iter();
-    // The item of the last row, if that is a totals row, and whether it has no figures.
+    // The item of the last row, if that is a totals row, and whether it may be a heading.
     let mut last_total = None::<(Option<String>, bool)>;
     rows.retain(|row| {
         let label = labels.next().unwrap_or(Label::None);
@@ -103,8 +102,8 @@ pub(super) fn remove_totals(rows: &mut Vec<Row>, header: &Header, messages: &mut
         let previous_total = last_total.take().filter(|_| label == Label::None && !may_be_event(row));
         let is_total = match (label, has_key(row)) {
             (Label::None, true) if let Some((last_item, has_heading)) = &previous_total => match count_item_rows() {
-                // The next section may start with an equal delivery, which names its supplier.
-                1 if has_unread_value(row) || !has_heading && (last_item.is_none() || *last_item == item) => Some(false),
+                // The next section may start with an equal delivery.
+                1 if !has_heading && (last_item.is_none() || *last_item == item) => Some(false),
                 row_count => (row_count == 0).then_some(false),
             },
             (Label::None, true) => Some(false),
@@ -126,7 +125,9 @@ pub(super) fn remove_totals(rows: &mut Vec<Row>, header: &Header, messages: &mut
             Some(false) => [&mut running_sums, &mut section_sums].into_iter().for_each(|sums| add_row(sums, row)),
             Some(true) => {
                 messages.add_notice(row.line, "ignored: a totals row");
-                let is_heading = read_figures(row).iter().all(|figure| *figure == 0.0);
+                let text = row.join_values();
+                let ends_section = is_only_label(&text) && split_words(&text).iter().any(|word| is_among(word, SECTION_WORDS));
+                let is_heading = !ends_section && read_figures(row).iter().all(|figure| *figure == 0.0);
                 previous_sums.clone_from(&section_sums);
                 last_total = Some((item.filter(|_| has_key(row)), is_heading));
                 section_sums.retain(|key, _| has_key(row) && !list_keys(row).any(|own_key| own_key == *key));

@@ -85,18 +85,27 @@ pub(super) fn relate_lines<'a>(
     Versions { parents, missing_hash }
 }
 
-/// Marks the lines that were booked before the date of the title, unless the file repeats most lines of their file. It may
-/// then be a log whose title has the date of its export. A count of a later date is a new one in either case.
-pub(super) fn mark_earlier_sheets(claims: &mut Claims) {
+/// Marks the lines that were booked before the date of the title, unless the file repeats most lines of their file, or that
+/// has several versions. It may then be a log whose title has the date of its export. A later count is a new one in any case.
+pub(super) fn mark_earlier_sheets(claims: &mut Claims, submissions: &[Submission]) {
+    let sources = submissions.iter().flat_map(|it| &it.source).filter(|source| !source.parents.is_empty());
+    let versioned_files: HashSet<_> =
+        sources.flat_map(|it| it.parents.iter().chain([&it.file])).map(String::as_str).collect();
     let title_date = claims.new_lines.iter().map(|new| new.entry.unstated_date.possible_date).min().flatten();
     let keys: HashSet<_> = claims.new_lines.iter().map(|new| new.line.key).filter(|_| title_date.is_some()).collect();
     // By file, the number of its lines that recur less that of the others.
     let mut margins = HashMap::<_, i64>::new();
     for earlier in claims.earlier_lines.iter().filter(|it| title_date > Some(it.submission.date)) {
-        *margins.entry(earlier.get_file()).or_default() += if keys.contains(&earlier.line.key) { 1 } else { -1 };
+        *margins.entry(earlier.get_file()).or_default() += match earlier.submission.state {
+            _ if keys.contains(&earlier.line.key) => 1,
+            // A reversal shows a correction.
+            SubmissionState::Reversed => 1,
+            _ => -1,
+        };
     }
     for earlier in claims.earlier_lines.iter_mut().filter(|it| title_date > Some(it.submission.date)) {
-        earlier.is_of_earlier_sheet = earlier.line.is_count() || margins[&earlier.get_file()] <= 0;
+        let is_whole_sheet = earlier.get_file().is_some_and(|file| !versioned_files.contains(file));
+        earlier.is_of_earlier_sheet = earlier.line.is_count() || is_whole_sheet && margins[&earlier.get_file()] <= 0;
     }
 }
 

@@ -412,3 +412,22 @@ fn a_reversed_entry_does_not_shift_the_book_quantity() {
         &["count rice 140 book_quantity=150"],
     );
 }
+
+#[test]
+fn a_corrected_log_with_a_later_title_date_books_no_other_row_again() {
+    let create_log = |day, rows| format!("Date: 2027-02-{day}\nkind,item,qty\nreceive,rice,100\n{rows}");
+    let mut node = Node::with_file(&create_log(10, ""));
+    node.set_date("2027-02-11");
+    node.import_file(&create_log(11, "receive,diesel,70\nreceive,rice,500\n"), SKIP).unwrap();
+    node.set_date("2027-02-12");
+    let file = create_log(12, "receive,diesel,70\nreceive,rice,550\n");
+    assert!(node.import_file(&file, SKIP).unwrap_err().contains("an edited form of entry 2 "));
+    node.submissions[2].state = SubmissionState::Reversed;
+    node.assert_booked(&file, SKIP, &["receive rice 550"]);
+}
+
+#[test]
+fn a_count_in_a_journal_of_receipts_has_its_date() {
+    let file = "Date received,kind,item,qty\n2027-02-09,count,rice,90\n";
+    Node::with_file("id,kind,item,qty\na,receive,rice,5\n").assert_refused(file, "would overwrite entry 0");
+}

@@ -141,7 +141,9 @@ fn a_row_with_a_future_date_is_not_booked_again_from_a_longer_file() {
     node.set_date("2027-02-10");
     node.submissions[0].date = parse_date("2027-02-10");
     node.assert_booked(file, PlanOptions::default(), &[]);
-    node.options.file_stem = "renamed".to_owned();
+    let submissions = node.submissions.clone();
+    node.assert_booked(&longer_file, PlanOptions::default(), &["receive rice 5"]);
+    (node.submissions, node.options.file_stem) = (submissions, "renamed".to_owned());
     node.assert_refused(&longer_file, "line 2: the row equals entry 0");
     node.assert_booked(&longer_file, SKIP, &["receive rice 5"]);
 }

@@ -171,7 +171,7 @@ fn totals_by_item_are_no_entries() {
     let rows = "remarks,kind,item,qty\n,receive,rice,100\n,receive,rice,200\n,receive,diesel,50\n";
     let expected = ["receive rice 100", "receive rice 200", "receive diesel 50"];
     assert_refused(format!("{rows}TOTALS,,,\n,receive,rice,300\n,receive,diesel,50\n"), 6, "sums the rows above it");
-    assert_refused(format!("{rows}TOTALS,,,\n,receive,diesel,50\n"), 6, "sums the rows above it");
+    assert_refused(format!("{rows}TOTALS,,,\nFuel,receive,diesel,50\n"), 6, "sums the rows above it");
     assert_refused(format!("{rows}Total,receive,rice,300\n,receive,diesel,50\n"), 6, "sums the rows above it");
     assert_refused(
         "kind,item,qty,remarks\nreceive,diesel,120,\nreceive,diesel,120,Subtotal\n",

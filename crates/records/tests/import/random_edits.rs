@@ -10,6 +10,7 @@ use slotledger_ledger::{EntryKind, Quantity};
 use slotledger_records::import::{MatchingRows, PlanOptions, SubmissionState};
 
 use crate::{
+    format_entries, format_request,
     node::{Node, SKIP},
     parse_date,
 };
@@ -161,6 +162,16 @@ fn assert_ledger_equals_sheet(node: &Node, sheet: &Sheet, history: &str) {
     assert_eq!(booked, expected, "{history}");
 }
 
+/// Compares all fields of the standing entries with those that the parser reads.
+#[track_caller]
+fn assert_requests_equal_file(node: &Node, file: &str, history: &str) {
+    let standing_submissions = node.submissions.iter().filter(|it| it.state == SubmissionState::Accepted);
+    let mut booked = Vec::from_iter(standing_submissions.map(|submission| format_request(&submission.request)));
+    let mut expected = format_entries(file, &node.options);
+    [&mut booked, &mut expected].into_iter().for_each(|entries| entries.sort());
+    assert_eq!(booked, expected, "{history}");
+}
+
 /// Imports `file` as its errors advise: equal rows are the same events, and other entries are reversed.
 fn follow_advice(node: &mut Node, file: &str, history: &mut String) {
     let mut plan_options = PlanOptions::default();
@@ -179,7 +190,7 @@ fn follow_advice(node: &mut Node, file: &str, history: &mut String) {
 
 #[test]
 fn after_random_edits_the_ledger_equals_the_last_file() {
-    let mut checked_counts = HashMap::<_, u64>::new();
+    let (mut checked_count, mut checked_counts) = (0, HashMap::<_, u64>::new());
     for seed in 0..get_seed_count() {
         let random = &mut ChaCha8Rng::seed_from_u64(seed);
         let (mut node, mut sheet, mut history) = (Node::new(), Sheet::draw(random), format!("seed {seed}\n"));
@@ -198,6 +209,8 @@ fn after_random_edits_the_ledger_equals_the_last_file() {
                 recorded_sheet = sheet.clone();
             }
             assert_ledger_equals_sheet(&node, &sheet, &history);
+            assert_requests_equal_file(&node, &file, &history);
+            checked_count += 1;
             edits
                 .iter()
                 .for_each(|edit| *checked_counts.entry((*edit, sheet.has_ids, sheet.has_dates)).or_default() += 1);
@@ -227,6 +240,7 @@ fn after_random_edits_the_ledger_equals_the_last_file() {
             removed_events.extend(earlier_sheet.iter_live_rows().filter(is_removed).map(|row| row.event));
         }
     }
+    assert!(checked_count > 2 * get_seed_count(), "only {checked_count} imports were checked");
     assert_eq!(checked_counts.len(), 4 * EDITS.len(), "each edit needs files with and without ids and dates");
     assert!(checked_counts.values().all(|&count| count > get_seed_count() / 50), "{checked_counts:?}");
 }

@@ -17,7 +17,8 @@ fn an_edited_file_without_ids_needs_a_decision() {
         ("receive,diesel,40\nreceive,diesel,60\nreceive,diesel,40", &["receive diesel 40"]),
     ] {
         let (mut node, file) = (Node::with_file(FIRST_FILE), format!("kind,item,quantity\n{rows}\n"));
-        node.set_date("2027-02-11");
+        // On the same day, appended rows need no decision.
+        node.set_date(if file.starts_with(FIRST_FILE) { "2027-02-11" } else { "2027-02-10" });
         node.assert_refused(&file, "the row equals entry ");
         node.assert_booked(&file, SKIP, expected);
     }

@@ -479,3 +479,16 @@ fn a_corrected_row_is_no_edit_of_a_reversal_whose_id_is_lost() {
     node.submissions[1].state = SubmissionState::Reversed;
     node.assert_booked(&ROWS.replace("60", "65"), SKIP, &["receive rice 65"]);
 }
+
+#[test]
+fn the_number_of_a_delivery_note_tells_a_correction_from_a_second_delivery() {
+    let create_note = |number, quantity| format!("Delivery note {number}\nkind,item,qty\nreceive,rice,{quantity}\n");
+    for number in ["2041", "No. 2027"] {
+        let mut node = Node::with_file(&create_note(number, 200));
+        node.options.file_stem = "second".to_owned();
+        node.assert_booked(&create_note("8841", 350), DEFAULT, &["receive rice 350"]);
+        node.set_date("2027-02-11");
+        node.options.file_stem = "third".to_owned();
+        node.assert_refused(&create_note(number, 205), "an edited form of entry 0 ");
+    }
+}
