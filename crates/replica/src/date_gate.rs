@@ -48,11 +48,9 @@ impl DateGate {
             self.report_time_us = None;
             return;
         }
-        let is_shared = ledger.count_date_reports() > ledger.committee().max_faulty();
-        let timeout_us = if is_shared { SHARED_REPORT_TIMEOUT_US } else { REPORT_TIMEOUT_US };
         let age_us = clock.monotonic_us - *self.report_time_us.get_or_insert(clock.monotonic_us);
         self.is_doubted |= age_us >= REPORT_TIMEOUT_US;
-        self.is_overruled |= age_us >= timeout_us;
+        self.is_overruled |= age_us >= get_report_timeout_us(ledger);
     }
 
     /// Returns the date for which an entry that was admitted at `admission_unix_ms` must wait at `unix_ms`. One that has
@@ -80,6 +78,12 @@ impl DateGate {
         };
         (!self.is_overruled).then_some(date)
     }
+}
+
+/// Returns the time for which a node waits for the running `ledger` to advance to a later date.
+pub(crate) fn get_report_timeout_us(ledger: &Ledger) -> i64 {
+    let is_shared = ledger.count_date_reports() > ledger.committee().max_faulty();
+    if is_shared { SHARED_REPORT_TIMEOUT_US } else { REPORT_TIMEOUT_US }
 }
 
 pub(crate) fn get_wall_date(unix_ms: u64) -> Date {

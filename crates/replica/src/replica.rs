@@ -5,7 +5,7 @@ use slotledger_ledger::{Date, EncodedEntry, RuleAnnouncer};
 
 use crate::admission::{Admission, AdmissionError, NewSubmission, Refusal};
 use crate::calendar::{Calendar, DateAlarm, HostClock};
-use crate::date_gate::DateGate;
+use crate::date_gate::{DateGate, get_report_timeout_us};
 use crate::records::Submission;
 use crate::store::Store;
 use crate::view::{StaleReason, View};
@@ -82,6 +82,8 @@ pub struct Replica {
     overdue_ticket: Ticket,
     /// Whether a new entry would wait behind a hold while the ledger runs, and so might be late.
     is_queue_held: bool,
+    /// The monotonic time since which no review has seen a stall.
+    running_time_us: Option<i64>,
     logged_state: Option<State>,
     /// The number of consecutive reviews in which lost disks seemed to prevent a quorum.
     disk_lack_count: i64,
@@ -98,6 +100,7 @@ impl Replica {
             date_gate: DateGate::default(),
             overdue_ticket: view.last_ticket,
             is_queue_held: false,
+            running_time_us: None,
             logged_state: None,
             disk_lack_count: 0,
         }
@@ -170,7 +173,7 @@ impl Replica {
         let is_stalled = !matches!(status.state, State::Ready);
         self.disk_lack_count = if is_stalled && lacks_disks(view, status) { self.disk_lack_count + 1 } else { 0 };
         if is_stalled {
-            self.overdue_ticket = view.last_ticket;
+            (self.overdue_ticket, self.running_time_us) = (view.last_ticket, None);
         }
         if view.get_stale_reason().is_some() {
             self.log_state(view, status);
@@ -190,10 +193,11 @@ impl Replica {
         };
         self.log_state(view, status);
         let report = ledger.create_date_report(view.depot, dates.own);
+        // A hold stops every entry of the depot, so a claim that may come from one wrong device must not prolong it.
+        let running_us = if is_stalled { 0 } else { now_us - *self.running_time_us.get_or_insert(now_us) };
+        let claimed_date = self.calendar.claimed_date().filter(|_| running_us < get_report_timeout_us(ledger));
         let get_date = |pending: &Submission| {
-            self.date_gate
-                .get_hold_date(ledger, pending.submitted_unix_ms, clock.unix_ms)
-                .max(self.calendar.claimed_date())
+            self.date_gate.get_hold_date(ledger, pending.submitted_unix_ms, clock.unix_ms).max(claimed_date)
         };
         let hold = self.create_hold(view, store, get_date, report.clone(), clock)?;
         self.is_queue_held = hold.is_some() && !is_stalled;

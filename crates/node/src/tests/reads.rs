@@ -3,7 +3,7 @@
 use axum::extract::Query;
 use rusqlite::Connection;
 use serde_json::{Value, json};
-use slotledger_core_api::{Commit, Installation, PendingQueue, Write};
+use slotledger_core_api::{Commit, Installation, PendingQueue, State, Status, Write};
 use slotledger_crypto::{LinkKey, NodeIndex};
 use slotledger_http_api::{AtHeight, Entries};
 use slotledger_ledger::{
@@ -268,6 +268,13 @@ fn pending_entry_is_held_for_the_date_of_a_device_before_and_after_the_recovery(
             view.is_recovered = is_recovered;
             let review = replica.review_state(&view, &reader, &Default::default(), clock, |_| Ok(())).unwrap();
             assert_eq!(review.hold.map(|hold| hold.first_ticket), expected_ticket, "{device_day} {is_recovered}");
+        }
+        // No other depot confirms the device's date.
+        let status = Status { state: State::Ready, ..Status::default() };
+        for (time_s, expected_ticket) in [(100, expected_ticket), (129, expected_ticket), (130, None)] {
+            let clock = HostClock { monotonic_us: time_s * 1_000_000, ..clock };
+            let review = replica.review_state(&view, &reader, &status, clock, |_| Ok(())).unwrap();
+            assert_eq!(review.hold.map(|hold| hold.first_ticket), expected_ticket, "{device_day} at {time_s} s");
         }
     }
 }
