@@ -37,6 +37,9 @@ heard enough owners, so they become rare once the wait has ended. In the other, 
 **Why the wait is 120 s again.** A third case had no proof at all: a rotation without a change of the committee. Three images of four nodes
 forked on 25 of 30 seeds with 30 s, and on 8 with 120 s. Such a node now gets the certificate of a later block, and none of the 30 forks.
 But the wait is a race whatever the proofs, it was lost in two cases that the first measurement had missed, and a fork is worse than a stall.
+A last tester booted images with their radios off. Their wait had ended by the time they could hear a claim, and they forked (2 of 20
+simulated seeds); it now starts again while a node hears no owner. The same tester found that deaf nodes went on answering a remembered
+beacon in lent time and delayed the others' entries, so only a node that has just received a frame does.
 Images still fork if loss or jamming keeps every proof from them for 120 s.
 
 **Cost.** A request needs no recorded beacon any more, so any radio can make the owners send proofs.

@@ -131,6 +131,36 @@ fn old_images_do_not_fork_beside_intact_nodes_that_have_no_quorum() {
     }
 }
 
+#[test]
+fn old_images_that_have_booted_without_a_radio_listen_before_they_vote() {
+    for (outage_s, seed) in [45, 150].into_iter().flat_map(|outage_s| (0..10).map(move |seed| (outage_s, seed))) {
+        let rollback = FaultKind::Rollback { snapshot_at_us: 18 * SECOND_US };
+        let mut faults = vec![create_fault(rollback, &[1, 2, 3], 80, 90), create_fault(FaultKind::Crash, &[0], 80, 90)];
+        faults.extend((0..4).map(|node| create_fault(FaultKind::Partition, &[node], 85, 90 + outage_s)));
+        let scenario = create_quiet_scenario(4, 240 + outage_s, faults);
+        let mut simulation = start_simulation(&scenario, 0, seed);
+        (1..4).for_each(|node| simulation.set_record_fault(node, RecordFault::Image));
+        play_changes(&mut simulation, &[Change::RotateLinkKey], 0, 79);
+        assert_eq!(simulation.finish().violation, None, "{outage_s} s, seed {seed}");
+    }
+}
+
+/// Its transmitter may work, and the frames would collide with those of the running ledger.
+#[test]
+fn node_that_hears_nothing_does_not_answer_an_earlier_lagging_beacon() {
+    let scenario = create_quiet_scenario(7, 140, vec![create_fault(FaultKind::Partition, &[2], 80, 999)]);
+    let count_frames = |has_laggard: bool| {
+        let mut simulation = start_simulation(&scenario, 0, 1);
+        has_laggard.then(|| simulation.set_false_epoch(1, 0));
+        play_changes(&mut simulation, &[Change::RotateLinkKey], 0, 90);
+        let first_count = simulation.get_status(2).unwrap().0.counters.transmitted_frames;
+        simulation.run_until(139 * SECOND_US);
+        simulation.get_status(2).unwrap().0.counters.transmitted_frames - first_count
+    };
+    let (frame_count, usual_count) = (count_frames(true), count_frames(false));
+    assert!(frame_count < usual_count + 20, "{frame_count} frames, and {usual_count} without a laggard");
+}
+
 /// Returns the seconds from the end of a power cut until the next commit, if `liar_count` members claim a rotation at `epoch`.
 fn measure_restart_s(node_count: usize, liar_count: NodeIndex, epoch: u32, seed: u64) -> Option<i64> {
     let nodes = Vec::from_iter(0..node_count as NodeIndex);

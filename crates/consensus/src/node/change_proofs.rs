@@ -17,6 +17,8 @@ const CERTIFICATE_INTERVAL_SLOTS: u32 = 10;
 const LENT_INTERVAL_SLOTS: u32 = 2;
 /// A node that awaits a proof leaves this share of its owner windows unused, since each of its frames can destroy one of another grid.
 const UNUSED_WINDOW_SHARE: f64 = 0.8;
+/// A node that has received no frame for this long may be deaf, and must not disturb a running ledger.
+const MAX_SILENCE_SLOTS: Slot = 30;
 
 impl Node {
     /// Returns the height after which this node knows the committee.
@@ -81,7 +83,7 @@ impl Node {
     /// and this node hears no quorum (rule K8). Old images would vote before the few owner windows had reached them.
     pub(super) fn inform_laggards(&mut self, slot: Slot) {
         let (ledger, committee) = (self.chain.ledger(), self.chain.ledger().committee());
-        if self.mempool.is_recovered() && !self.is_stalled(self.now) {
+        if self.may_be_deaf() || self.mempool.is_recovered() && !self.is_stalled(self.now) {
             return;
         }
         let is_lagging = |node| self.link.has_lagging_beacon(self.now, node);
@@ -100,6 +102,10 @@ impl Node {
         }
     }
 
+    fn may_be_deaf(&self) -> bool {
+        self.count_slots_since(self.health.reception_time) > MAX_SILENCE_SLOTS
+    }
+
     fn transmit_at_random_offset(&mut self, slot: Slot, frame: &ProofFrame) {
         let start = GridTime::of_slot(slot) + self.rng.random_range(SLOT_US / 4..SLOT_US * 4 / 5);
         self.transmit_payload(start, self.link.encode_cleartext(&encode(frame)));
@@ -111,6 +117,7 @@ impl Node {
         let (ledger, height) = (self.chain.ledger(), self.chain.height());
         let is_due = self.count_slots_since(self.health.quorum_time) > self.timing.get_appeal_slots()
             && self.link.is_synchronized()
+            && !self.may_be_deaf()
             && ledger.get_link_key_envelope(self.signer.index).is_some_and(|(epoch, _)| epoch == height)
             && ledger.committee().members().iter().any(|member| self.link.has_lagging_beacon(self.now, member));
         if is_due
