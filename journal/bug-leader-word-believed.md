@@ -11,7 +11,7 @@ counted its requests.
 **Fix.** A depot always accepts twice its recent batch. A node that has heard a depot's chunk does not count the grant as unused.
 
 **Figures**, at 150 nodes. `throttle` now takes 17 and 16 s on two seeds. `drop_batches` takes 112 and 216 s on them, against 223 and 164 s
-with some entries uncommitted; on four tuning seeds it took 71 to 97 s, against 114 s and more. It stays open.
+with some entries uncommitted; on four tuning seeds it took 71 to 97 s, against 114 s and more. Since a node remembers a dropped batch for the whole term, two other seeds take 66 and 72 s. It stays open.
 
 **Failed**, on four seeds each.
 

@@ -23,3 +23,7 @@ entries stayed uncommitted.
 Finalizing first after 16 s instead of 22 s was measured only together with a defect, and is not decided.
 
 **Cost.** Laggards are served once per block, not once per round. After a stall, one round has no new block.
+
+**Open.** Two leaders that crash within half a minute during mass restarts, or two hostile terms in a row, still exceed the deadline. `chain_trials`
+transmits in about a third of the airtime, so honest proposals collide with it. Under `covert` in a valley, shunned nodes start trials of their own
+that collide with the next honest one. Both can leave entries uncommitted (`every_entry_commits_under_chained_trials`).

@@ -10,7 +10,7 @@ use slotledger_sim::{Settings, simulate};
 const SEED: u64 = 1;
 
 /// The templates that miss the deadline on most seeds, and the most slots that an entry of seed 1 may take instead.
-const UNMET_NAMES: [&str; 2] = ["covert", "proposer_hunt"];
+const UNMET_NAMES: [&str; 1] = ["proposer_hunt"];
 const UNMET_MAX_SLOTS: f64 = 1800.0;
 
 fn get_template_directory() -> PathBuf {

@@ -1,12 +1,16 @@
 //! The target's plans, reports and candidacies keep entries moving.
 
+use slotledger_consensus::leadership::Leadership;
+use slotledger_consensus::peers::Peers;
 use slotledger_consensus::schedule::Duty;
 use slotledger_consensus::statement::get_renew_message;
-use slotledger_consensus::timing::SLOT_US;
+use slotledger_consensus::timing::{SLOT_US, Timing};
 use slotledger_consensus::wire::*;
 use slotledger_crypto::{NodeIndex, NodeSet};
+use slotledger_link::GridTime;
+use slotledger_radio::RadioParameters;
 
-use crate::harness::{Host, LEADER, PEERS, Script, TARGET};
+use crate::harness::{Host, LEADER, PEERS, Script, TARGET, create_issue};
 
 fn create_status_plan(reporters: &[NodeIndex], height: u64) -> Plan {
     let reporters: NodeSet = reporters.iter().copied().collect();
@@ -117,4 +121,31 @@ fn owners_repeat_a_certificate_in_a_contested_term() {
         script.host.frames.iter().any(|frame| matches!(frame, Frame::Aggregate(..)))
     });
     assert!(has_repeated);
+}
+
+#[test]
+fn forged_answers_do_not_win_two_trials_in_a_row() {
+    let mut leadership = Leadership::new(Timing::new(RadioParameters::DEFAULT, 4), GridTime::of_slot(100));
+    for (candidate, start) in [(2, 150), (3, 200)] {
+        leadership.join_trial(candidate, &Claim { term: start, start, pace: 24 }, GridTime::of_slot(start));
+        assert_eq!(leadership.tenure().unwrap().leader, 2);
+    }
+}
+
+#[test]
+fn a_leader_cannot_make_most_nodes_suspects() {
+    for (offender_count, suspect_count) in [(49, 49), (101, 0)] {
+        let mut peers = Peers::new(GridTime(0));
+        peers.record_offences(NodeSet::full(offender_count), 1, 0, 150);
+        assert_eq!(peers.suspects().len(), suspect_count);
+    }
+}
+
+#[test]
+fn a_depot_that_causes_an_amendment_must_sign_its_batches() {
+    let mut script = Script::new();
+    let block = Script::execute_batch(&script.get_ledger(), TARGET, vec![create_issue(1)]);
+    assert_eq!(script.host.node.peers()[TARGET].signing_end, 0);
+    script.poll_amend(&block, 2, Origin::Notarize(1)).unwrap();
+    assert!(script.host.node.peers()[TARGET].signing_end > script.host.get_time().slot() + 5000);
 }
