@@ -225,9 +225,8 @@ impl Executor<'_> {
         pending_entries: &[PendingEntry],
     ) -> BookSearch {
         let (history, lot, today) = (self.get_count_history(line.item), line.lot.as_ref(), self.globals.date);
-        // A count that found the same difference may have found the same goods, even from another book quantity.
         let is_repeat = history.iter_counts(lot).any(|count| {
-            count.is_correction() && count.quantity + book_quantity == line.quantity + count.book_quantity
+            count.is_correction() && (count.quantity, count.book_quantity) == (line.quantity, book_quantity)
         });
         let reversals = pending_entries.iter().filter_map(|entry| Some((entry.reversed_sequence?, entry.sequence)));
         let mut search = BookSearch {

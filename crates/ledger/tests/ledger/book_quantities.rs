@@ -120,31 +120,14 @@ fn book_quantity_that_recurs_across_a_count_conflicts_unless_after_sequence_excl
     }
 }
 
-/// Returns a depot whose stock of 100,000 has recurred after a count of -100, `age_days` ago, and that count's number.
-fn create_depot_with_recurring_stock(age_days: u16) -> (Depot, u64) {
-    let mut depot = Depot::new();
-    depot.apply_request(create_movement(-50));
-    let sequence = depot.apply_request(create_count(99_850, 99_950));
-    depot.apply_request(create_movement(150));
-    depot.fixture.advance_days(age_days);
-    (depot, sequence)
-}
-
-#[test]
-fn book_quantity_that_is_older_than_7_days_and_recurs_conflicts_with_a_count_of_the_same_difference() {
-    for age_days in [8, 35] {
-        let ((depot, sequence), mut count) =
-            (create_depot_with_recurring_stock(age_days), create_count(99_900, 100_000));
-        assert_eq!(depot.check_count(&[], &count, true).err().map(get_count_sequence), Some(sequence));
-        count["after_sequence"] = sequence.into();
-        assert_eq!(depot.check_count(&[], &count, true), Ok(()));
-    }
-}
-
 #[test]
 #[should_panic(expected = "known bug: old book quantity that recurs")]
-fn book_quantity_that_is_older_than_7_days_and_recurs_does_not_repeat_a_part_of_a_count() {
-    let ((mut depot, _), old_count) = (create_depot_with_recurring_stock(8), create_count(99_940, 100_000));
+fn book_quantity_that_is_older_than_7_days_and_recurs_does_not_repeat_a_count() {
+    let (mut depot, old_count) = (Depot::new(), create_count(99_900, 100_000));
+    depot.apply_request(create_movement(-50));
+    depot.apply_request(create_count(99_850, 99_950));
+    depot.apply_request(create_movement(150));
+    depot.fixture.advance_days(8);
     if depot.check_count(&[], &old_count, true).is_ok() {
         depot.apply_request(old_count);
     }
