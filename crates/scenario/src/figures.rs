@@ -63,7 +63,7 @@ impl Distribution {
 }
 
 /// The figures of a run. Latency runs from the workload row's time to the commit reply, and is infinite for a row
-/// that never commits. If its depot has turned hostile, such a row has waited until then.
+/// that never commits.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Figures {
     /// The measured rows.
@@ -201,15 +201,11 @@ fn compute_recovery_us(commits: &[CommitRow], nodes: &[NodeIndex], until_us: i64
 /// Returns the selected rows' latencies from submission, and from acceptance.
 fn collect_latencies(scenario: &Scenario, record: &RunRecord, selection: &Selection) -> (Vec<f64>, Vec<f64>) {
     let mut excluded_ranges_us = BTreeMap::<NodeIndex, Vec<_>>::new();
-    let mut hostile_times_us = BTreeMap::<NodeIndex, i64>::new();
     for (fault, nodes) in record.get_faults(scenario) {
         let end_us = (fault.until_us)
             .map_or(i64::MAX, |until_us| until_us + FAULT_MARGIN_AFTER_US.max((until_us - fault.at_us) * 3 / 2));
         for &node in nodes {
             excluded_ranges_us.entry(node).or_default().push(fault.at_us - FAULT_MARGIN_BEFORE_US..end_us);
-            if fault.kind.is_hostile() && fault.until_us.is_none() {
-                hostile_times_us.insert(node, fault.at_us);
-            }
         }
     }
     let (mut latencies_s, mut accepted_latencies_s) = (Vec::new(), Vec::new());
@@ -219,9 +215,7 @@ fn collect_latencies(scenario: &Scenario, record: &RunRecord, selection: &Select
         if is_excluded || to_seconds(row.time_us) < selection.from_s {
             continue;
         }
-        // A node that turns hostile may discard its own queue.
-        let end_us = entry.commit_us.or(hostile_times_us.get(&row.depot).copied());
-        let get_wait_s = |from_us| end_us.map_or(f64::INFINITY, |end_us| to_seconds(end_us - from_us));
+        let get_wait_s = |from_us| entry.commit_us.map_or(f64::INFINITY, |commit_us| to_seconds(commit_us - from_us));
         if !selection.excluded_depots.contains(&row.depot) {
             latencies_s.push(get_wait_s(row.time_us));
         }
