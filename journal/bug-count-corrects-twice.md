@@ -36,9 +36,9 @@ had reported, and an evicted count still blocked entries after its reversal.
 | A sender's return behind a count whose shortage hid the returned goods | Any difference rejects it |
 | A late issue behind a matching count that was evicted, or of an earlier release | Every evicted count leaves a horizon, and the node searches its own entries from before the upgrade |
 | A confirmation of goods that a count had seen, in either order | Refused if the surplus is over half and at most twice the quantity |
-| Against that first form: a confirmation of two lots, or of a waybill that was booked late; a delivery that had been passed on made a count ambiguous | Lots are compared singly, the last 7 days count too, and only arrivals after the latest reading count |
+| Against that first form: a confirmation of two lots, or of a waybill that was booked late; a delivery that had been passed on made a count ambiguous | Lots are compared singly, the day before the waybill counts too (7 days refused ordinary deliveries), and only arrivals after the latest reading count |
 | A count behind the reversal of a return | That movement is a reversal under rule version 3 |
-| A matching count behind a late issue | Refused like any other |
+| A matching count behind a late issue | Refused like any other. Behind a reversal it passes, since that is often booked again. |
 | A book quantity from a gap in the node's history | The gap is a possible reading, and the undo log and the horizons tell what it may hold |
 | A book quantity that recurred under a wrong date | The 7 days are counted across jumps |
 | A pending reversal that admission took for rejected, but that applied | It conflicts whatever its predicted outcome |

@@ -28,6 +28,8 @@ pub(super) struct LaterEntries {
     pub other_count: Option<(u64, Date)>,
     /// The dates of the standing late issues, and of the reversals of entries before the reading.
     pub backdated_entries: BTreeMap<u64, Date>,
+    /// The sequence number and date of the latest standing late issue.
+    pub late_issue: Option<(u64, Date)>,
     /// The sequence number and date of the latest confirmation that may be the count's surplus.
     pub surplus_arrival: Option<(u64, Date)>,
 }
@@ -121,6 +123,7 @@ impl BookSearch {
             entries.backdated_entries.remove(&reversing_sequence);
         } else if change != 0 && (is_reversal || kind == MovementKind::LateIssue) {
             entries.backdated_entries.insert(sequence, date);
+            entries.late_issue = entries.late_issue.or((!is_reversal).then_some((sequence, date)));
         } else if may_be_surplus && kind == MovementKind::TransferIn {
             entries.surplus_arrival.get_or_insert((sequence, date));
         }

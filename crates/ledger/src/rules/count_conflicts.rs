@@ -10,7 +10,7 @@ use slotledger_crypto::NodeIndex;
 use super::{
     BookSearch, Executor,
     book_search::{LaterEntries, may_include_arrival},
-    counts::{MAX_BOOK_AGE_DAYS, get_max_age_days},
+    counts::get_max_age_days,
 };
 use crate::{
     Date, EncodedEntry, Entry, ItemIndex, Line, Movement, Rejection,
@@ -128,39 +128,28 @@ impl Executor<'_> {
         if entries.iter().any(is_logged) { self.execute_pending_entries(entries) } else { Vec::new() }
     }
 
-    /// Returns each lot that `lines` may take out of transit from `sender`, with the date of its oldest waybill. A lot
-    /// appears with the confirmed quantity, and with that on all waybills, which may have arrived together.
+    /// Returns each lot that `lines` may take out of transit from `sender`, with the date of its oldest waybill.
     fn list_shipped_lines(&self, lines: Vec<Line>, sender: NodeIndex, waybill: Option<u64>) -> Vec<(Line, Date)> {
         let mut shipped_lines = Vec::new();
-        for line in lines.into_iter().filter(|line| line.quantity > 0) {
+        for line in lines {
             let (route, mut lots) = (((self.depot, sender), line.item), BTreeMap::new());
-            for ((_, number), Waybill { sent_on, parcels, .. }) in self.transaction.scan((route, 0)..=(route, u64::MAX))
-            {
+            let ids = (route, waybill.unwrap_or(0))..=(route, waybill.unwrap_or(u64::MAX));
+            for (_, Waybill { sent_on, parcels, .. }) in self.transaction.scan(ids) {
                 let epoch = self.settings.find_set_back(sent_on).unwrap_or(self.settings.get_epoch());
+                let date = self.settings.correct_recorded_date(sent_on, epoch);
                 for parcel in parcels.iter().filter(|parcel| line.allows_parcel(parcel)) {
-                    let (named_quantity, total_quantity, date) =
-                        lots.entry(parcel.lot_code().cloned()).or_insert((0, 0, None));
-                    *total_quantity += parcel.quantity;
-                    if waybill.is_none_or(|waybill| waybill == number) {
-                        *named_quantity += parcel.quantity;
-                        date.get_or_insert(self.settings.correct_recorded_date(sent_on, epoch));
-                    }
+                    lots.entry(parcel.lot_code().cloned()).or_insert((0, date)).0 += parcel.quantity;
                 }
             }
-            for (lot, (named_quantity, total_quantity, date)) in lots {
-                let lines = [line.quantity.min(named_quantity), total_quantity].map(|quantity| Line {
-                    item: line.item,
-                    quantity,
-                    lot: lot.clone(),
-                });
-                shipped_lines.extend(lines.into_iter().filter_map(|line| Some((line, date?))));
-            }
+            shipped_lines.extend(lots.into_iter().map(|(lot, (quantity, date))| {
+                (Line { item: line.item, quantity: line.quantity.min(quantity), lot }, date)
+            }));
         }
         shipped_lines
     }
 
     /// Returns the last count whose surplus may be one of `arrivals`, each of which has the date of its waybill.
-    /// That may have been booked late.
+    /// That may have been booked on the day after the goods left.
     fn find_counted_arrival(
         &mut self,
         pending_entries: &[EncodedEntry],
@@ -169,7 +158,7 @@ impl Executor<'_> {
     ) -> Option<CountConflict> {
         self.execute_pending_counts(pending_entries);
         let find_count = |(line, date): &(Line, Date)| {
-            let first_date = self.globals.date.subtract_days(MAX_BOOK_AGE_DAYS).min(*date);
+            let first_date = date.subtract_days(1);
             let history = self.get_count_history(line.item);
             let counts = history.iter_surpluses(line.lot.as_ref());
             let counts = counts.filter(|&(.., surplus)| may_include_arrival(surplus, line.quantity));
@@ -263,6 +252,7 @@ impl Executor<'_> {
         let found_difference = line.quantity as i64 - *book_quantity as i64;
         let find_backdated_entry = |entries: &LaterEntries| {
             let last_entry = entries.backdated_entries.last_key_value().map(|(&sequence, &date)| (sequence, date));
+            let last_entry = if search.is_correction(entries) { last_entry } else { entries.late_issue };
             let (sequence, date) = last_entry.or(entries.surplus_arrival)?;
             Some(CountConflict::BackdatedEntry { sequence, date })
         };

@@ -68,15 +68,17 @@ fn opening_count_reversed_count_and_old_count_before_the_transfer_block_no_arriv
     assert_eq!(list_arrivals().map(|arrival| find_conflict(&fixture, &[], arrival)), [None; 2]);
     fixture.ledger = ledger;
     fixture.assert_applied(0, create_count(101_000));
-    fixture.set_day(1);
-    fixture.assert_applied(1, create_transfer(500, 0));
-    assert_eq!(list_arrivals().map(|arrival| find_conflict(&fixture, &[], arrival)), [Some(3); 2]);
-    fixture.advance_days(7);
-    assert_eq!(list_arrivals().map(|arrival| find_conflict(&fixture, &[], arrival)), [None; 2]);
+    let ledger = fixture.ledger.clone();
+    for (day_index, expected) in [(1, Some(3)), (2, None)] {
+        fixture.ledger = ledger.clone();
+        fixture.set_day(day_index);
+        fixture.assert_applied(1, create_transfer(500, 0));
+        assert_eq!(list_arrivals().map(|arrival| find_conflict(&fixture, &[], arrival)), [expected; 2]);
+    }
 }
 
 #[test]
-fn confirmation_is_compared_by_lot_and_with_all_waybills() {
+fn confirmation_is_compared_by_lot() {
     let mut fixture = Fixture::new();
     let count =
         |lot| json!({"kind": "count", "item": "amoxicillin", "quantity": 10, "lot": lot, "expires_on": "2029-01-01"});
@@ -86,10 +88,6 @@ fn confirmation_is_compared_by_lot_and_with_all_waybills() {
     fixture.assert_applied(1, json!({"kind": "transfer", "item": "amoxicillin", "quantity": 20, "counterparty": 0}));
     let confirmation = json!({"kind": "confirm", "item": "amoxicillin", "quantity": 20, "counterparty": 1});
     assert_eq!(["A", "C"].map(|lot| find_conflict(&fixture, &[count(lot)], confirmation.clone())), [Some(0), None]);
-
-    (0..3).for_each(|_| _ = fixture.assert_applied(1, create_transfer(500, 0)));
-    let [confirmation, _] = list_arrivals();
-    assert_eq!(find_conflict(&fixture, &[create_count(101_500)], confirmation), Some(0));
 }
 
 #[test]

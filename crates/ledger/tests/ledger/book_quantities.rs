@@ -160,6 +160,16 @@ fn matching_count_conflicts_with_a_late_issue_since_its_book_quantity() {
 }
 
 #[test]
+fn matching_count_passes_a_reversal_since_its_book_quantity() {
+    let mut depot = Depot::new();
+    let receipt = depot.apply_request(create_movement(40));
+    for request in [create_movement(-7), create_reverse(receipt), create_movement(40)] {
+        depot.apply_request(request);
+    }
+    assert_eq!(depot.check_count(&[], &create_count(100_040, 100_040), true), Ok(()));
+}
+
+#[test]
 fn count_conflicts_with_a_reversal_in_a_gap_unless_after_sequence_follows_it() {
     let (mut depot, mut count) = (Depot::new(), create_count(100_000, 100_500));
     let mistake = depot.apply_request(create_movement(500));

@@ -91,7 +91,9 @@ impl Comparison {
                 let wrong_date =
                     if day_count < 4 { self.model.start_date } else { date.add_days(day_count * day_count * 8) };
                 [wrong_date, date].into_iter().for_each(|date| _ = self.commit_operation(Operation::SetDate(date), 0));
-                self.model.end_date_lag();
+                if wrong_date != date {
+                    self.model.end_date_lag();
+                }
                 assert_eq!(self.get_views(), expected_views, "after {wrong_date} was corrected to {date}");
             }
             3..=8 => self

@@ -10,6 +10,7 @@ use super::{
 impl Model {
     pub fn schedule_operation(&mut self, nonce: u64, date: Date, operation: &Operation) -> Option<()> {
         require(!matches!(operation, Operation::MoveStock { .. }))?;
+        self.has_dated_recall |= matches!(operation, Operation::RecallLot { .. } | Operation::ReleaseLot { .. });
         self.scheduled_operations.insert((date, nonce), operation.clone());
         Some(())
     }
