@@ -80,5 +80,5 @@ The argument assumes that a node's only memory is its disks. A monotonic counter
 With the old rule planted (`own_ledger_as_evidence`), that search finds a second history on 167 of 300 seeds. With the fix it finds none on 4,000.
 `old_images_do_not_fork_from_the_height_of_an_intact_laggard` covers the certificates. The two cases that cannot be prevented are expected failures in `crates/sim/tests/rejoin.rs`.
 
-**Open.** A model acting as tester passed the check of an archive's certificates with one that ended in a change of the committee, where the search stops
-(`archive_ends_with_a_change`). Stopping only at a change of the node's own depot passes that tester's script, and is not applied yet.
+A model acting as tester passed the check of an archive's certificates with one that ended in a change of the committee, where the search stopped.
+It now stops only at a change of the node's own depot (`an_archive_that_ends_with_a_change_of_another_depot_exposes_an_image`).

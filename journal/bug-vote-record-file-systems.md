@@ -12,9 +12,9 @@
 The check precedes the database's migration, so a refused node can still run the previous release. Two ids are compared in the fields that both have, since a new kernel may start to report creation times. `keygen` refuses nothing: officers keep keys on USB sticks.
 FAT, exFAT and NFS were not mounted; their rows follow from the drivers' known behaviour, and the tests use their type numbers.
 
-A move costs three syncs. It follows a changed record after 5 s, or after 100 times the last move's duration: about a minute at 200 ms per sync. So the storage
-thread spends at most 1% on it. **What remains** is a backup from within that interval before a crash. The interval has no upper bound: a model acting as tester
-forked a ledger with one sync of 3 s and a backup from 75 s before the crash. A limit of 60 s passes that script, and is not applied yet.
+A move costs three syncs. It follows a changed record after 5 s, or after 100 times the last move's duration, up to a minute. So the storage
+thread spends at most 1% on it at 200 ms per sync. Without that limit, a model acting as tester forked a ledger with one sync of 3 s and a backup from 75 s
+before the crash (`slow_move_delays_the_next_by_at_most_a_minute`). **What remains** is a backup from within that interval before a crash.
 
 | Rejected | Why |
 |---|---|
@@ -23,3 +23,6 @@ forked a ledger with one sync of 3 s and a backup from 75 s before the crash. A 
 | The modification time | `cp -p` restores it. |
 
 **Tests.** `crates/node/src/tests/persister.rs`, and the tests of file ids in `crates/node/src/tests/vote_record.rs`.
+
+The inode generation changed the record's layout within version 1, so the record of an earlier development build counts as missing, and its disk as lost, until
+`resume_height` is stated. No release wrote that layout, so it has no migration.

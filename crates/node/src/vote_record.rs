@@ -29,6 +29,8 @@ const SLOT_COUNT: usize = 2;
 const MIN_REPLACEMENT_INTERVAL: Duration = Duration::from_secs(5);
 /// The interval is also this many times the duration of the last move, so that a slow disk delays few votes.
 const REPLACEMENT_INTERVAL_FACTOR: u32 = 100;
+/// It bounds the age of a backup that is trusted, however slow one move was.
+const MAX_REPLACEMENT_INTERVAL: Duration = Duration::from_secs(60);
 const FOUNDING_MARKER_FILE: &str = "founding.marker";
 
 /// The vote record or the founding marker cannot be read or written.
@@ -255,9 +257,13 @@ impl VoteFiles {
             }
             result => self.is_file_reused = result.map(|()| false)?,
         }
-        self.replacement_time = start + MIN_REPLACEMENT_INTERVAL.max(REPLACEMENT_INTERVAL_FACTOR * start.elapsed());
+        self.replacement_time = start + compute_replacement_interval(start.elapsed());
         Ok(())
     }
+}
+
+fn compute_replacement_interval(move_duration: Duration) -> Duration {
+    (REPLACEMENT_INTERVAL_FACTOR * move_duration).clamp(MIN_REPLACEMENT_INTERVAL, MAX_REPLACEMENT_INTERVAL)
 }
 
 /// Fails unless the vote record of `config` can be told from a copy after a power cut.
@@ -356,4 +362,15 @@ pub(crate) fn has_key_entries(
     }
     let may_have_entry = |height| store.get_block(height).is_none_or(|stored| stored.block.find_batch(depot).is_some());
     ledger.get_next_sequence(depot) > 0 && (key_height + 1..=ledger.height()).any(may_have_entry)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn slow_move_delays_the_next_by_at_most_a_minute() {
+        let intervals = [1, 300, 3000, 30_000].map(Duration::from_millis).map(compute_replacement_interval);
+        assert_eq!(intervals.map(|interval| interval.as_secs()), [5, 30, 60, 60]);
+    }
 }

@@ -29,8 +29,10 @@ impl Node {
         let (last_height, committee) = (self.chain.height(), self.chain.ledger().committee().clone());
         let known_height = self.vote_recorder.get_known_height(self.mempool.recovery().disk_state());
         for height in (known_height.max(last_height.saturating_sub(RESUME_HEIGHT_COUNT)) + 1..=last_height).rev() {
-            let is_committee_current = self.chain.store().get_committee_change(height - 1).is_none();
-            let Some(block) = self.chain.get_block(height).filter(|_| is_committee_current) else { return };
+            // Before a change of this depot, its index may have stood for another key. Other changes keep its membership.
+            let change = self.chain.store().get_committee_change(height - 1);
+            let is_own_change = change.is_some_and(|change| change.changes_depot(self.signer.index));
+            let Some(block) = self.chain.get_block(height).filter(|_| !is_own_change) else { return };
             // The first tick stores the state of a lost disk.
             let _ = self.check_certificate_votes(height, &block.certificate, &committee);
         }

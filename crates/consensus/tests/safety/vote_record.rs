@@ -170,7 +170,6 @@ fn an_image_or_a_backup_from_before_the_upgrade_is_a_lost_disk_once_an_archive_h
 }
 
 #[test]
-#[should_panic(expected = "known bug: archive_ends_with_a_change")]
 fn an_archive_that_ends_with_a_change_of_another_depot_exposes_an_image() {
     let is_exposed = |signers: [NodeIndex; 3]| {
         let mut script = Script::new();
@@ -186,7 +185,7 @@ fn an_archive_that_ends_with_a_change_of_another_depot_exposes_an_image() {
         is_disk_lost(&script)
     };
     assert!(!is_exposed(PEERS));
-    assert!(is_exposed(OWN_QUORUM), "known bug: archive_ends_with_a_change");
+    assert!(is_exposed(OWN_QUORUM));
 }
 
 #[test]

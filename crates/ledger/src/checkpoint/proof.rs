@@ -50,6 +50,11 @@ impl CommitteeChange {
         Self { proof, depots: depots.collect() }
     }
 
+    /// Returns whether the key or the weight of `depot` differs from the previous committee.
+    pub fn changes_depot(&self, depot: NodeIndex) -> bool {
+        self.depots.iter().any(|changed| changed.index == depot)
+    }
+
     /// Returns the committee that follows `previous`, if it is the one that the header names and is another one.
     pub fn derive_committee(&self, previous: &Committee) -> Result<Committee, CheckpointError> {
         let Header { height, next_committee_hash, .. } = self.proof.header;
