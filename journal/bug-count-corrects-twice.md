@@ -62,9 +62,16 @@ stock after it. Rejecting every such count would refuse the ordinary one that fo
 count, and with pending issues that left under half of the stock. The same tester showed that a receiver's `return` and `move-stock` are arrivals too,
 which a count may have seen in either order. Both now have the checks of a confirmation; a move, which has no waybill, looks back 7 days.
 It ignores a surplus of up to 1% of the stock, because one weighing difference that matched a remnant rejected the whole move. A count that was
-pending during the move is checked at execution, unless its book quantity is nearer to the stock after the move: the first form rejected
-such counts without an end, as a tester showed. The sender's return or reversal is still not checked against the receiver's counts, and no fix
-was tried: the sender's entry is right, and a faulty receiver could block it.
+pending during the move is checked at execution. The first form rejected such counts without an end, as a tester showed. The second passed
+one whose book quantity was near the present stock, but issues of over half the moved quantity bring the stock back to the figure from before
+the move, and the goods were booked twice. No figure shows when a count was made, so its entry now records `ignore_later_counts`, and the first
+count after a move needs that for a surplus of about the moved quantity.
+
+**The sender took back goods that the receiver had counted**, and both depots held them, as a model acting as tester showed. The sender's
+`return` and `reverse` now run the check of a confirmation at the receiver. A faulty receiver can block neither, because the sender can state
+`ignore_later_counts`. The first form rejected the immediate reversal of a mistyped transfer behind an earlier surplus of that day, as the
+reference model showed; a waybill now records such a count, and a reversal ignores it. For the other order, the sender's entry leaves a
+record at the receiver, and the next count within 7 days is rejected if its surplus is about that quantity.
 
 **A lag of one day.** The clocks' correction of it had the entries of a midnight. Taking the first midnight after every restart for it
 refused the next day's paper issues after each upgrade. But a node knows the difference: after a correction, its clock or device shows a
@@ -100,7 +107,7 @@ withdrawn: a depot that counts daily could correct no wrong card, a first count 
 could not be counted. They stay open. So does a late issue behind a matching count of release 0.1.0, or of 0.2.0 in a gap, which has two
 errors that cancel too, and a late issue behind a count under a date that lagged under 0.2.0, whose state has neither restarts nor jumps.
 
-**Tests.** `arrivals.rs`, `counts.rs` and `book_quantities.rs` have each find. `physical_stock.rs` plays 300 histories of 350 steps against
+**Tests.** `arrivals.rs`, `cancelled_arrivals.rs`, `counts.rs` and `book_quantities.rs` have each find. `physical_stock.rs` plays 300 histories of 350 steps against
 a model of the shelf and of the households' collections; under rule version 2 most of them end with wrong stock. It found two holes in the first form of this
 fix: a matching count that replaced a difference across a reversal, and a late issue that fell back on an expired lot.
 

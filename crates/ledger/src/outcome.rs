@@ -137,6 +137,8 @@ pub enum Rejection {
     SeveralExpiryDates(LotCode),
     LotUncertain(String),
     StockMoved(String),
+    CountedByReceiver { receiver: NodeIndex, sequence: u64 },
+    CancelledWaybill { sender: NodeIndex, waybill: u64 },
 }
 
 impl Rejection {

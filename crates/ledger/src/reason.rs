@@ -86,8 +86,18 @@ impl Rejection {
             }
             Self::StockMoved(item) => format!(
                 "officers have moved stock of {} since its last count, and this count may be older than that; count \
-                 again, with the present stock as book_quantity",
+                 again, with the present stock as book_quantity, and with ignore_later_counts if it exceeds that",
                 name_item(item)
+            ),
+            Self::CountedByReceiver { receiver, sequence } => format!(
+                "the count in entry {sequence} of {} found a surplus that may be these goods; that depot must reverse it \
+                 first, or set ignore_later_counts if no count there or here includes them or they will be booked again",
+                name_depot(receiver)
+            ),
+            Self::CancelledWaybill { sender, waybill } => format!(
+                "{} has taken back waybill {waybill}, whose goods may be this count's surplus; count again, and set \
+                 ignore_later_counts if the surplus is still here",
+                name_depot(sender)
             ),
             Self::LotUncertain(item) => format!(
                 "the depot's usable lots of {} have changed since the handover; name the lot that was handed over",

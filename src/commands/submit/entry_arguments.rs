@@ -52,7 +52,7 @@ pub struct EntryArguments {
     /// The ledger's stock at the time of the count
     #[arg(long, value_name = "QUANTITY")]
     book_quantity: Option<String>,
-    /// State that no later count has made the change of this late issue, reversal, return or count with --book-quantity
+    /// State that no later count has made the change of this entry, or no other entry that of this count
     #[arg(long)]
     ignore_later_counts: bool,
     /// State that the goods of a late issue left, or that --book-quantity was read, after this depot's entry NUMBER

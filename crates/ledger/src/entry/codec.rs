@@ -49,6 +49,7 @@ const SUBTAG_REPLACE_CARD: u64 = 6;
 // The forms with `ignores_later_counts`, of rule version 3.
 const SUBTAG_UNCHECKED_REVERSE: u64 = 7;
 const SUBTAG_UNCHECKED_RETURN: u64 = 8;
+const SUBTAG_UNCHECKED_COUNT: u64 = 9;
 
 /// Encodes an entry that is valid.
 pub(super) fn encode_entry(entry: &Entry) -> Vec<u8> {
@@ -102,8 +103,11 @@ fn write_tagged_entry(writer: &mut FieldWriter, entry: &Entry) {
             write_line(writer, line);
             writer.write_option(*reason, FieldWriter::write_reason);
         }
-        Entry::Count { line, book_quantity, expires_on, reason } => {
-            writer.write_fixed(TAG_BITS, TAG_COUNT);
+        Entry::Count { line, book_quantity, expires_on, reason, ignores_later_counts } => {
+            match ignores_later_counts {
+                false => writer.write_fixed(TAG_BITS, TAG_COUNT),
+                true => write_subtag(writer, SUBTAG_UNCHECKED_COUNT),
+            }
             write_line(writer, line);
             writer.write_option(*book_quantity, FieldWriter::write_quantity_or_zero);
             writer.write_option(*expires_on, FieldWriter::write_date);
@@ -271,12 +275,7 @@ fn read_tagged_entry(reader: &mut FieldReader) -> Result<Entry, DecodeError> {
         TAG_WRITE_OFF => {
             Entry::WriteOff { line: read_line(reader)?, reason: reader.read_option(FieldReader::read_reason)? }
         }
-        TAG_COUNT => Entry::Count {
-            line: read_line(reader)?,
-            book_quantity: reader.read_option(FieldReader::read_quantity_or_zero)?,
-            expires_on: reader.read_option(FieldReader::read_date)?,
-            reason: reader.read_option(FieldReader::read_reason)?,
-        },
+        TAG_COUNT => read_count(reader, false)?,
         TAG_REVERSE => read_reverse(reader, false)?,
         TAG_REPLACE_CARD => Entry::ReplaceCard {
             old_card: reader.read_golomb(CARD_ORDER, "household")?,
@@ -318,6 +317,7 @@ fn read_extended_entry(reader: &mut FieldReader) -> Result<Entry, DecodeError> {
                 loss_reason: reader.read_option(FieldReader::read_reason)?,
             }
         }
+        SUBTAG_UNCHECKED_COUNT => read_count(reader, true)?,
         SUBTAG_UNCHECKED_REVERSE => read_reverse(reader, true)?,
         subtag @ (SUBTAG_RETURN | SUBTAG_UNCHECKED_RETURN) => Entry::Return {
             counterparty: reader.read_option(|reader| reader.read_golomb(DEPOT_ORDER, "counterparty"))?,
@@ -340,6 +340,16 @@ fn read_extended_entry(reader: &mut FieldReader) -> Result<Entry, DecodeError> {
                 .map_err(|_| DecodeError::OutOfRange("new_card"))?,
         },
         _ => return Err(DecodeError::OutOfRange("kind")),
+    })
+}
+
+fn read_count(reader: &mut FieldReader, ignores_later_counts: bool) -> Result<Entry, DecodeError> {
+    Ok(Entry::Count {
+        line: read_line(reader)?,
+        book_quantity: reader.read_option(FieldReader::read_quantity_or_zero)?,
+        expires_on: reader.read_option(FieldReader::read_date)?,
+        reason: reader.read_option(FieldReader::read_reason)?,
+        ignores_later_counts,
     })
 }
 

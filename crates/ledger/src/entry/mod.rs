@@ -172,6 +172,8 @@ pub enum Entry {
         expires_on: Option<Date>,
         /// The cause of the difference.
         reason: Option<ReasonCode>,
+        /// Whether the submitter states that its surplus is neither moved stock nor a cancelled waybill's goods.
+        ignores_later_counts: bool,
     },
     /// Undoes an earlier entry of the same depot.
     Reverse {
@@ -273,7 +275,9 @@ impl Entry {
     pub(crate) fn ignores_later_counts(&self) -> bool {
         matches!(
             self,
-            Self::Reverse { ignores_later_counts: true, .. } | Self::Return { ignores_later_counts: true, .. }
+            Self::Count { ignores_later_counts: true, .. }
+                | Self::Reverse { ignores_later_counts: true, .. }
+                | Self::Return { ignores_later_counts: true, .. }
         )
     }
 

@@ -97,8 +97,9 @@ impl EntryRequest {
                 Self { counterparty: Some(counterparty), waybill, loss_reason, ..with_line(EntryKind::Confirm, line) }
             }
             Entry::WriteOff { line, reason } => Self { reason_code: reason, ..with_line(EntryKind::WriteOff, line) },
-            Entry::Count { line, book_quantity, expires_on, reason } => Self {
+            Entry::Count { line, book_quantity, expires_on, reason, ignores_later_counts } => Self {
                 book_quantity: book_quantity.map(Into::into),
+                ignore_later_counts: ignores_later_counts,
                 expires_on,
                 reason_code: reason,
                 ..with_line(EntryKind::Count, line)

@@ -146,8 +146,8 @@ pub struct EntryRequest {
     /// The sender's own name for a waybill.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reference: Option<String>,
-    /// States that no later count has made the change of a confirmation, a late issue, a count with
-    /// `book_quantity`, a reversal or a sender's return. It is part of the entry only for the last two.
+    /// States that no later count has made the change of a confirmation, a late issue, a reversal or a return, or
+    /// that no other entry has made that of a count. It is part of the entry only for the last three.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub ignore_later_counts: bool,
     /// States that the goods arrived or left, or that `book_quantity` was read, after this depot's entry with this

@@ -44,6 +44,10 @@ pub enum RequestError {
 impl Ledger {
     /// Resolves the codes, units and cards of `request` and encodes the entry.
     pub fn resolve_request(&self, request: &EntryRequest) -> Result<EncodedEntry, RequestError> {
+        // Before rule version 3, only admission checks a count.
+        if request.kind == EntryKind::Count && request.ignore_later_counts && self.rule_version() < 3 {
+            return self.resolve_request(&EntryRequest { ignore_later_counts: false, ..request.clone() });
+        }
         let entry = request.resolve_with(self.catalog(), &|card| self.find_card(card))?;
         let rule_version = entry.decode().get_rule_version();
         if rule_version > self.rule_version() {
@@ -69,10 +73,10 @@ impl EntryRequest {
     fn resolve_with(&self, catalog: &Catalog, find_card: FindCard) -> Result<EncodedEntry, RequestError> {
         // Each field that the kind uses is taken out of the copy, so that any field left in it is unexpected.
         let mut remainder = self.clone();
+        let entry = remainder.take_entry(catalog, find_card)?;
         if self.is_backdated() {
             (remainder.ignore_later_counts, remainder.after_sequence) = (false, None);
         }
-        let entry = remainder.take_entry(catalog, find_card)?;
         if remainder != Self::new(self.kind) {
             let fields = serde_json::to_value(&remainder).expect("a request is representable in JSON");
             let field = fields.as_object().into_iter().flat_map(|fields| fields.keys()).find(|name| *name != "kind");
@@ -152,6 +156,7 @@ impl EntryRequest {
                     book_quantity,
                     expires_on: self.expires_on.take(),
                     reason: self.reason_code.take(),
+                    ignores_later_counts: std::mem::take(&mut self.ignore_later_counts),
                 }
             }
             EntryKind::Reverse => Entry::Reverse {

@@ -209,8 +209,10 @@ impl Executor<'_> {
             book_quantity.is_none_or(|quantity| quantity.abs_diff(stock) <= stock_move.quantity.max(0) as u64 / 2)
         };
         let surplus = book_quantity.map_or(0, |quantity| line.quantity.saturating_sub(quantity));
+        // Pending issues can return the stock to a figure from before the move, so only the submitter can tell.
         let is_repeated = |stock_move: &&mut StockMove| {
-            !is_read_after(stock_move) && may_include_move(surplus, stock_move.quantity.max(0) as u64, stock)
+            !(self.ignores_later_counts && is_read_after(stock_move))
+                && may_include_move(surplus, stock_move.quantity.max(0) as u64, stock)
         };
         if book_quantity.is_none() && moves.iter().any(is_undone) || moves.iter().any(is_repeated) {
             return Err(Rejection::StockMoved(self.get_item(line.item)?.code.clone()));

@@ -6,7 +6,7 @@ use slotledger_crypto::NodeIndex;
 
 use super::{Executor, book_search::may_include_arrival};
 use crate::{
-    AdminError, Date, ItemIndex, Line, Rejection,
+    AdminError, Date, ItemIndex, Line,
     state::{Cargo, CountHorizon, Parcel, UndoRecord, Waybill, WaybillEpochs},
 };
 
@@ -57,16 +57,11 @@ impl Executor<'_> {
         arrivals
     }
 
-    /// Rejects the receiver's return of `cargos` from `sender`'s waybill of `sent_on`, if a count may have taken them
-    /// into stock.
-    pub(super) fn check_returned_cargos(
-        &self,
-        sender: NodeIndex,
-        sent_on: Date,
-        cargos: &[Cargo],
-    ) -> Result<(), Rejection> {
+    /// Returns the sequence number of a count that may have taken `cargos` of `sender`'s waybill of `sent_on` into
+    /// stock, unless the executing entry denies that.
+    pub(super) fn find_counted_cargo(&self, sender: NodeIndex, sent_on: Date, cargos: &[Cargo]) -> Option<u64> {
         if !self.has_version_3_rules() || self.ignores_later_counts {
-            return Ok(());
+            return None;
         }
         let arrivals = Vec::from_iter(cargos.iter().flat_map(|Cargo { waybill, item, parcels }| {
             let (sent_on, is_released) = self.resolve_waybill_date(sender, *waybill, sent_on);
@@ -74,7 +69,7 @@ impl Executor<'_> {
                 parcels.iter().map(|it| Line { item: *item, quantity: it.quantity, lot: it.lot_code().cloned() });
             lines.map(move |line| Arrival { line, sent_on, is_released })
         }));
-        self.find_counted_arrival(&arrivals).map_or(Ok(()), |(sequence, _)| Err(Rejection::CorrectedByCount(sequence)))
+        self.find_counted_arrival(&arrivals).map(|(sequence, _)| sequence)
     }
 
     /// Rejects the move of `parcels` to this depot if a recent count has found a surplus of about their quantity.

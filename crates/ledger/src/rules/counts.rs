@@ -86,6 +86,10 @@ impl Executor<'_> {
         let book_quantity = book_quantity.unwrap_or(stock.get_lot_quantity(lot));
         let applied_difference = self.sum_replaced_differences(item, lot, book_quantity)?;
         let difference = line.quantity as i64 - book_quantity as i64 - applied_difference;
+        if self.has_version_3_rules() {
+            let surplus = if reason == Some(ReasonCode::Opening) { 0 } else { difference.max(0) as u64 };
+            self.check_cancelled_arrivals(item, lot, surplus)?;
+        }
         let (quantity, cause) = (difference.unsigned_abs(), MovementKind::CountAdjustment.into());
         self.log_count(
             item,

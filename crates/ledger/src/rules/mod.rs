@@ -4,6 +4,7 @@ mod allowances;
 mod authorization;
 mod book_search;
 mod calendar;
+mod cancelled_arrivals;
 mod cards;
 mod compaction;
 mod count_conflicts;
@@ -87,7 +88,7 @@ pub(crate) struct Executor<'a> {
     depot_record: DepotRecord,
     /// The date that the depot has reported, if it is after the ledger's.
     reported_date: Date,
-    /// Whether the executing reversal or return states that no count includes its change.
+    /// Whether the executing entry has `ignore_later_counts`.
     ignores_later_counts: bool,
     /// Whether the executing operation gives a setting back a value that it has had.
     is_restoring_setting: bool,
@@ -273,7 +274,7 @@ impl<'a> Executor<'a> {
             Entry::Flag(target) => self.execute_flag(target, submitter_name),
             Entry::CorrectExpiry { item, lot, expires_on } => self.execute_correct_expiry(item, lot, expires_on),
             Entry::WriteOff { line, .. } => self.execute_write_off(&line),
-            Entry::Count { line, book_quantity, expires_on, reason } => {
+            Entry::Count { line, book_quantity, expires_on, reason, .. } => {
                 self.execute_count(&line, book_quantity, expires_on, reason)
             }
             Entry::Reverse { sequence, .. } => self.execute_reverse(sequence),

@@ -9,7 +9,7 @@ use crate::{
     Amount, Line,
     MovementKind::{self, TransferIn, TransferOut, TransitLoss},
     ReasonCode, Rejection,
-    state::{Cargo, Destination, Settlement, Shipment, UndoRecord, WaybillRoute, sum_quantities},
+    state::{Cargo, Destination, PrecedingCount, Settlement, Shipment, UndoRecord, WaybillRoute, sum_quantities},
 };
 
 /// Bounds the state that one depot's unconfirmed transfers occupy. A waybill has one parcel for each item and lot on it.
@@ -41,7 +41,9 @@ impl Executor<'_> {
                 .map_err(|cause| self.correct_available_stock(cause, lines, line.item))?;
             cargos.push(Cargo { waybill: self.depot_record.next_sequence, item: line.item, parcels });
         }
-        self.open_shipment(Shipment { receiver, reference, ..Shipment::default() }, &cargos)
+        self.open_shipment(Shipment { receiver, reference, ..Shipment::default() }, &cargos)?;
+        self.record_preceding_count(&Shipment { receiver, sent_on: self.globals.date, ..Shipment::default() }, &cargos);
+        Ok(())
     }
 
     /// A `loss_reason` closes what remains of `line`'s item, and of its lot if it names one.
@@ -92,7 +94,9 @@ impl Executor<'_> {
         let (delivered, receiver) = (self.take_remainder(sender, number, &shipment, |_, _| true), shipment.receiver);
         let destination = if counterparty.is_some() {
             self.check_counterparty(sender)?;
-            self.check_returned_cargos(sender, shipment.sent_on, &delivered)?;
+            if let Some(sequence) = self.find_counted_cargo(sender, shipment.sent_on, &delivered) {
+                return Err(Rejection::CorrectedByCount(sequence));
+            }
             self.record_turnaround(sender, &delivered, false);
             self.open_shipment(
                 Shipment { receiver: sender, return_of: Some(number), ..Shipment::default() },
@@ -100,6 +104,7 @@ impl Executor<'_> {
             )?;
             Destination::ReturnWaybill
         } else {
+            self.cancel_arrivals(&shipment, &delivered, None)?;
             self.restore_sent_stock(receiver, &delivered)?;
             Destination::SenderStock
         };
@@ -112,6 +117,7 @@ impl Executor<'_> {
         let shipment =
             self.get_open_shipment(self.depot, number, None).ok().filter(|shipment| shipment.return_of.is_none());
         let mut shipment = shipment.ok_or(Rejection::NotReversible(number))?;
+        let preceding_count = self.transaction.get((self.depot, number));
         let cargos = self.take_remainder(self.depot, number, &shipment, |_, _| true);
         // The record of an earlier reversal of the remainder may be evicted, but the returned goods show it.
         let may_be_reversed =
@@ -127,6 +133,7 @@ impl Executor<'_> {
                 .for_each(|cargo| shipment.ensure_line(cargo.item).returned_quantity += sum_quantities(&cargo.parcels));
             self.put_shipment(self.depot, number, &shipment);
         }
+        self.cancel_arrivals(&shipment, &cargos, preceding_count.map(|PrecedingCount(sequence)| sequence))?;
         self.restore_sent_stock(shipment.receiver, &cargos)
     }
 

@@ -6,8 +6,8 @@ use super::{Executor, stock::take_parcels};
 use crate::{
     Amount, ItemIndex, Line, Rejection,
     state::{
-        Cargo, ClosedShipments, DepotRecord, Destination, Parcel, RetainedShipments, Route, Shipment, UndoRecord,
-        Waybill, WaybillRoute, merge_parcels, sum_quantities,
+        Cargo, ClosedShipments, DepotRecord, Destination, Parcel, PrecedingCount, RetainedShipments, Route, Shipment,
+        UndoRecord, Waybill, WaybillRoute, merge_parcels, sum_quantities,
     },
 };
 
@@ -218,6 +218,9 @@ impl Executor<'_> {
         if waybill.parcels.is_empty() {
             self.transaction.delete::<Waybill>(id);
             self.transaction.delete::<WaybillRoute>((sender, number));
+            if self.transaction.get_size::<PrecedingCount>((sender, number)) > 0 {
+                self.transaction.delete::<PrecedingCount>((sender, number));
+            }
         } else {
             self.transaction.put(id, waybill);
         }

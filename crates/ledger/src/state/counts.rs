@@ -103,6 +103,23 @@ pub(crate) struct StockMove {
     pub is_counted: bool,
 }
 
+/// The goods of an item that senders have taken back from their waybills to a depot, and that it has not counted since.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct CancelledArrivals(pub Vec<CancelledArrival>);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct CancelledArrival {
+    pub sender: NodeIndex,
+    pub waybill: u64,
+    pub lot: Option<LotCode>,
+    pub quantity: u64,
+    pub date: RecordedDate,
+}
+
+/// The receiver's last count that matched the goods of the open waybill with this sender and number when it was booked.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct PrecedingCount(pub u64);
+
 /// When a depot's lots of an item arrived and were last drawn from.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct LotHistory {

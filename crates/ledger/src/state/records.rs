@@ -6,9 +6,9 @@ use serde::{Deserialize, Serialize};
 use slotledger_crypto::NodeIndex;
 
 use super::{
-    CardRecord, CorrectedReport, CountHistory, DateHistory, DateJumps, FormerActivity, ItemHistory, LastRestart,
-    LotHistory, LotHistoryStart, Reassignment, RecallDates, Record, RefundedRanges, ReplacementOrigin, SettingValue,
-    UndoRecord, UpgradeRecord,
+    CancelledArrivals, CardRecord, CorrectedReport, CountHistory, DateHistory, DateJumps, FormerActivity, ItemHistory,
+    LastRestart, LotHistory, LotHistoryStart, PrecedingCount, Reassignment, RecallDates, Record, RefundedRanges,
+    ReplacementOrigin, SettingValue, UndoRecord, UpgradeRecord,
 };
 use crate::{
     CardNumber, Catalog, Committee, Date, DepotLimits, ItemIndex, LateIssuePolicy, LinkKeyRotation, LotCode, Officers,
@@ -86,6 +86,8 @@ define_tables! {
     RescheduledProposal: (u64, u32),
     CorrectedReport: NodeIndex,
     WaybillEpochs: NodeIndex,
+    CancelledArrivals: (NodeIndex, ItemIndex),
+    PrecedingCount: (NodeIndex, u64),
 }
 
 /// The secret from which [`crate::BlockSalt`]s are derived. It is absent until the first salted block.

@@ -301,7 +301,7 @@ fn move_remnant_behind_count() -> u64 {
 
 #[test]
 fn count_from_a_book_quantity_after_a_stock_move_applies_despite_entries_during_it() {
-    for (moved_quantity, change, surplus) in [(5, 50, 4), (5000, 1, 4000)] {
+    for (moved_quantity, change, surplus) in [(5, 50, 4), (5000, 1, 2000), (5000, 4000, 20_000)] {
         let mut fixture = Fixture::new();
         fixture.assert_applied(6, json!({"kind": "write_off", "item": "rice", "quantity": 100_000 - moved_quantity}));
         fixture.suspend_depots(&[6]).unwrap();
@@ -314,6 +314,28 @@ fn count_from_a_book_quantity_after_a_stock_move_applies_despite_entries_during_
 }
 
 #[test]
+fn count_that_was_pending_during_a_stock_move_is_rejected_whatever_entries_surround_the_move() {
+    // What the depot sends away after it has read book_quantity: before the move, and pending during it.
+    for quantities in [[1, 1], [1, 4000], [1, 4999], [4999, 1], [2500, 2500]] {
+        let mut fixture = Fixture::new();
+        fixture.assert_applied(6, json!({"kind": "write_off", "item": "rice", "quantity": 95_000}));
+        fixture.suspend_depots(&[6]).unwrap();
+        fixture.assert_applied(0, create_transfer(quantities[0], 1));
+        fixture.apply_operation(json!({"move_stock": {"from": 6, "to": 0}}));
+        fixture.assert_applied(0, create_transfer(quantities[1], 1));
+        let mut count = json!({"kind": "count", "item": "rice", "quantity": 105_000, "book_quantity": 100_000});
+        fixture.assert_rejected(0, count.clone(), "stock_moved");
+
+        let stock = fixture.get_stock(0, "rice");
+        (count["quantity"], count["book_quantity"]) = ((stock + 4000).into(), stock.into());
+        count["ignore_later_counts"] = true.into();
+        fixture.assert_applied(0, create_transfer(1, 1));
+        fixture.assert_applied(0, count);
+        assert_eq!(fixture.get_stock(0, "rice"), stock + 3999);
+    }
+}
+
+#[test]
 fn ordinary_surplus_blocks_no_stock_move() {
     assert_eq!(move_remnant_behind_count(), 100_010);
 }
@@ -322,16 +344,6 @@ fn ordinary_surplus_blocks_no_stock_move() {
 #[should_panic(expected = "known bug: a small stock move repeats a count")]
 fn small_stock_move_does_not_repeat_a_count_that_has_seen_its_goods() {
     assert_eq!(move_remnant_behind_count(), 100_005, "known bug: a small stock move repeats a count");
-}
-
-#[test]
-#[should_panic(expected = "known bug: the sender's return passes the receiver's count")]
-fn return_by_the_sender_conflicts_with_a_count_of_the_receiver_that_has_seen_its_goods() {
-    let mut fixture = create_fixture();
-    fixture.assert_applied(0, create_count(100_500));
-    fixture.submit_request(1, json!({"kind": "return", "waybill": 0}));
-    let total = fixture.get_stock(0, "rice") + fixture.get_stock(1, "rice");
-    assert_eq!(total, 200_000, "known bug: the sender's return passes the receiver's count");
 }
 
 #[test]

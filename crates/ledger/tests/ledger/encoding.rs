@@ -68,8 +68,14 @@ fn generate_entry() -> impl Strategy<Value = Entry> {
             }
         ),
         (line.clone(), reason.clone()).prop_map(|(line, reason)| Entry::WriteOff { line, reason }),
-        (line, option::of(quantity), option::of(date.clone()), reason.clone()).prop_map(
-            |(line, book_quantity, expires_on, reason)| Entry::Count { line, book_quantity, expires_on, reason }
+        (line, option::of(quantity), option::of(date.clone()), reason.clone(), any::<bool>()).prop_map(
+            |(line, book_quantity, expires_on, reason, ignores_later_counts)| Entry::Count {
+                line,
+                book_quantity,
+                expires_on,
+                reason,
+                ignores_later_counts
+            }
         ),
         (generate_integer(64), reason, any::<bool>()).prop_map(|(sequence, reason, ignores_later_counts)| {
             Entry::Reverse { sequence, reason, ignores_later_counts }

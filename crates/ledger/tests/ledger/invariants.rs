@@ -110,6 +110,7 @@ fn generate_entry(rng: &mut ChaCha8Rng, ledger: &Ledger) -> (u16, Entry) {
             book_quantity: rng.random_bool(0.9).then(|| rng.random_range(0..20)),
             expires_on,
             reason: None,
+            ignores_later_counts: false,
         },
         8 => Entry::Reverse { sequence: generate_sequence(rng, depot), reason: None, ignores_later_counts: false },
         9 => Entry::ReplaceCard { old_card: card, new_card: other_card.into() },

@@ -6,6 +6,7 @@ mod blocks;
 mod book_quantities;
 mod bounds;
 mod calendar;
+mod cancelled_arrivals;
 mod cards;
 mod certificates;
 mod checkpoints;

@@ -403,7 +403,7 @@ pub(super) fn normalize_request(request: &EntryRequest) -> EntryRequest {
     request.lines = take_lines(&mut request);
     request.lines.iter_mut().flatten().for_each(|line| line.item.make_ascii_lowercase());
     let kind = if request.kind == EntryKind::Basket { EntryKind::Issue } else { request.kind };
-    // The ledger records `ignore_later_counts` with a return.
+    // The ledger records `ignore_later_counts` with a return or a count.
     EntryRequest { kind, ignore_later_counts: false, ..request }
 }
 

@@ -218,9 +218,9 @@ pub fn plan_import<'a>(
                 cells: prefix.map(|prefix| prefix.cells.clone()),
                 ..entry.create_source(file)
             };
-            let is_receivers_return = entry.request.kind == EntryKind::Return && entry.request.counterparty.is_some();
+            let is_checked_in_block = matches!(entry.request.kind, EntryKind::Return | EntryKind::Count);
             let ignore_later_counts =
-                options.ignore_later_counts && (entry.request.is_backdated() || is_receivers_return);
+                options.ignore_later_counts && (entry.request.is_backdated() || is_checked_in_block);
             let after_sequence =
                 Some(last_sequence).filter(|_| !ignore_later_counts && chronology.follows_count(entry));
             Action::Submit {

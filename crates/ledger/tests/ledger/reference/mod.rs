@@ -155,6 +155,18 @@ impl Comparison {
             });
             result = None;
         }
+        // Those in `cancelled_arrivals.rs` fix when a receiver's count includes goods that their sender takes back.
+        match execution.outcomes[0].rejection() {
+            Some(&Rejection::CountedByReceiver { receiver, sequence }) => {
+                assert!(self.model.is_surplus_of(receiver, sequence, &model.stock.moves));
+                result = None;
+            }
+            Some(&Rejection::CancelledWaybill { sender, waybill }) => {
+                assert!(self.model.has_sent_goods(sender, waybill, depot, entry));
+                result = None;
+            }
+            _ => {}
+        }
         // So do those in `late_lots.rs` for an uncertain lot. Here the lots must have changed since the handover.
         if let Some(Rejection::LotUncertain(_)) = execution.outcomes[0].rejection() {
             let is_named = request.lot.is_some();
