@@ -81,4 +81,5 @@ With the old rule planted (`own_ledger_as_evidence`), that search finds a second
 `old_images_do_not_fork_from_the_height_of_an_intact_laggard` covers the certificates. The two cases that cannot be prevented are expected failures in `crates/sim/tests/rejoin.rs`.
 
 A model acting as tester passed the check of an archive's certificates with one that ended in a change of the committee, where the search stopped.
-It now stops only at a change of the node's own depot (`an_archive_that_ends_with_a_change_of_another_depot_exposes_an_image`).
+Stopping at a change of the node's own depot was passed by a second tester, with a block that changed three weights. The search now stops only where the
+key may be new: it has never voted, its depot changed, and the link key rotated (`an_archive_that_ends_with_a_change_of_a_weight_exposes_an_image`).

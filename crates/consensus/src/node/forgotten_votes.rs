@@ -29,12 +29,24 @@ impl Node {
         let (last_height, committee) = (self.chain.height(), self.chain.ledger().committee().clone());
         let known_height = self.vote_recorder.get_known_height(self.mempool.recovery().disk_state());
         for height in (known_height.max(last_height.saturating_sub(RESUME_HEIGHT_COUNT)) + 1..=last_height).rev() {
-            // Before a change of this depot, its index may have stood for another key. Other changes keep its membership.
-            let change = self.chain.store().get_committee_change(height - 1);
-            let is_own_change = change.is_some_and(|change| change.changes_depot(self.signer.index));
-            let Some(block) = self.chain.get_block(height).filter(|_| !is_own_change) else { return };
+            let Some(block) = self.chain.get_block(height).filter(|_| !self.may_have_got_key_since(height)) else {
+                return;
+            };
             // The first tick stores the state of a lost disk.
             let _ = self.check_certificate_votes(height, &block.certificate, &committee);
         }
+    }
+
+    /// Returns whether block `height` may have replaced another key of this depot, whose votes are not this node's.
+    fn may_have_got_key_since(&self, height: u64) -> bool {
+        let index = self.signer.index;
+        // A change does not say whether the key or the weight differs, but a new key also rotates the link key.
+        self.vote_recorder.get_latest_record().height == 0
+            && self
+                .chain
+                .ledger()
+                .get_link_key_envelope(index)
+                .is_some_and(|(rotation_height, _)| rotation_height >= height)
+            && self.chain.store().get_committee_change(height - 1).is_some_and(|change| change.changes_depot(index))
     }
 }

@@ -170,11 +170,11 @@ fn an_image_or_a_backup_from_before_the_upgrade_is_a_lost_disk_once_an_archive_h
 }
 
 #[test]
-fn an_archive_that_ends_with_a_change_of_another_depot_exposes_an_image() {
-    let is_exposed = |signers: [NodeIndex; 3]| {
+fn an_archive_that_ends_with_a_change_of_a_weight_exposes_an_image() {
+    let is_exposed = |signers: [NodeIndex; 3], depot| {
         let mut script = Script::new();
         let (image, parent) = (commit_blocks_signed_by(&mut script, &signers), script.get_ledger());
-        let block = create_weight_change(&script, PEERS[1]);
+        let block = create_weight_change(&script, depot);
         script.commit_block(&block);
         let blocks = script.host.disk.blocks.clone();
         let certificate = blocks.last().unwrap().certificate;
@@ -184,8 +184,10 @@ fn an_archive_that_ends_with_a_change_of_another_depot_exposes_an_image() {
         script.restart_into_stall();
         is_disk_lost(&script)
     };
-    assert!(!is_exposed(PEERS));
-    assert!(is_exposed(OWN_QUORUM));
+    for depot in [PEERS[1], TARGET] {
+        assert!(!is_exposed(PEERS, depot), "{depot}");
+        assert!(is_exposed(OWN_QUORUM, depot), "{depot}");
+    }
 }
 
 #[test]
