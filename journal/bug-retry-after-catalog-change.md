@@ -28,6 +28,9 @@ A model acting as tester then found three faults in the wildcards:
 | After a lost disk, a retry applied again once its item name had become a new item's code | Every code counted as fixed | Only the codes of the genesis are; a later one may have named any older item |
 | `submit` refused another depot's different entry with the same id | It used the wildcards without evidence of a change | The state directory stores a hash of the items' spellings for each id, and an unchanged hash gives an exact comparison |
 
+Another showed that a pack named `t` takes precedence over the tonne, so a retry of `2 t` applied again after a lost disk. Adding such a pack now counts
+as a change, and only the base unit as fixed, since the pack may also have been removed. The unit test had asserted that `0.5 t` is fixed.
+
 A wrong guess: registering a long card between two tries does not change its encoding, since only the genesis gives a
 number a register index. The test passed without the code for that case, which was removed.
 
@@ -42,7 +45,7 @@ for possible matches. A request whose `first_tried_height` is recent reads only 
 
 ## Cost
 
-16 bytes for each submission. At a node that lost its disk, after such a change, more first tries in packs or of added items get 428.
+16 bytes for each submission. At a node that lost its disk, after such a change, more first tries in packs, in metric multiples or of added items get 428.
 The first such retry after a start waits until the node has read the blocks up to its commit.
 `submit` makes one more write to its state directory; the time was not measured.
 

@@ -1,6 +1,9 @@
 //! Whether a request repeats a recorded one, although officers may have changed the catalog between the two.
 
-use super::{EntryRequest, Quantity};
+use super::{
+    EntryRequest, Quantity, matches_unit,
+    quantity::{get_unit_ratio, split_unit},
+};
 use crate::{Catalog, Item};
 
 impl Catalog {
@@ -10,6 +13,8 @@ impl Catalog {
             former_item.unit == item.unit
                 && (former_item.name.is_none() || former_item.name == item.name)
                 && former_item.packs.iter().all(|(name, size)| item.packs.get(name) == Some(size))
+                // A pack takes precedence over a metric unit.
+                && item.packs.keys().all(|name| former_item.packs.contains_key(name) || get_unit_ratio(name, former_item).is_none())
         })
     }
 
@@ -83,11 +88,11 @@ impl EntryRequest {
     }
 }
 
-/// Returns whether `quantity` of `item` needs no pack.
+/// Returns whether `quantity` of `item` is in its base unit. Any other unit may have been the name of a pack.
 fn is_fixed(quantity: &Quantity, item: Option<&Item>) -> bool {
-    let Some(item) = item else { return matches!(quantity, Quantity::BaseUnits(_)) };
-    let base_units = quantity.to_base_units(&Item { packs: Default::default(), ..item.clone() });
-    base_units.is_ok() && base_units == quantity.to_base_units(item)
+    let Quantity::Text(text) = quantity else { return true };
+    let (_, unit) = split_unit(text);
+    item.is_some_and(|item| quantity.to_base_units(item).is_ok() && (unit.is_empty() || matches_unit(unit, &item.unit)))
 }
 
 #[cfg(test)]
@@ -107,7 +112,7 @@ mod tests {
         for (item, quantity, household, is_changeable, may_resolve) in [
             ("RICE", "90 kg", 17, false, true),
             ("rice", "91", 17, false, false),
-            ("rice", "0.5 t", 17, false, false),
+            ("rice", "0.5 t", 17, true, true),
             ("rice", "2 bags", 17, true, true),
             ("rice", "2 sacks", 17, true, true),
             ("rice", "2 bags", 18, true, false),
@@ -156,5 +161,7 @@ mod tests {
         extended_catalog.items[0].packs.insert("pallet".into(), 1000);
         assert!(extended_catalog.keeps_spellings(&catalog));
         assert!(!catalog.keeps_spellings(&extended_catalog));
+        extended_catalog.items[0].packs.insert("t".into(), 25);
+        assert!(!extended_catalog.keeps_spellings(&catalog));
     }
 }

@@ -94,8 +94,13 @@ impl Item {
     }
 }
 
+/// Returns the number and the unit of `text`.
+pub(super) fn split_unit(text: &str) -> (&str, &str) {
+    text.split_at(text.find(char::is_alphabetic).unwrap_or(text.len()))
+}
+
 fn parse_quantity(text: &str, item: &Item) -> Result<u64, QuantityError> {
-    let (number, unit) = text.split_at(text.find(char::is_alphabetic).unwrap_or(text.len()));
+    let (number, unit) = split_unit(text);
     let number = number.trim_end();
     if number.contains(',') {
         return Err(QuantityError::AmbiguousComma(text.to_owned()));
@@ -129,7 +134,7 @@ pub(crate) fn matches_unit(unit: &str, name: &str) -> bool {
 }
 
 /// Returns the size of `unit` in `item`'s base unit, as a numerator and a denominator.
-fn get_unit_ratio(unit: &str, item: &Item) -> Option<(u128, u128)> {
+pub(super) fn get_unit_ratio(unit: &str, item: &Item) -> Option<(u128, u128)> {
     let matches_name = |name: &str| matches_unit(unit, name);
     if unit.is_empty() || matches_name(&item.unit) {
         return Some((1, 1));

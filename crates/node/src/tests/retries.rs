@@ -106,6 +106,26 @@ fn retry_after_a_lost_disk_is_unknown_if_its_item_name_became_a_code() {
 }
 
 #[test]
+fn retry_after_a_lost_disk_is_unknown_if_a_pack_took_or_left_the_name_of_its_metric_unit() {
+    for pack_sizes in [[None, Some(25)], [Some(25), None]] {
+        let mut cluster = Cluster::start(get_today());
+        let set_pack = |cluster: &Cluster, size: Option<u64>| {
+            cluster.set_item("rice", |item| match size {
+                Some(size) => _ = item.packs.insert("t".into(), size),
+                None => _ = item.packs.remove("t"),
+            });
+        };
+        set_pack(&cluster, pack_sizes[0]);
+        let retry = create_retry(create_receipt("rice", "2 t"), 0);
+        assert_eq!(post_entry(&cluster.nodes[0], "a", retry.clone(), 180).json["outcome"], "applied");
+        set_pack(&cluster, pack_sizes[1]);
+        cluster.replace_first_disk();
+        let reply = post_entry(&cluster.nodes[0], "a", retry, 180).json;
+        assert_eq!(reply["status"], "unknown", "{pack_sizes:?}: {reply}");
+    }
+}
+
+#[test]
 fn other_quantity_in_packs_is_new_after_a_lost_disk_while_no_pack_has_changed() {
     let mut cluster = Cluster::start(get_today());
     assert_eq!(post_entry(&cluster.nodes[0], "first", create_receipt("rice", "40 bags"), 180).status, 200);
