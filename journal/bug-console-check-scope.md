@@ -46,18 +46,27 @@ A tester of those fixes found these, of which the first two were partly new:
 | A tally row missed a scan from before a correction of the node's clock. | Both checks use the corrected time. |
 | An issue to a replacement card was missed once the replacement was reversed. | The search follows this depot's withdrawn cards while no household has them. |
 
+Three of the open cases were then closed:
+
+| How it showed | Fix |
+|---|---|
+| An issue to a card that another depot gave out and withdrew was missed, because the state links such a card only to its predecessor. | A collection of today at this depot that no entry explains is a question, also without a gap. Two older tests that age an entry now age its collection too. |
+| After a step of the device's clock, a card whose issue was reversed was issued anew. | The node's time must agree that the reversed issue is old. |
+| A node restarted with a clock that was days ahead, and every issue looked old. | A clock that has left the ledger's date since the issue is not believed. |
+
+A tester then entered a tally row under a replaced card, beside the scan of its successor. The search of a tally row now follows replacements forward too.
+
 **Open.** Each has an expected failure.
 
-- A step of the node's clock still hides an issue if the node restarts or the ledger's date advances between the scans, and so does a stall of over 8 hours that
+- A step of the node's clock of up to two days still hides an issue if the node restarts, as does any step with which the ledger's date advances between the scans, and so does a stall of over 8 hours that
   ends just before the scan. No monotonic clock survives a restart of the host, and taking every issue of the ledger's date for recent would
   question each second handover of a day.
 - After a night without power, a node's stopped clock makes yesterday's issue recent, so the clerk is asked. Bounding the age by the
   device's clock was tried and undone: a third tester showed that a scan from just before the date advanced was then issued again.
-- An issue to a card that another depot gave out and withdrew is missed, because the state links a withdrawn card only to its predecessor.
 
 **Tests.** `tests/console/check-scope.test.js`, the replaced cards in `register.test.js`, and
 `step_applies_only_to_earlier_submissions_of_this_process`, `search_names_the_first_ticket_since_the_node_started` and
 `date_header_is_read_from_the_clock_for_each_reply`. No test sets a real clock; the testers' scripts did, with libfaketime.
 
 **Cost.** For up to 8 hours after the last date of a gap, each scan of a basket with an item without a limit needs "Issue again".
-Until that date ends, each dialog asks once. Both take a gap with entries of the node's own depot.
+Until that date ends, each dialog asks once. Both take a gap with entries of the node's own depot. Each scan reads its household once more.

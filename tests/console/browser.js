@@ -2,10 +2,11 @@
 
 import assert from "node:assert/strict";
 import { chromium } from "playwright-core";
+import { DAY_MS, getUtcDate } from "../../crates/node/console/format.js";
 import { TIMEOUT_MS, waitUntil } from "./cluster.js";
 
 /** @import { Browser, Locator, Page } from "playwright-core" */
-/** @import { Submission } from "../../crates/node/console/types.js" */
+/** @import { Household, Submission } from "../../crates/node/console/types.js" */
 
 /** A name for loopback that Chromium does not treat as a secure context, like a node on a depot's network. */
 export const INSECURE_HOST = "depot.test";
@@ -269,6 +270,20 @@ export async function patchReplies(page, pattern, getChanges) {
 export function patchSubmissions(page, getChanges) {
   return patchReplies(page, /\/v1\/entries\?/, (/** @type {{entries: Submission[]}} */ { entries }) => ({
     entries: entries.map((submission) => ({ ...submission, ...getChanges(submission) })),
+  }));
+}
+
+/**
+ * Makes the households' last collections appear earlier, to match a search that `patchSubmissions` has aged.
+ * @param {Page} page
+ * @param {number} dayCount
+ */
+export function ageCollections(page, dayCount) {
+  return patchReplies(page, "**/v1/households/*", (/** @type {Household} */ { allowances }) => ({
+    allowances: allowances.map(({ last_collection: last, ...allowance }) => ({
+      ...allowance,
+      last_collection: last && { ...last, date: getUtcDate(Date.parse(last.date) - dayCount * DAY_MS) },
+    })),
   }));
 }
 

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { describe, it } from "node:test";
 import {
   advanceDeviceClock,
+  ageCollections,
   assertVerdict,
   blockRequests,
   clickButton,
@@ -290,6 +291,7 @@ describe("the check for an earlier entry", { concurrency: 4 }, () => {
       [1, -30 * 86_400],
       [7, -23 * 86_400],
     ])) {
+      await ageCollections(page, dayCount);
       const card = createCard();
       await node.commitEntry({ kind: "issue", item: "rice", quantity: 5, household: card });
       await scanCard(page, card);
@@ -313,6 +315,47 @@ describe("the check for an earlier entry", { concurrency: 4 }, () => {
     await advanceDeviceClock(page, 9 * HOUR_MS);
     await scanCard(page, card);
     await page.locator(`#${firstId}`).waitFor({ state: "detached" });
+    await assertVerdict(page, `Card ${card}`, "Issued earlier");
+    assert.equal(await node.getUsedQuantity(card, "rice"), 5);
+  });
+
+  it("keeps a reversed issue after a step of the device's clock, but not after a night", async (test) => {
+    const page = await openCounter(test);
+    let ageMs = 0;
+    await patchSubmissions(page, ({ submitted_unix_ms: unixMs }) => ({ submitted_unix_ms: unixMs - ageMs }));
+    for (const [nodeAgeMs, heading, usedQuantity] of /** @type {const} */ ([
+      [0, "Do not hand over", 0],
+      [9 * HOUR_MS, "Hand over", 5],
+    ])) {
+      const card = createCard();
+      await scanCard(page, card);
+      const verdict = await assertVerdict(page, `Card ${card}`, "Hand over");
+      const [firstId, sequence] = [
+        await verdict.getAttribute("id"),
+        /Entry (\d+)/.exec(await verdict.innerText())?.[1],
+      ];
+      await node.commitEntry({ kind: "reverse", target_sequence: Number(sequence) });
+      await waitForText(verdict, /do not hand over/i);
+      await advanceDeviceClock(page, 9 * HOUR_MS + nodeAgeMs);
+      ageMs = nodeAgeMs;
+      await scanCard(page, card);
+      await page.locator(`#${firstId}`).waitFor({ state: "detached" });
+      await assertVerdict(page, `Card ${card}`, heading);
+      assert.equal(await node.getUsedQuantity(card, "rice"), usedQuantity);
+    }
+  });
+
+  it("finds an issue from before a restart with which the node's clock left the ledger's date", async (test) => {
+    const [page, card] = [await openCounter(test), createCard()];
+    await node.commitEntry({ kind: "issue", item: "rice", quantity: 5, household: card });
+    await page.route("**/v1/**", async (route) => {
+      const response = await route.fetch().catch(() => null);
+      if (!response) return;
+      const headers = { ...response.headers(), date: new Date(Date.now() + 30 * DAY_MS).toUTCString() };
+      await route.fulfill({ response, headers, json: { ...(await response.json()), start_ticket: undefined } });
+    });
+    await page.waitForResponse("**/v1/status");
+    await scanCard(page, card);
     await assertVerdict(page, `Card ${card}`, "Issued earlier");
     assert.equal(await node.getUsedQuantity(card, "rice"), 5);
   });

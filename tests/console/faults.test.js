@@ -52,6 +52,22 @@ it("retries a lost request with the same id after a reload", async (test) => {
   assert.equal(await node.getUsedQuantity(11, "rice"), 5);
 });
 
+it("sends a later scan while the node answers 503 to an earlier one", async (test) => {
+  const page = await openCounter(test);
+  let isHeld = true;
+  await page.route("**/v1/entries", (route) =>
+    isHeld && route.request().postDataJSON().household === 901
+      ? route.fulfill({ status: 503, json: { detail: "the node waits for the depots to agree on today's date" } })
+      : route.fallback(),
+  );
+  await scanCard(page, 901);
+  await scanCard(page, 902);
+  await assertVerdict(page, "Card 902", "Hand over");
+  assert.equal(await node.getUsedQuantity(901, "rice"), 0);
+  isHeld = false;
+  await assertVerdict(page, "Card 901", "Hand over");
+});
+
 it("keeps an entry queued through a 429 and waits for Retry-After", async (test) => {
   const page = await openCounter(test);
   /** @type {number[]} */

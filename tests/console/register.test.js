@@ -5,7 +5,7 @@ import { it } from "node:test";
 import {
   assertVerdict,
   clickButton,
-  expectKnownBug,
+  fillDialog,
   locateRow,
   openPage,
   patchReplies,
@@ -110,7 +110,7 @@ describeOnDevices("register", 2, ({ depot, node, openAs }) => {
     assert.equal(await node.getUsedQuantity(card, "rice"), 5);
   });
 
-  it("is expected to miss an issue to a card that another depot gave out and withdrew", async (test) => {
+  it("asks about an issue to a card that another depot gave out and withdrew", async (test) => {
     const [card, newCard] = [await registerCard(4), `SV-${createCard()}-G`];
     const otherNode = cluster.getNode(depot + 2);
     const { sequence } = await node.commitEntry({ kind: "replace_card", household: card, new_card: newCard });
@@ -122,8 +122,24 @@ describeOnDevices("register", 2, ({ depot, node, openAs }) => {
     await openPage(page, "Counter");
     await setBasket(page, { rice: "5" });
     await scanCard(page, card);
-    await assertVerdict(page, `Card ${card}`, /./);
-    expectKnownBug("a withdrawn card hides an issue", (await otherNode.getUsedQuantity(card, "rice")) === 5);
+    const verdict = await assertVerdict(page, `Card ${card}`, "Do not hand over");
+    await waitForText(verdict, /may have collected/);
+    assert.equal(await otherNode.getUsedQuantity(card, "rice"), 5);
+    await clickButton(verdict, "Issue again");
+    await waitUntil(async () => assert.equal(await otherNode.getUsedQuantity(card, "rice"), 10));
+  });
+
+  it("questions a tally row under a card whose second replacement was scanned", async (test) => {
+    const [card, secondCard, thirdCard] = [await registerCard(4), `SV-${createCard()}-H`, `SV-${createCard()}-J`];
+    await node.commitEntry({ kind: "replace_card", household: card, new_card: secondCard });
+    await node.commitEntry({ kind: "replace_card", household: secondCard, new_card: thirdCard });
+    const { date } = await node.commitEntry({ kind: "issue", item: "rice", quantity: 5, household: thirdCard });
+    const page = await openAs(test, "supervisor", "Tally");
+    await clickButton(page, "Book a sheet");
+    const dialog = await fillDialog(page, { "Date on the sheet": date ?? "", "Card number": String(card), rice: "5" });
+    await clickButton(dialog, "Submit");
+    await dialog.getByText("Already entered").or(page.locator(".card:not(.wait)")).first().waitFor();
+    assert.equal(await node.getUsedQuantity(thirdCard, "rice"), 5);
   });
 
   it("holds a scan while a node that lags cannot know the card or its size", async (test) => {

@@ -5,6 +5,7 @@ import { it } from "node:test";
 import { DAY_MS, getUtcDate } from "../../crates/node/console/format.js";
 import {
   advanceDeviceClock,
+  ageCollections,
   assertVerdict,
   blockRequests,
   clickButton,
@@ -113,6 +114,7 @@ describeOnDevices("verdicts", 3, ({ node, decimalMark, openAs, openCounter }) =>
     assert.equal(await node.getUsedQuantity(card, "rice"), 5);
 
     await advanceDeviceClock(page, 3 * DAY_MS);
+    await ageCollections(page, 3);
     await patchSubmissions(page, ({ submitted_unix_ms: unixMs, date }) => ({
       submitted_unix_ms: unixMs - 3 * DAY_MS,
       date: date && getUtcDate(Date.parse(date) - 3 * DAY_MS),

@@ -93,12 +93,19 @@ export class Delivery extends EventTarget {
   }
 
   async #sendEntries() {
+    let heldError;
     for (const entry of this.#queue.entries.filter(({ state }) => state === "queued")) {
+      if (heldError && !isIssue(entry.request)) continue;
       try {
         await this.#sendEntry(entry);
       } catch (error) {
         // Another device was faster. The next run starts at once, and checks this entry again before any later one.
         if (hasStatus(error, 412)) return;
+        // The node holds an entry that depends on a disputed date, but accepts the issues that do not.
+        if (hasStatus(error, 503) && entry.firstTriedHeight !== null) {
+          heldError = error;
+          continue;
+        }
         if (!hasStatus(error, ...FINAL_REFUSAL_STATUSES)) throw error;
         await this.#queue.updateEntry(entry.id, (stored) => {
           // Another tab may have had its try accepted, or may have given up while this tab's was open.
@@ -109,6 +116,7 @@ export class Delivery extends EventTarget {
         });
       }
     }
+    if (heldError) throw heldError;
   }
 
   /** @param {QueueEntry} entry */

@@ -65,10 +65,11 @@ async function isUnassigned(api, card) {
 /**
  * @param {Services} services
  * @param {Card} card
+ * @param {boolean} isLateIssue A tally row may name a card that has been replaced, so its successors count too.
  * @returns {ReturnType<Services["api"]["searchSubmissions"]>} The entries of `card`, followed by those of the cards that it
  *   has replaced or is about to, and of its withdrawn replacements, as if they named `card`.
  */
-async function searchHousehold({ api }, card) {
+async function searchHousehold({ api }, card, isLateIssue) {
   const result = await api.searchSubmissions({ card }, () => false);
   const { submissions } = result;
   const cards = new Set([card]);
@@ -76,6 +77,7 @@ async function searchHousehold({ api }, card) {
   for (const oldCard of cards) {
     const older = oldCard === card ? result : await api.searchSubmissions({ card: oldCard }, () => false);
     older.formerCards.forEach((formerCard) => cards.add(formerCard));
+    if (isLateIssue) cards.add((await api.read(`households/${encodeURIComponent(oldCard)}`)).replaced_by ?? card);
     for (const each of older.submissions) {
       const { entry } = each;
       if (isStanding(each) && entry.new_card === oldCard) cards.add(entry.household ?? card);
@@ -110,7 +112,7 @@ export async function fetchCandidates(services, request, check, createdUnixMs) {
   const results = await Promise.all(
     card === undefined
       ? [api.searchSubmissions({ without_card: true }, isOld), api.searchSubmissions({}, isDisplayed)]
-      : [searchHousehold(services, card)],
+      : [searchHousehold(services, card, Boolean(request.issued_on))],
   );
   const submissions = results.flatMap((result) => result.submissions);
   const candidates = [...new Map(submissions.map((each) => [getSubmissionKey(each), each])).values()];
@@ -198,7 +200,7 @@ export function findEarlierIssue(services, submissions, scan) {
     (submission) =>
       (isIssue(submission.entry) || scanDates.includes(submission.entry.issued_on ?? "")) &&
       submission.id !== GAP_ID &&
-      isStanding(submission) &&
+      (isStanding(submission) || submission.sequence === (scan.reversedSequence ?? NaN)) &&
       getLines(submission.entry).some(({ item }) => items.includes(item)) &&
       !isInQueue(submission) &&
       (hasWrongClock || !isImportedFromBefore(submission, createdUnixMs - SHIFT_DURATION_MS)) &&
@@ -227,31 +229,34 @@ export function mayBeLostTry(submission, { request, firstTriedHeight }) {
 }
 
 /**
- * A node that caught up from a checkpoint lacks the entries before it, but its state has each card's last collection of
- * the items that have a limit.
+ * A search misses the entries before a checkpoint, and those of a card that another depot gave out and withdrew. The state
+ * has each card's last collection of the items that have a limit.
  * @param {Services} services
  * @param {Submission[]} submissions Those of the card of `scan`.
  * @param {QueueEntry} scan
  * @returns {Promise<boolean>} Whether the card may have got the basket within a shift, in an entry that the node lacks.
  */
 export async function mayHaveUnlistedIssue(services, submissions, { request, createdUnixMs, isGapAccepted }) {
-  const gap = submissions.find(({ id }) => id === GAP_ID);
-  if (!gap || isGapAccepted || !isRecent(services, gap, createdUnixMs, SHIFT_DURATION_MS)) return false;
+  if (isGapAccepted) return false;
+  const { api, statusFeed } = services;
+  /** @param {Submission} submission */
+  const isWithinShift = (submission) => isRecent(services, submission, createdUnixMs, SHIFT_DURATION_MS);
+  const gap = submissions.find((submission) => submission.id === GAP_ID && isWithinShift(submission));
   /** @type {Household} */
-  const { allowances } = await services.api.read(`households/${encodeURIComponent(request.household ?? "")}`);
+  const { allowances } = await api.read(`households/${encodeURIComponent(request.household ?? "")}`);
   const basketAllowances = allowances.filter(({ item }) => getLines(request).some((line) => line.item === item));
   /** @param {Household["allowances"][number]} allowance */
   const isUnexplained = ({ item, last_collection: collection }) => {
-    const date = collection?.date;
-    if (!date || !isRecent(services, { ...gap, date }, createdUnixMs, SHIFT_DURATION_MS)) return false;
-    /** @param {Submission} other */
-    const isCollection = (other) =>
-      other !== gap &&
-      isStanding(other) &&
-      other.date === date &&
-      getLines(other.entry).some((line) => line.item === item);
-    return !submissions.some(isCollection);
+    if (!collection) return false;
+    const { depot, date } = collection;
+    const others = submissions.filter(
+      (other) => other.id !== GAP_ID && isStanding(other) && getLines(other.entry).some((line) => line.item === item),
+    );
+    if (gap) return isWithinShift({ ...gap, date }) && !others.some((other) => other.date === date);
+    // A pending entry may have committed since the search, and a correction of the date moves a collection.
+    const isExplained = others.some((other) => (other.date ?? date) >= date);
+    return depot === api.session.depot && date === statusFeed.lastStatus.date && !isExplained;
   };
   const hasUnlimitedItem = getLines(request).some((line) => !allowances.some(({ item }) => item === line.item));
-  return hasUnlimitedItem || basketAllowances.some(isUnexplained);
+  return (gap !== undefined && hasUnlimitedItem) || basketAllowances.some(isUnexplained);
 }

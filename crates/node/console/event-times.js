@@ -38,8 +38,12 @@ export function isRecent({ api, statusFeed }, submission, createdUnixMs, windowM
   if (!submission.date || (isInWindow && hasSteadyClock)) return isInWindow;
   const dateUnixMs = Date.parse(submission.date);
   const hadWrongClock = latestUnixMs < dateUnixMs - DAY_MS;
-  const ledgerAgeMs = Date.parse(statusFeed.lastStatus.date) - dateUnixMs;
-  return ledgerAgeMs < DAY_MS + waitMs + windowMs && (hadWrongClock || isInWindow);
+  const ledgerUnixMs = Date.parse(statusFeed.lastStatus.date);
+  const hasClockJumped =
+    !statusFeed.lastStatus.stale &&
+    api.nodeUnixMs - ledgerUnixMs > 2 * DAY_MS &&
+    latestUnixMs - dateUnixMs <= 2 * DAY_MS;
+  return ledgerUnixMs - dateUnixMs < DAY_MS + waitMs + windowMs && (hadWrongClock || hasClockJumped || isInWindow);
 }
 
 /**

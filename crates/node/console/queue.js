@@ -216,8 +216,9 @@ export class Queue extends EventTarget {
     }
     const unclearedSequence =
       previous?.state === "applied" ? previous.submission?.sequence : previous?.unclearedSequence;
+    const reversedSequence = previous?.state === "reversed" ? previous.submission?.sequence : undefined;
     if (previous) store.delete(previous.key);
-    store.add({ ...scan, isAfterRefusal, unclearedSequence });
+    store.add({ ...scan, isAfterRefusal, unclearedSequence, reversedSequence });
     return { id: scan.id, isNew: true };
   }
 

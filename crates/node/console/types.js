@@ -231,6 +231,7 @@
  * @property {number} [rescanCount] The number of scans since the result.
  * @property {boolean} [isAfterRefusal] Whether the entry replaced a refusal of the same card.
  * @property {number | null} [unclearedSequence] The issue of an earlier visit whose card this entry replaced.
+ * @property {number | null} [reversedSequence] Likewise, if that issue was reversed. It counts while the node shows it as recent.
  * @property {string} [replacedId] The entry that is removed when this one is inserted.
  * @property {boolean} [needsCardCheck] Whether the node is asked for an earlier issue, as for a scan.
  * @property {number[]} [acceptedSequences] The earlier issues in spite of which the clerk has issued again.
