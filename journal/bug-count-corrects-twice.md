@@ -65,7 +65,9 @@ It ignores a surplus of up to 1% of the stock, because one weighing difference t
 pending during the move is checked at execution. The first form rejected such counts without an end, as a tester showed. The second passed
 one whose book quantity was near the present stock, but issues of over half the moved quantity bring the stock back to the figure from before
 the move, and the goods were booked twice. No figure shows when a count was made, so its entry now records `ignore_later_counts`, and the first
-count after a move needs that for a surplus of about the moved quantity.
+count after a move needs that for a surplus of about the moved quantity. So does any within 7 days, because a tester passed the check with an
+earlier pending count that matched. The same tester passed the move's own check with an opening count, which now counts, and with the goods of
+three depots, which exceeded twice each one's quantity; the upper bound now comes from all suspended and removed depots.
 
 **The sender took back goods that the receiver had counted**, and both depots held them, as a model acting as tester showed. The sender's
 `return` and `reverse` now run the check of a confirmation at the receiver. A faulty receiver can block neither, because the sender can state

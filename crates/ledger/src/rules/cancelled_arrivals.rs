@@ -40,6 +40,7 @@ impl Executor<'_> {
                 lot: parcel.lot_code().cloned(),
                 quantity: parcel.quantity,
                 date,
+                count_height: None,
             }));
             arrivals.drain(..arrivals.len().saturating_sub(MAX_CANCELLED_ARRIVALS));
             self.transaction.put((receiver, item), &CancelledArrivals(arrivals));
@@ -57,16 +58,21 @@ impl Executor<'_> {
     ) -> Result<(), Rejection> {
         let id = (self.depot, item);
         let Some(CancelledArrivals(mut arrivals)) = self.transaction.get(id) else { return Ok(()) };
-        arrivals.retain(|arrival| self.get_age_days(arrival.date) <= MAX_BOOK_AGE_DAYS);
-        let counted_arrivals = Vec::from_iter(arrivals.extract_if(.., |arrival| arrival.lot.as_ref() == lot));
+        // A count in the same block was pending together with this one.
+        arrivals.retain(|arrival| {
+            self.get_age_days(arrival.date) <= MAX_BOOK_AGE_DAYS
+                && arrival.count_height.is_none_or(|it| it == self.height)
+        });
+        let counted_arrivals = Vec::from_iter(arrivals.iter_mut().filter(|arrival| arrival.lot.as_ref() == lot));
         let total: u64 = counted_arrivals.iter().map(|arrival| arrival.quantity).sum();
         let arrival = counted_arrivals.iter().rfind(|arrival| may_include_arrival(surplus, arrival.quantity));
-        if let Some(&CancelledArrival { sender, waybill, .. }) = arrival
+        if let Some(&&mut CancelledArrival { sender, waybill, .. }) = arrival
             && surplus <= 2 * total
             && !self.ignores_later_counts
         {
             return Err(Rejection::CancelledWaybill { sender, waybill });
         }
+        counted_arrivals.into_iter().for_each(|arrival| arrival.count_height = Some(self.height));
         if arrivals.is_empty() {
             self.transaction.delete::<CancelledArrivals>(id);
         } else {

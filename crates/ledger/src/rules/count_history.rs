@@ -6,7 +6,7 @@ use slotledger_crypto::NodeIndex;
 use super::{
     Executor,
     book_search::may_include_arrival,
-    counted_arrivals::may_include_move,
+    counted_arrivals::{MAX_MOVE_DELAY_DAYS, may_include_move},
     counts::{
         MAX_COUNTS_PER_ITEM, MAX_COUNTS_PER_LOT, MAX_SHARED_BOOK_AGE_DAYS, find_evicted_index, get_max_age_days,
         insert_level,
@@ -62,12 +62,13 @@ impl CountHistory {
         if self.horizons.len() > MAX_HORIZONS {
             // The next horizon of its lot covers the oldest one, or else the next of any lot does. Matching counts go first.
             let index = self.horizons[..MAX_HORIZONS].iter().position(|other| !other.is_correction).unwrap_or(0);
-            let CountHorizon { lot, is_correction, surplus, has_transit, .. } = self.horizons.remove(index);
+            let CountHorizon { lot, is_correction, surplus, increase, has_transit, .. } = self.horizons.remove(index);
             let offset = self.horizons[index..].iter().position(|other| other.lot == lot);
             let successor = &mut self.horizons[index + offset.unwrap_or(0)];
             (successor.lot, successor.is_exact) = (offset.and(lot), false);
             successor.is_correction |= is_correction;
             successor.surplus = successor.surplus.max(surplus);
+            successor.increase = successor.increase.max(increase);
             successor.has_transit |= has_transit;
         }
     }
@@ -147,6 +148,7 @@ impl Executor<'_> {
             from,
             lot: parcel.lot_code().cloned(),
             quantity: parcel.quantity as i64 * if from == self.depot { -1 } else { 1 },
+            date: self.get_operation_date(),
             is_counted: false,
         }));
         moves.drain(..moves.len().saturating_sub(MAX_STOCK_MOVES));
@@ -198,9 +200,15 @@ impl Executor<'_> {
     pub(super) fn check_stock_moves(&mut self, line: &Line, book_quantity: Option<u64>) -> Result<(), Rejection> {
         let (mut history, stock) =
             (self.get_count_history(line.item), self.get_stock(line.item).get_lot_quantity(line.lot.as_ref()));
-        let moves = Vec::from_iter(history.stock_moves.iter_mut().filter(|it| it.lot == line.lot && !it.is_counted));
+        // The count that has seen a move may have been pending together with this one.
+        let is_open = |it: &StockMove| !it.is_counted || self.get_age_days(it.date) <= MAX_MOVE_DELAY_DAYS;
+        let moves = Vec::from_iter(history.stock_moves.iter_mut().filter(|it| it.lot == line.lot && is_open(it)));
+        if moves.is_empty() {
+            return Ok(());
+        }
         // At the source, the rejection of pending issues may have hidden any part of the moved quantity.
         let is_undone = |stock_move: &&mut StockMove| match stock_move.quantity {
+            _ if stock_move.is_counted => false,
             ..0 => line.quantity > stock,
             quantity => may_include_arrival(stock.saturating_sub(line.quantity), quantity as u64),
         };
@@ -209,18 +217,19 @@ impl Executor<'_> {
             book_quantity.is_none_or(|quantity| quantity.abs_diff(stock) <= stock_move.quantity.max(0) as u64 / 2)
         };
         let surplus = book_quantity.map_or(0, |quantity| line.quantity.saturating_sub(quantity));
+        let total = moves.iter().map(|it| it.quantity.max(0) as u64).sum::<u64>()
+            + self.sum_departed_stock(line.item, line.lot.as_ref());
         // Pending issues can return the stock to a figure from before the move, so only the submitter can tell.
         let is_repeated = |stock_move: &&mut StockMove| {
-            !(self.ignores_later_counts && is_read_after(stock_move))
-                && may_include_move(surplus, stock_move.quantity.max(0) as u64, stock)
+            !(self.ignores_later_counts && (stock_move.is_counted || is_read_after(stock_move)))
+                && stock_move.quantity > 0
+                && may_include_move(surplus, stock_move.quantity as u64, total, stock)
         };
         if book_quantity.is_none() && moves.iter().any(is_undone) || moves.iter().any(is_repeated) {
             return Err(Rejection::StockMoved(self.get_item(line.item)?.code.clone()));
         }
-        if !moves.is_empty() {
-            moves.into_iter().for_each(|stock_move| stock_move.is_counted = is_read_after(stock_move));
-            self.put_count_history(line.item, &history);
-        }
+        moves.into_iter().for_each(|stock_move| stock_move.is_counted |= is_read_after(stock_move));
+        self.put_count_history(line.item, &history);
         Ok(())
     }
 
@@ -272,6 +281,7 @@ impl Executor<'_> {
                 is_exact: false,
                 is_correction: true,
                 surplus: 0,
+                increase: 0,
                 has_transit: false,
             });
         }
@@ -291,6 +301,7 @@ impl Executor<'_> {
                     is_exact: false,
                     is_correction: true,
                     surplus: u64::MAX,
+                    increase: u64::MAX,
                     has_transit: true,
                 });
             }

@@ -6,18 +6,21 @@ use slotledger_crypto::NodeIndex;
 
 use super::{Executor, book_search::may_include_arrival};
 use crate::{
-    AdminError, Date, ItemIndex, Line,
-    state::{Cargo, CountHorizon, Parcel, UndoRecord, Waybill, WaybillEpochs},
+    AdminError, Date, ItemIndex, Line, LotCode,
+    state::{Cargo, CountHorizon, Parcel, Stock, UndoRecord, Waybill, WaybillEpochs},
 };
 
 /// Officers are taken to sign a stock move within this time after its goods have arrived.
-const MAX_MOVE_DELAY_DAYS: u16 = 7;
+pub(super) const MAX_MOVE_DELAY_DAYS: u16 = 7;
 /// A surplus of up to the stock divided by this is an ordinary weighing difference, and blocks no stock move.
 const ORDINARY_SURPLUS_DIVISOR: u64 = 100;
 
-/// Returns whether the `surplus` of a count of `stock` may be a stock move of `quantity`.
-pub(super) fn may_include_move(surplus: u64, quantity: u64, stock: u64) -> bool {
-    may_include_arrival(surplus, quantity) && surplus <= 2 * quantity && surplus > stock / ORDINARY_SURPLUS_DIVISOR
+/// Returns whether the `surplus` of a count of `stock` may include a stock move of `quantity`, if all moves of those
+/// goods can have `total`.
+pub(super) fn may_include_move(surplus: u64, quantity: u64, total: u64, stock: u64) -> bool {
+    may_include_arrival(surplus, quantity)
+        && surplus <= total.saturating_mul(2)
+        && surplus > stock / ORDINARY_SURPLUS_DIVISOR
 }
 
 /// The goods of one lot that a line of a confirmation may take out of transit.
@@ -76,8 +79,16 @@ impl Executor<'_> {
     pub(super) fn check_moved_parcels(&self, item: ItemIndex, parcels: &[Parcel]) -> Result<(), AdminError> {
         let (history, stock) = (self.get_count_history(item), self.get_stock(item));
         for parcel in parcels.iter().filter(|_| self.has_version_3_rules()) {
+            let same_parcels = parcels.iter().filter(|other| other.lot_code() == parcel.lot_code());
+            let unmoved_quantity =
+                same_parcels.map(|it| it.quantity).sum::<u64>() + self.sum_departed_stock(item, parcel.lot_code());
             let may_include_parcel = |count: &CountHorizon| {
-                may_include_move(count.surplus, parcel.quantity, stock.get_lot_quantity(parcel.lot_code()))
+                let moves = history
+                    .stock_moves
+                    .iter()
+                    .filter(|it| it.sequence > count.sequence && it.lot.as_ref() == parcel.lot_code());
+                let total = unmoved_quantity + moves.map(|it| it.quantity.max(0) as u64).sum::<u64>();
+                may_include_move(count.increase, parcel.quantity, total, stock.get_lot_quantity(parcel.lot_code()))
                     && self.get_age_days(count.date) <= MAX_MOVE_DELAY_DAYS
             };
             if let Some(count) = history.iter_as_horizons(parcel.lot_code()).find(may_include_parcel) {
@@ -89,6 +100,12 @@ impl Executor<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Returns what the suspended and removed depots hold of `lot`, which a count may have seen together with moved goods.
+    pub(super) fn sum_departed_stock(&self, item: ItemIndex, lot: Option<&LotCode>) -> u64 {
+        let depots = (0..self.committee.node_count() as NodeIndex).filter(|&it| !self.committee.members().contains(it));
+        depots.filter_map(|depot| self.transaction.get::<Stock>((depot, item))).map(|it| it.get_lot_quantity(lot)).sum()
     }
 
     /// Returns the sequence number and date of the last count whose surplus may include one of `arrivals`.

@@ -53,10 +53,15 @@ impl LoggedCount {
         !self.is_reversed && (self.difference != 0 || self.quantity != self.book_quantity)
     }
 
-    /// Returns by how much the count exceeded the ledger. An opening stock is no surplus.
+    /// Returns by how much the count exceeded the ledger.
+    fn get_increase(&self) -> u64 {
+        let increase = self.quantity.saturating_sub(self.book_quantity).max(self.difference.max(0) as u64);
+        if self.is_reversed { 0 } else { increase }
+    }
+
+    /// As [`Self::get_increase`], but an opening stock is no surplus.
     fn get_surplus(&self) -> u64 {
-        let surplus = self.quantity.saturating_sub(self.book_quantity).max(self.difference.max(0) as u64);
-        if self.is_reversed || self.is_opening { 0 } else { surplus }
+        if self.is_opening { 0 } else { self.get_increase() }
     }
 
     /// Returns the horizon that stands for this count alone.
@@ -68,6 +73,7 @@ impl LoggedCount {
             is_exact: true,
             is_correction: self.is_correction(),
             surplus: self.get_surplus(),
+            increase: self.get_increase(),
             has_transit: self.has_transit && self.get_surplus() > 0,
         }
     }
@@ -88,6 +94,8 @@ pub(crate) struct CountHorizon {
     pub is_correction: bool,
     /// The largest known surplus of the counts that it stands for.
     pub surplus: u64,
+    /// As `surplus`, with the opening stocks.
+    pub increase: u64,
     /// Whether one with a surplus has [`LoggedCount::has_transit`].
     pub has_transit: bool,
 }
@@ -99,11 +107,12 @@ pub(crate) struct StockMove {
     pub from: NodeIndex,
     pub lot: Option<LotCode>,
     pub quantity: i64,
+    pub date: RecordedDate,
     /// Whether a count has since started from the stock that includes it.
     pub is_counted: bool,
 }
 
-/// The goods of an item that senders have taken back from their waybills to a depot, and that it has not counted since.
+/// The goods of an item that senders have taken back from their waybills to a depot, oldest first.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct CancelledArrivals(pub Vec<CancelledArrival>);
 
@@ -114,6 +123,8 @@ pub(crate) struct CancelledArrival {
     pub lot: Option<LotCode>,
     pub quantity: u64,
     pub date: RecordedDate,
+    /// The height of the receiver's first count of `lot` since then.
+    pub count_height: Option<u64>,
 }
 
 /// The receiver's last count that matched the goods of the open waybill with this sender and number when it was booked.

@@ -336,6 +336,49 @@ fn count_that_was_pending_during_a_stock_move_is_rejected_whatever_entries_surro
 }
 
 #[test]
+fn stock_move_conflicts_with_an_opening_count_and_with_a_count_of_several_depots_goods() {
+    let move_stock = |fixture: &mut Fixture, from| fixture.submit_operation(Operation::MoveStock { from, to: 0 });
+    for (depots, quantity, reason_code, has_conflict) in [
+        (&[6][..], 200_000, "opening", true),
+        (&[6], 400_000, "opening", false),
+        (&[6], 130_000, "opening", false),
+        (&[4, 5, 6], 400_000, "found", true),
+        (&[4, 5, 6], 800_000, "found", false),
+    ] {
+        let mut count = create_count(quantity);
+        (count["book_quantity"], count["reason_code"]) = (100_000.into(), reason_code.into());
+        let mut fixture = Fixture::new();
+        fixture.suspend_depots(depots).unwrap();
+        let ledger = fixture.ledger.clone();
+        fixture.assert_applied(0, count.clone());
+        for &depot in depots {
+            assert_eq!(move_stock(&mut fixture, depot).is_err(), has_conflict, "{count}");
+        }
+        // The count is pending during the first moves.
+        fixture.ledger = ledger;
+        for &depot in depots {
+            move_stock(&mut fixture, depot).unwrap();
+            let ledger = fixture.ledger.clone();
+            assert_eq!(fixture.submit_request(0, count.clone()).outcomes[0].is_applied(), !has_conflict, "{count}");
+            fixture.ledger = ledger;
+        }
+    }
+}
+
+#[test]
+fn pending_count_that_agrees_with_a_stock_move_passes_no_later_one_that_repeats_it() {
+    let mut fixture = Fixture::new();
+    fixture.suspend_depots(&[6]).unwrap();
+    fixture.apply_operation(json!({"move_stock": {"from": 6, "to": 0}}));
+    fixture.assert_applied(0, create_count(200_000));
+    let mut count = json!({"kind": "count", "item": "rice", "quantity": 200_000, "book_quantity": 100_000});
+    fixture.assert_rejected(0, count.clone(), "stock_moved");
+    fixture.report_day(8);
+    (count["quantity"], count["book_quantity"]) = (300_000.into(), 200_000.into());
+    fixture.assert_applied(0, count);
+}
+
+#[test]
 fn ordinary_surplus_blocks_no_stock_move() {
     assert_eq!(move_remnant_behind_count(), 100_010);
 }

@@ -55,6 +55,16 @@ fn count_that_commits_after_the_sender_took_its_surplus_back_is_rejected() {
 }
 
 #[test]
+fn matching_count_passes_no_later_one_of_its_block() {
+    for (mut fixture, request) in list_cases() {
+        fixture.assert_applied(1, request);
+        let entries = [100_000, 100_500].map(|quantity| (0, fixture.resolve_request(create_count(quantity)).decode()));
+        let execution = fixture.commit_entries(entries);
+        assert_eq!(Vec::from_iter(execution.outcomes.iter().map(|it| it.is_applied())), [true, false]);
+    }
+}
+
+#[test]
 fn ordinary_count_and_the_senders_entry_apply_in_either_order() {
     let opening_count = json!({"kind": "count", "item": "rice", "quantity": 100_500, "reason_code": "opening"});
     let other_count = json!({"kind": "count", "item": "beans", "quantity": 100_500});

@@ -142,6 +142,9 @@ impl Comparison {
         let execution = self.fixture.commit_entries([(depot, entry.clone())]);
         let mut model = self.model.clone();
         let mut result = model.apply_entry(depot, execution.sequences[0], entry, request.household);
+        if matches!(entry, Entry::Reverse { .. } | Entry::Return { .. }) {
+            model.returning_moves.extend(model.stock.moves.clone());
+        }
         // The tests in `counts.rs` fix when a count undoes a stock move. Here one must have changed its goods.
         if let Some(Rejection::StockMoved(_)) = execution.outcomes[0].rejection() {
             assert!(self.model.has_stock_move(depot, entry));
@@ -162,7 +165,7 @@ impl Comparison {
                 result = None;
             }
             Some(&Rejection::CancelledWaybill { sender, waybill }) => {
-                assert!(self.model.has_sent_goods(sender, waybill, depot, entry));
+                assert!(self.model.has_taken_back(sender, waybill, depot, entry));
                 result = None;
             }
             _ => {}
