@@ -67,6 +67,19 @@ fn officers_are_warned_and_can_move_a_suspended_depots_stock() {
 }
 
 #[test]
+fn mistyped_date_applies_no_scheduled_change_of_members() {
+    let cluster = TestCluster::start(6);
+    let propose = |change: &str| cluster.run_command_line(0, &format!("admin propose {change} --output refused.json"));
+    cluster.apply_operation("ration", "set-ration rice --limit 40 --effective-date 2098-01-01");
+    cluster.apply_operation("suspend", "suspend-depots 5 --effective-date 2099-01-01");
+    expect_failure(propose("set-date 2099-01-01"), "would apply suspend_depots (nonce 1)");
+    cluster.apply_operation("earlier", "set-date 2098-12-31");
+    expect_failure(propose("suspend-depots 4 --effective-date 2098-06-01"), "suspend_depots would apply at once");
+    let committee = cluster.apply_and_read("stated", "set-date 2099-01-01 --apply-scheduled", "/v1/committee");
+    assert_eq!(committee["nodes"][5]["is_member"], false);
+}
+
+#[test]
 fn depots_are_resumed_together_only_if_the_other_members_make_the_new_quorum() {
     let cluster = TestCluster::start(7);
     cluster.apply_operation("suspend", "suspend-depots 4 5 6");

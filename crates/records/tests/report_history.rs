@@ -229,6 +229,26 @@ fn exceptions_name_the_operation_whose_undoing_waited_for_a_later_replacement() 
     assert_eq!(actual, [(false, Some(nonce)), (true, None), (true, None)]);
 }
 
+#[test]
+fn exceptions_name_no_operation_that_a_corrected_date_has_taken_back() {
+    for (dates, is_undone) in
+        [(&["2025-01-20", "2025-01-01"][..], false), (&["2025-01-20", "2025-01-01", "2025-01-10"], true)]
+    {
+        let mut chain = create_chain(RULE_VERSION);
+        chain.append_operation(create_registration(9, 4, None));
+        for (card, new_card) in [(9, 8), (8, 7)] {
+            chain.apply_request(0, "bao", json!({"kind": "replace_card", "household": card, "new_card": new_card}));
+        }
+        let nonce = chain.ledger().get_admin_view().next_nonce;
+        let effective_height = Proposal::encode_effective_date(parse_date("2025-01-10"));
+        chain.submit_proposal(Operation::RestoreCard { card: Card::Number(9) }, effective_height);
+        dates.iter().for_each(|date| chain.append_operation(Operation::SetDate(parse_date(date))));
+        let rows = list_exceptions(&open_archive(chain), "2025-01".parse().unwrap());
+        let rows = rows.iter().filter(|row| row.exception == ExceptionKind::CardReplacement);
+        assert_eq!(Vec::from_iter(rows.map(|row| row.reversed_by_operation)), [is_undone.then_some(nonce); 2]);
+    }
+}
+
 /// Appends one random change of the register, the date or the rule version. The ledger may reject it.
 fn append_random_event(chain: &mut Chain<Vec<u8>>, random: &mut ChaCha8Rng) {
     let (card, other_card) = (random.random_range(1..6u64), random.random_range(1..6u64));

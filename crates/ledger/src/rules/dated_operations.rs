@@ -8,13 +8,22 @@ use super::{
     settings::describe_suspension,
 };
 use crate::{
-    AdminError, Catalog, Date, ItemIndex, ItemUpdate, Operation, OperationResult, Proposal, RecipientIndex, Update,
+    AdminError, Catalog, Date, Item, ItemIndex, ItemUpdate, Operation, OperationResult, Proposal, RecipientIndex,
+    Update,
     state::{AppliedProposal, RescheduledProposal, ScheduledProposal, Setting, SettingValue},
 };
 
+/// A limit needs a period, also the limit of 0 that keeps a new item from being served.
+const PLACEHOLDER_PERIOD_DAYS: u16 = 1;
+
 impl Executor<'_> {
     /// Applies the operation of `proposal`. If it has an effective date, also records the values that it replaces.
-    pub(super) fn apply_proposal(&mut self, proposal: &Proposal) -> Result<(), AdminError> {
+    /// `former_record` is that of an earlier application, which was taken back.
+    pub(super) fn apply_proposal(
+        &mut self,
+        proposal: &Proposal,
+        former_record: Option<AppliedProposal>,
+    ) -> Result<(), AdminError> {
         if !self.has_version_3_rules() {
             return self.apply_operation(&proposal.operation);
         }
@@ -23,7 +32,19 @@ impl Executor<'_> {
         let (catalog, was_register_unset) =
             (self.catalog.clone(), self.describe_setting(&Setting::RegisterRequired).is_none());
         self.check_suspension_order(&proposal)?;
+        let snapshot = is_dated.then(|| self.create_household_snapshot(&proposal.operation));
+        let cancelled_proposal = match proposal.operation {
+            Operation::CancelScheduled { nonce, effective_height } => {
+                self.transaction.get((effective_height, nonce as u32)).map(|ScheduledProposal(proposal)| proposal)
+            }
+            _ => None,
+        };
         self.apply_signed_operation(&proposal)?;
+        old_values.extend(self.remove_placeholder_limit(former_record)?);
+        let changes_households = snapshot.is_some_and(|it| self.record_household_changes(proposal.nonce, it));
+        if !is_dated && let Operation::UndoDepots { depots, since } = &proposal.operation {
+            self.discard_restorable_changes(depots, *since);
+        }
         self.record_suspensions(&proposal, &old_values);
         // A household has its settings only once it is registered, which may also make the register required.
         let mut settings = BTreeSet::from_iter(old_values.iter().map(|(setting, _)| setting.clone()));
@@ -36,8 +57,8 @@ impl Executor<'_> {
         }
         self.update_later_proposals(&proposal, &settings, &mut old_values);
         let is_update = matches!(&proposal.operation, Operation::Update(it) if !matches!(it, Update::SetDate { .. }));
-        if is_dated && (!old_values.is_empty() || is_update) {
-            self.put_applied_proposal(AppliedProposal { proposal, old_values });
+        if is_dated && (!old_values.is_empty() || is_update || changes_households || cancelled_proposal.is_some()) {
+            self.put_applied_proposal(AppliedProposal { proposal, old_values, cancelled_proposal });
         }
         Ok(())
     }
@@ -55,10 +76,32 @@ impl Executor<'_> {
             return Some((Operation::SetRecipient(recipient.clone()), vec![(setting, Some(suspension))]));
         }
         let item = self.catalog.items.get(old_catalog.items.len())?;
-        let update = ItemUpdate { code: item.code.clone(), household_limit: Some(0), ..ItemUpdate::default() };
-        let value =
-            (Setting::Limit(old_catalog.items.len() as ItemIndex), Some(Operation::Update(Update::SetItem(update))));
-        Some((operation.clone(), Vec::from_iter(item.household_limit.map(|_| value))))
+        let (index, update) =
+            (old_catalog.items.len() as ItemIndex, ItemUpdate { code: item.code.clone(), ..ItemUpdate::default() });
+        let period =
+            (Setting::Period(index), ItemUpdate { period_days: Some(PLACEHOLDER_PERIOD_DAYS), ..update.clone() });
+        let limit = (Setting::Limit(index), ItemUpdate { household_limit: Some(0), ..update });
+        let updates = item.household_limit.is_none().then_some(period).into_iter().chain([limit]);
+        let values = updates.map(|(setting, update)| (setting, Some(Operation::Update(Update::SetItem(update)))));
+        Some((operation.clone(), values.collect()))
+    }
+
+    /// Removes the limit of 0 that a new item without a limit got when `record` was taken back, unless officers have
+    /// changed it. Returns the values that it had.
+    fn remove_placeholder_limit(&mut self, record: Option<AppliedProposal>) -> Result<Vec<SettingValue>, AdminError> {
+        let Some(AppliedProposal { proposal, mut old_values, .. }) = record else { return Ok(Vec::new()) };
+        let Operation::SetItem(Item { code, household_limit: None, .. }) = proposal.operation else {
+            return Ok(Vec::new());
+        };
+        old_values.retain(|(setting, _)| matches!(setting, Setting::Period(_) | Setting::Limit(_)));
+        let is_limit_unchanged = |(setting, value): &SettingValue| {
+            matches!(setting, Setting::Limit(_)) && self.describe_setting(setting) == *value
+        };
+        if !old_values.iter().any(is_limit_unchanged) {
+            return Ok(Vec::new());
+        }
+        self.apply_operation(&Operation::SetRation { item: code, household_limit: None, period_days: None })?;
+        Ok(old_values)
     }
 
     /// Keeps what `proposal` has set if an applied operation with a later effective date is taken back. If both have a
@@ -106,7 +149,7 @@ impl Executor<'_> {
     /// Records that the scheduled `proposal` has failed, because it may be valid once its date is really reached.
     pub(super) fn record_dropped_proposal(&mut self, proposal: Proposal) {
         if self.has_version_3_rules() && proposal.get_effective_date().is_some() {
-            self.put_applied_proposal(AppliedProposal { proposal, old_values: Vec::new() });
+            self.put_applied_proposal(AppliedProposal { proposal, old_values: Vec::new(), cancelled_proposal: None });
         }
     }
 
@@ -115,32 +158,43 @@ impl Executor<'_> {
         let ids = Vec::from_iter(self.scan_applied_proposals(0).map(|(id, _)| id));
         for &id in ids.iter().rev().skip(MAX_SCHEDULED_OPERATIONS) {
             self.transaction.delete::<AppliedProposal>(id);
+            self.delete_household_changes(id.1.into());
         }
     }
 
     /// Takes back and schedules again each operation whose effective date is after `date`. One stays applied if it
-    /// set a period and the collections of the former one have expired.
+    /// set a period and the collections of the former one have expired, if its household has made use of it, or if it
+    /// cancelled an operation whose height has come.
     pub(super) fn reschedule_dated_operations(&mut self, date: Date) {
         let first_height = Proposal::encode_effective_date(date) + 1;
         for (id, record) in Vec::from_iter(self.scan_applied_proposals(first_height)).into_iter().rev() {
             self.transaction.delete::<AppliedProposal>(id);
-            let AppliedProposal { proposal, old_values } = &record;
+            let AppliedProposal { proposal, old_values, cancelled_proposal } = &record;
             let new_values = Vec::from_iter(old_values.iter().map(|(setting, _)| self.describe_setting(setting)));
             // An operation that fails here writes nothing.
             let result = old_values.iter().try_for_each(|value| self.restore_setting(value));
-            if result.is_err() {
+            if result.is_err()
+                || cancelled_proposal.as_ref().is_some_and(|it| it.effective_height <= self.height + 1)
+                || !self.take_back_household_changes(proposal)
+            {
+                self.delete_household_changes(proposal.nonce);
                 continue;
             }
-            let result_id = proposal.nonce % RETAINED_RESULT_COUNT;
-            let result = self.transaction.get::<OperationResult>(result_id).filter(|it| it.nonce == proposal.nonce);
-            if result.is_some() {
-                self.transaction.delete::<OperationResult>(result_id);
-            }
-            self.transaction.put(id, &ScheduledProposal(proposal.clone()));
+            cancelled_proposal.iter().for_each(|proposal| _ = self.schedule_again(proposal));
+            let result = self.schedule_again(proposal);
             self.update_suspension_nonces(proposal, |nonces, _| _ = nonces.remove(&proposal.nonce));
             let epoch = self.settings.get_epoch();
             self.transaction.put(id, &RescheduledProposal { epoch, record, new_values, result });
         }
+    }
+
+    /// Schedules `proposal`, and removes and returns its result.
+    fn schedule_again(&mut self, proposal: &Proposal) -> Option<OperationResult> {
+        self.transaction.put((proposal.effective_height, proposal.nonce as u32), &ScheduledProposal(proposal.clone()));
+        let id = proposal.nonce % RETAINED_RESULT_COUNT;
+        let result = self.transaction.get::<OperationResult>(id).filter(|it| it.nonce == proposal.nonce)?;
+        self.transaction.delete::<OperationResult>(id);
+        Some(result)
     }
 
     /// Gives back their former effect to the due operations that were rescheduled from `first_epoch` on, by mistake.
@@ -153,8 +207,14 @@ impl Executor<'_> {
             let is_unchanged =
                 record.old_values.iter().all(|(setting, value)| self.describe_setting(setting) == *value);
             let mut values = record.old_values.iter().map(|(setting, _)| setting.clone()).zip(new_values);
-            if is_unchanged && values.try_for_each(|value| self.restore_setting(&value)).is_ok() {
+            // A cancellation overrides nothing, so it applies again.
+            if is_unchanged
+                && record.cancelled_proposal.is_none()
+                && values.try_for_each(|value| self.restore_setting(&value)).is_ok()
+            {
+                self.transaction.delete::<RescheduledProposal>(id);
                 self.delete_scheduled_proposal(id);
+                self.reinstate_household_changes(record.proposal.nonce);
                 self.update_suspension_nonces(&record.proposal, |nonces, _| _ = nonces.insert(record.proposal.nonce));
                 self.put_applied_proposal(record);
                 result.iter().for_each(|result| _ = self.transaction.put(result.nonce % RETAINED_RESULT_COUNT, result));
@@ -162,11 +222,13 @@ impl Executor<'_> {
         }
     }
 
-    pub(super) fn delete_scheduled_proposal(&mut self, id: (u64, u32)) {
+    /// Returns the record of its earlier application, if that was taken back.
+    pub(super) fn delete_scheduled_proposal(&mut self, id: (u64, u32)) -> Option<AppliedProposal> {
         self.transaction.delete::<ScheduledProposal>(id);
-        if self.transaction.get_size::<RescheduledProposal>(id) > 0 {
-            self.transaction.delete::<RescheduledProposal>(id);
-        }
+        let RescheduledProposal { record, .. } = self.transaction.get(id)?;
+        self.transaction.delete::<RescheduledProposal>(id);
+        self.delete_household_changes(record.proposal.nonce);
+        Some(record)
     }
 
     fn scan_applied_proposals(&self, first_height: u64) -> impl Iterator<Item = ((u64, u32), AppliedProposal)> {

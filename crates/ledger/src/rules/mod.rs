@@ -17,6 +17,7 @@ mod earlier_operations;
 mod expiry;
 mod flags;
 mod history;
+mod household_changes;
 mod issues;
 mod lot_history;
 mod membership;

@@ -68,6 +68,8 @@ struct Changes {
     ids: HashMap<CardNumber, u64>,
     /// By household id, its last size above 0.
     sizes: HashMap<u64, u8>,
+    /// By old and new card, the position of the last replacement and its household's id.
+    replacements: HashMap<[CardNumber; 2], (EntryTime, u64)>,
     /// By the position of a replacement, the nonce of the operation that undid it.
     undoing_nonces: HashMap<EntryTime, u64>,
     /// By replaced card, the nonce of the operation that undoes its replacement once no later one stands.
@@ -174,9 +176,12 @@ impl RegisterHistory {
             // A new card inherits its id from the card that it replaces.
             let mut records = Vec::from_iter(executor.transaction.scan_writes(0..=CardNumber::MAX));
             records.sort_by_key(|(_, record)| matches!(record, CardRecord::Released(_) | CardRecord::Active(_)));
+            let last_entry = step_index.checked_sub(1).and_then(|index| entries.get(index));
+            let replacement_time =
+                last_entry.filter(|it| matches!(it.entry, Entry::ReplaceCard { .. })).map(|it| it.time);
             for (card, record) in records {
                 let nonce = undoing_nonce.or(changes.deferred_nonces.get(&card).copied());
-                changes.record_card(genesis_state, time, card, record, nonce);
+                changes.record_card(genesis_state, time, card, record, nonce, replacement_time);
             }
             for (card, origin) in executor.transaction.scan_writes::<ReplacementOrigin>(0..=CardNumber::MAX) {
                 match undoing_nonce {
@@ -221,6 +226,7 @@ impl Changes {
         card: CardNumber,
         record: CardRecord,
         undoing_nonce: Option<u64>,
+        replacement_time: Option<EntryTime>,
     ) {
         let mut state = convert_record(card, record);
         if let CardState::Held(HouseholdState { id, size, .. }) = &mut state {
@@ -235,15 +241,20 @@ impl Changes {
         let states = self.cards.entry(card).or_default();
         match states.last() {
             Some(&(_, last_state)) if last_state == state => return,
-            Some(&((height, next_index), CardState::Replaced(_))) => {
-                self.undoing_nonces.extend(undoing_nonce.map(|nonce| ((height, next_index - 1), nonce)));
+            Some(&(_, CardState::Replaced(new_card))) => {
+                self.undoing_nonces.extend(self.replacements.get(&[card, new_card]).map(|it| it.0).zip(undoing_nonce));
             }
             _ => {}
         }
         states.push((time, state));
         match state {
             CardState::Replaced(new_card) => {
-                _ = self.ids.insert(new_card, self.ids.get(&card).copied().unwrap_or(card))
+                let id = self.ids.get(&card).copied().unwrap_or(card);
+                // Without `replacement_time`, a correction of the date has restored an earlier replacement.
+                self.replacements.extend(replacement_time.map(|time| ([card, new_card], (time, id))));
+                let (time, id) = self.replacements.get(&[card, new_card]).copied().unwrap_or((time, id));
+                self.undoing_nonces.remove(&time);
+                self.ids.insert(new_card, id);
             }
             CardState::Withdrawn(_) => _ = self.ids.remove(&card),
             CardState::Held(_) => {}

@@ -76,7 +76,10 @@ impl Executor<'_> {
         lines.iter().try_for_each(|line| self.restore_stock(sequence, line.item, &line.parcels, kind))?;
         if let Some((card, mut household)) = card.and_then(|card| self.find_former_holder(card)) {
             let was_served = self.is_served_today(&household);
+            let first_card = household.first_card.unwrap_or(card);
             for line in lines.iter().rev() {
+                // A correction of the date must not charge a reversed collection again.
+                self.update_cleared_usages(first_card..=first_card, |it, cleared| it.refund_line(cleared, line, *date));
                 if !self.is_refunded(&household, sequence, line, *date) {
                     self.refund_line(&mut household, line, *date);
                 }

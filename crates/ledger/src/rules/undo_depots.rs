@@ -8,7 +8,8 @@ use super::Executor;
 use crate::{
     AdminError, CardNumber, Date,
     state::{
-        CardRecord, Charge, DepotRecord, Handover, Household, IssuedLine, RefundedRanges, ReplacementOrigin, Usage,
+        CardRecord, Charge, DepotRecord, Handover, Household, IssuedLine, RefundedRanges, Replacement,
+        ReplacementChange, ReplacementOrigin, Usage,
     },
 };
 
@@ -74,6 +75,21 @@ impl Executor<'_> {
         }
         replaced_cards.into_iter().for_each(|card| self.withdraw_replacements(card));
         Ok(())
+    }
+
+    /// Keeps a correction of the date from restoring what `depots` booked from `since` on, and a dated operation undid.
+    pub(super) fn discard_restorable_changes(&mut self, depots: &[NodeIndex], since: Date) {
+        let scope = Scope { depots, since };
+        self.update_cleared_usages(0..=CardNumber::MAX, |executor, cleared| {
+            cleared.usages.retain(|usage| !executor.is_usage_in_scope(scope, usage))
+        });
+        let changes = self.transaction.scan::<ReplacementChange>((0, 0)..=(CardNumber::MAX, u32::MAX));
+        for (id, ReplacementChange { replacement, .. }) in Vec::from_iter(changes) {
+            let Replacement { new_card, depot, date, .. } = replacement;
+            if self.is_replacement_in_scope(scope, id.0, &CardRecord::Replaced { new_card, depot, date }) {
+                self.transaction.delete::<ReplacementChange>(id);
+            }
+        }
     }
 
     /// Returns whether officers have already returned what the depot's entry `sequence` of `date` added to a sum.

@@ -51,13 +51,30 @@ pub(crate) struct FormerLimit {
 }
 
 /// Supplements the record of the replaced card with this identifier.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct ReplacementOrigin {
     /// The entry's sequence number; unknown before rule version 3.
     pub sequence: Option<u64>,
     /// The number of date corrections before the replacement.
     pub epoch: u32,
     /// Whether officers have undone it while another depot's later replacement stood.
+    pub is_undone: bool,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Replacement {
+    pub new_card: CardNumber,
+    pub depot: NodeIndex,
+    pub date: Date,
+    pub origin: ReplacementOrigin,
+}
+
+/// What a dated operation has made of `replacement`. It is identified by the old card and the low half of the nonce.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct ReplacementChange {
+    pub replacement: Replacement,
+    pub is_withdrawn: bool,
+    /// The new value of [`ReplacementOrigin::is_undone`].
     pub is_undone: bool,
 }
 

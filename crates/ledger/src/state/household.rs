@@ -34,6 +34,13 @@ pub(crate) enum CardRecord {
     },
 }
 
+/// The usages that a dated operation has cleared, with their former quantities. It is identified by the household's
+/// first card and the low half of the operation's nonce.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct ClearedUsages(
+    #[serde(serialize_with = "serialize_packed", deserialize_with = "deserialize_packed")] pub Household,
+);
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Household {
     pub status: HouseholdStatus,

@@ -6,9 +6,9 @@ use serde::{Deserialize, Serialize};
 use slotledger_crypto::NodeIndex;
 
 use super::{
-    CancelledArrivals, CardRecord, CorrectedReport, CountHistory, DateHistory, DateJumps, FormerActivity, ItemHistory,
-    LastRestart, LotHistory, LotHistoryStart, PrecedingCount, Reassignment, RecallDates, Record, RefundedRanges,
-    ReplacementOrigin, SettingValue, UndoRecord, UpgradeRecord,
+    CancelledArrivals, CardRecord, ClearedUsages, CorrectedReport, CountHistory, DateHistory, DateJumps,
+    FormerActivity, ItemHistory, LastRestart, LotHistory, LotHistoryStart, PrecedingCount, Reassignment, RecallDates,
+    Record, RefundedRanges, ReplacementChange, ReplacementOrigin, SettingValue, UndoRecord, UpgradeRecord,
 };
 use crate::{
     CardNumber, Catalog, Committee, Date, DepotLimits, ItemIndex, LateIssuePolicy, LinkKeyRotation, LotCode, Officers,
@@ -88,6 +88,8 @@ define_tables! {
     WaybillEpochs: NodeIndex,
     CancelledArrivals: (NodeIndex, ItemIndex),
     PrecedingCount: (NodeIndex, u64),
+    ClearedUsages: (CardNumber, u32),
+    ReplacementChange: (CardNumber, u32),
 }
 
 /// The secret from which [`crate::BlockSalt`]s are derived. It is absent until the first salted block.
@@ -396,6 +398,8 @@ pub(crate) struct AppliedProposal {
     pub proposal: Proposal,
     /// The settings that it named and no later operation has, with their former values.
     pub old_values: Vec<SettingValue>,
+    /// The scheduled proposal that it has cancelled.
+    pub cancelled_proposal: Option<Proposal>,
 }
 
 /// Supplements the [`ScheduledProposal`] with this identifier, which a set-back of the date has taken back.

@@ -15,6 +15,7 @@ mod convoys;
 mod counter;
 mod counts;
 mod date_corrections;
+mod dated_restorations;
 mod depot;
 mod earlier_operations;
 mod encoding;

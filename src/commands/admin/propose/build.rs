@@ -14,7 +14,7 @@ use slotledger_ledger::{
     HouseholdView, LinkKeyRotation, Operation, Proposal, ProvenKey, Quantity, UPDATE_RULE_VERSION, Update,
 };
 
-use super::{change::Change, fetch_chain_id};
+use super::{change::Change, early_changes::check_new_date, fetch_chain_id};
 use crate::output::print_diagnostic;
 
 /// Checks what it can against the node's state, so that officers do not sign an operation that must fail.
@@ -132,10 +132,14 @@ pub fn build_operation(change: Change, client: &Client, is_scheduled: bool) -> a
         }
         Change::RecallLot { item, lot } => Operation::RecallLot { item: find_item(&item)?.code.clone(), lot },
         Change::ReleaseLot { item, lot } => Operation::ReleaseLot { item: find_item(&item)?.code.clone(), lot },
-        Change::SetDate { date, after_outage: None } => Operation::SetDate(date),
-        Change::SetDate { date, after_outage: Some(is_after_outage) } => {
-            ensure!(view.rule_version >= UPDATE_RULE_VERSION, AdminError::NewerRulesRequired);
-            Operation::Update(Update::SetDate { date, is_after_outage })
+        Change::SetDate { date, after_outage, apply_scheduled } => {
+            if !apply_scheduled {
+                check_new_date(date, &view.scheduled)?;
+            }
+            ensure!(after_outage.is_none() || view.rule_version >= UPDATE_RULE_VERSION, AdminError::NewerRulesRequired);
+            after_outage.map_or(Operation::SetDate(date), |is_after_outage| {
+                Operation::Update(Update::SetDate { date, is_after_outage })
+            })
         }
         Change::SetOfficers { threshold, public_key_files } => {
             let keys = public_key_files.iter().map(|path| read_json(path)).collect::<Result<_, _>>()?;

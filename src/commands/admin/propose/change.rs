@@ -99,6 +99,9 @@ pub enum Change {
         /// If the date returns to where it was before a set-back: true if an outage has followed that, false if it was a mistake
         #[arg(long, value_name = "true|false")]
         after_outage: Option<bool>,
+        /// Apply a scheduled change of members, keys or officers that is not due yet by this computer's clock
+        #[arg(long)]
+        apply_scheduled: bool,
     },
     /// Replace all officers
     SetOfficers {

@@ -2,6 +2,7 @@
 
 mod build;
 mod change;
+mod early_changes;
 mod warnings;
 
 use std::collections::BTreeSet;
@@ -17,6 +18,7 @@ use slotledger_ledger::{AdminError, AdminView, Date, FIRST_RULE_VERSION, Operati
 use self::{
     build::{build_operation, fetch_household},
     change::Change,
+    early_changes::check_effective_date,
     warnings::collect_warnings,
 };
 use super::documents::{FORMAT_VERSION, ProposalFile};
@@ -53,6 +55,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let client = connection.connect()?;
     let effective_height = effective_date.map(Proposal::encode_effective_date).or(effective_height);
     let operation = build_operation(change, &client, effective_height.is_some_and(|height| height > 0))?;
+    if let Some(date) = effective_date {
+        check_effective_date(&operation, date, client.get_status()?.date)?;
+    }
     write_proposals(&client, vec![operation], effective_height.unwrap_or(0), &output_path, json)
 }
 

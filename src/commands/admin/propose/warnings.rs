@@ -1,13 +1,11 @@
 //! What officers should know about an operation before they sign it.
 
-use std::time::SystemTime;
-
 use slotledger_client::Client;
 use slotledger_crypto::NodeIndex;
 use slotledger_http_api::{Lots, Transfers};
-use slotledger_ledger::{AdminView, CardStatus, Date, LotCode, Operation, Proposal, Registration, Update};
+use slotledger_ledger::{AdminView, CardStatus, LotCode, Operation, Proposal, Registration, Update};
 
-use super::build::fetch_household;
+use super::{build::fetch_household, early_changes::read_host_date};
 
 /// Returns the consequences of `operation` that its author may not intend.
 pub fn collect_warnings(client: &Client, view: &AdminView, operation: &Operation) -> anyhow::Result<Vec<String>> {
@@ -36,7 +34,7 @@ pub fn collect_warnings(client: &Client, view: &AdminView, operation: &Operation
             }
         }
         Operation::SetDate(date) | Operation::Update(Update::SetDate { date, .. }) => {
-            let today = Date::from_unix_seconds(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as i64);
+            let today = read_host_date();
             let due_proposals =
                 view.scheduled.iter().filter(|it| it.get_effective_date().is_some_and(|due| due <= *date));
             warnings.extend(

@@ -164,8 +164,7 @@ impl Generator {
     /// Returns a later date for some of the operations that a correction of the date takes back.
     pub fn generate_effective_date(&mut self, ledger: &Ledger, operation: &Operation) -> Option<Date> {
         let date = ledger.date().add_days(self.rng.random_range(1..20));
-        let irreversible_names =
-            ["set_officers", "restore_allowance", "restore_card", "undo_depots", "set_date", "cancel_scheduled"];
+        let irreversible_names = ["set_officers", "set_date"];
         (operation.rotation().is_none()
             && !irreversible_names.contains(&operation.name())
             && self.rng.random_bool(0.25))
