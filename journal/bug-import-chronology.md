@@ -30,12 +30,16 @@ Found by several models acting as testers, on real processes.
 | `Date:` under the last row, and a transfer's ambiguous date, skipped the checks of dated rows | Only titles above the header, and for lots only readable dates, counted | Both are hints too |
 | `--ignore-later-counts` did not reach a receiver's return | The ledger had only begun to check that kind | It does |
 
-## Left
+## Dates outside the row
 
-A model acting as tester found two more forms, which are expected failures in `dates.rs`. No fix was tried.
+A model acting as tester found that a date which is written once was lost on a cancelled row and in a column such as `Delivery date`, and
+that a footer's date counted only after the label `Date:`. Each check had listed the cells that may hold a date.
 
-- A date that is written once is not passed on from a cancelled row, nor within an ignored column such as `Delivery date`.
-- A footer's date counts only if its cell starts with the label, so `Signed on 2027-01-20` does not. Reading every footer would also read the date of the form.
+- A row without a date now takes the last one above it, from any row, in any column that may date the event, and past ditto marks.
+  A count does not take a receipt's `Delivery date`, since that cell is blank in every count.
+- Every date in a row that books nothing is a hint, unless all words of the row name the form or another event, as in `Form revised`.
+  Exempting any row with such a word would miss `Form completed by Ann on 20 January`.
+- A day and a month without a year are a hint too.
 
 ## Cost
 

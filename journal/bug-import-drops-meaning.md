@@ -70,6 +70,19 @@ and took the series `V13` for a revision.
 Letting the title `Team 2 February 18` and the remark `Not received in full` pass was tried and undone: a tester then booked
 `2 February, 25 households` under the wrong period, and `Not delivered due to rain` as a receipt.
 
-**Left:** totals by group without a heading are booked if a further row follows them (`group_totals_before_another_item`). Comparing only the
-section's leading rows refused a second truck. A short or attached date after a note's number, as in `DN-5100 9-Jan-27`, makes it another number (`note_number_with_short_date`).
-Cutting the number at any month or date recognized it, but took `DN/2027/JAN/002` and `003` for one note, and was undone.
+## Evidence instead of patterns
+
+Models acting as testers found these. Each earlier repair had traded one wrong booking for one wrong refusal.
+
+| How it showed | Failed before | Now |
+|---|---|---|
+| Totals by supplier without a heading were booked if a row followed them | Comparing the section's leading rows refused a second truck | Those rows must also each equal the sum of the rows that share their value in one column |
+| A `Total` without a figure between two delivery notes was taken for a heading | | It ends a section if it also stands under the last row, or if the next row has a new document number and the section had one. Without either, only rows that may be sums are refused. |
+| `DN-5100 9-Jan-27` and `DN-5100/2027-01-09` were other notes than `DN-5100` | Cutting at any month took `DN/2027/JAN/002` and `003` for one note | A source also has the hash of the number without its suffix, in 35 bytes. A stem is compared with whole numbers only, never with another stem. |
+| `Never arrived at all` was booked | A list of two-word phrases | Any negation or failure in a column of remarks counts, unless the word beside it names a defect, paperwork or packaging. Other columns, which hold answers such as `not married`, need a negated event. |
+| Two stacks with `Date received` were successive counts in any file with a receipt | Refusing all such counts refused a journal | The receipt must lie between them, by line and by date |
+| `Lakeside/Depot 3`, `Relief Cooperative Depot 2` and `Depot 3 - February` booked at depot 0 | | Slashes and dashes separate words, and `Depot 3` counts after any word except one such as `from`, also beside the depot's own name |
+
+**Left.** A remark such as `truck is at the port` differs from `truck left at noon` only in its meaning (`denial_without_negation`). Refusing
+every remark would refuse each sheet with a note such as `widow`. Two stacks around a receipt are, byte for byte, a journal with two counts,
+which must pass (`stacks_around_a_receipt`).

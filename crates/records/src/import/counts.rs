@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, HashMap};
 use slotledger_ledger::{EntryKind, EntryRequest, LotCode, Quantity};
 
 use super::{
+    columns::Column,
     header::Header,
     identity::{ImportedEntry, merge_ids},
     item_totals::read_goods,
@@ -28,9 +29,16 @@ pub(super) fn merge_counts(
     if header.is_openboxes {
         check_omitted_lots(&entries, header, messages);
     }
-    // Outside a journal of receipts, two dates of arrival may be those of two stacks, and not of two counts.
-    let is_arrival = |entry: &ImportedEntry| matches!(entry.request.kind, EntryKind::Receive | EntryKind::Confirm);
-    let has_stack_dates = header.has_arrival_dates() && !entries.iter().any(is_arrival);
+    let is_arrival = |entry: &&ImportedEntry| matches!(entry.request.kind, EntryKind::Receive | EntryKind::Confirm);
+    let arrivals =
+        Vec::from_iter(entries.iter().filter(is_arrival).map(|entry| (entry.line, entry.get_earliest_date())));
+    // Two dates of arrival may be those of two stacks. They date two counts only in a journal, which has a receipt
+    // between them by line and by date.
+    let may_be_stacks = |first: &ImportedEntry, second: &ImportedEntry| {
+        let [start, end] = [first, second].map(|count| arrivals.partition_point(|(line, _)| *line < count.line));
+        header.has_arrival_dates()
+            && !arrivals[start..end].iter().any(|(_, date)| (first.date..=second.date).contains(date))
+    };
     let mut groups = Vec::<Vec<ImportedEntry>>::new();
     // By item and lot, the index of the last group of counts that no movement has followed.
     let mut open_groups = HashMap::<Option<String>, HashMap<Option<LotCode>, usize>>::new();
@@ -49,7 +57,7 @@ pub(super) fn merge_counts(
         match lot_groups.get(&entry.request.lot).map(|&group_index| &mut groups[group_index]) {
             Some(group)
                 if group[0].date == entry.date
-                    || has_stack_dates
+                    || may_be_stacks(&group[0], &entry)
                     || group.iter().all(|other| other.bin != entry.bin) =>
             {
                 group.push(entry)
@@ -122,8 +130,12 @@ fn merge_group(mut group: Vec<ImportedEntry>, header: &Header, messages: &mut Me
     // OpenBoxes adds up the rows of one bin too.
     for entry in group.iter().filter(|_| !header.is_openboxes) {
         if let Some(line) = lines_by_bin.insert(&entry.bin, entry.line) {
-            let message =
-                format!("line {line} counts the same goods; keep one row, or name each row's place in a column bin");
+            let remedy =
+                match header.has_arrival_dates() && header.contains(Column::Kind) && entry.date != group[0].date {
+                    true => "add up the two stacks, or pass --column NAME=date if that column dates the counts",
+                    false => "keep one row, or name each row's place in a column bin",
+                };
+            let message = format!("line {line} counts the same goods; {remedy}");
             messages.add_error(entry.line, message);
         }
     }

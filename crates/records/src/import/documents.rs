@@ -2,10 +2,11 @@
 //! them under any name, and the next delivery has other ones.
 
 use chrono::Month;
+use slotledger_ledger::Date;
 
 use super::{
     columns::Column,
-    date::find_dates,
+    date::{find_dates, find_short_dates, parse_date},
     header::Role,
     row::Row,
     source::hash_bytes,
@@ -29,7 +30,19 @@ const MAX_PREFIX_LENGTH: usize = 3;
 pub(super) struct DocumentNumbers {
     /// The indexes of the columns that may hold one.
     cell_indexes: Vec<usize>,
-    title_number: Option<String>,
+    /// The words of the number in a title.
+    title_number: Option<Vec<String>>,
+    /// This year and the last.
+    years: Vec<String>,
+}
+
+/// The hashes of the numbers of a row's documents.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(super) struct DocumentHashes {
+    pub number: Option<String>,
+    /// That of the numbers without a suffix that may be a date or a remark, if they have one. Two equal stems show
+    /// nothing, because the suffix may also be what tells two documents apart.
+    pub stem: Option<String>,
 }
 
 impl DocumentNumbers {
@@ -39,28 +52,66 @@ impl DocumentNumbers {
             ref role => matches!(role, Role::Field(Column::Waybill, _)),
         });
         let years = header.options.depot.iter().flat_map(|depot| [depot.date, depot.date.subtract_days(365)]);
-        let years = Vec::from_iter(years.map(|date| date.to_string()[..4].to_owned()));
+        let years = Vec::from_iter(years.map(format_year));
         let title_number = title_rows.iter().find_map(|row| {
-            let words = list_number_words(&row.join_values(), true);
+            let words = list_number_words(&row.join_values(), true, &years);
             let is_labelled = words.iter().any(|word| is_among(word, NUMBER_WORDS));
             let is_year = |text: &str| years.iter().any(|year| text.trim_start_matches(char::is_alphabetic) == year);
-            parse_number(strip_label(&words)?).filter(|number| is_labelled || !is_year(number))
+            let words = strip_label(&words)?;
+            parse_number(words, &years).filter(|number| is_labelled || !is_year(number)).map(|_| words.to_vec())
         });
-        Self { cell_indexes: cells.map(|(cell_index, _)| cell_index).collect(), title_number }
+        Self { cell_indexes: cells.map(|(cell_index, _)| cell_index).collect(), title_number, years }
     }
 
-    /// Returns the hash of the numbers in `row`, or else of that in a title.
-    pub fn hash_numbers(&self, row: &Row) -> Option<String> {
+    /// Iterates over the cells of `row` that may hold a number.
+    pub fn iter_cells<'r>(&self, row: &'r Row) -> impl Iterator<Item = &'r str> {
         let values = self.cell_indexes.iter().filter_map(|&cell_index| row.get_value(cell_index));
-        let numbers: String = values.filter_map(|value| parse_number(&list_number_words(value, false))).collect();
-        let numbers = Some(&numbers).filter(|numbers| !numbers.is_empty()).or(self.title_number.as_ref())?;
-        Some(hash_bytes(numbers.as_bytes()))
+        values.filter(|value| value.contains(char::is_numeric))
     }
+
+    /// Returns the hashes of the numbers in `row`, or else of that in a title.
+    pub fn hash_numbers(&self, row: &Row) -> DocumentHashes {
+        let mut numbers =
+            Vec::from_iter(self.iter_cells(row).map(|value| list_number_words(value, false, &self.years)));
+        numbers.retain(|words| parse_number(words, &self.years).is_some());
+        if numbers.is_empty() {
+            numbers.extend(self.title_number.clone());
+        }
+        let hash_parts = |select_part: fn(&[String], &[String]) -> usize| {
+            let parts = numbers.iter().map(|words| &words[..select_part(words, &self.years)]);
+            let text = String::from_iter(parts.filter_map(|words| parse_number(words, &self.years)));
+            (!text.is_empty()).then(|| hash_bytes(text.as_bytes()))
+        };
+        let number = hash_parts(|words, _| words.len());
+        DocumentHashes { stem: hash_parts(count_stem_words).filter(|stem| Some(stem) != number.as_ref()), number }
+    }
+}
+
+fn format_year(date: Date) -> String {
+    date.to_string()[..4].to_owned()
+}
+
+/// Returns the index of the last of `words` that has too many digits for a day, and is neither a year nor a date.
+fn find_serial_index(words: &[String], years: &[String]) -> Option<usize> {
+    let written_years = find_dates(&words.join(" "), None).into_iter().map(format_year);
+    let years = Vec::from_iter(written_years.chain(years.iter().cloned()));
+    words.iter().rposition(|word| {
+        word.matches(char::is_numeric).count() >= MIN_NUMBER_LENGTH
+            && !years.contains(word)
+            && parse_date(word, None).is_err()
+    })
+}
+
+/// Returns the number of `words` before a suffix such as `9-Jan-27` or `WFP`. A short one, as in `4512/2`, names a part.
+fn count_stem_words(words: &[String], years: &[String]) -> usize {
+    let last_index = find_serial_index(words, years).or(words.iter().position(|word| word.contains(char::is_numeric)));
+    let stem_length = last_index.map_or(words.len(), |index| index + 1);
+    if words[stem_length..].join("-").len() >= MIN_NUMBER_LENGTH { stem_length } else { words.len() }
 }
 
 /// Returns the words of `text` without a date or a remark after the number, such as `rev 2` or the supplier, which may change
 /// between two versions. A number may have several parts, as in `PO 5512 / 14 B`. With `has_label`, it follows that.
-fn list_number_words(text: &str, has_label: bool) -> Vec<String> {
+fn list_number_words(text: &str, has_label: bool, years: &[String]) -> Vec<String> {
     let tokens =
         Vec::from_iter(text.split_whitespace().map(|token| token.trim_matches(|it: char| !it.is_alphanumeric())));
     let join_words = |tokens: &[&str]| split_words(&tokens.join(" "));
@@ -76,6 +127,7 @@ fn list_number_words(text: &str, has_label: bool) -> Vec<String> {
             || !has_digit(token) && token.len() > MAX_PREFIX_LENGTH
             || starts_revision(&tokens[index..])
             || !find_dates(token, None).is_empty()
+            || find_short_dates(token, false, None).any(|date| years.contains(&format_year(date)))
     };
     let (mut number, remark) =
         tokens.split_at((first_index + 1..tokens.len()).find(starts_remark).unwrap_or(tokens.len()));
@@ -115,9 +167,9 @@ fn strip_label(words: &[String]) -> Option<&[String]> {
 }
 
 /// Returns the number in `words` without the leading zeros that a spreadsheet drops, unless it is a date.
-fn parse_number(words: &[String]) -> Option<String> {
+fn parse_number(words: &[String], years: &[String]) -> Option<String> {
     let text = words.concat();
-    let is_date = !find_dates(&words.join(" "), None).is_empty();
+    let is_date = !find_dates(&words.join(" "), None).is_empty() && find_serial_index(words, years).is_none();
     let (prefix, digits) = text.split_at(text.find(char::is_numeric)?);
     (prefix.len() <= MAX_PREFIX_LENGTH && text.len() >= MIN_NUMBER_LENGTH && !is_date)
         .then(|| format!("{prefix}{}", digits.trim_start_matches('0')))

@@ -16,7 +16,6 @@ use super::{
     item_totals::check_item_totals,
     messages::Messages,
     row::Row,
-    row_dates::inherit_dates,
     row_parser::RowParser,
     source::hash_bytes,
     table::Table,
@@ -53,7 +52,6 @@ pub(super) fn parse_entries(table: &Table, messages: &mut Messages) -> (Vec<Impo
         });
         messages.record_result(row.line, result);
     }
-    inherit_dates(table, &mut entries);
     check_item_totals(table, (&entries, &file.cancelled_entries), messages);
     remove_repeated_goods(table, &mut entries, messages);
     file.has_confirmation =

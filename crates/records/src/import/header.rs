@@ -262,6 +262,14 @@ impl<'a> Header<'a> {
         self.get_cell(row, Column::Kind).map_or(self.options.kind, |text| parse_kind(text).ok())
     }
 
+    /// Returns the kind that the layout implies for rows that state none.
+    pub fn get_default_kind(&self) -> Option<EntryKind> {
+        match self.layout {
+            Layout::Tally => Some(EntryKind::Issue),
+            _ => self.contains(Column::Counted).then_some(EntryKind::Count),
+        }
+    }
+
     /// Returns the trimmed cell of `row` in `column`, or `None` if the column is absent or the cell is blank.
     pub fn get_cell<'r>(&self, row: &'r Row, column: Column) -> Option<&'r str> {
         row.get_value(self.get_index(column)?)

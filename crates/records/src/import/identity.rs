@@ -7,7 +7,7 @@ use slotledger_ledger::{Date, EntryKind, EntryRequest, Item, Quantity};
 
 use super::{
     columns::Column,
-    documents::DocumentNumbers,
+    documents::{DocumentHashes, DocumentNumbers},
     entries::take_lines,
     header::{Header, Layout},
     options::{DepotState, ImportOptions},
@@ -77,8 +77,8 @@ pub(super) struct Identity {
     pub unit_count: Option<u64>,
     /// For each row of a count, its base units and its `unit_count`. Release 0.1.0 booked each row as a count of its own.
     pub count_figures: Vec<[Option<u64>; 2]>,
-    /// [`RowSource::document`].
-    pub document_hash: Option<String>,
+    /// [`RowSource::document`] and [`RowSource::document_stem`].
+    pub document: DocumentHashes,
     /// [`RowSource::uuid`].
     pub uuid_hash: Option<String>,
 }
@@ -211,7 +211,8 @@ impl ImportedEntry {
             content: Some(self.identity.content_hash.clone()),
             columns: self.identity.file_hash.as_ref().map(|_| file.column_hash.clone()),
             uuid: self.identity.uuid_hash.clone(),
-            document: self.identity.document_hash.clone(),
+            document: self.identity.document.number.clone(),
+            document_stem: self.identity.document.stem.clone(),
             date: self.date,
             possible_date: self.unstated_date.possible_date,
             hint_date: self.unstated_date.hint_date,
@@ -265,7 +266,7 @@ impl<'a> IdAssigner<'a> {
             let ids = row_ids.ids.iter_mut().chain(&mut row_ids.uuid).chain(&mut reference_id);
             ids.for_each(|id| *id = format!("{prefix}/{id}"));
         }
-        let document_hash = self.documents.hash_numbers(row);
+        let document = self.documents.hash_numbers(row);
         for entry in entries {
             let item = entry.request.item.as_ref().filter(|_| self.header.layout == Layout::Tally);
             let append_item = |id: &String| item.map_or_else(|| id.clone(), |item| format!("{id}/{item}"));
@@ -282,7 +283,7 @@ impl<'a> IdAssigner<'a> {
                 count_figures: Vec::from_iter(
                     (entry.request.kind == EntryKind::Count).then_some([base_units, unit_count]),
                 ),
-                document_hash: document_hash.clone(),
+                document: document.clone(),
                 cell_hash: hash_bytes(row.format_key().as_bytes()),
                 content_hash,
             };

@@ -4,12 +4,13 @@ use slotledger_ledger::{Date, Item, LotCode};
 
 use super::{
     columns::Column,
-    date::{find_dates, find_month_ends, find_short_dates, find_yearless_dates},
+    date::find_month_ends,
     header::{Header, HeaderCell, Layout, Role, find_labelled_value},
     messages::Messages,
     options::ImportOptions,
+    remarks::{COMPLETION_WORDS, may_deny_row},
     row::Row,
-    row_dates::MAX_HINT_AGE_DAYS,
+    row_dates::{find_cell_dates, find_written_dates},
     table::{Table, VOID_STATUSES},
     title_depots::check_titled_depots,
     units::{is_base_unit, is_item_unit, is_unit, normalize_unit},
@@ -38,8 +39,6 @@ const REFERENCE_WORDS: &str = "ordered order requested planned entitled entitlem
 /// Words of columns that cancel a row.
 const VOID_WORDS: &str =
     "void voided cancelled canceled deleted reversed rejected duplicate suspended inactive test training";
-/// Words of columns in which "no" cancels a row.
-const COMPLETION_WORDS: &str = "collected received delivered issued distributed served approved valid active confirmed";
 /// Words that make a column descriptive, as in `Unit price`.
 const DESCRIPTIVE_WORDS: &str = "price cost value by manager officer clerk phone note notes comment comments";
 /// Words in a title by which a bare number is not one of base units, whatever the item.
@@ -47,7 +46,6 @@ const SCALING_WORDS: &str = "tons dozens hundreds thousand thousands 000s millio
                              cases crates tins cans jerrycans drums barrels bales pallets packs packets gallons lbs";
 /// Words of a title whose month is that of the handovers.
 const HANDOVER_WORDS: &str = "distribution distributions issues issued tally handover handovers";
-const VOID_REMARKS: &str = "void voided cancelled canceled duplicate";
 const NEGATIVE_VALUES: &str = "no n false 0";
 /// The longest value that can be a unit, a kind or a status.
 const MAX_KEYWORD_BYTES: usize = 32;
@@ -223,7 +221,7 @@ fn find_suspicious_value(table: &Table, cell_index: usize) -> Option<(u64, Strin
             }
             None if contradicts_pack_count(header, row, &words, value) => "change the row's quantity".to_owned(),
             None if is_among(&key, VOID_STATUSES)
-                || has_void_remark(value)
+                || may_deny_row(name, value, header.get_kind(row).or(header.get_default_kind()))
                 || if is_negative { is_completion_flag } else { is_void_flag } =>
             {
                 "cancel the row".to_owned()
@@ -250,15 +248,6 @@ fn contradicts_pack_count(header: &Header, row: &Row, words: &[String], value: &
     quantity
         .zip(find_pack_total(header, row, words, value))
         .is_some_and(|(quantity, total)| total > 0 && quantity != total)
-}
-
-/// Returns whether `value` is a remark such as `CANCELLED - truck returned`, `order cancelled` or `not yet delivered`.
-fn has_void_remark(value: &str) -> bool {
-    let mut words = value.split(|character: char| !character.is_alphanumeric()).filter(|word| !word.is_empty());
-    let mut leading_words = words.clone().filter(|word| !is_among(word, "yet"));
-    let is_negated = leading_words.next().is_some_and(|word| is_among(word, "not never"))
-        && leading_words.next().is_some_and(|word| is_among(word, COMPLETION_WORDS));
-    is_negated || [words.next(), words.next_back()].into_iter().flatten().any(|word| is_among(word, VOID_REMARKS))
 }
 
 fn is_direction(value: &str) -> bool {
@@ -296,20 +285,12 @@ impl TitleHints {
             };
             words.extend((0..row_words.len()).filter(|&index| !is_name(index)).map(|index| row_words[index].clone()));
         }
-        // A sheet is signed after its handovers.
-        let footers = table
-            .later_title_rows
-            .iter()
-            .filter(|row| find_labelled_value(std::slice::from_ref(row), Column::Date).is_some());
         let scaling_words = words.iter().filter(|word| is_among(word, SCALING_WORDS)).cloned();
         Self {
             units: candidates.filter(|word| is_unit(word, options.catalog.as_ref())).chain(scaling_words).collect(),
             words,
-            dates: table
-                .title_rows
-                .iter()
-                .chain(footers)
-                .flat_map(|row| find_title_dates(&row.join_values(), options))
+            dates: (table.title_rows.iter().map(Row::join_values).chain(table.footers.iter().cloned()))
+                .flat_map(|text| find_title_dates(&text, options))
                 .collect(),
         }
     }
@@ -327,32 +308,8 @@ impl TitleHints {
     }
 }
 
-/// Returns the readings of the most exact form of a date that `text` has.
-fn find_written_dates(text: &str, options: &ImportOptions) -> Vec<Date> {
-    let dates = find_dates(text, options.date_order);
-    let Some(today) = options.depot.as_ref().map(|depot| depot.date).filter(|_| dates.is_empty()) else { return dates };
-    let recent_dates = today.subtract_days(MAX_HINT_AGE_DAYS)..=today.add_days(1);
-    // `26/02/27` is not in 2026 if it can be in 2027.
-    let short_dates = [false, true].map(|is_year_first| {
-        Vec::from_iter(
-            find_short_dates(text, is_year_first, options.date_order).filter(|date| recent_dates.contains(date)),
-        )
-    });
-    short_dates.into_iter().find(|dates| !dates.is_empty()).unwrap_or_else(|| find_yearless_dates(text, today))
-}
-
 fn find_title_dates(title: &str, options: &ImportOptions) -> Vec<Date> {
     let dates = find_written_dates(title, options);
     let names_handovers = split_words(title).iter().any(|word| is_among(word, HANDOVER_WORDS));
     if dates.is_empty() && names_handovers { Vec::from_iter(find_month_ends(title).max()) } else { dates }
-}
-
-/// A short form must be the whole cell and start with a number, unlike a part of a telephone number or an expiry `Nov-28`.
-pub(super) fn find_cell_dates(value: &str, options: &ImportOptions) -> Vec<Date> {
-    let date_parts = value.split([' ', '-', '/', '.']).filter(|part| !part.is_empty());
-    let part_count = date_parts.take_while(|part| !part.contains(':')).count();
-    match part_count <= 3 && value.starts_with(char::is_numeric) {
-        true => find_written_dates(value, options),
-        false => find_dates(value, options.date_order),
-    }
 }

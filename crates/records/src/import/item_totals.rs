@@ -6,11 +6,13 @@ use std::collections::{HashMap, HashSet};
 use slotledger_ledger::{EntryKind, EntryRequest, Quantity};
 
 use super::{
+    documents::DocumentNumbers,
     header::Header,
     identity::ImportedEntry,
     messages::Messages,
     table::Table,
-    totals::{AMBIGUOUS_TOTAL_ERROR, TotalsRow, may_be_event},
+    totals::{TotalsRow, may_be_event},
+    words::normalize_key,
 };
 
 /// The item's code in lower case, and the fields that a total shares with its rows.
@@ -48,6 +50,12 @@ fn check_runs(
     let (mut sums, mut is_section_closed) = (Sums::default(), false);
     let get_date = |entry: &ImportedEntry| entry.date.or(entry.unstated_date.cell_date);
     let mut dates = HashSet::from([None]);
+    let documents = DocumentNumbers::new(table);
+    let list_documents = |entry: &ImportedEntry| Vec::from_iter(documents.iter_cells(table.get_row(entry.line)));
+    let mut earlier_documents = HashSet::new();
+    // The indexes in `all_entries` of the last section that has rows.
+    let mut section_range = 0..0;
+    let last_totals_row = totals_rows.last().filter(|row| entries.last().is_none_or(|entry| entry.line < row.line));
     let (all_entries, mut entries, mut cancelled_entries) = (entries, entries, cancelled_entries);
     for (index, totals_row) in totals_rows.iter().enumerate() {
         for (later_entries, is_cancelled) in [(&mut entries, false), (&mut cancelled_entries, true)] {
@@ -55,6 +63,11 @@ fn check_runs(
             (earlier_entries, *later_entries) =
                 later_entries.split_at(later_entries.partition_point(|entry| entry.line < totals_row.line));
             dates.extend(earlier_entries.iter().map(get_date));
+            if !is_cancelled && !earlier_entries.is_empty() {
+                let end_index = all_entries.len() - later_entries.len();
+                section_range = if is_section_closed { section_range.end } else { section_range.start }..end_index;
+                earlier_documents.extend(earlier_entries.iter().map(list_documents));
+            }
             for (goods, quantity) in earlier_entries.iter().filter_map(|entry| read_goods(entry, is_by_lot, header)) {
                 if std::mem::take(&mut is_section_closed) {
                     sums.section.clear();
@@ -66,13 +79,32 @@ fn check_runs(
         let last_reference =
             all_entries[..all_entries.len() - entries.len()].last().and_then(|it| it.request.reference.as_ref());
         let end_line = totals_rows.get(index + 1).map_or(u64::MAX, |next| next.line);
+        let section = &entries[..entries.partition_point(|entry| entry.line < end_line)];
+        let Some(first_entry) = section.first() else { continue };
+        let earlier_section = &all_entries[section_range.clone()];
+        // The totals of one document have its number or none.
+        let is_next_document = (!totals_row.is_heading || totals_row.may_end_section) && {
+            let mut numbers = earlier_section.iter().map(list_documents).filter(|numbers| !numbers.is_empty());
+            let next_numbers = list_documents(first_entry);
+            numbers.next().is_some_and(|first| numbers.all(|other| other == first))
+                && !next_numbers.is_empty()
+                && !earlier_documents.contains(&next_numbers)
+        };
+        // A label that also stands under the last row ends each section.
+        let is_separator = totals_row.may_end_section
+            && last_totals_row
+                .is_some_and(|last| last.may_end_section && last.text.eq_ignore_ascii_case(&totals_row.text));
+        let totals_row = &TotalsRow {
+            is_heading: totals_row.is_heading && !is_separator,
+            is_subtotal: totals_row.is_subtotal || is_separator,
+            ..totals_row.clone()
+        };
         let is_other_load = |ImportedEntry { request, .. }: &ImportedEntry| {
             let has_new_reference = request.reference.is_some() && request.reference.as_ref() != last_reference;
-            has_new_reference && !totals_row.is_heading || !is_by_lot && request.lot.is_some()
+            is_next_document || has_new_reference && !totals_row.is_heading || !is_by_lot && request.lot.is_some()
         };
         let is_event = |entry: &ImportedEntry| is_other_load(entry) || may_be_event(table.get_row(entry.line), header);
         let mut listed_goods = HashSet::new();
-        let section = &entries[..entries.partition_point(|entry| entry.line < end_line)];
         let run = section.iter().map_while(|entry| read_goods(entry, is_by_lot, header).filter(|_| !is_event(entry)));
         let run = Vec::from_iter(
             run.take_while(|(goods, _)| sums.file.contains_key(goods) && listed_goods.insert(goods.clone())),
@@ -83,12 +115,24 @@ fn check_runs(
         let groups = Vec::from_iter(
             section.iter().take_while(may_be_group).map_while(|entry| read_goods(entry, is_by_lot, header)),
         );
-        let has_totals = |sums| {
+        let has_totals = |(sums, summed_entries): (&HashMap<Goods, Sum>, &[ImportedEntry])| {
+            let may_be_groups = |group_count| {
+                totals_row.is_heading
+                    || group_count < sums.values().map(|sum| sum.row_count).sum()
+                        && (group_count == section.len()
+                            || has_group_column(table, &section[..group_count], summed_entries, is_by_lot))
+            };
             may_be_totals(&run, section.len(), sums, totals_row)
-                || (totals_row.is_heading || groups.len() == section.len()) && may_be_groups(&groups, sums, totals_row)
+                || count_group_rows(&groups, sums).is_some_and(may_be_groups)
         };
-        if totals_row.names_groups && !section.is_empty() || [&sums.file, &sums.section].into_iter().any(has_totals) {
-            messages.add_error(entries[0].line, AMBIGUOUS_TOTAL_ERROR);
+        let summed_rows = [(&sums.file, &all_entries[..section_range.end]), (&sums.section, earlier_section)];
+        if totals_row.names_groups || summed_rows.into_iter().any(has_totals) {
+            let message = format!(
+                "the row may be an entry, or a total that sums the rows above it; remove the rows that are totals, or \
+                 else the label on line {}",
+                totals_row.line
+            );
+            messages.add_error(first_entry.line, message);
         }
     }
 }
@@ -114,13 +158,12 @@ fn may_be_totals(
     row_counts.iter().any(|&row_count| row_count > 1)
         || !row_counts.is_empty() && (totals_row.is_heading || follows_other_total)
         // A typed total may be out of date.
-        || has_all_goods && totals_row.is_heading
+        || has_all_goods && totals_row.is_heading && (!totals_row.may_end_section || sums.values().any(|sum| sum.row_count > 1))
         || has_all_goods && row_counts.len() == run.len() && run.len() > 1 && !totals_row.is_subtotal
 }
 
-/// Returns whether the `rows` of a section add up to `sums`, as the totals by supplier or by day do. Under a heading, a
-/// grand total may follow them.
-fn may_be_groups(rows: &[(Goods, f64)], sums: &HashMap<Goods, Sum>, totals_row: &TotalsRow) -> bool {
+/// Returns how many of the leading `rows` of a section add up to `sums`, as the totals by supplier or by day do.
+fn count_group_rows(rows: &[(Goods, f64)], sums: &HashMap<Goods, Sum>) -> Option<usize> {
     let mut quantities = HashMap::<_, f64>::new();
     let mut row_count = 0;
     for (goods, quantity) in rows {
@@ -131,10 +174,34 @@ fn may_be_groups(rows: &[(Goods, f64)], sums: &HashMap<Goods, Sum>, totals_row: 
         quantities.insert(goods, total);
         row_count += 1;
     }
-    row_count > 0
-        && sums.iter().all(|(goods, sum)| are_equal(quantities.get(goods).copied().unwrap_or(0.0), sum.quantity))
-        && (totals_row.is_heading
-            || row_count == rows.len() && row_count < sums.values().map(|sum| sum.row_count).sum())
+    let is_complete =
+        sums.iter().all(|(goods, sum)| are_equal(quantities.get(goods).copied().unwrap_or(0.0), sum.quantity));
+    (row_count > 0 && is_complete).then_some(row_count)
+}
+
+/// Returns whether each of `totals` is the sum of those `entries` that share its goods and its value in one column, such
+/// as the supplier. The next section's rows may add up by chance, but not in these parts.
+fn has_group_column(table: &Table, totals: &[ImportedEntry], entries: &[ImportedEntry], is_by_lot: bool) -> bool {
+    let figure_indexes = table.header.list_figure_indexes();
+    (0..table.header.cells.len()).filter(|cell_index| !figure_indexes.contains(cell_index)).any(|cell_index| {
+        let read_group = |entry: &ImportedEntry, value: &str| {
+            let (goods, quantity) = read_goods(entry, is_by_lot, &table.header)?;
+            Some(((goods, normalize_key(value)), quantity))
+        };
+        let (mut sums, mut last_value) = (HashMap::<_, f64>::new(), "");
+        for entry in entries {
+            // People write a supplier or a day once.
+            last_value = table.get_row(entry.line).get_value(cell_index).unwrap_or(last_value);
+            read_group(entry, last_value)
+                .into_iter()
+                .for_each(|(group, quantity)| *sums.entry(group).or_default() += quantity);
+        }
+        totals.iter().all(|total| {
+            last_value = table.get_row(total.line).get_value(cell_index).unwrap_or(last_value);
+            read_group(total, last_value)
+                .is_some_and(|(group, quantity)| sums.remove(&group).is_some_and(|sum| are_equal(quantity, sum)))
+        })
+    })
 }
 
 fn are_equal(left: f64, right: f64) -> bool {

@@ -7,6 +7,7 @@ use slotledger_ledger::{Date, Quantity};
 
 use super::{
     claims::{Claims, EarlierLine, FIELD_INDEXES, Line, NewLine, QUANTITY_INDEX, Relation, are_compatible},
+    documents::DocumentHashes,
     identity::{FileIdentity, ImportedEntry},
     options::{DepotState, ImportOptions},
     source::RowSource,
@@ -405,20 +406,27 @@ impl<'a> Matcher<'a> {
             |new| new.line.request.reference.as_deref().filter(|_| is_live(new) && new.entry.identity.is_reference),
             may_replace,
         );
-        // A correction keeps the number of its delivery note. A depot's waybill may be confirmed in several parts.
-        claims.claim_lines(
-            |earlier| earlier.get_source()?.document.as_deref(),
-            |new| {
-                new.entry.identity.document_hash.as_deref().filter(|_| {
-                    is_live(new) && new.line.request.waybill.is_none() && new.line.request.reference.is_none()
-                })
-            },
-            |new, earlier| {
-                may_replace(new, earlier)
-                    && may_be_other_content(new, earlier)
-                    && new.line.key[0] == earlier.line.key[0]
-            },
-        );
+        // A correction keeps the number of its delivery note, which may gain or lose a suffix. A depot's waybill may be
+        // confirmed in several parts.
+        for (is_earlier_stem, is_new_stem) in [(false, false), (false, true), (true, false)] {
+            claims.claim_lines(
+                |earlier| {
+                    let RowSource { document, document_stem, .. } = earlier.get_source()?;
+                    if is_earlier_stem { document_stem } else { document }.as_deref()
+                },
+                |new| {
+                    let DocumentHashes { number, stem } = &new.entry.identity.document;
+                    if is_new_stem { stem } else { number }.as_deref().filter(|_| {
+                        is_live(new) && new.line.request.waybill.is_none() && new.line.request.reference.is_none()
+                    })
+                },
+                |new, earlier| {
+                    may_replace(new, earlier)
+                        && may_be_other_content(new, earlier)
+                        && new.line.key[0] == earlier.line.key[0]
+                },
+            );
+        }
         // Release 0.1.0 booked each bin as a count of its own.
         let get_released_count = |earlier: &EarlierLine| match earlier.line.quantity {
             Some(&Quantity::BaseUnits(quantity)) if earlier.line.is_count() && !is_reversed(earlier) => {
@@ -486,7 +494,7 @@ impl<'a> Matcher<'a> {
         for earlier in claims.earlier_lines.iter().filter(|earlier| is_of_same_day(first_line, earlier, depot)) {
             let has_columns = earlier.get_source().is_some_and(|it| {
                 it.columns.as_ref() == Some(&file.column_hash)
-                    && are_compatible(it.document.as_ref(), first_line.entry.identity.document_hash.as_ref())
+                    && are_compatible(it.document.as_ref(), first_line.entry.identity.document.number.as_ref())
             });
             if has_columns && earlier.relation == Relation::Unrelated && !is_reversed(earlier) {
                 keys_by_file.entry(earlier.get_file()).or_default().push(get_key(&earlier.line));

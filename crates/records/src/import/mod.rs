@@ -27,6 +27,7 @@ mod number;
 mod options;
 mod plan;
 mod register;
+mod remarks;
 mod row;
 mod row_dates;
 mod row_parser;

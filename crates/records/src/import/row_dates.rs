@@ -7,9 +7,9 @@ use slotledger_ledger::Date;
 
 use super::{
     columns::Column,
-    date::{find_dates, find_short_dates},
+    date::{find_dates, find_short_dates, find_yearless_dates},
     header::{Header, Role, find_labelled_value},
-    identity::ImportedEntry,
+    options::ImportOptions,
     row::Row,
     source::hash_bytes,
     table::Table,
@@ -43,7 +43,7 @@ pub(super) struct UnstatedDate {
     /// The latest reading of the row's cell `date`, or else of a title labelled `Date`. Even an export follows its events.
     pub latest_date: Option<Date>,
     pub keys: DateKeys,
-    /// Whether its cell `date` is blank, and `hint_date` is that of a row above.
+    /// Whether the row has no date in its own cells, and `hint_date` is that of a row above.
     pub is_inherited: bool,
 }
 
@@ -82,6 +82,7 @@ pub(super) struct DateFinder<'a> {
     cell_indexes: Vec<usize>,
     labelled_dates: Vec<Date>,
     title_dates: Vec<Date>,
+    footer_dates: Vec<Date>,
     /// The earliest reading of the only date in the titles that may be that of the events.
     pub sheet_date: Option<Date>,
 }
@@ -100,26 +101,32 @@ impl<'a> DateFinder<'a> {
         let is_one_date = sheet_dates.iter().all(|date| sheet_dates[..sheet_dates.len().min(2)].contains(date));
         let labelled_dates =
             find_labelled_value(title_rows, Column::Date).map_or(Vec::new(), |(_, text)| read_dates(text));
-        let footer_date =
-            find_labelled_value(&table.later_title_rows, Column::Date).filter(|_| labelled_dates.is_empty());
+        let read_hints = |text: &String| [read_dates(text), find_written_dates(text, header.options)].concat();
         Self {
             header,
             cell_indexes: cells.map(|(cell_index, _)| cell_index).take(MAX_COLUMN_COUNT).collect(),
-            title_dates: titles
-                .iter()
-                .map(String::as_str)
-                .chain(footer_date.map(|(_, text)| text))
-                .flat_map(read_dates)
-                .collect(),
+            title_dates: titles.iter().flat_map(read_hints).collect(),
+            footer_dates: table.footers.iter().flat_map(read_hints).collect(),
             sheet_date: labelled_dates.iter().min().or(sheet_dates.iter().min().filter(|_| is_one_date)).copied(),
             labelled_dates,
         }
     }
 
-    pub fn find_date(&self, row: &Row) -> UnstatedDate {
-        let today = self.header.options.depot.as_ref().map(|depot| depot.date);
-        let is_recent =
-            |date: &Date| today.is_some_and(|today| (today.subtract_days(MAX_HINT_AGE_DAYS)..=today).contains(date));
+    /// Returns the earliest recent date in the ignored cells of `row` that may date its event.
+    pub fn find_ignored_date(&self, row: &Row) -> Option<Date> {
+        let texts = self.cell_indexes.iter().filter_map(|&cell_index| row.get_value(cell_index));
+        let read_hints =
+            |text| [find_any_dates(text, self.header), find_cell_dates(text, self.header.options)].concat();
+        self.find_earliest_recent_date(&Vec::from_iter(texts.flat_map(read_hints)))
+    }
+
+    fn find_earliest_recent_date(&self, dates: &[Date]) -> Option<Date> {
+        let today = self.header.options.depot.as_ref()?.date;
+        dates.iter().copied().filter(|date| (today.subtract_days(MAX_HINT_AGE_DAYS)..=today).contains(date)).min()
+    }
+
+    /// `find_date_above` is called if `row` has no date of its own. People write a day's date once.
+    pub fn find_date(&self, row: &Row, find_date_above: impl FnOnce() -> Option<Date>) -> UnstatedDate {
         let own_cell = self.header.get_cell(row, Column::Date);
         let cell_indexes = own_cell.and(self.header.get_index(Column::Date));
         let cell_indexes = if cell_indexes.is_some() { cell_indexes.as_slice() } else { &self.cell_indexes };
@@ -143,26 +150,17 @@ impl<'a> DateFinder<'a> {
             .iter()
             .copied()
             .min());
-        let hint_dates = cell_dates.iter().chain(&self.title_dates).copied().filter(is_recent);
+        let ignored_date = self.find_ignored_date(row);
+        let date_above = possible_date.or(cell_date).or(ignored_date).is_none().then(find_date_above).flatten();
+        let other_date = ignored_date.or_else(|| self.find_earliest_recent_date(&self.footer_dates));
+        let hint_date = other_date.into_iter().chain(self.find_earliest_recent_date(&self.title_dates)).min();
         UnstatedDate {
             possible_date,
-            hint_date: hint_dates.min().filter(|_| possible_date.is_none()),
+            hint_date: date_above.or(hint_date).filter(|_| possible_date.is_none()),
             cell_date,
             latest_date: if own_cell.is_none() { &self.labelled_dates } else { &cell_dates }.iter().copied().max(),
             keys: DateKeys(keys),
-            is_inherited: false,
-        }
-    }
-}
-
-/// Gives each of `entries` whose cell `date` is blank the date above it as a hint. People write a day's date once.
-pub(super) fn inherit_dates(table: &Table, entries: &mut [ImportedEntry]) {
-    let mut last_date = None;
-    for ImportedEntry { line, date, unstated_date, .. } in entries {
-        if table.header.get_cell(table.get_row(*line), Column::Date).is_some() {
-            last_date = date.or(unstated_date.cell_date);
-        } else if last_date.is_some() && date.or(unstated_date.possible_date).or(unstated_date.cell_date).is_none() {
-            (unstated_date.hint_date, unstated_date.is_inherited) = (last_date, true);
+            is_inherited: date_above.is_some(),
         }
     }
 }
@@ -176,6 +174,30 @@ pub(super) fn find_any_dates(text: &str, header: &Header) -> Vec<Date> {
         dates.extend([true, false].into_iter().flat_map(find_readings).filter(|date| recent_dates.contains(date)));
     }
     dates
+}
+
+/// Returns the readings of the most exact form of a date that `text` has.
+pub(super) fn find_written_dates(text: &str, options: &ImportOptions) -> Vec<Date> {
+    let dates = find_dates(text, options.date_order);
+    let Some(today) = options.depot.as_ref().map(|depot| depot.date).filter(|_| dates.is_empty()) else { return dates };
+    let recent_dates = today.subtract_days(MAX_HINT_AGE_DAYS)..=today.add_days(1);
+    // `26/02/27` is not in 2026 if it can be in 2027.
+    let short_dates = [false, true].map(|is_year_first| {
+        Vec::from_iter(
+            find_short_dates(text, is_year_first, options.date_order).filter(|date| recent_dates.contains(date)),
+        )
+    });
+    short_dates.into_iter().find(|dates| !dates.is_empty()).unwrap_or_else(|| find_yearless_dates(text, today))
+}
+
+/// A short form must be the whole cell and start with a number, unlike a part of a telephone number or an expiry `Nov-28`.
+pub(super) fn find_cell_dates(value: &str, options: &ImportOptions) -> Vec<Date> {
+    let date_parts = value.split([' ', '-', '/', '.']).filter(|part| !part.is_empty());
+    let part_count = date_parts.take_while(|part| !part.contains(':')).count();
+    match part_count <= 3 && value.starts_with(char::is_numeric) {
+        true => find_written_dates(value, options),
+        false => find_dates(value, options.date_order),
+    }
 }
 
 fn has_word(text: &str, keywords: &str) -> bool {

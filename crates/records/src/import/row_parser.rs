@@ -1,5 +1,7 @@
 //! Converts one row to entry requests.
 
+use std::cell::OnceCell;
+
 use slotledger_crypto::NodeIndex;
 use slotledger_ledger::{Date, EntryKind, EntryRequest, Item, LotCode, Quantity, ReasonCode, WaybillView};
 use strum::VariantArray;
@@ -9,12 +11,12 @@ use super::{
     date::{DateOrder, find_date_order, parse_date, parse_expiry, parse_timestamp},
     header::{Header, Layout, Role, find_labelled_value},
     identity::ImportedEntry,
-    ignored::{TitleHints, find_cell_dates},
+    ignored::TitleHints,
     messages::Messages,
     number::{parse_integer, split_quantity},
     options::ImportOptions,
     row::Row,
-    row_dates::{DateFinder, MAX_HINT_AGE_DAYS, UnstatedDate},
+    row_dates::{DateFinder, MAX_HINT_AGE_DAYS, UnstatedDate, find_cell_dates, find_written_dates},
     table::Table,
     units::{build_quantity, has_small_base_unit, is_base_unit, is_dash, is_item_unit, normalize_unit},
     words::{is_among, normalize_key, parse_keyword, parse_kind},
@@ -23,13 +25,24 @@ use super::{
 /// The columns that forms fill in by themselves.
 const UPLOAD_DATE_NAMES: &str = "today start submissiontime submissionsubmissiontime timestamp";
 
+/// A date in a row's cells, which also holds for the rows under it that have none.
+struct WrittenDate {
+    line: u64,
+    date: Date,
+    /// An ignored column such as `Delivery date` is blank in a count, unless it also dates counts.
+    applies_to_counts: bool,
+}
+
 pub(super) struct RowParser<'a> {
+    table: &'a Table<'a>,
     header: &'a Header<'a>,
     options: &'a ImportOptions,
     hints: TitleHints,
     /// The date of rows that name none.
     default_date: Option<Date>,
     dates: DateFinder<'a>,
+    /// In line order, with those of the cancelled rows.
+    written_dates: OnceCell<Vec<WrittenDate>>,
     /// The line and the text of each cell of the column of units.
     units: Vec<(u64, &'a str)>,
 }
@@ -47,11 +60,13 @@ impl<'a> RowParser<'a> {
             )
         });
         Self {
+            table,
             header,
             options,
             hints: TitleHints::new(table),
             default_date: options.date.or(title_date),
             dates: DateFinder::new(table),
+            written_dates: OnceCell::new(),
             units: table.rows.iter().filter_map(|row| Some((row.line, header.get_cell(row, Column::Unit)?))).collect(),
         }
     }
@@ -59,11 +74,8 @@ impl<'a> RowParser<'a> {
     /// Returns the row's entries, without ids. A count has no quantity if its cell is blank.
     pub fn parse_row(&self, row: &Row, messages: &mut Messages) -> Result<Vec<ImportedEntry>, String> {
         let header = self.header;
-        let layout_kind = match header.layout {
-            Layout::Tally => Some(EntryKind::Issue),
-            _ => header.contains(Column::Counted).then_some(EntryKind::Count),
-        };
-        let kind = header.parse_cell(row, Column::Kind, parse_kind)?.or(self.options.kind).or(layout_kind);
+        let kind =
+            header.parse_cell(row, Column::Kind, parse_kind)?.or(self.options.kind).or(header.get_default_kind());
         let kind = kind.ok_or("kind is blank; fill in a kind column or pass --kind")?;
         if header.layout == Layout::Tally {
             return self.parse_tally_row(row, kind, messages);
@@ -139,7 +151,8 @@ impl<'a> RowParser<'a> {
         let is_on_paper = kind == EntryKind::LateIssue || header.layout == Layout::Tally;
         let blank_row = Row::default();
         let date_row = if self.has_date_column(kind) { row } else { &blank_row };
-        let unstated_date = date.map_or_else(|| self.dates.find_date(date_row), |_| UnstatedDate::default());
+        let find_unstated_date = || self.dates.find_date(date_row, || self.find_date_above(row, kind));
+        let unstated_date = date.map_or_else(find_unstated_date, |_| UnstatedDate::default());
         let local_date = (header.get_cell(date_row, Column::Date))
             .and_then(|text| parse_date(text, self.get_date_order(Column::Date)).ok())
             .filter(|local_date| Some(*local_date) != date);
@@ -332,6 +345,31 @@ impl<'a> RowParser<'a> {
         }
     }
 
+    /// Returns the last date that is written on or above `row`, which is of `kind`.
+    fn find_date_above(&self, row: &Row, kind: EntryKind) -> Option<Date> {
+        let written_dates = self.written_dates.get_or_init(|| {
+            let rows = self.table.rows.iter().chain(&self.table.cancelled_rows);
+            let mut written_dates = Vec::from_iter(rows.filter_map(|row| self.read_written_date(row)));
+            written_dates.sort_by_key(|written| written.line);
+            written_dates
+        });
+        let written = written_dates[..written_dates.partition_point(|written| written.line <= row.line)].last()?;
+        (kind != EntryKind::Count || written.applies_to_counts && self.has_date_column(kind)).then_some(written.date)
+    }
+
+    fn read_written_date(&self, row: &Row) -> Option<WrittenDate> {
+        // A cell without a digit, such as a ditto mark, leaves the date above it in effect.
+        let text = self.header.get_cell(row, Column::Date).filter(|text| text.contains(char::is_numeric));
+        let stated_date = text.map(|text| {
+            parse_timestamp(text, self.get_date_order(Column::Date)).unwrap_or_else(|_| {
+                find_written_dates(text, self.options).into_iter().min().unwrap_or(Date::from_epoch_days(0))
+            })
+        });
+        let is_count = self.header.get_kind(row).or(self.header.get_default_kind()) == Some(EntryKind::Count);
+        let date = stated_date.or_else(|| self.dates.find_ignored_date(row))?;
+        Some(WrittenDate { line: row.line, date, applies_to_counts: stated_date.is_some() || is_count })
+    }
+
     /// Returns false if the dates are those of a column such as `Date received`, which a count sheet has for each lot.
     fn has_date_column(&self, kind: EntryKind) -> bool {
         kind != EntryKind::Count || self.header.contains(Column::Kind) || !self.header.has_arrival_dates()
@@ -403,11 +441,12 @@ impl<'a> RowParser<'a> {
             .values()
             .filter(|(cell_index, _)| self.header.cells[*cell_index].role == Role::Superseded(Column::Date));
         let mut dates = (superseded_values.flat_map(|(_, value)| find_cell_dates(value, self.options)))
-            .chain(self.hints.list_dates(self.header, row));
+            .chain(self.hints.list_dates(self.header, row))
+            .chain(self.find_date_above(row, EntryKind::Issue));
         let is_earlier = |date: &Date| *date < period_start && date.add_days(MAX_HINT_AGE_DAYS) > period_start;
         dates.find(is_earlier).map_or(Ok(()), |date| {
             Err(format!(
-                "a title or an ignored column has the date {date}, which is in an earlier ration period; pass --date, \
+                "a title, a footer or an ignored column has the date {date}, which is in an earlier ration period; pass --date, \
                  --column NAME=date or --ignore-column NAME"
             ))
         })

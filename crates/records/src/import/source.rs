@@ -38,6 +38,9 @@ pub struct RowSource {
     /// The hash of the numbers of the documents that the row or a title names.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(super) document: Option<String>,
+    /// The hash of those numbers without a suffix that may be a date or a remark, if they have one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(super) document_stem: Option<String>,
     /// The hash of the row's KoboToolbox UUID.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(super) uuid: Option<String>,

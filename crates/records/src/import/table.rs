@@ -9,7 +9,7 @@ use super::{
     messages::{ImportError, MAX_FILE_BYTES, Messages},
     options::ImportOptions,
     row::{CellDisplay, Row, is_formula_error},
-    titles::{check_later_titles, check_titles, is_title, list_section_rows},
+    titles::{check_later_titles, check_titles, is_title, list_footers, list_section_rows, read_footer},
     totals::{TotalsRow, remove_totals},
     words::{is_among, normalize_key},
     xlsx_rows,
@@ -34,6 +34,8 @@ pub(super) struct Table<'a> {
     pub later_title_rows: Vec<Row>,
     /// The rows between the data rows that have neither a figure nor goods.
     pub section_rows: Vec<Row>,
+    /// The texts under the header that book nothing, and whose dates may be those of the rows.
+    pub footers: Vec<String>,
     pub rows: Vec<Row>,
     /// The rows whose status is void.
     pub cancelled_rows: Vec<Row>,
@@ -65,6 +67,7 @@ impl<'a> Table<'a> {
         let section_rows = list_section_rows(&rows, &header);
         check_later_titles(&title_rows, &section_rows, &header, messages);
         let later_title_rows = rows.iter().filter(|row| is_title(row, &header)).cloned().collect();
+        let mut footers = list_footers(&rows, &header);
         let has_uniform_width = rows.iter().all(|row| row.record.len() == rows[0].record.len());
         let mut cancelled_rows = Vec::new();
         for row in std::mem::take(&mut rows) {
@@ -79,12 +82,14 @@ impl<'a> Table<'a> {
             }
         }
         let totals_rows = remove_totals(&mut rows, &header, messages);
+        footers.extend(totals_rows.iter().filter_map(|row| read_footer(row.text.clone())));
         rows.retain(|row| messages.record_result(row.line, header.check_cells(row)).is_some());
         Ok(Self {
             header,
             title_rows,
             later_title_rows,
             section_rows,
+            footers,
             rows,
             cancelled_rows,
             totals_rows,

@@ -1,5 +1,7 @@
 //! Refuses the titles that hold data, or that give the rows under them another meaning.
 
+use chrono::{Month, Weekday};
+
 use super::{
     columns::Column,
     date::has_day_and_month,
@@ -8,12 +10,16 @@ use super::{
     number::split_quantity,
     row::Row,
     row_dates::find_any_dates,
-    words::parse_kind,
+    words::{is_among, parse_kind, split_words},
 };
 
 /// The fields that a title may state for all rows under it.
 const LABELLED_COLUMNS: [Column; 6] =
     [Column::Date, Column::Depot, Column::Lot, Column::ExpiresOn, Column::Kind, Column::Unit];
+/// Words by which a footer's date is that of the blank form or of another event, and words that may accompany them.
+const FORM_DATE_WORDS: &str = "form template edition version revised rev printed print exported generated previous last \
+                               prior next";
+const NEUTRAL_WORDS: &str = "of on at date no page sheet tally stock count counted stocktake distribution";
 
 /// Adds an error for each of `title_rows` that holds data: of an earlier table, or sorted above its own header.
 pub(super) fn check_titles(title_rows: &[Row], header: &Header, messages: &mut Messages) {
@@ -78,6 +84,24 @@ pub(super) fn check_later_titles(title_rows: &[Row], section_rows: &[Row], heade
 /// Returns whether `row`, which is under the header, is one cell of text such as a section's title or a footer.
 pub(super) fn is_title(row: &Row, header: &Header) -> bool {
     row.values().count() == 1 && !has_figure(row, header) && !is_entry(row, header)
+}
+
+/// Returns the texts of those of `rows` that have neither a figure nor goods, as by [`read_footer`].
+pub(super) fn list_footers(rows: &[Row], header: &Header) -> Vec<String> {
+    let text_rows = rows.iter().filter(|row| !has_figure(row, header) && !is_entry(row, header));
+    text_rows.filter_map(|row| read_footer(row.join_values())).collect()
+}
+
+/// Returns the `text` of a row that books nothing, unless all of it dates the form or another event. Any other date in
+/// it may be that of the rows, as in a signature line.
+pub(super) fn read_footer(text: String) -> Option<String> {
+    let is_date_part = |word: &str| {
+        word.contains(char::is_numeric) || word.parse::<Month>().is_ok() || word.parse::<Weekday>().is_ok()
+    };
+    let mut words = split_words(&text);
+    words.retain(|word| !is_date_part(word) && !is_among(word, NEUTRAL_WORDS));
+    let is_other_date = !words.is_empty() && words.iter().all(|word| is_among(word, FORM_DATE_WORDS));
+    (!is_other_date || text.to_lowercase().contains("date:")).then_some(text)
 }
 
 fn has_figure(row: &Row, header: &Header) -> bool {

@@ -16,18 +16,25 @@ use super::{
 
 const LABEL_WORDS: &str = "total totals subtotal subtotals sum totaux totale totales summe gesamt forward";
 const SECTION_WORDS: &str = "subtotal sub page forward";
+/// The words of a label that announces several totals.
+const LIST_WORDS: &str = "totals subtotals totaux totales summary by per";
 const SUPPLIER_WORDS: &str = "supplier vendor donor station company brand";
 const QUALIFIER_WORDS: &str = "grand sub sous page running carried brought balance";
-pub(super) const AMBIGUOUS_TOTAL_ERROR: &str = "the row is labelled as a total or sums the rows above it, but may be an \
+const AMBIGUOUS_TOTAL_ERROR: &str = "the row is labelled as a total or sums the rows above it, but may be an \
                                                 entry; remove the row or the label, or unmerge its cells";
 
 /// A row that was ignored as a total.
+#[derive(Clone)]
 pub(super) struct TotalsRow {
     pub line: u64,
+    /// Its cells outside the columns of figures.
+    pub text: String,
     /// The code of the item that it sums, in lower case.
     pub item: Option<String>,
     /// Whether it has no figure, and its label does not just end a section.
     pub is_heading: bool,
+    /// Whether it is a heading such as `Total`, which may also be the empty sum under a note of several units.
+    pub may_end_section: bool,
     /// Whether it has a figure, and its label just ends a section.
     pub is_subtotal: bool,
     /// Whether it is a heading such as `Totals by supplier`.
@@ -132,17 +139,21 @@ pub(super) fn remove_totals(rows: &mut Vec<Row>, header: &Header, messages: &mut
                 messages.add_notice(row.line, "ignored: a totals row");
                 let is_section_label =
                     |value| is_only_label(value) && split_words(value).iter().any(|word| is_among(word, SECTION_WORDS));
-                let mut texts = row.values().filter(|(cell_index, _)| !figure_indexes.contains(cell_index));
-                let ends_section = texts.all(|(_, value)| is_section_label(value));
+                let texts = row.values().filter(|(cell_index, _)| !figure_indexes.contains(cell_index));
+                let texts = Vec::from_iter(texts.map(|(_, value)| value));
+                let ends_section = texts.iter().all(|value| is_section_label(value));
                 let has_figure = read_figures(row).iter().any(|figure| *figure != 0.0);
+                let (is_heading, words) = (!ends_section && !has_figure, split_words(&row.join_values()));
                 let name = header.get_cell(row, Column::Item).filter(|_| has_key(row));
                 totals_rows.push(TotalsRow {
                     line: row.line,
+                    text: texts.join(" "),
                     item: name
                         .map(|name| header.options.find_item(name).map_or(name, |item| &item.code).to_lowercase()),
-                    is_heading: !ends_section && !has_figure,
+                    is_heading,
+                    may_end_section: is_heading && !words.iter().any(|word| is_among(word, LIST_WORDS)),
                     names_groups: !has_figure
-                        && split_words(&row.join_values())
+                        && words
                             .windows(2)
                             .any(|words| is_among(&words[0], "totals subtotals") && is_among(&words[1], "by per")),
                     is_subtotal: ends_section && has_figure,

@@ -508,18 +508,16 @@ fn a_receivers_return_can_ignore_later_counts() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: date_in_signature_line")]
 fn the_date_in_a_signature_line_is_checked_against_the_ration_period() {
     let list_errors = |footer| {
         crate::list_errors(format!("household,rice\n5,50\n{footer} 2027-01-20,\n"), &crate::create_catalog_options())
     };
     assert!(list_errors("Date:")[0].contains("an earlier ration period"));
     let is_refused = |footer| list_errors(footer).iter().any(|error| error.contains("an earlier ration period"));
-    assert!(is_refused("Signed: Ann   Date:") && is_refused("Signed on"), "known bug: date_in_signature_line");
+    assert!(is_refused("Signed: Ann   Date:") && is_refused("Signed on"));
 }
 
 #[test]
-#[should_panic(expected = "known bug: date_on_cancelled_row_or_in_ignored_column")]
 fn a_date_that_is_written_once_on_a_cancelled_row_or_in_an_ignored_column_orders_the_rows_under_it() {
     let is_refused = |name, status, second_date| {
         let mut node = Node::with_file("id,item,counted\ntyped,diesel,20500\n");
@@ -531,5 +529,71 @@ fn a_date_that_is_written_once_on_a_cancelled_row_or_in_an_ignored_column_orders
     };
     let are_both_refused = |date| is_refused("date", "cancelled", date) && is_refused("Delivery date", "", date);
     assert!(are_both_refused("2027-02-06"));
-    assert!(are_both_refused(""), "known bug: date_on_cancelled_row_or_in_ignored_column");
+    assert!(are_both_refused(""));
+}
+
+#[test]
+fn any_date_in_a_row_that_books_nothing_is_checked_unless_it_is_that_of_the_form() {
+    let build = |footer: &str| format!("household,rice,signature\n5,50,\n{footer}\n");
+    for footer in [
+        "Signed: Ann,,2027-01-20",
+        ",,Ann 20/01/27",
+        "Form completed by Ann on 20 January",
+        "Form 3 date: 2027-01-20",
+        "# handed to the office 2027-01-20",
+        "Total,50,Ann 2027-01-20",
+    ] {
+        crate::assert_refused(build(footer), 2, "which is in an earlier ration period");
+    }
+    for footer in [
+        "Signed on 2027-02-10",
+        "Signed: Ann,,on 9 February",
+        "Form B2 revised 2026-05-01",
+        "Printed on 20 January 2027",
+        "Previous distribution 20/01/2027",
+        "Come back on 15 March",
+        "Total,50,Ann",
+    ] {
+        crate::assert_entries(build(footer), &["issue rice 50 household=5"]);
+    }
+    for (file, is_refused) in [
+        ("item,counted\ndiesel,200\nCounted by Ann on 2027-02-06,\n", true),
+        ("Stock count 6 February\nitem,counted\ndiesel,200\n", true),
+        ("item,counted\ndiesel,200\nCounted by Ann on 2027-02-10,\n", false),
+        ("item,counted\ndiesel,200\nLast count 2027-02-06,\n", false),
+    ] {
+        let result = Node::with_file("id,kind,item,qty\ntyped,write_off,diesel,700\n").import_file(file, DEFAULT);
+        assert_eq!(result.is_err_and(|error| error.contains("the count of 2027-02-06 would")), is_refused, "{file}");
+    }
+}
+
+#[test]
+fn a_row_takes_the_last_date_above_it_in_any_form() {
+    let import_rows = |name: &str, rows: &str| {
+        let mut node = Node::with_file("id,date,item,counted\ntyped,2027-02-08,diesel,20500\n");
+        node.set_count_difference(500);
+        node.import_file(&format!("{name},kind,item,qty,status\n{rows},receive,diesel,500,\n"), DEFAULT)
+    };
+    for name in ["date", "Delivery date"] {
+        for rows in [
+            "6 Feb,receive,rice,20,\n",
+            "06/02/27,receive,rice,20,cancelled\n",
+            "2027-02-06,receive,,,cancelled\n",
+            "2027-02-06,receive,rice,20,\nditto,receive,rice,5,\n",
+        ] {
+            let error = import_rows(name, rows).unwrap_err();
+            assert!(error.contains("the row may precede entry 0 "), "{name} {rows}: {error}");
+        }
+        for rows in ["9 Feb,receive,rice,20,\n", "2027-02-06,receive,rice,20,\n2027-02-09,receive,rice,5,cancelled\n"] {
+            assert_eq!(import_rows(name, rows).unwrap(), ["receive rice 20", "receive diesel 500"], "{name} {rows}");
+        }
+    }
+    let tally = "Handover day,household,rice,status\n2027-01-20,4,50,absent\n,5,50,\n";
+    crate::assert_refused(tally, 3, "which is in an earlier ration period");
+    crate::assert_entries(tally.replace("01-20", "02-10"), &["issue rice 50 household=5"]);
+    // A count has no date of delivery.
+    let mut node = Node::with_file("id,kind,item,qty\ntyped,write_off,diesel,700\n");
+    node.options.file_stem = "journal".to_owned();
+    let journal = "Delivery date,kind,item,qty\n2027-02-06,receive,rice,20\n,count,diesel,200\n";
+    node.assert_booked(journal, DEFAULT, &["receive rice 20", "count diesel 200"]);
 }

@@ -38,8 +38,17 @@ fn title_that_names_another_depot_among_other_words_is_refused() {
         "Distribution at depot 2 by Amina",
         "Depot #2 issues",
         "Depot no. 2 kitchen",
+        "Lakeside/Depot 3",
+        "Lakeside - Depot 3 stock count",
+        "Lakeside\nDepot-3",
+        "Northern region/Depot 3/Issues",
+        "Stock count Depot 3 - February 2027",
+        "Depot 3 February 2027",
+        "Sunmere Relief Cooperative Depot 2",
+        "Sunmere Relief Hilltop depot",
+        "Stock_count_Hilltop",
     ] {
-        assert_refused(format!("{title}\n{table}"), 1, "but the node is depot 0");
+        assert_refused(format!("{title}\n{table}"), title.lines().count() as u64, "but the node is depot 0");
     }
     for title in ["Hilltop depot", "Depot 2 - afternoon", "Tally sheet Mill Road"] {
         assert_refused(
@@ -60,6 +69,14 @@ fn title_that_names_another_depot_among_other_words_is_refused() {
         "Deliveries from Hilltop",
         "Supplier:,Mill Road",
         "Lakeside depot\nMill Road",
+        "Lakeside/Depot 0",
+        "Lakeside depot 2 trucks",
+        "Lakeside depot 10-Feb-27",
+        "Lakeside depot 10 02 2027",
+        "Goods from the Hilltop depot",
+        "Supplier: Depot 3",
+        "Depot 0\nCopy for depot 3",
+        "Hilltop-View school",
     ] {
         assert_entries(format!("{title}\n{table}"), &["count diesel 3"]);
     }
@@ -500,18 +517,16 @@ fn fullwidth_forms_and_a_row_that_repeats_the_units_are_read() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: group_totals_before_another_item")]
 fn totals_by_supplier_are_refused_although_a_row_follows_them() {
     let rows = "supplier,kind,item,qty\nWFP,receive,rice,100\nICRC,receive,rice,15\nWFP,receive,rice,50\nTotal,,,165\n";
     let totals = format!("{rows}WFP,receive,rice,150\nICRC,receive,rice,15\n");
     let is_refused =
         |file: String| list_errors(file, &create_catalog_options()).iter().any(|error| error.contains("total"));
     assert!(is_refused(totals.clone()) && !is_refused(rows.to_owned()));
-    assert!(is_refused(format!("{totals}WFP,receive,diesel,40\n")), "known bug: group_totals_before_another_item");
+    assert!(is_refused(format!("{totals}WFP,receive,diesel,40\n")));
 }
 
 #[test]
-#[should_panic(expected = "known bug: unrecognized_denial")]
 fn a_remark_that_denies_an_arrival_is_refused() {
     let is_refused = |remark: &str| {
         let errors =
@@ -519,11 +534,10 @@ fn a_remark_that_denies_an_arrival_is_refused() {
         errors.iter().any(|error| error.contains("may cancel the row"))
     };
     assert!(is_refused("Never delivered"));
-    assert!(is_refused("Never arrived at all"), "known bug: unrecognized_denial");
+    assert!(is_refused("Never arrived at all"));
 }
 
 #[test]
-#[should_panic(expected = "known bug: stacks_beside_a_receipt")]
 fn two_stacks_are_not_successive_counts_in_a_file_with_a_receipt() {
     let is_refused = |last_row: &str| {
         let stacks = "kind,item,qty,Date received\ncount,diesel,120,2027-02-02\ncount,diesel,80,2027-02-06\n";
@@ -531,5 +545,132 @@ fn two_stacks_are_not_successive_counts_in_a_file_with_a_receipt() {
         errors.iter().any(|error| error.contains("counts the same goods"))
     };
     assert!(is_refused(""));
-    assert!(is_refused("receive,rice,5,2027-02-06\n"), "known bug: stacks_beside_a_receipt");
+    assert!(is_refused("receive,rice,5,2027-02-06\n"));
+}
+
+#[test]
+fn totals_by_a_column_are_told_from_the_next_section_by_their_parts() {
+    let build = |first: [&str; 3], second: [&str; 2]| {
+        let format_row = |(group, quantity)| format!("{group},receive,rice,{quantity}\n");
+        let rows = String::from_iter(first.into_iter().zip([100, 50, 15]).map(format_row));
+        let totals = String::from_iter(second.into_iter().zip([15, 150]).map(format_row));
+        format!("supplier,kind,item,qty\n{rows}Subtotal,,,165\n{totals}WFP,receive,rice,33\n")
+    };
+    for first in [["WFP", "wfp", "ICRC"], ["WFP", "", "ICRC"]] {
+        assert_refused(build(first, ["ICRC", "WFP"]), 6, "or else the label on line 5");
+    }
+    for (first, second) in
+        [(["A"; 3], ["B"; 2]), (["A"; 3], ["A"; 2]), (["A", "A", "B"], ["A", "B"]), ([""; 3], [""; 2])]
+    {
+        assert_eq!(parse_entries(build(first, second), &create_catalog_options()).len(), 6);
+    }
+}
+
+#[test]
+fn a_total_without_a_figure_may_end_a_delivery_note() {
+    let build = |rows: &str| {
+        let format_row = |row: &str| match row.starts_with(char::is_lowercase) {
+            true => format!("receive,{row}\n"),
+            false => format!(",{row}\n"),
+        };
+        "kind,item,qty,Delivery note\n".to_owned() + &String::from_iter(rows.split(" / ").map(format_row))
+    };
+    for (rows, entry_count) in [
+        ("rice,100 / diesel,30 / Total / rice,70 / diesel,20", 4),
+        ("rice,100 / diesel,30 / Total / rice,100 / diesel,30 / Total", 4),
+        ("rice,100 / rice,50 / Total: / rice,70 / Total: / rice,20 / Total:", 4),
+        ("rice,100,DN-1 / diesel,30,DN-1 / Total / rice,100,DN-2 / diesel,30,DN-2", 4),
+        ("rice,50,DN-1 / rice,50 / Total / rice,100,DN-2 / Total / rice,200,DN-3", 4),
+        ("rice,50,DN-1 / rice,50,DN-1 / Total,100 / rice,100,DN-2", 3),
+    ] {
+        assert_eq!(parse_entries(build(rows), &create_catalog_options()).len(), entry_count, "{rows}");
+    }
+    let loads = "kind,to,item,qty,waybill\ntransfer,1,rice,50,W-1\nTotal,,,,\ntransfer,1,rice,50,W-2\n";
+    assert_eq!(parse_entries(loads, &create_catalog_options()).len(), 2);
+    for (rows, line) in [
+        ("rice,100 / diesel,30 / Total / rice,100 / diesel,30", 5),
+        ("rice,100 / rice,50 / Total / rice,140", 5),
+        ("rice,100 / rice,50 / Total / rice,150 / Total", 5),
+        ("rice,100 / diesel,30 / Totals / rice,70 / diesel,20", 5),
+        ("rice,100,DN-1 / diesel,30,DN-1 / Total / rice,100,DN-1 / diesel,30,DN-1", 5),
+        ("rice,100,DN-1 / rice,50,DN-2 / Total / rice,150,DN-1/2", 5),
+        ("rice,100,DN-1 / Subtotal,100 / rice,50,DN-2 / Totals / rice,150,DN-1/2", 6),
+    ] {
+        assert_refused(build(rows), line, "sums the rows above it");
+    }
+}
+
+#[test]
+fn a_negation_or_a_failure_in_a_remark_is_refused_unless_it_concerns_something_else() {
+    let build = |kind, name, remark| format!("kind,item,qty,{name}\n{kind},rice,4,\"{remark}\"\n");
+    for remark in [
+        "truck didn't turn up",
+        "No delivery",
+        "nothing was unloaded",
+        "Undelivered",
+        "still at the port",
+        "sent to Hilltop by mistake",
+        "see invoice, not here",
+        "no invoice so not taken",
+        "Has not yet been brought due to damage",
+        "Rejected at the gate",
+        "expected 15 February",
+        "2 trucks never came",
+        "pas livré",
+    ] {
+        assert_refused(build("receive", "Remarks", remark), 2, "may cancel the row");
+    }
+    assert_refused(build("receive", "Driver", "did not arrive"), 2, "may cancel the row");
+    assert_refused(build("count", "Notes", "shelf was not counted"), 2, "may cancel the row");
+    assert_refused("household,rice,comment\n17,5,did not attend\n", 2, "may cancel the row");
+    for remark in [
+        "None",
+        "No issues",
+        "no visible damage",
+        "nothing to report",
+        "truck no. 5",
+        "truck no KBX 123",
+        "invoice has not yet been received",
+        "awaiting invoice",
+        "as expected",
+        "none missing",
+        "2 bags missing",
+        "empty pallets returned",
+        "non-food store",
+    ] {
+        assert_entries(build("receive", "Remarks", remark), &["receive rice 4"]);
+    }
+    assert_entries(build("receive", "Road", "not paved"), &["receive rice 4"]);
+    assert_entries(build("write_off", "Remarks", "lost, not fit for use"), &["write_off rice 4"]);
+    assert_entries(build("count", "Remarks", "one bag not found"), &["count rice 4"]);
+}
+
+#[test]
+fn counts_with_dates_of_arrival_are_successive_only_around_a_receipt_or_by_option() {
+    let build =
+        |row| format!("kind,item,qty,Date received\ncount,diesel,120,2027-02-02\n{row}count,diesel,80,2027-02-06\n");
+    assert_refused(build("receive,rice,5,2027-02-09\n"), 4, "pass --column NAME=date");
+    assert_refused(build("").replacen('\n', "\nreceive,rice,5,2027-02-03\n", 1), 4, "pass --column NAME=date");
+    assert_entries(build("receive,rice,5,\n"), &["count diesel 120", "receive rice 5", "count diesel 80"]);
+    let column_overrides = vec![("Date received".into(), Some(Column::Date))];
+    let options = ImportOptions { column_overrides, ..create_catalog_options() };
+    assert_eq!(format_entries(build(""), &options), ["count diesel 120", "count diesel 80"]);
+}
+
+#[test]
+#[should_panic(expected = "known bug: denial_without_negation")]
+fn a_remark_that_denies_a_row_without_a_negation_is_refused() {
+    let is_refused = |remark| {
+        !list_errors(format!("kind,item,qty,remarks\nreceive,rice,4,{remark}\n"), &create_catalog_options()).is_empty()
+    };
+    assert!(is_refused("truck never left the port") && !is_refused("truck left at noon"));
+    assert!(is_refused("truck is at the port"), "known bug: denial_without_negation");
+}
+
+#[test]
+#[should_panic(expected = "known bug: stacks_around_a_receipt")]
+fn two_stacks_are_not_successive_counts_although_a_receipt_lies_between_them() {
+    let rows = "count,diesel,120,2027-02-02\nreceive,rice,5,2027-02-03\ncount,diesel,80,2027-02-06\n";
+    let errors = list_errors(format!("kind,item,qty,Date received\n{rows}"), &create_catalog_options());
+    assert!(!errors.is_empty(), "known bug: stacks_around_a_receipt");
 }

@@ -567,6 +567,21 @@ fn the_number_of_a_delivery_note_is_recognized_beside_other_text() {
         (in_column, "4100 / V12", "4100 / V13", false),
         (in_column, "PO 4200 RD17", "PO 4200 RD18", false),
         (in_column, "4512/1", "4512/2", false),
+        (in_column, "4512", "4512/2", false),
+        (in_column, "4512", "4512 B", false),
+        (in_column, "DN-5100", "DN-5100 9-Jan", true),
+        (in_column, "DN-5100", "DN-5100 Jan-27", true),
+        (in_column, "DN-5100", "DN-5100 09 01 2027", true),
+        (in_column, "DN-5100", "DN-5100-20270109", true),
+        (in_column, "DN-41", "DN-41/9/1/27", true),
+        (in_column, "PO 5512 DN 301 9/1", "PO 5512 DN 301", true),
+        (in_column, "DN-5100 9-Jan-27", "DN-5100 10-Jan-27", true),
+        (in_column, "DN-5100/2027-01-09", "DN-5100/2027-01-09", true),
+        (in_column, "DN-5100 9-Jan-27", "DN-5101 9-Jan-27", false),
+        (in_column, "D123/2027-01-09", "D123/2027-01-10", false),
+        (in_column, "100/JAN/02", "100/JAN/03", false),
+        (in_title, "Waybill 5103", "Waybill 5103/WFP", true),
+        (in_title, "Receipt log 01/01/2025", "Receipt log 01/01/2025", false),
     ] {
         let mut node = Node::with_file(&template.replace("TEXT", text).replace("QTY", "500"));
         node.set_date("2027-02-11");
@@ -577,7 +592,6 @@ fn the_number_of_a_delivery_note_is_recognized_beside_other_text() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: note_number_with_short_date")]
 fn the_number_of_a_delivery_note_is_recognized_before_a_short_date() {
     let is_refused = |remark: &str| {
         let mut node = Node::with_file("kind,item,qty,GRN\nreceive,rice,100,DN-5100\n");
@@ -587,5 +601,5 @@ fn the_number_of_a_delivery_note_is_recognized_before_a_short_date() {
         result.is_err_and(|error| error.contains("an edited form of entry 0 "))
     };
     assert!(is_refused(" 9 Jan 2027"));
-    assert!(is_refused(" 9-Jan-27") && is_refused("/2027-01-09"), "known bug: note_number_with_short_date");
+    assert!(is_refused(" 9-Jan-27") && is_refused("/2027-01-09"));
 }
