@@ -41,7 +41,19 @@ that a footer's date counted only after the label `Date:`. Each check had listed
   Exempting any row with such a word would miss `Form completed by Ann on 20 January`.
 - A day and a month without a year are a hint too.
 
+## Within one date
+
+Models acting as testers found these on real processes.
+
+| Trigger | Cause | Fix |
+|---|---|---|
+| A count at 07:00 overwrote that day's later scans and rows | The time was dropped | A row and its source keep it. A scan has the time of its submission; an imported row without a time has none. A count without a time stays the day's last event, or each evening's stocktake would be refused. |
+| A count between two deliveries found the first, and both were booked | Only the file's whole change was compared | So is each sum of its first deliveries. Issues are not, since a loss of whole rations equals such a sum. |
+| Last week's confirmation took a new load of the same truck | The date was checked only among several listed waybills | Also for a single one, if the depot has settled an unlisted waybill of that sender since. Refusing every later waybill would refuse those that a sender books late. |
+
 ## Cost
+
+West of UTC, a local time without an offset looks earlier than it was, so a count or a row can be refused until it has the offset.
 
 A count with a blank date under a dated row is refused if its goods have moved since that date, until it has a date of its own.
 

@@ -37,6 +37,8 @@ A model acting as tester found these on real processes.
 | `persons` had the size at the first booking | Handovers were in ledger order | They are in the order of their dates |
 | `recall` gave a receiver's return the number of the waybill that it closed | Only a transfer took its own number | So does that return's `transfer_out` |
 | A replacement that `undo-depots` could withdraw only after a later reversal showed as standing | The nonce had to be of the same step | It is kept with the card until then |
+| Officers who reached the old date again by way of a second wrong one emptied months. Of 516 generated sequences, over 70 still did so after a first fix for successive forward jumps. | The ledger judges each change alone | If the old date returns within an unbroken run of officers' changes, the dates in between were mistakes. The ledger's verdict on rations is unchanged. |
+| `exceptions` listed the goods of a `move-stock` under the depot that submitted it | Rows took the entry's depot | They take the movement's, and both depots' reports have them |
 
 `report_totals.rs` had missed the first, because its model took each set-back for a correction too. Its histories now mark the mistaken
 ones, and also have flags, corrected expiry dates and `move-stock`.

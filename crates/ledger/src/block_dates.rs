@@ -1,5 +1,7 @@
 //! The dates under which past blocks count, after the corrections of the ledger's date.
 
+use std::ops::Range;
+
 use crate::{Date, Ledger, state::DateCorrection};
 
 impl Ledger {
@@ -7,7 +9,8 @@ impl Ledger {
     ///
     /// A set-back that stands lowers the dates before it. One that was undone leaves them, and the dates during it become
     /// the one that undid it. Rule version 1 records neither, so there only a jump to the old date undoes one.
-    pub fn correct_block_dates(&self, dates: &mut [Date]) {
+    /// The dates in each of `mistaken_ranges` count as undone by the date after them, whatever the ledger recorded.
+    pub fn correct_block_dates(&self, dates: &mut [Date], mistaken_ranges: &[Range<usize>]) {
         let corrections = &self.state.settings.date_corrections;
         // For each correction that has been passed, the index of the first date after it.
         let mut start_indexes = Vec::new();
@@ -44,6 +47,9 @@ impl Ledger {
                 let mistaken_dates = dates[first_index..index].iter_mut().filter(|date| **date >= first_date);
                 mistaken_dates.for_each(|date| *date = new_date.max(*date));
             }
+        }
+        for range in mistaken_ranges {
+            dates[range.clone()].iter_mut().for_each(|date| *date = recorded_dates[range.end].max(*date));
         }
         (1..dates.len()).rev().for_each(|index| dates[index - 1] = dates[index - 1].min(dates[index]));
     }

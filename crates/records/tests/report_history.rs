@@ -325,3 +325,50 @@ fn reports_have_the_ledgers_size_and_home_depot_at_every_issue() {
     }
     assert!(issue_count > 250, "only {issue_count} issues applied");
 }
+
+#[test]
+fn any_wrong_dates_that_officers_undo_leave_the_months() {
+    let choices = ["01-20", "03-12", "04-10", "05-20"];
+    let sequences = (1..=3).flat_map(|length| {
+        (0..choices.len().pow(length)).map(move |index| {
+            Vec::from_iter((0..length).map(|digit| choices[index / choices.len().pow(digit) % choices.len()]))
+        })
+    });
+    let mut failures = Vec::new();
+    for (wrong_dates, has_daily_steps) in sequences.flat_map(|dates| [(dates.clone(), false), (dates, true)]) {
+        let mut chain = create_chain(RULE_VERSION);
+        let issue_diesel = |chain: &mut Chain<_>, quantity: u64| {
+            let issue = json!({"kind": "issue", "item": "diesel", "quantity": quantity, "recipient": "clinic-1"});
+            chain.apply_request(0, "amina", issue);
+        };
+        for (date, quantity) in [("2025-02-10", 10), ("2025-03-12", 20), ("2025-04-11", 30)] {
+            while chain.ledger().date() < parse_date(date) {
+                chain.append_date(if has_daily_steps { chain.ledger().date().add_days(1) } else { parse_date(date) });
+            }
+            issue_diesel(&mut chain, quantity);
+        }
+        for date in wrong_dates.iter().chain(&["04-11"]) {
+            chain.submit_proposal(Operation::SetDate(parse_date(&format!("2025-{date}"))), 0);
+            issue_diesel(&mut chain, 1);
+        }
+        let archive = open_archive(chain);
+        let quantities =
+            ["2025-02", "2025-03", "2025-04"].map(|month| get_distribution(&archive, month).map(|row| row.2));
+        let expected = [10, 20, 31 + wrong_dates.len()].map(|quantity| Some(quantity.to_string()));
+        failures.extend((quantities != expected).then(|| format!("{wrong_dates:?} {has_daily_steps}: {quantities:?}")));
+    }
+    assert!(failures.is_empty(), "{failures:#?}");
+}
+
+#[test]
+fn exceptions_list_moved_stock_under_its_source() {
+    let mut chain = Chain::new(Vec::new(), &create_genesis(5, Vec::new()));
+    chain.append_stock_move(2, 1);
+    let archive = open_archive(chain);
+    for (depot, is_listed) in [(None, true), (Some(1), true), (Some(2), true), (Some(3), false)] {
+        let rows = build_exception_report(&archive, "2025-01".parse().unwrap(), depot, |_| String::new()).unwrap().rows;
+        let rows = rows.iter().filter(|row| row.goods.as_ref().is_some_and(|goods| goods.item == "rice"));
+        let parties = Vec::from_iter(rows.map(|row| (row.parties.depot, row.parties.counterparty)));
+        assert_eq!(parties, Vec::from_iter(is_listed.then_some((2, Some(1)))), "{depot:?}");
+    }
+}

@@ -7,6 +7,7 @@ use slotledger_ledger::{Date, EntryKind, EntryRequest, LotCode, Quantity};
 
 use super::{
     claims::Line,
+    date::TimeOfDay,
     identity::ImportedEntry,
     messages::Messages,
     options::ImportOptions,
@@ -44,6 +45,22 @@ impl Event<'_> {
     pub fn get_earliest_date(&self) -> Option<Date> {
         let source = self.submission.source.as_ref();
         source.and_then(|source| source.possible_date.or(source.hint_date)).or(self.stated_date)
+    }
+
+    /// Returns whether it took place after `entry`, by the times of day on the date that both have.
+    fn is_later_that_day(&self, entry: &ImportedEntry) -> bool {
+        entry.time.is_some() && entry.date == Some(self.get_date()) && self.get_time() > entry.time
+    }
+
+    /// Returns the time that its row states, or else that of its submission if it was scanned or typed on its date.
+    fn get_time(&self) -> Option<TimeOfDay> {
+        let Submission { source, request, submitted_unix_ms, .. } = self.submission;
+        if let Some(source) = source {
+            return source.time;
+        }
+        let unix_s = submitted_unix_ms / 1000;
+        let is_prompt = request.issued_on.is_none() && Date::from_unix_seconds(unix_s as i64) == self.get_date();
+        is_prompt.then_some((unix_s / 60 % (24 * 60)) as TimeOfDay)
     }
 
     /// Returns the change of stock that a count made, if it is known.
@@ -173,13 +190,18 @@ impl<'a> Chronology<'a> {
         let movement = self.events.iter().find(|event| {
             let is_later = match event.line {
                 Some(line) if event.stated_date.is_none_or(|stated_date| stated_date == date) => line > count.line,
-                _ => event.get_date() > date,
+                _ => event.get_date() > date || event.is_later_that_day(count),
             };
             is_later && event.may_move_goods(&count.request)
         });
         let remedy = "add a column book_quantity with the ledger's stock at the time of the count";
         if let Some(movement) = movement {
-            return Err(format!("the count of {date} would overwrite {}; {remedy}", self.describe_event(movement)));
+            let note =
+                if movement.is_later_that_day(count) { "; a time without an offset is taken to be in UTC" } else { "" };
+            return Err(format!(
+                "the count of {date} would overwrite {}; {remedy}{note}",
+                self.describe_event(movement)
+            ));
         }
         let moved_stock_date = self.options.depot.as_ref().and_then(|depot| depot.moved_stock_date);
         if moved_stock_date > Some(date) && !ignore_later_counts {
@@ -193,7 +215,8 @@ impl<'a> Chronology<'a> {
 
     /// Fails if a count with `book_quantity` would replace a newer one.
     fn check_later_counts(&self, count: &ImportedEntry, date: Date) -> Result<(), String> {
-        let mut later_counts = self.iter_counts().filter(|other| other.get_date() > date);
+        let mut later_counts =
+            self.iter_counts().filter(|other| other.get_date() > date || other.is_later_that_day(count));
         later_counts.find(|other| has_goods(&count.request, &other.submission.request)).map_or(Ok(()), |other| {
             let description = self.describe_event(other);
             Err(format!(
@@ -204,7 +227,8 @@ impl<'a> Chronology<'a> {
 
     /// Adds an error for each movement that a count of its goods has seen. A count of a later date has, unless it found no
     /// difference and the rows cancel out. One of the same date may have, if it found most of the file's change, any
-    /// difference before a late issue, or a difference that is not known.
+    /// difference before a late issue, exactly the first deliveries, or a difference that is not known. A later time of day
+    /// counts as a later date.
     fn check_counted_movements(&self, messages: &mut Messages) {
         let first_date = self.new_entries.iter().filter_map(|entry| entry.get_earliest_date()).min();
         let first_line = self.new_entries.first().map(|entry| entry.line);
@@ -224,13 +248,23 @@ impl<'a> Chronology<'a> {
             let changes = earlier_entries.map(|entry| (entry, sum_change(&entry.request, &count.submission.request)));
             let changes = Vec::from_iter(changes.filter(|(_, change)| *change != 0));
             let total_change: i128 = changes.iter().map(|(_, change)| change).sum();
+            // The count may have been taken between two deliveries.
+            let mut arrivals = changes.iter().filter(|(_, change)| *change > 0);
+            let mut arrived_quantity = 0;
+            let surplus_line = arrivals.find_map(|(entry, change)| {
+                arrived_quantity += change;
+                (count.get_difference().map(i128::from) == Some(arrived_quantity)).then_some(entry.line)
+            });
             let is_counted = |entry: &&ImportedEntry| {
                 let is_late_issue = entry.request.kind == EntryKind::LateIssue;
-                match (entry.get_earliest_date() < Some(count_date), count.get_difference().map(i128::from)) {
+                let is_earlier = entry.get_earliest_date() < Some(count_date) || count.is_later_that_day(entry);
+                match (is_earlier, count.get_difference().map(i128::from)) {
                     (true, Some(0)) => is_late_issue || total_change != 0,
                     (true, _) | (false, None) => true,
                     (false, Some(difference)) => {
-                        2 * difference * total_change.signum() > total_change.abs() || is_late_issue && difference != 0
+                        2 * difference * total_change.signum() > total_change.abs()
+                            || is_late_issue && difference != 0
+                            || surplus_line >= Some(entry.line)
                     }
                 }
             };
@@ -359,14 +393,18 @@ pub(super) fn check_row_order(entries: &[ImportedEntry], messages: &mut Messages
     for entries in dated_entries_by_item.values() {
         for count in entries.iter().filter(|entry| is_count(&entry.request)) {
             let count_date = count.get_earliest_date();
+            let is_earlier_time = |left: &ImportedEntry, right: &ImportedEntry| {
+                left.date == right.date && left.time.is_some() && left.time < right.time
+            };
             let is_misplaced = |entry: &&&ImportedEntry| match entry.line < count.line {
                 true => {
                     // A date that is not readable may be later than its earliest reading.
                     let may_be_later =
                         entry.date.is_none() && !entry.unstated_date.is_inherited && count.date.is_some();
-                    (may_be_later || entry.get_earliest_date() > count_date) && count.request.book_quantity.is_none()
+                    (may_be_later || entry.get_earliest_date() > count_date || is_earlier_time(count, entry))
+                        && count.request.book_quantity.is_none()
                 }
-                false => entry.get_earliest_date() < count_date,
+                false => entry.get_earliest_date() < count_date || is_earlier_time(entry, count),
             };
             let movements = entries.iter().filter(|entry| !is_count(&entry.request)).filter(is_misplaced);
             let movements = movements.filter(|entry| has_goods(&entry.request, &count.request));
@@ -375,8 +413,8 @@ pub(super) fn check_row_order(entries: &[ImportedEntry], messages: &mut Messages
     }
     for (line, (count_line, date_source)) in counts_by_line {
         let message = format!(
-            "by its date, the row belongs on the other side of the count on line {count_line}; sort the rows by date, \
-             oldest first{date_source}"
+            "by its date, the row belongs on the other side of the count on line {count_line}; sort the rows by date \
+             and time, oldest first{date_source}"
         );
         messages.add_error(line, message);
     }

@@ -5,6 +5,11 @@ use slotledger_ledger::Date;
 
 use super::words::normalize_key;
 
+const MINUTES_PER_DAY: i32 = 24 * 60;
+
+/// The minutes since midnight in UTC. A time without an offset is taken as written, as its date is.
+pub(super) type TimeOfDay = u16;
+
 /// The order of day and month in a date such as `01/02/2027`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum DateOrder {
@@ -47,29 +52,40 @@ pub(super) fn parse_date(text: &str, date_order: Option<DateOrder>) -> Result<Da
 /// As [`parse_date`], but returns the date in UTC if the time has an offset, as in `2027-03-01T18:30:00-06:00`.
 pub(super) fn parse_timestamp(text: &str, date_order: Option<DateOrder>) -> Result<Date, String> {
     let date = parse_date(text, date_order)?;
-    let Some(time_start) = text.split_once(':').and_then(|(date_and_hour, _)| date_and_hour.rfind([' ', 'T'])) else {
-        return Ok(date);
-    };
-    let Some(sign_index) = text[time_start..].find(['+', '-']).map(|index| time_start + index) else { return Ok(date) };
-    let (time_text, offset_text) = (text[time_start + 1..sign_index].trim(), &text[sign_index..]);
-    let bare_time_text = time_text.trim_end_matches("GMT").trim_end_matches("UTC").trim_end();
-    // `08:00-12:00` is a range of hours.
-    let has_seconds = time_text.matches(':').count() > 1;
-    if offset_text.starts_with('-')
-        && !has_seconds
-        && bare_time_text == time_text
-        && !text[time_start..].starts_with('T')
-    {
-        return Ok(date);
-    }
-    let formats = ["%H:%M:%S%.f", "%H:%M", "%I:%M:%S %p", "%I:%M %p"];
-    let time = formats.iter().find_map(|format| NaiveTime::parse_from_str(bare_time_text, format).ok());
-    let utc_date = time.zip(parse_offset_minutes(offset_text)).and_then(|(time, offset_minutes)| {
-        let utc_minutes = (time.num_seconds_from_midnight() / 60) as i32 - offset_minutes;
-        let epoch_days = i32::from(date.to_epoch_days()) + utc_minutes.div_euclid(24 * 60);
+    let Some((time_text, Some(offset_text))) = split_time(text) else { return Ok(date) };
+    let utc_date = parse_utc_minutes(time_text, Some(offset_text)).and_then(|utc_minutes| {
+        let epoch_days = i32::from(date.to_epoch_days()) + utc_minutes.div_euclid(MINUTES_PER_DAY);
         Some(Date::from_epoch_days(epoch_days.try_into().ok()?))
     });
     utc_date.ok_or_else(|| "expected a time and its offset from UTC, such as 18:30:00-06:00".to_owned())
+}
+
+/// Returns the time in `text`, with or without a date. A spreadsheet gives a bare date the time `00:00:00`.
+pub(super) fn parse_time_of_day(text: &str) -> Option<TimeOfDay> {
+    let (time_text, offset_text) = split_time(text)?;
+    let is_midnight = time_text.chars().all(|character| "0:.Z".contains(character));
+    let utc_minutes = parse_utc_minutes(time_text, offset_text).filter(|_| !is_midnight)?;
+    Some(utc_minutes.rem_euclid(MINUTES_PER_DAY) as TimeOfDay)
+}
+
+/// Returns the time of day in `text`, and its offset from UTC if it has one.
+fn split_time(text: &str) -> Option<(&str, Option<&str>)> {
+    let (date_text, text) = text.split_at(text.split_once(':')?.0.rfind([' ', 'T']).map_or(0, |index| index + 1));
+    let (time_text, offset_text) = text.split_at(text.find(['+', '-']).unwrap_or(text.len()));
+    let bare_time_text = time_text.trim().trim_end_matches("GMT").trim_end_matches("UTC").trim_end();
+    // `08:00-12:00` is a range of hours.
+    let has_seconds = time_text.matches(':').count() > 1;
+    let is_range =
+        offset_text.starts_with('-') && !has_seconds && bare_time_text == time_text.trim() && !date_text.ends_with('T');
+    (!is_range).then_some((bare_time_text, Some(offset_text).filter(|text| !text.is_empty())))
+}
+
+/// Returns the minutes from the midnight in UTC that starts the written date.
+fn parse_utc_minutes(time_text: &str, offset_text: Option<&str>) -> Option<i32> {
+    let formats = ["%H:%M:%S%.f", "%H:%M", "%I:%M:%S %p", "%I:%M %p"];
+    let time =
+        formats.iter().find_map(|format| NaiveTime::parse_from_str(time_text.trim_end_matches('Z'), format).ok())?;
+    Some((time.num_seconds_from_midnight() / 60) as i32 - offset_text.map_or(Some(0), parse_offset_minutes)?)
 }
 
 /// Parses `+05:30`, `-0600` or `+2`.

@@ -373,6 +373,15 @@ impl<'a> Header<'a> {
             return Err("the row is hidden or filtered out; show it to import it, or delete it".to_owned());
         }
         let get_read_cell = |cell_index: usize| self.cells.get(cell_index).filter(|cell| cell.is_read());
+        // People also cancel a row by striking out its name or its number.
+        let is_significant = |cell_index: usize| {
+            let is_excluded = self.cells.get(cell_index).is_some_and(|cell| cell.role == Role::Excluded);
+            get_read_cell(cell_index).is_some()
+                || !is_excluded && row.values().next().is_some_and(|(first, _)| first == cell_index)
+        };
+        if let Some((_, value)) = row.iter_struck_values().find(|&(cell_index, _)| is_significant(cell_index)) {
+            return Err(format!("{}, or mark the row cancelled in a column status", describe_strikethrough(value)));
+        }
         for &(cell_index, display) in row.displays.iter().filter(|(index, _)| row.get_value(*index).is_some()) {
             // A row of one value is a title.
             if let CellDisplay::MergedAcross(last_index) = display
@@ -403,6 +412,7 @@ impl<'a> Header<'a> {
                     "is merged with the row above, so its figure may be for each row or for all; unmerge it"
                 }
                 CellDisplay::Converted
+                | CellDisplay::Struck
                 | CellDisplay::HiddenColumn
                 | CellDisplay::Merged(_)
                 | CellDisplay::MergedAcross(_) => continue,
@@ -418,8 +428,12 @@ impl<'a> Header<'a> {
     }
 }
 
+pub(super) fn describe_strikethrough(value: &str) -> String {
+    format!("{value:?} has text in strikethrough; delete that text, or remove the format")
+}
+
 impl HeaderCell {
-    fn is_read(&self) -> bool {
+    pub fn is_read(&self) -> bool {
         matches!(self.role, Role::Field(..) | Role::Item(_))
     }
 }

@@ -7,6 +7,7 @@ use slotledger_ledger::{Date, EntryKind, EntryRequest, Item, Quantity};
 
 use super::{
     columns::Column,
+    date::TimeOfDay,
     documents::{DocumentHashes, DocumentNumbers},
     entries::take_lines,
     header::{Header, Layout},
@@ -39,6 +40,9 @@ pub struct ImportedEntry {
     /// The date of the event.
     #[serde(skip)]
     pub date: Option<Date>,
+    /// The time of the event on `date`.
+    #[serde(skip)]
+    pub(super) time: Option<TimeOfDay>,
     /// Empty if there is a `date`.
     #[serde(skip)]
     pub(super) unstated_date: UnstatedDate,
@@ -156,6 +160,7 @@ impl ImportedEntry {
             id: String::new(),
             request,
             date,
+            time: None,
             unstated_date: UnstatedDate::default(),
             local_date: None,
             bin,
@@ -214,6 +219,7 @@ impl ImportedEntry {
             document: self.identity.document.number.clone(),
             document_stem: self.identity.document.stem.clone(),
             date: self.date,
+            time: self.time,
             possible_date: self.unstated_date.possible_date,
             hint_date: self.unstated_date.hint_date,
             date_keys: self.unstated_date.keys.clone(),

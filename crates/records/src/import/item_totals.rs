@@ -179,8 +179,8 @@ fn count_group_rows(rows: &[(Goods, f64)], sums: &HashMap<Goods, Sum>) -> Option
     (row_count > 0 && is_complete).then_some(row_count)
 }
 
-/// Returns whether each of `totals` is the sum of those `entries` that share its goods and its value in one column, such
-/// as the supplier. The next section's rows may add up by chance, but not in these parts.
+/// Returns whether each of `totals` is the sum of those `entries` that share its goods and its value in a column of several
+/// values, such as the supplier. The next section's rows may add up by chance, but not in these parts.
 fn has_group_column(table: &Table, totals: &[ImportedEntry], entries: &[ImportedEntry], is_by_lot: bool) -> bool {
     let figure_indexes = table.header.list_figure_indexes();
     (0..table.header.cells.len()).filter(|cell_index| !figure_indexes.contains(cell_index)).any(|cell_index| {
@@ -196,11 +196,13 @@ fn has_group_column(table: &Table, totals: &[ImportedEntry], entries: &[Imported
                 .into_iter()
                 .for_each(|(group, quantity)| *sums.entry(group).or_default() += quantity);
         }
-        totals.iter().all(|total| {
-            last_value = table.get_row(total.line).get_value(cell_index).unwrap_or(last_value);
-            read_group(total, last_value)
-                .is_some_and(|(group, quantity)| sums.remove(&group).is_some_and(|sum| are_equal(quantity, sum)))
-        })
+        let has_groups = sums.keys().any(|(_, value)| *value != normalize_key(last_value));
+        has_groups
+            && totals.iter().all(|total| {
+                last_value = table.get_row(total.line).get_value(cell_index).unwrap_or(last_value);
+                read_group(total, last_value)
+                    .is_some_and(|(group, quantity)| sums.remove(&group).is_some_and(|sum| are_equal(quantity, sum)))
+            })
     })
 }
 

@@ -8,7 +8,7 @@ use strum::VariantArray;
 
 use super::{
     columns::Column,
-    date::{DateOrder, find_date_order, parse_date, parse_expiry, parse_timestamp},
+    date::{DateOrder, TimeOfDay, find_date_order, parse_date, parse_expiry, parse_time_of_day, parse_timestamp},
     header::{Header, Layout, Role, find_labelled_value},
     identity::ImportedEntry,
     ignored::TitleHints,
@@ -41,6 +41,8 @@ pub(super) struct RowParser<'a> {
     /// The date of rows that name none.
     default_date: Option<Date>,
     dates: DateFinder<'a>,
+    /// The index of a column `Time`.
+    time_index: Option<usize>,
     /// In line order, with those of the cancelled rows.
     written_dates: OnceCell<Vec<WrittenDate>>,
     /// The line and the text of each cell of the column of units.
@@ -66,6 +68,10 @@ impl<'a> RowParser<'a> {
             hints: TitleHints::new(table),
             default_date: options.date.or(title_date),
             dates: DateFinder::new(table),
+            time_index: header
+                .cells
+                .iter()
+                .position(|cell| cell.role == Role::Unknown && normalize_key(&cell.name) == "time"),
             written_dates: OnceCell::new(),
             units: table.rows.iter().filter_map(|row| Some((row.line, header.get_cell(row, Column::Unit)?))).collect(),
         }
@@ -157,6 +163,7 @@ impl<'a> RowParser<'a> {
             .and_then(|text| parse_date(text, self.get_date_order(Column::Date)).ok())
             .filter(|local_date| Some(*local_date) != date);
         Ok(ImportedEntry {
+            time: date.and_then(|_| self.read_time(date_row)),
             local_date,
             is_on_paper,
             unstated_date,
@@ -298,6 +305,23 @@ impl<'a> RowParser<'a> {
             };
             matches.retain(|view| view.sent_on <= date.add_days(1) && !is_settled(view));
         }
+        // A sender may book a waybill after its arrival, so a later one is in doubt only beside one that is no longer listed.
+        if let (Some(date), [view], None) = (date, &matches[..], numbered)
+            && view.sent_on > date.add_days(1)
+        {
+            let is_listed =
+                |number| depot.waybills.iter().any(|other| (other.sender, other.waybill) == (view.sender, number));
+            let mut settlements = depot.settlement_dates.iter();
+            if settlements.any(|(&(sender, number), last)| {
+                sender == view.sender && date <= last.add_days(1) && !is_listed(number)
+            }) {
+                let WaybillView { sender, waybill, sent_on, .. } = view;
+                return Ok(Err(format!(
+                    "waybill {sender}-{waybill} has this reference, but was booked on {sent_on}, so the row may be of an \
+                     earlier load; remove the row if that is confirmed, or else write {sender}-{waybill}"
+                )));
+            }
+        }
         let (sender, number) = match (&matches[..], unlisted) {
             ([], Some(waybill)) => waybill,
             ([], None) => return Ok(Err("no open waybill to this depot has this reference".to_owned())),
@@ -343,6 +367,12 @@ impl<'a> RowParser<'a> {
             }
             result => result,
         }
+    }
+
+    /// Returns the time of day in the cell `date` of `row`, or else in a column `Time`.
+    fn read_time(&self, row: &Row) -> Option<TimeOfDay> {
+        let time_text = self.time_index.and_then(|cell_index| row.get_value(cell_index));
+        self.header.get_cell(row, Column::Date).into_iter().chain(time_text).find_map(parse_time_of_day)
     }
 
     /// Returns the last date that is written on or above `row`, which is of `kind`.

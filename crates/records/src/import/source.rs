@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use slotledger_ledger::Date;
 
-use super::{row_dates::DateKeys, words::is_among};
+use super::{date::TimeOfDay, row_dates::DateKeys, words::is_among};
 
 /// The words that people and programs add to the name of an edited copy of a file.
 const VERSION_WORDS: &str = "copy of corrected correction fixed fix final new edited edit updated update revised rev";
@@ -46,6 +46,8 @@ pub struct RowSource {
     pub(super) uuid: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(super) date: Option<Date>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(super) time: Option<TimeOfDay>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(super) possible_date: Option<Date>,
     #[serde(skip_serializing_if = "Option::is_none")]

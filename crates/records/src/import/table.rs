@@ -5,7 +5,7 @@ use slotledger_ledger::EntryKind;
 use super::{
     columns::Column,
     csv_rows,
-    header::{Header, Layout},
+    header::{Header, Layout, describe_strikethrough},
     messages::{ImportError, MAX_FILE_BYTES, Messages},
     options::ImportOptions,
     row::{CellDisplay, Row, is_formula_error},
@@ -63,6 +63,15 @@ impl<'a> Table<'a> {
         let mut rows = title_rows.split_off(header.row_indexes.end);
         let name_row = title_rows.remove(header.row_indexes.start);
         title_rows.pop_if(|row| row.line > name_row.line);
+        let struck_names = name_row
+            .iter_struck_values()
+            .filter(|(index, _)| header.cells.get(*index).is_some_and(|cell| cell.is_read()));
+        struck_names.for_each(|(_, name)| messages.add_error(name_row.line, describe_strikethrough(name)));
+        // Such a title may give the rows their date.
+        for row in &title_rows {
+            let struck_values = row.iter_struck_values().filter(|(_, value)| value.contains(char::is_numeric));
+            struck_values.for_each(|(_, value)| messages.add_error(row.line, describe_strikethrough(value)));
+        }
         fill_merged_cells(&mut rows);
         let section_rows = list_section_rows(&rows, &header);
         check_later_titles(&title_rows, &section_rows, &header, messages);

@@ -24,6 +24,8 @@ pub(super) struct SheetDisplay {
     pub hidden_lines: HashSet<u64>,
     /// The 1-based numbers of the hidden columns.
     pub hidden_columns: Vec<RangeInclusive<usize>>,
+    /// The line and the index of each cell whose text has a part in strikethrough.
+    pub struck_cells: HashSet<(u64, usize)>,
 }
 
 impl SheetDisplay {
@@ -45,19 +47,48 @@ impl SheetDisplay {
             Ok(())
         })?;
         let (directory, file_name) = workbook_path.split_at(workbook_path.rfind('/').map_or(0, |index| index + 1));
+        let mut strings_path = None;
         visit_elements(package, &format!("{directory}_rels/{file_name}.rels"), |element| {
             if get_attribute(element, "Id")? == sheet_id {
                 sheet_path = resolve_path(directory, &get_attribute(element, "Target")?);
+            } else if get_attribute(element, "Type")?.ends_with("/sharedStrings") {
+                strings_path = Some(resolve_path(directory, &get_attribute(element, "Target")?));
             }
             Ok(())
         })?;
-        let mut line = 0u64;
-        visit_elements(package, &sheet_path, |element| {
+        let struck_strings =
+            strings_path.map(|path| list_struck_strings(package, &path)).transpose()?.unwrap_or_default();
+        // `cell` has the position of the open cell, and whether its value is the index of a shared string.
+        let (mut line, mut next_index, mut cell) = (0u64, 0, None);
+        visit_events(package, &sheet_path, |event| {
+            let element = match event {
+                Event::Start(element) | Event::Empty(element) => element,
+                Event::Text(text) => {
+                    if let Some((position, true)) = cell
+                        && text.trim().parse().is_ok_and(|index| struck_strings.contains(&index))
+                    {
+                        display.struck_cells.insert(position);
+                    }
+                    return Ok(());
+                }
+                Event::End(element) if element.local_name().into_inner() == "sheetData" => {
+                    cell = None;
+                    return Ok(());
+                }
+                _ => return Ok(()),
+            };
             match element.local_name().into_inner() {
                 "row" => {
-                    line = get_attribute(element, "r")?.parse().unwrap_or(line.saturating_add(1));
+                    (line, next_index) = (get_attribute(element, "r")?.parse().unwrap_or(line.saturating_add(1)), 0);
                     display.hidden_lines.extend(is_set(element, "hidden")?.then_some(line));
                 }
+                "c" => {
+                    let cell_index = parse_cell_index(&get_attribute(element, "r")?).unwrap_or(next_index);
+                    cell =
+                        Some(((line, cell_index), !struck_strings.is_empty() && get_attribute(element, "t")? == "s"));
+                    next_index = cell_index.saturating_add(1);
+                }
+                "strike" if is_struck(element)? => display.struck_cells.extend(cell.map(|(position, _)| position)),
                 "col" if is_set(element, "hidden")? => {
                     let (first, last) = (get_attribute(element, "min")?, get_attribute(element, "max")?);
                     display.hidden_columns.push(first.parse()?..=last.parse()?);
@@ -70,16 +101,51 @@ impl SheetDisplay {
     }
 }
 
+/// Returns the indexes of the shared strings at `path` that have a part in strikethrough.
+fn list_struck_strings(package: &mut Package, path: &str) -> ReadResult<HashSet<usize>> {
+    let (mut indexes, mut string_count) = (HashSet::new(), 0usize);
+    visit_elements(package, path, |element| {
+        match element.local_name().into_inner() {
+            "si" => string_count += 1,
+            "strike" if is_struck(element)? => indexes.extend(string_count.checked_sub(1)),
+            _ => {}
+        }
+        Ok(())
+    })?;
+    Ok(indexes)
+}
+
+fn is_struck(element: &BytesStart) -> ReadResult<bool> {
+    Ok(!matches!(get_attribute(element, "val")?.as_str(), "0" | "false"))
+}
+
+/// Returns the 0-based index of the column in a `reference` such as `AB12`.
+fn parse_cell_index(reference: &str) -> Option<usize> {
+    let mut letters = reference.bytes().take_while(u8::is_ascii_alphabetic);
+    let append_letter = |number: usize, letter: u8| {
+        number.checked_mul(26)?.checked_add(usize::from(letter.to_ascii_uppercase() - b'A') + 1)
+    };
+    letters.try_fold(0, append_letter)?.checked_sub(1)
+}
+
 fn resolve_path(directory: &str, target: &str) -> String {
     target.strip_prefix('/').map_or_else(|| format!("{directory}{target}"), str::to_owned)
 }
 
-/// Calls `visit` for each element of the part at `path`. The names of parts are not case-sensitive.
+/// Calls `visit` for each element of the part at `path`.
 fn visit_elements(
     package: &mut Package,
     path: &str,
     mut visit: impl FnMut(&BytesStart) -> ReadResult<()>,
 ) -> ReadResult<()> {
+    visit_events(package, path, |event| match event {
+        Event::Start(element) | Event::Empty(element) => visit(element),
+        _ => Ok(()),
+    })
+}
+
+/// Calls `visit` for each event of the part at `path`. The names of parts are not case-sensitive.
+fn visit_events(package: &mut Package, path: &str, mut visit: impl FnMut(&Event) -> ReadResult<()>) -> ReadResult<()> {
     let has_path = |&index: &usize| {
         package.name_for_index(index).is_some_and(|name| name.is_ok_and(|name| name.eq_ignore_ascii_case(path)))
     };
@@ -88,9 +154,8 @@ fn visit_elements(
     loop {
         buffer.clear();
         match reader.read_event_into(&mut buffer)? {
-            Event::Start(element) | Event::Empty(element) => visit(&element)?,
             Event::Eof => return Ok(()),
-            _ => {}
+            event => visit(&event)?,
         }
     }
 }

@@ -87,7 +87,8 @@ impl ExceptionTotal {
     pub const COLUMNS: &str = "exception,reason,item,item_name,quantity,unit,row_count";
 }
 
-/// Returns the exceptions that `depot`, or any depot, booked in `month`, in ledger order.
+/// Returns the exceptions that `depot`, or any depot, booked in `month`, in ledger order. Those of a depot include the stock
+/// that officers moved from or to it.
 pub fn build_exception_report(
     archive: &Archive<impl Read + Seek>,
     month: Month,
@@ -98,7 +99,11 @@ pub fn build_exception_report(
     period.check_depot(depot)?;
     let classifier = Classifier { ledger: &scanner.ledger, history: History::read(&scanner)?, describe_proposal };
     let mut rows = scanner.collect(period.get_segment_indexes(), None, |entry, rows| {
-        if entry.is_applied && depot.is_none_or(|depot| depot == entry.depot) {
+        let has_depot = |depot| {
+            depot == entry.depot
+                || entry.movements.iter().any(|it| it.depot == depot) && matches!(entry.entry, Entry::Admin(_))
+        };
+        if entry.is_applied && depot.is_none_or(has_depot) {
             classifier.add_rows(entry, rows);
         }
     })?;
@@ -108,7 +113,9 @@ pub fn build_exception_report(
     let mut reversals: HashMap<_, _> = reversals.filter_map(|row| Some((get_target_key(row)?, row.sequence))).collect();
     reversals.extend(find_later_reversals(&scanner, period.get_segment_indexes().end, &rows)?);
     for row in &mut rows {
-        row.reversed_by = reversals.get(&(row.parties.depot, row.sequence)).copied();
+        // The sequence number of an operation may be another depot's.
+        let is_reversible = row.exception != ExceptionKind::Operation;
+        row.reversed_by = reversals.get(&(row.parties.depot, row.sequence)).copied().filter(|_| is_reversible);
         if let Some(target) = get_target_key(row).and_then(|key| targets.get(&key)) {
             row.parties.set_beneficiary(target);
             row.detail = Some(format!("the target is of kind {}", target.kind));
@@ -203,7 +210,9 @@ impl Classifier<'_> {
             Vec::from_iter(entry.movements.iter().filter(|movement| is_shown(exception, movement)).map(Some));
         movements.resize(movements.len().max(1), None);
         for movement in movements {
-            let mut parties = Parties::new(catalog, entry.depot, movement.and_then(|movement| movement.counterparty));
+            // Any depot may submit a `move-stock`.
+            let depot = movement.filter(|_| exception == ExceptionKind::Operation).map_or(entry.depot, |it| it.depot);
+            let mut parties = Parties::new(catalog, depot, movement.and_then(|movement| movement.counterparty));
             parties.set_beneficiary(&request);
             let is_signed = matches!(exception, CountDifference | Reversal);
             let amount = movement.map(|movement| (movement.item, i128::from(movement.quantity)));

@@ -10,8 +10,9 @@ use std::{
 use chrono::{Datelike, NaiveDate};
 use serde::{Serialize, Serializer};
 use slotledger_crypto::NodeIndex;
-use slotledger_ledger::{Catalog, Date, Genesis, ItemIndex, MovementKind};
+use slotledger_ledger::{Catalog, Date, Entry, Genesis, ItemIndex, MovementKind};
 
+use super::{operations::may_have_event, scan::Scanner};
 use crate::archive::{Archive, ArchiveError, Segment, Totals};
 
 /// A calendar month. Its text form is `YYYY-MM`.
@@ -158,9 +159,45 @@ pub(super) fn list_corrected_dates(archive: &Archive<impl Read + Seek>) -> Resul
     let segment_dates = archive.segments().iter().map(|segment| segment.summary.date);
     let mut dates = Vec::from_iter([archive.genesis().parameters().start_date].into_iter().chain(segment_dates));
     if !dates.is_sorted() {
-        archive.read_closing_state()?.correct_block_dates(&mut dates);
+        let scanner = Scanner::new(archive)?;
+        let mistaken_ranges = list_mistaken_ranges(&scanner, &dates)?;
+        scanner.ledger.correct_block_dates(&mut dates, &mistaken_ranges);
     }
     Ok(dates.split_off(1))
+}
+
+/// Returns the ranges of `dates`, which start with that of the genesis, in which officers tried several dates before the
+/// old one returned. The ledger judges each change alone, so it may take one of them for a correction.
+fn list_mistaken_ranges(
+    scanner: &Scanner<impl Read + Seek>,
+    dates: &[Date],
+) -> Result<Vec<Range<usize>>, ArchiveError> {
+    let change_indexes = Vec::from_iter((1..dates.len()).filter(|&index| dates[index] != dates[index - 1]));
+    // Time passes in steps of one day.
+    let step_indexes = change_indexes.iter().filter(|&&index| dates[index] != dates[index - 1].add_days(1));
+    let segments = scanner.archive.segments();
+    let operation_heights =
+        scanner.collect(step_indexes.map(|index| index - 1), Some(&may_have_event), |committed, heights| {
+            heights.extend(matches!(committed.entry, Entry::Admin(_)).then_some(committed.position.height));
+        })?;
+    let is_by_officers = |index: usize| operation_heights.binary_search(&segments[index - 1].first_height).is_ok();
+    let mut ranges = Vec::new();
+    for (position, &start_index) in change_indexes.iter().enumerate() {
+        let old_date = dates[start_index - 1];
+        let (mut is_set_back, mut has_advance) = (false, false);
+        for (earlier_count, &index) in change_indexes[position..].iter().enumerate() {
+            has_advance |= is_set_back && dates[index - 1] < dates[index] && is_by_officers(index);
+            is_set_back |= dates[index] < old_date;
+            // Officers tell the ledger whether a return from one date follows a mistake or an outage.
+            if has_advance && earlier_count > 1 && (old_date..=old_date.add_days(1)).contains(&dates[index]) {
+                ranges.push(start_index..index);
+            }
+            if !is_by_officers(index) {
+                break;
+            }
+        }
+    }
+    Ok(ranges)
 }
 
 pub(super) fn find_item(catalog: &Catalog, code: &str) -> Result<ItemIndex, ArchiveError> {

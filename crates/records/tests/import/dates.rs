@@ -597,3 +597,88 @@ fn a_row_takes_the_last_date_above_it_in_any_form() {
     let journal = "Delivery date,kind,item,qty\n2027-02-06,receive,rice,20\n,count,diesel,200\n";
     node.assert_booked(journal, DEFAULT, &["receive rice 20", "count diesel 200"]);
 }
+
+#[test]
+fn a_dated_row_does_not_confirm_a_later_load_when_its_own_is_no_longer_listed() {
+    let file = "date,kind,item,qty,waybill\n2027-02-02,confirm,rice,4,WB-77\n";
+    let replace_waybill = |node: &mut Node, settlement_date| {
+        let depot = node.options.depot.as_mut().unwrap();
+        (depot.waybills[0].waybill, depot.waybills[0].sent_on) = (90, parse_date("2027-02-09"));
+        depot.settlement_dates.insert((3, 12), parse_date(settlement_date));
+    };
+    let mut node = Node::new();
+    replace_waybill(&mut node, "2027-02-02");
+    node.assert_refused(file, "the row may be of an earlier load");
+    node.assert_booked(&file.replace("WB-77", "3-90"), DEFAULT, &["confirm rice 4 counterparty=3 waybill=90"]);
+    // The sender has booked the waybill late.
+    let mut node = Node::new();
+    replace_waybill(&mut node, "2027-01-20");
+    node.assert_booked(file, DEFAULT, &["confirm rice 4 counterparty=3 waybill=90"]);
+    let mut node = Node::with_file(file);
+    replace_waybill(&mut node, "2027-02-10");
+    node.assert_booked(file, DEFAULT, &[]);
+}
+
+#[test]
+fn times_of_day_order_a_count_and_the_entries_of_its_date() {
+    let import_after = |earlier_file: &str, is_typed: bool, file: String| {
+        let mut node = if is_typed { Node::without_sources(earlier_file) } else { Node::with_file(earlier_file) };
+        let noon_unix_ms = (u64::from(parse_date("2027-02-10").to_epoch_days()) * 24 + 12) * 3_600_000;
+        (node.submissions[0].submitted_unix_ms, node.options.file_stem) = (noon_unix_ms, "other".to_owned());
+        if earlier_file.contains("counted") {
+            node.set_count_difference(-3);
+        }
+        node.import_file(&file, DEFAULT)
+    };
+    let (write_off, count) = (
+        "id,date,kind,item,qty\nw,2027-02-10 12:00,write_off,diesel,7\n",
+        "id,date,item,counted\nc,2027-02-10 12:00,diesel,9\n",
+    );
+    for (time, is_earlier) in [
+        (" 07:00", true),
+        (" 11:59 AM", true),
+        ("T14:00:00.000+03:00", true),
+        ("T00:00:30Z", true),
+        (" 12:00", false),
+        (" 1:00 PM", false),
+        ("T08:00:00-06:00", false),
+        (" 00:00:00", false),
+        (" 08:00-13:00", false),
+        ("", false),
+    ] {
+        for is_typed in [false, true] {
+            let result = import_after(write_off, is_typed, format!("date,item,counted\n2027-02-10{time},diesel,200\n"));
+            assert_eq!(result.is_err_and(|error| error.contains("would overwrite entry 0")), is_earlier, "{time}");
+            let result =
+                import_after(count, is_typed, format!("date,kind,item,qty\n2027-02-10{time},receive,diesel,200\n"));
+            assert_eq!(result.is_err_and(|error| error.contains("may precede entry 0")), is_earlier, "{time}");
+        }
+    }
+    assert!(import_after(write_off, true, "date,Time,item,counted\n2027-02-10,7:00,diesel,200\n".to_owned()).is_err());
+    // The time of an import is not that of its rows.
+    let file = "date,item,counted\n2027-02-10 07:00,diesel,200\n".to_owned();
+    assert!(import_after(&write_off.replace(" 12:00", ""), false, file).is_ok());
+
+    let (receipt, count) = ("2027-02-10 15:00,receive,diesel,700\n", "2027-02-10 07:00,count,diesel,20\n");
+    crate::assert_refused(format!("date,kind,item,qty\n{receipt}{count}"), 2, "other side of the count");
+    crate::assert_refused(
+        format!("date,kind,item,qty\n{count}{}", receipt.replace("15:", "06:")),
+        3,
+        "other side of the count",
+    );
+    crate::assert_entries(format!("date,kind,item,qty\n{count}{receipt}"), &["count diesel 20", "receive diesel 700"]);
+}
+
+#[test]
+fn a_count_that_found_exactly_the_first_deliveries_of_its_date_includes_them() {
+    let file = "id,date,kind,item,qty\n1,2027-02-10,receive,diesel,500\n2,2027-02-10,receive,diesel,600\n";
+    for (difference, is_refused) in [(500, true), (40, false), (0, false), (-500, false)] {
+        let mut node = Node::with_file("id,item,counted\ntyped,diesel,20500\n");
+        node.set_count_difference(difference);
+        node.options.file_stem = "arrivals".to_owned();
+        assert_eq!(
+            node.import_file(file, DEFAULT).is_err_and(|error| error.contains("line 2: the row may precede")),
+            is_refused
+        );
+    }
+}

@@ -564,6 +564,9 @@ fn totals_by_a_column_are_told_from_the_next_section_by_their_parts() {
     {
         assert_eq!(parse_entries(build(first, second), &create_catalog_options()).len(), 6);
     }
+    let [first, second] = [200, 400].map(|quantity| format!("2027-02-10,receive,diesel,{quantity}\n"));
+    let drums = format!("date,kind,item,qty\n{first}{first}Subtotal,,,400\n{second}{first}");
+    assert_eq!(parse_entries(drums, &create_catalog_options()).len(), 4);
 }
 
 #[test]

@@ -175,3 +175,31 @@ fn lot_that_a_spreadsheet_may_have_converted_is_refused() {
     assert_entries(build("expiry,lot,qty", "2028-03-31,21000,21000", "0.00E+00"), &expected);
     assert_entries(build("lot,qty,expiry", "21000,21000,46813", "mmm-yy"), &expected);
 }
+
+#[test]
+fn text_in_strikethrough_is_refused() {
+    let (plain, struck) = (Format::new(), Format::new().set_font_strikethrough());
+    let rows = [
+        "Date: 2027-02-10",
+        "name,kind,item,qty,note,status",
+        "Ann,receive,diesel,700,late",
+        "Bo,receive,rice,5,,void",
+    ];
+    let strike_cell =
+        |row, column| build_workbook(&rows, |sheet| _ = sheet.set_cell_format(row, column, &struck).unwrap());
+    for (row, column) in [(0, 0), (1, 3), (2, 0), (2, 2), (2, 3)] {
+        assert_refused(strike_cell(row, column), u64::from(row) + 1, "has text in strikethrough");
+    }
+    // An ignored cell, a blank one, and one of a cancelled row.
+    for (row, column) in [(1, 4), (2, 4), (2, 5), (3, 3)] {
+        assert_entries(strike_cell(row, column), &["receive diesel 700"]);
+    }
+    let write_runs = |column, format: &Format| {
+        build_workbook(&rows, |sheet| {
+            _ = sheet.write_rich_string(2, column, &[(format, "50"), (&plain, " 500")]).unwrap()
+        })
+    };
+    assert_refused(write_runs(3, &struck), 3, "\"50 500\" has text in strikethrough");
+    assert_entries(write_runs(3, &Format::new().set_bold()), &["receive diesel 50500"]);
+    assert_entries(write_runs(4, &struck), &["receive diesel 700"]);
+}
