@@ -36,5 +36,7 @@ At a depot that is cut off, `balance` and `export archive` need `--allow-stale`,
 
 A later tester, a model too, paused a node under load. From 6 s to 19 s after the pause it was `ready` and answered old reads, because a buffered certificate counted as
 current. The node now stays resuming until it no longer lags. The test is `paused_node_is_resuming_until_it_has_caught_up` in `crates/sim/tests/rejoin.rs`.
-It is still `ready` for those 13 s if its radio is cut when it resumes, since no peer then shows the lag. `node_that_resumes_without_a_radio_is_not_ready` is the
-expected failure. Not tried: end the resumption only with a certificate from after the pause.
+
+A third tester cut the radio during the pause, so that no peer showed the lag, and the node was `ready` for those 13 s again. The cause was that a certificate counted from the
+time at which it was verified. It now counts from at most 2 s after the last valid frame went on air. Ending the resumption only with a later certificate was the
+alternative; it would have missed pauses under 22 s, and refused reads on an idle ledger until its next poll. The test is `node_that_resumes_without_a_radio_is_not_ready`.

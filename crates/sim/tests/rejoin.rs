@@ -379,24 +379,22 @@ fn paused_node_is_resuming_until_it_has_caught_up() {
     assert!(end_s.is_some() && height >= missed_height, "height {height} of {missed_height} at {end_s:?} s");
 }
 
-/// A buffered certificate counts as current, and no peer shows the lag; see `journal/bug-cut-off-reads.md`.
+/// The frames that the pause has buffered may have a certificate. The core does not detect a pause of 20 s as such.
 #[test]
-#[should_panic(expected = "known bug: a paused and cut-off node is ready")]
 fn node_that_resumes_without_a_radio_is_not_ready() {
-    let faults = vec![create_fault(FaultKind::Pause, &[1], 40, 130), create_fault(FaultKind::Partition, &[1], 42, 999)];
-    let scenario = create_scenario(faults);
-    let find_last_ready_s = |seed| {
+    for (end_s, seed) in [130, 60].into_iter().flat_map(|end_s| (0..8).map(move |seed| (end_s, seed))) {
+        let faults =
+            vec![create_fault(FaultKind::Pause, &[1], 40, end_s), create_fault(FaultKind::Partition, &[1], 42, 999)];
+        let scenario = create_scenario(faults);
         let mut simulation = start_simulation(&scenario, 0, seed);
-        let ready_times_s = (1..60).filter(|time_s| {
-            simulation.run_until((130 + time_s) * SECOND_US);
+        // Without a pause, a node notices the cut 19 s after its last certificate.
+        let ready_time_s = (end_s.max(63) + 1..end_s + 60).find(|time_s| {
+            simulation.run_until(time_s * SECOND_US);
             let (status, _) = simulation.get_status(1).unwrap();
             status.state == State::Ready && !status.is_resuming
         });
-        ready_times_s.max()
-    };
-    let last_ready_s = (0..8).filter_map(find_last_ready_s).max();
-    assert!(last_ready_s < Some(25), "last_ready_s is {last_ready_s:?}");
-    assert_eq!(last_ready_s, None, "known bug: a paused and cut-off node is ready");
+        assert_eq!(ready_time_s, None, "pause until {end_s} s, seed {seed}");
+    }
 }
 
 #[test]

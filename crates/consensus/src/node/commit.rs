@@ -97,7 +97,7 @@ impl Node {
             let ordinary_end = time.slot() + self.timing.get_max_lease_slots();
             let is_idle = self.grid.leadership.is_ledger_idle();
             let extension_slots = if is_idle { lease.end.saturating_sub(ordinary_end) } else { 0 };
-            self.health.record_quorum(self.now + i64::from(extension_slots) * SLOT_US);
+            self.record_quorum(i64::from(extension_slots) * SLOT_US);
             if self.mempool.is_recovered() {
                 self.link.record_quorum(self.now);
             }

@@ -243,7 +243,7 @@ impl Node {
         let slot = self.get_slot();
         self.proposals.find_ballot_mut(&ballot.id).into_iter().for_each(|open| open.certificate = Some(votes));
         self.grid.repetition_end = self.grid.repetition_end.max(slot + REPETITION_SLOTS);
-        self.health.record_quorum(self.now);
+        self.record_quorum(0);
         if let Some(plan) = self.grid.plan.as_mut().filter(|plan| plan.schedule.plan.proposal == Some(ballot.id))
             && let Some((polled, heard)) = plan.poll.take()
         {
