@@ -62,7 +62,7 @@ impl Persister {
             }
         }
         join_count_thread(&mut count_thread)?;
-        Ok(self.vote_files.replace_record_file()?)
+        Ok(self.vote_files.replace_record_file(Instant::now())?)
     }
 
     /// Only the clients wait for the count file. `count_thread` syncs it beside the next batch, since on a slow disk a

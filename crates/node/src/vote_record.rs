@@ -38,7 +38,7 @@ const FOUNDING_MARKER_FILE: &str = "founding.marker";
 pub enum VoteRecordError {
     /// The file beside the secret key is unusable.
     #[error(
-        "cannot use the vote record {path}: {cause}; the node needs write access to the directory of secret_key_file \
+        "cannot use the vote record {path}: {cause}; the node needs free space and write access in the directory of secret_key_file \
          (ReadWritePaths in slotledger.service)"
     )]
     Record {
@@ -178,8 +178,8 @@ pub(crate) struct VoteFiles {
     chain_id: Digest,
     /// The data directory, while it has the marker.
     marker_directory: Option<PathBuf>,
-    /// Whether the record's file has held an earlier slot, which a backup may have.
-    is_file_reused: bool,
+    /// The time of the first write since the last move. A backup from before it lacks the later votes, and would be trusted.
+    reuse_time: Option<Instant>,
     /// The earliest time of the next move to a new file.
     replacement_time: Instant,
 }
@@ -202,7 +202,7 @@ impl VoteFiles {
             Some(_) => None,
         };
         Ok((
-            Self { record_file, chain_id, marker_directory, is_file_reused: false, replacement_time: Instant::now() },
+            Self { record_file, chain_id, marker_directory, reuse_time: None, replacement_time: Instant::now() },
             content,
         ))
     }
@@ -232,30 +232,30 @@ impl VoteFiles {
         }
         let Some(bytes) = &batch.vote_record else { return Ok(()) };
         self.record_file.set_content(self.chain_id, bytes.clone());
-        self.is_file_reused = true;
+        self.reuse_time.get_or_insert_with(Instant::now);
         self.record_file.write_slot()
     }
 
     /// Calls [`Self::replace_record_file`], unless the last call is too recent.
     pub fn run_due_replacement(&mut self) -> Result<(), VoteRecordError> {
-        if Instant::now() < self.replacement_time { Ok(()) } else { self.replace_record_file() }
+        let now = Instant::now();
+        if now < self.replacement_time { Ok(()) } else { self.replace_record_file(now) }
     }
 
     /// Moves the record to a new file if it has changed, so that no earlier backup is trusted when it is written in place.
-    pub fn replace_record_file(&mut self) -> Result<(), VoteRecordError> {
-        if !self.is_file_reused {
-            return Ok(());
-        }
-        let start = Instant::now();
+    /// A full disk is an error if a try after the one at `start` would exceed [`MAX_REPLACEMENT_INTERVAL`].
+    pub fn replace_record_file(&mut self, start: Instant) -> Result<(), VoteRecordError> {
+        let Some(reuse_time) = self.reuse_time else { return Ok(()) };
         match self.record_file.replace_file() {
             // A vote needs no free space, and the old file is still in place. Its slots may be bound to no file by now.
             Err(VoteRecordError::Record { cause, .. })
-                if matches!(cause.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) =>
+                if matches!(cause.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+                    && start + MIN_REPLACEMENT_INTERVAL < reuse_time + MAX_REPLACEMENT_INTERVAL =>
             {
                 tracing::warn!(%cause, "cannot move the vote record to a new file");
                 self.record_file.write_slot()?;
             }
-            result => self.is_file_reused = result.map(|()| false)?,
+            result => self.reuse_time = result.map(|()| None)?,
         }
         self.replacement_time = start + compute_replacement_interval(start.elapsed());
         Ok(())

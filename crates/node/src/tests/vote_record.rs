@@ -1,7 +1,7 @@
 //! The vote record beside the secret key, and the founding marker.
 
 use std::path::Path;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 use std::{fs, io};
 
 use rand::seq::IndexedRandom;
@@ -297,9 +297,28 @@ fn a_full_disk_does_not_stop_a_node_that_moves_its_record() {
     let mut files = VoteFiles::open(&config, &public_key, CHAIN_ID).unwrap().0;
     files.write_batch(&WriteBatch { vote_record: Some(vec![7]), ..WriteBatch::default() }).unwrap();
     let fault = Fault { operation: Operation::Write, skip_count: 0, errno: Some(libc::ENOSPC) };
-    disk.run_with_disk(Some(fault), || files.replace_record_file()).unwrap();
+    disk.run_with_disk(Some(fault), || files.replace_record_file(Instant::now())).unwrap();
     assert!(disk.has_failed && !is_record_copy(&config));
     assert_eq!(read_files(&config, CHAIN_ID).0, Some(vec![7]));
+}
+
+#[test]
+fn a_disk_that_stays_full_stops_the_node_before_a_backup_is_trusted_for_over_a_minute() {
+    let Depot { config, directory, .. } = Depot::new();
+    let config = Config { secret_key_file: directory.path().join("keys/node.key"), ..config };
+    let (mut disk, public_key) = (FaultyDisk::new(&directory.path().join("keys")), create_key(1).public_key());
+    let (mut files, start) = (VoteFiles::open(&config, &public_key, CHAIN_ID).unwrap().0, Instant::now());
+    let fault = Fault { operation: Operation::Write, skip_count: 0, errno: Some(libc::ENOSPC) };
+    let mut move_after_vote = |fault, time: Instant| {
+        files.write_batch(&WriteBatch { vote_record: Some(vec![7]), ..WriteBatch::default() }).unwrap();
+        disk.run_with_disk(fault, || files.replace_record_file(time))
+    };
+    move_after_vote(Some(fault), start + Duration::from_secs(50)).unwrap();
+    let late_time = Instant::now() + Duration::from_secs(56);
+    let message = move_after_vote(Some(fault), late_time).unwrap_err().to_string();
+    assert!(message.contains("node.votes") && message.contains("free space"), "{message}");
+    move_after_vote(None, late_time).unwrap();
+    assert_eq!((is_record_copy(&config), read_files(&config, CHAIN_ID).0), (false, Some(vec![7])));
 }
 
 #[test]
