@@ -70,3 +70,18 @@ fn issue_whose_lot_has_expired_since_is_not_confirmed_for_the_handover() {
     cluster.commit_entry(0, "correction", &correction);
     expect_failure(submit_issue(), "lot A has expired since");
 }
+
+#[test]
+fn repeat_of_a_generated_id_applies_after_a_lost_disk_despite_an_earlier_equal_entry() {
+    let mut cluster = TestCluster::start(4);
+    expect_success(cluster.run_command(0, &["submit", "receive", "rice", "5"]));
+    (1..4).for_each(|index| cluster.kill_node(index).unwrap());
+    let output = expect_success(cluster.run_command(0, &["submit", "receive", "rice", "5", "--no-wait"]));
+    cluster.kill_node(0).unwrap();
+    cluster.replace_node_disk(0, None).unwrap();
+    let stopped_indexes = Vec::from_iter((0..4).filter(|&index| !cluster.is_node_running(index)));
+    stopped_indexes.into_iter().for_each(|index| cluster.start_node(index).unwrap());
+    cluster.wait_until_ready(0);
+    let id = output.split_once(':').unwrap().0;
+    expect_success(cluster.run_command(0, &["submit", "receive", "rice", "5", "--id", id]));
+}

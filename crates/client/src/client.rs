@@ -204,7 +204,7 @@ impl Client {
         }
         let recorded_height = self.history.record_try(id)?;
         // Another client's try may have preceded the recorded height.
-        let is_own_id = self.earlier_tries == EarlierTries::Excluded;
+        let is_own_id = self.earlier_tries == EarlierTries::Excluded || self.history.is_generated_id(id)?;
         match post_entry(recorded_height.map(|height| if is_own_id { height } else { 0 })) {
             Err(ClientError::PossibleRetry { height }) => {
                 // The node recorded nothing, so the next try is the first.
@@ -257,6 +257,11 @@ impl Client {
     /// Returns an id with `name` that the nodes of other depots refuse, whichever client repeats it.
     pub fn create_id(&self, name: &str) -> Result<String, ClientError> {
         Ok(create_bound_id(self.get_depot()?, name))
+    }
+
+    /// Records that the caller has drawn `id` at random, so that no other client's try precedes the history's first.
+    pub fn record_generated_id(&self, id: &str) -> Result<(), ClientError> {
+        self.history.record_generated_id(id)
     }
 
     /// Returns whether the history has a try of `id`.

@@ -22,7 +22,8 @@ const SCHEMA: &str = "
     ) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS catalog_hashes_v1 (
         chain_id TEXT, id TEXT, hash BLOB, PRIMARY KEY (chain_id, id)
-    ) WITHOUT ROWID;";
+    ) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS generated_ids_v1 (chain_id TEXT, id TEXT, PRIMARY KEY (chain_id, id)) WITHOUT ROWID;";
 /// The longest wait for another process's lock.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(5);
 const BUSY_RETRY_DELAY: Duration = Duration::from_millis(10);
@@ -74,6 +75,16 @@ impl History {
 
     pub(crate) fn has_try(&self, id: &str) -> Result<bool, ClientError> {
         let query = "SELECT 1 FROM first_tries_v1 WHERE chain_id = ?1 AND id = ?2";
+        self.run_query(|connection| connection.prepare(query)?.exists(params![self.chain_id, id]))
+    }
+
+    pub(crate) fn record_generated_id(&self, id: &str) -> Result<(), ClientError> {
+        let insert = "INSERT OR IGNORE INTO generated_ids_v1 VALUES (?1, ?2)";
+        self.run_query(|connection| connection.execute(insert, params![self.chain_id, id]).map(drop))
+    }
+
+    pub(crate) fn is_generated_id(&self, id: &str) -> Result<bool, ClientError> {
+        let query = "SELECT 1 FROM generated_ids_v1 WHERE chain_id = ?1 AND id = ?2";
         self.run_query(|connection| connection.prepare(query)?.exists(params![self.chain_id, id]))
     }
 
