@@ -24,8 +24,23 @@ that is 40 days ahead toward the next day lets a wrong device walk the date ther
 instead of one, and a longer outage half of the depots instead of f + 1. Until then the date lags, the alarm says so, and
 officers can set it.
 
-A tester also started a ledger whose `start_date` was 120 days old. Hosts without a clock chip distrusted their clocks and raised no alarm. Any
-clock that is ahead now raises it (`clock_that_is_too_far_ahead_*`).
+## Clocks over 92 days ahead
+
+A tester also started a ledger whose `start_date` was 120 days old. The nodes distrusted their clocks, raised no alarm, and issued an expired lot. An outage
+of over 92 days does the same. Any clock that is ahead now raises the alarm (`clock_that_is_too_far_ahead_*`).
+
+Such a node has the same inputs as one in a cooperative whose clocks were all reset to a future date, so it cannot move the date. It now tells its date in bulletins.
+If half of the members do, and no witness shows the ledger's date, it answers 422 to an issue of a lot that has expired by its own.
+
+| Rejected | Why |
+|---|---|
+| Refusing an old `start_date` in `genesis create` | It also anchors the ration periods, and the outage would remain |
+| Trusting any clock at the first start | Clocks that were reset to the future would expire every lot |
+| Refusing every entry that depends on the date | Such clocks would stop all rations, which today continue on counted days |
+| Refusing on the node's own clock alone | One wrong host without a signed-in device would issue no medicine |
+
+Until a node has heard half of the bulletins after its start, it accepts such an issue, and names the lot as `expired_lot` only afterwards.
+The tests are `distant_date_needs_half_*` in `crates/replica` and `old_start_date_refuses_only_*` in `crates/node/src/tests/dates.rs`.
 
 ## The lag after a long outage, and half of the clocks ahead
 
@@ -62,3 +77,12 @@ that no days have passed. Such a node answers 422 to an issue that exceeds the l
 The depots with the wrong clocks still issue the second ration, and so does one that has restarted since, or whose clock is only a day behind. The cost
 is a refusal at hosts whose clocks all lagged for over a day before half of them were corrected; a signed-in device ends it (at first only for its session, as a tester found).
 The tests are `depot_whose_clock_contradicts_a_jump_*` in `crates/node/src/tests/dates.rs` and `jump_overtakes_only_*` in `crates/replica`.
+
+Models acting as testers found two more ways to that second ration.
+
+| Trigger | Cause | Fix | Test |
+|---|---|---|---|
+| One device that is up to 92 days ahead of the wrong date | Any plausible date confirmed the jump, for good | A device must be within a day of the ledger's date, and none may show the node's | `only_a_device_that_shows_the_new_date_*` |
+| The issue is queued before the jump, as at a depot that is cut off | Only admission checked | The reply has `exceeds_limit_on`, and `submit` fails with it | `second_ration_that_was_queued_*` |
+
+The queued issue still applies, until a supervisor reverses it. A pending entry may be in a block and cannot be withdrawn, and a hold would stop the depot until an operator acts.

@@ -3,6 +3,8 @@
 mod fixture;
 
 use std::collections::BTreeMap;
+use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 use std::{env, fs, thread};
@@ -205,5 +207,31 @@ fn every_kind_of_request_at_once_stops_no_node_and_stays_within_its_memory() {
     let peak_memory_kib = fixture::read_peak_memory_kib(cluster.manifest().nodes[0].pid.unwrap()).unwrap();
     let height = cluster.get_client(0).get_status().unwrap().height;
     println!("{request_count} answered requests, {} blocks, peak {peak_memory_kib} KiB", height - status.height);
+    assert!(peak_memory_kib < MAX_MEMORY_KIB, "the node's memory peaked at {peak_memory_kib} KiB");
+}
+
+#[test]
+fn pages_of_notes_for_every_connection_stay_within_the_memory() {
+    let cluster = TestCluster::start_with(4, Catalog::create_sample(), &ClusterOptions::new(PROGRAM.into(), 0.1, 1.0));
+    let node = &cluster.manifest().nodes[0];
+    let connect = || TcpStream::connect(node.url.trim_start_matches("http://")).unwrap();
+    let send_request = |connection: &mut TcpStream, method: &str, body: &str| {
+        let headers = format!("Host: node\r\nAuthorization: Bearer {}\r\nContent-Length: {}", node.token, body.len());
+        connection.write_all(format!("{method} /v1/notes HTTP/1.1\r\n{headers}\r\n\r\n{body}").as_bytes()).unwrap();
+    };
+    let is_success = |mut connection: TcpStream| {
+        let mut status_line = [0; 12];
+        connection.read_exact(&mut status_line).unwrap();
+        status_line.ends_with(b"200")
+    };
+    for _ in 0..32 {
+        let mut connection = connect();
+        send_request(&mut connection, "POST", &json!({"text": "x".repeat(16_000)}).to_string());
+        assert!(is_success(connection));
+    }
+    let mut connections = Vec::from_iter((0..500).map(|_| connect()));
+    connections.iter_mut().for_each(|connection| send_request(connection, "GET", ""));
+    assert!(connections.into_iter().map(is_success).filter(|&is_success| is_success).count() > 0);
+    let peak_memory_kib = fixture::read_peak_memory_kib(node.pid.unwrap()).unwrap();
     assert!(peak_memory_kib < MAX_MEMORY_KIB, "the node's memory peaked at {peak_memory_kib} KiB");
 }

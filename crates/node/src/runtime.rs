@@ -13,7 +13,7 @@ use slotledger_ledger::ItemHistory;
 use slotledger_radio::RadioConnector;
 use slotledger_replica::{BootState, Replica, View};
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Semaphore, mpsc, watch};
 
 use crate::block_store::CoreBlockStore;
 use crate::commit_log::CommitLog;
@@ -25,7 +25,7 @@ use crate::http;
 use crate::link::{DirectLink, Link};
 use crate::metrics::Metrics;
 use crate::persister::Persister;
-use crate::shared::Shared;
+use crate::shared::{MAX_NOTE_REQUEST_COUNT, Shared};
 use crate::storage::{Reader, Storage};
 use crate::threads::spawn_thread;
 use crate::vote_record::{VoteFiles, check_record_file_system, has_key_entries};
@@ -139,6 +139,7 @@ impl Server {
             view: watch::Sender::new(view),
             reader: Mutex::new(reader),
             checkpoints,
+            notes_permits: Semaphore::new(MAX_NOTE_REQUEST_COUNT),
             clock_steps: Mutex::default(),
             driver: Driver::new(Arc::clone(&write_queue), failures.clone()),
             write_queue,

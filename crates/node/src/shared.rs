@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use slotledger_core_api::Status;
-use slotledger_ledger::ItemHistory;
+use slotledger_ledger::{Date, ItemHistory};
 use slotledger_replica::{REVIEW_INTERVAL_US, Replica, StaleReason, View};
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 
 use crate::clock_steps::ClockSteps;
 use crate::config::Config;
@@ -25,6 +25,8 @@ const DISK_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// The number of checks that one write must outlast for the disk to count as blocked. Unlike a duration, it ignores a
 /// pause of the whole process.
 const BLOCKED_DISK_CHECK_COUNT: u32 = 20;
+/// Each may hold a page of 512 KiB.
+pub(crate) const MAX_NOTE_REQUEST_COUNT: usize = 8;
 
 /// The state that the threads share.
 pub(crate) struct Shared {
@@ -39,6 +41,8 @@ pub(crate) struct Shared {
     /// Only the HTTP thread locks it.
     pub replica: Mutex<Replica>,
     pub clock_steps: Mutex<ClockSteps>,
+    /// One for each running request for notes.
+    pub notes_permits: Semaphore,
     pub driver: Driver,
     pub write_queue: Arc<WriteQueue>,
     pub metrics: Metrics,
@@ -91,6 +95,12 @@ impl Shared {
             self.view.send_if_modified(|view| std::mem::replace(&mut view.is_disk_blocked, is_blocked) != is_blocked);
             tokio::time::sleep(DISK_CHECK_INTERVAL).await;
         }
+    }
+
+    /// Calls [`Replica::find_overtaken_date`] with the present clocks.
+    pub fn find_overtaken_date(&self, view: &View) -> Option<Date> {
+        let clock = read_host_clock(self.driver.read_clock_us()?);
+        self.replica.lock().find_overtaken_date(view, clock)
     }
 
     async fn follow_link_key(&self) -> Infallible {

@@ -1,7 +1,7 @@
 //! The date that a node reports to the ledger, from its own clock, its peers' and those of signed-in devices.
 //!
 //! A host without a clock chip loses the time during which it is off. So nodes tell each other only dates that they
-//! have *witnessed*, on a clock that kept running, and never pass on a date that they were told.
+//! have *witnessed*, on a clock that kept running or is far ahead, and never pass on a date that they were told.
 //!
 //! Those dates arrive in bulletins, which any member can forge. So they only confirm or contradict a date that rests on
 //! this depot's own clocks or on committed reports.
@@ -74,6 +74,7 @@ pub(crate) struct Calendar {
     /// Whether the ledger may have been off before this boot, and no witness has shown its date since.
     may_lag: bool,
     claimed_date: Option<Date>,
+    distant_date: Option<Date>,
     /// The last reading at which the wall clock had the date of a ledger that did not lag, and that ledger's height.
     agreement: Option<(HostClock, u64)>,
     /// The depot's date at the last estimate, and the monotonic time of that.
@@ -93,6 +94,7 @@ impl Calendar {
             device_times: BTreeMap::new(),
             may_lag: boot_ledger.height() > 0,
             claimed_date: None,
+            distant_date: None,
             agreement: None,
             last_estimate: None,
             corrected_date: None,
@@ -115,16 +117,21 @@ impl Calendar {
         self.claimed_date
     }
 
+    /// Returns this depot's date, if it and half of the members are too far ahead to move the ledger's, and no clock is known
+    /// to show that. The node cannot tell an old `start_date` or a very long outage from clocks that were reset.
+    pub fn distant_date(&self) -> Option<Date> {
+        self.distant_date
+    }
+
     /// Returns the true date at `clock`, if the other depots have moved the `ledger`'s two or more days past it while this
     /// process ran, and neither the wall clock nor a device has followed.
     pub fn find_overtaken_date(&mut self, ledger: &Ledger, clock: HostClock) -> Option<Date> {
         let (agreed_clock, height) = self.agreement?;
         let elapsed_ms = (clock.monotonic_us - agreed_clock.monotonic_us) / 1000;
         let date = get_wall_date(agreed_clock.unix_ms.saturating_add_signed(elapsed_ms));
-        let mut local_dates =
-            self.list_device_dates(clock.monotonic_us).into_iter().chain([get_wall_date(clock.unix_ms)]);
         let is_overtaken = date.add_days(1) < ledger.date()
-            && local_dates.all(|date| !DepotCalendar::is_plausible(date, ledger.date()))
+            && !DepotCalendar::is_plausible(get_wall_date(clock.unix_ms), ledger.date())
+            && !is_jump_confirmed(&self.list_device_dates(clock.monotonic_us), date, ledger.date())
             && !ledger.is_date_set_after(height);
         is_overtaken.then_some(date)
     }
@@ -159,8 +166,16 @@ impl Calendar {
         // A confirmation of a jump must outlast the device's session, and the ledger's list of operations.
         let is_plausible = |date: &Date| DepotCalendar::is_plausible(*date, ledger_date);
         self.agreement.take_if(|&mut (agreed_clock, height)| {
+            let agreed_date = get_wall_date(agreed_clock.unix_ms);
             ledger.is_date_set_after(height)
-                || !is_plausible(&get_wall_date(agreed_clock.unix_ms)) && device_dates.iter().any(is_plausible)
+                || !is_plausible(&agreed_date) && is_jump_confirmed(&device_dates, agreed_date, ledger_date)
+        });
+        let is_distant = |date: &Date| *date > ledger_date && !is_plausible(date);
+        let local_dates = device_dates.iter().copied().chain([Date::from_unix_seconds(unix_seconds)]);
+        let distant_date = local_dates.filter(is_distant).min().filter(|_| witnessed.is_none());
+        let distant_count = 1 + peer_dates.iter().filter(|(_, date)| is_distant(date)).count();
+        self.distant_date = distant_date.filter(|_| {
+            2 * distant_count >= committee.members().len() && self.agreement.is_none() && !is_witnessed(&ledger_date)
         });
         if std::mem::replace(&mut self.ledger_date, ledger_date) != ledger_date {
             self.step_time_us = Some(now_us + MIN_STEP_INTERVAL_US);
@@ -178,7 +193,7 @@ impl Calendar {
         let later_date = Some(Date::from_unix_seconds(unix_seconds)).filter(|&date| date > ledger_date);
         let local_dates = device_dates.into_iter().chain(later_date);
         self.update_alarm(ledger_date, local_dates.chain([own.max(ledger_date)]), &peer_dates, now_us);
-        Dates { own, witnessed }
+        Dates { own, witnessed: witnessed.or(distant_date) }
     }
 
     /// Returns the calendar entry that `depot` must submit for `own_date`, the result of the last estimate.
@@ -234,6 +249,12 @@ impl Calendar {
         }
         self.alarm = is_due.then_some(alarm);
     }
+}
+
+/// Returns whether one of `device_dates` is within a day of `ledger_date`, and none is still that near `own_date`.
+fn is_jump_confirmed(device_dates: &[Date], own_date: Date, ledger_date: Date) -> bool {
+    let is_shown = |date: Date| device_dates.iter().any(|it| it.to_epoch_days().abs_diff(date.to_epoch_days()) <= 1);
+    is_shown(ledger_date) && !is_shown(own_date)
 }
 
 /// Returns the day after the ledger's date, if more than `f` of the witnesses with `peer_dates` have committed a report of

@@ -228,6 +228,7 @@ impl Replica {
             }
         }
         let local_date = self.date_gate.get_awaited_date(ledger, clock.unix_ms).max(self.calendar.claimed_date());
+        let local_date = local_date.max(self.calendar.distant_date());
         Ok(Review { witnessed_date: dates.witnessed, hold, local_date })
     }
 
@@ -257,6 +258,11 @@ impl Replica {
     /// Returns this depot's date at `clock`, if other depots' clocks have made the ledger's date jump past it.
     pub fn find_overtaken_date(&mut self, view: &View, clock: HostClock) -> Option<Date> {
         self.calendar.find_overtaken_date(&view.ledger, clock)
+    }
+
+    /// Returns this depot's date, if it and half of the members are too far ahead of the ledger's to move that.
+    pub fn distant_date(&self) -> Option<Date> {
+        self.calendar.distant_date()
     }
 
     /// Returns the clocks that contradict the ledger's date, if any do.

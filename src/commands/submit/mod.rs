@@ -43,7 +43,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let deadline = Instant::now() + Duration::from_secs(arguments.timeout_s.into());
     let client = arguments.connection.connect_until(deadline)?;
     let client = if arguments.id.is_some() && !arguments.first_try { client.allow_for_earlier_tries() } else { client };
-    let create_id = |client: &Client| client.create_id(&hex::encode(rand::random::<[u8; 8]>()));
+    let create_id = |client: &Client| {
+        let id = client.create_id(&hex::encode(rand::random::<[u8; 8]>()))?;
+        client.record_generated_id(&id).map(|()| id)
+    };
     let id = arguments.id.map_or_else(|| client.retry_until(deadline, create_id), Ok)?;
     let catalog: Catalog = client.retry_until(deadline, |client| client.read("/v1/catalog", &[]))?;
     let request = arguments.entry.into_request(|name| {
@@ -85,11 +88,15 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         (EntryStatus::Committed, ..) if reply.stale => {
             bail!("entry {id:?} was applied, but the node lacks later blocks and cannot tell whether it was reversed")
         }
-        _ => match reply.expired_lot {
-            Some(lot) => {
+        _ => match (reply.expired_lot, reply.exceeds_limit_on) {
+            (Some(lot), _) => {
                 bail!("entry {id:?} was applied, but lot {lot} has expired since; reverse it instead of handing over")
             }
-            None => Ok(()),
+            (None, Some(date)) => bail!(
+                "entry {id:?} was applied after a jump of the ledger's date, but exceeds the household's limit on {date}, the \
+                 node's date; reverse it instead of handing over"
+            ),
+            (None, None) => Ok(()),
         },
     }
 }

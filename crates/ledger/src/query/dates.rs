@@ -7,6 +7,7 @@ use slotledger_crypto::NodeIndex;
 use crate::{
     Batch, Beneficiary, Block, Date, EncodedEntry, Entry, ItemIndex, Ledger, Line, LotCode, Operation, OperationResult,
     Proposal,
+    rules::Allowance,
     state::{CalendarRecord, DateHistory, ExpiryLog, Parcel, ScheduledProposal, Stock, UndoRecord, Waybill},
 };
 
@@ -60,23 +61,32 @@ impl Ledger {
     /// Returns whether `entry`, after `queued_entries`, gives a household more than its limit if the true date is `date`, whose
     /// period has ended in the ledger.
     pub fn exceeds_limit_on(&self, queued_entries: &[EncodedEntry], entry: &EncodedEntry, date: Date) -> bool {
-        let Entry::Issue { beneficiary: beneficiary @ Beneficiary::Household(number), lines } = entry.decode() else {
-            return false;
-        };
-        let executor = self.create_executor();
-        let household = executor.find_card_id(executor.get_card(number)).and_then(|card| executor.get_household(card));
-        let Some(household) = household else { return false };
+        let Entry::Issue { beneficiary, lines } = entry.decode() else { return false };
         let open_lines = Vec::from_iter(queued_entries.iter().chain([entry]).flat_map(|entry| match entry.decode() {
             Entry::Issue { beneficiary: other, lines } if other == beneficiary => lines,
             _ => Vec::new(),
         }));
         lines.iter().any(|line| {
             let quantities = open_lines.iter().filter(|other| other.item == line.item).map(|other| other.quantity);
-            executor.get_allowance_on(&household, line.item, date).is_some_and(|allowance| {
-                allowance.period.end <= self.date()
-                    && quantities.fold(0, u64::saturating_add) > allowance.get_remaining()
-            })
+            self.get_ended_allowance(beneficiary, line, date)
+                .is_some_and(|allowance| quantities.fold(0, u64::saturating_add) > allowance.get_remaining())
         })
+    }
+
+    /// Like [`Self::exceeds_limit_on`], for an `entry` of `depot` that has applied. No other depot may have issued since.
+    pub fn has_exceeded_limit_on(&self, depot: NodeIndex, entry: &EncodedEntry, date: Date) -> bool {
+        let Entry::Issue { beneficiary, lines } = entry.decode() else { return false };
+        lines.iter().filter_map(|line| self.get_ended_allowance(beneficiary, line, date)).any(|allowance| {
+            allowance.used > allowance.limit && allowance.last_collection.is_some_and(|last| last.depot == depot)
+        })
+    }
+
+    /// Returns a household's allowance of the item of `line` on `date`, if that period has ended in the ledger.
+    fn get_ended_allowance(&self, beneficiary: Beneficiary, line: &Line, date: Date) -> Option<Allowance> {
+        let Beneficiary::Household(number) = beneficiary else { return None };
+        let executor = self.create_executor();
+        let household = executor.get_household(executor.find_card_id(executor.get_card(number))?)?;
+        executor.get_allowance_on(&household, line.item, date).filter(|allowance| allowance.period.end <= self.date())
     }
 
     /// Returns a lot that `depot`'s issue `sequence` took and that has expired by `date`, while that entry can be reversed.

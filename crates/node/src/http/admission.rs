@@ -9,7 +9,8 @@ use slotledger_core_api::{SubmitError, Ticket};
 use slotledger_crypto::NodeIndex;
 use slotledger_http_api::{Role, get_bound_depot};
 use slotledger_ledger::{
-    CountConflict, EncodedEntry, EntryRequest, ItemHistory, Ledger, MAX_ENTRY_BYTES, RepeatMatch, RequestError,
+    Batch, Block, CountConflict, EncodedEntry, EntryRequest, ItemHistory, Ledger, MAX_ENTRY_BYTES, RepeatMatch,
+    RequestError,
 };
 use slotledger_replica::{
     AdmissionError, NewSubmission, Refusal, RequestHash, Store, Submission, SubmissionState, View,
@@ -19,7 +20,7 @@ use utoipa::IntoParams;
 use super::auth::Holder;
 use super::problem::{Problem, QueryError};
 use crate::clock_steps::read_clock_offset_ms;
-use crate::host_clock::{get_unix_time, read_host_clock};
+use crate::host_clock::get_unix_time;
 use crate::shared::Shared;
 use crate::storage::{Reader, StorageError, SubmissionFilter};
 
@@ -75,7 +76,6 @@ impl Attempt {
             return self.check_repeat(&submission, shared, ledger, reader);
         }
         self.check_depot(depot)?;
-        self.check_conditions(shared, view, reader)?;
         let equivalent_orphan_height = self.find_equivalent_orphan(shared, view, reader)?;
         let content = match ledger.resolve_request(request) {
             Ok(content) => content,
@@ -87,11 +87,13 @@ impl Attempt {
             Err(error) => return Err(Problem::unprocessable(error).into()),
         };
         let entry = ledger.attribute_entry(depot, &content, &holder.name);
-        // A refusal of the content is true only if no earlier try can have been recorded.
+        // A refusal of the conditions or the content is true only if no earlier try can have been recorded.
         if reader.get_orphan_height(&entry)?.max(equivalent_orphan_height) <= *first_tried_height {
+            self.check_conditions(shared, view, reader)?;
             self.check_submitter(ledger, &entry)?;
             check_later_counts(shared, view, reader, request, &entry)?;
             check_date_jump(shared, view, reader, &entry)?;
+            check_distant_date(shared, view, &entry)?;
         }
         let new_submission = NewSubmission {
             id: Some(id.clone()),
@@ -300,10 +302,8 @@ pub(super) fn check_date_jump(
     reader: &Reader,
     entry: &EncodedEntry,
 ) -> Result<(), QueryError> {
-    let mut replica = shared.replica.lock();
-    let clock = shared.driver.read_clock_us().map(read_host_clock);
-    let Some(date) = clock.and_then(|clock| replica.find_overtaken_date(view, clock)) else { return Ok(()) };
-    if !view.ledger.exceeds_limit_on(&replica.list_queued_entries(reader)?, entry, date) {
+    let Some(date) = shared.find_overtaken_date(view) else { return Ok(()) };
+    if !view.ledger.exceeds_limit_on(&shared.replica.lock().list_queued_entries(reader)?, entry, date) {
         return Ok(());
     }
     let detail = format!(
@@ -312,6 +312,23 @@ pub(super) fn check_date_jump(
         view.ledger.date()
     );
     Err(Problem::unprocessable(detail).with_date(view.ledger.date()).into())
+}
+
+/// Refuses `entry` if it would issue a lot that has expired by a date that is too far ahead for the ledger to follow.
+pub(super) fn check_distant_date(shared: &Shared, view: &View, entry: &EncodedEntry) -> Result<(), Problem> {
+    let (ledger, depot) = (&view.ledger, shared.config.index);
+    let Some(date) = shared.replica.lock().distant_date() else { return Ok(()) };
+    let block = Block { height: ledger.height() + 1, batches: vec![Batch { depot, entries: vec![entry.clone()] }] };
+    let Ok(execution) = ledger.execute(&block) else { return Ok(()) };
+    let mut next_ledger = Ledger::clone(ledger);
+    next_ledger.apply(execution);
+    let Some(lot) = next_ledger.find_expired_lot(depot, ledger.get_next_sequence(depot), date) else { return Ok(()) };
+    let detail = format!(
+        "lot {lot} has expired by {date}, the date at this node, and half of the depots are too far ahead of the ledger's date \
+         {} to move it; have the officers run set-date, or if the ledger's date is right, set this node's clock",
+        ledger.date()
+    );
+    Err(Problem::unprocessable(detail).with_date(ledger.date()))
 }
 
 impl From<CountConflict> for QueryError {

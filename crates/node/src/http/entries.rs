@@ -16,7 +16,7 @@ use tokio::time::Instant;
 use utoipa::openapi::{RefOr, Schema};
 use utoipa::{IntoParams, PartialSchema, ToSchema};
 
-use super::admission::{Admitted, Attempt, SeriesParameters, check_date_jump, check_later_counts};
+use super::admission::{Admitted, Attempt, SeriesParameters, check_date_jump, check_distant_date, check_later_counts};
 use super::auth::Holder;
 use super::entry_reply::{create_reply, describe_submission};
 use super::extract::{JsonObject, PathParameter, QueryParameters, SharedState};
@@ -161,7 +161,8 @@ async fn wait_for_commit(shared: &Shared, id: &str, deadline: Instant) -> Result
     let mut views = shared.view.subscribe();
     loop {
         let (reading, reply) = query_snapshot(shared, |view, reader| {
-            let (reading, submission) = (Reading::from(view), reader.find_submission(id)?);
+            let reading = Reading { overtaken_date: shared.find_overtaken_date(view), ..view.into() };
+            let submission = reader.find_submission(id)?;
             let submission =
                 submission.ok_or_else(|| Problem::not_found(format!("this node has no entry with id {id:?}")))?;
             let reply = describe_submission(reader, shared.config.index, submission, &reading)?;
@@ -196,6 +197,7 @@ pub(super) async fn predict_outcome(
         let entry = view.ledger.resolve_request(&request).map_err(Problem::unprocessable)?;
         check_later_counts(&shared, view, reader, &request, &entry)?;
         check_date_jump(&shared, view, reader, &entry)?;
+        check_distant_date(&shared, view, &entry)?;
         let outcome = view.ledger.predict_outcome(shared.config.index, &entry);
         Ok(reading.create_reply(Verdict::new(&outcome, view.ledger.catalog())))
     })

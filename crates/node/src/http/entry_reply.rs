@@ -10,7 +10,8 @@ use crate::storage::{Reader, StorageError, SubmissionFilter};
 
 const REMOVAL_REASON: &str = "officers removed this depot before the entry committed, so it is not in the ledger";
 const KEY_REPLACEMENT_REASON: &str = "officers replaced this node's key before the entry committed; repeat it with the \
-    same id at the node with the depot's new key, which applies it once and has its outcome";
+    same id at the node with the depot's new key, which applies it once and has its outcome; send this reply's \
+    Slotledger-Height as first_tried_height";
 
 /// Returns why the node of `depot` will learn the outcome of none of its pending entries.
 pub(super) fn find_eviction_reason(reading: &Reading, depot: NodeIndex) -> Option<&'static str> {
@@ -35,6 +36,7 @@ pub(super) fn create_reply(id: String, entry: EntryRequest, submitted_by: String
         movements: None,
         reversed_by: None,
         expired_lot: None,
+        exceeds_limit_on: None,
         ticket: 0,
         submitted_by,
         submitted_unix_ms: 0,
@@ -76,6 +78,12 @@ pub(super) fn describe_submission(
             }
             reply.expired_lot = ledger.find_expired_lot(depot, position.sequence, reading.date);
             reply.reversed_by = find_reversal(reader, ledger, depot, position.sequence)?;
+            reply.exceeds_limit_on = reading.overtaken_date.filter(|&date| {
+                outcome.is_applied()
+                    && reply.reversed_by.is_none()
+                    && reply.date > Some(date.add_days(1))
+                    && ledger.has_exceeded_limit_on(depot, &submission.entry, date)
+            });
             if outcome.is_applied() && is_withdrawn_replacement(reader, ledger, depot, &reply)? {
                 reply.reversed_by.get_or_insert(ReversedBy { sequence: None, height: None, reason_code: None });
             }

@@ -1,5 +1,7 @@
 //! The notes in which an import records the decisions that no submission shows, for the depot's other hosts.
 
+use std::path::Path;
+
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::{Extension, Json};
@@ -10,6 +12,7 @@ use utoipa::IntoParams;
 use super::auth::Holder;
 use super::extract::{JsonObject, QueryParameters, SharedState};
 use super::problem::Problem;
+use crate::shared::{MAX_NOTE_REQUEST_COUNT, Shared};
 use crate::storage::{self, MAX_NOTES_BYTES, NOTES_FILE, StorageError, StorageFault};
 
 #[derive(Default, Deserialize, IntoParams)]
@@ -35,7 +38,7 @@ pub(super) async fn append_note(
         return Err(Problem::new(StatusCode::FORBIDDEN, "a note requires a clerk or supervisor token"));
     }
     let NewNote { text } = body.parse_fields()?;
-    let note = access_notes(move || storage::append_note(&shared.config.data_dir, text)).await?;
+    let note = access_notes(&shared, move |directory| storage::append_note(directory, text)).await?;
     note.map(Json).ok_or_else(|| describe_unusable_file(format!("has reached its limit of {MAX_NOTES_BYTES} bytes")))
 }
 
@@ -48,18 +51,25 @@ pub(super) async fn list_notes(
     State(shared): SharedState,
     QueryParameters(PageParameters { after }): QueryParameters<PageParameters>,
 ) -> Result<Json<Notes>, Problem> {
-    Ok(Json(Notes { notes: access_notes(move || storage::list_notes(&shared.config.data_dir, after)).await? }))
+    Ok(Json(Notes { notes: access_notes(&shared, move |directory| storage::list_notes(directory, after)).await? }))
 }
 
 /// Runs `operation` outside the HTTP thread. Its failure does not stop the node, since the ledger needs no note.
 async fn access_notes<T: Send + 'static>(
-    operation: impl FnOnce() -> Result<T, StorageError> + Send + 'static,
+    shared: &Shared,
+    operation: impl FnOnce(&Path) -> Result<T, StorageError> + Send + 'static,
 ) -> Result<T, Problem> {
-    tokio::task::spawn_blocking(operation).await.map_err(Problem::unavailable)?.map_err(|error| match error.cause {
-        StorageFault::Corrupt(cause) | StorageFault::Statement(cause) => {
-            describe_unusable_file(format!("is damaged ({cause})"))
+    // A body or page that waits for another thread is outside the reply budget.
+    let _permit = (shared.notes_permits.try_acquire())
+        .map_err(|_| Problem::unavailable(format!("{MAX_NOTE_REQUEST_COUNT} requests for notes are waiting")))?;
+    let directory = shared.config.data_dir.clone();
+    tokio::task::spawn_blocking(move || operation(&directory)).await.map_err(Problem::unavailable)?.map_err(|error| {
+        match error.cause {
+            StorageFault::Corrupt(cause) | StorageFault::Statement(cause) => {
+                describe_unusable_file(format!("is damaged ({cause})"))
+            }
+            cause => Problem::unavailable(format!("cannot use {NOTES_FILE}: {cause}")),
         }
-        cause => Problem::unavailable(format!("cannot use {NOTES_FILE}: {cause}")),
     })
 }
 

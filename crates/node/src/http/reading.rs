@@ -41,13 +41,15 @@ impl ReadParameters {
 }
 
 /// A durable state that satisfies the request's [`ReadParameters`].
-pub(super) struct Reading {
+pub(crate) struct Reading {
     pub ledger: Arc<Ledger>,
     pub gaps: Vec<Gap>,
     pub stale_reason: Option<String>,
     pub is_key_replaced: bool,
     /// The later of the ledger's date and the depot's.
     pub date: Date,
+    /// The result of [`Shared::find_overtaken_date`], for the readings that describe submissions.
+    pub overtaken_date: Option<Date>,
 }
 
 impl From<&View> for Reading {
@@ -58,6 +60,7 @@ impl From<&View> for Reading {
             stale_reason: view.get_stale_reason().map(|reason| reason.to_string()),
             is_key_replaced: view.is_key_replaced(),
             date: view.ledger.date().max(view.local_date.unwrap_or_default()),
+            overtaken_date: None,
         }
     }
 }
@@ -110,7 +113,7 @@ impl FromRequestParts<Arc<Shared>> for Readable {
 }
 
 /// A JSON reply with the header `Slotledger-Height`.
-pub(super) struct ReadReply<Content>(pub AtHeight<Content>);
+pub(crate) struct ReadReply<Content>(pub AtHeight<Content>);
 
 pub(super) fn describe_gap(Gap { first_height, last_height, .. }: &Gap) -> String {
     format!(

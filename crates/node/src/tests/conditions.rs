@@ -1,6 +1,6 @@
 //! Submissions that depend on what their client has searched.
 
-use std::thread;
+use std::{fs, thread};
 
 use serde_json::json;
 
@@ -47,4 +47,20 @@ fn one_of_several_concurrent_entries_with_one_checked_id_is_accepted() {
         });
         assert_eq!(statuses.iter().filter(|&&status| status == 412).count(), 7, "{card:?}: {statuses:?}");
     }
+}
+
+#[test]
+fn retry_of_an_applied_entry_is_unknown_although_its_checked_id_was_lost_with_the_disk() {
+    let mut cluster = Cluster::start(get_today());
+    let height = cluster.commit_issue("first", 1, None)["height"].as_u64().unwrap();
+    let create_entry = |quantity: u64| {
+        json!({"kind": "issue", "item": "rice", "quantity": quantity, "household": 17, "checked_id": "first",
+               "first_tried_height": height})
+    };
+    assert_eq!(post_entry(&cluster.nodes[0], "second", create_entry(2), 180).json["outcome"], "applied");
+    cluster.restart_first_node(|config| fs::remove_dir_all(&config.data_dir).unwrap());
+    cluster.nodes[0].wait_until_ready();
+    let reply = post_entry(&cluster.nodes[0], "second", create_entry(2), 0);
+    assert_eq!(reply.json["status"], "unknown", "{}", reply.json);
+    post_entry(&cluster.nodes[0], "new", create_entry(3), 0).assert_problem(412, "no entry with checked_id");
 }

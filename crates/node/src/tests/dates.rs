@@ -82,3 +82,51 @@ fn issue_that_committed_before_midnight_names_its_expired_lot_before_the_ledger_
     assert_eq!([&entries[0]["outcome"], &entries[0]["date"]], [&json!("applied"), &json!(start_date)]);
     assert_eq!([0, 1, 2, 3].map(|index| entries[index]["expired_lot"].as_str()), [Some("SHORT"), None, None, None]);
 }
+
+#[test]
+fn second_ration_that_was_queued_before_a_jump_is_marked_in_its_reply() {
+    let cluster = Cluster::start(get_today());
+    let node = &cluster.nodes[0];
+    cluster.commit_issue("first", 30, None);
+    cluster.medium.set_partitions(&[vec![0]]);
+    let rations = [("second", 17, 21), ("other-household", 18, 50)];
+    for (id, household, quantity) in rations {
+        assert_eq!(post_entry(node, id, create_ration(household, quantity), 0).status, 202);
+    }
+    (2..4).for_each(|index| cluster.sign_in_device_after_jump(index));
+    wait_until(|| get_date(&cluster.nodes[1]) > get_today().add_days(1));
+    cluster.medium.set_partitions(&[]);
+    let [second, other] = rations.map(|(id, ..)| node.send_get(&format!("/v1/entries/{id}?wait_s=180")).json);
+    assert_eq!([&second["outcome"], &other["outcome"]], ["applied"; 2]);
+    assert!(second["exceeds_limit_on"].is_string(), "{second}");
+    let entries = node.send_get("/v1/entries").json["entries"].take();
+    assert_eq!([0, 1, 2].map(|index| entries[index]["exceeds_limit_on"].is_string()), [false, true, false]);
+
+    cluster.sign_in_device_after_jump(0);
+    assert_eq!(node.send_get("/v1/entries/second").json["exceeds_limit_on"], Value::Null);
+}
+
+#[test]
+fn old_start_date_refuses_only_the_issue_of_a_lot_that_has_expired_since() {
+    let cluster = Cluster::start(get_today().subtract_days(120));
+    let node = &cluster.nodes[0];
+    let create_entry = |kind, lot| json!({"kind": kind, "item": "amoxicillin", "quantity": 5, "lot": lot});
+    for (lot, date) in [("EXPIRED", get_today().subtract_days(10)), ("USABLE", get_today().add_days(10))] {
+        let mut receipt = create_entry("receive", lot);
+        receipt["expires_on"] = json!(date);
+        assert_eq!(post_entry(node, lot, receipt, 180).json["outcome"], "applied");
+    }
+    let [expired_issue, usable_issue] = ["EXPIRED", "USABLE"].map(|lot| {
+        let mut issue = create_entry("issue", lot);
+        issue["recipient"] = "clinic-1".into();
+        issue
+    });
+    wait_until(|| node.send_request("POST", "/v1/predictions", CLERK, &expired_issue.to_string()).status == 422);
+    post_entry(node, "expired", expired_issue.clone(), 0).assert_problem(422, "lot EXPIRED has expired by");
+    let reply = post_entry(node, "usable", usable_issue, 180).json;
+    assert_eq!([&reply["outcome"], &reply["expired_lot"]], [&json!("applied"), &Value::Null]);
+    assert_eq!(cluster.commit_issue("ration", 30, None)["outcome"], "applied");
+
+    cluster.commit_operation(Operation::SetDate(get_today()));
+    assert_eq!(post_entry(node, "expired", expired_issue, 180).json["outcome"], "rejected");
+}

@@ -146,16 +146,22 @@ fn jump_overtakes_only_a_clock_that_agreed_with_a_ledger_that_did_not_lag() {
 
 #[test]
 fn only_a_device_that_shows_the_new_date_confirms_a_jump_for_good() {
-    for (device_day, is_overtaken) in [(30, false), (0, true)] {
+    let confirming_cases = [&[30][..], &[29], &[31], &[30, 70]].map(|device_days| (device_days, false));
+    let other_cases = [&[0][..], &[32], &[70], &[122], &[30, 0]].map(|device_days| (device_days, true));
+    for (device_days, is_overtaken) in confirming_cases.into_iter().chain(other_cases) {
         let mut cluster = Cluster::new();
         let mut calendar = Calendar::new(&cluster.ledger);
         let clock = HostClock { unix_ms: cluster.to_unix_ms(0), monotonic_us: 0, is_continuous: true };
         calendar.estimate_dates(&cluster.ledger, &[], clock);
         cluster.run_morning(&[30; 4], 0, &[]);
-        calendar.record_device_time("amina", cluster.to_unix_ms(device_day), 0);
+        for (holder, &day) in ["amina", "carl"].into_iter().zip(device_days) {
+            calendar.record_device_time(holder, cluster.to_unix_ms(day), 0);
+        }
         calendar.estimate_dates(&cluster.ledger, &[], clock);
-        let clock = HostClock { monotonic_us: 2 * WITNESS_TIMEOUT_US, ..clock };
-        assert_eq!(calendar.find_overtaken_date(&cluster.ledger, clock).is_some(), is_overtaken, "day {device_day}");
+        for monotonic_us in [0, 2 * WITNESS_TIMEOUT_US] {
+            let date = calendar.find_overtaken_date(&cluster.ledger, HostClock { monotonic_us, ..clock });
+            assert_eq!(date.is_some(), is_overtaken, "days {device_days:?}, at {monotonic_us} us");
+        }
     }
 }
 
@@ -258,4 +264,25 @@ fn report_tells_a_correction_of_the_clock_from_a_midnight() {
 fn clock_that_is_too_far_ahead_to_be_trusted_raises_the_alarm_without_a_clock_chip() {
     let mut cluster = Cluster::new();
     assert_eq!((cluster.run_morning(&[], 120, &[]), cluster.count_alarms()), (0, 7));
+}
+
+#[test]
+fn distant_date_needs_half_of_the_depots_and_no_witness_of_the_ledgers() {
+    // The continuous clocks, the other clocks, the devices, and the depots that have a distant date.
+    for (continuous_days, stopped_day, device_days, expected_depots) in [
+        (&[][..], 120, &[][..], &[0, 1, 2, 3, 4, 5, 6][..]),
+        (&[120; 4], 0, &[], &[0, 1, 2, 3]),
+        (&[], 0, &[120; 4], &[3, 4, 5, 6]),
+        (&[3650; 3], 0, &[], &[]),
+        (&[0], 3650, &[], &[]),
+        (&[], 3650, &[0], &[]),
+        (&[], 92, &[], &[]),
+    ] {
+        let mut cluster = Cluster::new();
+        cluster.ledger.apply(cluster.ledger.execute(&Block { height: 1, batches: Vec::new() }).unwrap());
+        let day = cluster.run_morning(continuous_days, stopped_day, device_days);
+        assert_eq!(day, if stopped_day == 92 { 92 } else { 0 });
+        let depots = (0..7).filter(|&depot| cluster.calendars[depot].distant_date().is_some());
+        assert_eq!(Vec::from_iter(depots), expected_depots, "{continuous_days:?}, {stopped_day}, {device_days:?}");
+    }
 }
