@@ -67,7 +67,13 @@ one whose book quantity was near the present stock, but issues of over half the 
 the move, and the goods were booked twice. No figure shows when a count was made, so its entry now records `ignore_later_counts`, and the first
 count after a move needs that for a surplus of about the moved quantity. So does any within 7 days, because a tester passed the check with an
 earlier pending count that matched. The same tester passed the move's own check with an opening count, which now counts, and with the goods of
-three depots, which exceeded twice each one's quantity; the upper bound now comes from all suspended and removed depots.
+three depots, which exceeded twice each one's quantity; the upper bound now comes from all suspended and removed depots. A count records
+whether such a depot held its goods. Only then does an opening count block the move, because depots open with similar stocks, and only then does
+a count block it beyond 7 days, for as long as it can be reversed. The tester's further lead was right too: after its resumption, the source could
+reverse an entry or book a paper issue that a count at the destination had already corrected.
+
+**A book quantity that the ledger never showed**, such as one in the wrong unit, applied its difference until the goods had their first
+correction, as a model acting as tester showed. It is now refused.
 
 **The sender took back goods that the receiver had counted**, and both depots held them, as a model acting as tester showed. The sender's
 `return` and `reverse` now run the check of a confirmation at the receiver. A faulty receiver can block neither, because the sender can state
@@ -94,11 +100,14 @@ and on the same days, up to the entry in question. So every rule gives both the 
 | Count +500, `receive` 500 | A first count, and then a delivery: +500 | The count saw the delivery: +0 | A |
 | Send 500, count +200, `confirm` | 200 were found, and then the truck came: +500 | The count saw the truck, and 300 are lost: +0 | A |
 | Count +500, two days later send 500, `confirm` | 500 were found, and then 500 were sent: +500 | The waybill was booked late: +0 | A |
+| Count +20,000, 8 days later suspend a depot with 20,000, `move-stock` | The surplus has another cause: +20,000 | The goods came long before the suspension: +0 | A |
+| Count +5 of 100,000, `move-stock` of 5 | A weighing difference: +5 | The count saw the remnant: +0 | A |
 | Count -100, refill, 8 days later count -100 from the first level | A new loss: -100 | An old sheet of the first loss: -0 | A |
 | Restart, count, a midnight, `late_issue` of the new day | The power was off for a minute: the issue follows the count | It was off for ten hours, which no clock shows: it precedes the count | A |
 
 `reason_code` does not separate them: whoever counts does not know the cause of a surplus, and writes `found` in both. Neither do lots,
-heights or the order of entries, which are equal. `histories.rs` plays the first three pairs.
+heights or the order of entries, which are equal. `histories.rs` plays the first three pairs. Applying the entry and judging
+by what follows does not help: history B needs no further entry in any of the three.
 
 A refusal is the only result that is never wrong, and costs history A one field. The first three rows get it, because a count that differs is
 a sign of an error. Three finds ask for A there. A build that gave it, by `reason_code` and a threshold, passed them, and gave history B on
@@ -106,8 +115,15 @@ real processes 19,904 l for 19,902, 100,002 kg for 99,996 and 20,998 l for 21,00
 
 In the other rows A is daily work, and B needs a second error or a late booking that nothing shows. Refusing them was built for each, and
 withdrawn: a depot that counts daily could correct no wrong card, a first count blocked the next delivery, and a tank that is refilled to one level
-could not be counted. They stay open. So does a late issue behind a matching count of release 0.1.0, or of 0.2.0 in a gap, which has two
-errors that cancel too, and a late issue behind a count under a date that lagged under 0.2.0, whose state has neither restarts nor jumps.
+could not be counted. They stay open.
+
+Three cases of the upgrade lack their evidence:
+
+- A late issue behind a matching count in a gap of the node's history, which has two errors that cancel too. A count of 0.2.0 is now found in the undo
+  log. One of 0.1.0, or an evicted one, has left nothing in the state, which equals that of a depot that never counted.
+- A late issue behind a count under a date that lagged under 0.2.0, whose state has neither restarts nor jumps. It equals the state after a count on the
+  right date and an outage, whose paper issues are the ordinary ones.
+- The undo record of a matching count of 0.2.0 has no lot, so it blocks the reversal of any earlier count of its item. That is a refusal with a way through.
 
 **Tests.** `arrivals.rs`, `cancelled_arrivals.rs`, `counts.rs` and `book_quantities.rs` have each find. `physical_stock.rs` plays 300 histories of 350 steps against
 a model of the shelf and of the households' collections; under rule version 2 most of them end with wrong stock. It found two holes in the first form of this

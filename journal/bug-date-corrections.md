@@ -37,6 +37,10 @@ An outage that ends on the very date that officers have just corrected has the e
 a short power cut, and its repair. One reading refuses a ration, and the other gives a second one. So if half of the depots have restarted
 since the set-back, that `set-date` is rejected until it states which happened. It costs one more proposal in that case only.
 
+A model acting as tester undid a mistaken set-back in two steps. The first closed the set-back, so the collections of the true date stayed in an
+earlier period, and every household got a second ration. It now stays open while officers leave the date before one that was reached without a jump.
+If the set-back cancelled a jump, it still closes: the entries equal those of a right correction and two outages.
+
 ## Open
 
 The depots' reports cannot be rejected. If the date ran two or more days ahead without a jump, officers set it back, and a stall then lasts

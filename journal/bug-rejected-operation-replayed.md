@@ -23,6 +23,7 @@ being signed, a whole register too. An operation that the earlier version lacked
 
 A proposal for a later date or height has no field that shows when it was signed. If a program of its own wrote one that release 0.1.0 rejected
 as too new, it equals a new one byte for byte, and any depot can submit it while its nonce is unused. `admin propose` writes none.
+Rejecting every such proposal at that nonce would also reject the first operation that officers schedule after each upgrade.
 
 ## Test
 

@@ -139,6 +139,7 @@ pub enum Rejection {
     StockMoved(String),
     CountedByReceiver { receiver: NodeIndex, sequence: u64 },
     CancelledWaybill { sender: NodeIndex, waybill: u64 },
+    CountedAtDestination { depot: NodeIndex, sequence: u64 },
 }
 
 impl Rejection {

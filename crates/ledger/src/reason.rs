@@ -94,6 +94,11 @@ impl Rejection {
                  first, or set ignore_later_counts if no count there or here includes them or they will be booked again",
                 name_depot(receiver)
             ),
+            Self::CountedAtDestination { depot, sequence } => format!(
+                "officers have since moved this stock to {}, whose count in entry {sequence} may already have made this \
+                 change; that depot must reverse it first, or set ignore_later_counts if the goods moved after it",
+                name_depot(depot)
+            ),
             Self::CancelledWaybill { sender, waybill } => format!(
                 "{} has taken back waybill {waybill}, whose goods may be this count's surplus; count again, and set \
                  ignore_later_counts if the surplus is still here",

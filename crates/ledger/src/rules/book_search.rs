@@ -87,9 +87,11 @@ impl BookSearch {
         // The stock may also have been `book_quantity` within the gap.
         let may_precede_search =
             self.after_sequence.is_none_or(|sequence| sequence.saturating_add(1) < self.first_sequence);
-        if !self.is_finished && may_precede_search && self.handover_date.is_none() {
+        if !self.is_finished && may_precede_search {
             self.has_gap = true;
-            self.compare_readings();
+            if self.handover_date.is_none() {
+                self.compare_readings();
+            }
         }
         self.is_finished = true;
     }
@@ -99,6 +101,7 @@ impl BookSearch {
         let reversed_by = reversed_by.or(self.pending_reversals.get(&sequence).copied());
         if let Some(handover_date) = self.handover_date {
             self.is_finished |= date <= handover_date;
+            self.first_sequence = sequence;
             if !self.is_finished && reversed_by.is_none() && self.is_unlogged_count(sequence, movements) {
                 (self.added_entries.last_count, self.is_finished) = (Some((sequence, date)), true);
             }

@@ -59,6 +59,17 @@ pub enum CountConflict {
          and count again, or set ignore_later_counts if the goods arrived after that count"
     )]
     CountedArrival { sequence: u64, date: Date },
+    #[error(
+        "officers have since moved this stock to depot {depot}, whose count in entry {sequence} may already have taken \
+         these goods from it; that depot must reverse it first, or set ignore_later_counts if the goods left after the move"
+    )]
+    CountedAtDestination { depot: NodeIndex, sequence: u64 },
+    #[error(
+        "the ledger has never shown book_quantity as this depot's stock, which is {stock} base units now; give the \
+         ledger's figure at the time of the count with its unit, omit book_quantity if the count is current, or set \
+         ignore_later_counts to apply the difference"
+    )]
+    ForeignBookQuantity { stock: u64 },
 }
 
 /// A pending entry with the movements that it would cause now.
@@ -89,16 +100,25 @@ impl Executor<'_> {
                 let counts =
                     lines.iter().flat_map(|line| self.list_including_counts(line, issued_on, first_pending_sequence));
                 let mut count = counts.max();
+                let destination_count = lines.iter().find_map(|line| {
+                    self.find_destination_count(line.item, line.lot.as_ref(), |stock_move| {
+                        self.resolve_date(stock_move.date) >= issued_on && Some(stock_move.sequence) > after_sequence
+                    })
+                });
                 // Earlier rule versions logged no count that matched.
                 for line in lines.into_iter().filter(|_| self.may_precede_upgrade(issued_on)) {
                     let mut search = self.start_book_search(line, 0, after_sequence, &pending_entries);
                     (search.handover_date, search.added_entries, search.is_finished) =
                         (Some(issued_on), LaterEntries::default(), false);
                     read_history(&mut search)?;
-                    count = count.max(search.added_entries.last_count);
+                    count =
+                        count.max(search.added_entries.last_count).max(self.find_unsearched_match(&search, issued_on));
                 }
                 let count = count.filter(|&(sequence, _)| Some(sequence) > after_sequence);
-                count.map(|(sequence, date)| CountConflict::CountedGoods { sequence, date })
+                count
+                    .map(|(sequence, date)| CountConflict::CountedGoods { sequence, date })
+                    .or(destination_count
+                        .map(|(depot, sequence)| CountConflict::CountedAtDestination { depot, sequence }))
             }
             Entry::Count { line, book_quantity: Some(book_quantity), .. } => {
                 let pending_entries = self.execute_pending_entries(pending_entries);
@@ -253,7 +273,9 @@ impl Executor<'_> {
                     Some(CountConflict::OutdatedBookQuantity { sequence, date })
                 }
                 _ if search.is_finished => Some(CountConflict::UnknownBookQuantity),
-                _ => find_backdated_entry(&search.added_entries),
+                _ => {
+                    Some(CountConflict::ForeignBookQuantity { stock: self.get_stock(line.item).get_lot_quantity(lot) })
+                }
             };
         };
         if replaced_difference != Some(entries.count_difference) {
@@ -301,6 +323,25 @@ impl Executor<'_> {
         let sequence = sequences.into_iter().filter(|&sequence| sequence < search.first_sequence).max()?;
         let date = issue_dates.range(sequence..).next().map_or(search.today, |(_, &date)| date);
         search.may_follow_reading(sequence, date).then_some((sequence, date))
+    }
+
+    /// Returns a matching count of rule version 2 that the search has missed at a gap, and that may follow `issued_on`.
+    /// Only the undo log has it, without its lot and with the date of the next issue as a bound.
+    fn find_unsearched_match(&self, search: &BookSearch, issued_on: Date) -> Option<(u64, Date)> {
+        let (mut date, mut count_sequence) = (None, None);
+        for (sequence, record) in self.scan_undo_log(self.depot).filter(|_| search.has_gap) {
+            match record {
+                UndoRecord::Count { item, parcels, is_surplus: false }
+                    if item == search.line.item && parcels.is_empty() && sequence < search.first_sequence =>
+                {
+                    (date, count_sequence) = (None, Some(sequence))
+                }
+                UndoRecord::Issue(handover) | UndoRecord::Basket(handover) => _ = date.get_or_insert(handover.date),
+                _ => {}
+            }
+        }
+        let date = date.unwrap_or(search.today);
+        count_sequence.filter(|_| date > issued_on).map(|sequence| (sequence, date))
     }
 
     /// Returns a count that the search has missed at a gap, and that the reading may precede.

@@ -191,7 +191,32 @@ impl Executor<'_> {
         lot: Option<&LotCode>,
     ) -> Result<(), Rejection> {
         let history = self.get_count_history(item);
-        self.check_count_sequences(sequence, history.iter_bounds(lot, false, LoggedCount::is_correction).map(|it| it.0))
+        self.check_count_sequences(
+            sequence,
+            history.iter_bounds(lot, false, LoggedCount::is_correction).map(|it| it.0),
+        )?;
+        let count = self.find_destination_count(item, lot, |stock_move| stock_move.sequence > sequence);
+        let count = count.filter(|_| !self.ignores_later_counts);
+        count.map_or(Ok(()), |(depot, sequence)| Err(Rejection::CountedAtDestination { depot, sequence }))
+    }
+
+    /// Returns the depot and sequence number of a count that found a difference after it got this depot's stock of `lot`
+    /// by a move that `is_relevant`.
+    pub(super) fn find_destination_count(
+        &self,
+        item: ItemIndex,
+        lot: Option<&LotCode>,
+        is_relevant: impl Fn(&StockMove) -> bool,
+    ) -> Option<(NodeIndex, u64)> {
+        let is_own_stock = |it: &&StockMove| it.from == self.depot && may_be_same_lot(lot, &it.lot);
+        let own_history = self.get_count_history(item);
+        own_history.stock_moves.iter().filter(is_own_stock).find(|it| is_relevant(it))?;
+        (0..self.committee.node_count() as NodeIndex).filter(|&depot| depot != self.depot).find_map(|depot| {
+            let history: CountHistory = self.transaction.get((depot, item))?;
+            let first_sequence = history.stock_moves.iter().find(is_own_stock)?.sequence;
+            let sequence = history.iter_bounds(lot, false, LoggedCount::is_correction).map(|it| it.0).max()?;
+            (sequence >= first_sequence).then_some((depot, sequence))
+        })
     }
 
     /// Rejects a count of `line` that may have been pending during a stock move, and would undo or repeat
@@ -301,7 +326,7 @@ impl Executor<'_> {
                     is_exact: false,
                     is_correction: true,
                     surplus: u64::MAX,
-                    increase: u64::MAX,
+                    increase: 0,
                     has_transit: true,
                 });
             }
@@ -329,6 +354,7 @@ impl Executor<'_> {
             is_reversed,
             is_opening: false,
             has_transit: true,
+            has_departed_stock: false,
             levels,
         }
     }

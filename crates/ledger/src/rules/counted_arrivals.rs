@@ -75,7 +75,8 @@ impl Executor<'_> {
         self.find_counted_arrival(&arrivals).map(|(sequence, _)| sequence)
     }
 
-    /// Rejects the move of `parcels` to this depot if a recent count has found a surplus of about their quantity.
+    /// Rejects the move of `parcels` to this depot if a count has found a surplus of about their quantity,
+    /// recently or since their depot has departed.
     pub(super) fn check_moved_parcels(&self, item: ItemIndex, parcels: &[Parcel]) -> Result<(), AdminError> {
         let (history, stock) = (self.get_count_history(item), self.get_stock(item));
         for parcel in parcels.iter().filter(|_| self.has_version_3_rules()) {
@@ -88,13 +89,22 @@ impl Executor<'_> {
                     .iter()
                     .filter(|it| it.sequence > count.sequence && it.lot.as_ref() == parcel.lot_code());
                 let total = unmoved_quantity + moves.map(|it| it.quantity.max(0) as u64).sum::<u64>();
-                may_include_move(count.increase, parcel.quantity, total, stock.get_lot_quantity(parcel.lot_code()))
-                    && self.get_age_days(count.date) <= MAX_MOVE_DELAY_DAYS
+                let is_match = |surplus| {
+                    may_include_move(surplus, parcel.quantity, total, stock.get_lot_quantity(parcel.lot_code()))
+                };
+                let is_recent = self.get_age_days(count.date) <= MAX_MOVE_DELAY_DAYS;
+                // An older count that cannot be reversed would block the move for good.
+                let is_reversible = || {
+                    count.is_exact
+                        && matches!(self.transaction.get((self.depot, count.sequence)), Some(UndoRecord::Count { .. }))
+                };
+                is_recent && is_match(count.surplus) || is_match(count.increase) && (is_recent || is_reversible())
             };
             if let Some(count) = history.iter_as_horizons(parcel.lot_code()).find(may_include_parcel) {
                 return Err(AdminError::Invalid(format!(
                     "the count in entry {} of depot {} found a surplus that may be the moved goods; reverse it, propose \
-                     the move again and then count, or wait until it is over {MAX_MOVE_DELAY_DAYS} days old",
+                     the move again and then count; if it cannot be reversed, wait until it is over \
+                     {MAX_MOVE_DELAY_DAYS} days old",
                     count.sequence, self.depot
                 )));
             }

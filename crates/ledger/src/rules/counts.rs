@@ -271,6 +271,7 @@ impl Executor<'_> {
                 is_reversed: reversed_sequence.is_some(),
                 is_opening,
                 has_transit: (difference > 0 || quantity > book_quantity) && self.has_inbound_waybill(item),
+                has_departed_stock: self.sum_departed_stock(item, lot) > 0,
                 levels: vec![(level, level)],
             };
             return self.record_count(item, count, reversed_sequence);

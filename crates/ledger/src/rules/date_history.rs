@@ -34,6 +34,11 @@ impl DateAdvance {
         self.new_date.count_days_since(self.old_date)
     }
 
+    /// Returns whether officers leave the date before one that it had reached without a jump, so that `set_back` stays open.
+    fn stops_short(self, set_back: OpenSetBack) -> bool {
+        !self.is_reported && set_back.overshot_date.is_some_and(|date| self.new_date.add_days(1) < date)
+    }
+
     /// Returns whether the advance shows `set_back` to have been a mistake.
     fn refutes_set_back(self, OpenSetBack { from, to, is_to_origin, overshot_date }: OpenSetBack) -> bool {
         let Self { old_date, new_date, is_reported, is_confirmed, has_confirmation } = self;
@@ -158,11 +163,15 @@ impl Executor<'_> {
             let correction_index = settings.date_corrections.len() - set_backs.len() + index;
             settings.undo_set_backs(correction_index, old_date, new_date);
             refuted_epoch = Some(correction_index as u32 + 1);
-            let OpenSetBack { from, is_to_origin, .. } = set_backs[index];
+            let set_back @ OpenSetBack { from, is_to_origin, .. } = set_backs[index];
+            set_backs.clear();
             if from > new_date {
                 settings.date_corrections.push(create_set_back(from, new_date));
+                if advance.stops_short(set_back) {
+                    set_backs.push(OpenSetBack { to: new_date, ..set_back });
+                    history.confirming_depots.clear();
+                }
             }
-            set_backs.clear();
             // A repeated jump may be wrong again, and so may one from a confirmed date. Otherwise the origin only delays
             // the retention date until this one settles.
             if advance.get_day_count() > 1 {
@@ -170,7 +179,9 @@ impl Executor<'_> {
                 history.step_count = 0;
             }
         } else if advance.get_day_count() > 1 {
-            set_backs.clear();
+            if !set_backs.iter().all(|&set_back| advance.stops_short(set_back)) {
+                set_backs.clear();
+            }
             history.jump_origins.push(old_date);
             history.step_count = 0;
         } else {

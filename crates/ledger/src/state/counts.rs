@@ -44,6 +44,8 @@ pub(crate) struct LoggedCount {
     pub is_opening: bool,
     /// Whether goods of the item may have been in transit to the depot.
     pub has_transit: bool,
+    /// Whether a suspended or removed depot held such goods.
+    pub has_departed_stock: bool,
     pub levels: StockLevels,
 }
 
@@ -73,7 +75,7 @@ impl LoggedCount {
             is_exact: true,
             is_correction: self.is_correction(),
             surplus: self.get_surplus(),
-            increase: self.get_increase(),
+            increase: if self.has_departed_stock { self.get_increase() } else { 0 },
             has_transit: self.has_transit && self.get_surplus() > 0,
         }
     }
@@ -94,7 +96,7 @@ pub(crate) struct CountHorizon {
     pub is_correction: bool,
     /// The largest known surplus of the counts that it stands for.
     pub surplus: u64,
-    /// As `surplus`, with the opening stocks.
+    /// The largest surplus or opening stock of one that has [`LoggedCount::has_departed_stock`].
     pub increase: u64,
     /// Whether one with a surplus has [`LoggedCount::has_transit`].
     pub has_transit: bool,

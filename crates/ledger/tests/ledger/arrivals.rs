@@ -1,12 +1,12 @@
 //! Goods that a count has seen before their receipt or confirmation is booked.
 
 use serde_json::{Value, json};
-use slotledger_ledger::{CountConflict, Operation};
+use slotledger_ledger::{CountConflict, DepotWeight, Operation};
 
 use crate::{
     counts::find_conflict,
     depot::Depot,
-    fixture::{Fixture, create_lot_receive, create_transfer},
+    fixture::{Fixture, create_lot_receive, create_reverse, create_transfer, seal_link_key},
 };
 
 fn create_count(quantity: u64) -> Value {
@@ -279,13 +279,37 @@ fn stock_move_conflicts_with_a_count_that_has_seen_its_goods_in_either_order() {
         let sequence = depot.apply_request(count);
         assert_eq!(move_stock(&mut depot.fixture).is_err(), has_conflict, "{quantity}");
         if has_conflict {
-            let ledger = depot.fixture.ledger.clone();
+            depot.fixture.report_day(8);
+            assert!(move_stock(&mut depot.fixture).is_err());
             depot.apply_request(json!({"kind": "reverse", "target_sequence": sequence}));
             assert_eq!(move_stock(&mut depot.fixture), Ok(()));
-            depot.fixture.ledger = ledger;
-            depot.fixture.report_day(8);
-            assert_eq!(move_stock(&mut depot.fixture), Ok(()));
         }
+    }
+}
+
+#[test]
+fn count_before_the_suspension_blocks_a_stock_move_for_7_days_unless_it_is_an_opening_count() {
+    for (reason_code, day_index, has_conflict) in [("found", 7, true), ("found", 8, false), ("opening", 0, false)] {
+        let (mut fixture, mut count) = (Fixture::new(), create_count(200_000));
+        count["reason_code"] = reason_code.into();
+        fixture.assert_applied(0, count);
+        fixture.suspend_depots(&[6]).unwrap();
+        fixture.report_day(day_index);
+        let result = fixture.submit_operation(Operation::MoveStock { from: 6, to: 0 });
+        assert_eq!(result.is_err(), has_conflict, "{reason_code}, day {day_index}");
+    }
+}
+
+#[test]
+fn count_that_cannot_be_reversed_blocks_a_stock_move_for_7_days() {
+    let mut fixture = Fixture::new();
+    fixture.suspend_depots(&[6]).unwrap();
+    fixture.assert_applied(0, create_count(200_000));
+    let receipt = serde_json::from_value(json!({"kind": "receive", "item": "diesel", "quantity": 1})).unwrap();
+    fixture.commit_requests(0, &vec![receipt; 4000]);
+    for (day_index, has_conflict) in [(7, true), (8, false)] {
+        fixture.report_day(day_index);
+        assert_eq!(fixture.submit_operation(Operation::MoveStock { from: 6, to: 0 }).is_err(), has_conflict);
     }
 }
 
@@ -376,6 +400,39 @@ fn pending_count_that_agrees_with_a_stock_move_passes_no_later_one_that_repeats_
     fixture.report_day(8);
     (count["quantity"], count["book_quantity"]) = (300_000.into(), 200_000.into());
     fixture.assert_applied(0, count);
+}
+
+#[test]
+fn entry_about_moved_stock_conflicts_with_a_count_difference_at_its_destination() {
+    for (quantity, has_conflict) in [(200_000, true), (199_900, true), (199_950, false)] {
+        let mut fixture = Fixture::new();
+        let write_off = json!({"kind": "write_off", "item": "rice", "quantity": 50});
+        let old_sequence = fixture.assert_applied(0, write_off.clone());
+        fixture.suspend_depots(&[0]).unwrap();
+        let depots = vec![DepotWeight { depot: 0, weight: 1 }];
+        let rotation = seal_link_key(&fixture.ledger.committee().resume_depots(&depots).unwrap());
+        for operation in [Operation::MoveStock { from: 0, to: 1 }, Operation::ResumeDepots { depots, rotation }] {
+            let requests = fixture.sign_proposal(fixture.create_proposal(operation), &[0, 1]).to_requests().unwrap();
+            fixture.commit_requests(2, &requests);
+        }
+        fixture.assert_applied(1, create_count(quantity));
+        fixture.advance_days(1);
+        fixture.assert_applied(0, json!({"kind": "receive", "item": "rice", "quantity": 500}));
+        for (issued_on, expected) in [("2027-03-01", has_conflict), ("2027-03-02", false)] {
+            let late_issue =
+                json!({"kind": "late_issue", "item": "rice", "quantity": 50, "household": 1, "issued_on": issued_on});
+            let depot = Depot::from(Fixture { genesis: fixture.genesis.clone(), ledger: fixture.ledger.clone() });
+            assert_eq!(depot.check_request(&[], &late_issue, 0).is_err(), expected, "{issued_on}");
+        }
+        let new_sequence = fixture.assert_applied(0, write_off);
+        fixture.assert_applied(0, create_reverse(new_sequence));
+        let mut reversal = create_reverse(old_sequence);
+        if has_conflict {
+            fixture.assert_rejected(0, reversal.clone(), "counted_at_destination");
+            reversal["ignore_later_counts"] = true.into();
+        }
+        fixture.assert_applied(0, reversal);
+    }
 }
 
 #[test]

@@ -78,6 +78,18 @@ fn book_quantity_within_a_joined_range_conflicts_unless_the_ledger_has_shown_it(
 }
 
 #[test]
+fn book_quantity_that_the_ledger_has_never_shown_conflicts() {
+    let (mut depot, pending_requests) = (Depot::new(), [create_movement(-7)]);
+    depot.apply_request(create_movement(-50));
+    for (book_quantity, is_shown) in [(100_000, true), (99_950, true), (99_943, true), (99_990, false), (100, false)] {
+        for quantity in [book_quantity, book_quantity - 10] {
+            let expected = is_shown.then_some(()).ok_or(CountConflict::ForeignBookQuantity { stock: 99_943 });
+            assert_eq!(depot.check_count(&pending_requests, &create_count(quantity, book_quantity), true), expected);
+        }
+    }
+}
+
+#[test]
 fn book_quantity_that_was_shown_before_and_after_a_surplus_conflicts() {
     let (mut depot, count) = (Depot::new(), create_count(100_010, 100_000));
     depot.apply_request(count.clone());

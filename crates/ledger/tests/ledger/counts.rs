@@ -469,9 +469,26 @@ fn late_issue_conflicts_with_a_count_of_its_date_in_which_two_errors_cancelled()
 }
 
 #[test]
+fn late_issue_conflicts_with_a_later_matching_count_of_rule_version_2_in_a_gap() {
+    // An issue on the day of the count bounds its date.
+    for (item, day_count, has_conflict) in [("rice", 1, true), ("rice", 0, false), ("diesel", 1, false)] {
+        let mut depot = Depot::from(Fixture::with_rule_version(2));
+        depot.fixture.advance_days(day_count);
+        depot.apply_request(json!({"kind": "count", "item": item, "quantity": depot.fixture.get_stock(0, item)}));
+        depot.apply_request(create_issue(7, 1));
+        depot.fixture.advance_days(2);
+        depot.fixture.announce_latest_rules();
+        for lost_count in 0..=2 {
+            let result = depot.check_request(&[], &create_late_issue(10, "2027-03-01"), lost_count);
+            assert_eq!(result.is_err(), has_conflict, "{item} on day {day_count}, {lost_count} entries lost");
+        }
+    }
+}
+
+#[test]
 #[should_panic(expected = "known bug: late issue behind a matching count that the node has not stored")]
-fn late_issue_conflicts_with_a_later_matching_count_of_an_earlier_rule_version_in_a_gap() {
-    let mut depot = Depot::from(Fixture::with_rule_version(2));
+fn late_issue_conflicts_with_a_later_matching_count_of_rule_version_1_in_a_gap() {
+    let mut depot = Depot::from(Fixture::with_released_rules());
     depot.fixture.advance_days(1);
     depot.apply_request(create_count(100_000, None));
     depot.fixture.announce_latest_rules();

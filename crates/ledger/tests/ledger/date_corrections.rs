@@ -250,6 +250,31 @@ fn late_issue_of_the_date_of_a_lasting_mistaken_set_back_keeps_its_date() {
 }
 
 #[test]
+fn mistaken_set_back_that_is_undone_in_two_steps_frees_no_ration() {
+    // Depots confirm a date that is too early for their clocks to be plausible.
+    for (day_indexes, is_confirmed) in [([70, 100], false), ([5, 100], true)] {
+        for is_reported in [false, true] {
+            let mut fixture = Fixture::new();
+            fixture.advance_days(130);
+            fixture.assert_applied(0, create_issue(1, 50));
+            fixture.set_day(day_indexes[0]);
+            if is_confirmed {
+                fixture.report_day(day_indexes[0]);
+            }
+            fixture.set_day(day_indexes[1]);
+            if is_reported {
+                fixture.report_day(130)
+            } else {
+                fixture.set_day(130)
+            }
+            assert_eq!(fixture.get_rice_allowance(1).used, 50, "{day_indexes:?}, is_reported {is_reported}");
+            fixture.advance_days(20);
+            fixture.assert_applied(0, create_issue(1, 50));
+        }
+    }
+}
+
+#[test]
 fn depot_caps_hold_across_a_corrected_date() {
     let mut fixture = Fixture::new();
     fixture.apply_operation(json!({"set_late_issues": {"max_monthly_count": 1}}));

@@ -164,6 +164,14 @@ impl Comparison {
                 assert!(self.model.is_surplus_of(receiver, sequence, &model.stock.moves));
                 result = None;
             }
+            Some(&Rejection::CountedAtDestination { depot: destination, sequence }) => {
+                let (count, count_moves) = &self.model.entries[&(destination, sequence)];
+                assert!(
+                    !count_moves.is_empty()
+                        && [depot, destination].iter().all(|&it| self.model.has_stock_move(it, count))
+                );
+                result = None;
+            }
             Some(&Rejection::CancelledWaybill { sender, waybill }) => {
                 assert!(self.model.has_taken_back(sender, waybill, depot, entry));
                 result = None;
