@@ -63,6 +63,7 @@ A tester then entered a tally row under a replaced card, beside the scan of its 
   question each second handover of a day.
 - After a night without power, a node's stopped clock makes yesterday's issue recent, so the clerk is asked. Bounding the age by the
   device's clock was tried and undone: a third tester showed that a scan from just before the date advanced was then issued again.
+- An item without a limit leaves no collection in the state, so its issue to another depot's withdrawn card is still missed. Finding that card takes a scan of the register.
 
 **Tests.** `tests/console/check-scope.test.js`, the replaced cards in `register.test.js`, and
 `step_applies_only_to_earlier_submissions_of_this_process`, `search_names_the_first_ticket_since_the_node_started` and

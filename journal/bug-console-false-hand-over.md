@@ -16,6 +16,8 @@ A later tester found two more. A card stayed green at a node that knew that it w
 ends the check. It also stayed green when its lot expired in a stall: an issue of a lot is now looked up every 5 s for `expired_lot`. Reading that
 field from the first reply alone was tried first, and kept a card red after the date was corrected.
 
+An issue whose reply has `exceeds_limit_on` is red for the same reason, and is looked up in the same way.
+
 **Rejected:** remembering on the device that a lot was recalled. It misses a recall and a write-off during one outage, and a release.
 
 **Tests:** `tests/console/revalidation.test.js` and `verdicts.test.js`. The tests of the four faults fail on 0.2.0.

@@ -10,7 +10,9 @@ import {
   fillDialog,
   locateCard,
   locateRow,
+  openPage,
   scanCard,
+  submitReceipt,
   waitForText,
 } from "./browser.js";
 import { waitUntil } from "./cluster.js";
@@ -66,6 +68,30 @@ it("sends a later scan while the node answers 503 to an earlier one", async (tes
   assert.equal(await node.getUsedQuantity(901, "rice"), 0);
   isHeld = false;
   await assertVerdict(page, "Card 901", "Hand over");
+});
+
+it("keeps the order of an item's entries behind a 503", async (test) => {
+  const page = await openCounter(test);
+  /** @type {string[]} */
+  const sentKinds = [];
+  let [isReceiptHeld, heldTryCount] = [true, 0];
+  await page.route("**/v1/entries", (route) => {
+    const { kind, household } = route.request().postDataJSON();
+    if (household === 903) heldTryCount++;
+    if (household === 903 || (kind === "receive" && isReceiptHeld)) return route.fulfill({ status: 503, json: {} });
+    sentKinds.push(kind);
+    return route.fallback();
+  });
+  await scanCard(page, 903);
+  await openPage(page, "Stock");
+  await (await submitReceipt(page, "rice", "500")).waitFor({ state: "detached" });
+  await openPage(page, "Counter");
+  await scanCard(page, 904);
+  const firstTryCount = heldTryCount;
+  await waitUntil(async () => assert.ok(heldTryCount > firstTryCount + 3));
+  isReceiptHeld = false;
+  await assertVerdict(page, "Card 904", "Hand over");
+  assert.deepEqual(sentKinds, ["receive", "issue"]);
 });
 
 it("keeps an entry queued through a 429 and waits for Retry-After", async (test) => {

@@ -5,6 +5,7 @@ import { it } from "node:test";
 import {
   assertVerdict,
   clickButton,
+  expectKnownBug,
   fillDialog,
   locateRow,
   openPage,
@@ -110,18 +111,38 @@ describeOnDevices("register", 2, ({ depot, node, openAs }) => {
     assert.equal(await node.getUsedQuantity(card, "rice"), 5);
   });
 
-  it("asks about an issue to a card that another depot gave out and withdrew", async (test) => {
+  /**
+   * Scans a card whose replacement of another depot has collected 5 of `item` here and was then withdrawn.
+   * @param {import("node:test").TestContext} test
+   * @param {string} item
+   */
+  async function scanAfterWithdrawnCard(test, item) {
     const [card, newCard] = [await registerCard(4), `SV-${createCard()}-G`];
     const otherNode = cluster.getNode(depot + 2);
     const { sequence } = await node.commitEntry({ kind: "replace_card", household: card, new_card: newCard });
-    await waitUntil(async () => assert.equal(await otherNode.getUsedQuantity(newCard, "rice"), 0));
-    await otherNode.commitEntry({ kind: "issue", item: "rice", quantity: 5, household: newCard });
+    const waitForRegisteredCard = (/** @type {string} */ registeredCard) =>
+      waitUntil(async () =>
+        assert.equal((await otherNode.sendRequest(`households/${registeredCard}`)).status, "registered"),
+      );
+    await waitForRegisteredCard(newCard);
+    await otherNode.commitEntry({ kind: "issue", item, quantity: 5, household: newCard });
     await node.commitEntry({ kind: "reverse", target_sequence: Number(sequence) });
-    await waitUntil(async () => assert.equal(await otherNode.getUsedQuantity(card, "rice"), 5));
+    await waitForRegisteredCard(card);
     const page = await signIn(test, browser, otherNode, {});
     await openPage(page, "Counter");
-    await setBasket(page, { rice: "5" });
+    await setBasket(page, { [item]: "5" });
     await scanCard(page, card);
+    return { page, card, otherNode };
+  }
+
+  it("is expected to miss an item without a limit that a withdrawn card of another depot collected", async (test) => {
+    const { page, card } = await scanAfterWithdrawnCard(test, "paracetamol");
+    const verdict = await assertVerdict(page, `Card ${card}`, /./);
+    expectKnownBug("a withdrawn card hides an issue", !/^✓/.test(await verdict.innerText()));
+  });
+
+  it("asks about an issue to a card that another depot gave out and withdrew", async (test) => {
+    const { page, card, otherNode } = await scanAfterWithdrawnCard(test, "rice");
     const verdict = await assertVerdict(page, `Card ${card}`, "Do not hand over");
     await waitForText(verdict, /may have collected/);
     assert.equal(await otherNode.getUsedQuantity(card, "rice"), 5);

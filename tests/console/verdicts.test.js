@@ -163,6 +163,18 @@ describeOnDevices("verdicts", 3, ({ node, decimalMark, openAs, openCounter }) =>
     await waitForText(verdict, /^✓ hand over/i);
   });
 
+  it("stops an issue that exceeds the limit on the depot's own date, until the node withdraws that", async (test) => {
+    const [page, card] = [await openCounter(test), createCard()];
+    /** @type {string | undefined} */
+    let excessDate = "2027-01-09";
+    await patchReplies(page, /\/v1\/entries(\/|$)/, () => ({ exceeds_limit_on: excessDate }));
+    await scanCard(page, card);
+    const verdict = await assertVerdict(page, `Card ${card}`, "Do not hand over");
+    await waitForText(verdict, /exceeds the household's limit on this depot's date/);
+    excessDate = undefined;
+    await waitForText(verdict, /^✓ hand over/i);
+  });
+
   it("withdraws a green card while its node reports that it lags", async (test) => {
     const { page, verdict } = await issueToNewCard(test);
     let isStale = true;

@@ -13,6 +13,7 @@ import { describeResult } from "./entry-text.js";
 import { createIssueRequest, getLines, getSubmissionState, isIssue, multiplyLines } from "./entry.js";
 import { describeError, startPolling } from "./polling.js";
 import { isCardChecked, isFinal } from "./queue.js";
+import { mayDependOn } from "./similarity.js";
 
 /** @import { Services } from "./duplicates.js" */
 /** @import { EntryRequest, QueueEntry, Submission } from "./types.js" */
@@ -94,16 +95,23 @@ export class Delivery extends EventTarget {
 
   async #sendEntries() {
     let heldError;
+    /** @type {EntryRequest[]} Later entries keep their order after these. A held issue has moved no goods yet. */
+    const heldRequests = [];
     for (const entry of this.#queue.entries.filter(({ state }) => state === "queued")) {
-      if (heldError && !isIssue(entry.request)) continue;
+      const holdEntry = () => isIssue(entry.request) || heldRequests.push(entry.request);
+      if (heldRequests.some((request) => mayDependOn(request, entry.request))) {
+        holdEntry();
+        continue;
+      }
       try {
         await this.#sendEntry(entry);
       } catch (error) {
         // Another device was faster. The next run starts at once, and checks this entry again before any later one.
         if (hasStatus(error, 412)) return;
-        // The node holds an entry that depends on a disputed date, but accepts the issues that do not.
+        // The node holds an entry that depends on a disputed date, but accepts those that do not.
         if (hasStatus(error, 503) && entry.firstTriedHeight !== null) {
           heldError = error;
+          holdEntry();
           continue;
         }
         if (!hasStatus(error, ...FINAL_REFUSAL_STATUSES)) throw error;

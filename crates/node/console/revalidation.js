@@ -42,7 +42,7 @@ export class Revalidation extends EventTarget {
   #isListed = new Map();
   /** @type {Map<string, {height: number, unixMs: number, isConclusive: boolean}>} Each entry's last check. */
   #checks = new Map();
-  /** @type {Map<string, {unixMs: number, expiredLot?: string | null}>} Each entry's last lookup. */
+  /** @type {Map<string, {unixMs: number, expiredLot?: string | null, excessDate?: string | null}>} Each entry's last lookup. */
   #lookups = new Map();
   /** What the last successful poll read. */
   #ledger = {
@@ -106,6 +106,14 @@ export class Revalidation extends EventTarget {
 
   /**
    * @param {QueueEntry} entry
+   * @returns {string | undefined} The depot's own date, if the issue applied only because other clocks moved the ledger's.
+   */
+  findExcessDate({ id }) {
+    return this.#lookups.get(id)?.excessDate ?? undefined;
+  }
+
+  /**
+   * @param {QueueEntry} entry
    * @returns {Waybill | undefined} The waybill that the entry created.
    */
   findWaybill({ submission }) {
@@ -143,21 +151,24 @@ export class Revalidation extends EventTarget {
   async #lookUpEntry({ id, submission }) {
     const stored = submission?.id ? await this.#api.findSubmission(submission.id, 0) : null;
     this.#isListed.set(id, stored?.status === "committed" && stored.sequence === submission?.sequence);
-    this.#lookups.set(id, { unixMs: Date.now(), expiredLot: stored?.expired_lot });
+    this.#lookups.set(id, {
+      unixMs: Date.now(),
+      expiredLot: stored?.expired_lot,
+      excessDate: stored?.exceeds_limit_on,
+    });
   }
 
   /**
    * @param {QueueEntry[]} entries
-   * @returns {QueueEntry[]} The issues of lots that could be green and are due for another lookup, the most overdue first.
+   * @returns {QueueEntry[]} The issues whose verdict may change without a block and that are due for another lookup, the most
+   *   overdue first.
    */
   #listDueIssues(entries) {
     /** @param {QueueEntry} entry */
     const getAgeMs = ({ id }) => Math.abs(Date.now() - (this.#lookups.get(id)?.unixMs ?? 0));
     return entries
-      .filter(
-        ({ id, request, submission }) =>
-          this.#isListed.get(id) && isIssue(request) && submission?.movements?.some(({ lot }) => lot),
-      )
+      .filter((entry) => this.#isListed.get(entry.id) && isIssue(entry.request))
+      .filter((entry) => entry.submission?.movements?.some(({ lot }) => lot) || this.findExcessDate(entry))
       .filter((entry) => getAgeMs(entry) >= EXPIRY_LOOKUP_INTERVAL_MS && this.#queue.classifyVisit(entry) === "current")
       .sort((left, right) => getAgeMs(right) - getAgeMs(left));
   }

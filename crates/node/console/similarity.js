@@ -60,6 +60,17 @@ export function isPossibleDuplicate(earlier, later) {
 /**
  * @param {EntryRequest} earlier
  * @param {EntryRequest} later
+ * @returns {boolean} Whether the outcome of `later` may depend on `earlier`. An entry without goods may concern any.
+ */
+export function mayDependOn(earlier, later) {
+  const [earlierLines, laterLines] = [getLines(earlier), getLines(later)];
+  if (earlierLines.length === 0 || laterLines.length === 0) return true;
+  return earlierLines.some((line) => laterLines.some(({ item }) => item === line.item));
+}
+
+/**
+ * @param {EntryRequest} earlier
+ * @param {EntryRequest} later
  * @returns {boolean} Whether both move the same quantity of some item. A count moves nothing.
  */
 export function hasEqualLine(earlier, later) {

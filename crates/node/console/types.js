@@ -70,6 +70,7 @@
  * @property {number} [clock_step_s]
  * @property {boolean} [isSinceStart] Whether the node has run since it accepted the entry.
  * @property {string | null} [expired_lot]
+ * @property {string | null} [exceeds_limit_on]
  * @property {boolean} [is_provisional]
  * @property {string | null} [source]
  * @property {EntryRequest} entry

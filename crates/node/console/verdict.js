@@ -2,7 +2,7 @@
 
 import { describeDuplicates } from "./duplicates.js";
 import { isIssue } from "./entry.js";
-import { formatSentence, formatTime } from "./format.js";
+import { formatDate, formatSentence, formatTime } from "./format.js";
 
 /** @import { Context, QueueEntry } from "./types.js" */
 
@@ -48,7 +48,9 @@ function getAppliedVerdict({ queue, revalidation }, entry) {
     );
   }
   const lot = revalidation.findUnusableLot(entry);
+  const excessDate = revalidation.findExcessDate(entry);
   const cause =
+    (excessDate && `It exceeds the household's limit on this depot's date, ${formatDate(excessDate)}`) ||
     (lot && `Lot ${lot.lot} is now ${lot.is_recalled ? "recalled" : "expired"}`) ||
     (validity === "flagged" && "Flagged as a wrong card");
   if (cause) {
