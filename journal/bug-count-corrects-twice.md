@@ -79,7 +79,18 @@ correction, as a model acting as tester showed. It is now refused.
 `return` and `reverse` now run the check of a confirmation at the receiver. A faulty receiver can block neither, because the sender can state
 `ignore_later_counts`. The first form rejected the immediate reversal of a mistyped transfer behind an earlier surplus of that day, as the
 reference model showed; a waybill now records such a count, and a reversal ignores it. For the other order, the sender's entry leaves a
-record at the receiver, and the next count within 7 days is rejected if its surplus is about that quantity.
+record at the receiver, and a count within 7 days is rejected if its surplus is about that quantity.
+
+A second tester broke that first form in six ways:
+
+| Find | Fix |
+|---|---|
+| After a lost disk, a retry applied again if only one try had recorded `ignore_later_counts` | Orphans are compared without it |
+| `import --ignore-later-counts` stopped at a return under rule version 2 | The field is dropped there |
+| A surplus that a recount had removed, or a return that was reversed, still blocked | Later shortages are subtracted, and the reversal deletes the record |
+| An earlier count deleted the record | It stays for 7 days |
+| A surplus of two loads exceeded the upper bound | That includes the goods in transit |
+| A count before the waybill passes its reversal | None: see the table below. Refusing it was the first form. |
 
 **A lag of one day.** The clocks' correction of it had the entries of a midnight. Taking the first midnight after every restart for it
 refused the next day's paper issues after each upgrade. But a node knows the difference: after a correction, its clock or device shows a
@@ -102,6 +113,7 @@ and on the same days, up to the entry in question. So every rule gives both the 
 | Count +500, two days later send 500, `confirm` | 500 were found, and then 500 were sent: +500 | The waybill was booked late: +0 | A |
 | Count +20,000, 8 days later suspend a depot with 20,000, `move-stock` | The surplus has another cause: +20,000 | The goods came long before the suspension: +0 | A |
 | Count +5 of 100,000, `move-stock` of 5 | A weighing difference: +5 | The count saw the remnant: +0 | A |
+| Count +500, send 500 that day, `reverse` | 500 were found, and the transfer was mistyped: +500 at the sender | The waybill was booked late, and the goods came back: the receiver must lose them too | A |
 | Count -100, refill, 8 days later count -100 from the first level | A new loss: -100 | An old sheet of the first loss: -0 | A |
 | Restart, count, a midnight, `late_issue` of the new day | The power was off for a minute: the issue follows the count | It was off for ten hours, which no clock shows: it precedes the count | A |
 

@@ -209,8 +209,8 @@ impl PendingQueue {
             return self.entries.pop_front().map(|head| head.ticket);
         }
         self.is_last_sender &= !matches!(entry.decode(), Entry::Boot { .. });
-        let content = entry.without_submitter();
-        unknown_tickets.extend(self.remove_entries(|pending| pending.without_submitter() == content));
+        let content = entry.to_content();
+        unknown_tickets.extend(self.remove_entries(|pending| pending.to_content() == content));
         None
     }
 

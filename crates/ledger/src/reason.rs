@@ -90,8 +90,9 @@ impl Rejection {
                 name_item(item)
             ),
             Self::CountedByReceiver { receiver, sequence } => format!(
-                "the count in entry {sequence} of {} found a surplus that may be these goods; that depot must reverse it \
-                 first, or set ignore_later_counts if no count there or here includes them or they will be booked again",
+                "the count in entry {sequence} of {} found a surplus that may be these goods; that depot must first \
+                 count again without them, or set ignore_later_counts if no count there or here includes them or they \
+                 will be booked again",
                 name_depot(receiver)
             ),
             Self::CountedAtDestination { depot, sequence } => format!(

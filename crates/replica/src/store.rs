@@ -30,7 +30,7 @@ pub trait Store {
     /// Returns the last height at which this depot may have committed `entry` without a submission on this disk.
     fn get_orphan_height(&self, entry: &EncodedEntry) -> Result<Option<u64>, Self::Error> {
         let gap_height = self.get_gaps()?.iter().rfind(|gap| gap.has_own_entries).map(|gap| gap.last_height);
-        Ok(gap_height.max(self.find_orphan(&entry.without_submitter())?))
+        Ok(gap_height.max(self.find_orphan(&entry.to_content())?))
     }
 }
 
@@ -64,6 +64,6 @@ pub trait Transaction {
     fn insert_orphans(&mut self, commit: &Commit) -> Result<(), Self::Error> {
         let mut orphans =
             commit.own_entries.iter().filter(|own| own.ticket.is_none() && !own.entry.decode().is_system());
-        orphans.try_for_each(|own| self.insert_orphan(&own.entry.without_submitter(), commit.header.height))
+        orphans.try_for_each(|own| self.insert_orphan(&own.entry.to_content(), commit.header.height))
     }
 }

@@ -131,7 +131,19 @@ impl EncodedEntry {
         self.0.split_at(self.0.len() - body.len())
     }
 
-    /// Returns the entry without its submitter. Two tries of one request are equal in this form.
+    /// Returns the entry without its submitter and `ignore_later_counts`. Two tries of one request are equal in this form.
+    pub fn to_content(&self) -> Self {
+        let mut entry = self.decode();
+        match &mut entry {
+            Entry::Count { ignores_later_counts, .. }
+            | Entry::Reverse { ignores_later_counts, .. }
+            | Entry::Return { ignores_later_counts, .. } => *ignores_later_counts = false,
+            _ => return self.without_submitter(),
+        }
+        entry.encode().expect("clearing ignores_later_counts keeps an entry valid")
+    }
+
+    /// Returns the entry without its submitter.
     pub fn without_submitter(&self) -> Self {
         match self.split_submitter() {
             ([], _) => self.clone(),

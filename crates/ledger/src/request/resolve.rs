@@ -44,8 +44,11 @@ pub enum RequestError {
 impl Ledger {
     /// Resolves the codes, units and cards of `request` and encodes the entry.
     pub fn resolve_request(&self, request: &EntryRequest) -> Result<EncodedEntry, RequestError> {
-        // Before rule version 3, only admission checks a count.
-        if request.kind == EntryKind::Count && request.ignore_later_counts && self.rule_version() < 3 {
+        // Before rule version 3 these entries have no such field, and `import` sets it for a whole file.
+        if matches!(request.kind, EntryKind::Count | EntryKind::Return)
+            && request.ignore_later_counts
+            && self.rule_version() < 3
+        {
             return self.resolve_request(&EntryRequest { ignore_later_counts: false, ..request.clone() });
         }
         let entry = request.resolve_with(self.catalog(), &|card| self.find_card(card))?;

@@ -1,5 +1,7 @@
 //! Keeps goods that a sender takes back from also being in the receiver's stock through a count.
 
+use slotledger_crypto::NodeIndex;
+
 use super::{Executor, book_search::may_include_arrival, counts::MAX_BOOK_AGE_DAYS};
 use crate::{
     ItemIndex, LotCode, Rejection,
@@ -32,15 +34,13 @@ impl Executor<'_> {
             return Err(Rejection::CountedByReceiver { receiver, sequence });
         }
         for &Cargo { waybill, item, ref parcels } in cargos {
-            let CancelledArrivals(mut arrivals) = self.transaction.get((receiver, item)).unwrap_or_default();
-            arrivals.retain(|arrival| (arrival.sender, arrival.waybill) != (sender, waybill));
+            let mut arrivals = self.list_cancelled_arrivals(receiver, item);
             arrivals.extend(parcels.iter().map(|parcel| CancelledArrival {
                 sender,
                 waybill,
                 lot: parcel.lot_code().cloned(),
                 quantity: parcel.quantity,
                 date,
-                count_height: None,
             }));
             arrivals.drain(..arrivals.len().saturating_sub(MAX_CANCELLED_ARRIVALS));
             self.transaction.put((receiver, item), &CancelledArrivals(arrivals));
@@ -48,37 +48,42 @@ impl Executor<'_> {
         Ok(())
     }
 
-    /// Rejects the executing count of `lot` if its `surplus` may be goods that have gone back since the previous one.
-    /// That left no trace in the depot's own entries, and the count may have been pending.
+    /// Records that the depot's `cargos` are in transit to `receiver` again.
+    pub(super) fn reopen_arrivals(&mut self, receiver: NodeIndex, cargos: &[Cargo]) {
+        for &Cargo { waybill, item, .. } in cargos {
+            if let Some(CancelledArrivals(mut arrivals)) = self.transaction.get((receiver, item)) {
+                arrivals.retain(|arrival| (arrival.sender, arrival.waybill) != (self.depot, waybill));
+                self.transaction.put((receiver, item), &CancelledArrivals(arrivals));
+            }
+        }
+    }
+
+    /// Rejects the executing count of `lot` if its `surplus` may include goods that have recently gone back. That left no
+    /// trace in the depot's own entries, and the count may have been pending.
     pub(super) fn check_cancelled_arrivals(
-        &mut self,
+        &self,
         item: ItemIndex,
         lot: Option<&LotCode>,
         surplus: u64,
     ) -> Result<(), Rejection> {
-        let id = (self.depot, item);
-        let Some(CancelledArrivals(mut arrivals)) = self.transaction.get(id) else { return Ok(()) };
-        // A count in the same block was pending together with this one.
-        arrivals.retain(|arrival| {
-            self.get_age_days(arrival.date) <= MAX_BOOK_AGE_DAYS
-                && arrival.count_height.is_none_or(|it| it == self.height)
-        });
-        let counted_arrivals = Vec::from_iter(arrivals.iter_mut().filter(|arrival| arrival.lot.as_ref() == lot));
-        let total: u64 = counted_arrivals.iter().map(|arrival| arrival.quantity).sum();
-        let arrival = counted_arrivals.iter().rfind(|arrival| may_include_arrival(surplus, arrival.quantity));
-        if let Some(&&mut CancelledArrival { sender, waybill, .. }) = arrival
-            && surplus <= 2 * total
-            && !self.ignores_later_counts
-        {
-            return Err(Rejection::CancelledWaybill { sender, waybill });
-        }
-        counted_arrivals.into_iter().for_each(|arrival| arrival.count_height = Some(self.height));
-        if arrivals.is_empty() {
-            self.transaction.delete::<CancelledArrivals>(id);
-        } else {
-            self.transaction.put(id, &CancelledArrivals(arrivals));
-        }
-        Ok(())
+        let mut arrivals = self.list_cancelled_arrivals(self.depot, item);
+        arrivals.retain(|arrival| arrival.lot.as_ref() == lot && !self.ignores_later_counts);
+        let Some(&CancelledArrival { sender, waybill, .. }) =
+            arrivals.iter().rfind(|arrival| may_include_arrival(surplus, arrival.quantity))
+        else {
+            return Ok(());
+        };
+        // The count may also have seen the goods that are still in transit.
+        let parcels = self.iter_inbound_waybills(item).flat_map(|waybill| waybill.parcels);
+        let quantities = parcels.filter(|parcel| parcel.lot_code() == lot).map(|parcel| parcel.quantity);
+        let total = quantities.chain(arrivals.iter().map(|arrival| arrival.quantity)).fold(0, u64::saturating_add);
+        (surplus > total.saturating_mul(2)).then_some(()).ok_or(Rejection::CancelledWaybill { sender, waybill })
+    }
+
+    fn list_cancelled_arrivals(&self, receiver: NodeIndex, item: ItemIndex) -> Vec<CancelledArrival> {
+        let CancelledArrivals(mut arrivals) = self.transaction.get((receiver, item)).unwrap_or_default();
+        arrivals.retain(|arrival| self.get_age_days(arrival.date) <= MAX_BOOK_AGE_DAYS);
+        arrivals
     }
 
     fn find_receiver_count(&mut self, shipment: &Shipment, cargos: &[Cargo]) -> Option<u64> {

@@ -72,7 +72,7 @@ impl Executor<'_> {
                 parcels.iter().map(|it| Line { item: *item, quantity: it.quantity, lot: it.lot_code().cloned() });
             lines.map(move |line| Arrival { line, sent_on, is_released })
         }));
-        self.find_counted_arrival(&arrivals).map(|(sequence, _)| sequence)
+        self.find_counted_arrival(&arrivals, true).map(|(sequence, _)| sequence)
     }
 
     /// Rejects the move of `parcels` to this depot if a count has found a surplus of about their quantity,
@@ -118,20 +118,26 @@ impl Executor<'_> {
         depots.filter_map(|depot| self.transaction.get::<Stock>((depot, item))).map(|it| it.get_lot_quantity(lot)).sum()
     }
 
-    /// Returns the sequence number and date of the last count whose surplus may include one of `arrivals`.
-    pub(super) fn find_counted_arrival(&self, arrivals: &[Arrival]) -> Option<(u64, Date)> {
+    /// Returns the sequence number and date of the last count whose surplus may include one of `arrivals`. If they
+    /// `have_left`, later counts may have removed that surplus.
+    pub(super) fn find_counted_arrival(&self, arrivals: &[Arrival], have_left: bool) -> Option<(u64, Date)> {
         let find_count = |arrival @ Arrival { line, sent_on, .. }: &Arrival| {
             let lines = arrivals.iter().map(|other| &other.line);
             let total: u64 =
                 lines.filter(|it| (it.item, &it.lot) == (line.item, &line.lot)).map(|it| it.quantity).sum();
+            let history = self.get_count_history(line.item);
             let may_include_line = |count: &CountHorizon| {
+                let later_counts = history
+                    .iter_counts(line.lot.as_ref())
+                    .filter(|it| have_left && it.sequence > count.sequence && !it.is_reversed);
+                let surplus =
+                    count.surplus.saturating_add_signed(later_counts.map(|it| it.difference).sum::<i64>().min(0));
                 let date = self.resolve_date(count.date);
                 let may_follow_waybill = count.has_transit && date >= *sent_on;
                 // A waybill may be booked on the day after its goods left. A larger surplus before it is a first count.
                 let may_precede_waybill = date >= sent_on.subtract_days(1) && count.surplus <= 2 * total;
-                may_include_arrival(count.surplus, line.quantity) && (may_follow_waybill || may_precede_waybill)
+                may_include_arrival(surplus, line.quantity) && (may_follow_waybill || may_precede_waybill)
             };
-            let history = self.get_count_history(line.item);
             let counts = history.iter_as_horizons(line.lot.as_ref()).filter(may_include_line);
             counts
                 .map(|count| (count.sequence, self.resolve_date(count.date)))

@@ -233,10 +233,10 @@ impl Executor<'_> {
         Ok(accepted_sum)
     }
 
-    fn has_inbound_waybill(&self, item: ItemIndex) -> bool {
-        (0..self.committee.node_count() as NodeIndex).any(|sender| {
+    pub(super) fn iter_inbound_waybills(&self, item: ItemIndex) -> impl Iterator<Item = Waybill> {
+        (0..self.committee.node_count() as NodeIndex).flat_map(move |sender| {
             let route = ((self.depot, sender), item);
-            self.transaction.scan::<Waybill>((route, 0)..=(route, u64::MAX)).next().is_some()
+            self.transaction.scan::<Waybill>((route, 0)..=(route, u64::MAX)).map(|(_, waybill)| waybill)
         })
     }
 
@@ -270,7 +270,8 @@ impl Executor<'_> {
                 difference,
                 is_reversed: reversed_sequence.is_some(),
                 is_opening,
-                has_transit: (difference > 0 || quantity > book_quantity) && self.has_inbound_waybill(item),
+                has_transit: (difference > 0 || quantity > book_quantity)
+                    && self.iter_inbound_waybills(item).next().is_some(),
                 has_departed_stock: self.sum_departed_stock(item, lot) > 0,
                 levels: vec![(level, level)],
             };

@@ -169,6 +169,9 @@ impl Executor<'_> {
                 self.check_not_counted(sequence, *item, parcels, false)?;
                 self.remove_parcels(*item, parcels, cause)?;
             }
+            if destination == Destination::SenderStock {
+                self.reopen_arrivals(receiver, delivered);
+            }
         }
         lost.iter().for_each(|cargo| {
             self.record_parcels(cargo.item, &cargo.parcels, 1, create_cause(TransitLoss, sender, true))

@@ -125,8 +125,6 @@ pub(crate) struct CancelledArrival {
     pub lot: Option<LotCode>,
     pub quantity: u64,
     pub date: RecordedDate,
-    /// The height of the receiver's first count of `lot` since then.
-    pub count_height: Option<u64>,
 }
 
 /// The receiver's last count that matched the goods of the open waybill with this sender and number when it was booked.

@@ -55,12 +55,47 @@ fn count_that_commits_after_the_sender_took_its_surplus_back_is_rejected() {
 }
 
 #[test]
-fn matching_count_passes_no_later_one_of_its_block() {
+fn neither_an_earlier_count_nor_another_load_hides_the_surplus() {
     for (mut fixture, request) in list_cases() {
+        fixture.assert_applied(2, create_transfer(600, 0));
         fixture.assert_applied(1, request);
-        let entries = [100_000, 100_500].map(|quantity| (0, fixture.resolve_request(create_count(quantity)).decode()));
-        let execution = fixture.commit_entries(entries);
-        assert_eq!(Vec::from_iter(execution.outcomes.iter().map(|it| it.is_applied())), [true, false]);
+        fixture.assert_applied(0, create_count(100_000));
+        let mistake = fixture.assert_applied(0, create_count(10_050));
+        fixture.assert_applied(0, create_reverse(mistake));
+        for quantity in [100_500, 101_100] {
+            fixture.assert_rejected(0, create_count(quantity), "cancelled_waybill");
+        }
+    }
+}
+
+#[test]
+fn sender_takes_back_goods_that_a_recount_has_removed() {
+    for (mut fixture, request) in list_cases() {
+        for quantity in [100_500, 100_490] {
+            fixture.assert_applied(0, create_count(quantity));
+        }
+        fixture.assert_rejected(1, request.clone(), "counted_by_receiver");
+        fixture.assert_applied(0, create_count(99_990));
+        fixture.assert_applied(1, request);
+    }
+}
+
+#[test]
+fn reversed_return_blocks_no_count() {
+    let [(mut fixture, request), _] = list_cases();
+    let sequence = fixture.assert_applied(1, request);
+    fixture.assert_applied(1, create_reverse(sequence));
+    fixture.assert_applied(0, json!({"kind": "confirm", "item": "rice", "quantity": 500, "counterparty": 1}));
+    fixture.assert_applied(0, create_count(100_800));
+}
+
+#[test]
+fn tries_with_and_without_the_statement_have_one_content() {
+    let fixture = Fixture::new();
+    for request in [create_count(5), create_reverse(0), json!({"kind": "return", "waybill": 0})] {
+        let [entry, other_entry] = [request.clone(), add_statement(request)].map(|it| fixture.resolve_request(it));
+        assert_ne!(entry, other_entry);
+        assert_eq!(fixture.ledger.attribute_entry(0, &other_entry, "amina").to_content(), entry);
     }
 }
 
@@ -94,12 +129,11 @@ fn surplus_before_the_waybill_blocks_its_return_but_not_its_reversal() {
 }
 
 #[test]
-fn cancelled_waybill_blocks_no_larger_surplus_second_count_or_count_after_7_days() {
+fn cancelled_waybill_blocks_no_larger_surplus_and_no_count_after_7_days() {
     for (mut fixture, request) in list_cases() {
         fixture.assert_applied(1, request);
         let ledger = fixture.ledger.clone();
         fixture.assert_applied(0, create_count(101_001));
-        fixture.assert_applied(0, create_count(101_501));
         fixture.ledger = ledger;
         fixture.advance_days(8);
         fixture.assert_applied(0, create_count(100_500));
@@ -121,10 +155,23 @@ fn cancelled_waybill_is_compared_by_lot() {
 }
 
 #[test]
-fn rule_version_2_keeps_its_results_and_takes_the_statement_of_a_count() {
+fn rule_version_2_keeps_its_results_and_takes_the_statement_of_a_count_or_a_return() {
     let mut fixture = Fixture::with_rule_version(2);
     fixture.assert_applied(1, create_transfer(500, 0));
     fixture.assert_applied(0, create_count(100_500));
     fixture.assert_applied(1, create_reverse(0));
     fixture.assert_applied(0, add_statement(create_count(101_000)));
+    let waybill = fixture.assert_applied(1, create_transfer(500, 0));
+    fixture.assert_applied(1, add_statement(json!({"kind": "return", "waybill": waybill})));
+}
+
+#[test]
+#[should_panic(expected = "known bug: the reversal of a waybill passes a count before it")]
+fn reversal_conflicts_with_a_count_that_has_seen_its_goods_before_the_waybill() {
+    let mut fixture = Fixture::new();
+    fixture.assert_applied(0, create_count(100_500));
+    fixture.assert_applied(1, create_transfer(500, 0));
+    fixture.submit_request(1, create_reverse(0));
+    let total = fixture.get_stock(0, "rice") + fixture.get_stock(1, "rice");
+    assert!(total < 200_500, "known bug: the reversal of a waybill passes a count before it");
 }
