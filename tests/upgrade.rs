@@ -6,6 +6,7 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::Output;
+use std::thread;
 
 use fixture::{
     BackgroundProcess, commit_entry, create_command, expect_failure, expect_success, get_stock, wait_until,
@@ -208,6 +209,35 @@ fn state_of_release_0_2_0_is_unchanged_under_the_latest_rules() {
     }
     for (path, expected_reply) in cluster.expected["reads"].as_object().unwrap() {
         assert_contains(&client.read(path, &[]).unwrap(), expected_reply, path);
+    }
+}
+
+#[test]
+fn ledger_of_each_release_reaches_the_latest_rules_under_load() {
+    for name in ["release-0.1.0/lock", "release-0.2.0/lock"] {
+        let cluster = UpgradedCluster::start(name);
+        let receipt = json!({"kind": "receive", "item": "paracetamol", "quantity": 1});
+        let run_depot = |index: usize| {
+            let client = cluster.get_ready_client(index);
+            let (first_stock, mut entry_count) = (get_stock(&client, index as u16, "paracetamol"), 0);
+            let mut commit_receipt = || {
+                entry_count += 1;
+                assert!(commit_entry(&client, &format!("load-{entry_count}"), &receipt).is_applied());
+            };
+            wait_until("the ledger runs the latest rules", || {
+                commit_receipt();
+                let status = json!(client.get_status().ok()?);
+                (status["rule_version"] == status["max_rule_version"]).then_some(())
+            });
+            commit_receipt();
+            assert_eq!(get_stock(&client, index as u16, "paracetamol"), first_stock + entry_count, "{name}");
+        };
+        thread::scope(|scope| {
+            for index in 0..cluster.manifest.nodes.len() {
+                scope.spawn(move || run_depot(index));
+            }
+        });
+        cluster.check_ids();
     }
 }
 

@@ -91,6 +91,26 @@ fn retry_gets_its_first_result_or_unknown_whatever_officers_changed() {
 }
 
 #[test]
+fn retry_after_a_lost_disk_is_unknown_if_only_one_try_ignores_later_counts() {
+    let mut cluster = Cluster::start(get_today());
+    let post_count = |cluster: &Cluster, id: &str, ignore_later_counts: bool| {
+        let count = json!({
+            "kind": "count", "item": id, "quantity": 900, "ignore_later_counts": ignore_later_counts,
+        });
+        post_entry(&cluster.nodes[0], id, create_retry(count, 0), 180).json
+    };
+    let tries = [("rice", false), ("diesel", true)];
+    for (id, ignore_later_counts) in tries {
+        assert_eq!(post_count(&cluster, id, ignore_later_counts)["outcome"], "applied");
+    }
+    cluster.replace_first_disk();
+    for (id, ignore_later_counts) in tries {
+        let reply = post_count(&cluster, id, !ignore_later_counts);
+        assert_eq!(reply["status"], "unknown", "{reply}");
+    }
+}
+
+#[test]
 fn retry_after_a_lost_disk_is_unknown_if_its_item_name_became_a_code() {
     let mut cluster = Cluster::start(get_today());
     cluster.set_item("rice", |item| item.name = Some("Basmati".into()));
