@@ -144,4 +144,6 @@ fix: a matching count that replaced a difference across a reversal, and a late i
 **Cost.** More refusals, each with a way through. Checking a count through `POST /v1/predictions` behind 4,000 entries of
 the last 7 days took a median of 2.5 ms (21 requests, dev profile, loaded host), and 0.6 ms with `after_sequence`; release
 0.2.0 took 0.5 ms. Every movement of a counted item now rewrites its history, which version 2 did for 35 days after a
-difference; that was not timed.
+difference. Four processes of each release committed 20,000 entries of two items, 4% of them counts and half with lots, in 260 and 317 blocks.
+`restore` then took 0.22 to 0.28 s of processor time with release 0.2.0, 0.65 to 0.78 s with this code on the same archive, and 0.81 to 0.93 s on the archive
+of rule version 3 (five alternating runs, dev profile, load average 50). So rule version 3 costs about 8 µs per entry there, with its further blocks.

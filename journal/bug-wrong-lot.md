@@ -27,4 +27,4 @@ issues, and refused the plain sheet of any depot with two lots. The earlier shee
 
 **Tests.** `late_lots.rs`, `count_cannot_name_one_of_two_expiry_dates`, and the lots in `physical_stock.rs`.
 
-**Cost.** At most 64 arrivals and 64 withdrawals per depot and item. A lot's issues write once a day. Not timed.
+**Cost.** At most 64 arrivals and 64 withdrawals per depot and item. A lot's issues write once a day. `bug-count-corrects-twice.md` has the time of both histories together.
