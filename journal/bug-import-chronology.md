@@ -63,3 +63,17 @@ until the row has `book_quantity` or the import `--ignore-later-counts`.
 ## Tests
 
 `crates/records/tests/import/dates.rs`, `tests/records/commands.rs`
+
+## Other files and typed counts
+
+A model acting as tester found these on real processes. `dates.rs` and `tests/records/imports.rs` test them.
+
+| Trigger | Cause | Fix |
+|---|---|---|
+| Yesterday's sheet was imported between a typed count's reading and its booking, and applied twice | The node took an imported issue for a movement after the count | Its search treats such a row as a late issue. Imported counts are exempt, since the import knows their dates and would otherwise stop in the middle of a file. A row that is still pending is not seen. |
+| Two teams' files named different bins, and the second replaced the first | Bins added up within one file only | A source has the hashes of up to 8 bins. Later than the next day, other bins are taken for moved goods. |
+| Reports dated an imported medicine issue by its booking | Only a ration period made an issue late | Without a limit, an earlier month does. That needs a supervisor's token. |
+
+**Left:** a rationed issue of an earlier month in the present period counts in the month of its booking (`earlier_month_in_present_period`).
+Only a `late_issue` has a date on the ledger, and it waives the household's limit. Booking such rows as late issues was tried: a row over
+the limit then applied instead of being rejected, so it was undone.

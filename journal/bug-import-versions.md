@@ -113,3 +113,13 @@ Each of the 20 pairing passes was disabled in turn. All were needed; three lacke
 
 `crates/records/tests/import/random_edits.rs` fails on release 0.2.0's planner at seed 3.
 It runs 2,000 seeds, or `SEED_COUNT`. Also `versions.rs` and `dates.rs` beside it.
+
+## Later finds
+
+A model acting as tester found these on real processes. `tests/records/imports.rs` and `misreadings.rs` test them.
+
+| Trigger | Fix |
+|---|---|
+| A tally row was booked beside that day's scan of the household's old or new card | The import asks the node for the other cards, with two reads for each card on the smaller side, and compares the scan under the row's card |
+| A lot `0241107` that a spreadsheet stored as 241107 was counted as a second lot | A new lot that equals a held one as a number is refused |
+| A convoy without room for the submitter's name stopped the import after earlier rows | Predictions check that too, and the import asks for one if an entry is near the limit |

@@ -165,3 +165,82 @@ fn a_count_follows_the_rows_of_its_file_although_they_restore_its_book_quantity(
     assert!(expect_success(cluster.run_command_line(0, "import log.csv")).starts_with("3 applied"));
     assert_eq!(cluster.get_stock(0, 0, "diesel", 0), 20_015);
 }
+
+#[test]
+fn a_typed_count_is_refused_behind_rows_that_were_imported_since_its_reading() {
+    let cluster = TestCluster::start(4);
+    let client = cluster.get_client(0);
+    let yesterday = client.get_status().unwrap().date.subtract_days(1);
+    let count_diesel = |quantity: u64, book_quantity: u64, options: &str| {
+        cluster.run_command_line(0, &format!("submit count diesel {quantity} --book-quantity {book_quantity}{options}"))
+    };
+    let reply = cluster.commit_entry(0, "oil", &json!({"kind": "receive", "item": "oil", "quantity": 1}));
+    cluster.write_file("undated.csv", "kind,item,quantity\nwrite_off,diesel,100\n");
+    expect_success(cluster.run_command_line(0, "import undated.csv"));
+    let options = format!(" --after-sequence {}", reply.sequence.unwrap());
+    expect_failure(count_diesel(19_900, 20_000, &options), "this count may include its goods");
+
+    cluster.write_file("dated.csv", &format!("id,date,kind,item,quantity\nw,{yesterday},write_off,diesel,50\n"));
+    expect_success(cluster.run_command_line(0, "import dated.csv"));
+    expect_failure(count_diesel(19_850, 19_900, ""), "this count may include its goods");
+
+    // Neither a scan nor a row of the present date is known to precede the count.
+    expect_success(cluster.run_command_line(0, "submit write_off diesel 7"));
+    cluster.write_file("today.csv", "id,kind,item,quantity\nr,receive,diesel,20\n");
+    expect_success(cluster.run_command_line(0, "import today.csv"));
+    expect_success(count_diesel(19_849, 19_850, ""));
+    assert_eq!(cluster.get_stock(0, 0, "diesel", 0), 19_862);
+}
+
+#[test]
+fn a_tally_row_is_compared_with_the_scan_of_another_card_of_its_household() {
+    let cluster = TestCluster::start(4);
+    let date = cluster.get_client(0).get_status().unwrap().date;
+    let scan_card = |card: u64| {
+        let issue = json!({"kind": "issue", "item": "rice", "quantity": 10, "household": card});
+        cluster.commit_entry(0, &format!("scan-{card}"), &issue);
+    };
+    for card in [900, 800, 1] {
+        cluster.apply_operation(&format!("household-{card}"), &format!("set-household {card} 3"));
+    }
+    scan_card(900);
+    for card in [900, 800] {
+        cluster.commit_entry(
+            0,
+            &format!("card-{card}"),
+            &json!({"kind": "replace_card", "household": card, "new_card": card + 1}),
+        );
+    }
+    scan_card(801);
+    for cards in [&[901][..], &[800], &[901, 1, 2, 3], &[800, 1, 2, 3]] {
+        let rows = String::from_iter(cards.iter().map(|card| format!("{card},10\n")));
+        cluster.write_file("tally.csv", &format!("Date: {date}\nhousehold,rice\n{rows}"));
+        expect_failure(cluster.run_command_line(0, "import tally.csv"), "line 3: the row equals entry");
+    }
+    cluster.write_file("tally.csv", &format!("Date: {date}\nhousehold,rice\n901,10\n800,10\n1,10\n"));
+    for command_line in ["import tally.csv --matching-rows skip", "import tally.csv"] {
+        expect_success(cluster.run_command_line(0, command_line));
+        assert_eq!(cluster.get_stock(0, 0, "rice", 0), 100_000 - 30);
+    }
+}
+
+#[test]
+fn a_convoy_without_room_for_its_submitter_is_refused_before_any_other_row_is_booked() {
+    let cluster = TestCluster::start(4);
+    let lots = Vec::from_iter((0..16).map(|number| format!("LOT-{number:03}")));
+    let rows = String::from_iter(lots.iter().map(|lot| format!("receive,amoxicillin,1000,{lot},2099-01-31\n")));
+    cluster.write_file("lots.csv", &format!("kind,item,qty,lot,expiry\n{rows}"));
+    expect_success(cluster.run_command_line(0, "import lots.csv"));
+    let mut refusal_count = 0;
+    for reference in (0..8).map(|length| "T".repeat(length)) {
+        let rows = lots.iter().map(|lot| format!("t{reference},transfer,amoxicillin,1,1,{lot},{reference}\n"));
+        let file =
+            format!("id,kind,item,qty,to,lot,waybill\nr{reference},receive,rice,5,,,\n{}", String::from_iter(rows));
+        cluster.write_file("convoy.csv", &file);
+        let output = cluster.run_command_line(0, "import convoy.csv --matching-rows book");
+        let is_booked = cluster.get_client(0).get_entry(&format!("r{reference}"), 0).unwrap().is_some();
+        assert_eq!(is_booked, output.status.success(), "{output:?}");
+        refusal_count += usize::from(String::from_utf8_lossy(&output.stderr).contains("no room for the submitter"));
+    }
+    assert!(refusal_count > 0);
+}

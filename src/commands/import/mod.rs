@@ -163,8 +163,8 @@ fn import_file(
     let catalog = node.read("/v1/catalog", &[])?;
     let mut depot = node.read_depot_state(&catalog)?;
     let history = arguments.proposal_path.is_none().then(|| node.read_history(&mut depot)).transpose()?;
-    let depot_index = depot.index;
-    (file.options.depot, file.options.catalog) = (Some(depot), Some(catalog));
+    let (depot_index, today) = (depot.index, depot.date);
+    (file.options.depot, file.options.catalog) = (Some(depot), Some(catalog.clone()));
     let ParsedFile { content, identity, mut messages } = file.parse_rows()?;
     let entries = match content {
         Content::Entries(entries) => entries,
@@ -184,6 +184,7 @@ fn import_file(
     let rebooked_file = Some(&identity).filter(|_| arguments.matching_rows == Some(MatchingRows::Book));
     history.submissions = ImportNote::apply_all(earlier_notes, history.submissions, rebooked_file);
     submitter.hide_own_rejections(&mut history);
+    node.align_cards(&entries, &mut history, today)?;
     let options = PlanOptions {
         matching_rows: arguments.matching_rows,
         changed_rows: arguments.changed_rows,
@@ -192,7 +193,7 @@ fn import_file(
     };
     let plan = plan_import(&entries, &identity, &history.submissions, &file.options, options);
     report_messages(plan.messages.clone())?;
-    report_messages(submitter.check_steps(&plan.steps)?)?;
+    report_messages(submitter.check_steps(&plan.steps, &catalog)?)?;
     write_node_notes(node, plan.format_node_notes())?;
     let results = submitter.submit_steps(&plan.steps, &history, &file.options)?;
     let sequences = results.iter().map(|result| result.reply.as_ref().filter(|reply| reply.is_applied())?.sequence);

@@ -1,6 +1,6 @@
 //! What an import reads from the node before it submits anything.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::time::SystemTime;
 
 use serde::Deserialize;
@@ -99,7 +99,7 @@ impl NodeReader<'_> {
     }
 
     fn read_household(&self, card: Card) -> anyhow::Result<HouseholdView> {
-        self.read(&format!("/v1/households/{}", encode_path_segment(&card.to_string())), &[])
+        self.read(&format_household_path(card), &[])
     }
 
     /// Splits `households` into the suspended ones, also under a card that replaced theirs, and the others.
@@ -132,6 +132,44 @@ impl NodeReader<'_> {
             }
         }
         Ok(messages)
+    }
+
+    /// Gives each scan on a date of `entries` the card under which they have its household, if that card was replaced
+    /// before or after the scan.
+    pub fn align_cards(&self, entries: &[ImportedEntry], history: &mut History, today: Date) -> anyhow::Result<()> {
+        let issues = entries.iter().filter(|entry| entry.request.new_card.is_none());
+        let issues = issues.filter_map(|entry| Some((entry.request.household?, entry.date.unwrap_or(today))));
+        let (row_cards, dates): (HashSet<_>, BTreeSet<_>) = issues.unzip();
+        let scans =
+            history.submissions.iter_mut().filter_map(|Submission { request, source, submitted_on, date, .. }| {
+                let scan_dates = request.issued_on.map_or(*submitted_on..=*date, |date| date..=date);
+                let is_scan =
+                    source.is_none() && request.new_card.is_none() && dates.range(scan_dates).next().is_some();
+                request.household.as_mut().filter(|card| is_scan && !row_cards.contains(card))
+            });
+        let scans = Vec::from_iter(scans);
+        let scanned_cards = HashSet::<Card>::from_iter(scans.iter().map(|card| **card));
+        let mut row_cards_by_card = HashMap::new();
+        // A pair of cards is found from either side.
+        for &card in if scanned_cards.len() < row_cards.len() { &scanned_cards } else { &row_cards } {
+            let cards = self.list_cards(card)?;
+            let row_card = cards.iter().copied().find(|card| row_cards.contains(card));
+            row_cards_by_card.extend(cards.into_iter().filter_map(|card| Some((card, row_card?))));
+        }
+        scans.into_iter().for_each(|card| *card = row_cards_by_card.get(card).copied().unwrap_or(*card));
+        Ok(())
+    }
+
+    /// Returns all cards that the household of `card` has had. The depot's scans rest on its node's state, even if that is stale.
+    fn list_cards(&self, card: Card) -> anyhow::Result<Vec<Card>> {
+        let query = [("allow_stale", "true".to_owned()), ("card", card.to_string()), ("limit", "1".to_owned())];
+        let Entries { former_cards: mut cards, .. } = self.read("/v1/entries", &query)?;
+        let mut next_card = Some(card);
+        while let Some(card) = next_card {
+            cards.push(card);
+            next_card = self.read::<HouseholdView>(&format_household_path(card), &query[..1])?.replaced_by;
+        }
+        Ok(cards)
     }
 
     /// Reads all of the depot's entries, and sets the dates of `depot` that follow from them.
@@ -173,12 +211,16 @@ impl NodeReader<'_> {
             }
         }
         submissions.reverse();
-        for Submission { request, date, .. } in &submissions {
+        for Submission { request, date, .. } in submissions.iter().filter(|it| it.state != SubmissionState::Rejected) {
             depot.settlement_dates.extend(request.counterparty.zip(request.waybill).map(|waybill| (waybill, *date)));
         }
         let last_id = submissions.last().map(|submission| submission.id.clone()).unwrap_or_default();
         Ok(History { submissions, last_id, height })
     }
+}
+
+fn format_household_path(card: Card) -> String {
+    format!("/v1/households/{}", encode_path_segment(&card.to_string()))
 }
 
 /// `today` is the ledger's date.

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use slotledger_client::{Client, ClientError};
 use slotledger_http_api::{EntryReply, EntryStatus, Role, Session, Verdict};
-use slotledger_ledger::{Date, EntryKind, EntryRequest};
+use slotledger_ledger::{Catalog, Date, EntryKind, EntryRequest, MAX_ENTRY_BYTES};
 use slotledger_records::import::{Action, ImportOptions, ImportedEntry, LineMessage, Messages, SubmissionState};
 
 use super::node_state::{History, NodeReader};
@@ -68,9 +68,14 @@ impl<'a> Submitter<'a> {
     }
 
     /// Returns an error for each new entry that the client or the node would refuse after others have been submitted.
-    pub fn check_steps(&mut self, steps: &[Step]) -> anyhow::Result<Messages> {
+    pub fn check_steps(&mut self, steps: &[Step], catalog: &Catalog) -> anyhow::Result<Messages> {
         self.reading_lines.clear();
-        let Session { role, depot, .. } = self.node.read("/v1/session", &[])?;
+        let Session { name, role, depot, .. } = self.node.read("/v1/session", &[])?;
+        // Only the node knows whether the submitter's name takes one byte, or its length and one more.
+        let may_lack_room = |request: &EntryRequest| {
+            let entry = request.lines.as_ref().and_then(|_| request.resolve(catalog).ok());
+            entry.is_some_and(|entry| entry.as_bytes().len() + name.len() + 2 > MAX_ENTRY_BYTES)
+        };
         let (mut messages, mut earlier_entries) = (Messages::default(), Vec::new());
         let (mut new_cards, mut has_count, mut reversal_line) = (HashSet::new(), false, None);
         for (entry, action) in create_progress_bar("checking rows", steps.len() as u64).wrap_iter(steps.iter()) {
@@ -86,6 +91,7 @@ impl<'a> Submitter<'a> {
                 let refusal = match self.node.client.check_other_depots(id, |other| entry.may_be_request(other)) {
                     Err(error @ ClientError::OtherDepot { .. }) => Some(error.to_string()),
                     Err(error) => return Err(error.into()),
+                    Ok(()) if !depends_on_rows && may_lack_room(request) => self.predict_refusal(request)?,
                     Ok(()) if !request.is_backdated() || request.ignore_later_counts || depends_on_rows => None,
                     Ok(()) if kind == EntryKind::Count && reversal_line.is_some() => reversal_line.map(|other_line| {
                         format!(

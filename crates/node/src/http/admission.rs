@@ -90,8 +90,8 @@ impl Attempt {
         // A refusal of the conditions or the content is true only if no earlier try can have been recorded.
         if reader.get_orphan_height(&entry)?.max(equivalent_orphan_height) <= *first_tried_height {
             self.check_conditions(shared, view, reader)?;
-            self.check_submitter(ledger, &entry)?;
-            check_later_counts(shared, view, reader, request, &entry)?;
+            check_submitter(ledger, &entry, holder)?;
+            check_later_counts(shared, view, reader, (request, series.source.is_none()), &entry)?;
             check_date_jump(shared, view, reader, &entry)?;
             check_distant_date(shared, view, &entry)?;
         }
@@ -229,18 +229,6 @@ impl Attempt {
     }
 
     /// Refuses an `entry` that has no room for the name of the token's holder.
-    fn check_submitter(&self, ledger: &Ledger, entry: &EncodedEntry) -> Result<(), Problem> {
-        let name = &self.holder.name;
-        if ledger.is_submitter_omitted(entry, name) {
-            return Err(Problem::unprocessable(format!(
-                "the entry needs {} bytes, which leaves no room for the submitter {name:?} within the limit of \
-                 {MAX_ENTRY_BYTES}; split its lines between two entries",
-                entry.as_bytes().len()
-            )));
-        }
-        Ok(())
-    }
-
     fn check_permission(&self) -> Result<(), Problem> {
         let kind = self.request.kind;
         let (role, role_name) = if self.request.needs_supervisor() {
@@ -282,7 +270,7 @@ pub(super) fn check_later_counts(
     shared: &Shared,
     view: &View,
     reader: &Reader,
-    request: &EntryRequest,
+    (request, is_typed): (&EntryRequest, bool),
     entry: &EncodedEntry,
 ) -> Result<(), QueryError> {
     if !request.is_backdated() || request.ignore_later_counts {
@@ -290,8 +278,16 @@ pub(super) fn check_later_counts(
     }
     let (ledger, depot) = (&view.ledger, shared.config.index);
     let queued_entries = shared.replica.lock().list_queued_entries(reader)?;
+    // A row is older than its import. Without `after_sequence` the reading may be days old, so only a row of an earlier
+    // date is in doubt. An import compares its own counts by their dates.
+    let is_backdated = |source: &str, booking_date| {
+        let row_date =
+            serde_json::from_str(source).ok().and_then(|dates: SourceDates| dates.date.or(dates.possible_date));
+        request.after_sequence.is_some() || row_date.is_some_and(|date| date < booking_date)
+    };
+    let is_backdated = (is_typed && request.book_quantity.is_some()).then_some(&is_backdated as _);
     ledger.check_later_counts(depot, &queued_entries, entry, request.after_sequence, |search| {
-        Ok(reader.run_book_search(search, ledger.get_next_sequence(depot))?)
+        Ok(reader.run_book_search(search, ledger.get_next_sequence(depot), is_backdated)?)
     })
 }
 
@@ -329,6 +325,29 @@ pub(super) fn check_distant_date(shared: &Shared, view: &View, entry: &EncodedEn
         ledger.date()
     );
     Err(Problem::unprocessable(detail).with_date(ledger.date()))
+}
+
+/// Refuses the attributed `entry` if it has no room for the name of `holder`.
+pub(super) fn check_submitter(
+    ledger: &Ledger,
+    entry: &EncodedEntry,
+    Holder { name, .. }: &Holder,
+) -> Result<(), Problem> {
+    if ledger.is_submitter_omitted(entry, name) {
+        return Err(Problem::unprocessable(format!(
+            "the entry needs {} bytes, which leaves no room for the submitter {name:?} within the limit of \
+             {MAX_ENTRY_BYTES}; split its lines between two entries",
+            entry.as_bytes().len()
+        )));
+    }
+    Ok(())
+}
+
+/// The date of an event in the `source` of its entry, as `slotledger import` writes it.
+#[derive(serde::Deserialize)]
+struct SourceDates {
+    date: Option<slotledger_ledger::Date>,
+    possible_date: Option<slotledger_ledger::Date>,
 }
 
 impl From<CountConflict> for QueryError {

@@ -16,7 +16,9 @@ use tokio::time::Instant;
 use utoipa::openapi::{RefOr, Schema};
 use utoipa::{IntoParams, PartialSchema, ToSchema};
 
-use super::admission::{Admitted, Attempt, SeriesParameters, check_date_jump, check_distant_date, check_later_counts};
+use super::admission::{
+    Admitted, Attempt, SeriesParameters, check_date_jump, check_distant_date, check_later_counts, check_submitter,
+};
 use super::auth::Holder;
 use super::entry_reply::{create_reply, describe_submission};
 use super::extract::{JsonObject, PathParameter, QueryParameters, SharedState};
@@ -188,6 +190,7 @@ async fn wait_for_commit(shared: &Shared, id: &str, deadline: Instant) -> Result
 ))]
 pub(super) async fn predict_outcome(
     State(shared): SharedState,
+    Extension(holder): Extension<Holder>,
     readable: Readable,
     body: JsonObject,
 ) -> Result<ReadReply<Verdict>, Problem> {
@@ -195,7 +198,13 @@ pub(super) async fn predict_outcome(
     query_snapshot(&shared, |view, reader| {
         let reading = readable.read_shared_state(&shared, view)?;
         let entry = view.ledger.resolve_request(&request).map_err(Problem::unprocessable)?;
-        check_later_counts(&shared, view, reader, &request, &entry)?;
+        check_submitter(
+            &view.ledger,
+            &view.ledger.attribute_entry(shared.config.index, &entry, &holder.name),
+            &holder,
+        )?;
+        // A prediction has no `source`, and an import predicts its counts without `after_sequence`.
+        check_later_counts(&shared, view, reader, (&request, request.after_sequence.is_some()), &entry)?;
         check_date_jump(&shared, view, reader, &entry)?;
         check_distant_date(&shared, view, &entry)?;
         let outcome = view.ledger.predict_outcome(shared.config.index, &entry);

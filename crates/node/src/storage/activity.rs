@@ -4,7 +4,8 @@ use rusqlite::{Connection, OptionalExtension, named_params};
 use serde::{Deserialize, Serialize};
 use slotledger_core_api::{Commit, Ticket};
 use slotledger_ledger::{
-    Beneficiary, BookSearch, Card, Date, Entry, FlagTarget, ItemIndex, Ledger, Line, Movement, Outcome, ReasonCode,
+    Beneficiary, BookSearch, Card, Date, Entry, FlagTarget, ItemIndex, Ledger, Line, Movement, MovementKind, Outcome,
+    ReasonCode,
 };
 use slotledger_replica::{Position, Submission, SubmissionState};
 
@@ -180,6 +181,9 @@ pub(super) fn index_commit(connection: &Connection, commit: &Commit) -> Result<(
     Ok(())
 }
 
+/// Selects imported entries by their `source` and the date of their booking.
+pub type SourceFilter<'a> = &'a dyn Fn(&str, Date) -> bool;
+
 /// Adds this depot's entries below `end_sequence` to `search`, newest first, until it is finished or the history ends.
 /// A missing sequence number is that of a boot entry, unless it may lie in a gap that ends at `gap_height` or earlier.
 pub(super) fn run_book_search(
@@ -187,11 +191,15 @@ pub(super) fn run_book_search(
     search: &mut BookSearch,
     mut end_sequence: u64,
     gap_height: Option<u64>,
+    is_backdated: Option<SourceFilter>,
 ) -> Result<(), StorageFault> {
+    let select_submission = |sequence: u64| {
+        let condition = "ticket = (SELECT ticket FROM effects WHERE sequence = ?1)";
+        Ok::<_, StorageFault>(select_submissions(connection, condition, [sequence])?.pop())
+    };
     let is_after_gaps = |sequence: u64| -> Result<bool, StorageFault> {
         let Some(gap_height) = gap_height else { return Ok(true) };
-        let condition = "ticket = (SELECT ticket FROM effects WHERE sequence = ?1)";
-        Ok(select_submissions(connection, condition, [sequence])?.iter().any(
+        Ok(select_submission(sequence)?.is_some_and(
             |submission| matches!(&submission.state, SubmissionState::Committed(position, _) if position.height > gap_height),
         ))
     };
@@ -209,7 +217,19 @@ pub(super) fn run_book_search(
             break;
         };
         let key = sequence.to_le_bytes();
-        let Effects { date, movements } = decode_value("effects", &key, &data)?;
+        let Effects { date, mut movements } = decode_value("effects", &key, &data)?;
+        if let Some(is_backdated) = is_backdated
+            && select_submission(sequence)?.and_then(|it| it.source).is_some_and(|source| is_backdated(&source, date))
+        {
+            // The search takes a late issue for a change that a count may have seen. Confirmations have their own rule.
+            use MovementKind::{Issue, LateIssue, Receive, TransferOut, WriteOff};
+            let is_plain = |movement: &Movement| {
+                !movement.is_reversal && matches!(movement.kind, Issue | Receive | TransferOut | WriteOff)
+            };
+            if movements.iter().all(is_plain) {
+                movements.iter_mut().for_each(|movement| movement.kind = LateIssue);
+            }
+        }
         let reversal: Option<Reversal> =
             reversal_data.map(|data| decode_value("reversals", &key, &data)).transpose()?;
         search.add_entry(sequence, date, &movements, reversal.map(|reversal| reversal.sequence));

@@ -148,11 +148,17 @@ impl Reader {
         Ok(self.get_effects(&submission)?.map(|effects| effects.date))
     }
 
-    /// Adds this depot's entries below `end_sequence` to `search`, as far as they are stored.
-    pub fn run_book_search(&self, search: &mut BookSearch, end_sequence: u64) -> Result<(), StorageError> {
+    /// Adds this depot's entries below `end_sequence` to `search`, as far as they are stored. Those that
+    /// `is_backdated` selects may have happened before the count.
+    pub fn run_book_search(
+        &self,
+        search: &mut BookSearch,
+        end_sequence: u64,
+        is_backdated: Option<activity::SourceFilter>,
+    ) -> Result<(), StorageError> {
         let gap_height = self.get_gaps()?.iter().filter(|gap| gap.has_own_entries).map(|gap| gap.last_height).max();
         run_in_directory(&self.directory, || {
-            activity::run_book_search(&self.connection, search, end_sequence, gap_height)
+            activity::run_book_search(&self.connection, search, end_sequence, gap_height, is_backdated)
         })
     }
 

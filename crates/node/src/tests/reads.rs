@@ -496,7 +496,7 @@ fn search_for_a_book_quantity_passes_a_restart_and_stops_at_a_gap() {
     let check_count = |book_quantity: u64| {
         let count = json!({"kind": "count", "item": "diesel", "quantity": 7, "book_quantity": book_quantity});
         depot.ledger.check_later_counts(1, &[], &depot.encode_entry(count), None, |search| {
-            reader.run_book_search(search, depot.ledger.get_next_sequence(1)).unwrap();
+            reader.run_book_search(search, depot.ledger.get_next_sequence(1), None).unwrap();
             Ok(())
         })
     };

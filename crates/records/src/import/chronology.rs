@@ -130,6 +130,9 @@ impl<'a> Chronology<'a> {
                 }),
             };
             messages.record_result(entry.line, result.map_err(|message| message + describe_date_source(entry)));
+            if !ignore_later_counts {
+                messages.record_result(entry.line, self.check_counted_bins(entry));
+            }
         }
         if !ignore_later_counts {
             self.check_counted_movements(messages);
@@ -165,6 +168,31 @@ impl<'a> Chronology<'a> {
                 (follows_new_count || !are_earlier.is_empty()) && !are_earlier.contains(&false)
             }
             _ => false,
+        }
+    }
+
+    /// Fails if `count` names bins, and omits one in which another file's count found goods that day. On the next day,
+    /// it must share one. It would replace that part of the stocktake.
+    fn check_counted_bins(&self, count: &ImportedEntry) -> Result<(), String> {
+        let Some(depot) = &self.options.depot else { return Ok(()) };
+        let has_bin = |hash: &u16| count.bin_hashes.contains(hash) || count.empty_bin_hashes.contains(hash);
+        let last_count = self.iter_counts().filter(|other| has_goods(&count.request, &other.submission.request)).last();
+        let Some(other) = last_count.filter(|other| other.line.is_none()) else { return Ok(()) };
+        let bins = other.submission.source.as_ref().map_or(&[][..], |source| &source.bins);
+        let (date, other_date) = (count.get_earliest_date().unwrap_or(depot.date), other.get_date());
+        let is_partial = match date.count_days_since(other_date) {
+            _ if bins.is_empty() || count.bin_hashes.is_empty() && count.empty_bin_hashes.is_empty() => false,
+            0 => !bins.iter().all(has_bin),
+            1 => !bins.iter().any(has_bin),
+            _ => false,
+        };
+        match is_partial {
+            true => Err(format!(
+                "the count sets the whole stock, but lacks a bin of {}; put all bins in one file, with 0 for an empty \
+                 one, or pass --ignore-later-counts if it covers all goods",
+                self.describe_event(other)
+            )),
+            false => Ok(()),
         }
     }
 

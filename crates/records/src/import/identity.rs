@@ -21,6 +21,8 @@ use super::{
     words::normalize_key,
 };
 
+/// The most bins of a count that its source has room for.
+const MAX_SOURCE_BIN_COUNT: usize = 8;
 const KOBO_ID_PREFIX: &str = "kobo/";
 const KOBO_UUID_PREFIX: &str = "uuid:";
 /// Stands for the date in the id of a row that has none.
@@ -52,6 +54,12 @@ pub struct ImportedEntry {
     /// The place of counted goods in the depot.
     #[serde(skip)]
     pub(super) bin: Option<String>,
+    /// [`RowSource::bins`].
+    #[serde(skip)]
+    pub(super) bin_hashes: Vec<u16>,
+    /// The hashes of the bins that a count found empty.
+    #[serde(skip)]
+    pub(super) empty_bin_hashes: Vec<u16>,
     /// Whether the file itself says that the goods were handed over on paper, whenever and however it is imported.
     #[serde(skip)]
     pub(super) is_on_paper: bool,
@@ -164,6 +172,8 @@ impl ImportedEntry {
             unstated_date: UnstatedDate::default(),
             local_date: None,
             bin,
+            bin_hashes: Vec::new(),
+            empty_bin_hashes: Vec::new(),
             is_on_paper: false,
             waybill_error: None,
             identity: Identity::default(),
@@ -220,6 +230,7 @@ impl ImportedEntry {
             document_stem: self.identity.document.stem.clone(),
             date: self.date,
             time: self.time,
+            bins: self.bin_hashes.iter().copied().take(MAX_SOURCE_BIN_COUNT).collect(),
             possible_date: self.unstated_date.possible_date,
             hint_date: self.unstated_date.hint_date,
             date_keys: self.unstated_date.keys.clone(),

@@ -21,6 +21,7 @@ use super::{
     units::{build_quantity, has_small_base_unit, is_base_unit, is_dash, is_item_unit, normalize_unit},
     words::{is_among, normalize_key, parse_keyword, parse_kind},
 };
+use crate::report::Month;
 
 /// The columns that forms fill in by themselves.
 const UPLOAD_DATE_NAMES: &str = "today start submissiontime submissionsubmissiontime timestamp";
@@ -153,6 +154,7 @@ impl<'a> RowParser<'a> {
             bin = request.lot.take().map(|lot| format!("{lot} {}", bin.as_deref().unwrap_or_default())).or(bin);
             request.expires_on = None;
         }
+        self.check_numeric_lot(&request)?;
         self.apply_date(row, &mut request, date, item)?;
         let is_on_paper = kind == EntryKind::LateIssue || header.layout == Layout::Tally;
         let blank_row = Row::default();
@@ -170,6 +172,28 @@ impl<'a> RowParser<'a> {
             waybill_error,
             ..ImportedEntry::new(row.line, request, date, bin)
         })
+    }
+
+    /// Fails if the lot of `request` is new, and equals a held one as a number. A spreadsheet stores `0241107` as 241107.
+    fn check_numeric_lot(&self, EntryRequest { item, lot, .. }: &EntryRequest) -> Result<(), String> {
+        let Some(((item, lot), depot)) = item.as_ref().zip(lot.as_ref()).zip(self.options.depot.as_ref()) else {
+            return Ok(());
+        };
+        let normalize_lot = |lot: &LotCode| {
+            let text = lot.to_string();
+            let (integer, fraction) = text.split_once('.').unwrap_or((&text, ""));
+            let is_number = integer.bytes().chain(fraction.bytes()).all(|byte| byte.is_ascii_digit());
+            is_number.then(|| format!("{}.{}", integer.trim_start_matches('0'), fraction.trim_end_matches('0')))
+        };
+        let mut held_lots = depot.lots.iter().filter(|(code, _)| code.eq_ignore_ascii_case(item)).map(|(_, lot)| lot);
+        let number = normalize_lot(lot).filter(|_| held_lots.clone().all(|held_lot| held_lot != lot));
+        match held_lots.find(|held_lot| number.is_some() && normalize_lot(held_lot) == number) {
+            Some(held_lot) => Err(format!(
+                "lot {lot} may be lot {held_lot}, which the depot holds, since a spreadsheet drops zeros; format the column \
+                 as text and type that code, or book another lot with `slotledger submit`"
+            )),
+            None => Ok(()),
+        }
     }
 
     fn ignore_cell(&self, row: &Row, column: Column, cause: &str, messages: &mut Messages) {
@@ -432,7 +456,7 @@ impl<'a> RowParser<'a> {
                 }
                 if self.is_late(request)
                     || self.header.layout == Layout::Tally
-                    || period.is_some_and(|period| date < period.start)
+                    || period.map_or_else(|| self.is_of_earlier_month(date), |period| date < period.start)
                 {
                     (request.kind, request.issued_on) = (EntryKind::LateIssue, Some(date));
                 }
@@ -446,6 +470,14 @@ impl<'a> RowParser<'a> {
                 self.check_sheet_date()
             }
         }
+    }
+
+    /// Returns whether reports need the `date` of an issue without a ration limit, and the ledger would take it.
+    fn is_of_earlier_month(&self, date: Date) -> bool {
+        let policy = self.options.catalog.as_ref().and_then(|catalog| catalog.late_issues.as_ref());
+        policy.zip(self.options.depot.as_ref()).is_some_and(|(policy, depot)| {
+            Month::from(date) < Month::from(depot.date) && depot.date <= date.add_days(policy.max_age_days)
+        })
     }
 
     /// Fails if a tally sheet's title has a past date without the label `Date`. Its rows may be late issues of that date.

@@ -57,6 +57,9 @@ pub struct RowSource {
     /// Without `date`: the dates in the row's cells, or else the one in a title that is not the export's.
     #[serde(skip_serializing_if = "DateKeys::is_empty")]
     pub(super) date_keys: DateKeys,
+    /// The hashes of the bins in which a count found goods.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub(super) bins: Vec<u16>,
     /// Whether the file gave the row no id.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub(super) is_derived: bool,

@@ -682,3 +682,57 @@ fn a_count_that_found_exactly_the_first_deliveries_of_its_date_includes_them() {
         );
     }
 }
+
+#[test]
+fn a_second_file_does_not_replace_the_count_of_other_bins() {
+    for (day, rows, is_refused) in [
+        (10, "Tent,400", true),
+        (10, "store,600/Tent,400", true),
+        (11, "Tent,400", true),
+        (10, "store,600/Hall,0/Tent,400", false),
+        (10, ",1000", false),
+        (11, "Store,650", false),
+        (12, "Tent,400", false),
+    ] {
+        let build = |day, rows: &str| {
+            String::from_iter(
+                ["date,item,bin,counted\n".to_owned()]
+                    .into_iter()
+                    .chain(rows.split('/').map(|row| format!("2027-02-{day},rice,{row}\n"))),
+            )
+        };
+        let mut node = Node::with_file(&build(10, "Store,600/Hall,50/Shed,0"));
+        node.set_date("2027-02-12");
+        node.options.file_stem = "second team".to_owned();
+        let result = node.import_file(&build(day, rows), DEFAULT);
+        assert_eq!(
+            result.as_ref().err().map(|error| error.contains("lacks a bin of entry 0 ")),
+            is_refused.then_some(true),
+            "{rows}: {result:?}"
+        );
+        assert!(node.import_file(&build(day, rows), PlanOptions { ignore_later_counts: true, ..DEFAULT }).is_ok());
+    }
+}
+
+#[test]
+fn an_issue_of_an_earlier_month_without_a_ration_limit_keeps_its_date() {
+    let build = |date| format!("date,kind,item,qty,recipient\n{date},issue,diesel,5,clinic-1\n");
+    crate::assert_entries(build("2027-01-31"), &["late_issue diesel 5 issued_on=2027-01-31 recipient=clinic-1"]);
+    // The ledger would reject a late issue of the second date.
+    for date in ["2027-02-01", "2026-06-01"] {
+        crate::assert_entries(build(date), &["issue diesel 5 recipient=clinic-1"]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug: earlier_month_in_present_period")]
+fn an_issue_of_an_earlier_month_in_the_present_ration_period_keeps_its_date() {
+    let mut options = crate::create_catalog_options();
+    let file = "date,kind,item,qty,household\n2027-01-31,issue,rice,5,17\n";
+    assert!(crate::parse_entries(file, &options)[0].request.issued_on.is_some());
+    options.depot.as_mut().unwrap().ration_periods.get_mut("rice").unwrap().start = parse_date("2027-01-20");
+    assert!(
+        crate::parse_entries(file, &options)[0].request.issued_on.is_some(),
+        "known bug: earlier_month_in_present_period"
+    );
+}

@@ -677,3 +677,18 @@ fn two_stacks_are_not_successive_counts_although_a_receipt_lies_between_them() {
     let errors = list_errors(format!("kind,item,qty,Date received\n{rows}"), &create_catalog_options());
     assert!(!errors.is_empty(), "known bug: stacks_around_a_receipt");
 }
+
+#[test]
+fn a_lot_that_equals_a_held_one_as_a_number_is_refused() {
+    let mut options = create_catalog_options();
+    let lots = ["0241107", "2401.10", "77", "077"].map(|lot| ("amoxicillin".to_owned(), lot.parse().unwrap()));
+    options.depot.as_mut().unwrap().lots.extend(lots);
+    let list_lot_errors =
+        |lot| list_errors(format!("item,lot,expiry,counted\namoxicillin,{lot},2028-01-31,100\n"), &options);
+    for (lot, held_lot) in [("241107", "0241107"), ("2401.1", "2401.10"), ("00241107", "0241107")] {
+        assert!(list_lot_errors(lot).concat().contains(&format!("may be lot {held_lot},")), "{lot}");
+    }
+    for lot in ["0241107", "2411070", "241108", "77", "077", "0AMX1"] {
+        assert_eq!(list_lot_errors(lot), [""; 0], "{lot}");
+    }
+}
