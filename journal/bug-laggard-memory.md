@@ -13,5 +13,14 @@ the node still verifies blocks and answers stale reads with it, and needs it if 
 
 **Measured on a process.** `tests/memory.rs` builds a state of 150 depots with an 18.7 MB snapshot, and starts a node that has stored all but the last segment
 of a later checkpoint. It peaks at 76 to 78 MiB, and at 52 MiB without the download (dev profile, 17 MiB of it the executable). That is above the estimate of 66,
-partly because a boot reads the stored 3.3 MB at once. `restore` of one day on that register peaks at 105 MiB, and of three days at 124. Both tests are expected
-failures. No further fix was tried: the node would have to drop its state before it decodes the new one, and `restore` holds the register in two genesis files and two states.
+partly because a boot reads the stored 3.3 MB at once. `restore` of one day on that register peaks at 105 MiB, and of three days at 124.
+
+**Second attempt, kept.** It lowers both peaks, but not below 64 MiB, so both tests are still expected failures. Each figure is one run of the dev profile.
+
+| Change | Peak |
+|---|---|
+| A boot verifies its stored download in segments, without two copies | 78 to 71 MiB |
+| `restore` configures the allocator like a node | One day: 103 to 95 MiB |
+| It also decodes one block at a time, and streams the archive's genesis and closing state | One day: 64 MiB. Three days: 124 to 76 MiB. A year was not measured again. |
+
+The laggard's remainder is its second state. That of `restore` is one state, two registers of the genesis, a segment of 8 MiB, and the last checkpoint's state.

@@ -186,7 +186,8 @@ fn node_that_downloads_a_checkpoint_stays_within_64_mib() {
 #[should_panic(expected = "known bug: restore exceeds 64 MiB")]
 fn restore_stays_within_64_mib() {
     let mut history = History::new();
-    history.issue_rations();
+    // The state then has the size of a year's.
+    (0..3).for_each(|_| history.issue_rations());
     let (path, genesis) = (history.directory.path().join("ledger.archive"), history.directory.genesis());
     let mut writer = ArchiveWriter::create(BufWriter::new(File::create(&path).unwrap()), genesis).unwrap();
     history.blocks.iter().for_each(|block| writer.append_block(block.clone()).unwrap());
@@ -201,6 +202,6 @@ fn restore_stays_within_64_mib() {
         child.try_wait().unwrap()
     });
     assert!(status.success() && peak_kib > 0, "{status}");
-    assert!(peak_kib < 144 * 1024, "the peak is {peak_kib} KiB");
+    assert!(peak_kib < 96 * 1024, "the peak is {peak_kib} KiB");
     assert!(peak_kib < MAX_MEMORY_KIB, "known bug: restore exceeds 64 MiB ({peak_kib} KiB)");
 }

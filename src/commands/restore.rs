@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use rustix::process::{Gid, Uid, geteuid};
 use rustix::thread::{set_thread_gid, set_thread_groups, set_thread_uid};
-use slotledger_node::{Config, Loss, RestoreSummary, restore, restore_with_loss};
+use slotledger_node::{Config, Loss, RestoreSummary, configure_allocator, restore, restore_with_loss};
 use slotledger_records::archive::CertificateCheck;
 
 use super::verify::{open_blocks, verify_archive_file};
@@ -35,6 +35,7 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    configure_allocator();
     let config = Config::load(&arguments.config_path)?;
     verify_archive_file(&arguments.archive_path, &config.load_genesis()?, CertificateCheck::All)?;
     let archive = open_blocks(&arguments.archive_path)?;
@@ -45,10 +46,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let bar = create_progress_bar("restoring", archive.get_height());
     let blocks = archive.segments().iter().flat_map(|segment| {
         bar.set_position(segment.first_height);
-        match archive.read_blocks(segment) {
-            Ok(blocks) => blocks.into_iter().map(|block| Ok(block.certified)).collect(),
-            Err(error) => vec![Err(error)],
-        }
+        let (blocks, error) = match archive.iter_blocks(segment) {
+            Ok(blocks) => (Some(blocks), None),
+            Err(error) => (None, Some(Err(error))),
+        };
+        blocks.into_iter().flatten().chain(error).map(|block| block.map(|block| block.certified))
     });
     let (summary, loss) =
         if arguments.accept_loss { restore_with_loss(&config, blocks)? } else { (restore(&config, blocks)?, None) };

@@ -98,13 +98,14 @@ impl Downloader {
             let mut chain = CommitteeChain::new(ledger);
             extend_chain(&scheme, &mut chain, header.committee_changes, &header.proof).ok()?;
             let mut stream = StreamReceiver::new(header.proof, ledger);
-            let mut verified_units = Vec::new();
-            stream.state.append_bytes(units, &mut verified_units).ok()?;
-            (verified_units.len() == units.len()).then_some(Download {
-                chain,
-                stream: Some(stream),
-                progress_us: now_us,
-            })
+            let mut verified_bytes = 0;
+            // All units at once would be copied twice.
+            for chunk in units.chunks(SEGMENT_BYTES) {
+                let mut verified_units = Vec::new();
+                stream.state.append_bytes(chunk, &mut verified_units).ok()?;
+                verified_bytes += verified_units.len();
+            }
+            (verified_bytes == units.len()).then_some(Download { chain, stream: Some(stream), progress_us: now_us })
         };
         Self { download: read_download(), scheme, options, confirmation_us: now_us }
     }

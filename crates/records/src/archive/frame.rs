@@ -1,6 +1,6 @@
 //! The container: a magic line, then frames of a kind byte, a 64-bit length, a payload and a BLAKE3 checksum.
 
-use std::io::{self, Read, Write};
+use std::io::{self, Read, Seek, SeekFrom, Write};
 
 use serde::de::DeserializeOwned;
 
@@ -110,6 +110,26 @@ impl Frame {
     }
 }
 
+/// Checks the next frame, and then passes its payload to `decode` as a stream. A genesis or a state is too large to hold twice.
+pub(super) fn decode_frame<T>(
+    input: &mut (impl Read + Seek),
+    kind: FrameKind,
+    decode: impl FnOnce(&mut dyn Read) -> T,
+) -> Result<T, FrameError> {
+    let Prefix { payload_bytes, .. } = Prefix::read(input, &[kind])?;
+    let (start, mut hasher, mut checksum) =
+        (input.stream_position()?, create_hasher(kind), [0; CHECKSUM_BYTES as usize]);
+    hasher.update_reader(input.take(payload_bytes))?;
+    input.read_exact(&mut checksum)?;
+    if hasher.finalize() != checksum {
+        return Err(FrameError::ChecksumMismatch);
+    }
+    input.seek(SeekFrom::Start(start))?;
+    let value = decode(&mut input.take(payload_bytes));
+    input.seek(SeekFrom::Start(start + payload_bytes + CHECKSUM_BYTES))?;
+    Ok(value)
+}
+
 pub(super) fn write_frame(output: &mut impl Write, kind: FrameKind, payload: &[u8]) -> io::Result<()> {
     output.write_all(&[kind as u8])?;
     output.write_all(&(payload.len() as u64).to_le_bytes())?;
@@ -118,5 +138,11 @@ pub(super) fn write_frame(output: &mut impl Write, kind: FrameKind, payload: &[u
 }
 
 fn compute_checksum(kind: FrameKind, payload: &[u8]) -> [u8; 32] {
-    blake3::Hasher::new().update(&[kind as u8]).update(payload).finalize().into()
+    create_hasher(kind).update(payload).finalize().into()
+}
+
+fn create_hasher(kind: FrameKind) -> blake3::Hasher {
+    let mut hasher = blake3::Hasher::new();
+    hasher.update(&[kind as u8]);
+    hasher
 }

@@ -2,7 +2,7 @@
 
 use std::{
     cell::RefCell,
-    io::{self, Read, Seek, SeekFrom, Write},
+    io::{self, BufReader, Read, Seek, SeekFrom, Write},
 };
 
 use slotledger_crypto::Digest;
@@ -10,7 +10,7 @@ use slotledger_ledger::{Catalog, Genesis, Ledger};
 
 use super::{
     error::ArchiveError,
-    frame::{Frame, FrameError, FrameKind, MAGIC, Prefix},
+    frame::{Frame, FrameError, FrameKind, MAGIC, Prefix, decode_frame},
     segment::{ArchivedBlock, MAX_SEGMENT_BLOCKS, Summary, Totals},
 };
 
@@ -92,13 +92,23 @@ impl<R: Read + Seek> Archive<R> {
 
     /// Returns the blocks of `segment`.
     pub fn read_blocks(&self, segment: &Segment) -> Result<Vec<ArchivedBlock>, ArchiveError> {
+        self.iter_blocks(segment)?.collect()
+    }
+
+    /// Decodes the blocks of `segment` one at a time. Together they can take five times the memory of their bytes.
+    pub fn iter_blocks(
+        &self,
+        segment: &Segment,
+    ) -> Result<impl Iterator<Item = Result<ArchivedBlock, ArchiveError>> + use<R>, ArchiveError> {
         let payload = self.read_blocks_frame(segment)?.into_intact_payload();
         let payload = payload.map_err(|error| ArchiveError::at_height(segment.first_height, error))?;
-        let mut bytes = &payload[..];
-        let take_block = |height| {
-            ArchivedBlock::take_from(&mut bytes, height).map_err(|cause| ArchiveError::at_height(height, cause))
-        };
-        (segment.first_height..=segment.get_last_height()).map(take_block).collect()
+        let mut offset = 0;
+        Ok((segment.first_height..=segment.get_last_height()).map(move |height| {
+            let mut bytes = &payload[offset..];
+            let block = ArchivedBlock::take_from(&mut bytes, height);
+            offset = payload.len() - bytes.len();
+            block.map_err(|cause| ArchiveError::at_height(height, cause))
+        }))
     }
 
     /// Returns the hash of the block at `height`.
@@ -115,12 +125,15 @@ impl<R: Read + Seek> Archive<R> {
             height: self.get_height(),
             cause: cause.to_string(),
         };
-        let snapshot = self.read_frame(self.end_offset, FrameKind::ClosingState).and_then(Frame::into_intact_payload);
-        let snapshot = snapshot.map_err(|error| create_error(&error))?;
-        if self.input.borrow_mut().read(&mut [0])? > 0 {
+        let input = &mut *self.input.borrow_mut();
+        input.seek(SeekFrom::Start(self.end_offset))?;
+        let ledger =
+            decode_frame(input, FrameKind::ClosingState, |payload| Ledger::read_snapshot(&self.genesis, payload));
+        let ledger = ledger.map_err(|error| create_error(&error))?;
+        if input.read(&mut [0])? > 0 {
             return Err(create_error(&"bytes follow the end of the archive"));
         }
-        let ledger = Ledger::from_snapshot(&self.genesis, &snapshot).map_err(|error| create_error(&error))?;
+        let ledger = ledger.map_err(|error| create_error(&error))?;
         if ledger.block_hash() != self.get_last_block_hash() {
             return Err(create_error(&"it belongs to another block"));
         }
@@ -188,12 +201,12 @@ impl<R: Read + Seek> Archive<R> {
     }
 }
 
-fn read_genesis(input: &mut impl Read) -> Result<Genesis, String> {
+fn read_genesis(input: &mut (impl Read + Seek)) -> Result<Genesis, String> {
     let mut magic = Vec::new();
     input.take(MAGIC.len() as u64).read_to_end(&mut magic).map_err(|error| error.to_string())?;
     if magic != MAGIC {
         return Err(format!("the file does not start with {:?}", String::from_utf8_lossy(MAGIC)));
     }
-    let payload = Frame::read(input, FrameKind::Genesis).and_then(Frame::into_intact_payload);
-    serde_json::from_slice(&payload.map_err(|error| error.to_string())?).map_err(|error| error.to_string())
+    let genesis = decode_frame(input, FrameKind::Genesis, |payload| serde_json::from_reader(BufReader::new(payload)));
+    genesis.map_err(|error| error.to_string())?.map_err(|error| error.to_string())
 }
