@@ -10,7 +10,7 @@ its grid still counts as isolated after 64 slots. Four members of 30 to 150 depo
 
 **What remains.** With four members of 300 depots, each owns one slot in 30 s. Joining the grid and electing a leader took 45 to 327 s (8 seeds).
 A single restarted node waits
-for a beacon and five owner frames, and a tester saw 158 s with four members of 150.
+for a beacon and five owner frames. A tester saw 158 s with four members of 150, and the simulator gives 18 to 284 s (12 seeds).
 
 Another tester made the leader of four of 150 deaf for 90 s, and entries at the other depots waited for up to 72 s (209 s before the fix). In the simulator commits
 stall for 15 to 155 s (12 seeds): owner frames are too rare for a node to notice its deafness.
@@ -18,4 +18,7 @@ stall for 15 to 155 s (12 seeds): owner frames are too rare for a node to notice
 **Undone.** A candidate needs an owner in the last 64 slots. Without that condition in a sparse ring, four of 300 restarted in 36 to 258 s (8 seeds), but a deaf
 leader then stalled commits for up to 227 s.
 
-**Tests.** `four_members_of_*` in `crates/sim/tests/rejoin.rs`; those of 300 depots and of the deaf leader are expected failures.
+**Undone too.** Members of a sparse ring sent a beacon in every second owner window, instead of every tenth, while they heard another grid. Of those 12 single restarts, four instead of five
+took over a minute, and the longest still 284 s.
+
+**Tests.** `*four_members_of_*` in `crates/sim/tests/rejoin.rs`; those of 300 depots, of one member and of the deaf leader are expected failures.

@@ -336,6 +336,29 @@ fn four_members_of_300_depots_resume_within_a_minute_of_a_power_cut() {
     );
 }
 
+/// The other members keep running; see `journal/bug-sparse-ring-restart.md`.
+#[test]
+#[should_panic(expected = "known bug: one member of a sparse ring restarts late")]
+fn one_of_four_members_of_150_depots_recovers_within_a_minute_of_its_restart() {
+    let others = Vec::from_iter(4..150);
+    let faults = vec![create_fault(FaultKind::Crash, &others, 60, 999), create_fault(FaultKind::Crash, &[1], 200, 205)];
+    let scenario = create_quiet_scenario(150, 999, faults);
+    let measure_restart_s = |seed| {
+        let mut simulation = start_simulation(&scenario, 0, seed);
+        play_changes(&mut simulation, &[Change::SuspendRange(4, 149)], 0, 199);
+        (1..390).find(|time_s| {
+            simulation.run_until((205 + time_s) * SECOND_US);
+            simulation.get_status(1).unwrap().0.is_recovered
+        })
+    };
+    let durations_s = Vec::from_iter((0..12).map(measure_restart_s));
+    assert!(durations_s.iter().all(Option::is_some), "{durations_s:?}");
+    assert!(
+        durations_s.iter().all(|&duration_s| duration_s < Some(60)),
+        "known bug: one member of a sparse ring restarts late: {durations_s:?}"
+    );
+}
+
 /// Each depot submits entries, and the leader's receiver fails for 90 s; see `journal/bug-sparse-ring-restart.md`.
 #[test]
 #[should_panic(expected = "known bug: a deaf leader delays a sparse ring")]

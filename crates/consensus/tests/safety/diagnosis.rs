@@ -3,7 +3,7 @@
 use slotledger_consensus::wire::*;
 use slotledger_core_api::{Core, LocalFault, PeerProblem, State, SubmitError};
 
-use crate::harness::{LEADER, PEERS, Script, create_issue};
+use crate::harness::{LEADER, PEERS, Script, TARGET, create_issue};
 
 /// In a stall, such as that of an upgrade, nodes that miss the plans report a lag at the latest height.
 #[test]
@@ -52,4 +52,56 @@ fn a_node_with_a_blocked_disk_queues_no_further_block() {
     script.host.is_disk_paused = false;
     script.wait_for_stall();
     script.commit_block(&block);
+}
+
+/// The node receives the same frames as one with a dead transmitter; see `journal/bug-false-ready.md`.
+#[test]
+#[should_panic(expected = "known bug: a hostile leader makes a node report stalled")]
+fn a_node_stays_ready_while_its_leader_falsely_lists_it_as_not_heard() {
+    let mut script = Script::new();
+    let end_us = script.host.now_us + 70_000_000;
+    script.certifies_leases = true;
+    while script.host.now_us < end_us {
+        script.publish_lease(|script, message| script.sign_aggregate(&PEERS, message));
+        script.commit_block(&Script::create_siblings(&script.get_ledger())[0]);
+        let height = script.get_ledger().height();
+        let bulletin = Bulletin { position: Position::Chain(height), relay: None, weak_link_count: 0, profile: None };
+        script.host.deliver_as_owner(LEADER, &Frame::Bulletin(Report::default(), bulletin));
+        let id = script.send_proposal(height + 1, Motion::Renew);
+        let sections = vec![
+            Section::Proposal(Transfer { symbol_bytes: 40, leader_count: 1, relay_count: 0 }),
+            Section::Votes { voters: PEERS.into_iter().collect(), uses_owner_windows: false },
+            Section::Open { invitees: [TARGET].into_iter().collect(), window_count: 1 },
+        ];
+        script.run_plan(Plan { proposal: Some(id), sections, ..Plan::default() });
+    }
+    let (node, now_us) = (&mut script.host.node, script.host.now_us);
+    let status = node.get_status(now_us);
+    assert_eq!(node.submit(now_us, 1, create_issue(1)), Ok(()));
+    assert!(status.state == State::Ready || status.local_fault == Some(LocalFault::Unheard), "{:?}", status.state);
+    assert_eq!(status.state, State::Ready, "known bug: a hostile leader makes a node report stalled");
+}
+
+/// Under load a node's owner windows carry votes and appeals, so its next bulletin can take minutes.
+#[test]
+fn a_peer_is_no_longer_listed_with_a_lost_disk_once_a_block_has_its_entry_or_vote() {
+    let mut script = Script::new();
+    let (ledger, [_, voter, non_voter]) = (script.get_ledger(), PEERS);
+    let profile = Some(Profile { is_disk_lost: true, ..Profile::default() });
+    let bulletin = Bulletin { position: Position::Chain(ledger.height()), relay: None, weak_link_count: 0, profile };
+    let list_lost_peers = |script: &Script| {
+        let peers = script.host.node.get_status(script.host.now_us).peers.into_iter();
+        Vec::from_iter(peers.filter(|peer| peer.problem == Some(PeerProblem::DiskLost)).map(|peer| peer.depot))
+    };
+    for peer in [voter, non_voter] {
+        script.host.deliver_as_owner(peer, &Frame::Bulletin(Report::default(), bulletin));
+    }
+    assert_eq!(list_lost_peers(&script), [voter, non_voter]);
+    for (depot, expected_peers) in [(LEADER, &[non_voter][..]), (non_voter, &[])] {
+        let block = Script::execute_batch(&script.get_ledger(), depot, vec![create_issue(1)]);
+        script.poll_notarize(&block, 1).unwrap();
+        script
+            .serve_block(&block, script.sign_aggregate(&[TARGET, LEADER, voter], &Script::get_commit_message(&block)));
+        assert_eq!(list_lost_peers(&script), expected_peers);
+    }
 }
