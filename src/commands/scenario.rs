@@ -74,6 +74,7 @@ pub fn print_figures(figures: &Figures) -> anyhow::Result<()> {
     let rows = [
         ("entries", format!("{entry_count}, of which {late_count} took over three rotations or never committed")),
         ("latency", format!("p50 {:.1} s, p99 {:.1} s, max {:.1} s", latency_s.p50, latency_s.p99, latency_s.max)),
+        ("from acceptance", format!("max {:.1} s", figures.accepted_max_s)),
         ("throughput", format!("{:.1} entries/s, longest stall {:.1} s", figures.committed_per_s, figures.max_stall_s)),
         ("airtime", format!("{:.1}% in all, at most {:.2}% per node", channel_use * 100.0, max_duty_cycle * 100.0)),
     ];

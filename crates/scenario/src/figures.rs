@@ -7,14 +7,16 @@ use serde::{Deserialize, Serialize};
 use crate::time::{SECOND_US, to_seconds};
 use crate::{CommitRow, NodeIndex, RunRecord, Scenario};
 
-/// Latency excludes a faulty depot's own entries from this long before its fault ...
-pub const FAULT_MARGIN_BEFORE_US: i64 = 30 * SECOND_US;
+/// Latency from submission excludes a faulty depot's own entries from this long before its fault ...
+const FAULT_MARGIN_BEFORE_US: i64 = 30 * SECOND_US;
 /// ... until this long after it, or 1.5 times the fault's duration after it if that is longer.
 const FAULT_MARGIN_AFTER_US: i64 = 90 * SECOND_US;
 /// An entry accepted or committed this close to the end of the run may still be in flight.
 const END_MARGIN_US: i64 = 60 * SECOND_US;
 /// The promised bound on latency, in rotations.
 const PROMISED_ROTATION_COUNT: f64 = 3.0;
+/// The promised bound at 150 nodes. A smaller ring has the same timeouts, and thus the same deadline.
+const MIN_DEADLINE_US: i64 = 45 * SECOND_US;
 
 /// The workload rows whose latency is measured. The default selects all.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -22,7 +24,7 @@ const PROMISED_ROTATION_COUNT: f64 = 3.0;
 pub struct Selection {
     /// Rows submitted earlier are left out.
     pub from_s: f64,
-    /// These depots' rows count only toward `accepted_p99_slots`.
+    /// These depots' rows count only toward `accepted_p99_slots` and `accepted_max_s`.
     pub excluded_depots: Vec<NodeIndex>,
 }
 
@@ -76,6 +78,9 @@ pub struct Figures {
     pub latency_slots: Distribution,
     /// The 99th percentile of the time from acceptance to commit.
     pub accepted_p99_slots: f64,
+    /// The longest time from acceptance to commit, or to the end of the run. It includes the rows around a depot's own
+    /// fault, unless that fault is active between the row's acceptance and its deadline.
+    pub accepted_max_s: f64,
     /// Rows committed while the workload lasted, per second of it.
     pub committed_per_s: f64,
     /// The longest gap between two commit replies, or between one and the start or end of the load. If a row of a
@@ -95,6 +100,11 @@ pub struct Figures {
 /// Whether `time_us` is so long before the end of the run that nothing from then may still be in flight.
 pub(crate) fn is_settled(scenario: &Scenario, time_us: Option<i64>) -> bool {
     time_us.is_some_and(|time_us| time_us < scenario.duration_us - END_MARGIN_US)
+}
+
+/// Returns the promised bound on the time from acceptance to commit.
+pub(crate) fn get_deadline_us(scenario: &Scenario, record: &RunRecord) -> i64 {
+    (PROMISED_ROTATION_COUNT as i64 * scenario.node_count as i64 * record.metadata.slot_us).max(MIN_DEADLINE_US)
 }
 
 impl Figures {
@@ -141,6 +151,7 @@ impl Figures {
             latency_s,
             latency_slots: latency_s.divide_by(slot_s),
             accepted_p99_slots: Distribution::new(accepted_latencies_s).p99 / slot_s,
+            accepted_max_s: to_seconds(compute_accepted_max_us(scenario, record, selection)),
             committed_per_s: committed_count as f64 / to_seconds((load_until_us - load_from_us).max(1)),
             max_stall_s: max_stall_us.map_or(f64::INFINITY, to_seconds),
             max_lag_s: to_seconds(
@@ -157,6 +168,20 @@ impl Figures {
                 .collect(),
         }
     }
+}
+
+fn compute_accepted_max_us(scenario: &Scenario, record: &RunRecord, selection: &Selection) -> i64 {
+    let deadline_us = get_deadline_us(scenario, record);
+    let waits_us = scenario.workload.iter().zip(&record.entries).filter_map(|(row, entry)| {
+        let accepted_us = entry.accepted_us.filter(|_| to_seconds(row.time_us) >= selection.from_s)?;
+        let has_fault = record.get_faults(scenario).any(|(fault, nodes)| {
+            nodes.contains(&row.depot)
+                && fault.at_us < accepted_us + deadline_us
+                && fault.until_us.is_none_or(|until_us| accepted_us < until_us)
+        });
+        (!has_fault).then(|| entry.commit_us.unwrap_or(scenario.duration_us) - accepted_us)
+    });
+    waits_us.max().unwrap_or(0)
 }
 
 fn compute_max_lag_us(

@@ -23,7 +23,7 @@ pub use check::{check_ledger, check_record};
 pub use client::{DepotClient, RETRY_INTERVAL_US, Reply, Submission};
 pub use error::FileError;
 pub use fault::{Fault, FaultKind, FaultNodes, Strategy};
-pub use figures::{Distribution, FAULT_MARGIN_BEFORE_US, Figures, Selection};
+pub use figures::{Distribution, Figures, Selection};
 pub use host::HostParameters;
 pub use limits::{Figure, Level, Limits};
 pub use load::{LoadPhase, Skew, TrafficShape, create_catalog, generate_workload};

@@ -5,7 +5,9 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
+use crate::figures::get_deadline_us;
 use crate::files::{read_json, write_json};
+use crate::time::to_seconds;
 use crate::{Figures, FileError, RunRecord, Scenario, Selection, check_record};
 
 const FILE_NAME: &str = "limits.json";
@@ -85,6 +87,11 @@ impl Limits {
         let mut failures = check_record(scenario, record);
         if level >= Level::Promise && record.metadata.slot_us > MAX_SLOT_US {
             failures.push(format!("slot_us {} exceeds {MAX_SLOT_US}", record.metadata.slot_us));
+        }
+        let deadline_s = to_seconds(get_deadline_us(scenario, record));
+        if level >= Level::Promise && figures.accepted_max_s > deadline_s {
+            let wait_s = figures.accepted_max_s;
+            failures.push(format!("AcceptedMaxS is {wait_s:.1} and misses the promised deadline {deadline_s}"));
         }
         for (limit_level, limits) in [(Level::Promise, &self.promise), (Level::Speed, &self.speed)] {
             for (&figure, &limit) in limits.iter().filter(|_| limit_level <= level) {

@@ -210,10 +210,12 @@ impl WriteBuffer {
         self.waiting_batch.get_or_insert_default().append_batch(batch);
     }
 
-    /// Starts a sync that ends at `end_us`, if one is needed and none runs. Returns the end of the running sync.
-    pub fn start_sync(&mut self, end_us: i64) -> Option<i64> {
+    /// Starts a sync of `sync_us`, if one is needed and none runs. A vote record takes a second one, as in the node.
+    /// Returns the end of the running sync.
+    pub fn start_sync(&mut self, now_us: i64, sync_us: i64) -> Option<i64> {
         if self.running_sync.is_none() {
-            self.running_sync = Some((end_us, self.waiting_batch.take()?));
+            let batch = self.waiting_batch.take()?;
+            self.running_sync = Some((now_us + sync_us * (1 + i64::from(batch.vote_record.is_some())), batch));
         }
         self.running_sync.as_ref().map(|(end_us, _)| *end_us)
     }
@@ -233,12 +235,14 @@ mod tests {
         let create_batch = |id| WriteBatch { last_write_id: Some(id), ..WriteBatch::default() };
         let mut buffer = WriteBuffer::default();
         buffer.push(create_batch(1));
-        assert_eq!(buffer.start_sync(10_000), Some(10_000));
+        assert_eq!(buffer.start_sync(0, 10_000), Some(10_000));
         buffer.push(create_batch(2));
-        assert_eq!(buffer.start_sync(14_000), Some(10_000));
+        assert_eq!(buffer.start_sync(4_000, 10_000), Some(10_000));
         assert!(buffer.finish_sync(9_999).is_none());
         assert_eq!(buffer.finish_sync(10_000).unwrap().last_write_id, Some(1));
-        assert_eq!(buffer.start_sync(20_000), Some(20_000));
+        assert_eq!(buffer.start_sync(10_000, 10_000), Some(20_000));
         assert_eq!(buffer.finish_sync(20_000).unwrap().last_write_id, Some(2));
+        buffer.push(WriteBatch { vote_record: Some(Vec::new()), ..create_batch(3) });
+        assert_eq!(buffer.start_sync(20_000, 10_000), Some(40_000));
     }
 }

@@ -55,3 +55,20 @@ fn limits_apply_from_their_level_on() {
     let count_failures = |level| limits.check(&scenario, &record, level).1.len();
     assert_eq!([Level::Safety, Level::Promise, Level::Speed].map(count_failures), [0, 1, 2]);
 }
+
+#[test]
+fn late_entry_next_to_a_fault_of_its_depot_misses_the_promise() {
+    let scenario = create_scenario(vec![create_fault(FaultKind::Pause, &[0], 80, 85)]);
+    let record = play_checked(&scenario).record;
+    let list_failures = |from_s: i64, wait_s: i64| {
+        let mut record = record.clone();
+        let mut rows = scenario.workload.iter().zip(&mut record.entries);
+        let (_, entry) = rows.find(|(row, _)| row.depot == 0 && row.time_us > from_s * SECOND_US).unwrap();
+        entry.commit_us = Some(entry.accepted_us.unwrap() + wait_s * SECOND_US);
+        Limits::default().check(&scenario, &record, Level::Promise).1
+    };
+    assert_eq!(list_failures(90, 46), ["AcceptedMaxS is 46.0 and misses the promised deadline 45"]);
+    assert_eq!(list_failures(90, 45), [""; 0]);
+    // The pause starts before this row's deadline.
+    assert_eq!(list_failures(60, 46), [""; 0]);
+}

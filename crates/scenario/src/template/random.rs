@@ -33,10 +33,7 @@ impl Template {
         };
         let rate_share = choose([0.125, 0.5, 1.0, 1.0], rng);
         template.load.iter_mut().for_each(|phase| phase.rate_per_s *= rate_share);
-        let tolerated_count = self.node_count.saturating_sub(1) / 3;
-        // Dead links act like further faults, so a valley gets 35 of 49.
-        let is_valley = template.medium.topology == Topology::Valley;
-        let max_count = if is_valley { tolerated_count * 5 / 7 } else { tolerated_count }.max(1);
+        let max_count = (self.node_count.saturating_sub(1) / 3).max(1);
         let mut remaining_count = choose([max_count, rng.random_range(1..=max_count)], rng);
         while remaining_count > 0 {
             let node_count = rng.random_range(1..=remaining_count);

@@ -331,7 +331,7 @@ impl Host {
             let timer_us = world
                 .channel
                 .to_true_us(self.index, hostile_timer_us.unwrap_or_else(|| process.node.core.next_timer_us()));
-            let sync_end_us = process.write_buffer.start_sync(world.now_us + world.sync_us);
+            let sync_end_us = process.write_buffer.start_sync(world.now_us, world.sync_us);
             let ends_us = sync_end_us.into_iter().chain(process.processor.get_job_end_us());
             wake_us = ends_us.fold(timer_us.min(process.next_review_us), i64::min).max(world.now_us);
         }
