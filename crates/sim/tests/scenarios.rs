@@ -96,6 +96,19 @@ fn list_failures(name: &str, edit_scenario: fn(&mut Scenario), seed: u64) -> Vec
     check_record(&scenario, &play_scenario(&scenario, seed))
 }
 
+/// Without rule D4, half of the seeds miss the deadline. The test counts the rows near it, which varies less by seed.
+#[test]
+fn few_entries_come_near_the_deadline_in_a_valley_under_common_loss() {
+    let count_slow_rows = |seed| {
+        let (scenario, _) = load_template("valley_common_loss").generate(seed).unwrap();
+        let rows = scenario.workload.iter().zip(play_scenario(&scenario, seed).entries);
+        rows.filter(|(row, entry)| entry.commit_us.unwrap() - row.time_us > 33 * SECOND_US).count()
+    };
+    let mut slow_counts = Vec::from_iter((2..=6).map(count_slow_rows));
+    slow_counts.sort_unstable();
+    assert!(slow_counts[2] <= 20, "the median run has over 20 rows of over 33 s: {slow_counts:?}");
+}
+
 fn set_strategy(scenario: &mut Scenario, strategy: Strategy) {
     scenario.faults.iter_mut().for_each(|fault| fault.kind = FaultKind::Byzantine(strategy));
 }
@@ -233,6 +246,7 @@ define_tests! {
     time_lie,
     valley,
     valley_blackout,
+    valley_common_loss,
     withhold,
 }
 

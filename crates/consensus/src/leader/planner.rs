@@ -130,7 +130,8 @@ impl<'a> Planner<'a> {
             grants.copy_count = (2000 / airtime_bytes).clamp(1, max_count) as u8;
         }
         if let Some(request) = &mut grants.confirmations {
-            request.copy_count = if is_direct { (48 / (request.depots.len() + 8)).clamp(2, 4) as u8 } else { 1 };
+            let is_repeated = is_direct || self.reach.has_common_loss(self.context);
+            request.copy_count = if is_repeated { (48 / (request.depots.len() + 8)).clamp(2, 4) as u8 } else { 1 };
             self.targets = self.targets.union(&request.depots);
         }
         if is_retry {

@@ -12,7 +12,9 @@ pub const DESIGN_LOSS: f32 = 0.3;
 /// The share of the receivers that may miss a plan or a proposal at the design loss.
 const MAX_FAILURE_RATE: f64 = 0.004;
 /// The share of the proposals that may reach no relay, if all nodes lose the same frames.
-const MAX_COMMON_FAILURE_RATE: f64 = 0.02;
+pub const PROPOSAL_FAILURE_RATE: f64 = 0.02;
+/// The same for plans. The windows of a lost plan stay empty, which the other nodes take for the leader's failure (rule L3).
+pub const PLAN_FAILURE_RATE: f64 = 0.002;
 /// Fewer, longer symbols would be more efficient, but a periodic jammer hits every long frame.
 const SYMBOLS_PER_SLOT: std::ops::RangeInclusive<usize> = 5..=13;
 
@@ -36,9 +38,9 @@ pub fn select_transfer(object_bytes: usize, relay_ratio: f32, timing: &Timing) -
 }
 
 /// Returns `transfer` with enough symbols of the leader itself. Relays cannot decode from frames that have reached nobody.
-pub fn add_common_loss_margin(transfer: Transfer, object_bytes: usize) -> Transfer {
+pub fn add_common_loss_margin(transfer: Transfer, object_bytes: usize, failure_rate: f64) -> Transfer {
     let source_count = (OBJECT_HEADER_BYTES + object_bytes).div_ceil(transfer.symbol_bytes.into());
-    let leader_count = transfer.leader_count.max(count_symbols(source_count, MAX_COMMON_FAILURE_RATE) as u16);
+    let leader_count = transfer.leader_count.max(count_symbols(source_count, failure_rate) as u16);
     let relay_count = transfer.relay_count.saturating_sub((leader_count - transfer.leader_count) / 2);
     Transfer { leader_count, relay_count, ..transfer }
 }
@@ -80,7 +82,10 @@ mod tests {
         let transfer = select_transfer(3000, 1.2, &timing);
         let source_count = (OBJECT_HEADER_BYTES + 3000).div_ceil(transfer.symbol_bytes.into());
         assert!(usize::from(transfer.leader_count) < count_symbols(source_count, 0.2));
-        assert!(usize::from(add_common_loss_margin(transfer, 3000).leader_count) >= count_symbols(source_count, 0.05));
+        assert!(
+            usize::from(add_common_loss_margin(transfer, 3000, PROPOSAL_FAILURE_RATE).leader_count)
+                >= count_symbols(source_count, 0.05)
+        );
     }
 
     #[test]
