@@ -37,8 +37,9 @@ that a footer's date counted only after the label `Date:`. Each check had listed
 
 - A row without a date now takes the last one above it, from any row, in any column that may date the event, and past ditto marks.
   A count does not take a receipt's `Delivery date`, since that cell is blank in every count.
-- Every date in a row that books nothing is a hint, unless all words of the row name the form or another event, as in `Form revised`.
-  Exempting any row with such a word would miss `Form completed by Ann on 20 January`.
+- A date in a row that books nothing is a hint, unless a word names the form or another event and none a signature. If no word says
+  what it dates, a title's date outranks it, and `book_quantity` must be right for today too. The first version took every such date for
+  the rows': a tester's `Scale calibrated` then refused a count, and hid a receipt from the check of `book_quantity`.
 - A day and a month without a year are a hint too.
 
 ## Within one date
@@ -52,6 +53,9 @@ Models acting as testers found these on real processes.
 | Last week's confirmation took a new load of the same truck | The date was checked only among several listed waybills | Also for a single one, if the depot has settled an unlisted waybill of that sender since. Refusing every later waybill would refuse those that a sender books late. |
 
 ## Cost
+
+A tester of the times found that `4:30` for the afternoon refused a journal in true order, that a receipt which was typed after a count
+got the wrong remedy, and that `book_quantity`, titles and forms such as `7am` ignored times. All are fixed.
 
 West of UTC, a local time without an offset looks earlier than it was, so a count or a row can be refused until it has the offset.
 

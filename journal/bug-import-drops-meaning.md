@@ -77,12 +77,12 @@ Models acting as testers found these. Each earlier repair had traded one wrong b
 | How it showed | Failed before | Now |
 |---|---|---|
 | Totals by supplier without a heading were booked if a row followed them | Comparing the section's leading rows refused a second truck | Those rows must also each equal the sum of the rows that share their value in one column |
-| A `Total` without a figure between two delivery notes was taken for a heading | | It ends a section if it also stands under the last row, or if the next row has a new document number and the section had one. Without either, only rows that may be sums are refused. |
+| A `Total` without a figure between two delivery notes was taken for a heading | | It ends a section if it also stands under the last row, or if the next row has a new document number and the section had one of the same form; any other text was too little, since a total may have `DN-7/8` or `2 trucks`. Without either, only rows that may be sums are refused. |
 | `DN-5100 9-Jan-27` and `DN-5100/2027-01-09` were other notes than `DN-5100` | Cutting at any month took `DN/2027/JAN/002` and `003` for one note | A source also has the hash of the number without its suffix, in 35 bytes. A stem is compared with whole numbers only, never with another stem. |
-| `Never arrived at all` was booked | A list of two-word phrases | Any negation or failure in a column of remarks counts, unless the word beside it names a defect, paperwork or packaging. Other columns, which hold answers such as `not married`, need a negated event. |
+| `Never arrived at all` was booked | A list of two-word phrases | A negation counts up to two words before an event, and a word of failure in a column of remarks, unless the subject is paperwork or packaging. Refusing any negation that a list did not exempt was tried: it refused 60 of a tester's 87 harmless remarks, and booked `Food not received`. |
 | Two stacks with `Date received` were successive counts in any file with a receipt | Refusing all such counts refused a journal | The receipt must lie between them, by line and by date |
 | `Lakeside/Depot 3`, `Relief Cooperative Depot 2` and `Depot 3 - February` booked at depot 0 | | Slashes and dashes separate words, and `Depot 3` counts after any word except one such as `from`, also beside the depot's own name |
 
-**Left.** A remark such as `truck is at the port` differs from `truck left at noon` only in its meaning (`denial_without_negation`). Refusing
-every remark would refuse each sheet with a note such as `widow`. Two stacks around a receipt are, byte for byte, a journal with two counts,
+**Left.** A remark such as `truck is at the port` differs from `truck left at noon` only in its meaning (`denial_without_negation`). The wider
+rule above refused `still at the port`, and with it `still in good condition`. Two stacks around a receipt are, byte for byte, a journal with two counts,
 which must pass (`stacks_around_a_receipt`).

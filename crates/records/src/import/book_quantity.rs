@@ -1,10 +1,11 @@
 //! A count with `book_quantity` changes the stock by its difference from that figure. A movement that precedes the count
 //! and is missing from the figure is a part of that difference, so booking both applies it twice.
 
-use slotledger_ledger::{EntryKind, Quantity};
+use slotledger_ledger::{Date, EntryKind, Quantity};
 
 use super::{
     chronology::{Chronology, Event, is_count, sum_change},
+    date::TimeOfDay,
     identity::ImportedEntry,
     options::DepotState,
 };
@@ -13,14 +14,29 @@ impl Chronology<'_> {
     /// Fails if a movement that precedes `count` was booked after it may have been taken, and its `book_quantity` is no
     /// stock that the depot had on its date with that movement.
     pub(super) fn check_book_quantity(&self, count: &ImportedEntry, depot: &DepotState) -> Result<(), String> {
+        // A date that is too early hides the movements before the count.
+        let other_date = count.unstated_date.may_be_unrelated.then_some(depot.date);
+        let mut dates = [count.get_earliest_date().unwrap_or(depot.date)].into_iter().chain(other_date);
+        dates.try_for_each(|date| self.check_book_quantity_on(count, date, depot))
+    }
+
+    fn check_book_quantity_on(&self, count: &ImportedEntry, date: Date, depot: &DepotState) -> Result<(), String> {
         let (Some(Quantity::BaseUnits(book_quantity)), Some(item), Some((height, stocks))) =
             (&count.request.book_quantity, &count.request.item, &depot.stocks)
         else {
             return Ok(());
         };
-        let date = count.get_earliest_date().unwrap_or(depot.date);
+        // Returns whether a row of `row_date` precedes the count, if their times of day tell.
+        let compare_times = |row_date: Option<Date>, time: Option<TimeOfDay>| {
+            let (time, count_time) =
+                time.zip(count.time).filter(|(left, right)| row_date == Some(date) && left != right)?;
+            Some(time < count_time)
+        };
         let is_earlier = |event: &Event| match (event.get_earliest_date(), event.line) {
-            (Some(event_date), line) => (event_date, line.unwrap_or(u64::MAX)) < (date, count.line),
+            (Some(event_date), line) => {
+                compare_times(Some(event_date), event.submission.source.as_ref().and_then(|it| it.time))
+                    .unwrap_or((event_date, line.unwrap_or(u64::MAX)) < (date, count.line))
+            }
             (None, line) => line.map_or(event.submission.date < date, |line| line < count.line),
         };
         let get_change = |event: &Event| match &event.submission.movements {
@@ -35,8 +51,11 @@ impl Chronology<'_> {
         let events = self.events.iter().filter(|event| event.submission.request.kind != EntryKind::Reverse);
         let events = events.filter(|event| event.submission.date >= date && get_change(event) != 0);
         let (earlier_events, later_events): (Vec<_>, Vec<_>) = events.partition(|event| is_earlier(event));
-        let is_earlier_row =
-            |entry: &&&ImportedEntry| entry.line < count.line && entry.get_earliest_date() <= Some(date);
+        let is_earlier_row = |entry: &&&ImportedEntry| {
+            entry.line < count.line
+                && entry.get_earliest_date() <= Some(date)
+                && compare_times(entry.date, entry.time) != Some(false)
+        };
         let earlier_rows = Vec::from_iter(self.new_entries.iter().filter(is_earlier_row));
         let backdated_row = earlier_rows.iter().find(|entry| sum_change(&entry.request, &count.request) != 0);
         let backdated_event = earlier_events.iter().find(|event| !is_count(&event.submission.request));

@@ -49,7 +49,7 @@ impl Event<'_> {
 
     /// Returns whether it took place after `entry`, by the times of day on the date that both have.
     fn is_later_that_day(&self, entry: &ImportedEntry) -> bool {
-        entry.time.is_some() && entry.date == Some(self.get_date()) && self.get_time() > entry.time
+        entry.time.is_some() && entry.get_earliest_date() == Some(self.get_date()) && self.get_time() > entry.time
     }
 
     /// Returns the time that its row states, or else that of its submission if it was scanned or typed on its date.
@@ -218,18 +218,21 @@ impl<'a> Chronology<'a> {
         let movement = self.events.iter().find(|event| {
             let is_later = match event.line {
                 Some(line) if event.stated_date.is_none_or(|stated_date| stated_date == date) => line > count.line,
-                _ => event.get_date() > date || event.is_later_that_day(count),
+                _ => event.get_date() > date || event.is_later_that_day(count) && !ignore_later_counts,
             };
             is_later && event.may_move_goods(&count.request)
         });
         let remedy = "add a column book_quantity with the ledger's stock at the time of the count";
         if let Some(movement) = movement {
-            let note =
-                if movement.is_later_that_day(count) { "; a time without an offset is taken to be in UTC" } else { "" };
-            return Err(format!(
-                "the count of {date} would overwrite {}; {remedy}{note}",
-                self.describe_event(movement)
-            ));
+            // An entry may be typed long after its event.
+            let remedy = match movement.line.is_none() && movement.is_later_that_day(count) {
+                true => {
+                    "if those goods moved before the count, pass --ignore-later-counts, and otherwise add a column \
+                     book_quantity; a time without an offset is taken to be in UTC"
+                }
+                false => remedy,
+            };
+            return Err(format!("the count of {date} would overwrite {}; {remedy}", self.describe_event(movement)));
         }
         let moved_stock_date = self.options.depot.as_ref().and_then(|depot| depot.moved_stock_date);
         if moved_stock_date > Some(date) && !ignore_later_counts {
@@ -422,7 +425,7 @@ pub(super) fn check_row_order(entries: &[ImportedEntry], messages: &mut Messages
         for count in entries.iter().filter(|entry| is_count(&entry.request)) {
             let count_date = count.get_earliest_date();
             let is_earlier_time = |left: &ImportedEntry, right: &ImportedEntry| {
-                left.date == right.date && left.time.is_some() && left.time < right.time
+                left.get_earliest_date() == right.get_earliest_date() && left.time.is_some() && left.time < right.time
             };
             let is_misplaced = |entry: &&&ImportedEntry| match entry.line < count.line {
                 true => {
@@ -442,7 +445,7 @@ pub(super) fn check_row_order(entries: &[ImportedEntry], messages: &mut Messages
     for (line, (count_line, date_source)) in counts_by_line {
         let message = format!(
             "by its date, the row belongs on the other side of the count on line {count_line}; sort the rows by date \
-             and time, oldest first{date_source}"
+             and 24-hour time, oldest first{date_source}"
         );
         messages.add_error(line, message);
     }

@@ -62,10 +62,32 @@ pub(super) fn parse_timestamp(text: &str, date_order: Option<DateOrder>) -> Resu
 
 /// Returns the time in `text`, with or without a date. A spreadsheet gives a bare date the time `00:00:00`.
 pub(super) fn parse_time_of_day(text: &str) -> Option<TimeOfDay> {
+    /// Without a suffix, these are more likely hours of the afternoon.
+    const AMBIGUOUS_MINUTES: std::ops::Range<i32> = 60..6 * 60;
     let (time_text, offset_text) = split_time(text)?;
     let is_midnight = time_text.chars().all(|character| "0:.Z".contains(character));
     let utc_minutes = parse_utc_minutes(time_text, offset_text).filter(|_| !is_midnight)?;
-    Some(utc_minutes.rem_euclid(MINUTES_PER_DAY) as TimeOfDay)
+    let has_suffix = offset_text.is_some() || !text.ends_with(char::is_numeric);
+    (has_suffix || !AMBIGUOUS_MINUTES.contains(&utc_minutes))
+        .then(|| utc_minutes.rem_euclid(MINUTES_PER_DAY) as TimeOfDay)
+}
+
+/// As [`parse_time_of_day`] for a cell that holds only a time, which may also be like `7am`, `07h00`, `07.00` or `0700 hrs`.
+pub(super) fn parse_time_cell(text: &str) -> Option<TimeOfDay> {
+    parse_time_of_day(text).or_else(|| {
+        let key = normalize_key(text);
+        let (figures, suffix) = key.split_at(key.rfind(|character: char| character.is_ascii_digit())? + 1);
+        let digits = figures.replacen('h', "", 1);
+        let (hours, minutes) =
+            if digits.len() > 2 { digits.split_at_checked(digits.len() - 2)? } else { (digits.as_str(), "00") };
+        let suffix = match suffix {
+            "am" | "pm" => format!(" {suffix}"),
+            "" if digits.len() > 2 => String::new(),
+            "h" | "hr" | "hrs" | "hours" => "Z".to_owned(),
+            _ => return None,
+        };
+        parse_time_of_day(&format!("{hours}:{minutes}{suffix}"))
+    })
 }
 
 /// Returns the time of day in `text`, and its offset from UTC if it has one.

@@ -63,16 +63,16 @@ impl DocumentNumbers {
         Self { cell_indexes: cells.map(|(cell_index, _)| cell_index).collect(), title_number, years }
     }
 
-    /// Iterates over the cells of `row` that may hold a number.
-    pub fn iter_cells<'r>(&self, row: &'r Row) -> impl Iterator<Item = &'r str> {
-        let values = self.cell_indexes.iter().filter_map(|&cell_index| row.get_value(cell_index));
-        values.filter(|value| value.contains(char::is_numeric))
+    /// Iterates over the cells of `row` that may hold a number, each with its index.
+    pub fn iter_cells<'r>(&self, row: &'r Row) -> impl Iterator<Item = (usize, &'r str)> {
+        let values = self.cell_indexes.iter().filter_map(|&cell_index| Some((cell_index, row.get_value(cell_index)?)));
+        values.filter(|(_, value)| value.contains(char::is_numeric))
     }
 
     /// Returns the hashes of the numbers in `row`, or else of that in a title.
     pub fn hash_numbers(&self, row: &Row) -> DocumentHashes {
         let mut numbers =
-            Vec::from_iter(self.iter_cells(row).map(|value| list_number_words(value, false, &self.years)));
+            Vec::from_iter(self.iter_cells(row).map(|(_, value)| list_number_words(value, false, &self.years)));
         numbers.retain(|words| parse_number(words, &self.years).is_some());
         if numbers.is_empty() {
             numbers.extend(self.title_number.clone());

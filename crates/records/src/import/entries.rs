@@ -7,7 +7,7 @@ use slotledger_ledger::{
 };
 
 use super::{
-    chronology::check_row_order,
+    chronology::{check_row_order, is_count},
     claims::are_compatible,
     columns::Column,
     counts::merge_counts,
@@ -52,6 +52,7 @@ pub(super) fn parse_entries(table: &Table, messages: &mut Messages) -> (Vec<Impo
         });
         messages.record_result(row.line, result);
     }
+    inherit_count_times(&mut entries);
     check_item_totals(table, (&entries, &file.cancelled_entries), messages);
     remove_repeated_goods(table, &mut entries, messages);
     file.has_confirmation =
@@ -73,6 +74,19 @@ pub(super) fn parse_entries(table: &Table, messages: &mut Messages) -> (Vec<Impo
         messages.add_error(entry.line, format!("id is longer than {MAX_ID_BYTES} bytes"));
     }
     (entries, file)
+}
+
+/// Gives each count without a time that of the count of its date just above it. People write a stocktake's time once.
+fn inherit_count_times(entries: &mut [ImportedEntry]) {
+    for index in 1..entries.len() {
+        let [above, entry] = [&entries[index - 1], &entries[index]];
+        if is_count(&above.request)
+            && is_count(&entry.request)
+            && above.get_earliest_date() == entry.get_earliest_date()
+        {
+            entries[index].time = entry.time.or(above.time);
+        }
+    }
 }
 
 /// Removes with an error each row that repeats the id and the goods of another, and would become a second line of its entry. A

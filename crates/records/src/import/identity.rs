@@ -42,7 +42,7 @@ pub struct ImportedEntry {
     /// The date of the event.
     #[serde(skip)]
     pub date: Option<Date>,
-    /// The time of the event on `date`.
+    /// The time of day of the event.
     #[serde(skip)]
     pub(super) time: Option<TimeOfDay>,
     /// Empty if there is a `date`.

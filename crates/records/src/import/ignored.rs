@@ -289,9 +289,13 @@ impl TitleHints {
         Self {
             units: candidates.filter(|word| is_unit(word, options.catalog.as_ref())).chain(scaling_words).collect(),
             words,
-            dates: (table.title_rows.iter().map(Row::join_values).chain(table.footers.iter().cloned()))
-                .flat_map(|text| find_title_dates(&text, options))
-                .collect(),
+            dates: (table
+                .title_rows
+                .iter()
+                .map(Row::join_values)
+                .chain(table.footers.iter().map(|footer| footer.text.clone())))
+            .flat_map(|text| find_title_dates(&text, options))
+            .collect(),
         }
     }
 

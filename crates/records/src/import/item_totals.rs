@@ -12,7 +12,7 @@ use super::{
     messages::Messages,
     table::Table,
     totals::{TotalsRow, may_be_event},
-    words::normalize_key,
+    words::{normalize_key, split_words},
 };
 
 /// The item's code in lower case, and the fields that a total shares with its rows.
@@ -51,7 +51,7 @@ fn check_runs(
     let get_date = |entry: &ImportedEntry| entry.date.or(entry.unstated_date.cell_date);
     let mut dates = HashSet::from([None]);
     let documents = DocumentNumbers::new(table);
-    let list_documents = |entry: &ImportedEntry| Vec::from_iter(documents.iter_cells(table.get_row(entry.line)));
+    let iter_documents = |entry: &ImportedEntry| documents.iter_cells(table.get_row(entry.line));
     let mut earlier_documents = HashSet::new();
     // The indexes in `all_entries` of the last section that has rows.
     let mut section_range = 0..0;
@@ -66,7 +66,8 @@ fn check_runs(
             if !is_cancelled && !earlier_entries.is_empty() {
                 let end_index = all_entries.len() - later_entries.len();
                 section_range = if is_section_closed { section_range.end } else { section_range.start }..end_index;
-                earlier_documents.extend(earlier_entries.iter().map(list_documents));
+                earlier_documents
+                    .extend(earlier_entries.iter().flat_map(iter_documents).map(|(_, number)| normalize_key(number)));
             }
             for (goods, quantity) in earlier_entries.iter().filter_map(|entry| read_goods(entry, is_by_lot, header)) {
                 if std::mem::take(&mut is_section_closed) {
@@ -82,14 +83,22 @@ fn check_runs(
         let section = &entries[..entries.partition_point(|entry| entry.line < end_line)];
         let Some(first_entry) = section.first() else { continue };
         let earlier_section = &all_entries[section_range.clone()];
-        // The totals of one document have its number or none.
-        let is_next_document = (!totals_row.is_heading || totals_row.may_end_section) && {
-            let mut numbers = earlier_section.iter().map(list_documents).filter(|numbers| !numbers.is_empty());
-            let next_numbers = list_documents(first_entry);
-            numbers.next().is_some_and(|first| numbers.all(|other| other == first))
-                && !next_numbers.is_empty()
-                && !earlier_documents.contains(&next_numbers)
+        // The totals of one document have its number, none, or a text of another form, such as `DN-7/8` or `2 trucks`.
+        let is_next_number = |(cell_index, next_number): (usize, &str)| {
+            let cells = earlier_section.iter().flat_map(iter_documents).filter(|(index, _)| *index == cell_index);
+            let mut numbers = cells.map(|(_, number)| number);
+            let list_letters =
+                |number| Vec::from_iter(split_words(number).iter().map(|word| word.replace(char::is_numeric, "")));
+            numbers.next().is_some_and(|first| {
+                list_letters(first) == list_letters(next_number)
+                    && numbers.all(|other| normalize_key(other) == normalize_key(first))
+            }) && !earlier_documents.contains(&normalize_key(next_number))
         };
+        let is_next_document =
+            (!totals_row.is_heading || totals_row.may_end_section) && iter_documents(first_entry).any(is_next_number);
+        // A total lacks cells that a delivery has, such as its supplier.
+        let count_values = |entry: &ImportedEntry| table.get_row(entry.line).values().count();
+        let lacks_cells = earlier_section.iter().all(|entry| count_values(entry) > count_values(first_entry));
         // A label that also stands under the last row ends each section.
         let is_separator = totals_row.may_end_section
             && last_totals_row
@@ -97,6 +106,7 @@ fn check_runs(
         let totals_row = &TotalsRow {
             is_heading: totals_row.is_heading && !is_separator,
             is_subtotal: totals_row.is_subtotal || is_separator,
+            may_end_section: totals_row.may_end_section && !lacks_cells,
             ..totals_row.clone()
         };
         let is_other_load = |ImportedEntry { request, .. }: &ImportedEntry| {

@@ -1,5 +1,5 @@
-//! Finds the remarks that may deny their row. In a column of remarks, a negation or a word of failure counts unless the
-//! word beside it shows that it concerns something else. Elsewhere, only the negation of the event itself does.
+//! Finds the remarks that may deny their row: the negation of an event in any column, and a word of failure in a column
+//! of remarks. Neither counts if it concerns paperwork, packaging or a part of the goods.
 
 use slotledger_ledger::EntryKind;
 
@@ -9,25 +9,31 @@ use super::words::{is_among, split_words};
 pub(super) const COMPLETION_WORDS: &str =
     "collected received delivered issued distributed served approved valid active confirmed";
 /// The other words for an event that took place.
-const EVENT_WORDS: &str = "arrived arrive arrival came come delivery deliver receive collect sent dispatched shipped loaded \
-                           unloaded offloaded accepted given handed counted show showed";
+const EVENT_WORDS: &str = "arrived arrive arrival came come delivery deliveries deliver receive collect sent dispatched shipped \
+                           loaded unloaded offloaded accepted given handed counted show showed turn turned attend attended \
+                           taken brought reach reached here livré livre reçu recu entregado recibido";
 const REMARK_NAMES: &str = "remark remarks note notes comment comments observation observations memo details \
                             explanation narration remarque remarques commentaire observaciones";
 const VOID_REMARKS: &str = "void voided cancelled canceled duplicate";
 const NEGATIONS: &str = "no not never none nothing nobody neither cannot unable didnt doesnt dont hasnt havent wasnt werent \
                          isnt couldnt wont pas non jamais nicht nunca";
 const FAILURE_WORDS: &str = "void voided cancel cancelled canceled duplicate deleted delete ignore disregard mistake \
-                             mistakenly error undelivered unreceived uncollected unissued absent noshow refused rejected \
-                             declined returned failed missing lost stolen pending awaiting awaited expected planned \
-                             postponed rescheduled diverted transit still yet tbc";
-/// Words whose negation or failure leaves the event in effect: defects, paperwork and packaging.
-const OTHER_SUBJECTS: &str = "damage damaged damages problem problems issues complaint complaints remark remarks comment \
-                              comments report applicable change changes loss losses shortage shortages discrepancy \
-                              difference expired expiry wet leak leaks broken food perishable charge good sealed \
-                              invoice invoiced paid payment signature signed stamp stamped paperwork papers documents \
-                              card id phone pallet pallets empty empties";
-/// Words that may stand between a negation and the word that it concerns.
-const FILLER_WORDS: &str = "a an the any to is was were are has have been be visible further";
+                             mistakenly undelivered unreceived uncollected unissued noshow refused rejected declined \
+                             postponed rescheduled diverted never nobody";
+/// Words of failure that also describe much else, and so count only at the start of a clause or after [`GOODS_WORDS`].
+const STATE_WORDS: &str = "absent returned failed missing lost stolen pending awaiting awaited expected transit error";
+const GOODS_WORDS: &str =
+    "goods food all truck lorry load delivery consignment shipment order household beneficiary entered";
+/// Words whose negation or failure leaves the event in effect.
+const OTHER_SUBJECTS: &str = "invoice invoices waybill waybills grn note notes receipt payment signature stamp paperwork papers \
+                              documents copy certificate card id pallet pallets empty empties balance rest remainder";
+const DEFECT_WORDS: &str = "damage damaged damages complaint complaints problem problems expired wet broken torn";
+/// Words that may stand between a word and the one that it concerns.
+const FILLER_WORDS: &str = "a an the any to is was were are has have been be did still yet";
+/// Words after which an event is only the occasion, as in `no leak on arrival`.
+const PREPOSITIONS: &str = "on at in with during upon after before for";
+/// The most words between a negation and its event, as in `no food was delivered`.
+const MAX_GAP_LENGTH: usize = 2;
 /// Words that end a clause, as punctuation does.
 const CONJUNCTIONS: &str = "and but so because due";
 
@@ -60,28 +66,35 @@ pub(super) fn may_deny_row(name: &str, value: &str, kind: Option<EntryKind>) -> 
 
 fn may_deny_event(clause: &[&str], is_remark: bool) -> bool {
     // `2 bags missing` concerns a part of the goods.
-    if clause.first().is_some_and(|word| word.starts_with(char::is_numeric) && !word.starts_with('0'))
-        && !clause.iter().any(|word| is_among(word, NEGATIONS))
-    {
-        return false;
-    }
+    let is_partial = clause.first().is_some_and(|word| word.parse::<u32>().is_ok_and(|number| number > 0));
+    let is_other_subject = |word: &&str| is_among(word, OTHER_SUBJECTS);
     clause.iter().enumerate().any(|(index, word)| {
-        let is_linking_word = |word: &&&str| is_among(word, "still yet did") || is_among(word, NEGATIONS);
-        let previous_word =
-            clause[..index].iter().rev().find(|word| !is_linking_word(word)).copied().unwrap_or_default();
-        let next_word = clause[index + 1..].iter().find(|word| !is_linking_word(word)).copied().unwrap_or_default();
-        if is_among(previous_word, OTHER_SUBJECTS) || is_among(next_word, OTHER_SUBJECTS) {
+        let (earlier_words, later_words) = (&clause[..index], &clause[index + 1..]);
+        let subject = earlier_words.iter().rfind(|word| !is_among(word, PREPOSITIONS));
+        if subject.is_some_and(is_other_subject) {
             return false;
         }
-        if !is_among(word, NEGATIONS) {
-            let follows_negation =
-                clause[..index].last().is_some_and(|word| *word == "as" || is_among(word, NEGATIONS));
-            return is_remark && is_among(word, FAILURE_WORDS) && !follows_negation;
-        }
-        // In `truck no 5` and `truck no KBX 123`, the word means a number. `None` alone means no remark.
-        let is_number = *word == "no" && (next_word.len() <= 3 || next_word.contains(char::is_numeric));
-        is_among(next_word, COMPLETION_WORDS)
-            || is_among(next_word, EVENT_WORDS)
-            || is_remark && clause.len() > 1 && !is_number && !is_among(next_word, FAILURE_WORDS)
+        let is_failure = is_among(word, FAILURE_WORDS)
+            || is_among(word, STATE_WORDS) && subject.is_none_or(|subject| is_among(subject, GOODS_WORDS));
+        let is_negated = earlier_words.iter().any(|word| is_among(word, NEGATIONS));
+        // In English, `non` negates one word, as in `non-food items received`.
+        let negated_words = if *word == "non" { &later_words[..later_words.len().min(1)] } else { later_words };
+        is_among(word, NEGATIONS) && starts_with_event(negated_words)
+            || is_remark
+                && is_failure
+                && !is_partial
+                && !is_negated
+                && !later_words.first().is_some_and(is_other_subject)
+    })
+}
+
+/// Returns whether the `words` after a negation name the row's event.
+fn starts_with_event(words: &[&str]) -> bool {
+    let is_event = |word: &&str| is_among(word, COMPLETION_WORDS) || is_among(word, EVENT_WORDS);
+    words.iter().take(MAX_GAP_LENGTH + 1).position(is_event).is_some_and(|index| {
+        let is_other =
+            |word: &&str| [OTHER_SUBJECTS, DEFECT_WORDS, PREPOSITIONS].iter().any(|list| is_among(word, list));
+        !words[..index].iter().any(|word| is_other(word) || word.contains(char::is_numeric))
+            && !words.get(index + 1).is_some_and(|word| is_among(word, OTHER_SUBJECTS))
     })
 }

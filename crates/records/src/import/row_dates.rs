@@ -45,6 +45,8 @@ pub(super) struct UnstatedDate {
     pub keys: DateKeys,
     /// Whether the row has no date in its own cells, and `hint_date` is that of a row above.
     pub is_inherited: bool,
+    /// Whether `hint_date` is from a footer that does not say what it dates.
+    pub may_be_unrelated: bool,
 }
 
 /// By the hash of a column's name, or the empty string for a title: the readings of its date, or the hash of its text.
@@ -83,6 +85,8 @@ pub(super) struct DateFinder<'a> {
     labelled_dates: Vec<Date>,
     title_dates: Vec<Date>,
     footer_dates: Vec<Date>,
+    /// Whether no footer says that one of `footer_dates` is that of the rows.
+    may_be_unrelated: bool,
     /// The earliest reading of the only date in the titles that may be that of the events.
     pub sheet_date: Option<Date>,
 }
@@ -102,11 +106,20 @@ impl<'a> DateFinder<'a> {
         let labelled_dates =
             find_labelled_value(title_rows, Column::Date).map_or(Vec::new(), |(_, text)| read_dates(text));
         let read_hints = |text: &String| [read_dates(text), find_written_dates(text, header.options)].concat();
+        let list_footer_dates = |dates_rows: bool| {
+            let footers = table.footers.iter().filter(|footer| footer.dates_rows == dates_rows);
+            Vec::from_iter(footers.flat_map(|footer| read_hints(&footer.text)))
+        };
+        let signature_dates = list_footer_dates(true);
+        let may_be_unrelated = signature_dates.is_empty();
+        let has_title_date =
+            titles.iter().any(|title| !has_word(title, FILE_DATE_WORDS) && !read_hints(title).is_empty());
         Self {
             header,
+            may_be_unrelated,
             cell_indexes: cells.map(|(cell_index, _)| cell_index).take(MAX_COLUMN_COUNT).collect(),
             title_dates: titles.iter().flat_map(read_hints).collect(),
-            footer_dates: table.footers.iter().flat_map(read_hints).collect(),
+            footer_dates: if may_be_unrelated && !has_title_date { list_footer_dates(false) } else { signature_dates },
             sheet_date: labelled_dates.iter().min().or(sheet_dates.iter().min().filter(|_| is_one_date)).copied(),
             labelled_dates,
         }
@@ -161,6 +174,9 @@ impl<'a> DateFinder<'a> {
             latest_date: if own_cell.is_none() { &self.labelled_dates } else { &cell_dates }.iter().copied().max(),
             keys: DateKeys(keys),
             is_inherited: date_above.is_some(),
+            may_be_unrelated: self.may_be_unrelated
+                && other_date.is_some()
+                && possible_date.or(date_above).or(ignored_date).is_none(),
         }
     }
 }

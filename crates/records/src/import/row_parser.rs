@@ -7,8 +7,11 @@ use slotledger_ledger::{Date, EntryKind, EntryRequest, Item, LotCode, Quantity, 
 use strum::VariantArray;
 
 use super::{
-    columns::Column,
-    date::{DateOrder, TimeOfDay, find_date_order, parse_date, parse_expiry, parse_time_of_day, parse_timestamp},
+    columns::{Column, split_annotation},
+    date::{
+        DateOrder, TimeOfDay, find_date_order, parse_date, parse_expiry, parse_time_cell, parse_time_of_day,
+        parse_timestamp,
+    },
     header::{Header, Layout, Role, find_labelled_value},
     identity::ImportedEntry,
     ignored::TitleHints,
@@ -25,6 +28,8 @@ use crate::report::Month;
 
 /// The columns that forms fill in by themselves.
 const UPLOAD_DATE_NAMES: &str = "today start submissiontime submissionsubmissiontime timestamp";
+
+const TIME_NAMES: &str = "time timecounted counttime timeofcount timeissued timeofissue timereceived";
 
 /// A date in a row's cells, which also holds for the rows under it that have none.
 struct WrittenDate {
@@ -69,10 +74,9 @@ impl<'a> RowParser<'a> {
             hints: TitleHints::new(table),
             default_date: options.date.or(title_date),
             dates: DateFinder::new(table),
-            time_index: header
-                .cells
-                .iter()
-                .position(|cell| cell.role == Role::Unknown && normalize_key(&cell.name) == "time"),
+            time_index: header.cells.iter().position(|cell| {
+                cell.role == Role::Unknown && is_among(&normalize_key(split_annotation(&cell.name).0), TIME_NAMES)
+            }),
             written_dates: OnceCell::new(),
             units: table.rows.iter().filter_map(|row| Some((row.line, header.get_cell(row, Column::Unit)?))).collect(),
         }
@@ -165,7 +169,7 @@ impl<'a> RowParser<'a> {
             .and_then(|text| parse_date(text, self.get_date_order(Column::Date)).ok())
             .filter(|local_date| Some(*local_date) != date);
         Ok(ImportedEntry {
-            time: date.and_then(|_| self.read_time(date_row)),
+            time: date.or(unstated_date.possible_date).and_then(|_| self.read_time(date_row, kind)),
             local_date,
             is_on_paper,
             unstated_date,
@@ -393,10 +397,13 @@ impl<'a> RowParser<'a> {
         }
     }
 
-    /// Returns the time of day in the cell `date` of `row`, or else in a column `Time`.
-    fn read_time(&self, row: &Row) -> Option<TimeOfDay> {
-        let time_text = self.time_index.and_then(|cell_index| row.get_value(cell_index));
-        self.header.get_cell(row, Column::Date).into_iter().chain(time_text).find_map(parse_time_of_day)
+    /// Returns the time of day in the cell `date` of `row`, or else in a column such as `Time`, or for a count in a title `Date:`.
+    fn read_time(&self, row: &Row, kind: EntryKind) -> Option<TimeOfDay> {
+        let date_text = self.header.get_cell(row, Column::Date);
+        let read_title = || find_labelled_value(&self.table.title_rows, Column::Date).map(|(_, text)| text);
+        (date_text.and_then(parse_time_of_day))
+            .or_else(|| parse_time_cell(row.get_value(self.time_index?)?))
+            .or_else(|| parse_time_of_day((kind == EntryKind::Count && date_text.is_none()).then(read_title)??))
     }
 
     /// Returns the last date that is written on or above `row`, which is of `kind`.

@@ -9,7 +9,7 @@ use super::{
     messages::{ImportError, MAX_FILE_BYTES, Messages},
     options::ImportOptions,
     row::{CellDisplay, Row, is_formula_error},
-    titles::{check_later_titles, check_titles, is_title, list_footers, list_section_rows, read_footer},
+    titles::{Footer, check_later_titles, check_titles, is_title, list_footers, list_section_rows, read_footer},
     totals::{TotalsRow, remove_totals},
     words::{is_among, normalize_key},
     xlsx_rows,
@@ -34,8 +34,7 @@ pub(super) struct Table<'a> {
     pub later_title_rows: Vec<Row>,
     /// The rows between the data rows that have neither a figure nor goods.
     pub section_rows: Vec<Row>,
-    /// The texts under the header that book nothing, and whose dates may be those of the rows.
-    pub footers: Vec<String>,
+    pub footers: Vec<Footer>,
     pub rows: Vec<Row>,
     /// The rows whose status is void.
     pub cancelled_rows: Vec<Row>,

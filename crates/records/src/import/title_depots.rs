@@ -17,7 +17,7 @@ use super::{
 const HEADING_WORDS: &str = "depot warehouse store site at of in for tally sheet stock stocktake count inventory issues receipts \
                              goods issued received receiving deliveries record records report distribution log journal page date daily weekly monthly morning afternoon";
 /// Words after which a title names another party than the depot of its rows.
-const PARTY_WORDS: &str = "from to via by cc near supplier source origin sender destination";
+const PARTY_WORDS: &str = "from to via by cc near supplier source origin sender destination sub fuel";
 /// A larger number, as in `Depot 2027`, is no index.
 const MAX_DEPOT_INDEX: NodeIndex = 1000;
 const SEPARATORS: [char; 6] = ['/', '\\', '-', '_', '–', '—'];
@@ -66,7 +66,7 @@ pub(super) fn check_titled_depots(table: &Table, messages: &mut Messages) {
 }
 
 fn list_depots(row: &Row, header: &Header) -> Vec<DepotMention> {
-    let text = row.join_values();
+    let text = Vec::from_iter(row.join_values().split_whitespace()).join(" ");
     let words = text.split(|character: char| character.is_whitespace() || ",;()|#".contains(character));
     let is_time = |word: &str| word.split(':').all(|part| part.starts_with(char::is_numeric));
     let words = words.flat_map(|word| word.split(move |character| character == ':' && !is_time(word)));
@@ -111,11 +111,13 @@ fn list_depots(row: &Row, header: &Header) -> Vec<DepotMention> {
     ranges.filter_map(find_mention).collect()
 }
 
-/// Splits `word` at its slashes and dashes, unless it is a date or a part of a depot's name.
+/// Splits `word` at its slashes and dashes, unless it is a date, a document's number or a part of a depot's name.
 fn split_compound<'a>(word: &'a str, header: &Header) -> impl Iterator<Item = &'a str> + use<'a> {
     let depots = header.options.catalog.iter().flat_map(|catalog| &catalog.depots);
     let is_name = depots.flat_map(|depot| depot.name.split(' ')).any(|part| part.to_lowercase() == word.to_lowercase());
     let is_date = word.starts_with(char::is_numeric)
         && word.split(SEPARATORS).all(|part| part.starts_with(char::is_numeric) || part.parse::<Month>().is_ok());
-    word.split(move |character| SEPARATORS.contains(&character) && !is_name && !is_date)
+    let is_serial = |part: &str| part.len() > 2 && part.bytes().all(|byte| byte.is_ascii_digit());
+    let is_number = word.split(SEPARATORS).skip(2).any(is_serial);
+    word.split(move |character| SEPARATORS.contains(&character) && !is_name && !is_date && !is_number)
 }

@@ -1,7 +1,5 @@
 //! Refuses the titles that hold data, or that give the rows under them another meaning.
 
-use chrono::{Month, Weekday};
-
 use super::{
     columns::Column,
     date::has_day_and_month,
@@ -16,10 +14,20 @@ use super::{
 /// The fields that a title may state for all rows under it.
 const LABELLED_COLUMNS: [Column; 6] =
     [Column::Date, Column::Depot, Column::Lot, Column::ExpiresOn, Column::Kind, Column::Unit];
-/// Words by which a footer's date is that of the blank form or of another event, and words that may accompany them.
-const FORM_DATE_WORDS: &str = "form template edition version revised rev printed print exported generated previous last \
-                               prior next";
-const NEUTRAL_WORDS: &str = "of on at date no page sheet tally stock count counted stocktake distribution";
+/// Words of a footer that dates the rows, from the surest.
+const SIGNATURE_WORDS: &str = "signed signature";
+const COMPLETION_WORDS: &str =
+    "completed filled counted issued distributed received checked verified approved prepared";
+/// Words of a footer that dates another event, and of one that dates the blank form or has no date.
+const OTHER_EVENT_WORDS: &str = "previous last prior next";
+const FORM_WORDS: &str = "form template edition version revised rev printed print exported generated tel phone hotline";
+
+/// The text of a row under the header that books nothing. A date in it may be that of the rows.
+pub(super) struct Footer {
+    pub text: String,
+    /// Whether a label or a word such as `Signed` says so.
+    pub dates_rows: bool,
+}
 
 /// Adds an error for each of `title_rows` that holds data: of an earlier table, or sorted above its own header.
 pub(super) fn check_titles(title_rows: &[Row], header: &Header, messages: &mut Messages) {
@@ -86,22 +94,21 @@ pub(super) fn is_title(row: &Row, header: &Header) -> bool {
     row.values().count() == 1 && !has_figure(row, header) && !is_entry(row, header)
 }
 
-/// Returns the texts of those of `rows` that have neither a figure nor goods, as by [`read_footer`].
-pub(super) fn list_footers(rows: &[Row], header: &Header) -> Vec<String> {
+/// Returns the footers among those of `rows` that have neither a figure nor goods.
+pub(super) fn list_footers(rows: &[Row], header: &Header) -> Vec<Footer> {
     let text_rows = rows.iter().filter(|row| !has_figure(row, header) && !is_entry(row, header));
     text_rows.filter_map(|row| read_footer(row.join_values())).collect()
 }
 
-/// Returns the `text` of a row that books nothing, unless all of it dates the form or another event. Any other date in
-/// it may be that of the rows, as in a signature line.
-pub(super) fn read_footer(text: String) -> Option<String> {
-    let is_date_part = |word: &str| {
-        word.contains(char::is_numeric) || word.parse::<Month>().is_ok() || word.parse::<Weekday>().is_ok()
-    };
-    let mut words = split_words(&text);
-    words.retain(|word| !is_date_part(word) && !is_among(word, NEUTRAL_WORDS));
-    let is_other_date = !words.is_empty() && words.iter().all(|word| is_among(word, FORM_DATE_WORDS));
-    (!is_other_date || text.to_lowercase().contains("date:")).then_some(text)
+/// Returns `None` if `text` dates the form or another event.
+pub(super) fn read_footer(text: String) -> Option<Footer> {
+    let words = split_words(&text);
+    let has_word = |keywords| words.iter().any(|word| is_among(word, keywords));
+    let dates_rows = has_word(SIGNATURE_WORDS)
+        || text.to_lowercase().contains("date:")
+        || words.first().is_some_and(|word| word == "date") && !has_word(OTHER_EVENT_WORDS) && !has_word(FORM_WORDS)
+        || has_word(COMPLETION_WORDS) && !has_word(OTHER_EVENT_WORDS);
+    (dates_rows || !has_word(OTHER_EVENT_WORDS) && !has_word(FORM_WORDS)).then_some(Footer { text, dates_rows })
 }
 
 fn has_figure(row: &Row, header: &Header) -> bool {

@@ -550,6 +550,10 @@ fn any_date_in_a_row_that_books_nothing_is_checked_unless_it_is_that_of_the_form
         "Signed: Ann,,on 9 February",
         "Form B2 revised 2026-05-01",
         "Printed on 20 January 2027",
+        "Form WH-3 rev. 2027-01-02",
+        "Printed by J. Okello on 2027-01-02",
+        "Previous distribution was on 2027-01-02",
+        "Hotline 0800 12 10 26",
         "Previous distribution 20/01/2027",
         "Come back on 15 March",
         "Total,50,Ann",
@@ -560,7 +564,9 @@ fn any_date_in_a_row_that_books_nothing_is_checked_unless_it_is_that_of_the_form
         ("item,counted\ndiesel,200\nCounted by Ann on 2027-02-06,\n", true),
         ("Stock count 6 February\nitem,counted\ndiesel,200\n", true),
         ("item,counted\ndiesel,200\nCounted by Ann on 2027-02-10,\n", false),
+        ("item,counted\ndiesel,200\nLast counted by Ann on 2027-02-06,\n", false),
         ("item,counted\ndiesel,200\nLast count 2027-02-06,\n", false),
+        ("Stock count 2027-02-10\nitem,counted\ndiesel,200\nScale calibrated 2027-02-06,\n", false),
     ] {
         let result = Node::with_file("id,kind,item,qty\ntyped,write_off,diesel,700\n").import_file(file, DEFAULT);
         assert_eq!(result.is_err_and(|error| error.contains("the count of 2027-02-06 would")), is_refused, "{file}");
@@ -639,6 +645,8 @@ fn times_of_day_order_a_count_and_the_entries_of_its_date() {
         (" 11:59 AM", true),
         ("T14:00:00.000+03:00", true),
         ("T00:00:30Z", true),
+        (" 4:30 AM", true),
+        (" 4:30", false),
         (" 12:00", false),
         (" 1:00 PM", false),
         ("T08:00:00-06:00", false),
@@ -654,7 +662,16 @@ fn times_of_day_order_a_count_and_the_entries_of_its_date() {
             assert_eq!(result.is_err_and(|error| error.contains("may precede entry 0")), is_earlier, "{time}");
         }
     }
-    assert!(import_after(write_off, true, "date,Time,item,counted\n2027-02-10,7:00,diesel,200\n".to_owned()).is_err());
+    let time_cells = ["7:00", "7am", "7:00 a.m.", "07h00", "0700", "07.00", "07:00 hrs"];
+    let files = time_cells.map(|time| format!("date,Time counted,item,counted\n2027-02-10,{time},diesel,200\n"));
+    let other_files = [
+        "Date: 2027-02-10 07:00\nitem,counted\ndiesel,200\n",
+        "date,Time,item,counted\n2027-02-10,7:00,rice,1\n,,diesel,200\n",
+    ];
+    for file in files.into_iter().chain(other_files.map(String::from)) {
+        let error = import_after(write_off, true, file.clone()).expect_err(&file);
+        assert!(error.contains("if those goods moved before the count, pass --ignore-later-counts"), "{error}");
+    }
     // The time of an import is not that of its rows.
     let file = "date,item,counted\n2027-02-10 07:00,diesel,200\n".to_owned();
     assert!(import_after(&write_off.replace(" 12:00", ""), false, file).is_ok());
@@ -735,4 +752,33 @@ fn an_issue_of_an_earlier_month_in_the_present_ration_period_keeps_its_date() {
         crate::parse_entries(file, &options)[0].request.issued_on.is_some(),
         "known bug: earlier_month_in_present_period"
     );
+}
+
+#[test]
+fn a_count_overwrites_a_later_row_of_its_day_by_option_only() {
+    let mut node = Node::with_file("id,date,kind,item,qty\nr,2027-02-10 17:00,receive,rice,700\n");
+    let file = "id,date,item,counted\nc,2027-02-10 12:00,rice,700\n";
+    node.assert_refused(file, "would overwrite entry 0");
+    assert!(node.import_file(file, PlanOptions { ignore_later_counts: true, ..DEFAULT }).is_ok());
+}
+
+#[test]
+fn book_quantity_is_checked_by_the_time_of_day_and_despite_an_unrelated_footer() {
+    let import_count = |receipt_date: &str, file: &str| {
+        let mut node = Node::with_file(&format!("id,date,kind,item,qty\nr,{receipt_date},receive,rice,700\n"));
+        node.options.depot.as_mut().unwrap().stocks = Some((9, [(("rice".to_owned(), None), 1700)].into()));
+        node.options.file_stem = "count".to_owned();
+        node.import_file(file, DEFAULT).err().map(|error| error.contains("book_quantity may not include entry 0 "))
+    };
+    let timed_count = "date,item,counted,book\n2027-02-09 12:00,rice,1700,1000\n";
+    assert_eq!(import_count("2027-02-09 09:00", timed_count), Some(true));
+    assert_eq!(import_count("2027-02-09 15:00", timed_count), None);
+    for title in ["", "Stock count 2027-02-09\n"] {
+        let file = format!("{title}item,counted,book\nrice,1700,1000\nScale calibrated 2027-01-02,,\n");
+        assert_eq!(import_count("2027-02-08", &file), Some(true), "{title}");
+    }
+    let mut node = Node::new();
+    node.options.depot.as_mut().unwrap().stocks = Some((9, [(("rice".to_owned(), None), 1000)].into()));
+    let journal = "date,kind,item,qty,book\n2027-02-09 15:00,receive,rice,700,\n2027-02-09 07:00,count,rice,990,1000\n";
+    assert_eq!(node.import_file(journal, DEFAULT).unwrap().len(), 2);
 }

@@ -77,6 +77,11 @@ fn title_that_names_another_depot_among_other_words_is_refused() {
         "Supplier: Depot 3",
         "Depot 0\nCopy for depot 3",
         "Hilltop-View school",
+        "GRN/DEPOT/003",
+        "Delivery note DEPOT-3/2027",
+        "Depot 0 (Sub-depot 2)",
+        "Shell fuel depot 2",
+        "Main depot 3  February 2027",
     ] {
         assert_entries(format!("{title}\n{table}"), &["count diesel 3"]);
     }
@@ -597,6 +602,10 @@ fn a_total_without_a_figure_may_end_a_delivery_note() {
         ("rice,100 / diesel,30 / Totals / rice,70 / diesel,20", 5),
         ("rice,100,DN-1 / diesel,30,DN-1 / Total / rice,100,DN-1 / diesel,30,DN-1", 5),
         ("rice,100,DN-1 / rice,50,DN-2 / Total / rice,150,DN-1/2", 5),
+        ("rice,100,DN-1 / Subtotal / rice,50,DN-2 / Total / rice,150,DN-1/2", 6),
+        ("rice,100,DN-1 / rice,50,DN-1 / Total,150 / rice,150,DN 1", 5),
+        ("rice,100,DN-1 / rice,50 / Total / rice,150,2 trucks", 5),
+        ("rice,110,DN-1 / diesel,40,DN-1 / Total / rice,100 / diesel,30", 5),
         ("rice,100,DN-1 / Subtotal,100 / rice,50,DN-2 / Totals / rice,150,DN-1/2", 6),
     ] {
         assert_refused(build(rows), line, "sums the rows above it");
@@ -611,7 +620,15 @@ fn a_negation_or_a_failure_in_a_remark_is_refused_unless_it_concerns_something_e
         "No delivery",
         "nothing was unloaded",
         "Undelivered",
-        "still at the port",
+        "Food not received",
+        "No food was received",
+        "Food refused",
+        "No one came",
+        "Invoiced not delivered",
+        "Rejected/expired",
+        "Returned damaged",
+        "1st truck rejected",
+        "2nd load still in transit",
         "sent to Hilltop by mistake",
         "see invoice, not here",
         "no invoice so not taken",
@@ -639,7 +656,21 @@ fn a_negation_or_a_failure_in_a_remark_is_refused_unless_it_concerns_something_e
         "none missing",
         "2 bags missing",
         "empty pallets returned",
-        "non-food store",
+        "non-food items received",
+        "No water damage",
+        "No torn bags on arrival",
+        "No bags rejected",
+        "no complaints received",
+        "no delivery note",
+        "Do not stack",
+        "Waybill pending",
+        "Empty drums returned",
+        "Balance expected next week",
+        "Still in good condition",
+        "one bag damaged in transit",
+        "Collected by wife (husband absent)",
+        "Cannot sign, thumbprint",
+        "Pas de dommage",
     ] {
         assert_entries(build("receive", "Remarks", remark), &["receive rice 4"]);
     }
