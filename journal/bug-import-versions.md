@@ -120,6 +120,6 @@ A model acting as tester found these on real processes. `tests/records/imports.r
 
 | Trigger | Fix |
 |---|---|
-| A tally row was booked beside that day's scan of the household's old or new card | The import asks the node for the other cards, with two reads for each card on the smaller side, and compares the scan under the row's card |
+| A tally row was booked beside that day's scan of the household's old or new card | The import asks the node for the other cards, with two reads for each card on the smaller side, and compares the scan under the row's card. Repeating a file of 300 issues beside 300 other scans took 0.36 to 0.42 s instead of 0.09 to 0.15 (dev builds, loaded machine). |
 | A lot `0241107` that a spreadsheet stored as 241107 was counted as a second lot | A new lot that equals a held one as a number is refused |
 | A convoy without room for the submitter's name stopped the import after earlier rows | Predictions check that too, and the import asks for one if an entry is near the limit |
