@@ -68,8 +68,9 @@ the move, and the goods were booked twice. No figure shows when a count was made
 count after a move needs that for a surplus of about the moved quantity. So does any within 7 days, because a tester passed the check with an
 earlier pending count that matched. The same tester passed the move's own check with an opening count, which now counts, and with the goods of
 three depots, which exceeded twice each one's quantity; the upper bound now comes from all suspended and removed depots. A count records
-whether such a depot held its goods. Only then does an opening count block the move, because depots open with similar stocks, and only then does
-a count block it beyond 7 days, for as long as it can be reversed. The tester's further lead was right too: after its resumption, the source could
+whether such a depot held its goods. Only then does an opening count block the move, because depots open with similar stocks. Letting such a
+count block it beyond 7 days, for as long as its undo record lasts, was built and undone: as a tester showed, one long-suspended depot made an old opening count
+block every later move, and the count could not be reversed once goods had been issued. The tester's further lead was right too: after its resumption, the source could
 reverse an entry or book a paper issue that a count at the destination had already corrected.
 
 **A book quantity that the ledger never showed**, such as one in the wrong unit, applied its difference until the goods had their first
@@ -91,6 +92,11 @@ A second tester broke that first form in six ways:
 | An earlier count deleted the record | It stays for 7 days |
 | A surplus of two loads exceeded the upper bound | That includes the goods in transit |
 | A count before the waybill passes its reversal | None: see the table below. Refusing it was the first form. |
+
+A third tester broke those fixes. Small shortages added up to a removed surplus, so now one count must remove it, and only for the sender, who cannot
+reverse the count. That recount is also looked up in the undo log, a reopened waybill keeps its preceding count, and the source of two moves is compared with
+the right one. The same tester confirmed goods that an opening count had seen. Admission now refuses that if the count added at most twice the goods in
+transit. A larger one is an ordinary opening stock, as far as the ledger can tell. Returns still pass an opening count; no fix was tried for those.
 
 **A lag of one day.** The clocks' correction of it had the entries of a midnight. Taking the first midnight after every restart for it
 refused the next day's paper issues after each upgrade. But a node knows the difference: after a correction, its clock or device shows a

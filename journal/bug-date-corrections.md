@@ -50,6 +50,9 @@ corrected. The ledger takes the reading that gives no second ration.
 If a mistaken set-back outlasts that timeout, because half of the clocks are wrong too, a late issue of its date still moves. The clerk may have
 copied the wrong date for a handover of today, which gives the same request, and leaving that one in the earlier period would give a second ration.
 
+A set-back that depots have confirmed still closes if officers undo it to one day before the true date, or set the date back again on the way, as a
+model acting as tester showed. No fix was tried.
+
 ## Test
 
 `date_corrections.rs`, and the seeded histories of `rations.rs`, which fail under rule version 2.

@@ -48,17 +48,20 @@ A third tester broke those fixes in four ways: a home depot of a first registrat
 the nonce of a suspension survived its take-back, and an ambiguous operation of 0.2.0 was dropped only on its date. It is now dropped at the
 upgrade, also after an operation on another item or card, because the state has only the names of past operations.
 
-Operations on collections and cards stayed applied at first, and so did `cancel` and a new item without a limit. A dated one now records
+Operations on collections and cards stayed applied at first, and so did `cancel`. A dated one now records
 the collections that it clears and the replacements that it withdraws (`rules/household_changes.rs`), and a reversal or an immediate
 `undo-depots` updates that record. Taking back a restored allowance that the household has collected would give it a third ration on the true
-date, so that one stays applied. A new item gets a limit of 0 until its date. The reference model now schedules these operations too.
+date, so that one stays applied. The reference model now schedules these operations too.
 
 A mistyped `set-date` is the likeliest wrong date, and the proposer's clock is independent evidence against it. So `admin propose` refuses
 one that would apply a change of members, keys or officers early by that clock.
 
 ## Open
 
-Those changes stay applied if half of the clocks move the date. A change of members has replaced the link key, and only a proposer can draw a new one. New officers have signed the
+A new item without a limit stays applied. Giving it a limit of 0 and a period of one day until its date was built and undone. As a model acting as tester
+showed, a later `set-ration` adopted that period, which nobody had signed, and the second application reverted a corrected pack size, which gave wrong stock.
+
+Changes of members, keys and officers stay applied if half of the clocks move the date. A change of members has replaced the link key, and only a proposer can draw a new one. New officers have signed the
 correction itself, and taking them back would empower revoked keys. Refusing a date for them worked, and was withdrawn
 because it refused documented work to prevent harm that needs a wrong date.
 

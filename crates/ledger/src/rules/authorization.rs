@@ -54,8 +54,8 @@ impl Executor<'_> {
         let due_ids = (first_height, 0)..=(last_height, u32::MAX);
         let get_first_due = |executor: &Self| executor.transaction.scan(due_ids.clone()).next();
         while let Some((id, ScheduledProposal(proposal))) = get_first_due(self) {
-            let former_record = self.delete_scheduled_proposal(id);
-            let result = self.run_atomically(|executor| executor.apply_proposal(&proposal, former_record));
+            self.delete_scheduled_proposal(id);
+            let result = self.run_atomically(|executor| executor.apply_proposal(&proposal));
             self.record_result(&proposal, result.clone().err());
             if result.is_err() {
                 self.record_dropped_proposal(proposal);
@@ -111,7 +111,7 @@ impl Executor<'_> {
             !self.has_released_rules() && proposal.get_effective_date().is_some_and(|date| date <= self.globals.date);
         self.check_never_rejected(proposal)?;
         if proposal.effective_height <= self.height || is_date_reached {
-            self.apply_proposal(proposal, None)?;
+            self.apply_proposal(proposal)?;
             self.record_result(proposal, None);
         } else if matches!(proposal.operation, Operation::MoveStock { .. }) {
             // Every movement belongs to an entry.

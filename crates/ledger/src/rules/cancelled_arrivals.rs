@@ -74,9 +74,8 @@ impl Executor<'_> {
             return Ok(());
         };
         // The count may also have seen the goods that are still in transit.
-        let parcels = self.iter_inbound_waybills(item).flat_map(|waybill| waybill.parcels);
-        let quantities = parcels.filter(|parcel| parcel.lot_code() == lot).map(|parcel| parcel.quantity);
-        let total = quantities.chain(arrivals.iter().map(|arrival| arrival.quantity)).fold(0, u64::saturating_add);
+        let quantities = arrivals.iter().map(|arrival| arrival.quantity);
+        let total = quantities.fold(self.sum_inbound_quantity(item, lot), u64::saturating_add);
         (surplus > total.saturating_mul(2)).then_some(()).ok_or(Rejection::CancelledWaybill { sender, waybill })
     }
 
@@ -88,7 +87,7 @@ impl Executor<'_> {
 
     fn find_receiver_count(&mut self, shipment: &Shipment, cargos: &[Cargo]) -> Option<u64> {
         let sender = std::mem::replace(&mut self.depot, shipment.receiver);
-        let sequence = self.find_counted_cargo(sender, shipment.sent_on, cargos);
+        let sequence = self.find_counted_cargo(sender, shipment.sent_on, cargos, true);
         self.depot = sender;
         sequence
     }

@@ -161,7 +161,7 @@ impl Executor<'_> {
     ) -> Option<CountConflict> {
         let arrivals = self.list_arrivals(lines, sender, waybill);
         self.execute_pending_counts(pending_entries);
-        let (sequence, date) = self.find_counted_arrival(&arrivals, false)?;
+        let (sequence, date) = self.find_counted_arrival(&arrivals, false).max(self.find_opening_count(&arrivals))?;
         (Some(sequence) > after_sequence).then_some(CountConflict::CountedArrival { sequence, date })
     }
 

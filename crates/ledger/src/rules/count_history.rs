@@ -208,12 +208,18 @@ impl Executor<'_> {
         lot: Option<&LotCode>,
         is_relevant: impl Fn(&StockMove) -> bool,
     ) -> Option<(NodeIndex, u64)> {
-        let is_own_stock = |it: &&StockMove| it.from == self.depot && may_be_same_lot(lot, &it.lot);
-        let own_history = self.get_count_history(item);
-        own_history.stock_moves.iter().filter(is_own_stock).find(|it| is_relevant(it))?;
+        let mut moves = self.get_count_history(item).stock_moves;
+        moves.retain(|it| it.from == self.depot && may_be_same_lot(lot, &it.lot) && is_relevant(it));
+        moves.first()?;
+        let is_arrival = |arrival: &&StockMove| {
+            moves.iter().any(|it| {
+                (it.from, &it.lot, it.date, -it.quantity)
+                    == (arrival.from, &arrival.lot, arrival.date, arrival.quantity)
+            })
+        };
         (0..self.committee.node_count() as NodeIndex).filter(|&depot| depot != self.depot).find_map(|depot| {
             let history: CountHistory = self.transaction.get((depot, item))?;
-            let first_sequence = history.stock_moves.iter().find(is_own_stock)?.sequence;
+            let first_sequence = history.stock_moves.iter().find(is_arrival)?.sequence;
             let sequence = history.iter_bounds(lot, false, LoggedCount::is_correction).map(|it| it.0).max()?;
             (sequence >= first_sequence).then_some((depot, sequence))
         })

@@ -7,7 +7,7 @@ use slotledger_crypto::NodeIndex;
 use super::{Executor, book_search::may_include_arrival};
 use crate::{
     AdminError, Date, ItemIndex, Line, LotCode,
-    state::{Cargo, CountHorizon, Parcel, Stock, UndoRecord, Waybill, WaybillEpochs},
+    state::{Cargo, CountHistory, CountHorizon, Parcel, Stock, UndoRecord, Waybill, WaybillEpochs},
 };
 
 /// Officers are taken to sign a stock move within this time after its goods have arrived.
@@ -61,8 +61,14 @@ impl Executor<'_> {
     }
 
     /// Returns the sequence number of a count that may have taken `cargos` of `sender`'s waybill of `sent_on` into
-    /// stock, unless the executing entry denies that.
-    pub(super) fn find_counted_cargo(&self, sender: NodeIndex, sent_on: Date, cargos: &[Cargo]) -> Option<u64> {
+    /// stock, unless the executing entry denies that. `allows_recount` is as in [`Self::find_counted_arrival`].
+    pub(super) fn find_counted_cargo(
+        &self,
+        sender: NodeIndex,
+        sent_on: Date,
+        cargos: &[Cargo],
+        allows_recount: bool,
+    ) -> Option<u64> {
         if !self.has_version_3_rules() || self.ignores_later_counts {
             return None;
         }
@@ -72,11 +78,10 @@ impl Executor<'_> {
                 parcels.iter().map(|it| Line { item: *item, quantity: it.quantity, lot: it.lot_code().cloned() });
             lines.map(move |line| Arrival { line, sent_on, is_released })
         }));
-        self.find_counted_arrival(&arrivals, true).map(|(sequence, _)| sequence)
+        self.find_counted_arrival(&arrivals, allows_recount).map(|(sequence, _)| sequence)
     }
 
-    /// Rejects the move of `parcels` to this depot if a count has found a surplus of about their quantity,
-    /// recently or since their depot has departed.
+    /// Rejects the move of `parcels` to this depot if a recent count has found a surplus of about their quantity.
     pub(super) fn check_moved_parcels(&self, item: ItemIndex, parcels: &[Parcel]) -> Result<(), AdminError> {
         let (history, stock) = (self.get_count_history(item), self.get_stock(item));
         for parcel in parcels.iter().filter(|_| self.has_version_3_rules()) {
@@ -92,19 +97,13 @@ impl Executor<'_> {
                 let is_match = |surplus| {
                     may_include_move(surplus, parcel.quantity, total, stock.get_lot_quantity(parcel.lot_code()))
                 };
-                let is_recent = self.get_age_days(count.date) <= MAX_MOVE_DELAY_DAYS;
-                // An older count that cannot be reversed would block the move for good.
-                let is_reversible = || {
-                    count.is_exact
-                        && matches!(self.transaction.get((self.depot, count.sequence)), Some(UndoRecord::Count { .. }))
-                };
-                is_recent && is_match(count.surplus) || is_match(count.increase) && (is_recent || is_reversible())
+                self.get_age_days(count.date) <= MAX_MOVE_DELAY_DAYS
+                    && (is_match(count.surplus) || is_match(count.increase))
             };
             if let Some(count) = history.iter_as_horizons(parcel.lot_code()).find(may_include_parcel) {
                 return Err(AdminError::Invalid(format!(
                     "the count in entry {} of depot {} found a surplus that may be the moved goods; reverse it, propose \
-                     the move again and then count; if it cannot be reversed, wait until it is over \
-                     {MAX_MOVE_DELAY_DAYS} days old",
+                     the move again and then count, or wait until it is over {MAX_MOVE_DELAY_DAYS} days old",
                     count.sequence, self.depot
                 )));
             }
@@ -118,25 +117,22 @@ impl Executor<'_> {
         depots.filter_map(|depot| self.transaction.get::<Stock>((depot, item))).map(|it| it.get_lot_quantity(lot)).sum()
     }
 
-    /// Returns the sequence number and date of the last count whose surplus may include one of `arrivals`. If they
-    /// `have_left`, later counts may have removed that surplus.
-    pub(super) fn find_counted_arrival(&self, arrivals: &[Arrival], have_left: bool) -> Option<(u64, Date)> {
+    /// Returns the sequence number and date of the last count whose surplus may include one of `arrivals`. If
+    /// `allows_recount`, one later count may have removed that surplus.
+    pub(super) fn find_counted_arrival(&self, arrivals: &[Arrival], allows_recount: bool) -> Option<(u64, Date)> {
         let find_count = |arrival @ Arrival { line, sent_on, .. }: &Arrival| {
             let lines = arrivals.iter().map(|other| &other.line);
             let total: u64 =
                 lines.filter(|it| (it.item, &it.lot) == (line.item, &line.lot)).map(|it| it.quantity).sum();
             let history = self.get_count_history(line.item);
             let may_include_line = |count: &CountHorizon| {
-                let later_counts = history
-                    .iter_counts(line.lot.as_ref())
-                    .filter(|it| have_left && it.sequence > count.sequence && !it.is_reversed);
-                let surplus =
-                    count.surplus.saturating_add_signed(later_counts.map(|it| it.difference).sum::<i64>().min(0));
                 let date = self.resolve_date(count.date);
                 let may_follow_waybill = count.has_transit && date >= *sent_on;
                 // A waybill may be booked on the day after its goods left. A larger surplus before it is a first count.
                 let may_precede_waybill = date >= sent_on.subtract_days(1) && count.surplus <= 2 * total;
-                may_include_arrival(surplus, line.quantity) && (may_follow_waybill || may_precede_waybill)
+                may_include_arrival(count.surplus, line.quantity)
+                    && (may_follow_waybill || may_precede_waybill)
+                    && !(allows_recount && self.is_surplus_removed(&history, count, line))
             };
             let counts = history.iter_as_horizons(line.lot.as_ref()).filter(may_include_line);
             counts
@@ -145,6 +141,50 @@ impl Executor<'_> {
                 .max(self.find_released_surplus(arrival))
         };
         arrivals.iter().filter_map(find_count).max()
+    }
+
+    /// Returns whether one count after `count` has found a shortage that takes `line` out of its surplus again.
+    fn is_surplus_removed(&self, history: &CountHistory, count: &CountHorizon, line: &Line) -> bool {
+        let logged_counts =
+            history.iter_counts(line.lot.as_ref()).filter(|it| it.sequence > count.sequence && !it.is_reversed);
+        let records = self.transaction.scan((self.depot, count.sequence + 1)..=(self.depot, u64::MAX));
+        // The undo log may still have an evicted count.
+        let undoable_shortages = records.filter_map(|(_, record)| match record {
+            UndoRecord::Count { item, parcels, is_surplus: false } if item == line.item => {
+                Some(parcels.iter().filter(|parcel| line.allows_parcel(parcel)).map(|parcel| parcel.quantity).sum())
+            }
+            _ => None,
+        });
+        logged_counts.map(|it| it.difference.min(0).unsigned_abs()).chain(undoable_shortages).any(|shortage| {
+            may_include_arrival(shortage, line.quantity)
+                && !may_include_arrival(count.surplus.saturating_sub(shortage), line.quantity)
+        })
+    }
+
+    /// Returns the sequence number and date of the last opening count that was made while one of `arrivals` was in transit,
+    /// and whose increase is at most twice what is in transit now.
+    pub(super) fn find_opening_count(&self, arrivals: &[Arrival]) -> Option<(u64, Date)> {
+        let find_count = |Arrival { line, sent_on, .. }: &Arrival| {
+            let history = self.get_count_history(line.item);
+            let counts = history.iter_counts(line.lot.as_ref()).filter(|count| {
+                let increase = count.get_increase();
+                count.is_opening
+                    && count.has_transit
+                    && may_include_arrival(increase, line.quantity)
+                    && increase / 2 <= self.sum_inbound_quantity(line.item, line.lot.as_ref()).max(line.quantity)
+            });
+            counts
+                .map(|count| (count.sequence, self.resolve_date(count.date)))
+                .filter(|(_, date)| date >= sent_on)
+                .max()
+        };
+        arrivals.iter().filter_map(find_count).max()
+    }
+
+    /// Returns what is in transit to the depot of `lot`.
+    pub(super) fn sum_inbound_quantity(&self, item: ItemIndex, lot: Option<&LotCode>) -> u64 {
+        let parcels = self.iter_inbound_waybills(item).flat_map(|waybill| waybill.parcels);
+        parcels.filter(|parcel| parcel.lot_code() == lot).map(|parcel| parcel.quantity).fold(0, u64::saturating_add)
     }
 
     /// Records the number of date corrections before the waybill that the executing entry books.

@@ -8,22 +8,13 @@ use super::{
     settings::describe_suspension,
 };
 use crate::{
-    AdminError, Catalog, Date, Item, ItemIndex, ItemUpdate, Operation, OperationResult, Proposal, RecipientIndex,
-    Update,
+    AdminError, Catalog, Date, ItemIndex, ItemUpdate, Operation, OperationResult, Proposal, RecipientIndex, Update,
     state::{AppliedProposal, RescheduledProposal, ScheduledProposal, Setting, SettingValue},
 };
 
-/// A limit needs a period, also the limit of 0 that keeps a new item from being served.
-const PLACEHOLDER_PERIOD_DAYS: u16 = 1;
-
 impl Executor<'_> {
     /// Applies the operation of `proposal`. If it has an effective date, also records the values that it replaces.
-    /// `former_record` is that of an earlier application, which was taken back.
-    pub(super) fn apply_proposal(
-        &mut self,
-        proposal: &Proposal,
-        former_record: Option<AppliedProposal>,
-    ) -> Result<(), AdminError> {
+    pub(super) fn apply_proposal(&mut self, proposal: &Proposal) -> Result<(), AdminError> {
         if !self.has_version_3_rules() {
             return self.apply_operation(&proposal.operation);
         }
@@ -40,7 +31,6 @@ impl Executor<'_> {
             _ => None,
         };
         self.apply_signed_operation(&proposal)?;
-        old_values.extend(self.remove_placeholder_limit(former_record)?);
         let changes_households = snapshot.is_some_and(|it| self.record_household_changes(proposal.nonce, it));
         if !is_dated && let Operation::UndoDepots { depots, since } = &proposal.operation {
             self.discard_restorable_changes(depots, *since);
@@ -76,32 +66,10 @@ impl Executor<'_> {
             return Some((Operation::SetRecipient(recipient.clone()), vec![(setting, Some(suspension))]));
         }
         let item = self.catalog.items.get(old_catalog.items.len())?;
-        let (index, update) =
-            (old_catalog.items.len() as ItemIndex, ItemUpdate { code: item.code.clone(), ..ItemUpdate::default() });
-        let period =
-            (Setting::Period(index), ItemUpdate { period_days: Some(PLACEHOLDER_PERIOD_DAYS), ..update.clone() });
-        let limit = (Setting::Limit(index), ItemUpdate { household_limit: Some(0), ..update });
-        let updates = item.household_limit.is_none().then_some(period).into_iter().chain([limit]);
-        let values = updates.map(|(setting, update)| (setting, Some(Operation::Update(Update::SetItem(update)))));
-        Some((operation.clone(), values.collect()))
-    }
-
-    /// Removes the limit of 0 that a new item without a limit got when `record` was taken back, unless officers have
-    /// changed it. Returns the values that it had.
-    fn remove_placeholder_limit(&mut self, record: Option<AppliedProposal>) -> Result<Vec<SettingValue>, AdminError> {
-        let Some(AppliedProposal { proposal, mut old_values, .. }) = record else { return Ok(Vec::new()) };
-        let Operation::SetItem(Item { code, household_limit: None, .. }) = proposal.operation else {
-            return Ok(Vec::new());
-        };
-        old_values.retain(|(setting, _)| matches!(setting, Setting::Period(_) | Setting::Limit(_)));
-        let is_limit_unchanged = |(setting, value): &SettingValue| {
-            matches!(setting, Setting::Limit(_)) && self.describe_setting(setting) == *value
-        };
-        if !old_values.iter().any(is_limit_unchanged) {
-            return Ok(Vec::new());
-        }
-        self.apply_operation(&Operation::SetRation { item: code, household_limit: None, period_days: None })?;
-        Ok(old_values)
+        let update = ItemUpdate { code: item.code.clone(), household_limit: Some(0), ..ItemUpdate::default() };
+        let value =
+            (Setting::Limit(old_catalog.items.len() as ItemIndex), Some(Operation::Update(Update::SetItem(update))));
+        Some((operation.clone(), Vec::from_iter(item.household_limit.map(|_| value))))
     }
 
     /// Keeps what `proposal` has set if an applied operation with a later effective date is taken back. If both have a
@@ -222,13 +190,12 @@ impl Executor<'_> {
         }
     }
 
-    /// Returns the record of its earlier application, if that was taken back.
-    pub(super) fn delete_scheduled_proposal(&mut self, id: (u64, u32)) -> Option<AppliedProposal> {
+    pub(super) fn delete_scheduled_proposal(&mut self, id: (u64, u32)) {
         self.transaction.delete::<ScheduledProposal>(id);
-        let RescheduledProposal { record, .. } = self.transaction.get(id)?;
-        self.transaction.delete::<RescheduledProposal>(id);
-        self.delete_household_changes(record.proposal.nonce);
-        Some(record)
+        if self.transaction.get_size::<RescheduledProposal>(id) > 0 {
+            self.transaction.delete::<RescheduledProposal>(id);
+            self.delete_household_changes(id.1.into());
+        }
     }
 
     fn scan_applied_proposals(&self, first_height: u64) -> impl Iterator<Item = ((u64, u32), AppliedProposal)> {

@@ -94,7 +94,7 @@ impl Executor<'_> {
         let (delivered, receiver) = (self.take_remainder(sender, number, &shipment, |_, _| true), shipment.receiver);
         let destination = if counterparty.is_some() {
             self.check_counterparty(sender)?;
-            if let Some(sequence) = self.find_counted_cargo(sender, shipment.sent_on, &delivered) {
+            if let Some(sequence) = self.find_counted_cargo(sender, shipment.sent_on, &delivered, false) {
                 return Err(Rejection::CorrectedByCount(sequence));
             }
             self.record_turnaround(sender, &delivered, false);
@@ -117,7 +117,6 @@ impl Executor<'_> {
         let shipment =
             self.get_open_shipment(self.depot, number, None).ok().filter(|shipment| shipment.return_of.is_none());
         let mut shipment = shipment.ok_or(Rejection::NotReversible(number))?;
-        let preceding_count = self.transaction.get((self.depot, number));
         let cargos = self.take_remainder(self.depot, number, &shipment, |_, _| true);
         // The record of an earlier reversal of the remainder may be evicted, but the returned goods show it.
         let may_be_reversed =
@@ -133,6 +132,7 @@ impl Executor<'_> {
                 .for_each(|cargo| shipment.ensure_line(cargo.item).returned_quantity += sum_quantities(&cargo.parcels));
             self.put_shipment(self.depot, number, &shipment);
         }
+        let preceding_count = self.transaction.get((self.depot, number));
         self.cancel_arrivals(&shipment, &cargos, preceding_count.map(|PrecedingCount(sequence)| sequence))?;
         self.restore_sent_stock(shipment.receiver, &cargos)
     }

@@ -74,15 +74,20 @@ impl Executor<'_> {
             if lines.iter().any(|line| line.lost_quantity > 0 || line.returned_quantity > 0) {
                 retained.numbers.push(number);
             } else {
-                self.transaction.delete::<Shipment>((sender, number));
+                self.delete_shipment(sender, number);
             }
         }
         if retained.numbers.len() > MAX_RETAINED_SHIPMENTS {
             let number = retained.numbers.remove(0);
-            self.transaction.delete::<Shipment>((sender, number));
+            self.delete_shipment(sender, number);
             retained.horizon = retained.horizon.max(number + 1);
         }
         self.transaction.put(sender, &retained);
+    }
+
+    fn delete_shipment(&mut self, sender: NodeIndex, number: u64) {
+        self.transaction.delete::<Shipment>((sender, number));
+        self.transaction.delete::<PrecedingCount>((sender, number));
     }
 
     /// Returns the present state of a waybill of which an undo record has `saved_shipment`, if that is known.
@@ -218,9 +223,6 @@ impl Executor<'_> {
         if waybill.parcels.is_empty() {
             self.transaction.delete::<Waybill>(id);
             self.transaction.delete::<WaybillRoute>((sender, number));
-            if self.transaction.get_size::<PrecedingCount>((sender, number)) > 0 {
-                self.transaction.delete::<PrecedingCount>((sender, number));
-            }
         } else {
             self.transaction.put(id, waybill);
         }

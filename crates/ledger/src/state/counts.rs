@@ -56,7 +56,7 @@ impl LoggedCount {
     }
 
     /// Returns by how much the count exceeded the ledger.
-    fn get_increase(&self) -> u64 {
+    pub fn get_increase(&self) -> u64 {
         let increase = self.quantity.saturating_sub(self.book_quantity).max(self.difference.max(0) as u64);
         if self.is_reversed { 0 } else { increase }
     }
@@ -127,7 +127,7 @@ pub(crate) struct CancelledArrival {
     pub date: RecordedDate,
 }
 
-/// The receiver's last count that matched the goods of the open waybill with this sender and number when it was booked.
+/// The receiver's last count that matched the goods of the waybill with this sender and number when it was booked.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct PrecedingCount(pub u64);
 

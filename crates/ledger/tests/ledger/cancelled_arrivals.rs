@@ -71,12 +71,19 @@ fn neither_an_earlier_count_nor_another_load_hides_the_surplus() {
 #[test]
 fn sender_takes_back_goods_that_a_recount_has_removed() {
     for (mut fixture, request) in list_cases() {
-        for quantity in [100_500, 100_490] {
+        // Ordinary shortages do not add up to that.
+        for quantity in [100_500, 100_410, 100_320, 100_230] {
             fixture.assert_applied(0, create_count(quantity));
         }
         fixture.assert_rejected(1, request.clone(), "counted_by_receiver");
-        fixture.assert_applied(0, create_count(99_990));
-        fixture.assert_applied(1, request);
+        fixture.assert_rejected(0, json!({"kind": "return", "waybill": 0, "counterparty": 1}), "corrected_by_count");
+        // The later counts evict the recount.
+        for _ in 0..10 {
+            fixture.assert_applied(0, create_count(99_730));
+            let ledger = fixture.ledger.clone();
+            fixture.assert_applied(1, request.clone());
+            fixture.ledger = ledger;
+        }
     }
 }
 
@@ -122,6 +129,11 @@ fn surplus_before_the_waybill_blocks_its_return_but_not_its_reversal() {
     fixture.assert_applied(1, create_transfer(500, 0));
     fixture.assert_rejected(1, json!({"kind": "return", "waybill": 0}), "counted_by_receiver");
     let ledger = fixture.ledger.clone();
+    let confirmation = json!({"kind": "confirm", "item": "rice", "quantity": 500, "counterparty": 1});
+    let sequence = fixture.assert_applied(0, confirmation);
+    fixture.assert_applied(0, create_reverse(sequence));
+    fixture.assert_applied(1, create_reverse(0));
+    fixture.ledger = ledger.clone();
     fixture.assert_applied(1, create_reverse(0));
     fixture.ledger = ledger;
     fixture.assert_applied(0, create_count(101_000));

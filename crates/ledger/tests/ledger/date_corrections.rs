@@ -275,6 +275,19 @@ fn mistaken_set_back_that_is_undone_in_two_steps_frees_no_ration() {
 }
 
 #[test]
+#[should_panic(expected = "known bug: a set-back that is undone one day short frees a ration")]
+fn mistaken_set_back_that_is_undone_one_day_short_frees_no_ration() {
+    let mut fixture = Fixture::new();
+    fixture.advance_days(130);
+    fixture.assert_applied(0, create_issue(1, 50));
+    fixture.set_day(5);
+    fixture.report_day(5);
+    [129, 130].into_iter().for_each(|day_index| fixture.set_day(day_index));
+    let used = fixture.get_rice_allowance(1).used;
+    assert_eq!(used, 50, "known bug: a set-back that is undone one day short frees a ration");
+}
+
+#[test]
 fn depot_caps_hold_across_a_corrected_date() {
     let mut fixture = Fixture::new();
     fixture.apply_operation(json!({"set_late_issues": {"max_monthly_count": 1}}));
