@@ -86,3 +86,12 @@ Models acting as testers found two more ways to that second ration.
 | The issue is queued before the jump, as at a depot that is cut off | Only admission checked | The reply has `exceeds_limit_on`, and `submit` fails with it | `second_ration_that_was_queued_*` |
 
 The queued issue still applies, until a supervisor reverses it. A pending entry may be in a block and cannot be withdrawn, and a hold would stop the depot until an operator acts.
+
+A model acting as tester then attacked these fixes.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A correct issue was marked because of a later one, and another depot's issue removed a mark | The check used the household's present total | It uses the total up to the entry (`issue_after_a_jump_exceeds_*`) |
+| With clocks over 92 days ahead, an issue behind the pending write-off of the expired lot was refused | The check ignored the queue | It executes the queue first |
+| `set-date` removes the mark | It needs the node's contradiction of the jump | Not changed: the issue then counts against the next period, and the goods may have been handed over. The README says to reverse first. |
+| The next true period's ration is refused | Every collection under the jumped date counts | Open (`ration_of_the_next_true_period_*`). Subtracting the jump from those dates would allow a second ration once the wrong clocks jump again, and was not run. |

@@ -55,6 +55,7 @@ indistinguishable from a block that committed before midnight and reached this d
 a count and for a ration. The harm was that the reply allowed the handover of a lot that had expired in the meantime.
 
 The reply now has `expired_lot`, from the entry's undo record, the corrections of expiry dates since (which a tester found missing) and the later of the ledger's date and the depot's, and `submit` fails with it.
+It was missing for baskets, which have another kind of undo record (`basket_names_its_expired_lot`).
 The issue stays booked until a supervisor reverses it. The test is `issue_that_committed_before_midnight_*` in `crates/node/src/tests/dates.rs`.
 
 ## Test

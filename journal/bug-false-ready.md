@@ -25,3 +25,4 @@ Tests: `crates/sim/tests/rejoin.rs`, `crates/consensus/tests/safety/diagnosis.rs
 A model acting as tester saw that for over five minutes, on 150 processes at peak load. Only a bulletin carried the flag, and under load owner windows carry votes and appeals.
 A block with the depot's entry or vote now clears it, and a later bulletin sets it again. In one simulated run with 22 of 150 nodes wiped, 316 pairs of observer and
 recovered depot had the flag after 45 s, and 3 after 345 s; now none has. The test is `a_peer_is_no_longer_listed_with_a_lost_disk_*`.
+A vote likewise clears `deaf`, and a node that is catching up no longer advises switching off a depot that later blocks may have resumed. Both were that tester's leads.

@@ -19,6 +19,8 @@ pub(crate) fn diagnose_depots(ledger: &Ledger, own_depot: NodeIndex, status: Opt
     let is_receiving = !may_lack_key
         && (heard_nodes.iter().any(|depot| depot != own_depot)
             || peers.values().any(|peer| peer.problem.map(classify_problem).is_some_and(is_foreign_sender)));
+    // Blocks that this node lacks may have resumed a depot.
+    let is_lagging = status.is_some_and(|status| status.state == State::CatchingUp);
     let diagnose_depot = |DepotView { depot, name, status: standing, .. }| {
         let (membership, peer) = (Membership::from(standing), peers.get(&depot).copied().unwrap_or_default());
         let is_own = depot == own_depot;
@@ -28,7 +30,7 @@ pub(crate) fn diagnose_depots(ledger: &Ledger, own_depot: NodeIndex, status: Opt
             (Membership::Member, condition) if heard_nodes.contains(depot) => condition.unwrap_or(DepotCondition::Ok),
             (Membership::Member, _) if is_receiving => DepotCondition::NotHeard,
             (Membership::Member, _) => DepotCondition::Unknown,
-            (_, Some(condition)) if is_foreign_sender(condition) => DepotCondition::EvictedTransmitting,
+            (_, Some(condition)) if is_foreign_sender(condition) && !is_lagging => DepotCondition::EvictedTransmitting,
             _ => DepotCondition::Inactive,
         };
         let height = if is_own { Some(ledger.height()) } else { peer.height };

@@ -32,7 +32,7 @@ impl Node {
             self.health.service_time = self.now;
         }
         let depots = candidate.block.batches.iter().map(|batch| batch.depot);
-        depots.chain(certificate.aggregate.signers.iter()).for_each(|node| self.grid.peers.clear_disk_loss(node));
+        self.grid.peers.update_profiles(depots.collect(), certificate.aggregate.signers);
         let block = self.chain.commit(candidate, certificate);
         let commit = Box::new(Commit::new(block, *candidate.parent.header(), &candidate.execution, resolution));
         let is_committee_changed = commit.header.next_committee_hash != commit.parent_header.next_committee_hash;

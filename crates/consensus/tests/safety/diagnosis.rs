@@ -105,3 +105,21 @@ fn a_peer_is_no_longer_listed_with_a_lost_disk_once_a_block_has_its_entry_or_vot
         assert_eq!(list_lost_peers(&script), expected_peers);
     }
 }
+
+#[test]
+fn a_peer_is_no_longer_listed_as_deaf_once_a_block_has_its_vote() {
+    let mut script = Script::new();
+    let (ledger, [_, voter, non_voter]) = (script.get_ledger(), PEERS);
+    let profile = Some(Profile { is_deaf: true, ..Profile::default() });
+    let bulletin = Bulletin { position: Position::Chain(ledger.height()), relay: None, weak_link_count: 0, profile };
+    for peer in [voter, non_voter] {
+        script.host.deliver_as_owner(peer, &Frame::Bulletin(Report::default(), bulletin));
+    }
+    // A deaf node's appeal can commit.
+    let block = Script::execute_batch(&ledger, non_voter, vec![create_issue(1)]);
+    script.poll_notarize(&block, 1).unwrap();
+    script.serve_block(&block, script.sign_aggregate(&[TARGET, LEADER, voter], &Script::get_commit_message(&block)));
+    let peers = script.host.node.get_status(script.host.now_us).peers.into_iter();
+    let deaf_peers = peers.filter(|peer| peer.problem == Some(PeerProblem::Deaf)).map(|peer| peer.depot);
+    assert_eq!(Vec::from_iter(deaf_peers), [non_voter]);
+}

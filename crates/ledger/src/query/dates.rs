@@ -5,10 +5,13 @@ use std::{collections::BTreeSet, ops::Range};
 use slotledger_crypto::NodeIndex;
 
 use crate::{
-    Batch, Beneficiary, Block, Date, EncodedEntry, Entry, ItemIndex, Ledger, Line, LotCode, Operation, OperationResult,
-    Proposal,
+    Batch, Beneficiary, Block, CardNumber, Collection, Date, EncodedEntry, Entry, ItemIndex, Ledger, Line, LotCode,
+    Operation, OperationResult, Proposal,
     rules::Allowance,
-    state::{CalendarRecord, DateHistory, ExpiryLog, Parcel, ScheduledProposal, Stock, UndoRecord, Waybill},
+    state::{
+        CalendarRecord, Charge, DateHistory, ExpiryLog, Handover, Household, Parcel, ScheduledProposal, Stock,
+        UndoRecord, Usage, Waybill, sum_quantities,
+    },
 };
 
 impl Ledger {
@@ -61,38 +64,64 @@ impl Ledger {
     /// Returns whether `entry`, after `queued_entries`, gives a household more than its limit if the true date is `date`, whose
     /// period has ended in the ledger.
     pub fn exceeds_limit_on(&self, queued_entries: &[EncodedEntry], entry: &EncodedEntry, date: Date) -> bool {
-        let Entry::Issue { beneficiary, lines } = entry.decode() else { return false };
+        let Entry::Issue { beneficiary: beneficiary @ Beneficiary::Household(number), lines } = entry.decode() else {
+            return false;
+        };
+        let Some(household) = self.find_household(number) else { return false };
         let open_lines = Vec::from_iter(queued_entries.iter().chain([entry]).flat_map(|entry| match entry.decode() {
             Entry::Issue { beneficiary: other, lines } if other == beneficiary => lines,
             _ => Vec::new(),
         }));
         lines.iter().any(|line| {
             let quantities = open_lines.iter().filter(|other| other.item == line.item).map(|other| other.quantity);
-            self.get_ended_allowance(beneficiary, line, date)
+            self.get_ended_allowance(&household, line.item, date)
                 .is_some_and(|allowance| quantities.fold(0, u64::saturating_add) > allowance.get_remaining())
         })
     }
 
-    /// Like [`Self::exceeds_limit_on`], for an `entry` of `depot` that has applied. No other depot may have issued since.
-    pub fn has_exceeded_limit_on(&self, depot: NodeIndex, entry: &EncodedEntry, date: Date) -> bool {
-        let Entry::Issue { beneficiary, lines } = entry.decode() else { return false };
-        lines.iter().filter_map(|line| self.get_ended_allowance(beneficiary, line, date)).any(|allowance| {
-            allowance.used > allowance.limit && allowance.last_collection.is_some_and(|last| last.depot == depot)
+    /// Like [`Self::exceeds_limit_on`], for `depot`'s issue `sequence` while it can be reversed. Later issues do not count.
+    pub fn has_exceeded_limit_on(&self, depot: NodeIndex, sequence: u64, date: Date) -> bool {
+        let Some(handover) = self.get_issue(depot, sequence) else { return false };
+        let Some(household) = handover.card.and_then(|number| self.find_household(number)) else { return false };
+        let is_excess = |household: &Household, item, later_quantity| {
+            let allowance = self.get_ended_allowance(household, item, date);
+            allowance.is_some_and(|allowance| allowance.used.saturating_sub(later_quantity) > allowance.limit)
+        };
+        handover.lines.iter().filter(|line| is_excess(&household, line.item, 0)).any(|line| {
+            let (mut household, collection) = (household.clone(), Collection { depot, date: handover.date });
+            let is_charged = |usage: &Usage| {
+                (usage.item, usage.collection) == (line.item, collection)
+                    && usage.ordinal.map(|ordinal| Charge::Usage { epoch: usage.epoch, ordinal }) == Some(line.charge)
+            };
+            household.usages.truncate(household.usages.iter().position(is_charged).map_or(usize::MAX, |it| it + 1));
+            // Consecutive issues of one depot share a usage.
+            let later_handovers = (self.state.scan::<UndoRecord>((depot, sequence + 1)..=(depot, u64::MAX)))
+                .filter_map(|(_, record)| record.into_handover())
+                .filter(|later| (later.card, later.date) == (handover.card, handover.date));
+            let later_lines = later_handovers.flat_map(|later| later.lines);
+            let later_lines = later_lines.filter(|later| (later.item, later.charge) == (line.item, line.charge));
+            is_excess(&household, line.item, later_lines.map(|later| sum_quantities(&later.parcels)).sum())
         })
     }
 
-    /// Returns a household's allowance of the item of `line` on `date`, if that period has ended in the ledger.
-    fn get_ended_allowance(&self, beneficiary: Beneficiary, line: &Line, date: Date) -> Option<Allowance> {
-        let Beneficiary::Household(number) = beneficiary else { return None };
+    fn find_household(&self, number: CardNumber) -> Option<Household> {
         let executor = self.create_executor();
-        let household = executor.get_household(executor.find_card_id(executor.get_card(number))?)?;
-        executor.get_allowance_on(&household, line.item, date).filter(|allowance| allowance.period.end <= self.date())
+        executor.get_household(executor.find_card_id(executor.get_card(number))?)
+    }
+
+    /// Returns the allowance of `item` on `date`, if that period has ended in the ledger.
+    fn get_ended_allowance(&self, household: &Household, item: ItemIndex, date: Date) -> Option<Allowance> {
+        let allowance = self.create_executor().get_allowance_on(household, item, date);
+        allowance.filter(|allowance| allowance.period.end <= self.date())
+    }
+
+    fn get_issue(&self, depot: NodeIndex, sequence: u64) -> Option<Handover> {
+        self.state.get((depot, sequence)).filter(|record| !matches!(record, UndoRecord::LateIssue(_)))?.into_handover()
     }
 
     /// Returns a lot that `depot`'s issue `sequence` took and that has expired by `date`, while that entry can be reversed.
     pub fn find_expired_lot(&self, depot: NodeIndex, sequence: u64, date: Date) -> Option<LotCode> {
-        let UndoRecord::Issue(handover) = self.state.get((depot, sequence))? else { return None };
-        let mut lines = handover.lines;
+        let mut lines = self.get_issue(depot, sequence)?.lines;
         lines.retain(|line| line.parcels.iter().any(|parcel| parcel.lot.is_some()));
         if !lines.is_empty()
             && let Some(log) = self.state.get::<ExpiryLog>(depot)

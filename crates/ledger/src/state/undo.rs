@@ -95,7 +95,7 @@ pub(crate) struct IssuedLine {
 }
 
 /// How an issued line changed a household's [`super::Usage`].
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Charge {
     None,
     /// Under the first rule version, the line started the item's sum.

@@ -53,7 +53,7 @@ pub(super) struct Attempt {
 pub(super) enum Admitted {
     /// It has this submission, which may be an earlier one, and may not be synced yet.
     Submission(Ticket),
-    /// An earlier try may have committed under another catalog, and this one is not recorded. It may have a reason.
+    /// An earlier try may have committed, as under another catalog, and this one is not recorded. It may have a reason.
     Unknown(Option<String>),
     /// The node has read another part of its history, and needs a further call.
     Deferred,
@@ -88,12 +88,19 @@ impl Attempt {
         };
         let entry = ledger.attribute_entry(depot, &content, &holder.name);
         // A refusal of the conditions or the content is true only if no earlier try can have been recorded.
-        if reader.get_orphan_height(&entry)?.max(equivalent_orphan_height) <= *first_tried_height {
-            self.check_conditions(shared, view, reader)?;
+        let may_be_retry = reader.get_orphan_height(&entry)?.max(equivalent_orphan_height) > *first_tried_height;
+        match self.check_conditions(shared, view, reader) {
+            // A stored `source` would claim that the entries before it are settled, so nothing is recorded.
+            Err(QueryError::Refused(_)) if may_be_retry && first_tried_height.is_some() => {
+                return Ok(Admitted::Unknown(None));
+            }
+            result => result?,
+        }
+        if !may_be_retry {
             check_submitter(ledger, &entry, holder)?;
             check_later_counts(shared, view, reader, (request, series.source.is_none()), &entry)?;
             check_date_jump(shared, view, reader, &entry)?;
-            check_distant_date(shared, view, &entry)?;
+            check_distant_date(shared, view, reader, &entry)?;
         }
         let new_submission = NewSubmission {
             id: Some(id.clone()),
@@ -311,20 +318,28 @@ pub(super) fn check_date_jump(
 }
 
 /// Refuses `entry` if it would issue a lot that has expired by a date that is too far ahead for the ledger to follow.
-pub(super) fn check_distant_date(shared: &Shared, view: &View, entry: &EncodedEntry) -> Result<(), Problem> {
+pub(super) fn check_distant_date(
+    shared: &Shared,
+    view: &View,
+    reader: &Reader,
+    entry: &EncodedEntry,
+) -> Result<(), QueryError> {
     let (ledger, depot) = (&view.ledger, shared.config.index);
     let Some(date) = shared.replica.lock().distant_date() else { return Ok(()) };
-    let block = Block { height: ledger.height() + 1, batches: vec![Batch { depot, entries: vec![entry.clone()] }] };
+    let mut entries = shared.replica.lock().list_queued_entries(reader)?;
+    let sequence = ledger.get_next_sequence(depot) + entries.len() as u64;
+    entries.push(entry.clone());
+    let block = Block { height: ledger.height() + 1, batches: vec![Batch { depot, entries }] };
     let Ok(execution) = ledger.execute(&block) else { return Ok(()) };
     let mut next_ledger = Ledger::clone(ledger);
     next_ledger.apply(execution);
-    let Some(lot) = next_ledger.find_expired_lot(depot, ledger.get_next_sequence(depot), date) else { return Ok(()) };
+    let Some(lot) = next_ledger.find_expired_lot(depot, sequence, date) else { return Ok(()) };
     let detail = format!(
         "lot {lot} has expired by {date}, the date at this node, and half of the depots are too far ahead of the ledger's date \
          {} to move it; have the officers run set-date, or if the ledger's date is right, set this node's clock",
         ledger.date()
     );
-    Err(Problem::unprocessable(detail).with_date(ledger.date()))
+    Err(Problem::unprocessable(detail).with_date(ledger.date()).into())
 }
 
 /// Refuses the attributed `entry` if it has no room for the name of `holder`.

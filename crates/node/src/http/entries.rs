@@ -206,7 +206,7 @@ pub(super) async fn predict_outcome(
         // A prediction has no `source`, and an import predicts its counts without `after_sequence`.
         check_later_counts(&shared, view, reader, (&request, request.after_sequence.is_some()), &entry)?;
         check_date_jump(&shared, view, reader, &entry)?;
-        check_distant_date(&shared, view, &entry)?;
+        check_distant_date(&shared, view, reader, &entry)?;
         let outcome = view.ledger.predict_outcome(shared.config.index, &entry);
         Ok(reading.create_reply(Verdict::new(&outcome, view.ledger.catalog())))
     })

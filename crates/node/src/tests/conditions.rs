@@ -62,5 +62,6 @@ fn retry_of_an_applied_entry_is_unknown_although_its_checked_id_was_lost_with_th
     cluster.nodes[0].wait_until_ready();
     let reply = post_entry(&cluster.nodes[0], "second", create_entry(2), 0);
     assert_eq!(reply.json["status"], "unknown", "{}", reply.json);
+    cluster.nodes[0].send_get("/v1/entries/second").assert_problem(404, "no entry");
     post_entry(&cluster.nodes[0], "new", create_entry(3), 0).assert_problem(412, "no entry with checked_id");
 }

@@ -116,7 +116,10 @@ fn old_start_date_refuses_only_the_issue_of_a_lot_that_has_expired_since() {
         receipt["expires_on"] = json!(date);
         assert_eq!(post_entry(node, lot, receipt, 180).json["outcome"], "applied");
     }
-    let [expired_issue, usable_issue] = ["EXPIRED", "USABLE"].map(|lot| {
+    let mut receipt = create_entry("receive", "OTHER");
+    receipt["expires_on"] = json!(get_today().subtract_days(10));
+    assert_eq!(post_entry(node, "other", receipt, 180).json["outcome"], "applied");
+    let [expired_issue, other_issue, usable_issue] = ["EXPIRED", "OTHER", "USABLE"].map(|lot| {
         let mut issue = create_entry("issue", lot);
         issue["recipient"] = "clinic-1".into();
         issue
@@ -127,6 +130,14 @@ fn old_start_date_refuses_only_the_issue_of_a_lot_that_has_expired_since() {
     assert_eq!([&reply["outcome"], &reply["expired_lot"]], [&json!("applied"), &Value::Null]);
     assert_eq!(cluster.commit_issue("ration", 30, None)["outcome"], "applied");
 
+    cluster.medium.set_partitions(&[vec![0]]);
+    let mut write_off = create_entry("write_off", "EXPIRED");
+    write_off["reason_code"] = "expired".into();
+    assert_eq!(post_entry(node, "write-off", write_off, 0).status, 202);
+    assert_eq!(post_entry(node, "behind-write-off", expired_issue, 0).status, 202);
+    cluster.medium.set_partitions(&[]);
+    assert_eq!(node.send_get("/v1/entries/behind-write-off?wait_s=180").json["outcome"], "rejected");
+
     cluster.commit_operation(Operation::SetDate(get_today()));
-    assert_eq!(post_entry(node, "expired", expired_issue, 180).json["outcome"], "rejected");
+    assert_eq!(post_entry(node, "other-issue", other_issue, 180).json["outcome"], "rejected");
 }

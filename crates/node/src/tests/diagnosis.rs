@@ -52,6 +52,8 @@ fn deaf_evicted_and_incompatible_depots_are_named_instead_of_jamming() {
         ],
         ..Status::default()
     };
+    let lagging_status = Status { state: State::CatchingUp, ..core_status.clone() };
+    assert_eq!(diagnose_depots(&depot.ledger, 1, Some(&lagging_status))[8].condition, DepotCondition::Inactive);
     let depots = diagnose_depots(&depot.ledger, 1, Some(&core_status));
     assert_eq!((depots[2].lag_blocks, depots[7].condition), (Some(2), DepotCondition::Inactive));
     let mut status = NodeStatus { depots, member_count: 7, quorum: 5, ..serde_json::from_value(reply).unwrap() };

@@ -530,3 +530,53 @@ fn committee_changes_name_a_gap_whose_changes_are_unproven() {
     let expected_gaps = json!([{"first_height": 2, "last_height": 3}]);
     assert_eq!(depot.read_path("/v1/committee/changes?")["unproven_gaps"], expected_gaps);
 }
+
+#[test]
+fn issue_after_a_jump_exceeds_the_limit_by_the_earlier_issues_only() {
+    let mut depot = Depot::new();
+    let start_date = depot.ledger.date();
+    depot.append_requests(1, &[create_issue(30)]);
+    depot.set_day(40);
+    // The limit is 50.
+    let issues = [(1, 10), (1, 5), (2, 5), (1, 1), (1, 4), (2, 5)]
+        .map(|(index, quantity)| (index, depot.append_requests(index, &[create_issue(quantity)])));
+    let excesses = issues.map(|(index, sequence)| depot.ledger.has_exceeded_limit_on(index, sequence, start_date));
+    assert_eq!(excesses, [false, false, false, true, true, true]);
+
+    let mut depot = Depot::new();
+    depot.append_requests(1, &[create_issue(30)]);
+    depot.set_day(40);
+    let sequence = depot.append_requests(1, &[create_issue(20), create_issue(20)]);
+    assert_eq!(
+        [0, 1].map(|offset| depot.ledger.has_exceeded_limit_on(1, sequence + offset, start_date)),
+        [false, true]
+    );
+}
+
+/// The ledger has no record of the true date of a collection; see `journal/bug-date-witnesses.md`.
+#[test]
+#[should_panic(expected = "known bug: a ration under a jumped date counts against later true periods")]
+fn ration_of_the_next_true_period_is_allowed_after_a_jump() {
+    let mut depot = Depot::new();
+    let (start_date, entry) = (depot.ledger.date(), depot.encode_entry(create_issue(50)));
+    depot.set_day(65);
+    depot.append_requests(1, &[create_issue(50)]);
+    assert!(depot.ledger.exceeds_limit_on(&[], &entry, start_date));
+    depot.set_day(96);
+    assert!(
+        !depot.ledger.exceeds_limit_on(&[], &entry, start_date.add_days(31)),
+        "known bug: a ration under a jumped date counts against later true periods"
+    );
+}
+
+#[test]
+fn basket_names_its_expired_lot() {
+    let mut depot = Depot::new();
+    let expires_on = depot.ledger.date().add_days(5);
+    let receipt =
+        json!({"kind": "receive", "item": "amoxicillin", "quantity": 5, "lot": "A", "expires_on": expires_on});
+    let lines = json!([{"item": "rice", "quantity": 1}, {"item": "amoxicillin", "quantity": 1}]);
+    let sequence = depot.append_requests(1, &[receipt, json!({"kind": "basket", "household": 17, "lines": lines})]) + 1;
+    let lots = [0, 1].map(|days| depot.ledger.find_expired_lot(1, sequence, expires_on.add_days(days)));
+    assert_eq!(lots, [None, Some("A".parse().unwrap())]);
+}
