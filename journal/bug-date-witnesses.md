@@ -40,6 +40,7 @@ If half of the members do, and no witness shows the ledger's date, it answers 42
 | Refusing on the node's own clock alone | One wrong host without a signed-in device would issue no medicine |
 
 Until a node has heard half of the bulletins after its start, it accepts such an issue, and names the lot as `expired_lot` only afterwards.
+Up to then it has the inputs of one wrong host, so no rule serves both; `distant_date_counts_from_the_first_estimate` is the expected failure.
 The tests are `distant_date_needs_half_*` in `crates/replica` and `old_start_date_refuses_only_*` in `crates/node/src/tests/dates.rs`.
 
 ## The lag after a long outage, and half of the clocks ahead
@@ -86,6 +87,7 @@ Models acting as testers found two more ways to that second ration.
 | The issue is queued before the jump, as at a depot that is cut off | Only admission checked | The reply has `exceeds_limit_on`, and `submit` fails with it | `second_ration_that_was_queued_*` |
 
 The queued issue still applies, until a supervisor reverses it. A pending entry may be in a block and cannot be withdrawn, and a hold would stop the depot until an operator acts.
+Neither was run. `second_ration_that_was_queued_before_a_jump_does_not_apply` is the expected failure.
 
 A model acting as tester then attacked these fixes.
 

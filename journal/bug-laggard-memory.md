@@ -23,4 +23,5 @@ partly because a boot reads the stored 3.3 MB at once. `restore` of one day on t
 | `restore` configures the allocator like a node | One day: 103 to 95 MiB |
 | It also decodes one block at a time, and streams the archive's genesis and closing state | One day: 64 MiB. Three days: 124 to 76 MiB. A year was not measured again. |
 
+No test fails without the first change: a bound between 71 and 76 MiB would depend on the executable's size. That of `restore` is 96 MiB.
 The laggard's remainder is its second state. That of `restore` is one state, two registers of the genesis, a segment of 8 MiB, and the last checkpoint's state.

@@ -83,9 +83,8 @@ fn issue_that_committed_before_midnight_names_its_expired_lot_before_the_ledger_
     assert_eq!([0, 1, 2, 3].map(|index| entries[index]["expired_lot"].as_str()), [Some("SHORT"), None, None, None]);
 }
 
-#[test]
-fn second_ration_that_was_queued_before_a_jump_is_marked_in_its_reply() {
-    let cluster = Cluster::start(get_today());
+/// Queues a second ration and another household's first at depot 0 while it is cut off during a jump. Returns their replies.
+fn queue_rations_across_jump(cluster: &Cluster) -> [Value; 2] {
     let node = &cluster.nodes[0];
     cluster.commit_issue("first", 30, None);
     cluster.medium.set_partitions(&[vec![0]]);
@@ -96,7 +95,22 @@ fn second_ration_that_was_queued_before_a_jump_is_marked_in_its_reply() {
     (2..4).for_each(|index| cluster.sign_in_device_after_jump(index));
     wait_until(|| get_date(&cluster.nodes[1]) > get_today().add_days(1));
     cluster.medium.set_partitions(&[]);
-    let [second, other] = rations.map(|(id, ..)| node.send_get(&format!("/v1/entries/{id}?wait_s=180")).json);
+    rations.map(|(id, ..)| node.send_get(&format!("/v1/entries/{id}?wait_s=180")).json)
+}
+
+/// A pending entry cannot be withdrawn; see `journal/bug-date-witnesses.md`.
+#[test]
+#[should_panic(expected = "known bug: a second ration that was queued before a jump applies")]
+fn second_ration_that_was_queued_before_a_jump_does_not_apply() {
+    let [second, other] = queue_rations_across_jump(&Cluster::start(get_today()));
+    assert_eq!(other["outcome"], "applied");
+    assert_ne!(second["outcome"], "applied", "known bug: a second ration that was queued before a jump applies");
+}
+
+#[test]
+fn second_ration_that_was_queued_before_a_jump_is_marked_in_its_reply() {
+    let cluster = Cluster::start(get_today());
+    let (node, [second, other]) = (&cluster.nodes[0], queue_rations_across_jump(&cluster));
     assert_eq!([&second["outcome"], &other["outcome"]], ["applied"; 2]);
     assert!(second["exceeds_limit_on"].is_string(), "{second}");
     let entries = node.send_get("/v1/entries").json["entries"].take();

@@ -286,3 +286,14 @@ fn distant_date_needs_half_of_the_depots_and_no_witness_of_the_ledgers() {
         assert_eq!(Vec::from_iter(depots), expected_depots, "{continuous_days:?}, {stopped_day}, {device_days:?}");
     }
 }
+
+/// Before the other members' bulletins, the node has the inputs of one whose clock alone is wrong.
+#[test]
+#[should_panic(expected = "known bug: a distant date counts only after the bulletins")]
+fn distant_date_counts_from_the_first_estimate() {
+    let cluster = Cluster::new();
+    let (mut calendar, date) = (Calendar::new(&cluster.ledger), cluster.start_date.add_days(120));
+    let clock = HostClock { unix_ms: cluster.to_unix_ms(120), monotonic_us: 0, is_continuous: true };
+    assert_eq!(calendar.estimate_dates(&cluster.ledger, &[], clock).witnessed, Some(date));
+    assert_eq!(calendar.distant_date(), Some(date), "known bug: a distant date counts only after the bulletins");
+}
