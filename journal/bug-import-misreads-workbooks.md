@@ -31,4 +31,4 @@ name that is merged over the row of units would hide that row, and the file's ha
 **Strikethrough.** A model acting as tester booked a struck-out row beside its correction, and `50 500` for a struck `50` before `500`.
 Only number formats were read, and no fonts. A struck cell that is read, a row's first cell and a title with a digit are now refused, since
 people also strike out what they have finished. calamine reports a cell's font but not those of its text runs, so `xlsx_display.rs` reads these.
-Conditional formats are not evaluated. Test: `text_in_strikethrough_is_refused`.
+A conditional format cannot be evaluated, so one with strikethrough is refused unless the sheet has a column of statuses. Test: `text_in_strikethrough_is_refused`.

@@ -292,7 +292,13 @@ pub(super) fn check_later_counts(
             serde_json::from_str(source).ok().and_then(|dates: SourceDates| dates.date.or(dates.possible_date));
         request.after_sequence.is_some() || row_date.is_some_and(|date| date < booking_date)
     };
-    let is_backdated = (is_typed && request.book_quantity.is_some()).then_some(&is_backdated as _);
+    let is_typed_count = is_typed && request.book_quantity.is_some();
+    if is_typed_count {
+        let mut pending_rows = reader.get_pending_submissions()?;
+        pending_rows.retain(|row| row.source.as_ref().is_some_and(|source| is_backdated(source, ledger.date())));
+        check_pending_rows(ledger, entry, &pending_rows)?;
+    }
+    let is_backdated = is_typed_count.then_some(&is_backdated as _);
     ledger.check_later_counts(depot, &queued_entries, entry, request.after_sequence, |search| {
         Ok(reader.run_book_search(search, ledger.get_next_sequence(depot), is_backdated)?)
     })
@@ -356,6 +362,25 @@ pub(super) fn check_submitter(
         )));
     }
     Ok(())
+}
+
+/// Refuses `count` if one of `pending_rows` moves its goods. Its `book_quantity` lacks that row, which the count may have seen.
+fn check_pending_rows(ledger: &Ledger, count: &EncodedEntry, pending_rows: &[Submission]) -> Result<(), Problem> {
+    let count = ledger.describe_entry(count);
+    let moves_goods = |row: &&Submission| {
+        use slotledger_ledger::EntryKind::{Basket, Issue, Receive, Transfer, WriteOff};
+        let EntryRequest { kind, item, lot, lines, .. } = ledger.describe_entry(&row.entry);
+        let mut goods = lines.into_iter().flatten().map(|line| (Some(line.item), line.lot)).chain([(item, lot)]);
+        matches!(kind, Basket | Issue | Receive | Transfer | WriteOff)
+            && goods.any(|(item, lot)| item == count.item && (lot.is_none() || lot == count.lot))
+    };
+    pending_rows.iter().find(moves_goods).map_or(Ok(()), |row| {
+        Err(Problem::unprocessable(format!(
+            "the imported row {:?} is pending, and this count may include its goods; count again once it has committed, \
+             or set ignore_later_counts if those goods moved after the count",
+            row.id.as_deref().unwrap_or_default()
+        )))
+    })
 }
 
 /// The date of an event in the `source` of its entry, as `slotledger import` writes it.

@@ -11,6 +11,7 @@ mod disk_faults;
 mod faulty_disk;
 mod fixture;
 mod hidden_rows;
+mod imported_rows;
 mod migration;
 mod notes;
 mod persister;

@@ -14,6 +14,8 @@ pub(super) struct Row {
     pub number_indexes: Vec<usize>,
     /// Whether the worksheet hides the row, or a filter does.
     pub is_hidden: bool,
+    /// Whether its worksheet has a conditional format that strikes out cells.
+    pub may_be_struck: bool,
     /// By cell index, why the worksheet does not show what `record` has.
     pub displays: Vec<(usize, CellDisplay)>,
 }

@@ -66,6 +66,12 @@ impl<'a> Table<'a> {
             .iter_struck_values()
             .filter(|(index, _)| header.cells.get(*index).is_some_and(|cell| cell.is_read()));
         struck_names.for_each(|(_, name)| messages.add_error(name_row.line, describe_strikethrough(name)));
+        // Beside a column of statuses, such a rule shows what that column says.
+        if name_row.may_be_struck && !header.contains(Column::Status) {
+            let message = "a conditional format may strike out rows; delete those rows and that rule, or mark them \
+                           cancelled in a column status";
+            messages.add_error(name_row.line, message);
+        }
         // Such a title may give the rows their date.
         for row in &title_rows {
             let struck_values = row.iter_struck_values().filter(|(_, value)| value.contains(char::is_numeric));

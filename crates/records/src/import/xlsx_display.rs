@@ -26,6 +26,8 @@ pub(super) struct SheetDisplay {
     pub hidden_columns: Vec<RangeInclusive<usize>>,
     /// The line and the index of each cell whose text has a part in strikethrough.
     pub struck_cells: HashSet<(u64, usize)>,
+    /// Whether a conditional format strikes out cells. Its condition is not evaluated.
+    pub has_strikethrough_rule: bool,
 }
 
 impl SheetDisplay {
@@ -47,17 +49,21 @@ impl SheetDisplay {
             Ok(())
         })?;
         let (directory, file_name) = workbook_path.split_at(workbook_path.rfind('/').map_or(0, |index| index + 1));
-        let mut strings_path = None;
+        let (mut strings_path, mut styles_path) = (None, None);
         visit_elements(package, &format!("{directory}_rels/{file_name}.rels"), |element| {
             if get_attribute(element, "Id")? == sheet_id {
                 sheet_path = resolve_path(directory, &get_attribute(element, "Target")?);
             } else if get_attribute(element, "Type")?.ends_with("/sharedStrings") {
                 strings_path = Some(resolve_path(directory, &get_attribute(element, "Target")?));
+            } else if get_attribute(element, "Type")?.ends_with("/styles") {
+                styles_path = Some(resolve_path(directory, &get_attribute(element, "Target")?));
             }
             Ok(())
         })?;
-        let struck_strings =
-            strings_path.map(|path| list_struck_strings(package, &path)).transpose()?.unwrap_or_default();
+        let mut list_struck = |path: Option<String>, name| {
+            path.map_or(Ok(HashSet::new()), |path| list_struck_elements(package, &path, name))
+        };
+        let (struck_strings, struck_formats) = (list_struck(strings_path, "si")?, list_struck(styles_path, "dxf")?);
         // `cell` has the position of the open cell, and whether its value is the index of a shared string.
         let (mut line, mut next_index, mut cell) = (0u64, 0, None);
         visit_events(package, &sheet_path, |event| {
@@ -88,7 +94,15 @@ impl SheetDisplay {
                         Some(((line, cell_index), !struck_strings.is_empty() && get_attribute(element, "t")? == "s"));
                     next_index = cell_index.saturating_add(1);
                 }
-                "strike" if is_struck(element)? => display.struck_cells.extend(cell.map(|(position, _)| position)),
+                "strike" if is_struck(element)? => match cell {
+                    Some((position, _)) => _ = display.struck_cells.insert(position),
+                    // An extension after the cells has its conditional formats inline.
+                    None => display.has_strikethrough_rule = true,
+                },
+                "cfRule" => {
+                    let index = get_attribute(element, "dxfId")?.parse();
+                    display.has_strikethrough_rule |= index.is_ok_and(|index| struck_formats.contains(&index));
+                }
                 "col" if is_set(element, "hidden")? => {
                     let (first, last) = (get_attribute(element, "min")?, get_attribute(element, "max")?);
                     display.hidden_columns.push(first.parse()?..=last.parse()?);
@@ -101,14 +115,13 @@ impl SheetDisplay {
     }
 }
 
-/// Returns the indexes of the shared strings at `path` that have a part in strikethrough.
-fn list_struck_strings(package: &mut Package, path: &str) -> ReadResult<HashSet<usize>> {
-    let (mut indexes, mut string_count) = (HashSet::new(), 0usize);
+/// Returns the indexes of those elements `name` of the part at `path`, such as shared strings, that have strikethrough.
+fn list_struck_elements(package: &mut Package, path: &str, name: &str) -> ReadResult<HashSet<usize>> {
+    let (mut indexes, mut element_count) = (HashSet::new(), 0usize);
     visit_elements(package, path, |element| {
         match element.local_name().into_inner() {
-            "si" => string_count += 1,
-            "strike" if is_struck(element)? => indexes.extend(string_count.checked_sub(1)),
-            _ => {}
+            "strike" if is_struck(element)? => indexes.extend(element_count.checked_sub(1)),
+            other_name => element_count += usize::from(other_name == name),
         }
         Ok(())
     })?;

@@ -68,7 +68,12 @@ pub(super) fn read_rows(bytes: &[u8], messages: &mut Messages) -> Result<Vec<Row
             },
         };
         if rows.last().is_none_or(|row| row.line < line) {
-            rows.push(Row { line, is_hidden: sheet_display.hidden_lines.contains(&line), ..Row::default() });
+            rows.push(Row {
+                line,
+                is_hidden: sheet_display.hidden_lines.contains(&line),
+                may_be_struck: sheet_display.has_strikethrough_rule,
+                ..Row::default()
+            });
         }
         let row = rows.last_mut().filter(|row| row.line == line && row.record.len() <= cell_index);
         let row = row.ok_or_else(|| wrap_error(format!("the cells of row {line} are out of order")))?;

@@ -782,3 +782,14 @@ fn book_quantity_is_checked_by_the_time_of_day_and_despite_an_unrelated_footer()
     let journal = "date,kind,item,qty,book\n2027-02-09 15:00,receive,rice,700,\n2027-02-09 07:00,count,rice,990,1000\n";
     assert_eq!(node.import_file(journal, DEFAULT).unwrap().len(), 2);
 }
+
+#[test]
+#[should_panic(expected = "known bug: untimed_count_overwrites_its_day")]
+fn a_count_without_a_time_does_not_overwrite_the_scans_of_its_date() {
+    let is_refused = |date: &str| {
+        let mut node = Node::without_sources("id,kind,item,qty,household\nscan,issue,rice,40,17\n");
+        node.import_file(&format!("date,item,counted\n{date},rice,1000\n"), DEFAULT).is_err()
+    };
+    assert!(is_refused("2027-02-09"));
+    assert!(is_refused("2027-02-10"), "known bug: untimed_count_overwrites_its_day");
+}

@@ -203,3 +203,16 @@ fn text_in_strikethrough_is_refused() {
     assert_entries(write_runs(3, &Format::new().set_bold()), &["receive diesel 50500"]);
     assert_entries(write_runs(4, &struck), &["receive diesel 700"]);
 }
+
+#[test]
+fn conditional_strikethrough_is_refused_without_a_column_of_statuses() {
+    let build = |name: &str, format: Format| {
+        build_workbook(&[&format!("kind,item,qty,{name}"), "receive,diesel,700"], |sheet| {
+            let rule = rust_xlsxwriter::ConditionalFormatFormula::new().set_rule("=$D2<>\"\"").set_format(format);
+            sheet.add_conditional_format(1, 0, 9, 2, &rule).unwrap();
+        })
+    };
+    assert_refused(build("mark", Format::new().set_font_strikethrough()), 1, "a conditional format may strike out");
+    assert_entries(build("status", Format::new().set_font_strikethrough()), &["receive diesel 700"]);
+    assert_entries(build("mark", Format::new().set_bold()), &["receive diesel 700"]);
+}

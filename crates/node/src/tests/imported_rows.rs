@@ -1,0 +1,38 @@
+//! A typed count with `book_quantity` beside rows that were imported after its reading.
+
+use serde_json::{Value, json};
+
+use super::cluster::{Cluster, get_today};
+use super::concurrency::post_entry;
+use super::fixture::SUPERVISOR;
+
+/// Imports a write-off of 100 l of diesel, whose row has `source`.
+fn import_row(cluster: &Cluster, source: Value, wait_s: u64) {
+    let source = String::from_iter(source.to_string().bytes().map(|byte| format!("%{byte:02X}")));
+    let body = json!({"id": "row", "kind": "write_off", "item": "diesel", "quantity": 100}).to_string();
+    let path = format!("/v1/entries?wait_s={wait_s}&source={source}");
+    assert!(cluster.nodes[0].send_request("POST", &path, SUPERVISOR, &body).status < 300);
+}
+
+fn create_count(item: &str) -> Value {
+    json!({"kind": "count", "item": item, "quantity": 19_900, "book_quantity": 20_000})
+}
+
+#[test]
+fn count_is_refused_behind_a_pending_row_of_an_earlier_date() {
+    let mut cluster = Cluster::start(get_today());
+    cluster.nodes[0].wait_until_ready();
+    cluster.nodes.drain(2..).for_each(|node| node.stop_node());
+    import_row(&cluster, json!({"date": get_today().subtract_days(2)}), 0);
+    post_entry(&cluster.nodes[0], "diesel", create_count("diesel"), 0).assert_problem(422, "\"row\" is pending");
+    assert_eq!(post_entry(&cluster.nodes[0], "kerosene", create_count("kerosene"), 0).status, 202);
+}
+
+#[test]
+#[should_panic(expected = "known bug: count_behind_row_of_its_date")]
+fn count_without_after_sequence_is_refused_behind_a_row_of_its_date() {
+    let cluster = Cluster::start(get_today());
+    import_row(&cluster, json!({"date": get_today()}), 180);
+    let reply = post_entry(&cluster.nodes[0], "count", create_count("diesel"), 0);
+    assert_eq!(reply.status, 422, "known bug: count_behind_row_of_its_date");
+}
