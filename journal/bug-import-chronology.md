@@ -76,12 +76,11 @@ A model acting as tester found these on real processes. `dates.rs` and `tests/re
 |---|---|---|
 | Yesterday's sheet was imported between a typed count's reading and its booking, and applied twice | The node took an imported issue for a movement after the count | Its search treats such a row as a late issue. Imported counts are exempt, since the import knows their dates and would otherwise stop in the middle of a file. Pending rows are compared by their goods. |
 | Two teams' files named different bins, and the second replaced the first | Bins added up within one file only | A source has the hashes of up to 8 bins. Later than the next day, other bins are taken for moved goods. |
-| Reports dated an imported medicine issue by its booking | Only a ration period made an issue late | Without a limit, an earlier month does. That needs a supervisor's token. |
 
 **Left.** A count without a time is the same input whether it was taken before or after its day's scans, and the stocktake at closing time must
 pass (`untimed_count_overwrites_its_day`). Without `after_sequence`, so is a typed count before and after the rows of its date
 (`count_behind_row_of_its_date`): the documented use of `book_quantity` is to keep the entries since the reading.
 
-A rationed issue of an earlier month in the present period counts in the month of its booking (`earlier_month_in_present_period`).
-Only a `late_issue` has a date on the ledger, and it waives the household's limit. Booking such rows as late issues was tried: a row over
-the limit then applied instead of being rejected, so it was undone. Where the ledger takes no late issue, no entry can hold the date.
+Reports date an imported issue by its booking unless its ration period has ended (`earlier_month_in_present_period`). Only a
+`late_issue` has a date on the ledger. Booking an earlier month's rows as late issues was tried and undone: a row over the limit then
+applied. For unrationed items alone, a tester showed a second ration in a basket, a clerk's refused file, an exhausted cap and conflicts with counts.

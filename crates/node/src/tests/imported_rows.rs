@@ -36,3 +36,12 @@ fn count_without_after_sequence_is_refused_behind_a_row_of_its_date() {
     let reply = post_entry(&cluster.nodes[0], "count", create_count("diesel"), 0);
     assert_eq!(reply.status, 422, "known bug: count_behind_row_of_its_date");
 }
+
+#[test]
+fn count_from_the_present_stock_applies_behind_rows_that_cancel_out() {
+    let cluster = Cluster::start(get_today());
+    import_row(&cluster, json!({"date": get_today().subtract_days(2)}), 180);
+    let receipt = json!({"kind": "receive", "item": "diesel", "quantity": 100});
+    assert_eq!(post_entry(&cluster.nodes[0], "receipt", receipt, 180).json["outcome"], "applied");
+    assert_eq!(post_entry(&cluster.nodes[0], "count", create_count("diesel"), 180).json["outcome"], "applied");
+}

@@ -10,7 +10,7 @@ use super::{
     identity::{ImportedEntry, merge_ids},
     item_totals::read_goods,
     messages::Messages,
-    words::{is_among, normalize_key, split_words},
+    words::{is_among, split_words},
 };
 
 /// The words of a bin's name that cover the other bins.
@@ -126,14 +126,11 @@ fn merge_group(mut group: Vec<ImportedEntry>, header: &Header, messages: &mut Me
         messages.add_error(blank_entry.line, message);
         return None;
     }
-    let hash_bins = |has_stock: bool| {
-        let counts =
-            group.iter().filter(|entry| entry.request.kind == EntryKind::Count && is_stocked(entry) == has_stock);
-        let hashes =
-            counts.filter_map(|entry| Some(*blake3::hash(normalize_key(entry.bin.as_ref()?).as_bytes()).as_bytes()));
-        Vec::from_iter(hashes.map(|[first, second, ..]| u16::from_le_bytes([first, second])))
+    let list_bins = |has_stock: bool| {
+        let counts = group.iter().filter(|entry| is_stocked(entry) == has_stock);
+        Vec::from_iter(counts.flat_map(|entry| entry.bin_hashes.iter().copied()))
     };
-    (group[0].bin_hashes, group[0].empty_bin_hashes) = (hash_bins(true), hash_bins(false));
+    (group[0].bin_hashes, group[0].empty_bin_hashes) = (list_bins(true), list_bins(false));
     if group.len() == 1 {
         return group.pop();
     }

@@ -62,13 +62,15 @@ pub(super) fn parse_timestamp(text: &str, date_order: Option<DateOrder>) -> Resu
 
 /// Returns the time in `text`, with or without a date. A spreadsheet gives a bare date the time `00:00:00`.
 pub(super) fn parse_time_of_day(text: &str) -> Option<TimeOfDay> {
-    /// Without a suffix, these are more likely hours of the afternoon.
+    /// Without a suffix or a leading zero, these are more likely hours of the afternoon.
     const AMBIGUOUS_MINUTES: std::ops::Range<i32> = 60..6 * 60;
     let (time_text, offset_text) = split_time(text)?;
     let is_midnight = time_text.chars().all(|character| "0:.Z".contains(character));
     let utc_minutes = parse_utc_minutes(time_text, offset_text).filter(|_| !is_midnight)?;
     let has_suffix = offset_text.is_some() || !text.ends_with(char::is_numeric);
-    (has_suffix || !AMBIGUOUS_MINUTES.contains(&utc_minutes))
+    // A workbook gives a time without a date that year, and adds the zero.
+    let is_padded = time_text.starts_with('0') && !text.starts_with("1899");
+    (has_suffix || is_padded || !AMBIGUOUS_MINUTES.contains(&utc_minutes))
         .then(|| utc_minutes.rem_euclid(MINUTES_PER_DAY) as TimeOfDay)
 }
 

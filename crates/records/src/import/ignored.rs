@@ -202,6 +202,7 @@ fn find_suspicious_value(table: &Table, cell_index: usize) -> Option<(u64, Strin
     table.rows.iter().find_map(|row| {
         let value = row.get_value(cell_index)?;
         let key = if value.len() <= MAX_KEYWORD_BYTES { normalize_key(value) } else { value.to_owned() };
+        let item = header.get_cell(row, Column::Item).unwrap_or_default();
         let is_negative = is_among(&key, NEGATIVE_VALUES);
         let is_figure = |column| header.get_cell(row, column) == Some(value);
         let is_read_figure = is_figure(Column::Quantity) || is_figure(Column::Counted);
@@ -221,7 +222,7 @@ fn find_suspicious_value(table: &Table, cell_index: usize) -> Option<(u64, Strin
             }
             None if contradicts_pack_count(header, row, &words, value) => "change the row's quantity".to_owned(),
             None if is_among(&key, VOID_STATUSES)
-                || may_deny_row(name, value, header.get_kind(row).or(header.get_default_kind()))
+                || may_deny_row(name, value, header.get_kind(row).or(header.get_default_kind()), item)
                 || if is_negative { is_completion_flag } else { is_void_flag } =>
             {
                 "cancel the row".to_owned()

@@ -11,7 +11,7 @@ pub(super) const COMPLETION_WORDS: &str =
 /// The other words for an event that took place.
 const EVENT_WORDS: &str = "arrived arrive arrival came come delivery deliveries deliver receive collect sent dispatched shipped \
                            loaded unloaded offloaded accepted given handed counted show showed turn turned attend attended \
-                           taken brought reach reached here livré livre reçu recu entregado recibido";
+                           taken brought supplied picked transferred reach reached here livré livre reçu recu entregado recibido";
 const REMARK_NAMES: &str = "remark remarks note notes comment comments observation observations memo details \
                             explanation narration remarque remarques commentaire observaciones";
 const VOID_REMARKS: &str = "void voided cancelled canceled duplicate";
@@ -22,23 +22,25 @@ const FAILURE_WORDS: &str = "void voided cancel cancelled canceled duplicate del
                              postponed rescheduled diverted never nobody";
 /// Words of failure that also describe much else, and so count only at the start of a clause or after [`GOODS_WORDS`].
 const STATE_WORDS: &str = "absent returned failed missing lost stolen pending awaiting awaited expected transit error";
-const GOODS_WORDS: &str =
-    "goods food all truck lorry load delivery consignment shipment order household beneficiary entered";
+const GOODS_WORDS: &str = "goods food all truck lorry load delivery consignment shipment order household family \
+                           beneficiary supplier transfer entered";
 /// Words whose negation or failure leaves the event in effect.
 const OTHER_SUBJECTS: &str = "invoice invoices waybill waybills grn note notes receipt payment signature stamp paperwork papers \
                               documents copy certificate card id pallet pallets empty empties balance rest remainder";
-const DEFECT_WORDS: &str = "damage damaged damages complaint complaints problem problems expired wet broken torn";
+const DEFECT_WORDS: &str = "damage damaged damages complaint complaints problem problems expired wet broken torn \
+                            loss losses shortage shortages discrepancy discrepancies difference variance issue issues leak \
+                            leaks leakage defects charge phone";
 /// Words that may stand between a word and the one that it concerns.
 const FILLER_WORDS: &str = "a an the any to is was were are has have been be did still yet";
 /// Words after which an event is only the occasion, as in `no leak on arrival`.
-const PREPOSITIONS: &str = "on at in with during upon after before for";
+const PREPOSITIONS: &str = "on at in with during upon after before for when";
 /// The most words between a negation and its event, as in `no food was delivered`.
 const MAX_GAP_LENGTH: usize = 2;
 /// Words that end a clause, as punctuation does.
 const CONJUNCTIONS: &str = "and but so because due";
 
-/// Returns whether `value` in the column `name` may say that its row, which is of `kind`, did not take place.
-pub(super) fn may_deny_row(name: &str, value: &str, kind: Option<EntryKind>) -> bool {
+/// Returns whether `value` in the column `name` may say that its row, which is of `kind` and `item`, did not take place.
+pub(super) fn may_deny_row(name: &str, value: &str, kind: Option<EntryKind>, item: &str) -> bool {
     let text = value.to_lowercase().replace(['\'', '’'], "").replace(" - ", ",");
     let list_words = |text| str::split(text, |it: char| !it.is_alphanumeric()).filter(|word| !word.is_empty());
     let mut leading_words = list_words(&text).filter(|word| *word != "yet");
@@ -59,7 +61,8 @@ pub(super) fn may_deny_row(name: &str, value: &str, kind: Option<EntryKind>) -> 
         _ => return false,
     };
     text.split([',', ';', ':', '.', '(', ')', '\n']).any(|sentence| {
-        let words = Vec::from_iter(list_words(sentence).filter(|word| !is_among(word, FILLER_WORDS)));
+        let words = list_words(sentence).filter(|word| !is_among(word, FILLER_WORDS));
+        let words = Vec::from_iter(words.map(|word| if word.eq_ignore_ascii_case(item) { "goods" } else { word }));
         words.split(|word| is_among(word, CONJUNCTIONS)).any(|clause| may_deny_event(clause, is_remark))
     })
 }
@@ -79,7 +82,7 @@ fn may_deny_event(clause: &[&str], is_remark: bool) -> bool {
         let is_negated = earlier_words.iter().any(|word| is_among(word, NEGATIONS));
         // In English, `non` negates one word, as in `non-food items received`.
         let negated_words = if *word == "non" { &later_words[..later_words.len().min(1)] } else { later_words };
-        is_among(word, NEGATIONS) && starts_with_event(negated_words)
+        is_among(word, NEGATIONS) && (starts_with_event(negated_words) || *word != "no" && later_words == ["issue"])
             || is_remark
                 && is_failure
                 && !is_partial

@@ -24,7 +24,6 @@ use super::{
     units::{build_quantity, has_small_base_unit, is_base_unit, is_dash, is_item_unit, normalize_unit},
     words::{is_among, normalize_key, parse_keyword, parse_kind},
 };
-use crate::report::Month;
 
 /// The columns that forms fill in by themselves.
 const UPLOAD_DATE_NAMES: &str = "today start submissiontime submissionsubmissiontime timestamp";
@@ -171,6 +170,9 @@ impl<'a> RowParser<'a> {
         Ok(ImportedEntry {
             time: date.or(unstated_date.possible_date).and_then(|_| self.read_time(date_row, kind)),
             local_date,
+            bin_hashes: Vec::from_iter(
+                header.get_cell(row, Column::Bin).filter(|_| kind == EntryKind::Count).map(hash_bin),
+            ),
             is_on_paper,
             unstated_date,
             waybill_error,
@@ -463,7 +465,7 @@ impl<'a> RowParser<'a> {
                 }
                 if self.is_late(request)
                     || self.header.layout == Layout::Tally
-                    || period.map_or_else(|| self.is_of_earlier_month(date), |period| date < period.start)
+                    || period.is_some_and(|period| date < period.start)
                 {
                     (request.kind, request.issued_on) = (EntryKind::LateIssue, Some(date));
                 }
@@ -477,14 +479,6 @@ impl<'a> RowParser<'a> {
                 self.check_sheet_date()
             }
         }
-    }
-
-    /// Returns whether reports need the `date` of an issue without a ration limit, and the ledger would take it.
-    fn is_of_earlier_month(&self, date: Date) -> bool {
-        let policy = self.options.catalog.as_ref().and_then(|catalog| catalog.late_issues.as_ref());
-        policy.zip(self.options.depot.as_ref()).is_some_and(|(policy, depot)| {
-            Month::from(date) < Month::from(depot.date) && depot.date <= date.add_days(policy.max_age_days)
-        })
     }
 
     /// Fails if a tally sheet's title has a past date without the label `Date`. Its rows may be late issues of that date.
@@ -560,6 +554,11 @@ impl<'a> RowParser<'a> {
         }
         build_quantity(&number, unit.or(row_unit), item)
     }
+}
+
+fn hash_bin(name: &str) -> u16 {
+    let [first, second, ..] = *blake3::hash(normalize_key(name).as_bytes()).as_bytes();
+    u16::from_le_bytes([first, second])
 }
 
 /// The sender of a waybill, if it is known, and its number.

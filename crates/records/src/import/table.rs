@@ -96,7 +96,7 @@ impl<'a> Table<'a> {
             }
         }
         let totals_rows = remove_totals(&mut rows, &header, messages);
-        footers.extend(totals_rows.iter().filter_map(|row| read_footer(row.text.clone())));
+        footers.extend(totals_rows.iter().flat_map(|row| read_footer(row.text.clone())));
         rows.retain(|row| messages.record_result(row.line, header.check_cells(row)).is_some());
         Ok(Self {
             header,

@@ -17,7 +17,7 @@ use super::{
 const HEADING_WORDS: &str = "depot warehouse store site at of in for tally sheet stock stocktake count inventory issues receipts \
                              goods issued received receiving deliveries record records report distribution log journal page date daily weekly monthly morning afternoon";
 /// Words after which a title names another party than the depot of its rows.
-const PARTY_WORDS: &str = "from to via by cc near supplier source origin sender destination sub fuel";
+const PARTY_WORDS: &str = "from to via by cc near supplier source origin sender destination sub";
 /// A larger number, as in `Depot 2027`, is no index.
 const MAX_DEPOT_INDEX: NodeIndex = 1000;
 const SEPARATORS: [char; 6] = ['/', '\\', '-', '_', '–', '—'];
@@ -95,8 +95,10 @@ fn list_depots(row: &Row, header: &Header) -> Vec<DepotMention> {
         let is_index = is_numbered && (start == 0 || !may_be_count);
         let ends_heading = next_word.is_none_or(is_heading_word);
         let is_labelled = is_index && ends_heading || next_word.is_some_and(|word| is_among(word, "depot"));
+        // As in `Shell fuel depot 2`.
+        let is_supplier = start > 1 && is_among(words[start - 1], "fuel");
         let starts_heading = previous_word.is_none_or(is_heading_word)
-            || is_labelled && !words[..start].iter().any(|word| is_among(word, PARTY_WORDS));
+            || is_labelled && !is_supplier && !words[..start].iter().any(|word| is_among(word, PARTY_WORDS));
         // In `Lakeside depot 12 March`, the number is a day, unlike in `Depot 12 - March`.
         let is_month =
             |word: &&str| word.parse::<Month>().is_ok() && text.contains(&format!("{} {word}", words[end - 1]));
@@ -118,6 +120,9 @@ fn split_compound<'a>(word: &'a str, header: &Header) -> impl Iterator<Item = &'
     let is_date = word.starts_with(char::is_numeric)
         && word.split(SEPARATORS).all(|part| part.starts_with(char::is_numeric) || part.parse::<Month>().is_ok());
     let is_serial = |part: &str| part.len() > 2 && part.bytes().all(|byte| byte.is_ascii_digit());
-    let is_number = word.split(SEPARATORS).skip(2).any(is_serial);
+    // `DEPOT-3/2027` is a number, and `Stock_Depot_3_2027` a heading with its year.
+    let starts_with_depot = word.split(SEPARATORS).next().is_some_and(|part| is_among(part, "depot"));
+    let is_year = |part: &str| !starts_with_depot && part.len() == 4 && part.starts_with("20");
+    let is_number = word.split(SEPARATORS).skip(2).any(|part| is_serial(part) && !is_year(part));
     word.split(move |character| SEPARATORS.contains(&character) && !is_name && !is_date && !is_number)
 }

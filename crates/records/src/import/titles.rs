@@ -97,11 +97,26 @@ pub(super) fn is_title(row: &Row, header: &Header) -> bool {
 /// Returns the footers among those of `rows` that have neither a figure nor goods.
 pub(super) fn list_footers(rows: &[Row], header: &Header) -> Vec<Footer> {
     let text_rows = rows.iter().filter(|row| !has_figure(row, header) && !is_entry(row, header));
-    text_rows.filter_map(|row| read_footer(row.join_values())).collect()
+    text_rows.flat_map(|row| read_footer(row.join_values())).collect()
+}
+
+/// Returns the parts of `text` that may date the rows. In `Counted on 6 May, next count 6 June`, the second does not.
+pub(super) fn read_footer(text: String) -> Vec<Footer> {
+    let mut parts = vec![String::new()];
+    for token in text.split_whitespace() {
+        let starts_part = split_words(token)
+            .first()
+            .is_some_and(|word| is_among(word, OTHER_EVENT_WORDS) || is_among(word, FORM_WORDS));
+        match parts.last_mut().filter(|part| !starts_part || !part.contains(char::is_numeric)) {
+            Some(part) => part.extend([" ", token]),
+            None => parts.push(token.to_owned()),
+        }
+    }
+    parts.into_iter().filter_map(read_footer_part).collect()
 }
 
 /// Returns `None` if `text` dates the form or another event.
-pub(super) fn read_footer(text: String) -> Option<Footer> {
+fn read_footer_part(text: String) -> Option<Footer> {
     let words = split_words(&text);
     let has_word = |keywords| words.iter().any(|word| is_among(word, keywords));
     let dates_rows = has_word(SIGNATURE_WORDS)

@@ -566,6 +566,9 @@ fn any_date_in_a_row_that_books_nothing_is_checked_unless_it_is_that_of_the_form
         ("item,counted\ndiesel,200\nCounted by Ann on 2027-02-10,\n", false),
         ("item,counted\ndiesel,200\nLast counted by Ann on 2027-02-06,\n", false),
         ("item,counted\ndiesel,200\nLast count 2027-02-06,\n", false),
+        ("item,counted\ndiesel,200\nCounted on 2027-02-06 - next count 2027-03-06,\n", true),
+        ("item,counted\ndiesel,200\nStocktake of 2027-02-06 - Form 7,\n", true),
+        ("item,counted\ndiesel,200\nCounted on 2027-02-10 - previous count 2027-02-06,\n", false),
         ("Stock count 2027-02-10\nitem,counted\ndiesel,200\nScale calibrated 2027-02-06,\n", false),
     ] {
         let result = Node::with_file("id,kind,item,qty\ntyped,write_off,diesel,700\n").import_file(file, DEFAULT);
@@ -647,6 +650,7 @@ fn times_of_day_order_a_count_and_the_entries_of_its_date() {
         ("T00:00:30Z", true),
         (" 4:30 AM", true),
         (" 4:30", false),
+        (" 05:30", true),
         (" 12:00", false),
         (" 1:00 PM", false),
         ("T08:00:00-06:00", false),
@@ -729,16 +733,10 @@ fn a_second_file_does_not_replace_the_count_of_other_bins() {
         );
         assert!(node.import_file(&build(day, rows), PlanOptions { ignore_later_counts: true, ..DEFAULT }).is_ok());
     }
-}
-
-#[test]
-fn an_issue_of_an_earlier_month_without_a_ration_limit_keeps_its_date() {
-    let build = |date| format!("date,kind,item,qty,recipient\n{date},issue,diesel,5,clinic-1\n");
-    crate::assert_entries(build("2027-01-31"), &["late_issue diesel 5 issued_on=2027-01-31 recipient=clinic-1"]);
-    // The ledger would reject a late issue of the second date.
-    for date in ["2027-02-01", "2026-06-01"] {
-        crate::assert_entries(build(date), &["issue diesel 5 recipient=clinic-1"]);
-    }
+    // The lot of an item that is not tracked by lot is no bin.
+    let mut node = Node::with_file("date,item,batch,counted\n2027-02-10,paracetamol,P-11,500\n");
+    node.set_date("2027-02-11");
+    node.assert_booked("date,item,batch,counted\n2027-02-11,paracetamol,P-12,90\n", DEFAULT, &["count paracetamol 90"]);
 }
 
 #[test]

@@ -47,6 +47,8 @@ fn title_that_names_another_depot_among_other_words_is_refused() {
         "Sunmere Relief Cooperative Depot 2",
         "Sunmere Relief Hilltop depot",
         "Stock_count_Hilltop",
+        "Fuel Depot 3 stocktake",
+        "Stock_Depot_3_2027",
     ] {
         assert_refused(format!("{title}\n{table}"), title.lines().count() as u64, "but the node is depot 0");
     }
@@ -623,6 +625,12 @@ fn a_negation_or_a_failure_in_a_remark_is_refused_unless_it_concerns_something_e
         "Food not received",
         "No food was received",
         "Food refused",
+        "supplier failed to deliver",
+        "not supplied",
+        "rice stolen on the road",
+        "family absent",
+        "not picked up",
+        "could not issue",
         "No one came",
         "Invoiced not delivered",
         "Rejected/expired",
@@ -663,6 +671,10 @@ fn a_negation_or_a_failure_in_a_remark_is_refused_unless_it_concerns_something_e
         "no complaints received",
         "no delivery note",
         "Do not stack",
+        "No issue",
+        "no shortage all received",
+        "no loss when unloaded",
+        "no phone collected by son",
         "Waybill pending",
         "Empty drums returned",
         "Balance expected next week",
