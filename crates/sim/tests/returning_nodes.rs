@@ -58,6 +58,50 @@ fn create_restarts(seed: u64) -> Vec<Fault> {
     (60..240).filter_map(create_restart).collect()
 }
 
+/// Every 3 s another node fails for up to a minute, and every second one loses its disk. At most 25 are off or catching up.
+/// Returns the most by which a node's catch-up exceeds the span of the history that it lacks.
+fn measure_catch_up_excess_s(rate_per_s: f64, shape: TrafficShape, seed: u64) -> f64 {
+    let (mut rng, mut return_times_s) = (ChaCha8Rng::seed_from_u64(seed), Vec::new());
+    let create_restart = |(node, time_s): (NodeIndex, i64)| {
+        return_times_s.retain(|&return_s| return_s > time_s);
+        let (until_s, is_wiped) = (time_s + rng.random_range(2..=60), node % 2 == 0);
+        let span_s = until_s - if is_wiped { 0 } else { time_s };
+        let kind = if is_wiped { FaultKind::Wipe } else { FaultKind::Crash };
+        (return_times_s.len() < 25).then(|| {
+            return_times_s.push(until_s + span_s / 2 + 15);
+            (create_fault(kind, &[node], time_s, until_s), span_s as f64)
+        })
+    };
+    let (faults, spans_s): (_, Vec<_>) = (0..).zip((50..340).step_by(3)).filter_map(create_restart).unzip();
+    let mut scenario = create_peak_scenario(faults, shape, 640, seed);
+    let load = LoadPhase { from_s: 40, until_s: 640, rate_per_s };
+    scenario.workload = generate_workload(&scenario, &[load], shape, &mut rng);
+    let figures = Figures::compute(&scenario, &play_scenario(&scenario, seed), &Selection::default());
+    let excesses_s = figures.recovery_s.into_iter().zip(spans_s);
+    excesses_s.map(|(recovery_s, span_s)| recovery_s.expect("every node catches up") - span_s).fold(0.0, f64::max)
+}
+
+#[test]
+fn crashed_and_wiped_nodes_catch_up_in_time() {
+    let shape = TrafficShape { max_visit_rows: 4, ..Skew::Lognormal.into() };
+    for seed in 1..=2 {
+        let excess_s = measure_catch_up_excess_s(40.0, shape, seed);
+        assert!(excess_s <= 30.0, "seed {seed}: {excess_s} s");
+    }
+}
+
+/// These blocks take about as long as those of 40 entries/s of all kinds, with baskets and lots.
+#[test]
+#[should_panic(expected = "known bug: many laggards catch up late behind large blocks")]
+fn crashed_and_wiped_nodes_catch_up_in_time_behind_large_blocks() {
+    for seed in 1..=6 {
+        let excess_s =
+            measure_catch_up_excess_s(55.0, TrafficShape { max_visit_rows: 2, ..TrafficShape::COUNTER }, seed);
+        assert!(excess_s <= 240.0, "seed {seed}: {excess_s} s");
+        assert!(excess_s <= 30.0, "known bug: many laggards catch up late behind large blocks: {excess_s} s");
+    }
+}
+
 /// Only some seeds miss, and any change of the protocol moves them. Eight run at once, until one has missed.
 #[test]
 #[should_panic(expected = "known bug: late entries during mass restarts")]

@@ -36,6 +36,13 @@ pub fn is_near(context: &Context, node: NodeIndex) -> bool {
     context.peers[node].position >= Some(Position::Chain(context.chain.height().saturating_sub(NEAR_LAG_BLOCKS)))
 }
 
+/// Returns the rank of the laggard `node`. After the near ones come those that were near at first, whose depots may have
+/// accepted entries. Each of the others is due when the ledger has grown by as many blocks as it lacked.
+fn get_due_rank(context: &Context, node: NodeIndex) -> Option<(bool, u64)> {
+    let get_rank = |(height, lag_blocks)| (lag_blocks > NEAR_LAG_BLOCKS, height + lag_blocks);
+    (!is_near(context, node)).then(|| context.peers[node].first_lag.map_or((true, u64::MAX), get_rank))
+}
+
 fn shares_download(position: Position, other: Position) -> bool {
     matches!((position, other), (Position::Checkpoint(height, index), Position::Checkpoint(other_height, other_index))
         if height == other_height && index.abs_diff(other_index) <= NEAR_LAG_SEGMENTS)
@@ -87,7 +94,7 @@ impl Server {
         }
     }
 
-    /// Returns the sections that serve laggards, and the laggards. Those with the least to receive go first.
+    /// Returns the sections that serve laggards, and the laggards. Those that are due soonest go first.
     pub fn select_segments(
         &mut self,
         context: &Context,
@@ -136,13 +143,19 @@ impl Server {
                 || limits.is_urgent
                 || rng.random_ratio(1, if is_near(context, node) { 2 } else { 3 })
             {
-                laggards.push((strike_count / 2, std::cmp::Reverse(position), node));
+                // A few lost segments must not put a node behind all others for as long as there are any.
+                let has_waited =
+                    strike_count < MAX_STRIKE_COUNT && context.peers.count_rounds_since(account.service_time) > 1;
+                laggards.push((if has_waited { 0 } else { strike_count / 2 }, std::cmp::Reverse(position), node));
             }
         }
         laggards.sort_unstable();
-        // In half of the rounds, the far laggard with the most to receive goes first. Its segments may also serve the others.
-        if rng.random() {
+        let bulk_position = Position::Chain(context.chain.height().saturating_sub(BULK_LAG_BLOCKS));
+        // A long transfer is due last, so it goes first in half of the rounds. Its segments may also serve the others.
+        if rng.random() && laggards.iter().any(|laggard| laggard.1.0 < bulk_position) {
             laggards.sort_by_key(|&(tier, position, node)| (tier, (!is_near(context, node)).then_some(position.0)));
+        } else {
+            laggards.sort_by_key(|&(tier, _, node)| (tier, get_due_rank(context, node)));
         }
         let (mut sections, mut served_nodes, mut used_bytes) = (Vec::new(), NodeSet::new(), 0);
         let mut served_ranges: Vec<Range<Position>> = Vec::new();
@@ -163,9 +176,7 @@ impl Server {
             } else {
                 limits.budget_bytes.min(SEGMENT_BYTES / 2)
             };
-            let is_bulk = tier == 0
-                && self.accounts[usize::from(laggards[0].2)].has_advanced
-                && start < Position::Chain(context.chain.height().saturating_sub(BULK_LAG_BLOCKS));
+            let is_bulk = tier == 0 && self.accounts[usize::from(laggards[0].2)].has_advanced && start < bulk_position;
             let is_crowd = tier == 0
                 && 10 * laggards.iter().filter(|laggard| laggard.0 == 0 && !is_near(context, laggard.2)).count()
                     >= context.timing.node_count().max(30);
