@@ -29,3 +29,19 @@ and the last four rows predate a candidate's resignation after a retry.
 | Failed: a smallest block after 43 s without a commit | 2 of 10 | 131 | 3 of 10 |
 | Failed: leases 9 s longer under the fallback order | 4 of 10 | 154 | 3 of 10 |
 | Failed: 57% of the nodes may bid, and the laggard that has waited longest goes first | 2 of 5 | 155 | |
+
+**Causes, from the plans of the stuck runs.** Under `chain_trials`, one member that has had a lease transmits out of turn until two blocks commit, in about a fifth of the
+airtime. A poll then takes 5 to 9 s, so a lease of 15 s ends before the first block, and the next leader starts again. Each hostile successor becomes a further jammer.
+Under `covert` in a valley, a poll needs nearly every honest node while the coalition abstains, and shunned nodes lag or start trials of their own.
+
+These remedies had 16 new seeds each, with two syncs per vote. The standard error of the mean latency is about 10 s, so none differs from the first row, and none was kept.
+
+| Variant | `chain_trials`: stuck runs | Mean latency, s | `covert` in a valley: stuck runs | Mean latency, s |
+|---|---|---|---|---|
+| Unchanged | 4 | 67 | 6 | 50 |
+| No rule C5, and a candidate amends at once if it has voted in a later round | 9 | 69 | | |
+| The fallback order after 6 s, and whole copies of small proposals | 3 | 56 | | |
+| The same, with the early amendment and retries that poll every node | 6 | 46 | | |
+| The order and the copies, with a renewal between the collection and the proposal; under `chain_trials` without C5 | 8 | 72 | 7 | 65 |
+| The order and the copies without C5, with smaller blocks and fewer passes after a stall | 8 | 78 | | |
+| Retries that poll every node, service despite a backlog, and fetches from three senders | | | 5 | 60 |

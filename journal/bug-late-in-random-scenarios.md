@@ -35,5 +35,24 @@
 That difference is not significant. `counter_mixed` misses on 2 of seeds 2001 to 2012, as release 0.2.0 does; both misses follow hostile terms.
 
 **Seed 1.** The templates' tests play seed 1, and several pass it on only about half of the protocol's variants. Of the variants that were equal
-on other seeds, one that passes was chosen, so those tests are weak evidence. A simulated disk with two syncs per vote, as in the node, was
-not adopted: seed 1 of `covert` then had a p99 of 46.6 s. `covert_meets_its_limits_with_two_syncs_per_vote` is the expected failure.
+on other seeds, one that passes was chosen, so those tests are weak evidence.
+
+**Two syncs per vote.** The simulator charged one sync per vote, and the exact model was at first declined because seed 1 of `covert` then missed its
+p99 (46.6 s). It now applies, and that template's deadline is an expected failure. The second sync is not the cause: it only moves a chaotic run. In that seed two
+hostile terms follow each other, and the standby's start collides with the second. The remedy for such lotteries did not hold up on new seeds 201 to 212:
+
+| Variant | `covert`: runs that miss its limits or the deadline | Mean of the longest wait, s | Worst, s |
+|---|---|---|---|
+| Unchanged | 6 of 12 | 68 | 202 |
+| Failed: the fallback order replaces the lottery 6 s after a long term, not 30 s | 9 of 12 | 58 | 105 |
+
+**The checker and the valley.** `scenario check` left out a depot's rows around its own fault. It now bounds them from acceptance
+(`late_entry_next_to_a_fault_of_its_depot_misses_the_promise`). `random` gave a valley at most 35 faults, although the promise covers 49 on any channel with
+30% loss, and now gives it 49. Both make more runs miss, so the counts above are not comparable with later ones.
+
+**Later remedies.** [bug-late-under-common-loss.md](bug-late-under-common-loss.md) removes a cause of lost requests, and [bug-laggards-starve.md](bug-laggards-starve.md) one
+of slow laggards. A bundle against small blocks and slow polls failed: a renewal between the collection and the proposal, whole copies of small proposals, and retries that
+poll every node. On the 20 hardest scenarios it missed in 9, like the unchanged leader, with a mean of the longest wait of 48 s against 46 s.
+
+**Hunted depots.** Under `proposer_hunt`, a row that has waited for 30 s when its depot turns hostile may never commit, because some strategies discard or falsify
+their own batches. That is a late entry and no halt: every row of an honest depot commits. Seed 1 has no such row now, and its test allows none.

@@ -38,4 +38,4 @@ that collide with the next honest one. Both can leave entries uncommitted (`ever
 
 **A changed test.** With these fixes, seed 1 of `proposer_hunt` has a row that is still uncommitted when its depot turns hostile, more
 than 30 s after its time. The checker was first changed to end such a wait there. A reviewer found that kinder for every scenario, so it
-is undone. Only that test now ends the wait so for its bound of 1,800 slots, and its former assertion is an expected failure.
+is undone. The test again allows no such row in seed 1, and an expected failure shows them in other seeds.

@@ -1,0 +1,34 @@
+# Entries are late in a valley whose lost frames reach nobody
+
+**Found by** a model, in the simulator. Six of nine late runs among the hardest scenarios of `random` had a valley with `common` loss.
+
+**How it showed.** On that channel, at 30% loss and with no faulty node, half of the runs had entries over 45 s.
+
+**Cause.** Under common loss the leader repeats frames, but it did so only if it needed no relays. A valley needs both.
+
+| Cause | Remedy (rule D4) |
+|---|---|
+| A quarter of the depots with an unsigned batch lost their vote. Each pass had one copy of a confirmation, so blocks were amended. | Those depots vote twice, and a confirmation has two to four copies. |
+| A request had one or two chances per round. A depot that was unheard for 13 s lost the second, and a new leader gave none. | Each plan until the third pass asks for the missing statuses, of all nodes heard within 50 s. |
+| The leader left a fifth of a plan's symbols to relays, which had lost the same frames. The silence after a lost plan started an election. | The leader sends enough by itself. |
+| A leader that had never heard a node did not know of the dead link, and planned too few relayed symbols. | It assumes such a link. |
+
+**Figures.** `valley_common_loss`, 150 nodes. Seeds 1 to 12 chose the first three variants, and 201 to 224 the last.
+
+| Variant | Late runs, seeds 1 to 12 | Seeds 201 to 224 | Mean of the longest wait, s | Mean latency, s |
+|---|---|---|---|---|
+| Before | 7 | 12 | 45.3 | 18.9 |
+| Copies of confirmations | 2 | | 41.4 | 18.2 |
+| Also second votes | 5 | | 43.1 | 18.2 |
+| Also statuses, and plans that fail in 2% of the cases | 1 | 3 | 38.5 | 19.1 |
+| Kept: plans that fail in 0.2%, and relays for dead links | | 0 | 35.8 | 19.7 |
+
+[performance.md](../docs/performance.md#under-faults-and-attacks) has the result on new seeds. On 21 new scenarios of `random` with this channel and up to 49 faults, the gain is not significant:
+7 missed against 8, and the mean of the longest wait was 43 s against 49 s. Without second votes it was 50 s.
+
+**Failed.** In a committee of four, few votes pass through relays, so every loss looked common. Two tests of sparse rings then missed their bounds.
+The rule now needs 30 followers.
+
+**Test.** `few_entries_come_near_the_deadline_in_a_valley_under_common_loss`. Before the fix, its five runs had 30 to 374 rows over 33 s.
+
+**Cost.** About 1 s of mean latency under common loss. Other channels get the same plans as before.
