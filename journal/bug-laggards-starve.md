@@ -22,6 +22,10 @@ overhear, so one pass serves them too. A node that first lacked at most three bl
 
 The tester's script, on 150 processes, now shows no late catch-up in 93 faults (one run). Before, it showed 12 in 80.
 
+**Narrowed.** The order at first applied to any number of laggards, and the table and that run are of this variant. Seed 1 of `survives_flood` then took 199 s against its bound
+of 180 s, and 171 s before: six hostile terms followed each other. Other seeds showed no harm (a mean of the longest wait of 60 s against 69 s, with up to 234 s before).
+The order now applies only to laggards at three or more heights, since no fewer can starve, which restores that run. That test is thus weak evidence.
+
 **Open.** In the simulator, behind large blocks the service is too small for 25 laggards, and more of it makes healthy depots late.
 
 **Tests.** `crashed_and_wiped_nodes_catch_up_in_time`. The same with large blocks is an expected failure.

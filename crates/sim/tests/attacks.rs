@@ -46,11 +46,9 @@ fn create_strategy_faults(strategy: Strategy) -> Vec<Fault> {
 
 /// Asserts the promised deadline under `strategy`, for each seed until one misses it.
 fn check_deadline(strategy: Strategy) {
-    let scenario = create_attacked_scenario(create_strategy_faults(strategy));
     for seed in 1..=40 {
-        let run = simulate(&scenario, &create_settings(seed)).unwrap();
-        assert_eq!(run.violation, None, "seed {seed}");
-        let max_s = Figures::compute(&scenario, &run.record, &Selection::default()).latency_s.max;
+        let Attack { scenario, record } = Attack::play(create_strategy_faults(strategy), 240.0, seed);
+        let max_s = Figures::compute(&scenario, &record, &Selection::default()).latency_s.max;
         assert!(max_s <= MILD_MAX_LATENCY_S, "known bug: late entries under attack: seed {seed} takes {max_s} s");
     }
 }

@@ -29,11 +29,12 @@ fn play_scenario(scenario: &Scenario, seed: u64) -> RunRecord {
     run.record
 }
 
-/// Plays `seed` of the template `name`, and asserts safety and completion.
+/// Plays `seed` of the template `name`, and asserts safety, completion and a p99 of four minutes from acceptance.
 fn measure_figures(name: &str, seed: u64) -> Figures {
     let (scenario, limits) = load_template(name).generate(seed).unwrap();
     let (figures, failures) = limits.check(&scenario, &play_scenario(&scenario, seed), Level::Safety);
     assert_eq!(failures.first(), None, "{name} with seed {seed}");
+    assert!(figures.accepted_p99_slots <= 2400.0, "{name} with seed {seed}: {figures:?}");
     figures
 }
 
@@ -49,6 +50,15 @@ fn check_deadline(name: &str, seeds: impl IntoIterator<Item = u64>, bug_name: &s
 #[should_panic(expected = "known bug: late entries under attack")]
 fn covert_meets_the_deadline() {
     check_deadline("covert", 1..=12, "late entries under attack");
+}
+
+#[test]
+#[should_panic(expected = "known bug: late entries under attack")]
+fn covert_meets_its_limit_on_the_p99() {
+    for seed in 1..=12 {
+        let p99_slots = measure_figures("covert", seed).latency_slots.p99;
+        assert!(p99_slots <= 450.0, "known bug: late entries under attack: {p99_slots} slots with seed {seed}");
+    }
 }
 
 #[test]
@@ -81,7 +91,7 @@ fn garbage_meets_the_deadline() {
     check_deadline("garbage", 1..=24, "late entries under attack");
 }
 
-/// These seeds draw the scenarios that have missed the deadline most often.
+/// These seeds draw scenarios that have often missed the deadline.
 #[test]
 #[should_panic(expected = "known bug: late entries in random scenarios")]
 fn random_meets_the_deadline() {
@@ -100,8 +110,11 @@ fn list_failures(name: &str, edit_scenario: fn(&mut Scenario), seed: u64) -> Vec
 #[test]
 fn few_entries_come_near_the_deadline_in_a_valley_under_common_loss() {
     let count_slow_rows = |seed| {
-        let (scenario, _) = load_template("valley_common_loss").generate(seed).unwrap();
-        let rows = scenario.workload.iter().zip(play_scenario(&scenario, seed).entries);
+        let (scenario, limits) = load_template("valley_common_loss").generate(seed).unwrap();
+        let record = play_scenario(&scenario, seed);
+        let (figures, failures) = limits.check(&scenario, &record, Level::Safety);
+        assert!(failures.is_empty() && figures.latency_s.max <= 60.0, "seed {seed}: {failures:?}, {figures:?}");
+        let rows = scenario.workload.iter().zip(record.entries);
         rows.filter(|(row, entry)| entry.commit_us.unwrap() - row.time_us > 33 * SECOND_US).count()
     };
     let mut slow_counts = Vec::from_iter((2..=6).map(count_slow_rows));
@@ -179,10 +192,12 @@ fn counter_capacity_meets_the_deadline() {
 fn check_scenario(name: &str) {
     let (scenario, mut limits) = load_template(name).generate(SEED).unwrap();
     let late_bound_s = LATE_BOUNDS_S.iter().find(|(late_name, _)| *late_name == name).map(|(_, bound_s)| *bound_s);
-    if let ("covert" | "proposer_hunt", Some(bound_s)) = (name, late_bound_s) {
-        // Their other limits are the deadline itself.
-        limits.promise = [(Figure::MaxS, bound_s)].into();
-    }
+    // These limits are the deadline itself. Expected failures assert them, and these looser ones stay hard.
+    match name {
+        "covert" => limits.promise.insert(Figure::P99Slots, 600.0),
+        "proposer_hunt" => limits.promise.insert(Figure::MaxSlots, 1800.0),
+        _ => None,
+    };
     // The main job and the small cluster cover BLS. The stand-in shortens the other runs.
     let uses_stand_in_signatures = !matches!(name, "burst" | "small");
     let settings = Settings { seed: SEED, uses_stand_in_signatures, ..Settings::default() };

@@ -1,5 +1,6 @@
 //! Chooses the segments that a plan serves to laggards, and those that the leader fetches for itself (rule S1).
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use rand::Rng;
@@ -151,10 +152,13 @@ impl Server {
         }
         laggards.sort_unstable();
         let bulk_position = Position::Chain(context.chain.height().saturating_sub(BULK_LAG_BLOCKS));
-        // A long transfer is due last, so it goes first in half of the rounds. Its segments may also serve the others.
-        if rng.random() && laggards.iter().any(|laggard| laggard.1.0 < bulk_position) {
+        let far_laggards = laggards.iter().filter(|laggard| !is_near(context, laggard.2));
+        let far_positions: BTreeSet<_> = far_laggards.map(|laggard| laggard.1.0).collect();
+        // The farthest and the nearest take turns, which would starve a third between them. A long transfer keeps its turn.
+        let needs_queue = far_positions.len() > 2;
+        if rng.random() && (!needs_queue || far_positions.first() < Some(&bulk_position)) {
             laggards.sort_by_key(|&(tier, position, node)| (tier, (!is_near(context, node)).then_some(position.0)));
-        } else {
+        } else if needs_queue {
             laggards.sort_by_key(|&(tier, _, node)| (tier, get_due_rank(context, node)));
         }
         let (mut sections, mut served_nodes, mut used_bytes) = (Vec::new(), NodeSet::new(), 0);
