@@ -95,8 +95,9 @@ A second tester broke that first form in six ways:
 
 A third tester broke those fixes. Small shortages added up to a removed surplus, so now one count must remove it, and only for the sender, who cannot
 reverse the count. That recount is also looked up in the undo log, a reopened waybill keeps its preceding count, and the source of two moves is compared with
-the right one. The same tester confirmed goods that an opening count had seen. Admission now refuses that if the count added at most twice the goods in
-transit. A larger one is an ordinary opening stock, as far as the ledger can tell. Returns still pass an opening count; no fix was tried for those.
+the right one. The same tester confirmed goods that an opening count had seen. Admission now refuses that, and a return, if the count added at most twice the goods in
+transit. A larger one has the same entries as an ordinary opening stock. The check is partial: it reads only the last 8 counts, and covers neither a `reverse`
+nor a count that commits after the return. Those need the opening stock in the horizons and a check at execution, which was not built.
 
 **A lag of one day.** The clocks' correction of it had the entries of a midnight. Taking the first midnight after every restart for it
 refused the next day's paper issues after each upgrade. But a node knows the difference: after a correction, its clock or device shows a

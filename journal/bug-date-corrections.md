@@ -51,7 +51,8 @@ If a mistaken set-back outlasts that timeout, because half of the clocks are wro
 copied the wrong date for a handover of today, which gives the same request, and leaving that one in the earlier period would give a second ration.
 
 A set-back that depots have confirmed still closes if officers undo it to one day before the true date, or set the date back again on the way, as a
-model acting as tester showed. No fix was tried.
+model acting as tester showed. Taking the day before the old date for a return passed the first sequence and the tests of dates. It is not in the rules: it leaves
+the last day's collections dated a day early, and does nothing for the second sequence.
 
 ## Test
 

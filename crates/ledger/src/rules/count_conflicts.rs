@@ -14,7 +14,9 @@ use super::{
 };
 use crate::{
     Date, EncodedEntry, Entry, ItemIndex, Line, Movement, Rejection,
-    state::{CountHistory, Destination, LoggedCount, Settlement, UndoRecord},
+    state::{
+        CountHistory, Destination, LoggedCount, Settlement, Shipment, ShipmentLine, UndoRecord, Waybill, sum_quantities,
+    },
 };
 
 /// An entry may repeat or undo the change of the depot's entry with this `sequence` number and `date`.
@@ -59,6 +61,11 @@ pub enum CountConflict {
          and count again, or set ignore_later_counts if the goods arrived after that count"
     )]
     CountedArrival { sequence: u64, date: Date },
+    #[error(
+        "the opening count in entry {sequence} of depot {receiver} may include these goods; that depot must reverse it \
+         first and count again afterwards, or set ignore_later_counts if no count there or here includes them"
+    )]
+    CountedByReceiver { receiver: NodeIndex, sequence: u64 },
     #[error(
         "officers have since moved this stock to depot {depot}, whose count in entry {sequence} may already have taken \
          these goods from it; that depot must reverse it first, or set ignore_later_counts if the goods left after the move"
@@ -146,6 +153,9 @@ impl Executor<'_> {
             Entry::ConfirmLines { lines, counterparty, waybill, .. } => {
                 self.check_confirmation(pending_entries, &lines, counterparty, Some(waybill), after_sequence)
             }
+            Entry::Return { counterparty, waybill, .. } => {
+                self.check_return(pending_entries, counterparty.unwrap_or(depot), waybill)
+            }
             _ => None,
         };
         conflict.map_or(Ok(()), |conflict| Err(conflict.into()))
@@ -163,6 +173,31 @@ impl Executor<'_> {
         self.execute_pending_counts(pending_entries);
         let (sequence, date) = self.find_counted_arrival(&arrivals, false).max(self.find_opening_count(&arrivals))?;
         (Some(sequence) > after_sequence).then_some(CountConflict::CountedArrival { sequence, date })
+    }
+
+    /// Execution checks a return against every count of the receiver but an opening one.
+    fn check_return(
+        &mut self,
+        pending_entries: &[EncodedEntry],
+        sender: NodeIndex,
+        number: u64,
+    ) -> Option<CountConflict> {
+        let Shipment { receiver, lines, .. } = self.get_shipment(sender, number)?;
+        let get_remainder = |&ShipmentLine { item, .. }: &ShipmentLine| {
+            let Waybill { parcels, .. } = self.transaction.get((((receiver, sender), item), number))?;
+            Some(Line { item, quantity: sum_quantities(&parcels), lot: None })
+        };
+        let lines = Vec::from_iter(lines.iter().filter_map(get_remainder));
+        let depot = std::mem::replace(&mut self.depot, receiver);
+        let arrivals = self.list_arrivals(&lines, sender, Some(number));
+        if depot == receiver {
+            self.execute_pending_counts(pending_entries);
+        }
+        let (sequence, date) = self.find_opening_count(&arrivals)?;
+        Some(match depot == receiver {
+            true => CountConflict::CountedArrival { sequence, date },
+            false => CountConflict::CountedByReceiver { receiver, sequence },
+        })
     }
 
     /// Executes `entries` if one of them changes the history of counts. An import may have a full queue of others.

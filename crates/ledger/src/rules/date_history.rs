@@ -35,7 +35,7 @@ impl DateAdvance {
     }
 
     /// Returns whether officers leave the date before one that it had reached without a jump, so that `set_back` stays open.
-    fn stops_short(self, set_back: OpenSetBack) -> bool {
+    fn keeps_set_back_open(self, set_back: OpenSetBack) -> bool {
         !self.is_reported && set_back.overshot_date.is_some_and(|date| self.new_date.add_days(1) < date)
     }
 
@@ -167,7 +167,7 @@ impl Executor<'_> {
             set_backs.clear();
             if from > new_date {
                 settings.date_corrections.push(create_set_back(from, new_date));
-                if advance.stops_short(set_back) {
+                if advance.keeps_set_back_open(set_back) {
                     set_backs.push(OpenSetBack { to: new_date, ..set_back });
                     history.confirming_depots.clear();
                 }
@@ -179,7 +179,7 @@ impl Executor<'_> {
                 history.step_count = 0;
             }
         } else if advance.get_day_count() > 1 {
-            if !set_backs.iter().all(|&set_back| advance.stops_short(set_back)) {
+            if !set_backs.iter().all(|&set_back| advance.keeps_set_back_open(set_back)) {
                 set_backs.clear();
             }
             history.jump_origins.push(old_date);

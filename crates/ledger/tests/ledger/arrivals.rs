@@ -139,12 +139,40 @@ fn confirmation_conflicts_with_an_opening_count_of_about_the_goods_in_transit() 
 }
 
 #[test]
-#[should_panic(expected = "known bug: a return repeats an opening count")]
-fn return_conflicts_with_an_opening_count_that_has_seen_its_goods() {
-    let mut fixture = create_fixture();
+fn return_conflicts_with_an_opening_count_of_about_the_goods_in_transit() {
+    let check_return = |fixture: &Fixture, depot| {
+        let request = json!({"kind": "return", "waybill": 0, "counterparty": (depot == 0).then_some(1)});
+        fixture
+            .ledger
+            .check_later_counts::<CountConflict>(depot, &[], &fixture.resolve_request(request), None, |_| Ok(()))
+    };
+    for (quantity, has_conflict) in [(100_500, true), (100_200, false), (104_000, false)] {
+        let mut fixture = create_fixture();
+        fixture.assert_applied(0, create_opening_count(quantity));
+        assert_eq!([0, 1].map(|depot| check_return(&fixture, depot).is_err()), [has_conflict; 2], "{quantity}");
+        fixture.assert_applied(0, create_reverse(0));
+        assert_eq!([0, 1].map(|depot| check_return(&fixture, depot)), [Ok(()); 2]);
+    }
+    let mut fixture = Fixture::new();
     fixture.assert_applied(0, create_opening_count(100_500));
-    let execution = fixture.submit_request(1, json!({"kind": "return", "waybill": 0}));
-    assert!(!execution.outcomes[0].is_applied(), "known bug: a return repeats an opening count");
+    fixture.assert_applied(1, create_transfer(500, 0));
+    assert_eq!([0, 1].map(|depot| check_return(&fixture, depot)), [Ok(()); 2]);
+}
+
+#[test]
+#[should_panic(expected = "known bug: an opening count hides unconfirmed goods")]
+fn confirmation_and_reversal_conflict_with_every_opening_count_that_has_seen_their_goods() {
+    // The opening count is large, or evicted.
+    let [confirmation, _] = list_arrivals();
+    let has_conflict = |(quantity, later_count_total)| {
+        let mut fixture = create_fixture();
+        fixture.assert_applied(0, create_opening_count(quantity));
+        (0..later_count_total).for_each(|_| _ = fixture.assert_applied(0, create_count(quantity)));
+        find_conflict(&fixture, &[], confirmation.clone()).is_some()
+            && !fixture.submit_request(1, create_reverse(0)).outcomes[0].is_applied()
+    };
+    let results = [(100_500, 0), (104_500, 0), (100_500, 8)].map(has_conflict);
+    assert_eq!(results, [true; 3], "known bug: an opening count hides unconfirmed goods");
 }
 
 #[test]

@@ -108,7 +108,7 @@ fn tries_with_and_without_the_statement_have_one_content() {
 
 #[test]
 fn ordinary_count_and_the_senders_entry_apply_in_either_order() {
-    let opening_count = json!({"kind": "count", "item": "rice", "quantity": 100_500, "reason_code": "opening"});
+    let opening_count = json!({"kind": "count", "item": "rice", "quantity": 104_000, "reason_code": "opening"});
     let other_count = json!({"kind": "count", "item": "beans", "quantity": 100_500});
     for count in [create_count(100_000), create_count(100_002), create_count(99_500), opening_count, other_count] {
         for (mut fixture, request) in list_cases() {

@@ -9,8 +9,8 @@ use slotledger_core_api::{SubmitError, Ticket};
 use slotledger_crypto::NodeIndex;
 use slotledger_http_api::{Role, get_bound_depot};
 use slotledger_ledger::{
-    Batch, Block, CountConflict, EncodedEntry, EntryRequest, ItemHistory, Ledger, MAX_ENTRY_BYTES, RepeatMatch,
-    RequestError,
+    Batch, Block, CountConflict, EncodedEntry, EntryKind, EntryRequest, ItemHistory, Ledger, MAX_ENTRY_BYTES,
+    RepeatMatch, RequestError,
 };
 use slotledger_replica::{
     AdmissionError, NewSubmission, Refusal, RequestHash, Store, Submission, SubmissionState, View,
@@ -280,7 +280,7 @@ pub(super) fn check_later_counts(
     (request, is_typed): (&EntryRequest, bool),
     entry: &EncodedEntry,
 ) -> Result<(), QueryError> {
-    if !request.is_backdated() || request.ignore_later_counts {
+    if !request.is_backdated() && request.kind != EntryKind::Return || request.ignore_later_counts {
         return Ok(());
     }
     let (ledger, depot) = (&view.ledger, shared.config.index);

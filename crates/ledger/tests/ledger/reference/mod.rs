@@ -11,13 +11,16 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 use slotledger_ledger::{
-    Card, CardStatus, Entry, EntryKind, Execution, GenesisParameters, LotView, MovementKind, Operation, Proposal,
-    Registration, Rejection,
+    Card, CardStatus, Entry, EntryKind, EntryRequest, Execution, GenesisParameters, LotView, MovementKind, Operation,
+    Proposal, Registration, Rejection,
 };
 use strum::{VariantArray, VariantNames};
 
 use self::{generator::Generator, model::Model, stock::Location};
-use crate::fixture::{DEPOT_COUNT, Fixture, create_parameters, list_seeds};
+use crate::{
+    fixture::{DEPOT_COUNT, Fixture, create_parameters, list_seeds},
+    workload::create_block,
+};
 
 const STEP_COUNT: usize = 400;
 const IMPLIED_LOT_NAME: &str = "late_issue from one of several lots";
@@ -139,11 +142,19 @@ impl Comparison {
 
     fn submit_entry(&mut self, depot: u16, entry: &Entry) -> bool {
         let request = self.fixture.ledger.describe_entry(&entry.encode().unwrap());
+        let old_ledger = self.fixture.ledger.clone();
         let execution = self.fixture.commit_entries([(depot, entry.clone())]);
+        if let Some(code @ ("counted_by_receiver" | "counted_at_destination" | "cancelled_waybill")) =
+            execution.outcomes[0].rejection().map(Rejection::code)
+        {
+            let statement = old_ledger.resolve_request(&EntryRequest { ignore_later_counts: true, ..request.clone() });
+            let block = create_block(old_ledger.height() + 1, [(depot, statement.unwrap().decode())]);
+            assert_ne!(old_ledger.execute(&block).unwrap().outcomes[0].rejection().map(Rejection::code), Some(code));
+        }
         let mut model = self.model.clone();
         let mut result = model.apply_entry(depot, execution.sequences[0], entry, request.household);
-        if matches!(entry, Entry::Reverse { .. } | Entry::Return { .. }) {
-            model.returning_moves.extend(model.stock.moves.clone());
+        if matches!(entry, Entry::Reverse { .. }) {
+            model.reversal_moves.extend(model.stock.moves.clone());
         }
         // The tests in `counts.rs` fix when a count undoes a stock move. Here one must have changed its goods.
         if let Some(Rejection::StockMoved(_)) = execution.outcomes[0].rejection() {
