@@ -94,7 +94,7 @@ A second tester broke that first form in six ways:
 | A count before the waybill passes its reversal | None: see the table below. Refusing it was the first form. |
 
 A third tester broke those fixes. Small shortages added up to a removed surplus, so now one count must remove it, and only for the sender, who cannot
-reverse the count. That recount is also looked up in the undo log, a reopened waybill keeps its preceding count, and the source of two moves is compared with
+reverse the count. The receiver's return stays rejected behind a recount, which has the same entries as a loss. That recount is also looked up in the undo log, a reopened waybill keeps its preceding count, and the source of two moves is compared with
 the right one. The same tester confirmed goods that an opening count had seen. Admission now refuses that, and a return, if the count added at most twice the goods in
 transit. A larger one has the same entries as an ordinary opening stock. The check is partial: it reads only the last 8 counts, and covers neither a `reverse`
 nor a count that commits after the return. Those need the opening stock in the horizons and a check at execution, which was not built.

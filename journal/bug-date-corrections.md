@@ -50,9 +50,9 @@ corrected. The ledger takes the reading that gives no second ration.
 If a mistaken set-back outlasts that timeout, because half of the clocks are wrong too, a late issue of its date still moves. The clerk may have
 copied the wrong date for a handover of today, which gives the same request, and leaving that one in the earlier period would give a second ration.
 
-A set-back that depots have confirmed still closes if officers undo it to one day before the true date, or set the date back again on the way, as a
-model acting as tester showed. Taking the day before the old date for a return passed the first sequence and the tests of dates. It is not in the rules: it leaves
-the last day's collections dated a day early, and does nothing for the second sequence.
+A model acting as tester also undid a confirmed set-back to one day before the true date, and across a second set-back. That day now counts as a return,
+which fixes the first sequence, except that the last day's collections are dated a day early. It does nothing for the second, in which the second set-back
+closes the first.
 
 ## Test
 

@@ -187,3 +187,14 @@ fn reversal_conflicts_with_a_count_that_has_seen_its_goods_before_the_waybill() 
     let total = fixture.get_stock(0, "rice") + fixture.get_stock(1, "rice");
     assert!(total < 200_500, "known bug: the reversal of a waybill passes a count before it");
 }
+
+#[test]
+#[should_panic(expected = "known bug: a removed surplus blocks the receiver's return")]
+fn receiver_returns_goods_that_a_recount_has_removed() {
+    let [(mut fixture, _), _] = list_cases();
+    for quantity in [100_500, 100_000] {
+        fixture.assert_applied(0, create_count(quantity));
+    }
+    let execution = fixture.submit_request(0, json!({"kind": "return", "waybill": 0, "counterparty": 1}));
+    assert!(execution.outcomes[0].is_applied(), "known bug: a removed surplus blocks the receiver's return");
+}

@@ -274,17 +274,26 @@ fn mistaken_set_back_that_is_undone_in_two_steps_frees_no_ration() {
     }
 }
 
-#[test]
-#[should_panic(expected = "known bug: a set-back that is undone one day short frees a ration")]
-fn mistaken_set_back_that_is_undone_one_day_short_frees_no_ration() {
+/// Returns what a household has used of the ration of day 130, after a confirmed set-back to day 5 and `day_indexes`.
+fn get_usage_after_undoing(day_indexes: &[u16]) -> u64 {
     let mut fixture = Fixture::new();
     fixture.advance_days(130);
     fixture.assert_applied(0, create_issue(1, 50));
     fixture.set_day(5);
     fixture.report_day(5);
-    [129, 130].into_iter().for_each(|day_index| fixture.set_day(day_index));
-    let used = fixture.get_rice_allowance(1).used;
-    assert_eq!(used, 50, "known bug: a set-back that is undone one day short frees a ration");
+    day_indexes.iter().for_each(|&day_index| fixture.set_day(day_index));
+    fixture.get_rice_allowance(1).used
+}
+
+#[test]
+fn mistaken_set_back_that_is_undone_one_day_short_frees_no_ration() {
+    assert_eq!(get_usage_after_undoing(&[129, 130]), 50);
+}
+
+#[test]
+#[should_panic(expected = "known bug: a second set-back closes a mistaken one")]
+fn mistaken_set_back_that_is_undone_across_a_second_one_frees_no_ration() {
+    assert_eq!(get_usage_after_undoing(&[60, 30, 130]), 50, "known bug: a second set-back closes a mistaken one");
 }
 
 #[test]
