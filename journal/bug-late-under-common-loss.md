@@ -29,6 +29,10 @@
 **Failed.** In a committee of four, few votes pass through relays, so every loss looked common. Two tests of sparse rings then missed their bounds.
 The rule now needs 30 followers.
 
+**Open.** A model acting as tester crashed 49 nodes for 100 s under common loss. Entries were late in 14 of 15 runs, with waits of up to 96 s, and in 12 of 14 without rule D4.
+Each poll then needs 100 of 101 votes. Neither the second votes nor the longer plans of that rule helped, and nothing else was tried.
+`entries_meet_the_deadline_under_common_loss_with_49_nodes_down` is the expected failure.
+
 **Test.** `few_entries_come_near_the_deadline_in_a_valley_under_common_loss`. Before the fix, its five runs had 30 to 374 rows over 33 s.
 
 **Cost.** About 1 s of mean latency under common loss. Other channels get the same plans as before.

@@ -102,6 +102,23 @@ fn crashed_and_wiped_nodes_catch_up_in_time_behind_large_blocks() {
     }
 }
 
+/// Each poll needs all but one of the running nodes, and no relay can replace a lost vote.
+#[test]
+#[should_panic(expected = "known bug: late entries under common loss with 49 nodes down")]
+fn entries_meet_the_deadline_under_common_loss_with_49_nodes_down() {
+    for seed in 1..=8 {
+        let nodes = (0..NODE_COUNT).choose_multiple(&mut ChaCha8Rng::seed_from_u64(seed), 49);
+        let crash = create_fault(FaultKind::Crash, &nodes, 80, 180);
+        let mut scenario = create_peak_scenario(vec![crash], Skew::Lognormal.into(), 220, seed);
+        scenario.medium.loss_model = slotledger_medium::LossModel::Common;
+        scenario.duration_us += 120 * SECOND_US;
+        let (figures, failures) = Limits::default().check(&scenario, &play_scenario(&scenario, seed), Level::Safety);
+        let wait_s = figures.accepted_max_s;
+        assert!(failures.is_empty() && wait_s <= 150.0, "seed {seed}: {wait_s} s, {failures:?}");
+        assert!(wait_s <= DEADLINE_S, "known bug: late entries under common loss with 49 nodes down: {wait_s} s");
+    }
+}
+
 /// Only some seeds miss, and any change of the protocol moves them. Eight run at once, until one has missed.
 #[test]
 #[should_panic(expected = "known bug: late entries during mass restarts")]
