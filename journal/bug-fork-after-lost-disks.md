@@ -83,3 +83,6 @@ With the old rule planted (`own_ledger_as_evidence`), that search finds a second
 A model acting as tester passed the check of an archive's certificates with one that ended in a change of the committee, where the search stopped.
 Stopping at a change of the node's own depot was passed by a second tester, with a block that changed three weights. The search now stops only where the
 key may be new: it has never voted, its depot changed, and the link key rotated (`an_archive_that_ends_with_a_change_of_a_weight_exposes_an_image`).
+
+A tester followed the manual's steps for `resume_height` with a `node.toml` that had an `[options]` table, and the node refused the duplicate table.
+The manual now names that case. No test runs those steps.
