@@ -77,10 +77,20 @@ A model acting as tester found these on real processes. `dates.rs` and `tests/re
 | Yesterday's sheet was imported between a typed count's reading and its booking, and applied twice | The node took an imported issue for a movement after the count | Its search treats such a row as a late issue. Imported counts are exempt, since the import knows their dates and would otherwise stop in the middle of a file. Pending rows are compared by their goods. |
 | Two teams' files named different bins, and the second replaced the first | Bins added up within one file only | A source has the hashes of up to 8 bins. Later than the next day, other bins are taken for moved goods. |
 
+A second tester broke these fixes:
+
+| Mistake | Correction |
+|---|---|
+| Imported rows that cancel out refused a count from the present stock | Only rows after the latest reading are in doubt |
+| The batch number of an item without lots was a bin, so the next batch refused a daily count | Only a column `bin` is compared between files |
+| `05:30` was dropped as a possible afternoon | A leading zero shows the 24-hour form |
+| A word such as `next` or `tel` discarded a footer with the count's date | A footer is split at such a word, and each part is judged alone |
+
 **Left.** A count without a time is the same input whether it was taken before or after its day's scans, and the stocktake at closing time must
 pass (`untimed_count_overwrites_its_day`). Without `after_sequence`, so is a typed count before and after the rows of its date
 (`count_behind_row_of_its_date`): the documented use of `book_quantity` is to keep the entries since the reading.
 
-Reports date an imported issue by its booking unless its ration period has ended (`earlier_month_in_present_period`). Only a
+Reports date an imported issue by its booking unless its ration period has ended (`earlier_month_in_present_period`,
+`earlier_month_without_period`). Only a
 `late_issue` has a date on the ledger. Booking an earlier month's rows as late issues was tried and undone: a row over the limit then
 applied. For unrationed items alone, a tester showed a second ration in a basket, a clerk's refused file, an exhausted cap and conflicts with counts.

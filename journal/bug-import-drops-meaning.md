@@ -83,6 +83,10 @@ Models acting as testers found these. Each earlier repair had traded one wrong b
 | Two stacks with `Date received` were successive counts in any file with a receipt | Refusing all such counts refused a journal | The receipt must lie between them, by line and by date |
 | `Lakeside/Depot 3`, `Relief Cooperative Depot 2` and `Depot 3 - February` booked at depot 0 | | Slashes and dashes separate words, and `Depot 3` counts after any word except one such as `from`, also beside the depot's own name |
 
+Two further testers found each rule too wide and then too narrow. `GRN/DEPOT/003`, `Shell fuel depot 2` and `no shortage all received` were
+refused, and `Fuel Depot 3`, `Stock_Depot_3_2027`, `not supplied` and `rice stolen` were booked. All are test cases now. The rule for remarks still
+rests on lists of words, so other forms may be on either side.
+
 **Left.** A remark such as `truck is at the port` differs from `truck left at noon` only in its meaning (`denial_without_negation`). The wider
 rule above refused `still at the port`, and with it `still in good condition`. Two stacks around a receipt are, byte for byte, a journal with two counts,
 which must pass (`stacks_around_a_receipt`).

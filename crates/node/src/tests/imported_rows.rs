@@ -34,6 +34,7 @@ fn count_without_after_sequence_is_refused_behind_a_row_of_its_date() {
     let cluster = Cluster::start(get_today());
     import_row(&cluster, json!({"date": get_today()}), 180);
     let reply = post_entry(&cluster.nodes[0], "count", create_count("diesel"), 0);
+    assert!([200, 202, 422].contains(&reply.status), "{}", reply.json);
     assert_eq!(reply.status, 422, "known bug: count_behind_row_of_its_date");
 }
 

@@ -567,6 +567,8 @@ fn any_date_in_a_row_that_books_nothing_is_checked_unless_it_is_that_of_the_form
         ("item,counted\ndiesel,200\nLast counted by Ann on 2027-02-06,\n", false),
         ("item,counted\ndiesel,200\nLast count 2027-02-06,\n", false),
         ("item,counted\ndiesel,200\nCounted on 2027-02-06 - next count 2027-03-06,\n", true),
+        ("item,counted\ndiesel,200\nCounted on 2027-02-06 by Ann after the last issue,\n", true),
+        ("item,counted\ndiesel,200\nStock as at 2027-02-06 - storekeeper tel 0712 345678,\n", true),
         ("item,counted\ndiesel,200\nStocktake of 2027-02-06 - Form 7,\n", true),
         ("item,counted\ndiesel,200\nCounted on 2027-02-10 - previous count 2027-02-06,\n", false),
         ("Stock count 2027-02-10\nitem,counted\ndiesel,200\nScale calibrated 2027-02-06,\n", false),
@@ -790,4 +792,12 @@ fn a_count_without_a_time_does_not_overwrite_the_scans_of_its_date() {
     };
     assert!(is_refused("2027-02-09"));
     assert!(is_refused("2027-02-10"), "known bug: untimed_count_overwrites_its_day");
+}
+
+#[test]
+#[should_panic(expected = "known bug: earlier_month_without_period")]
+fn an_issue_of_an_earlier_month_without_a_ration_period_keeps_its_date() {
+    let file = "date,kind,item,qty,recipient\n2027-01-31,issue,diesel,5,clinic-1\n";
+    let entries = crate::parse_entries(file, &crate::create_catalog_options());
+    assert!(entries[0].request.issued_on.is_some(), "known bug: earlier_month_without_period");
 }

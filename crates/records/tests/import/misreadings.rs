@@ -49,6 +49,7 @@ fn title_that_names_another_depot_among_other_words_is_refused() {
         "Stock_count_Hilltop",
         "Fuel Depot 3 stocktake",
         "Stock_Depot_3_2027",
+        "Stocktake/Depot-3/2027",
     ] {
         assert_refused(format!("{title}\n{table}"), title.lines().count() as u64, "but the node is depot 0");
     }
@@ -629,6 +630,9 @@ fn a_negation_or_a_failure_in_a_remark_is_refused_unless_it_concerns_something_e
         "not supplied",
         "rice stolen on the road",
         "family absent",
+        "rice returned to supplier",
+        "not transferred",
+        "transfer failed",
         "not picked up",
         "could not issue",
         "No one came",
