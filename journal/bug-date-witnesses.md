@@ -95,5 +95,5 @@ A model acting as tester then attacked these fixes.
 |---|---|---|
 | A correct issue was marked because of a later one, and another depot's issue removed a mark | The check used the household's present total | It uses the total up to the entry (`issue_after_a_jump_exceeds_*`) |
 | With clocks over 92 days ahead, an issue behind the pending write-off of the expired lot was refused | The check ignored the queue | It executes the queue first |
-| `set-date` removes the mark | It needs the node's contradiction of the jump | Not changed: the issue then counts against the next period, and the goods may have been handed over. The README says to reverse first. |
+| `set-date` removes the mark | It needs the node's contradiction of the jump | Not changed: the issue then counts against the next period, and the goods may have been handed over. The README says to reverse first (`second_ration_stays_marked_*` is the expected failure). |
 | The next true period's ration is refused | Every collection under the jumped date counts | Open (`ration_of_the_next_true_period_*`). Subtracting the jump from those dates would allow a second ration once the wrong clocks jump again, and was not run. |

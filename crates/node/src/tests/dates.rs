@@ -107,6 +107,21 @@ fn second_ration_that_was_queued_before_a_jump_does_not_apply() {
     assert_ne!(second["outcome"], "applied", "known bug: a second ration that was queued before a jump applies");
 }
 
+/// The mark is not stored; see `journal/bug-date-witnesses.md`.
+#[test]
+#[should_panic(expected = "known bug: set-date removes exceeds_limit_on")]
+fn second_ration_stays_marked_after_officers_set_the_date_back() {
+    let cluster = Cluster::start(get_today());
+    let (node, [second, _]) = (&cluster.nodes[0], queue_rations_across_jump(&cluster));
+    assert!(second["exceeds_limit_on"].is_string(), "{second}");
+    let unix_ms = get_unix_time().as_millis().to_string();
+    (2..4).for_each(|index| assert_eq!(cluster.send_device_time(index, &unix_ms), 200));
+    cluster.commit_operation(Operation::SetDate(get_today()));
+    let reply = node.send_get("/v1/entries/second").json;
+    assert_eq!(reply["outcome"], "applied");
+    assert!(reply["exceeds_limit_on"].is_string(), "known bug: set-date removes exceeds_limit_on");
+}
+
 #[test]
 fn second_ration_that_was_queued_before_a_jump_is_marked_in_its_reply() {
     let cluster = Cluster::start(get_today());
