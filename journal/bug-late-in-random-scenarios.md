@@ -48,7 +48,7 @@ hostile terms follow each other, and the standby's start collides with the secon
 
 **The checker and the valley.** `scenario check` left out a depot's rows around its own fault. It now bounds them from acceptance
 (`late_entry_next_to_a_fault_of_its_depot_misses_the_promise`). `random` gave a valley at most 35 faults, although the promise covers 49 on any channel with
-30% loss, and now gives it 49. Both make more runs miss, so the counts above are not comparable with later ones.
+30% loss, and now gives it 49. Both make more runs miss, so the counts above are not comparable with later ones: 17 of the new seeds 98001 to 98100 miss, two of them only by the new check.
 
 **Later remedies.** [bug-late-under-common-loss.md](bug-late-under-common-loss.md) removes a cause of lost requests, and [bug-laggards-starve.md](bug-laggards-starve.md) one
 of slow laggards. A bundle against small blocks and slow polls failed: a renewal between the collection and the proposal, whole copies of small proposals, and retries that

@@ -92,3 +92,7 @@ processes add up to 20 minutes, nearly all of it sleep. These times are from `ta
 | One set of cargo features for all planted bugs | That stage alone: 195 s on 8 cores, and 17 CPU minutes |
 
 Test executables were not merged: nextest removes the reason.
+
+## Searches on the last protocol of 0.3.0
+
+`search --size disks` passed seeds 700000 to 703999. The tests of `crates/consensus/tests/tampering` passed with `SEED_COUNT=640` and `PROPTEST_CASES=2560`, ten times their defaults.
