@@ -50,7 +50,8 @@ corrected. The ledger takes the reading that gives no second ration.
 If a mistaken set-back outlasts that timeout, because half of the clocks are wrong too, a late issue of its date still moves. The clerk may have
 copied the wrong date for a handover of today, which gives the same request, and leaving that one in the earlier period would give a second ration.
 
-A model acting as tester also undid a confirmed set-back to one day before the true date, and across a second set-back. That day now counts as a return,
+A model acting as tester also undid a confirmed set-back to one day before the true date, and across a second set-back. That day now counts as a return after a set-back
+of over 92 days (a tester showed that it undid right corrections of a few days),
 which fixes the first sequence, except that the last day's collections are dated a day early. It does nothing for the second, in which the second set-back
 closes the first.
 

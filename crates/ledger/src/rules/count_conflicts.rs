@@ -171,7 +171,8 @@ impl Executor<'_> {
     ) -> Option<CountConflict> {
         let arrivals = self.list_arrivals(lines, sender, waybill);
         self.execute_pending_counts(pending_entries);
-        let (sequence, date) = self.find_counted_arrival(&arrivals, false).max(self.find_opening_count(&arrivals))?;
+        let (sequence, date) =
+            self.find_counted_arrival(&arrivals, false).max(self.find_opening_count(&arrivals, false))?;
         (Some(sequence) > after_sequence).then_some(CountConflict::CountedArrival { sequence, date })
     }
 
@@ -193,7 +194,7 @@ impl Executor<'_> {
         if depot == receiver {
             self.execute_pending_counts(pending_entries);
         }
-        let (sequence, date) = self.find_opening_count(&arrivals)?;
+        let (sequence, date) = self.find_opening_count(&arrivals, depot != receiver)?;
         Some(match depot == receiver {
             true => CountConflict::CountedArrival { sequence, date },
             false => CountConflict::CountedByReceiver { receiver, sequence },

@@ -162,8 +162,8 @@ impl Executor<'_> {
     }
 
     /// Returns the sequence number and date of the last opening count that was made while one of `arrivals` was in transit,
-    /// and whose increase is at most twice what is in transit now.
-    pub(super) fn find_opening_count(&self, arrivals: &[Arrival]) -> Option<(u64, Date)> {
+    /// and whose increase is at most twice what is in transit now. `allows_recount` is as in [`Self::find_counted_arrival`].
+    pub(super) fn find_opening_count(&self, arrivals: &[Arrival], allows_recount: bool) -> Option<(u64, Date)> {
         let find_count = |Arrival { line, sent_on, .. }: &Arrival| {
             let history = self.get_count_history(line.item);
             let counts = history.iter_counts(line.lot.as_ref()).filter(|count| {
@@ -172,6 +172,12 @@ impl Executor<'_> {
                     && count.has_transit
                     && may_include_arrival(increase, line.quantity)
                     && increase / 2 <= self.sum_inbound_quantity(line.item, line.lot.as_ref()).max(line.quantity)
+                    && !(allows_recount
+                        && self.is_surplus_removed(
+                            &history,
+                            &CountHorizon { surplus: increase, ..count.to_horizon() },
+                            line,
+                        ))
             });
             counts
                 .map(|count| (count.sequence, self.resolve_date(count.date)))

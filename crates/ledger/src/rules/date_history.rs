@@ -59,12 +59,13 @@ impl DateAdvance {
         }
         // Depots that find their clocks implausible confirm any date, so a mistake can last for days. Officers may
         // end it one day before `from`.
+        let is_implausible = !DepotCalendar::is_plausible(from, to);
         let set_back_days = from.count_days_since(to);
         let is_same_distance = set_back_days > 1 && self.get_day_count().abs_diff(set_back_days) <= 1;
         is_overshoot
             && is_jump
-            && (old_date < from && from <= new_date.add_days((!is_reported).into()))
-            && (is_same_distance || !DepotCalendar::is_plausible(from, to))
+            && (old_date < from && from <= new_date.add_days((is_implausible && !is_reported).into()))
+            && (is_same_distance || is_implausible)
     }
 }
 

@@ -150,6 +150,10 @@ fn return_conflicts_with_an_opening_count_of_about_the_goods_in_transit() {
         let mut fixture = create_fixture();
         fixture.assert_applied(0, create_opening_count(quantity));
         assert_eq!([0, 1].map(|depot| check_return(&fixture, depot).is_err()), [has_conflict; 2], "{quantity}");
+        let ledger = fixture.ledger.clone();
+        fixture.assert_applied(0, create_count(100_000));
+        assert_eq!(check_return(&fixture, 1), Ok(()), "{quantity} and a recount");
+        fixture.ledger = ledger;
         fixture.assert_applied(0, create_reverse(0));
         assert_eq!([0, 1].map(|depot| check_return(&fixture, depot)), [Ok(()); 2]);
     }
@@ -159,20 +163,45 @@ fn return_conflicts_with_an_opening_count_of_about_the_goods_in_transit() {
     assert_eq!([0, 1].map(|depot| check_return(&fixture, depot)), [Ok(()); 2]);
 }
 
+fn has_conflict_behind_opening_count(quantity: u64, later_count_total: usize) -> bool {
+    let (mut fixture, [confirmation, _]) = (create_fixture(), list_arrivals());
+    fixture.assert_applied(0, create_opening_count(quantity));
+    (0..later_count_total).for_each(|_| _ = fixture.assert_applied(0, create_count(quantity)));
+    find_conflict(&fixture, &[], confirmation).is_some()
+}
+
 #[test]
-#[should_panic(expected = "known bug: an opening count hides unconfirmed goods")]
-fn confirmation_and_reversal_conflict_with_every_opening_count_that_has_seen_their_goods() {
-    // The opening count is large, or evicted.
-    let [confirmation, _] = list_arrivals();
-    let has_conflict = |(quantity, later_count_total)| {
-        let mut fixture = create_fixture();
-        fixture.assert_applied(0, create_opening_count(quantity));
-        (0..later_count_total).for_each(|_| _ = fixture.assert_applied(0, create_count(quantity)));
-        find_conflict(&fixture, &[], confirmation.clone()).is_some()
-            && !fixture.submit_request(1, create_reverse(0)).outcomes[0].is_applied()
-    };
-    let results = [(100_500, 0), (104_500, 0), (100_500, 8)].map(has_conflict);
-    assert_eq!(results, [true; 3], "known bug: an opening count hides unconfirmed goods");
+#[should_panic(expected = "known bug: a confirmation repeats a large opening count")]
+fn confirmation_conflicts_with_a_large_opening_count_that_has_seen_its_goods() {
+    assert!(has_conflict_behind_opening_count(104_500, 0), "known bug: a confirmation repeats a large opening count");
+}
+
+#[test]
+#[should_panic(expected = "known bug: a confirmation repeats an evicted opening count")]
+fn confirmation_conflicts_with_an_evicted_opening_count_that_has_seen_its_goods() {
+    assert!(has_conflict_behind_opening_count(100_500, 7));
+    assert!(
+        has_conflict_behind_opening_count(100_500, 8),
+        "known bug: a confirmation repeats an evicted opening count"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known bug: a reversal repeats an opening count")]
+fn reversal_of_a_transfer_conflicts_with_an_opening_count_that_has_seen_its_goods() {
+    let mut fixture = create_fixture();
+    fixture.assert_applied(0, create_opening_count(100_500));
+    let execution = fixture.submit_request(1, create_reverse(0));
+    assert!(!execution.outcomes[0].is_applied(), "known bug: a reversal repeats an opening count");
+}
+
+#[test]
+#[should_panic(expected = "known bug: an opening count repeats a return")]
+fn opening_count_that_has_seen_the_goods_of_an_earlier_return_is_rejected() {
+    let mut fixture = create_fixture();
+    fixture.assert_applied(1, json!({"kind": "return", "waybill": 0}));
+    let execution = fixture.submit_request(0, create_opening_count(100_500));
+    assert!(!execution.outcomes[0].is_applied(), "known bug: an opening count repeats a return");
 }
 
 #[test]

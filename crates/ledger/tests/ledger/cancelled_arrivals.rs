@@ -196,5 +196,6 @@ fn receiver_returns_goods_that_a_recount_has_removed() {
         fixture.assert_applied(0, create_count(quantity));
     }
     let execution = fixture.submit_request(0, json!({"kind": "return", "waybill": 0, "counterparty": 1}));
+    assert!(execution.outcomes[0].rejection().is_none_or(|rejection| rejection.code() == "corrected_by_count"));
     assert!(execution.outcomes[0].is_applied(), "known bug: a removed surplus blocks the receiver's return");
 }

@@ -274,10 +274,11 @@ fn mistaken_set_back_that_is_undone_in_two_steps_frees_no_ration() {
     }
 }
 
-/// Returns what a household has used of the ration of day 130, after a confirmed set-back to day 5 and `day_indexes`.
+/// Returns what a household has used of the ration that it collected on the last of `day_indexes`, after a confirmed
+/// set-back to day 5 and a step to each.
 fn get_usage_after_undoing(day_indexes: &[u16]) -> u64 {
     let mut fixture = Fixture::new();
-    fixture.advance_days(130);
+    fixture.advance_days(*day_indexes.last().unwrap());
     fixture.assert_applied(0, create_issue(1, 50));
     fixture.set_day(5);
     fixture.report_day(5);
@@ -291,9 +292,27 @@ fn mistaken_set_back_that_is_undone_one_day_short_frees_no_ration() {
 }
 
 #[test]
+#[should_panic(expected = "known bug: an undoing one day short dates collections in the previous period")]
+fn mistaken_set_back_that_is_undone_to_the_day_before_a_period_frees_no_ration() {
+    let used = get_usage_after_undoing(&[119, 120]);
+    assert_eq!(used, 50, "known bug: an undoing one day short dates collections in the previous period");
+}
+
+#[test]
 #[should_panic(expected = "known bug: a second set-back closes a mistaken one")]
 fn mistaken_set_back_that_is_undone_across_a_second_one_frees_no_ration() {
     assert_eq!(get_usage_after_undoing(&[60, 30, 130]), 50, "known bug: a second set-back closes a mistaken one");
+}
+
+#[test]
+fn confirmed_set_back_of_three_days_stands_when_officers_set_the_day_before_the_wrong_date() {
+    let mut fixture = Fixture::new();
+    fixture.advance_days(32);
+    fixture.set_day(29);
+    fixture.report_day(29);
+    fixture.assert_applied(0, create_issue(1, 50));
+    fixture.set_day(31);
+    fixture.assert_applied(0, create_issue(1, 50));
 }
 
 #[test]
