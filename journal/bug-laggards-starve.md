@@ -20,14 +20,15 @@ overhear, so one pass serves them too. A node that first lacked at most three bl
 | Failed: twice the bytes per round for a laggard that is behind schedule | 3 of 287 | 35 of 352 | 57 | 5 of 5 |
 | Failed: 8,000 bytes per round for one that is four blocks behind schedule | | 48 of 344 | 85 | 4 of 5 |
 
-The tester's script, on 150 processes, now shows no late catch-up in 93 faults (one run). Before, it showed 12 in 80.
+The tester's script, on 150 processes, then showed no late catch-up in 93 faults (one run). Before, it showed 12 in 80.
 
 **Narrowed.** The order at first applied to any number of laggards, and the table and that run are of this variant. Seed 1 of `survives_flood` then took 199 s against its bound
 of 180 s, and 171 s before: six hostile terms followed each other. Other seeds showed no harm (a mean of the longest wait of 60 s against 69 s, with up to 234 s before).
 The order now applies only to laggards at three or more heights, since no fewer can starve, which restores that run. That test is thus weak evidence.
-The narrowed order leaves 3 of 409 catch-ups late at 40 entries/s, by at most 9 s, and 108 of 407 behind large blocks.
+The narrowed order leaves 3 of 409 catch-ups late at 40 entries/s, by at most 9 s, and 108 of 407 behind large blocks. In one run of the tester's script
+it left 3 of 106 late, by at most 12 s, so that script still fails.
 
-**Open.** In the simulator, behind large blocks the service is too small for 25 laggards, and more of it makes healthy depots late.
+**Open.** Behind large blocks the service is too small for 25 laggards, and more of it makes healthy depots late.
 
 **Tests.** `crashed_and_wiped_nodes_catch_up_in_time`; without the fix a node takes 114 s more than its span. The same with large blocks is an expected failure.
 
