@@ -81,10 +81,11 @@ A second tester broke these fixes:
 
 | Mistake | Correction |
 |---|---|
-| Imported rows that cancel out refused a count from the present stock | Only rows after the latest reading are in doubt |
+| Imported rows that cancel out refused a count from the present stock | Left (`imported_rows_cancel_out`). Doubting only the rows after the latest reading was tried and undone: a typed receipt of equal quantity then hid a row, which applied twice. |
 | The batch number of an item without lots was a bin, so the next batch refused a daily count | Only a column `bin` is compared between files |
 | `05:30` was dropped as a possible afternoon | A leading zero shows the 24-hour form |
-| A word such as `next` or `tel` discarded a footer with the count's date | A footer is split at such a word, and each part is judged alone |
+| A word such as `next` or `tel` discarded a footer with the count's date | A footer is split at such a word after a date, and each part is judged alone |
+| A `return` that the node refuses stopped a file midway | It is predicted before the first submission, as a confirmation is |
 
 **Left.** A count without a time is the same input whether it was taken before or after its day's scans, and the stocktake at closing time must
 pass (`untimed_count_overwrites_its_day`). Without `after_sequence`, so is a typed count before and after the rows of its date

@@ -92,7 +92,13 @@ impl<'a> Submitter<'a> {
                     Err(error @ ClientError::OtherDepot { .. }) => Some(error.to_string()),
                     Err(error) => return Err(error.into()),
                     Ok(()) if !depends_on_rows && may_lack_room(request) => self.predict_refusal(request)?,
-                    Ok(()) if !request.is_backdated() || request.ignore_later_counts || depends_on_rows => None,
+                    Ok(())
+                        if !request.is_backdated() && kind != EntryKind::Return
+                            || request.ignore_later_counts
+                            || depends_on_rows =>
+                    {
+                        None
+                    }
                     Ok(()) if kind == EntryKind::Count && reversal_line.is_some() => reversal_line.map(|other_line| {
                         format!(
                             "book_quantity cannot be checked until the reversal or return on line {other_line} is \

@@ -82,11 +82,6 @@ impl BookSearch {
         self.is_finished
     }
 
-    /// Returns whether the ledger showed `book_quantity` after the next entry to add.
-    pub fn has_reading(&self) -> bool {
-        self.latest_reading.is_some()
-    }
-
     /// Ends the search because the next earlier entry is not stored.
     pub fn stop_at_gap(&mut self) {
         // The stock may also have been `book_quantity` within the gap.

@@ -218,8 +218,7 @@ pub(super) fn run_book_search(
         };
         let key = sequence.to_le_bytes();
         let Effects { date, mut movements } = decode_value("effects", &key, &data)?;
-        // Rows between two readings cancel out.
-        if let Some(is_backdated) = is_backdated.filter(|_| !search.has_reading())
+        if let Some(is_backdated) = is_backdated
             && select_submission(sequence)?.and_then(|it| it.source).is_some_and(|source| is_backdated(&source, date))
         {
             // The search takes a late issue for a change that a count may have seen. Confirmations have their own rule.

@@ -22,8 +22,11 @@ const FAILURE_WORDS: &str = "void voided cancel cancelled canceled duplicate del
                              postponed rescheduled diverted never nobody";
 /// Words of failure that also describe much else, and so count only at the start of a clause or after [`GOODS_WORDS`].
 const STATE_WORDS: &str = "absent returned failed missing lost stolen pending awaiting awaited expected transit error";
-const GOODS_WORDS: &str = "goods food all truck lorry load delivery consignment shipment order household family \
-                           beneficiary supplier transfer entered";
+const GOODS_WORDS: &str =
+    "goods food all truck lorry load delivery consignment shipment order household beneficiary entered";
+/// Subjects that also return, wait or lose something in ordinary remarks, and the only states that count after them.
+const PARTY_WORDS: &str = "item family supplier transfer";
+const PARTY_STATE_WORDS: &str = "failed stolen absent";
 /// Words whose negation or failure leaves the event in effect.
 const OTHER_SUBJECTS: &str = "invoice invoices waybill waybills grn note notes receipt payment signature stamp paperwork papers \
                               documents copy certificate card id pallet pallets empty empties balance rest remainder";
@@ -41,7 +44,8 @@ const CONJUNCTIONS: &str = "and but so because due";
 
 /// Returns whether `value` in the column `name` may say that its row, which is of `kind` and `item`, did not take place.
 pub(super) fn may_deny_row(name: &str, value: &str, kind: Option<EntryKind>, item: &str) -> bool {
-    let text = value.to_lowercase().replace(['\'', '’'], "").replace(" - ", ",");
+    let text = value.to_lowercase().replace(['\'', '’'], "").replace(" - ", ",").replace("not an issue", "");
+    let text = if text.contains("collected by") { text.replace("absent", "") } else { text };
     let list_words = |text| str::split(text, |it: char| !it.is_alphanumeric()).filter(|word| !word.is_empty());
     let mut leading_words = list_words(&text).filter(|word| *word != "yet");
     let starts_with_denial = leading_words.next().is_some_and(|word| is_among(word, "not never"))
@@ -62,7 +66,7 @@ pub(super) fn may_deny_row(name: &str, value: &str, kind: Option<EntryKind>, ite
     };
     text.split([',', ';', ':', '.', '(', ')', '\n']).any(|sentence| {
         let words = list_words(sentence).filter(|word| !is_among(word, FILLER_WORDS));
-        let words = Vec::from_iter(words.map(|word| if word.eq_ignore_ascii_case(item) { "goods" } else { word }));
+        let words = Vec::from_iter(words.map(|word| if word.eq_ignore_ascii_case(item) { "item" } else { word }));
         words.split(|word| is_among(word, CONJUNCTIONS)).any(|clause| may_deny_event(clause, is_remark))
     })
 }
@@ -78,7 +82,9 @@ fn may_deny_event(clause: &[&str], is_remark: bool) -> bool {
             return false;
         }
         let is_failure = is_among(word, FAILURE_WORDS)
-            || is_among(word, STATE_WORDS) && subject.is_none_or(|subject| is_among(subject, GOODS_WORDS));
+            || is_among(word, STATE_WORDS) && subject.is_none_or(|subject| is_among(subject, GOODS_WORDS))
+            || subject.is_some_and(|subject| is_among(subject, PARTY_WORDS))
+                && (is_among(word, PARTY_STATE_WORDS) || *word == "returned" && later_words == ["supplier"]);
         let is_negated = earlier_words.iter().any(|word| is_among(word, NEGATIONS));
         // In English, `non` negates one word, as in `non-food items received`.
         let negated_words = if *word == "non" { &later_words[..later_words.len().min(1)] } else { later_words };

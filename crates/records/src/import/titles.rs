@@ -2,7 +2,7 @@
 
 use super::{
     columns::Column,
-    date::has_day_and_month,
+    date::{find_dates, find_short_dates, has_day_and_month},
     header::{Header, find_labelled_value},
     messages::Messages,
     number::split_quantity,
@@ -102,12 +102,17 @@ pub(super) fn list_footers(rows: &[Row], header: &Header) -> Vec<Footer> {
 
 /// Returns the parts of `text` that may date the rows. In `Counted on 6 May, next count 6 June`, the second does not.
 pub(super) fn read_footer(text: String) -> Vec<Footer> {
+    let has_date = |part: &str| {
+        !find_dates(part, None).is_empty()
+            || find_short_dates(part, false, None).next().is_some()
+            || has_day_and_month(part)
+    };
     let mut parts = vec![String::new()];
     for token in text.split_whitespace() {
         let starts_part = split_words(token)
             .first()
             .is_some_and(|word| is_among(word, OTHER_EVENT_WORDS) || is_among(word, FORM_WORDS));
-        match parts.last_mut().filter(|part| !starts_part || !part.contains(char::is_numeric)) {
+        match parts.last_mut().filter(|part| !starts_part || !has_date(part)) {
             Some(part) => part.extend([" ", token]),
             None => parts.push(token.to_owned()),
         }

@@ -569,6 +569,7 @@ fn any_date_in_a_row_that_books_nothing_is_checked_unless_it_is_that_of_the_form
         ("item,counted\ndiesel,200\nCounted on 2027-02-06 - next count 2027-03-06,\n", true),
         ("item,counted\ndiesel,200\nCounted on 2027-02-06 by Ann after the last issue,\n", true),
         ("item,counted\ndiesel,200\nStock as at 2027-02-06 - storekeeper tel 0712 345678,\n", true),
+        ("item,counted\ndiesel,200\nCounted by team 2 (tel 0712 345678) on 2027-02-06,\n", true),
         ("item,counted\ndiesel,200\nStocktake of 2027-02-06 - Form 7,\n", true),
         ("item,counted\ndiesel,200\nCounted on 2027-02-10 - previous count 2027-02-06,\n", false),
         ("Stock count 2027-02-10\nitem,counted\ndiesel,200\nScale calibrated 2027-02-06,\n", false),
