@@ -83,7 +83,7 @@ A second tester broke these fixes:
 |---|---|
 | Imported rows that cancel out refused a count from the present stock | Left (`imported_rows_cancel_out`). Doubting only the rows after the latest reading was tried and undone: a typed receipt of equal quantity then hid a row, which applied twice. |
 | The batch number of an item without lots was a bin, so the next batch refused a daily count | Only a column `bin` is compared between files |
-| `05:30` was dropped as a possible afternoon | A leading zero shows the 24-hour form |
+| `05:30` was dropped as a possible afternoon | A leading zero shows the 24-hour form. An afternoon written `02:30` after `09:00` is thus refused as out of order, as a tester saw. |
 | A word such as `next` or `tel` discarded a footer with the count's date | A footer is split at such a word after a date, and each part is judged alone |
 | A `return` that the node refuses stopped a file midway | It is predicted before the first submission, as a confirmation is |
 

@@ -87,6 +87,8 @@ Two further testers found each rule too wide and then too narrow. `GRN/DEPOT/003
 refused, and `Fuel Depot 3`, `Stock_Depot_3_2027`, `not supplied` and `rice stolen` were booked. All are test cases now. The rule for remarks still
 rests on lists of words, so other forms may be on either side.
 
+A further tester had `rice in transit to depot 1` and `family lost ration card` refused. They pass now, and with them `rice missing`.
+
 **Left.** A remark such as `truck is at the port` differs from `truck left at noon` only in its meaning (`denial_without_negation`). The wider
 rule above refused `still at the port`, and with it `still in good condition`. Two stacks around a receipt are, byte for byte, a journal with two counts,
 which must pass (`stacks_around_a_receipt`).

@@ -246,7 +246,7 @@ fn a_convoy_without_room_for_its_submitter_is_refused_before_any_other_row_is_bo
 }
 
 #[test]
-fn a_return_behind_an_opening_count_books_all_rows_or_none() {
+fn a_return_behind_an_opening_count_refuses_the_file_before_its_first_row() {
     let cluster = TestCluster::start(4);
     let transfer = json!({"kind": "transfer", "item": "diesel", "quantity": 500, "counterparty": 0});
     let reply = cluster.commit_entry(1, "load", &transfer);
@@ -255,7 +255,6 @@ fn a_return_behind_an_opening_count_books_all_rows_or_none() {
     cluster.commit_entry(0, "count", &count);
     let rows = format!("a,receive,rice,10,\nb,return,,,1-{}\nc,receive,rice,100,\n", reply.sequence.unwrap());
     cluster.write_file("log.csv", &format!("id,kind,item,qty,waybill\n{rows}"));
-    cluster.run_command_line(0, "import log.csv");
-    let [has_first, has_last] = ["a", "c"].map(|id| cluster.get_client(0).get_entry(id, 0).unwrap().is_some());
-    assert_eq!(has_first, has_last);
+    expect_failure(cluster.run_command_line(0, "import log.csv"), "found a surplus that may be these goods");
+    assert_eq!(["a", "c"].map(|id| cluster.get_client(0).get_entry(id, 0).unwrap().is_some()), [false, false]);
 }
