@@ -98,7 +98,8 @@ reverse the count. The receiver's return stays rejected behind a recount, which 
 the right one. The same tester confirmed goods that an opening count had seen. Admission now refuses that, and a return, if the count added at most twice the goods in
 transit. A larger one has the same entries as an ordinary opening stock. The check is partial: it reads only the last 8 counts, and covers neither a `reverse`
 nor a count that commits after the return. Those need the opening stock in the horizons and a check at execution, which was not built.
-That check first refused the sender's return after the receiver's recount too, as a tester showed; it now passes.
+That check first refused the sender's return after the receiver's recount too, as a tester showed; it now passes. So does a return behind an unrelated
+shortage of over half of the load, which has the entries of an inexact recount.
 
 **A lag of one day.** The clocks' correction of it had the entries of a midnight. Taking the first midnight after every restart for it
 refused the next day's paper issues after each upgrade. But a node knows the difference: after a correction, its clock or device shows a

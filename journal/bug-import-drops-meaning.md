@@ -87,7 +87,11 @@ Two further testers found each rule too wide and then too narrow. `GRN/DEPOT/003
 refused, and `Fuel Depot 3`, `Stock_Depot_3_2027`, `not supplied` and `rice stolen` were booked. All are test cases now. The rule for remarks still
 rests on lists of words, so other forms may be on either side.
 
-A further tester had `rice in transit to depot 1` and `family lost ration card` refused. They pass now, and with them `rice missing`.
+A further tester had `rice in transit to depot 1` and `family lost ration card` refused. They pass now. That repair booked `rice missing` and
+`absent; to be collected by Friday`, as the next tester showed, and both are refused again. That tester also found dates hidden by a semicolon or by parentheses,
+which now separate words, and a return that was predicted without its file's reversal, which is no longer predicted.
+No fix was tried for two refusals: a form's date in a signature line (`form_date_in_signature_line`), where splitting at `Form` had hidden a count's date,
+and a return behind its own file's opening count, which stops the import midway (`return_behind_count_in_file`).
 
 **Left.** A remark such as `truck is at the port` differs from `truck left at noon` only in its meaning (`denial_without_negation`). The wider
 rule above refused `still at the port`, and with it `still in good condition`. Two stacks around a receipt are, byte for byte, a journal with two counts,

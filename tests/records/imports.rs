@@ -252,9 +252,27 @@ fn a_return_behind_an_opening_count_refuses_the_file_before_its_first_row() {
     let reply = cluster.commit_entry(1, "load", &transfer);
     let stock = cluster.get_stock(0, 0, "diesel", reply.height.unwrap());
     let count = json!({"kind": "count", "item": "diesel", "quantity": stock + 500, "reason_code": "opening"});
-    cluster.commit_entry(0, "count", &count);
+    let count_reply = cluster.commit_entry(0, "count", &count);
     let rows = format!("a,receive,rice,10,\nb,return,,,1-{}\nc,receive,rice,100,\n", reply.sequence.unwrap());
     cluster.write_file("log.csv", &format!("id,kind,item,qty,waybill\n{rows}"));
     expect_failure(cluster.run_command_line(0, "import log.csv"), "found a surplus that may be these goods");
     assert_eq!(["a", "c"].map(|id| cluster.get_client(0).get_entry(id, 0).unwrap().is_some()), [false, false]);
+
+    let rows = format!("undo,reverse,{},\nback,return,,1-{}\n", count_reply.sequence.unwrap(), reply.sequence.unwrap());
+    cluster.write_file("remedy.csv", &format!("id,kind,target_sequence,waybill\n{rows}"));
+    let output = cluster.run_command_line(0, "import remedy.csv");
+    assert!(output.status.success(), "{output:?}");
+}
+
+#[test]
+#[should_panic(expected = "known bug: return_behind_count_in_file")]
+fn a_return_behind_an_opening_count_of_its_file_books_all_rows_or_none() {
+    let cluster = TestCluster::start(4);
+    let transfer = json!({"kind": "transfer", "item": "diesel", "quantity": 500, "counterparty": 0});
+    let reply = cluster.commit_entry(1, "load", &transfer);
+    let stock = cluster.get_stock(0, 0, "diesel", reply.height.unwrap());
+    let rows = format!("a,count,diesel,{},opening,\nb,return,,,,1-{}\n", stock + 500, reply.sequence.unwrap());
+    cluster.write_file("log.csv", &format!("id,kind,item,qty,reason_code,waybill\n{rows}"));
+    expect_failure(cluster.run_command_line(0, "import log.csv"), "found a surplus that may be these goods");
+    assert!(cluster.get_client(0).get_entry("a", 0).unwrap().is_none(), "known bug: return_behind_count_in_file");
 }

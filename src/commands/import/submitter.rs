@@ -76,6 +76,7 @@ impl<'a> Submitter<'a> {
             let entry = request.lines.as_ref().and_then(|_| request.resolve(catalog).ok());
             entry.is_some_and(|entry| entry.as_bytes().len() + name.len() + 2 > MAX_ENTRY_BYTES)
         };
+        let is_reversal = |entry: &&ImportedEntry| entry.request.kind == EntryKind::Reverse;
         let (mut messages, mut earlier_entries) = (Messages::default(), Vec::new());
         let (mut new_cards, mut has_count, mut reversal_line) = (HashSet::new(), false, None);
         for (entry, action) in create_progress_bar("checking rows", steps.len() as u64).wrap_iter(steps.iter()) {
@@ -87,7 +88,8 @@ impl<'a> Submitter<'a> {
                 );
                 // The node answers for its present state, which the earlier rows change.
                 let depends_on_rows = has_count && request.after_sequence.is_some()
-                    || request.household.is_some_and(|card| new_cards.contains(&card));
+                    || request.household.is_some_and(|card| new_cards.contains(&card))
+                    || kind == EntryKind::Return && earlier_entries.iter().any(is_reversal);
                 let refusal = match self.node.client.check_other_depots(id, |other| entry.may_be_request(other)) {
                     Err(error @ ClientError::OtherDepot { .. }) => Some(error.to_string()),
                     Err(error) => return Err(error.into()),

@@ -187,6 +187,17 @@ fn confirmation_conflicts_with_an_evicted_opening_count_that_has_seen_its_goods(
 }
 
 #[test]
+#[should_panic(expected = "known bug: a partial shortage releases a return")]
+fn return_conflicts_with_an_opening_count_of_which_a_later_shortage_leaves_a_part() {
+    let mut fixture = create_fixture();
+    fixture.assert_applied(0, create_opening_count(100_500));
+    fixture.assert_applied(0, create_count(100_200));
+    let entry = fixture.resolve_request(json!({"kind": "return", "waybill": 0}));
+    let result = fixture.ledger.check_later_counts::<CountConflict>(1, &[], &entry, None, |_| Ok(()));
+    assert!(result.is_err(), "known bug: a partial shortage releases a return");
+}
+
+#[test]
 #[should_panic(expected = "known bug: a reversal repeats an opening count")]
 fn reversal_of_a_transfer_conflicts_with_an_opening_count_that_has_seen_its_goods() {
     let mut fixture = create_fixture();

@@ -184,7 +184,7 @@ pub(super) fn find_month_ends(text: &str) -> impl Iterator<Item = Date> {
 /// Returns whether `text` has a day and a month's name, as in `Sunday 17 January`.
 pub(super) fn has_day_and_month(text: &str) -> bool {
     let is_date = |month: &str, day| month.starts_with(char::is_alphabetic) && build_date("2028", month, day).is_some();
-    split_parts(text).windows(2).any(|parts| is_date(parts[0], parts[1]) || is_date(parts[1], parts[0]))
+    split_text(text).windows(2).any(|parts| is_date(parts[0], parts[1]) || is_date(parts[1], parts[0]))
 }
 
 /// Returns the order that a header cell such as `Date (dd/mm/yyyy)` states.
@@ -196,7 +196,7 @@ pub(super) fn find_date_order(column_name: &str) -> Option<DateOrder> {
 
 /// Splits a text that has other words beside its dates.
 fn split_text(text: &str) -> Vec<&str> {
-    text.split([':', '(', ')']).flat_map(split_parts).collect()
+    text.split([':', ';', '(', ')', '[', ']']).flat_map(split_parts).collect()
 }
 
 fn split_parts(text: &str) -> Vec<&str> {

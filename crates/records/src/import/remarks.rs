@@ -45,7 +45,8 @@ const CONJUNCTIONS: &str = "and but so because due";
 /// Returns whether `value` in the column `name` may say that its row, which is of `kind` and `item`, did not take place.
 pub(super) fn may_deny_row(name: &str, value: &str, kind: Option<EntryKind>, item: &str) -> bool {
     let text = value.to_lowercase().replace(['\'', '’'], "").replace(" - ", ",").replace("not an issue", "");
-    let text = if text.contains("collected by") { text.replace("absent", "") } else { text };
+    let has_proxy = text.contains("collected by") && !text.contains("be collected");
+    let text = if has_proxy { text.replace("absent", "") } else { text };
     let list_words = |text| str::split(text, |it: char| !it.is_alphanumeric()).filter(|word| !word.is_empty());
     let mut leading_words = list_words(&text).filter(|word| *word != "yet");
     let starts_with_denial = leading_words.next().is_some_and(|word| is_among(word, "not never"))
@@ -83,6 +84,8 @@ fn may_deny_event(clause: &[&str], is_remark: bool) -> bool {
         }
         let is_failure = is_among(word, FAILURE_WORDS)
             || is_among(word, STATE_WORDS) && subject.is_none_or(|subject| is_among(subject, GOODS_WORDS))
+            // Goods that are on their way to a depot have been sent.
+            || is_among(word, STATE_WORDS) && subject == Some(&"item") && !later_words.contains(&"depot")
             || subject.is_some_and(|subject| is_among(subject, PARTY_WORDS))
                 && (is_among(word, PARTY_STATE_WORDS) || *word == "returned" && later_words == ["supplier"]);
         let is_negated = earlier_words.iter().any(|word| is_among(word, NEGATIONS));

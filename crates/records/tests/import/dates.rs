@@ -571,12 +571,23 @@ fn any_date_in_a_row_that_books_nothing_is_checked_unless_it_is_that_of_the_form
         ("item,counted\ndiesel,200\nStock as at 2027-02-06 - storekeeper tel 0712 345678,\n", true),
         ("item,counted\ndiesel,200\nCounted by team 2 (tel 0712 345678) on 2027-02-06,\n", true),
         ("item,counted\ndiesel,200\nStocktake of 2027-02-06 - Form 7,\n", true),
+        ("item,counted\ndiesel,200\nStocktake (6 February) - Form 7,\n", true),
+        ("item,counted\ndiesel,200\nCounted on 2027-02-06; signed A. Okello,\n", true),
         ("item,counted\ndiesel,200\nCounted on 2027-02-10 - previous count 2027-02-06,\n", false),
         ("Stock count 2027-02-10\nitem,counted\ndiesel,200\nScale calibrated 2027-02-06,\n", false),
     ] {
         let result = Node::with_file("id,kind,item,qty\ntyped,write_off,diesel,700\n").import_file(file, DEFAULT);
         assert_eq!(result.is_err_and(|error| error.contains("the count of 2027-02-06 would")), is_refused, "{file}");
     }
+}
+
+#[test]
+#[should_panic(expected = "known bug: form_date_in_signature_line")]
+fn the_date_of_a_form_in_a_signature_line_does_not_date_a_count() {
+    let file = "item,counted\ndiesel,200\nSigned: A. Okello of Store 2. Form revised 2027-02-06,\n";
+    let error = Node::with_file("id,kind,item,qty\ntyped,write_off,diesel,700\n").import_file(file, DEFAULT).err();
+    assert!(error.as_ref().is_none_or(|error| error.contains("the count of 2027-02-06 would")), "{error:?}");
+    assert!(error.is_none(), "known bug: form_date_in_signature_line");
 }
 
 #[test]

@@ -715,16 +715,23 @@ fn counts_with_dates_of_arrival_are_successive_only_around_a_receipt_or_by_optio
 }
 
 #[test]
+fn a_remark_that_the_item_is_missing_or_will_be_collected_is_refused() {
+    for remark in
+        ["rice missing", "rice lost in transit", "rice expected tomorrow", "absent; to be collected by Friday"]
+    {
+        let file = format!("kind,item,qty,remarks\nreceive,rice,4,{remark}\n");
+        assert!(!list_errors(file, &create_catalog_options()).is_empty(), "{remark}");
+    }
+}
+
+#[test]
 #[should_panic(expected = "known bug: denial_without_negation")]
 fn a_remark_that_denies_a_row_without_a_negation_is_refused() {
     let is_refused = |remark| {
         !list_errors(format!("kind,item,qty,remarks\nreceive,rice,4,{remark}\n"), &create_catalog_options()).is_empty()
     };
     assert!(is_refused("truck never left the port") && !is_refused("truck left at noon"));
-    assert!(
-        ["truck is at the port", "rice lost", "rice missing"].into_iter().any(is_refused),
-        "known bug: denial_without_negation"
-    );
+    assert!(is_refused("truck is at the port"), "known bug: denial_without_negation");
 }
 
 #[test]
