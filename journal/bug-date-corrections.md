@@ -53,7 +53,7 @@ copied the wrong date for a handover of today, which gives the same request, and
 A model acting as tester also undid a confirmed set-back to one day before the true date, and across a second set-back. That day now counts as a return after a set-back
 of over 92 days (a tester showed that it undid right corrections of a few days),
 which fixes the first sequence, except that the last day's collections are dated a day early. It does nothing for the second, in which the second set-back
-closes the first.
+closes the first. A set-back of 46 days that is undone to one or two days before the true date frees a ration too, as a later tester showed.
 
 ## Test
 

@@ -92,6 +92,9 @@ A further tester had `rice in transit to depot 1` and `family lost ration card` 
 which now separate words, and a return that was predicted without its file's reversal, which is no longer predicted.
 No fix was tried for two refusals: a form's date in a signature line (`form_date_in_signature_line`), where splitting at `Form` had hidden a count's date,
 and a return behind its own file's opening count, which stops the import midway (`return_behind_count_in_file`).
+A last tester showed that the new separators let a second date hide that of a count or of a tally sheet, and joined words of two clauses into a date; both are repaired.
+Three side effects stay, because the bugs that they replace were worse or as bad: `rice awaiting inspection` is refused (`harmless_remark_after_item`), so is
+`team 2 (January round)`, and any reversal in a file turns off the prediction of its returns. No fix was tried for dates such as `07Jan2027` (`unread_footer_date`).
 
 **Left.** A remark such as `truck is at the port` differs from `truck left at noon` only in its meaning (`denial_without_negation`). The wider
 rule above refused `still at the port`, and with it `still in good condition`. Two stacks around a receipt are, byte for byte, a journal with two counts,

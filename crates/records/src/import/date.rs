@@ -194,9 +194,12 @@ pub(super) fn find_date_order(column_name: &str) -> Option<DateOrder> {
     patterns.into_iter().find_map(|(pattern, date_order)| key.contains(pattern).then_some(date_order))
 }
 
-/// Splits a text that has other words beside its dates.
+pub(super) const CLAUSE_SEPARATORS: [char; 3] = [';', '[', ']'];
+
+/// Splits a text that has other words beside its dates. An empty part separates clauses, so that no date spans two.
 fn split_text(text: &str) -> Vec<&str> {
-    text.split([':', ';', '(', ')', '[', ']']).flat_map(split_parts).collect()
+    let split_clause = |clause| Vec::from_iter(str::split(clause, [':', '(', ')']).flat_map(split_parts));
+    Vec::from_iter(text.split(CLAUSE_SEPARATORS).map(split_clause)).join(&"")
 }
 
 fn split_parts(text: &str) -> Vec<&str> {

@@ -4,7 +4,7 @@ use slotledger_ledger::{Date, Item, LotCode};
 
 use super::{
     columns::Column,
-    date::find_month_ends,
+    date::{CLAUSE_SEPARATORS, find_month_ends},
     header::{Header, HeaderCell, Layout, Role, find_labelled_value},
     messages::Messages,
     options::ImportOptions,
@@ -314,7 +314,10 @@ impl TitleHints {
 }
 
 fn find_title_dates(title: &str, options: &ImportOptions) -> Vec<Date> {
-    let dates = find_written_dates(title, options);
-    let names_handovers = split_words(title).iter().any(|word| is_among(word, HANDOVER_WORDS));
-    if dates.is_empty() && names_handovers { Vec::from_iter(find_month_ends(title).max()) } else { dates }
+    let find_month_end = |text: &str| {
+        let names_handovers = split_words(text).iter().any(|word| is_among(word, HANDOVER_WORDS));
+        find_month_ends(text).max().filter(|_| names_handovers && find_written_dates(text, options).is_empty())
+    };
+    let month_end = find_month_end(title).or_else(|| title.split(CLAUSE_SEPARATORS).find_map(find_month_end));
+    find_written_dates(title, options).into_iter().chain(month_end).collect()
 }

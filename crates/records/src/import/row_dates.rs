@@ -7,7 +7,7 @@ use slotledger_ledger::Date;
 
 use super::{
     columns::Column,
-    date::{find_dates, find_short_dates, find_yearless_dates},
+    date::{CLAUSE_SEPARATORS, find_dates, find_short_dates, find_yearless_dates},
     header::{Header, Role, find_labelled_value},
     options::ImportOptions,
     row::Row,
@@ -192,10 +192,18 @@ pub(super) fn find_any_dates(text: &str, header: &Header) -> Vec<Date> {
     dates
 }
 
-/// Returns the readings of the most exact form of a date that `text` has.
+/// Returns the readings of the most exact form of a date that each clause of `text` has.
 pub(super) fn find_written_dates(text: &str, options: &ImportOptions) -> Vec<Date> {
+    text.split(CLAUSE_SEPARATORS).flat_map(|clause| find_clause_dates(clause, options)).collect()
+}
+
+/// A future date hides no earlier one.
+fn find_clause_dates(text: &str, options: &ImportOptions) -> Vec<Date> {
     let dates = find_dates(text, options.date_order);
-    let Some(today) = options.depot.as_ref().map(|depot| depot.date).filter(|_| dates.is_empty()) else { return dates };
+    let has_only_future_dates = |today: &Date| dates.iter().all(|&date| date > today.add_days(1));
+    let Some(today) = options.depot.as_ref().map(|depot| depot.date).filter(has_only_future_dates) else {
+        return dates;
+    };
     let recent_dates = today.subtract_days(MAX_HINT_AGE_DAYS)..=today.add_days(1);
     // `26/02/27` is not in 2026 if it can be in 2027.
     let short_dates = [false, true].map(|is_year_first| {
@@ -203,7 +211,9 @@ pub(super) fn find_written_dates(text: &str, options: &ImportOptions) -> Vec<Dat
             find_short_dates(text, is_year_first, options.date_order).filter(|date| recent_dates.contains(date)),
         )
     });
-    short_dates.into_iter().find(|dates| !dates.is_empty()).unwrap_or_else(|| find_yearless_dates(text, today))
+    let other_dates =
+        short_dates.into_iter().find(|dates| !dates.is_empty()).unwrap_or_else(|| find_yearless_dates(text, today));
+    [dates, other_dates].concat()
 }
 
 /// A short form must be the whole cell and start with a number, unlike a part of a telephone number or an expiry `Nov-28`.

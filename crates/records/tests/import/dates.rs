@@ -571,14 +571,29 @@ fn any_date_in_a_row_that_books_nothing_is_checked_unless_it_is_that_of_the_form
         ("item,counted\ndiesel,200\nStock as at 2027-02-06 - storekeeper tel 0712 345678,\n", true),
         ("item,counted\ndiesel,200\nCounted by team 2 (tel 0712 345678) on 2027-02-06,\n", true),
         ("item,counted\ndiesel,200\nStocktake of 2027-02-06 - Form 7,\n", true),
+        ("Stock count 6 February [next count 2027-03-06]\nitem,counted\ndiesel,200\n", true),
+        ("Stock count 6 February [printed 2027-02-10]\nitem,counted\ndiesel,200\n", true),
+        ("Stock count store 2; February 2027\nitem,counted\ndiesel,200\n", false),
         ("item,counted\ndiesel,200\nStocktake (6 February) - Form 7,\n", true),
         ("item,counted\ndiesel,200\nCounted on 2027-02-06; signed A. Okello,\n", true),
         ("item,counted\ndiesel,200\nCounted on 2027-02-10 - previous count 2027-02-06,\n", false),
         ("Stock count 2027-02-10\nitem,counted\ndiesel,200\nScale calibrated 2027-02-06,\n", false),
     ] {
         let result = Node::with_file("id,kind,item,qty\ntyped,write_off,diesel,700\n").import_file(file, DEFAULT);
-        assert_eq!(result.is_err_and(|error| error.contains("the count of 2027-02-06 would")), is_refused, "{file}");
+        assert_eq!(result.is_err(), is_refused, "{file}");
+        assert!(result.err().is_none_or(|error| error.contains("the count of 2027-02-06 would")), "{file}");
     }
+}
+
+#[test]
+#[should_panic(expected = "known bug: unread_footer_date")]
+fn a_footer_dates_a_count_in_any_usual_form() {
+    let is_refused = |date| {
+        let file = format!("item,counted\ndiesel,200\nCounted on {date},\n");
+        Node::with_file("id,kind,item,qty\ntyped,write_off,diesel,700\n").import_file(&file, DEFAULT).is_err()
+    };
+    assert!(is_refused("2027-02-06"));
+    assert!(["20270206", "6th of February", "06Feb2027"].into_iter().any(is_refused), "known bug: unread_footer_date");
 }
 
 #[test]

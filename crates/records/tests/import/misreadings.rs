@@ -725,6 +725,14 @@ fn a_remark_that_the_item_is_missing_or_will_be_collected_is_refused() {
 }
 
 #[test]
+#[should_panic(expected = "known bug: harmless_remark_after_item")]
+fn a_harmless_remark_that_starts_with_the_item_is_accepted() {
+    let errors =
+        list_errors("kind,item,qty,remarks\nreceive,rice,4,rice awaiting inspection\n", &create_catalog_options());
+    assert!(errors.is_empty(), "known bug: harmless_remark_after_item");
+}
+
+#[test]
 #[should_panic(expected = "known bug: denial_without_negation")]
 fn a_remark_that_denies_a_row_without_a_negation_is_refused() {
     let is_refused = |remark| {
