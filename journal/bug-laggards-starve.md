@@ -28,7 +28,9 @@ The order now applies only to laggards at three or more heights, since no fewer 
 The narrowed order leaves 3 of 409 catch-ups late at 40 entries/s, by at most 9 s, and 108 of 407 behind large blocks. In one run of the tester's script
 it left 3 of 106 late, by at most 12 s, so that script still fails.
 
-**Open.** Behind large blocks the service is too small for 25 laggards, and more of it makes healthy depots late.
+**Open.** Behind large blocks the service is too small for 25 laggards, and more of it makes healthy depots late. The simulator's worst catch-up is 205 s late.
+Under the audit's whole mix of faults, on 150 real processes, wiped nodes still stayed at one height for 380 and 450 s, across a power cut. By reading, the near laggards
+always precede the farthest, and a new leader forgets when a lag began.
 
 **Tests.** `crashed_and_wiped_nodes_catch_up_in_time`; without the fix a node takes 114 s more than its span. The same with large blocks is an expected failure.
 
