@@ -1,4 +1,4 @@
-//! Synchronization without commits, under liars, partitions and power cuts (rules T1 to T9).
+//! Synchronization without commits, under liars, partitions and power cuts (rules T1 to T12).
 
 use slotledger_link::{Demand, SLOT_US, get_guard_us};
 use slotledger_medium::Topology;
@@ -7,6 +7,7 @@ use crate::list_seeds;
 use crate::network::{Attack, Conditions, Network, SECOND_US};
 
 const VALLEY: Conditions = Conditions { topology: Topology::Valley, demand: Demand::Idle, ..Conditions::DEFAULT };
+const RIDGE: Conditions = Conditions { topology: Topology::Ridge, ..Conditions::DEFAULT };
 const MAX_PROPAGATION_US: i64 = 104;
 
 #[track_caller]
@@ -27,6 +28,15 @@ fn cold_start_of_150_nodes_takes_under_12_s() {
             network.can_form_quorum = false;
             network.wait_until_converged(12);
         }
+    }
+}
+
+#[test]
+fn side_valley_joins_and_keeps_the_grid() {
+    for seed in list_seeds(4) {
+        let mut network = Network::new(RIDGE, seed);
+        network.run_for(120 * SECOND_US);
+        assert_frames_cannot_overlap(&mut network, 180);
     }
 }
 
