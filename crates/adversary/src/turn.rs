@@ -23,13 +23,15 @@ pub struct Turn {
     pub body_bytes: usize,
     /// The transmission starts this much after `start`.
     pub shift_us: i64,
+    /// Replaces the true hop count in an owner frame.
+    pub hop_count: Option<u8>,
     /// A receiver gets the first variant that includes it. Empty if the node stays silent.
     pub variants: Vec<(Content, NodeSet)>,
 }
 
 impl Turn {
     pub fn new(start: GridTime, duty: Option<Duty>, body_bytes: usize) -> Self {
-        Self { start, duty, body_bytes, shift_us: 0, variants: Vec::new() }
+        Self { start, duty, body_bytes, shift_us: 0, hop_count: None, variants: Vec::new() }
     }
 
     pub fn is_owner_window(&self) -> bool {

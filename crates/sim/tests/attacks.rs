@@ -78,7 +78,7 @@ impl Attack {
             Strategy::Silent | Strategy::TimeLie | Strategy::Repudiate | Strategy::Impersonate => MILD_MAX_LATENCY_S,
             Strategy::ForgeOffences | Strategy::BlameDepots => MILD_MAX_LATENCY_S,
             Strategy::Replay | Strategy::Usurp | Strategy::FalseHeight | Strategy::FalseActivity => MILD_MAX_LATENCY_S,
-            Strategy::Throttle | Strategy::ImpossibleHeight => MILD_MAX_LATENCY_S,
+            Strategy::Throttle | Strategy::ImpossibleHeight | Strategy::FalseHops => MILD_MAX_LATENCY_S,
             _ => MAX_LATENCY_S,
         };
         let faults = create_strategy_faults(strategy);
@@ -161,6 +161,9 @@ define_tests! {
     survives_evict_proposals: EvictProposals,
     survives_raise_era: RaiseEra,
     survives_solicit_answers: SolicitAnswers,
+    survives_starve: Starve,
+    survives_stage_and_starve: StageAndStarve,
+    survives_false_hops: FalseHops,
 }
 
 macro_rules! define_deadline_tests {

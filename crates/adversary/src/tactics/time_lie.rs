@@ -1,7 +1,7 @@
 //! Shifts its transmissions and signs beacons with a wrong time. The liars change their method together.
 
 use rand::Rng;
-use slotledger_link::get_guard_us;
+use slotledger_link::{MAX_HOP_COUNT, get_guard_us};
 
 use super::{Content, Context, Tactic, Turn};
 
@@ -49,5 +49,16 @@ impl Tactic for TimeLie {
                 turn.variants = vec![(create_beacon(FALSE_GRID_SLOTS + 10 * (slot % FALSE_GRID_SLOTS)), receivers)];
             }
         }
+    }
+}
+
+/// States a false hop count. Half of the liars claim 0, so that remote nodes follow their time. The others claim to be
+/// remote, and change their count each minute.
+pub struct FalseHops;
+
+impl Tactic for FalseHops {
+    fn rewrite_turn(&mut self, context: &mut Context, turn: &mut Turn) {
+        let remote_count = 1 + (turn.start.slot() / METHOD_SLOTS % u32::from(MAX_HOP_COUNT)) as u8;
+        turn.hop_count = Some(if context.coalition.get_rank().is_multiple_of(2) { 0 } else { remote_count });
     }
 }
