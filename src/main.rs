@@ -8,6 +8,7 @@ mod commands;
 mod connection;
 mod output;
 mod progress;
+mod questions;
 #[cfg(feature = "simulation")]
 mod shutdown;
 

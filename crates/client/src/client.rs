@@ -380,10 +380,14 @@ impl Client {
             return Err(ClientError::PossibleRetry { height });
         }
         let retry_after_s = get_number("Retry-After");
-        let detail = response.body_mut().read_json().map(|problem: ProblemDocument| problem.detail);
+        let detail = match response.body_mut().read_json() {
+            Ok(ProblemDocument { question: Some(question), .. }) => return Err(ClientError::Question(question.into())),
+            Ok(ProblemDocument { detail, .. }) => detail,
+            Err(_) => status.canonical_reason().unwrap_or_default().to_owned(),
+        };
         Err(ClientError::Refused {
             status: status.as_u16(),
-            detail: detail.unwrap_or_else(|_| status.canonical_reason().unwrap_or_default().to_owned()),
+            detail,
             retry_after: retry_after_s.map(Duration::from_secs),
         })
     }

@@ -4,6 +4,8 @@ use std::io;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use slotledger_ledger::Question;
+
 /// The delay before a retry when the node gave no `Retry-After`.
 const DEFAULT_RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -34,6 +36,9 @@ pub enum ClientError {
         /// The `Retry-After` header.
         retry_after: Option<Duration>,
     },
+    /// The node recorded nothing, and needs the request again with the fields of one answer.
+    #[error("the node asks: {0}")]
+    Question(Box<Question>),
     /// A request or reply body does not have the expected JSON structure.
     #[error("unexpected JSON structure")]
     Json(#[from] serde_json::Error),
@@ -88,6 +93,15 @@ impl ClientError {
     pub fn get_http_status(&self) -> Option<u16> {
         match self {
             Self::Refused { status, .. } => Some(*status),
+            Self::Question(_) => Some(422),
+            _ => None,
+        }
+    }
+
+    /// Returns the question, if the node answered with one.
+    pub fn get_question(&self) -> Option<&Question> {
+        match self {
+            Self::Question(question) => Some(question),
             _ => None,
         }
     }
@@ -98,6 +112,7 @@ impl ClientError {
         matches!(
             self,
             Self::Refused { status: 400 | 403 | 409 | 413 | 422, .. }
+                | Self::Question(_)
                 | Self::OtherDepot { .. }
                 | Self::UnknownDepot(_)
                 | Self::PossibleRetry { .. }

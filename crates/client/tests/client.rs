@@ -275,3 +275,15 @@ fn a_bound_entry_of_a_series_is_submitted_without_the_write_lock() {
     assert_eq!(client.continue_series("{}", "", 40).submit_entry("a", &entry, 0).unwrap().status, EntryStatus::Pending);
     server.join().unwrap();
 }
+
+#[test]
+fn question_is_a_final_refusal_with_its_answers() {
+    let (status, mut problem) = create_problem_reply(422, "Which lot?");
+    problem["question"] =
+        json!({"code": "lot", "text": "Which lot?", "answers": [{"label": "A1", "fields": {"lot": "A1"}}]});
+    let (url, server) = start_server(vec![create_session_reply(0), (status, problem.clone())]);
+    let error = Client::new(&url, TOKEN).unwrap().submit_entry("a", &json!({"kind": "late_issue"}), 0).unwrap_err();
+    assert_eq!(json!(error.get_question()), problem["question"]);
+    assert!(error.is_final_refusal() && error.get_retry_delay().is_none());
+    server.join().unwrap();
+}

@@ -1,7 +1,7 @@
 //! The body of every error reply.
 
 use serde::{Deserialize, Serialize};
-use slotledger_ledger::Date;
+use slotledger_ledger::{Date, Question};
 use utoipa::ToSchema;
 
 /// An RFC 9457 problem document.
@@ -19,4 +19,7 @@ pub struct ProblemDocument {
     /// The ledger's date, if the cause is that the node's clock contradicts it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub date: Option<Date>,
+    /// In a 422: a fact that the node needs. Nothing is recorded; send the request again with one answer's `fields`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub question: Option<Question>,
 }

@@ -11,6 +11,7 @@ use slotledger_ledger::{Catalog, EntryRequest};
 use self::entry_arguments::EntryArguments;
 use crate::connection::ConnectionArguments;
 use crate::output::{format_quantity, print_json, print_line, print_table};
+use crate::questions::answer_questions;
 
 /// Submit one entry and wait for its commit
 ///
@@ -40,7 +41,8 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let deadline = Instant::now() + Duration::from_secs(arguments.timeout_s.into());
+    let timeout = Duration::from_secs(arguments.timeout_s.into());
+    let deadline = Instant::now() + timeout;
     let client = arguments.connection.connect_until(deadline)?;
     let client = if arguments.id.is_some() && !arguments.first_try { client.allow_for_earlier_tries() } else { client };
     let create_id = |client: &Client| {
@@ -61,11 +63,17 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         return Err(error.into());
     }
     check_other_depots(&client, &id, &request, &catalog)?;
-    let result = if arguments.no_wait {
-        client.retry_until(deadline, |client| client.submit_entry(&id, &request, 0))
-    } else {
-        client.commit_entry(&id, &request, deadline)
-    };
+    let mut body = serde_json::from_value(serde_json::to_value(&request)?)?;
+    let mut first_deadline = Some(deadline);
+    let result = answer_questions(&mut body, |body| {
+        // The timeout starts again after each answer.
+        let deadline = first_deadline.take().unwrap_or_else(|| Instant::now() + timeout);
+        if arguments.no_wait {
+            client.with_deadline(deadline).retry_until(deadline, |client| client.submit_entry(&id, body, 0))
+        } else {
+            client.commit_entry(&id, body, deadline)
+        }
+    })?;
     let retry_hint = format!("entry is not confirmed; repeat the command with --id {id:?} to learn its outcome");
     let reply = match result {
         Err(error @ ClientError::PossibleRetry { .. }) => {

@@ -19,7 +19,7 @@ const COMMON_ERRORS: [(&str, &str); 4] = [
 const BODY_ERRORS: [(&str, &str); 3] = [
     ("408", "The body did not arrive within 10 s"),
     ("413", "The body exceeds 16 KiB"),
-    ("422", "The body is not a valid entry or note"),
+    ("422", "The body is not valid, or the node needs the answer to a `question`"),
 ];
 
 /// Adds the title, the token and the common errors to `description`, and returns it as JSON.
@@ -28,7 +28,9 @@ pub(super) fn complete_description(mut description: OpenApi) -> String {
     description.security = Some(vec![SecurityRequirement::new(SECURITY_SCHEME, [""; 0])]);
     let components = description.components.get_or_insert_default();
     components.add_security_scheme(SECURITY_SCHEME, SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer)));
-    components.schemas.insert(ProblemDocument::name().into(), ProblemDocument::schema());
+    let mut schemas = vec![(ProblemDocument::name().into(), ProblemDocument::schema())];
+    ProblemDocument::schemas(&mut schemas);
+    components.schemas.extend(schemas);
     let api_paths = description.paths.paths.iter_mut().filter(|(path, _)| path.starts_with("/v1/"));
     api_paths.flat_map(|(_, item)| item.get.iter_mut().chain(&mut item.post)).for_each(add_error_responses);
     let mut json = serde_json::to_value(description).expect("the description is serializable");

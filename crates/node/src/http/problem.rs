@@ -4,7 +4,7 @@ use axum::Json;
 use axum::http::{HeaderName, HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use slotledger_http_api::ProblemDocument;
-use slotledger_ledger::Date;
+use slotledger_ledger::{Date, Question};
 use slotledger_replica::{StaleReason, View};
 
 use crate::shared::Shared;
@@ -17,7 +17,7 @@ pub(super) const PROBLEM_MEDIA_TYPE: &str = "application/problem+json";
 /// An error reply.
 #[derive(Debug)]
 pub(crate) struct Problem {
-    pub document: ProblemDocument,
+    pub document: Box<ProblemDocument>,
     retry_after_s: Option<u32>,
     height: Option<u64>,
 }
@@ -31,8 +31,9 @@ impl Problem {
             status: status.as_u16(),
             detail: detail.to_string(),
             date: None,
+            question: None,
         };
-        Self { document, retry_after_s: None, height: None }
+        Self { document: document.into(), retry_after_s: None, height: None }
     }
 
     /// Adds the header `Slotledger-Height`.
@@ -42,7 +43,7 @@ impl Problem {
 
     /// Adds the member `date`.
     pub fn with_date(self, date: Date) -> Self {
-        Self { document: ProblemDocument { date: Some(date), ..self.document }, ..self }
+        Self { document: ProblemDocument { date: Some(date), ..*self.document }.into(), ..self }
     }
 
     pub fn not_found(detail: impl ToString) -> Self {
@@ -76,6 +77,14 @@ impl Problem {
     pub fn from_storage_failure(shared: &Shared, error: StorageError) -> Self {
         let problem = Self::unavailable(format!("the node is stopping: {}", error.cause));
         shared.failures.report_failure(error);
+        problem
+    }
+}
+
+impl From<Question> for Problem {
+    fn from(question: Question) -> Self {
+        let mut problem = Self::unprocessable(&question.text);
+        problem.document.question = Some(question);
         problem
     }
 }
