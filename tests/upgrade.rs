@@ -92,7 +92,7 @@ impl UpgradedCluster {
 
 #[test]
 fn archive_and_receipt_verify() {
-    for name in ["release-0.1.0/cluster", "commit-b405ee9/lock", "release-0.2.0/lock"] {
+    for name in ["release-0.1.0/cluster", "commit-b405ee9/lock", "release-0.2.0/lock", "release-0.3.0/lock"] {
         let cluster = UpgradedCluster::start(name);
         for file_name in ["ledger.archive", "receipt.json"] {
             cluster.run_command(&format!("verify {file_name} --genesis genesis.json"));
@@ -176,6 +176,18 @@ fn partial_download_of_release_0_2_0_completes() {
     assert_eq!(get_stock(&cluster.get_ready_client(3), 2, "rice"), cluster.expected["rice_stock_of_depot_2"]);
 }
 
+#[test]
+fn block_that_release_0_3_0_locked_commits() {
+    check_locked_block("release-0.3.0/lock", 100_000 - 25 - 50 - 3 - 4);
+}
+
+#[test]
+fn laggard_of_release_0_3_0_catches_up() {
+    let cluster = UpgradedCluster::start("release-0.3.0/checkpoint");
+    cluster.check_ids();
+    assert_eq!(get_stock(&cluster.get_ready_client(3), 2, "rice"), cluster.expected["rice_stock_of_depot_2"]);
+}
+
 /// Asserts that `actual` equals `expected`, apart from the fields that only `actual` has.
 fn assert_contains(actual: &Value, expected: &Value, path: &str) {
     match (actual, expected) {
@@ -214,7 +226,7 @@ fn state_of_release_0_2_0_is_unchanged_under_the_latest_rules() {
 
 #[test]
 fn ledger_of_each_release_reaches_the_latest_rules_under_load() {
-    for name in ["release-0.1.0/lock", "release-0.2.0/lock"] {
+    for name in ["release-0.1.0/lock", "release-0.2.0/lock", "release-0.3.0/lock"] {
         let cluster = UpgradedCluster::start(name);
         let receipt = json!({"kind": "receive", "item": "paracetamol", "quantity": 1});
         let run_depot = |index: usize| {
