@@ -11,7 +11,7 @@ use crate::{
 };
 
 /// The latest rule version that this software executes. It also executes all earlier ones.
-pub const RULE_VERSION: u32 = 3;
+pub const RULE_VERSION: u32 = 4;
 /// The rule version of release 0.1.0.
 pub const FIRST_RULE_VERSION: u32 = 1;
 

@@ -96,6 +96,7 @@ impl EntryArguments {
             date: None,
             ignore_later_counts: self.ignore_later_counts,
             after_sequence: self.after_sequence,
+            ..EntryRequest::new(self.kind)
         })
     }
 }

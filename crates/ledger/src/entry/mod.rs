@@ -4,6 +4,7 @@ mod bits;
 mod codec;
 mod encoded;
 mod lot_code;
+mod occurred_on;
 mod submitter;
 mod validation;
 
@@ -19,6 +20,7 @@ pub(crate) use self::{
 pub use self::{
     encoded::{DecodeError, EncodeError, EncodedEntry},
     lot_code::{LotCode, LotCodeError},
+    occurred_on::{OccurredOn, OccurredOnError},
 };
 use crate::{Card, CardNumber, Date, ItemIndex, RecipientIndex};
 

@@ -15,7 +15,7 @@ pub use self::{
     quantity::{Quantity, QuantityError},
     resolve::RequestError,
 };
-use crate::{Card, Date, Fragment, LotCode, ReasonCode};
+use crate::{Card, Date, Fragment, LotCode, OccurredOn, ReasonCode};
 
 /// The kind of an entry, with the request fields that it takes. Fields in brackets are optional.
 #[derive(
@@ -154,6 +154,33 @@ pub struct EntryRequest {
     /// sequence number. Only later entries can then conflict. It is not part of the entry.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub after_sequence: Option<u64>,
+    /// When the goods moved. Without it, an issue or a basket is `now`, and any other entry `unknown`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, pattern = r"^(now|unknown|\d{4}-\d{2}-\d{2})$")]
+    pub occurred_on: Option<OccurredOn>,
+    /// Whether the last count already reflects this entry, where no date decides that. In a count: whether the entries
+    /// since its cut-off whose time is in doubt preceded it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub is_counted: Option<bool>,
+    /// `is_counted: true` for single counts, or in a count for single entries. Without `uncounted_sequences` and
+    /// `is_counted`, all others are `false`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub counted_sequences: Option<Vec<u64>>,
+    /// `is_counted: false` for single counts, or in a count for single entries.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub uncounted_sequences: Option<Vec<u64>>,
+    /// Whether the receiver's last count included the goods that their sender takes back.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub is_counted_by_receiver: Option<bool>,
+    /// Where the goods of a receipt came from.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub supplier: Option<String>,
+    /// Whether any goods had arrived or left before the count, and were not booked yet.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub has_unbooked_documents: Option<bool>,
+    /// The date on which the count was taken.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub counted_on: Option<Date>,
 }
 
 impl EntryRequest {
@@ -181,6 +208,14 @@ impl EntryRequest {
             reference: None,
             ignore_later_counts: false,
             after_sequence: None,
+            occurred_on: None,
+            is_counted: None,
+            counted_sequences: None,
+            uncounted_sequences: None,
+            is_counted_by_receiver: None,
+            supplier: None,
+            has_unbooked_documents: None,
+            counted_on: None,
         }
     }
 

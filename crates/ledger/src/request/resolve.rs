@@ -80,6 +80,7 @@ impl EntryRequest {
         if self.is_backdated() {
             (remainder.ignore_later_counts, remainder.after_sequence) = (false, None);
         }
+        remainder.discard_stated_facts();
         if remainder != Self::new(self.kind) {
             let fields = serde_json::to_value(&remainder).expect("a request is representable in JSON");
             let field = fields.as_object().into_iter().flat_map(|fields| fields.keys()).find(|name| *name != "kind");
@@ -89,6 +90,19 @@ impl EntryRequest {
             return Err(RequestError::SystemKind(EntryKind::Boot));
         }
         Ok(entry.encode()?)
+    }
+
+    /// Removes the fields of rule version 4, which no entry carries yet.
+    fn discard_stated_facts(&mut self) {
+        (self.occurred_on, self.is_counted, self.is_counted_by_receiver) = (None, None, None);
+        (self.counted_sequences, self.uncounted_sequences) = (None, None);
+        match self.kind {
+            EntryKind::Receive => (self.supplier, self.reference) = (None, None),
+            EntryKind::Count => {
+                (self.has_unbooked_documents, self.counted_on, self.after_sequence) = (None, None, None)
+            }
+            _ => {}
+        }
     }
 
     fn take_entry(&mut self, catalog: &Catalog, find_card: FindCard) -> Result<Entry, RequestError> {

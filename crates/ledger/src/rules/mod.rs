@@ -339,4 +339,10 @@ impl<'a> Executor<'a> {
     fn has_version_3_rules(&self) -> bool {
         self.parent.rule_version >= 3
     }
+
+    /// Returns whether the block has rule version 4 or later.
+    #[allow(dead_code, reason = "rule version 4 does not differ from version 3 yet")]
+    fn has_version_4_rules(&self) -> bool {
+        self.parent.rule_version >= 4
+    }
 }
