@@ -123,6 +123,18 @@ export async function submitDialog(page, fields = {}) {
 }
 
 /**
+ * Waits for a dialog with a question of the node, and presses one of its buttons.
+ * @param {Page} page
+ * @param {RegExp} expectedText
+ * @param {string | RegExp} label
+ */
+export async function answerQuestion(page, expectedText, label) {
+  const dialog = page.getByRole("alertdialog");
+  await waitForText(dialog, expectedText);
+  await dialog.getByRole("button", { name: label, exact: true }).click();
+}
+
+/**
  * @param {Page} page
  * @param {Record<string, string | true>} fields
  */

@@ -3,6 +3,7 @@
  * carries the device's time, from which a node without a clock learns the date.
  */
 
+/** @import { Question } from "./question.js" */
 /** @import { Card, Catalog, EntryRequest, Prediction, Session, Status, Submission } from "./types.js" */
 
 const REQUEST_TIMEOUT_MS = 12_000;
@@ -21,9 +22,11 @@ export class ApiError extends Error {
    * @param {number} status
    * @param {string} message
    * @param {Headers} [headers]
+   * @param {{question?: Question}} [problem]
    */
-  constructor(status, message, headers = new Headers()) {
+  constructor(status, message, headers = new Headers(), problem = {}) {
     super(message);
+    this.question = problem.question;
     this.status = status;
     this.retryAfterMs = 1000 * Number(headers.get("Retry-After"));
     this.height = Number(headers.get("Slotledger-Height"));
@@ -37,6 +40,14 @@ export class ApiError extends Error {
  */
 export function hasStatus(error, ...statuses) {
   return error instanceof ApiError && statuses.includes(error.status);
+}
+
+/**
+ * @param {unknown} error
+ * @returns {error is ApiError & {question: Question}} Whether the node has recorded nothing, and needs an answer first.
+ */
+export function isQuestion(error) {
+  return error instanceof ApiError && error.question !== undefined;
 }
 
 /**
@@ -63,7 +74,7 @@ async function sendRequest(token, path, body) {
     throw new ApiError(0, "The depot's computer does not answer. Check its power and this device's connection.");
   }
   if (!response.ok) {
-    throw new ApiError(response.status, STATUS_MESSAGES[response.status] ?? reply.detail, response.headers);
+    throw new ApiError(response.status, STATUS_MESSAGES[response.status] ?? reply.detail, response.headers, reply);
   }
   return { reply, headers: response.headers };
 }

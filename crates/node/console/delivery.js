@@ -1,6 +1,6 @@
 /** @file Sends the queue's entries, and retries each with its id until the node gives a final answer. */
 
-import { ApiError, INVALID_REQUEST_STATUSES, hasStatus } from "./api.js";
+import { ApiError, INVALID_REQUEST_STATUSES, hasStatus, isQuestion } from "./api.js";
 import {
   fetchCandidates,
   findEarlierIssue,
@@ -16,6 +16,7 @@ import { isCardChecked, isFinal } from "./queue.js";
 import { mayDependOn } from "./similarity.js";
 
 /** @import { Services } from "./duplicates.js" */
+/** @import { Question } from "./question.js" */
 /** @import { EntryRequest, QueueEntry, Submission } from "./types.js" */
 
 const POLL_INTERVAL_MS = 1000;
@@ -54,6 +55,15 @@ function adoptIssue(earlierIssue) {
  */
 function closeRefusedTry({ openTryCount = 1, firstTriedHeight }) {
   return { openTryCount: openTryCount - 1, firstTriedHeight: openTryCount > 1 ? firstTriedHeight : null };
+}
+
+/**
+ * @param {unknown} left
+ * @param {unknown} right
+ * @returns {boolean}
+ */
+function isEqualJson(left, right) {
+  return JSON.stringify(left) === JSON.stringify(right);
 }
 
 /** Dispatches `change` when `error` changes. */
@@ -104,8 +114,13 @@ export class Delivery extends EventTarget {
         continue;
       }
       try {
-        await this.#sendEntry(entry);
+        await (entry.question ? this.#recheckQuestion(entry) : this.#sendEntry(entry));
       } catch (error) {
+        if (isQuestion(error)) {
+          await this.#recordQuestion(entry, error.question);
+          holdEntry();
+          continue;
+        }
         // Another device was faster. The next run starts at once, and checks this entry again before any later one.
         if (hasStatus(error, 412)) return;
         // The node holds an entry that depends on a disputed date, but accepts those that do not.
@@ -125,6 +140,26 @@ export class Delivery extends EventTarget {
       }
     }
     if (heldError) throw heldError;
+  }
+
+  /**
+   * @param {QueueEntry} entry
+   * @param {Question | undefined} question Ignored if the user has answered another one meanwhile.
+   */
+  async #recordQuestion(entry, question) {
+    if (isEqualJson(entry.question, question)) return;
+    await this.#queue.updateEntry(entry.id, (stored) =>
+      stored.state === "queued" && isEqualJson(stored.answers, entry.answers) ? { question } : null,
+    );
+  }
+
+  /**
+   * A question ends with its cause. A prediction records nothing, so the user can cancel the entry at any time.
+   * @param {QueueEntry} entry
+   */
+  async #recheckQuestion(entry) {
+    await this.#api.predictOutcome(entry.request);
+    await this.#recordQuestion(entry, undefined);
   }
 
   /** @param {QueueEntry} entry */
@@ -185,7 +220,7 @@ export class Delivery extends EventTarget {
 
     const changes = firstTriedHeight === null ? await this.#prepareFirstTry(entry, candidates, earlierIssue) : {};
     const oldEntry = await this.#queue.updateEntry(id, (stored) => {
-      if (isFinal(stored) || stored.duplicates) return null;
+      if (isFinal(stored) || stored.duplicates || stored.question) return null;
       if (stored.firstTriedHeight !== null) return { openTryCount: (stored.openTryCount ?? 1) + 1 };
       // If another tab's refusal has made this a first try, the next run prepares it.
       return firstTriedHeight === null ? { ...changes, openTryCount: 1 } : null;
@@ -255,7 +290,7 @@ export class Delivery extends EventTarget {
     if (entry.isPerPerson) {
       const { size } = await this.#api.read(`households/${encodeURIComponent(request.household ?? "")}`);
       // A card that may not collect has size 0. It is submitted with factor 1, so that the ledger gives the reason.
-      request = createIssueRequest(request, multiplyLines(getLines(request), size || 1));
+      request = { ...createIssueRequest(request, multiplyLines(getLines(request), size || 1)), ...entry.answers };
     }
     const { reason, remainders, rejection_code: rejectionCode } = await this.#api.predictOutcome(request);
     // The ledger's refusal names the earlier collection and what remains.
@@ -273,7 +308,11 @@ export class Delivery extends EventTarget {
 
   /** @param {Submission} submission */
   async #recordSubmission(submission) {
-    await this.#updateOpenEntry(submission.id, { ...convertToChanges(submission), duplicates: undefined });
+    await this.#updateOpenEntry(submission.id, {
+      ...convertToChanges(submission),
+      duplicates: undefined,
+      question: undefined,
+    });
   }
 
   /** A depot's entries commit in order, so one long poll for the oldest serves all and spares the connection pool. */

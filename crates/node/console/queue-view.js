@@ -73,6 +73,8 @@ function acceptDuplicates({ duplicateCheck, duplicates }) {
 function listCommonActions({ api, queue, hasRole }, entry) {
   const { id, state, author, request, basketText, acceptedSequences, isGapAccepted } = entry;
   if (entry.duplicates) return [["Submit it anyway", () => queue.updateEntry(id, acceptDuplicates)]];
+  if (entry.question && state === "queued")
+    return entry.question.answers.map(({ label, fields }) => [label, () => queue.answerQuestion(id, fields)]);
   if (state === "queued" && author !== api.session.name) {
     if (!hasRole(needsSupervisor(request) ? "supervisor" : "clerk")) return [];
     return [["Send in my name", () => queue.updateEntry(id, () => ({ author: api.session.name }))]];

@@ -35,7 +35,7 @@ export function isFinal(entry) {
  * @returns {boolean} Whether `entry` has a result, was never sent or is held back. Any other entry may still commit.
  */
 export function isRemovable(entry) {
-  return isFinal(entry) || entry.firstTriedHeight === null || entry.duplicates !== undefined;
+  return isFinal(entry) || entry.firstTriedHeight === null || Boolean(entry.duplicates ?? entry.question);
 }
 
 /**
@@ -127,6 +127,16 @@ export class Queue extends EventTarget {
       firstTriedHeight: null,
       ...fields,
     });
+  }
+
+  /**
+   * @param {string} id
+   * @param {Record<string, any>} fields Those of an answer to the entry's question.
+   */
+  async answerQuestion(id, fields) {
+    await this.updateEntry(id, ({ question, request, answers }) =>
+      question ? { question: undefined, request: { ...request, ...fields }, answers: { ...answers, ...fields } } : null,
+    );
   }
 
   /**

@@ -85,7 +85,7 @@ function askForValue(field, values) {
 export function startScanRouting(pageAlert) {
   /** @param {string} text */
   function reportIgnoredScan(text) {
-    const alert = document.querySelector("dialog[open] [role=alert]") ?? pageAlert;
+    const alert = [...document.querySelectorAll("dialog[open] [role=alert]")].at(-1) ?? pageAlert;
     alert.append(` The scan of ${text} was ignored: no card was expected.`);
     alert.scrollIntoView({ block: "nearest" });
   }

@@ -101,7 +101,7 @@ export async function startShell(api, signOut, scanAlert) {
     pageLifetime = new AbortController();
     routes.forEach(({ link }) => (link.ariaCurrent = link === route.link ? "page" : null));
     document.title = `${route.page.title} · ${getDepotName(catalog, api.session.depot)}`;
-    document.querySelector("dialog")?.close();
+    document.querySelectorAll("dialog").forEach((dialog) => dialog.close());
     // If the new page fails, the old one must not stay on screen without its updates.
     content.replaceChildren();
     content.replaceChildren(route.page.create({ ...services, signal: pageLifetime.signal }));

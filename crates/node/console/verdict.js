@@ -86,6 +86,7 @@ export function getVerdict(context, entry) {
     return createVerdict("check", "Not sent", describeDuplicates(context.catalog, entry.duplicates, request));
   switch (state) {
     case "queued":
+      if (entry.question) return createVerdict("check", "Not sent", entry.question.text);
       return author === context.api.session.name
         ? createVerdict("wait", "Wait", "Saved on this device until the depot's computer accepts it.")
         : createVerdict("wait", "Wait", `Saved on this device by ${author}; the depot's computer has not accepted it.`);

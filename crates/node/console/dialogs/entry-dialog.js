@@ -1,6 +1,6 @@
 /** @file The checks between a dialog's Submit and the queue. A failed check leaves the dialog open with its input. */
 
-import { INVALID_REQUEST_STATUSES, hasStatus } from "../api.js";
+import { INVALID_REQUEST_STATUSES, hasStatus, isQuestion } from "../api.js";
 import { createElement } from "../dom.js";
 import {
   describeDuplicates,
@@ -12,27 +12,54 @@ import {
 import { isIssue } from "../entry.js";
 import { formatSentence } from "../format.js";
 import { openDialog } from "../forms.js";
+import { askQuestion } from "../question.js";
 
 /** @import { Child } from "../dom.js" */
-/** @import { Context, DuplicateCheck, EntryRequest, Submission } from "../types.js" */
+/** @import { Context, DuplicateCheck, EntryRequest, NewQueueEntry, Prediction, Submission } from "../types.js" */
+
+/**
+ * @typedef {object} CheckedRequest
+ * @property {EntryRequest} request It includes `answers`.
+ * @property {Record<string, any>} answers
+ * @property {Prediction | null} prediction `null` without a node. The queue then asks the questions.
+ * @property {Partial<NewQueueEntry>} fields The second argument of `queue.addEntry`.
+ */
 
 /**
  * @param {Context} context
- * @param {EntryRequest} request
- * @param {DuplicateCheck} check
- * @returns {Promise<{rejection: string | null, candidates: Submission[]}>} Throws if the node refuses `request`.
+ * @returns {DuplicateCheck} What the user knows when a form opens.
  */
-async function queryNode(context, request, check) {
-  try {
-    const [{ reason }, { candidates }] = await Promise.all([
-      context.api.predictOutcome(request),
-      fetchCandidates(context, request, check, Date.now()),
-    ]);
-    return { rejection: reason, candidates };
-  } catch (error) {
-    if (hasStatus(error, ...INVALID_REQUEST_STATUSES)) throw error;
-    // Without a node the entry is saved, and checked before it is sent.
-    return { rejection: null, candidates: [] };
+export function createCheck(context) {
+  // The user knows the counts that this device has entered, so other entries may follow them at once.
+  const acceptedKeys = context.queue.entries.filter(({ request }) => request.kind === "count").map(({ id }) => id);
+  return { displayedHeight: context.displayedHeight ?? context.api.getKnownHeight(), acceptedKeys };
+}
+
+/**
+ * Predicts the outcome of `request`, and asks the user each of the node's questions. Throws if `request` is invalid.
+ * @param {Context} context
+ * @param {EntryRequest} request
+ * @param {DuplicateCheck} [check]
+ * @param {() => boolean} [isOpen] No question is asked once it returns false.
+ * @returns {Promise<CheckedRequest | null>} `null` if the user has cancelled.
+ */
+export async function checkRequest(context, request, check = createCheck(context), isOpen = () => true) {
+  const answers = {};
+  let prediction = null;
+  for (;;) {
+    try {
+      prediction = await context.api.predictOutcome({ ...request, ...answers });
+    } catch (error) {
+      if (isQuestion(error)) {
+        const fields = isOpen() && (await askQuestion(error.question));
+        if (!fields) return null;
+        Object.assign(answers, fields);
+        continue;
+      }
+      if (hasStatus(error, ...INVALID_REQUEST_STATUSES)) throw error;
+    }
+    const fields = { duplicateCheck: check, answers };
+    return isOpen() ? { request: { ...request, ...answers }, answers, prediction, fields } : null;
   }
 }
 
@@ -40,24 +67,29 @@ async function queryNode(context, request, check) {
  * @param {Context} context
  * @param {string} title
  * @param {Child[]} children
- * @param {() => EntryRequest | EntryRequest[]} createRequests Only the first request is checked. The others are sent if
- *   it is applied.
- * @param {() => void} [handleSuccess]
+ * @param {() => EntryRequest | EntryRequest[] | Promise<EntryRequest | EntryRequest[]>} createRequests Only the first
+ *   request is checked. The others are sent if it is applied.
+ * @param {(ids: string[], answers: Record<string, any>) => void} [handleSuccess]
  */
 export function openEntryDialog(context, title, children, createRequests, handleSuccess) {
-  const displayedHeight = context.displayedHeight ?? context.api.getKnownHeight();
-  // The user knows the counts that this device has entered, so other entries may follow them at once.
-  const ownCountIds = context.queue.entries.filter(({ request }) => request.kind === "count").map(({ id }) => id);
+  const { displayedHeight, acceptedKeys: ownCountIds } = createCheck(context);
   const overrideInput = createElement("input", { type: "checkbox" });
   const override = createElement("label", { className: "checkbox", hidden: true }, overrideInput, "Submit it anyway");
   let displayedWarning = "";
+  let reportSuccess = () => {};
 
   /** @param {() => boolean} isOpen */
   async function submit(isOpen) {
-    const [request, ...dependentRequests] = [createRequests()].flat();
-    if (!request) throw new Error("Enter a quantity.");
-    const check = { displayedHeight, acceptedKeys: request.kind === "count" ? [] : ownCountIds };
-    const { rejection, candidates } = await queryNode(context, request, check);
+    const [firstRequest, ...dependentRequests] = [await createRequests()].flat();
+    if (!firstRequest) throw new Error("Enter a quantity.");
+    const check = { displayedHeight, acceptedKeys: firstRequest.kind === "count" ? [] : ownCountIds };
+    const checked = await checkRequest(context, firstRequest, check, isOpen);
+    if (!checked) throw new Error("Nothing was recorded.");
+    const { request, answers, prediction } = checked;
+    const rejection = prediction?.reason;
+    const { candidates } = await fetchCandidates(context, request, check, Date.now()).catch(() => ({
+      candidates: /** @type {Submission[]} */ ([]),
+    }));
     if (!isOpen()) return;
     const localCandidates = listLocalCandidates(context).filter(
       ({ id }) => !candidates.some((other) => other.id === id),
@@ -78,12 +110,21 @@ export function openEntryDialog(context, title, children, createRequests, handle
       displayedHeight,
       acceptedKeys: [...check.acceptedKeys, ...duplicates.map(getSubmissionKey)],
     };
-    const { id } = await context.queue.addEntry(request, { duplicateCheck });
+    const { id } = await context.queue.addEntry(request, { duplicateCheck, answers });
+    const ids = [id];
     for (const dependentRequest of dependentRequests)
-      await context.queue.addEntry(dependentRequest, { prerequisiteId: id });
+      ids.push((await context.queue.addEntry(dependentRequest, { prerequisiteId: id })).id);
+    reportSuccess = () => handleSuccess?.(ids, answers);
     if (isIssue(request)) location.hash = "#counter";
     scrollTo(0, 0);
   }
 
-  openDialog({ title, children, confirmation: override, submitLabel: "Submit", submit, handleSuccess });
+  openDialog({
+    title,
+    children,
+    confirmation: override,
+    submitLabel: "Submit",
+    submit,
+    handleSuccess: () => reportSuccess(),
+  });
 }
