@@ -194,7 +194,7 @@ impl PendingQueue {
     /// Returns whether the committed `entry` is the report of a hold, or one that it has replaced.
     fn is_date_report(&self, entry: &EncodedEntry) -> bool {
         self.date_report.is_some()
-            && matches!(entry.decode(), Entry::Calendar { .. } | Entry::CorrectedCalendar { .. })
+            && entry.decode().is_date_report()
             && self.entries.front().is_none_or(|head| head.entry != *entry)
     }
 

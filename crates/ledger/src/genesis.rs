@@ -11,7 +11,7 @@ use slotledger_crypto::{Digest, PublicKey, Signature};
 
 use crate::{
     AdminError, Card, Catalog, CatalogError, Committee, CommitteeError, Date, Depot, FIRST_RULE_VERSION, Item,
-    LateIssuePolicy, Officers, ProvenKey, RULE_VERSION, Recipient, Register, admin::check_no_negation,
+    LateIssuePolicy, Officers, ProvenKey, RULE_VERSION, Recipient, Register, UtcOffset, admin::check_no_negation,
     state::append_value,
 };
 
@@ -71,6 +71,8 @@ struct GenesisFile {
     depots: Vec<Depot>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     late_issues: Option<LateIssuePolicy>,
+    #[serde(default, skip_serializing_if = "UtcOffset::is_zero")]
+    utc_offset: UtcOffset,
     officers: Officers,
     nodes: Vec<GenesisNode>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -258,12 +260,13 @@ impl TryFrom<GenesisFile> for Genesis {
             recipients,
             depots,
             late_issues,
+            utc_offset,
             officers,
             nodes,
             households,
             proofs_of_possession,
         } = file;
-        let catalog = Catalog { items, recipients, depots, late_issues };
+        let catalog = Catalog { items, recipients, depots, late_issues, utc_offset };
         let genesis = Self::from_parameters(GenesisParameters {
             rule_version: version,
             name,
@@ -293,7 +296,7 @@ impl From<Genesis> for GenesisFile {
             name,
             start_date,
             nodes,
-            catalog: Catalog { items, recipients, depots, late_issues },
+            catalog: Catalog { items, recipients, depots, late_issues, utc_offset },
             officers,
             households,
             proofs_of_possession,
@@ -308,6 +311,7 @@ impl From<Genesis> for GenesisFile {
             recipients,
             depots,
             late_issues,
+            utc_offset,
             officers,
             nodes,
             households,

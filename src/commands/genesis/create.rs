@@ -7,7 +7,9 @@ use serde::Deserialize;
 use serde_json::json;
 use slotledger_ceremony::files::read_toml;
 use slotledger_ceremony::{compute_fingerprint, publish_genesis, read_public_key};
-use slotledger_ledger::{Catalog, Date, Depot, Genesis, GenesisParameters, Item, LateIssuePolicy, Recipient};
+use slotledger_ledger::{
+    Catalog, Date, Depot, Genesis, GenesisParameters, Item, LateIssuePolicy, Recipient, UtcOffset,
+};
 
 use crate::commands::import::FormatArguments;
 use crate::output::{print_json, print_table};
@@ -15,7 +17,7 @@ use crate::output::{print_json, print_table};
 /// As the coordinator, write genesis.json and link-keys.json; neither is secret
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// A TOML file of [[items]], [[recipients]], [[depots]] and a late_issues table
+    /// A TOML file of utc_offset, [[items]], [[recipients]], [[depots]] and a late_issues table
     #[arg(long = "catalog", value_name = "FILE")]
     catalog_path: PathBuf,
     /// The first household register: a CSV or .xlsx file with the columns household, size and home_depot
@@ -56,6 +58,8 @@ struct CatalogFile {
     #[serde(default)]
     depots: Vec<Depot>,
     late_issues: Option<LateIssuePolicy>,
+    #[serde(default)]
+    utc_offset: UtcOffset,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
@@ -63,8 +67,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         |paths: &[PathBuf]| paths.iter().map(|path| read_public_key(path)).collect::<Result<Vec<_>, _>>();
     let depot_count = arguments.depot_key_paths.len();
     ensure!(depot_count >= 4, "--depots names {depot_count} files; tolerating one faulty node needs at least 4");
-    let CatalogFile { items, recipients, depots, late_issues } = read_toml(&arguments.catalog_path)?;
-    let catalog = Catalog { items, recipients, depots, late_issues };
+    let CatalogFile { items, recipients, depots, late_issues, utc_offset } = read_toml(&arguments.catalog_path)?;
+    let catalog = Catalog { items, recipients, depots, late_issues, utc_offset };
     let households = arguments.register_path.map(|path| arguments.register_format.read_register(&path, &catalog));
     let households = households.transpose()?.unwrap_or_default();
     let household_count = households.len();

@@ -5,13 +5,37 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::{Catalog, Category, Depot, Item, LateIssuePolicy, Recipient};
-use crate::layout::Layout;
+use crate::{UtcOffset, layout::Layout};
 
 /// `code`, `category`, `unit`, `opening_stock`, `household_limit`, `period_days`, `is_lot_tracked` and `packs`.
 type ReleasedItem = (String, Category, String, u64, Option<u64>, Option<u16>, bool, BTreeMap<String, u64>);
 type ItemLayout = Layout<ReleasedItem, (ReleasedItem, Option<String>, Option<u8>)>;
 type ReleasedCatalog = (Vec<Item>, Vec<Recipient>);
-type CatalogLayout = Layout<ReleasedCatalog, (ReleasedCatalog, Vec<Depot>, Option<LateIssuePolicy>)>;
+type CatalogV2 = (ReleasedCatalog, Vec<Depot>, Option<LateIssuePolicy>);
+type CatalogLayout = Layout<ReleasedCatalog, CatalogExtension>;
+
+/// The layout of rule version 2, or that of version 4.
+struct CatalogExtension(CatalogV2, UtcOffset);
+
+impl Serialize for CatalogExtension {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let (Self(fields, utc_offset), marker) = (self, &CatalogV2::default());
+        let layout = match utc_offset.is_zero() && fields != marker {
+            true => Layout::Released(fields),
+            false => Layout::Extended((fields, utc_offset)),
+        };
+        layout.serialize(marker, serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for CatalogExtension {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Ok(match Layout::deserialize(CatalogV2::default(), deserializer)? {
+            Layout::Released(fields) => Self(fields, UtcOffset::default()),
+            Layout::Extended((fields, utc_offset)) => Self(fields, utc_offset),
+        })
+    }
+}
 
 impl Item {
     /// Returns whether the item uses only fields of the first rule version.
@@ -72,7 +96,10 @@ impl<'de> Deserialize<'de> for Item {
 impl Catalog {
     /// Returns whether the catalog uses only fields of the first rule version.
     pub(crate) fn is_released(&self) -> bool {
-        self.depots.is_empty() && self.late_issues.is_none() && self.items.iter().all(Item::is_released)
+        self.depots.is_empty()
+            && self.late_issues.is_none()
+            && self.utc_offset.is_zero()
+            && self.items.iter().all(Item::is_released)
     }
 }
 
@@ -81,10 +108,10 @@ impl Serialize for Catalog {
         if serializer.is_human_readable() {
             return Self::serialize(self, serializer);
         }
-        let Self { items, recipients, depots, late_issues } = self.clone();
+        let Self { items, recipients, depots, late_issues, utc_offset } = self.clone();
         let layout = match self.is_released() && !items.is_empty() {
             true => CatalogLayout::Released((items, recipients)),
-            false => CatalogLayout::Extended(((items, recipients), depots, late_issues)),
+            false => CatalogLayout::Extended(CatalogExtension(((items, recipients), depots, late_issues), utc_offset)),
         };
         layout.serialize(ReleasedCatalog::default(), serializer)
     }
@@ -97,8 +124,8 @@ impl<'de> Deserialize<'de> for Catalog {
         }
         Ok(match CatalogLayout::deserialize(ReleasedCatalog::default(), deserializer)? {
             Layout::Released((items, recipients)) => Self { items, recipients, ..Self::default() },
-            Layout::Extended(((items, recipients), depots, late_issues)) => {
-                Self { items, recipients, depots, late_issues }
+            Layout::Extended(CatalogExtension(((items, recipients), depots, late_issues), utc_offset)) => {
+                Self { items, recipients, depots, late_issues, utc_offset }
             }
         })
     }

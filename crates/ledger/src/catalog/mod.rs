@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use slotledger_crypto::NodeIndex;
 use unicode_normalization::UnicodeNormalization;
 
-use crate::{MAX_QUANTITY, MAX_STOCK, entry::is_valid_text};
+use crate::{MAX_QUANTITY, MAX_STOCK, UtcOffset, entry::is_valid_text};
 
 /// An item's position in the catalog. Items are never removed, so an index keeps its meaning.
 pub type ItemIndex = u16;
@@ -141,6 +141,9 @@ pub struct Catalog {
     /// The conditions for late issues, or `null` if they are rejected.
     #[serde(default)]
     pub late_issues: Option<LateIssuePolicy>,
+    /// The valley's local time minus UTC. Every date of the ledger is local.
+    #[serde(default, skip_serializing_if = "UtcOffset::is_zero")]
+    pub utc_offset: UtcOffset,
 }
 
 /// A catalog breaks a constraint.
@@ -245,7 +248,7 @@ impl Catalog {
         ];
         let recipients = [("clinic-1", RecipientKind::Clinic), ("generator-1", RecipientKind::Generator)]
             .map(|(code, kind)| Recipient { code: code.to_owned(), kind, is_suspended: false });
-        Self { items, recipients: recipients.into(), depots: Vec::new(), late_issues: Some(LateIssuePolicy::default()) }
+        Self { items, recipients: recipients.into(), late_issues: Some(LateIssuePolicy::default()), ..Self::default() }
     }
 
     /// Returns the item at `index`.

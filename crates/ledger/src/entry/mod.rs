@@ -198,7 +198,14 @@ pub enum Entry {
         /// That date.
         date: Date,
     },
-    /// A [`Self::Calendar`] of a date that the depot has not reached at a midnight, but by a correction of its clock.
+    /// The depot reports that it has no source of the date.
+    DateAbstention,
+    /// The depot reports that 24 hours have passed since the ledger's date was last changed.
+    ElapsedDay {
+        /// The number of changes up to that one, modulo 2^16.
+        change_count: u16,
+    },
+    /// Under rule version 3, a [`Self::Calendar`] of a date that the depot has reached by a correction of its clock.
     CorrectedCalendar {
         /// That date.
         date: Date,
@@ -267,6 +274,7 @@ impl Entry {
     /// Returns the earliest rule version that has this entry.
     pub(crate) fn get_rule_version(&self) -> u32 {
         match self {
+            Self::DateAbstention | Self::ElapsedDay { .. } => 4,
             Self::CorrectedCalendar { .. } => 3,
             _ if self.ignores_later_counts() => 3,
             _ if self.is_released() => 1,
@@ -301,7 +309,15 @@ impl Entry {
     pub fn is_system(&self) -> bool {
         match self {
             Self::Admin(fragment) => fragment.get_announced_rule_version().is_some(),
-            _ => matches!(self, Self::Calendar { .. } | Self::CorrectedCalendar { .. } | Self::Boot { .. }),
+            _ => self.is_date_report() || matches!(self, Self::Boot { .. }),
         }
+    }
+
+    /// Returns whether the entry tells what its depot knows of the date.
+    pub fn is_date_report(&self) -> bool {
+        matches!(
+            self,
+            Self::Calendar { .. } | Self::DateAbstention | Self::ElapsedDay { .. } | Self::CorrectedCalendar { .. }
+        )
     }
 }

@@ -48,6 +48,8 @@ pub(super) fn validate_entry(entry: &Entry) -> Result<(), EncodeError> {
         | Entry::Flag(FlagTarget::Entry(_))
         | Entry::CorrectExpiry { .. }
         | Entry::Calendar { .. }
+        | Entry::DateAbstention
+        | Entry::ElapsedDay { .. }
         | Entry::CorrectedCalendar { .. }
         | Entry::Boot { .. } => Ok(()),
     }

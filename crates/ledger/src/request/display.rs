@@ -116,6 +116,7 @@ impl EntryRequest {
             Entry::Calendar { date } | Entry::CorrectedCalendar { date } => {
                 Self { date: Some(date), ..Self::new(EntryKind::Calendar) }
             }
+            Entry::DateAbstention | Entry::ElapsedDay { .. } => Self::new(EntryKind::Calendar),
             Entry::Boot { .. } => Self::new(EntryKind::Boot),
             Entry::Admin(fragment) if fragment.get_announced_rule_version().is_some() => Self::new(EntryKind::Boot),
             Entry::Admin(fragment) => Self { fragment: Some(fragment), ..Self::new(EntryKind::Admin) },

@@ -88,7 +88,8 @@ impl Executor<'_> {
                     self.transaction.put(depot, &CorrectedReport(RecordedDate::new(date, self.settings.get_epoch())));
                     date
                 }
-                _ => Date::default(),
+                Entry::Boot { .. } => Date::default(),
+                _ => continue,
             };
             self.record_confirmation(depot, date);
             self.record_date_report(depot, date);

@@ -289,7 +289,10 @@ impl<'a> Executor<'a> {
                 self.record_restart();
                 Ok(())
             }
-            Entry::Calendar { .. } | Entry::CorrectedCalendar { .. } => Ok(()),
+            Entry::Calendar { .. }
+            | Entry::CorrectedCalendar { .. }
+            | Entry::DateAbstention
+            | Entry::ElapsedDay { .. } => Ok(()),
         }
     }
 

@@ -83,6 +83,8 @@ fn generate_entry() -> impl Strategy<Value = Entry> {
         (card, new_card).prop_map(|(old_card, new_card)| Entry::ReplaceCard { old_card, new_card }),
         date.clone().prop_map(|date| Entry::Calendar { date }),
         date.prop_map(|date| Entry::CorrectedCalendar { date }),
+        Just(Entry::DateAbstention),
+        any::<u16>().prop_map(|change_count| Entry::ElapsedDay { change_count }),
         any::<u64>().prop_map(|boot_id| Entry::Boot { boot_id }),
         (any::<u8>(), vec(any::<u8>(), 0..=123)).prop_map(|(last_index, data)| Entry::Admin(Fragment {
             index: last_index / 2,

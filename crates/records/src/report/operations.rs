@@ -32,14 +32,7 @@ impl History {
             let &CommittedEntry { position, depot, ref entry, is_applied, movements, .. } = committed;
             let is_event = match entry {
                 Entry::Reverse { .. } => movements.is_empty(),
-                _ => matches!(
-                    entry,
-                    Entry::Admin(_)
-                        | Entry::ReplaceCard { .. }
-                        | Entry::Calendar { .. }
-                        | Entry::CorrectedCalendar { .. }
-                        | Entry::Boot { .. }
-                ),
+                _ => entry.is_system() || matches!(entry, Entry::Admin(_) | Entry::ReplaceCard { .. }),
             };
             if is_applied && is_event {
                 let time = (position.height, position.index);
