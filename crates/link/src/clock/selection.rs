@@ -73,8 +73,10 @@ pub fn find_better_grid<'a>(
         let rank = get_rank(support, other);
         (support > 0 && rank > get_rank(own_support + margin, own)).then_some((rank, other))
     };
+    // Where links are dead, a recording has more members than the node hears directly.
     let candidates = others
         .iter()
+        .filter(|other| !standing.has_recent_quorum || own.grid_us - other.grid_us < MIN_REPLAY_DELAY_US)
         .filter(|other| !is_established(other) || count_proven_signers(membership, own, other) > membership.max_faulty);
     let best = candidates.filter_map(rank_grid).max_by_key(|(rank, _)| *rank).map(|(_, other)| other);
     (best.or_else(|| find_drifted_grid(table, now_us, own, others)))

@@ -2,6 +2,7 @@
 
 use slotledger_link::{Demand, SLOT_US, get_guard_us};
 use slotledger_medium::Topology;
+use slotledger_radio::RadioParameters;
 
 use crate::list_seeds;
 use crate::network::{Attack, Conditions, Network, SECOND_US};
@@ -37,6 +38,37 @@ fn side_valley_joins_and_keeps_the_grid() {
         let mut network = Network::new(RIDGE, seed);
         network.run_for(120 * SECOND_US);
         assert_frames_cannot_overlap(&mut network, 180);
+    }
+}
+
+/// Returns the greatest spread while one of three hilltop nodes follows `attack`.
+fn measure_spread_under_hilltop_liar(attack: Attack, can_form_quorum: bool, seed: u64) -> i64 {
+    let mut network = Network::new(Conditions { hilltop_count: 3, attack: Attack::Conform, ..RIDGE }, seed);
+    network.liars = [0].into_iter().collect();
+    network.run_for(120 * SECOND_US);
+    (network.attack, network.can_form_quorum) = (attack, can_form_quorum);
+    network.false_grid_phase_us =
+        (network.now_us + SLOT_US / 2 - network.get_grid_time(1, network.now_us).unwrap().0).rem_euclid(SLOT_US);
+    network.measure_max_spread_us(150)
+}
+
+/// Such a grid has more senders than a depot hears on the true one.
+#[test]
+fn hilltop_cannot_attract_depots_to_a_replayed_or_forged_grid() {
+    for seed in list_seeds(2) {
+        for attack in [Attack::Replay, Attack::ForgedGrid] {
+            let spread_us = measure_spread_under_hilltop_liar(attack, true, seed);
+            assert!(spread_us <= get_guard_us(&RadioParameters::DEFAULT), "{attack:?}, seed {seed}: {spread_us} us");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug: a hilltop splits the grid during a stall")]
+fn hilltop_cannot_split_the_grid_during_a_stall() {
+    for seed in list_seeds(2) {
+        let spread_us = measure_spread_under_hilltop_liar(Attack::Replay, false, seed);
+        assert!(spread_us < SLOT_US, "known bug: a hilltop splits the grid during a stall: {spread_us} us");
     }
 }
 

@@ -29,6 +29,7 @@ const LENT_BODY_BYTES: usize = 200;
 pub struct Conditions {
     pub node_count: usize,
     pub topology: Topology,
+    pub hilltop_count: usize,
     pub loss: f64,
     pub jitter_us: i64,
     /// The greatest rate error of a crystal, in either direction.
@@ -43,6 +44,7 @@ impl Conditions {
     pub const DEFAULT: Self = Self {
         node_count: 150,
         topology: Topology::Full,
+        hilltop_count: 0,
         loss: 0.3,
         jitter_us: 20,
         drift_ppm: 100.0,
@@ -73,11 +75,12 @@ pub struct Network {
 impl Network {
     /// Powers on all nodes, with clocks up to ten hours apart.
     pub fn new(conditions: Conditions, seed: u64) -> Self {
-        let Conditions { node_count, topology, loss, jitter_us, drift_ppm, attack, demand } = conditions;
+        let Conditions { node_count, topology, hilltop_count, loss, jitter_us, drift_ppm, attack, demand } = conditions;
         let config = ChannelConfig {
             clock_offset_ms: 36e6,
             clock_drift_ppm: drift_ppm,
             topology,
+            hilltop_count,
             loss,
             ..ChannelConfig::default()
         };
