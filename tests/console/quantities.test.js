@@ -6,8 +6,10 @@ import { formatQuantity } from "../../crates/node/console/format.js";
 import {
   convertToAmount,
   convertToBaseUnits,
+  findUnit,
   formatInputNumber,
   parseNumber,
+  splitAmount,
 } from "../../crates/node/console/quantity.js";
 
 const beans = { code: "beans", category: "ration", unit: "g", is_lot_tracked: false, packs: { bag: 50_000 } };
@@ -25,6 +27,20 @@ it("reads every spelling of a number, and both values of an ambiguous one", () =
   for (const [expected, texts] of Object.entries(cases)) {
     for (const text of texts) assert.equal(parseNumber(text).join(" or "), expected, `text: ${text}`);
   }
+});
+
+it("reads a typed unit in any letter case, by name and in the plural, and no other word", () => {
+  const diesel = { ...beans, unit: "l", packs: { drum: 200, box: 20 } };
+  const readAmount = (/** @type {typeof beans | typeof diesel} */ item, /** @type {string} */ text) => {
+    const { numberText, unitText } = splitAmount(text);
+    return [numberText, findUnit(item, unitText)];
+  };
+  assert.deepEqual(readAmount(diesel, "1200 l"), ["1200", "L"]);
+  assert.deepEqual(readAmount(diesel, "1 200Litres "), ["1 200", "L"]);
+  assert.deepEqual(readAmount(diesel, "6 drums"), ["6", "drum"]);
+  assert.deepEqual(readAmount(diesel, "2 Boxes"), ["2", "box"]);
+  assert.deepEqual(readAmount(beans, "12,5 KGS"), ["12,5", "kg"]);
+  for (const text of ["6 kg", "1e3", "6 drums 20 l", "1O0", "6"]) assert.equal(readAmount(diesel, text)[1], undefined);
 });
 
 it("converts to base units exactly, or refuses", () => {

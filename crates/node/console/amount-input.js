@@ -1,10 +1,10 @@
-/** @file The input for a quantity: a number, an explicit unit, and the amount that they mean. */
+/** @file The input for a quantity: a number, a unit that is selected or typed, and the amount that they mean. */
 
 import { createButton, createElement, createField, createSelect } from "./dom.js";
 import { describeLine } from "./entry-text.js";
 import { formatDecimal, formatQuantity } from "./format.js";
 import { describeError } from "./polling.js";
-import { convertToBaseUnits, formatInputNumber, getUnitSizes, parseNumber } from "./quantity.js";
+import { convertToBaseUnits, findUnit, formatInputNumber, getUnitSizes, parseNumber, splitAmount } from "./quantity.js";
 
 /** @import { Amount, Catalog, Item } from "./types.js" */
 
@@ -12,6 +12,7 @@ import { convertToBaseUnits, formatInputNumber, getUnitSizes, parseNumber } from
  * @typedef {object} AmountInput
  * @property {HTMLElement} element
  * @property {HTMLInputElement} input It is invalid unless its text is empty or means exactly one quantity.
+ * @property {HTMLSelectElement} unitSelect
  * @property {() => Amount} getAmount
  * @property {(amount: Amount) => void} setAmount
  * @property {() => number} getQuantity Base units; 0 if the text is empty.
@@ -35,7 +36,8 @@ export function createAmountInput(catalog, item, label, { isRequired = true, isZ
   unitSelect.ariaLabel = `Unit of ${item.name ?? item.code}`;
   const preview = createElement("output");
 
-  const getAmount = () => ({ number: parseNumber(input.value)[0] ?? "0", unit: unitSelect.value });
+  const listNumbers = () => parseNumber(splitAmount(input.value).numberText);
+  const getAmount = () => ({ number: listNumbers()[0] ?? "0", unit: unitSelect.value });
   const getQuantity = () => convertToBaseUnits(item, getAmount());
 
   /** @param {Amount} amount */
@@ -52,19 +54,36 @@ export function createAmountInput(catalog, item, label, { isRequired = true, isZ
   function describeAmount(numbers) {
     if (input.value === "") return "";
     if (numbers.length === 0) throw new Error(`“${input.value}” is not a number such as ${formatDecimal(12.5)}.`);
+    const { unitText } = splitAmount(input.value);
+    if (unitText && !findUnit(item, unitText))
+      throw new Error(`“${unitText}” is not one of the units ${[...getUnitSizes(item).keys()].join(", ")}.`);
     if (numbers.length > 1) throw new Error(`What does “${input.value}” mean?`);
     if (getQuantity() === 0 && !isZeroAllowed) throw new Error("The quantity must be above 0.");
     return `= ${describeLine(catalog, { item: item.code, quantity: getQuantity() })}`;
   }
 
-  function updatePreview() {
-    const numbers = parseNumber(input.value);
+  /**
+   * Makes a typed unit and the selected one agree. The one that `event` changed takes precedence.
+   * @param {Event} event
+   */
+  function synchronizeUnit({ target }) {
+    const { numberText, unitText } = splitAmount(input.value);
+    const typedUnit = findUnit(item, unitText);
+    if (typedUnit && target === unitSelect) input.value = numberText;
+    else if (typedUnit) unitSelect.value = typedUnit;
+  }
+
+  /** @param {Event} event */
+  function updatePreview(event) {
+    synchronizeUnit(event);
+    const numbers = listNumbers();
     try {
       preview.textContent = describeAmount(numbers);
       input.setCustomValidity("");
     } catch (error) {
       const unit = unitSelect.value;
-      const choices = (numbers.length > 1 ? numbers : []).map((number) =>
+      const { unitText } = splitAmount(input.value);
+      const choices = (numbers.length > 1 && (!unitText || findUnit(item, unitText)) ? numbers : []).map((number) =>
         createButton(`${formatDecimal(number)} ${unit}`, () => setAmount({ number, unit })),
       );
       preview.replaceChildren(describeError(error), ...choices);
@@ -75,5 +94,5 @@ export function createAmountInput(catalog, item, label, { isRequired = true, isZ
 
   const children = [createField(label, input), unitSelect, preview];
   const element = createElement("div", { className: "amount", oninput: updatePreview }, ...children);
-  return { element, input, getAmount, setAmount, getQuantity };
+  return { element, input, unitSelect, getAmount, setAmount, getQuantity };
 }

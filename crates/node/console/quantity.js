@@ -9,6 +9,13 @@ const MAX_QUANTITY = 10n ** 12n;
 const GROUPED_NUMBER =
   /^(?<integer>[1-9]\d{0,2}(?<group>[ ',.])\d{3}(\k<group>\d{3})*)((?!\k<group>)[.,](?<fraction>\d+))?$/;
 const PLAIN_NUMBER = /^(?=.*\d)(?<integer>\d*)([.,](?<fraction>\d*))?$/;
+/** @type {[RegExp, string][]} The names of metric units, and their symbols. */
+const UNIT_NAMES = [
+  [/^(kilo|kilogram|kilogramme)$/, "kg"],
+  [/^(gram|gramme)$/, "g"],
+  [/^(litre|liter|ltr)$/, "l"],
+  [/^(millilitre|milliliter)$/, "ml"],
+];
 
 /**
  * @param {string} text
@@ -41,6 +48,28 @@ export function getUnitSizes(item) {
   const largerUnit = LARGER_UNITS.get(item.unit.toLowerCase());
   const sizes = new Map(largerUnit ? [[largerUnit, 1000]] : []).set(formatUnit(item.unit), 1);
   return new Map([...sizes, ...Object.entries(item.packs)]);
+}
+
+/**
+ * @param {string} text For example `6 drums`.
+ * @returns {{numberText: string, unitText: string}} `unitText` starts at the first letter.
+ */
+export function splitAmount(text) {
+  const unitIndex = /\p{L}|$/u.exec(text)?.index;
+  return { numberText: text.slice(0, unitIndex).trim(), unitText: text.slice(unitIndex).trim() };
+}
+
+/**
+ * @param {Item} item
+ * @param {string} unitText A symbol or a name, in any letter case, in the singular or the plural.
+ * @returns {string | undefined} A key of `getUnitSizes(item)`.
+ */
+export function findUnit(item, unitText) {
+  const name = unitText.toLowerCase();
+  const singulars = [name, name.replace(/s$/, ""), name.replace(/es$/, "")];
+  const symbols = singulars.map((singular) => UNIT_NAMES.find(([pattern]) => pattern.test(singular))?.[1]);
+  const units = [...getUnitSizes(item).keys()];
+  return [...singulars, ...symbols].flatMap((each) => units.filter((unit) => unit.toLowerCase() === each))[0];
 }
 
 /**
