@@ -40,6 +40,9 @@ function createOverview(itemCodes) {
         item,
         stock: getDailyIssue(item) * days,
         usable_stock: getDailyIssue(item) * days,
+        in_transit: 0,
+        usable_in_transit: 0,
+        days_of_cover_after_arrival: null,
         days_of_cover: index > 2 && depot % index === 0 ? null : days,
       };
     }),
@@ -51,6 +54,8 @@ function createOverview(itemCodes) {
       stock,
       usable_stock: stock,
       in_transit: 6 * index * getDailyIssue(item),
+      usable_in_transit: 6 * index * getDailyIssue(item),
+      days_of_cover_after_arrival: null,
       days_of_cover: stock / getDailyIssue(item) / DEPOT_COUNT,
     };
   });
@@ -62,6 +67,8 @@ function createOverview(itemCodes) {
     expires_on: depot === 0 ? "2026-12-31" : "2027-02-28",
     is_expired: depot === 0,
     is_recalled: false,
+    sender: null,
+    waybill: null,
   }));
   const waybill = { sender: 1, receiver: 3, waybill: 412, reference: "TRK-07/114", sent_on: "2026-12-20" };
   /** @type {Omit<DepotStatus, "depot">} */

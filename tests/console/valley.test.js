@@ -18,6 +18,8 @@ function getFutureDate(dayCount) {
 
 const { cluster, devices, describeOnDevices } = await startFixture();
 await Promise.all([
+  // Depot 1 loses its diesel, so it has no rate of issue.
+  cluster.getNode(1).commitEntry({ kind: "write_off", item: "diesel", quantity: 20_000, reason_code: "stolen" }),
   cluster.getNode(2).commitEntry({ kind: "issue", item: "diesel", quantity: 20_000, recipient: "clinic-1" }),
   cluster
     .getNode(2)
@@ -28,23 +30,26 @@ await Promise.all([
       .commitEntry({ kind: "receive", item: "amoxicillin", quantity: 500, lot, expires_on: getFutureDate(dayCount) }),
   ),
 ]);
+const movingLot = { item: "amoxicillin", quantity: 70, lot: "ROAD" };
+await cluster.getNode(3).commitEntry({ kind: "receive", ...movingLot, expires_on: getFutureDate(20) });
 await cluster.commitOperation("set-date", getFutureDate(10));
+await cluster.getNode(3).commitEntry({ kind: "transfer", ...movingLot, counterparty: 2 });
+await cluster.getNode(3).commitEntry({ kind: "transfer", item: "diesel", quantity: 6000, counterparty: 2 });
 
 describeOnDevices("valley page", 3, ({ openAs }) => {
-  it("lists the depot that ran out, the expiring lot and the old waybill", async (test) => {
+  it("lists the depots that ran out, the trucks to them, the expiring lots and the old waybill", async (test) => {
     const page = await openAs(test, "auditor", "Valley");
     await waitForText(
       page.getByRole("region", { name: "Summary" }),
-      /^1 Depots running out 0 Depots down 1 Lots .* 1 Waybills/,
+      /^2 Depots running out 0 Depots down 2 Lots .* 1 Waybills/,
     );
     await clickButton(page, "diesel");
     await waitForText(
-      locateRow(page, "By depot", " L")
-        .filter({ hasText: /Depot \d/ })
-        .first(),
-      /^Depot 2 0 L Out of stock$/,
+      page.getByRole("region", { name: "By depot" }).locator("tbody"),
+      /^Depot 1 0 L Out of stock Depot 2 0 L 6 000 L ?then 3 days Out of stock Depot 3 14 000 L No issues/,
     );
-    await waitForText(locateRow(page, "Expiring lots", "amoxicillin"), /^amoxicillin SOON Depot 3 .* 500 dose$/);
+    await waitForText(locateRow(page, "Expiring lots", "SOON"), /^amoxicillin SOON Depot 3 .* 500 dose$/);
+    await waitForText(locateRow(page, "Expiring lots", "ROAD"), /Depot 2 in transit on waybill 3-\d+ .* 70 dose$/);
     await waitForText(locateRow(page, "Old waybills", "TRK-07"), /Depot 2 → Depot 3 .* 2 500 kg rice 10 days$/);
   });
 

@@ -18,7 +18,7 @@ pub use entries::{
 };
 pub use ledger::{AtHeight, Balances, Depots, Flags, Lots, RecalledLots, Signer, Signers, Transfers, Waybills};
 pub use notes::{NewNote, Note, Notes};
-pub use overview::{DepotCover, ItemCover, ItemTotal, OldWaybill, Overview};
+pub use overview::{DepotCover, ExpiringLot, ItemCover, ItemTotal, OldWaybill, Overview};
 pub use problem::ProblemDocument;
 pub use session::{Role, Session};
 pub use status::{

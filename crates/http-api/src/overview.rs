@@ -18,8 +18,8 @@ pub struct Overview {
     pub totals: Vec<ItemTotal>,
     /// Each depot's stock.
     pub depots: Vec<DepotCover>,
-    /// The first 500 lots in stock that have expired or expire soon, by expiry date.
-    pub expiring_lots: Vec<LotView>,
+    /// The first 500 lots, in stock or in transit, that have expired or expire soon, by expiry date.
+    pub expiring_lots: Vec<ExpiringLot>,
     /// The number of all such lots.
     pub expiring_lot_count: usize,
     /// The first 500 open waybill lines that were sent long ago, oldest first.
@@ -39,10 +39,17 @@ pub struct ItemCover {
     pub stock: u64,
     /// The stock without expired and recalled lots.
     pub usable_stock: u64,
+    /// The quantity on open waybills to the depot, which `stock` excludes.
+    pub in_transit: u64,
+    /// `in_transit` without expired and recalled lots.
+    pub usable_in_transit: u64,
     /// The mean quantity issued on a day, net of reversals.
     pub daily_issue: f64,
-    /// `usable_stock` divided by `daily_issue`; null if nothing was issued.
+    /// `usable_stock` divided by `daily_issue`. It is 0 if the item was held and no usable stock is left, and otherwise null
+    /// if nothing was issued.
     pub days_of_cover: Option<f64>,
+    /// `days_of_cover` once `usable_in_transit` has arrived.
+    pub days_of_cover_after_arrival: Option<f64>,
 }
 
 /// One item at all depots.
@@ -53,8 +60,6 @@ pub struct ItemTotal {
     pub cover: ItemCover,
     /// The item's name.
     pub item_name: String,
-    /// The quantity on open waybills, which `stock` excludes.
-    pub in_transit: u64,
 }
 
 /// All items at one depot.
@@ -69,6 +74,19 @@ pub struct DepotCover {
     pub membership: Membership,
     /// One for each item, in the catalog's order.
     pub items: Vec<ItemCover>,
+}
+
+/// A lot that has expired or expires soon.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ExpiringLot {
+    /// The lot, at the depot that holds or will receive it.
+    #[serde(flatten)]
+    pub lot: LotView,
+    /// The sending depot; null if the lot is in stock.
+    #[schema(value_type = Option<u16>)]
+    pub sender: Option<NodeIndex>,
+    /// The transfer's sequence number at `sender`; null if the lot is in stock.
+    pub waybill: Option<u64>,
 }
 
 /// One item of a waybill that has been open for long.

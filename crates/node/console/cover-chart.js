@@ -42,15 +42,19 @@ export function isShort(cover) {
 export function sortByCover(covers) {
   /** @param {Cover} cover */
   const getDays = (cover) => cover.days_of_cover ?? Number.MAX_VALUE;
-  return covers.toSorted((left, right) => getDays(left) - getDays(right) || left.usable_stock - right.usable_stock);
+  return covers.toSorted(
+    (left, right) =>
+      getDays(left) - getDays(right) ||
+      left.usable_stock + left.usable_in_transit - (right.usable_stock + right.usable_in_transit),
+  );
 }
 
 /**
- * @param {Cover} cover
+ * @param {Pick<Cover, "days_of_cover" | "usable_stock">} cover
  * @returns {string}
  */
 export function formatCover({ days_of_cover: days, usable_stock: usableStock }) {
-  if (days === null) return "No issues";
+  if (days === null) return usableStock === 0 ? "None held" : "No issues";
   if (days < 1) return usableStock === 0 ? "Out of stock" : "Under a day";
   return days > YEAR_DAYS ? "Over a year" : formatCount(Math.floor(days), "day");
 }

@@ -137,13 +137,22 @@
  * @property {string | null} software_version
  */
 
-/** @typedef {{item: string, stock: number, usable_stock: number, days_of_cover: number | null}} Cover */
+/**
+ * @typedef {object} Cover
+ * @property {string} item
+ * @property {number} stock
+ * @property {number} usable_stock
+ * @property {number} in_transit
+ * @property {number} usable_in_transit
+ * @property {number | null} days_of_cover
+ * @property {number | null} days_of_cover_after_arrival
+ */
 
 /**
  * @typedef {object} Overview
- * @property {(Cover & {in_transit: number})[]} totals
+ * @property {Cover[]} totals
  * @property {{depot: number, membership: string, items: Cover[]}[]} depots
- * @property {Lot[]} expiring_lots
+ * @property {(Lot & {sender: number | null, waybill: number | null})[]} expiring_lots
  * @property {number} expiring_lot_count
  * @property {(Omit<Waybill, "lines" | "is_open"> & {item: string, remaining_quantity: number, age_days: number})[]} old_waybills
  * @property {number} old_waybill_count

@@ -138,6 +138,11 @@ impl Ledger {
         self.state.get::<Stock>((depot, item)).map_or(0, |stock| sum_quantities(&stock.parcels))
     }
 
+    /// Returns whether `depot` has or once had a stock of `item`.
+    pub fn has_held_item(&self, depot: NodeIndex, item: ItemIndex) -> bool {
+        self.state.get::<Stock>((depot, item)).is_some()
+    }
+
     /// Returns the stock of every item at `depot`, or at all depots. A depot that never existed has no balances.
     pub fn get_balances(&self, depot: Option<NodeIndex>) -> Vec<Balance> {
         self.iter_balances(depot).collect()

@@ -24,7 +24,7 @@ import { formatCount, formatDate, formatDecimal, formatQuantity, getDepotName, g
 import { createLedgerPage } from "../ledger-page.js";
 
 /** @import { Column } from "../dom.js" */
-/** @import { Catalog, Context, Cover, Lot, Overview } from "../types.js" */
+/** @import { Catalog, Context, Cover, Overview } from "../types.js" */
 
 const REFRESH_INTERVAL_MS = 5000;
 const INITIAL_ROW_COUNT = 8;
@@ -47,16 +47,35 @@ function createStockColumn(catalog) {
 }
 
 /**
+ * @param {Catalog} catalog
+ * @returns {Column<Cover>}
+ */
+function createTransitColumn(catalog) {
+  /** @param {Cover} cover */
+  function render({ item, in_transit: quantity, usable_in_transit: usableQuantity, ...cover }) {
+    const days = cover.days_of_cover_after_arrival;
+    const laterCover = formatCover({ days_of_cover: days, usable_stock: cover.usable_stock + usableQuantity });
+    return [
+      quantity > 0 && formatQuantity(catalog, item, usableQuantity),
+      quantity > usableQuantity && createNote(`+ ${formatQuantity(catalog, item, quantity - usableQuantity)} unusable`),
+      usableQuantity > 0 && days !== null && createNote(`then ${laterCover.toLowerCase()}`),
+    ];
+  }
+  return { title: "In transit", render, className: "number transit" };
+}
+
+/**
  * @param {Overview} overview
  * @param {string} itemCode
- * @returns {(Cover & {depot: number, membership: string})[]} Inactive depots are included only while they hold stock.
+ * @returns {(Cover & {depot: number, membership: string})[]} Inactive depots are included only while they hold
+ *   or await stock.
  */
 function listCovers({ depots }, itemCode) {
   return depots
     .flatMap(({ depot, membership, items }) =>
       items.filter(({ item }) => item === itemCode).map((cover) => ({ ...cover, depot, membership })),
     )
-    .filter(({ membership, stock }) => membership === "member" || stock > 0);
+    .filter(({ membership, stock, in_transit: inTransit }) => membership === "member" || stock + inTransit > 0);
 }
 
 /**
@@ -85,7 +104,7 @@ function createStockPanels(catalog) {
       className: "key",
     },
     createStockColumn(catalog),
-    createQuantityColumn(catalog, "In transit", "in_transit"),
+    createTransitColumn(catalog),
     { title: "Lasts", render: formatCover, className: "number" },
     {
       title: "Depots, by how long their stock lasts",
@@ -102,6 +121,7 @@ function createStockPanels(catalog) {
       className: "key",
     },
     createStockColumn(catalog),
+    createTransitColumn(catalog),
     { title: "Lasts, at the recent rate of issue", render: renderCoverBar, className: "chart" },
   ];
   const totalTable = createTable(totalColumns, "The catalog has no items.");
@@ -149,16 +169,22 @@ function countWaybills({ old_waybills: rows, old_waybill_count: rowCount }) {
  */
 export function createValleyPage(context) {
   const { catalog } = context;
-  /** @type {Column<Lot>[]} */
+  /** @type {Column<Overview["expiring_lots"][number]>[]} */
   const lotColumns = [
     {
       title: "Lot",
       render: (row) => [`${getItemName(catalog, row.item)} ${row.lot}`, renderLotWarning(row)],
       className: "key",
     },
-    { title: "Depot", render: ({ depot }) => getDepotName(catalog, depot) },
+    {
+      title: "Depot",
+      render: ({ depot, sender, waybill }) => [
+        getDepotName(catalog, depot),
+        waybill !== null && createNote(`in transit on waybill ${sender}-${waybill}`),
+      ],
+    },
     { title: "Expires", render: (row) => formatDate(row.expires_on) },
-    createQuantityColumn(catalog, "Stock", "quantity"),
+    createQuantityColumn(catalog, "Quantity", "quantity"),
   ];
   /** @type {Column<Overview["old_waybills"][number]>[]} */
   const waybillColumns = [

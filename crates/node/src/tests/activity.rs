@@ -148,6 +148,10 @@ fn overview_has_days_of_cover_expiring_lots_and_old_waybills() {
     let transfer = json!({"kind": "transfer", "item": "rice", "quantity": 100, "counterparty": 0});
     let receipts = [create_receipt("GOOD", 200), create_receipt("SOON", 100), create_receipt("EXPIRED", 39)];
     append_entries(&mut depot, 2, &receipts);
+    // Depot 1 runs out of diesel before the 30 dates of the average, and sends its only lot to depot 0.
+    let diesel_issue = json!({"kind": "issue", "item": "diesel", "quantity": 20_000, "recipient": "generator-1"});
+    let lot_transfer = json!({"kind": "transfer", "item": "amoxicillin", "quantity": 10, "counterparty": 0});
+    append_entries(&mut depot, 1, &[diesel_issue, create_receipt("ROAD", 20), lot_transfer]);
     // This issue is older than the 30 dates of the average.
     append_entries(&mut depot, 2, &[create_issue(50, 1), transfer.clone()]);
     set_day(&mut depot, 11);
@@ -164,13 +168,25 @@ fn overview_has_days_of_cover_expiring_lots_and_old_waybills() {
     let (rice, rice_total) = (&overview.depots[2].items[0], &overview.totals[0]);
     assert_eq!((overview.observed_days, rice.stock, rice.daily_issue), (30, 99_690, 2.0));
     assert_eq!((rice.days_of_cover, overview.depots[1].items[0].days_of_cover), (Some(49_845.0), None));
-    assert_eq!((rice_total.cover.stock, rice_total.cover.daily_issue, rice_total.in_transit), (399_660, 3.0, 200));
+    assert_eq!(
+        (rice_total.cover.stock, rice_total.cover.daily_issue, rice_total.cover.in_transit),
+        (399_660, 3.0, 200)
+    );
     let medicine = overview.depots[2].items.iter().find(|cover| cover.item == "amoxicillin").unwrap();
     assert_eq!((medicine.stock, medicine.usable_stock), (30, 20));
+    let get_cover = |depot: usize, item| overview.depots[depot].items.iter().find(|cover| cover.item == item).unwrap();
+    assert_eq!((get_cover(1, "diesel").daily_issue, get_cover(1, "diesel").days_of_cover), (0.0, Some(0.0)));
+    let (rice, medicine) = (get_cover(0, "rice"), get_cover(0, "amoxicillin"));
+    assert_eq!(
+        (rice.in_transit, rice.days_of_cover, rice.days_of_cover_after_arrival),
+        (200, Some(99_970.0), Some(100_170.0))
+    );
+    assert_eq!((medicine.in_transit, medicine.usable_in_transit, medicine.days_of_cover), (10, 0, None));
     let overview = json!(overview);
     let list_values = |list: &str, field: &str| {
         Value::from_iter(overview[list].as_array().unwrap().iter().map(|row| row[field].clone()))
     };
-    assert_eq!(list_values("expiring_lots", "lot"), json!(["EXPIRED", "SOON"]));
-    assert_eq!(list_values("old_waybills", "age_days"), json!([40]));
+    assert_eq!(list_values("expiring_lots", "lot"), json!(["ROAD", "EXPIRED", "SOON"]));
+    assert_eq!(list_values("expiring_lots", "sender"), json!([1, null, null]));
+    assert_eq!(list_values("old_waybills", "age_days"), json!([40, 40]));
 }
