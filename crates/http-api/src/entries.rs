@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 use slotledger_crypto::NodeIndex;
-use slotledger_ledger::{Card, Catalog, Date, EntryRequest, LotCode, MovementKind, Outcome, ReasonCode, Remainder};
+use slotledger_ledger::{
+    Card, Catalog, Date, EntryRequest, LotCode, Movement, MovementKind, Outcome, ReasonCode, Remainder,
+};
 use utoipa::ToSchema;
 
 /// Returns an entry id that only the node of `depot` accepts, so that no retry can apply at another depot.
@@ -41,6 +43,9 @@ pub struct Verdict {
     /// For an issue beyond an allowance or the stock: what remains of each of its items.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub remainders: Vec<Remainder>,
+    /// For an applied late issue: the codes of the items with which the household is over its allowance.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub over_allowance: Vec<String>,
 }
 
 impl Verdict {
@@ -52,7 +57,15 @@ impl Verdict {
             reason: rejection.map(|rejection| rejection.describe(catalog)),
             rejection_code: rejection.map(|rejection| rejection.code().into()),
             remainders: rejection.map(|rejection| rejection.get_remainders().to_vec()).unwrap_or_default(),
+            over_allowance: Vec::new(),
         }
+    }
+
+    /// Sets `over_allowance` from the entry's `movements`.
+    pub fn with_movements(self, movements: &[Movement], catalog: &Catalog) -> Self {
+        let markers = movements.iter().filter(|movement| movement.kind == MovementKind::OverAllowance);
+        let items = markers.filter_map(|marker| catalog.get_item(marker.item));
+        Self { over_allowance: items.map(|item| item.code.clone()).collect(), ..self }
     }
 
     /// Returns whether the entry changed the ledger.

@@ -65,6 +65,8 @@ pub enum MovementKind {
     TransitLoss,
     /// Goods were handed over on an earlier date, and booked by a late issue.
     LateIssue,
+    /// A late issue took its household beyond the item's allowance. It is only a marker: the quantity is 0.
+    OverAllowance,
 }
 
 /// One change to the stock of one item and lot.

@@ -79,6 +79,25 @@ fn late_issue_has_the_size_at_its_handover() {
 }
 
 #[test]
+fn exceptions_mark_the_items_of_a_late_issue_that_exceed_the_allowance_of_its_period() {
+    let mut chain = create_chain(RULE_VERSION);
+    let create_issue = |quantity: u64| json!({"kind": "issue", "item": "rice", "quantity": quantity, "household": 18});
+    chain.apply_request(1, "amina", create_issue(30));
+    chain.append_date(parse_date("2025-02-02"));
+    chain.apply_request(1, "amina", create_issue(31));
+    // The limit is 50, which the first row reaches exactly.
+    chain.apply_request(0, "bao", create_late_issue("2025-01-20"));
+    chain.apply_request(0, "bao", create_late_issue("2025-01-21"));
+    let lines = json!([{"item": "oil", "quantity": 1}, {"item": "rice", "quantity": 20}]);
+    let basket = json!({"kind": "late_issue", "lines": lines, "household": 18, "issued_on": "2025-02-02"});
+    chain.apply_request(0, "bao", basket);
+    let rows = list_exceptions(&open_archive(chain), "2025-02".parse().unwrap());
+    let (details, marked) =
+        (Vec::from_iter(rows.iter().map(|row| row.detail.as_deref())), Some("over the household's allowance"));
+    assert_eq!(details, [None, marked, None, marked]);
+}
+
+#[test]
 fn household_has_the_size_of_a_paper_issue_that_precedes_its_first_booking() {
     let mut chain = create_chain(RULE_VERSION);
     chain.append_operation(create_registration(18, 4, None));

@@ -146,6 +146,9 @@ fn print_reply(reply: &EntryReply, catalog: &Catalog) -> anyhow::Result<()> {
         ));
     };
     print_line(format!("{id}: {outcome} at height {height}, index {index}\nentry number {sequence}"))?;
+    if !reply.verdict.over_allowance.is_empty() {
+        print_line(format!("the household is over its allowance of {}", reply.verdict.over_allowance.join(", ")))?;
+    }
     let movements = reply.movements.iter().flatten().map(|movement| {
         let quantity = format_quantity(catalog, &movement.item, movement.quantity);
         let lot = movement.lot.as_ref().map(|lot| format!("lot {lot}"));

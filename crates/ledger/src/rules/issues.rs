@@ -42,7 +42,7 @@ impl Executor<'_> {
         if self.increment_activity(|activity| &mut activity.monthly_late_issue_count) > policy.max_monthly_count {
             return Err(Rejection::LateIssueLimit(policy.max_monthly_count));
         }
-        let mut first_card = None;
+        let (mut first_card, mut exceeded_items) = (None, Vec::new());
         let mut charges = vec![Charge::None; lines.len()];
         if let Some(card) = self.resolve_beneficiary(beneficiary)?.map(|card| self.find_holder_on(card, date)) {
             let record = self.get_household(card);
@@ -51,14 +51,38 @@ impl Executor<'_> {
                 return Err(Rejection::LateIssueAwayFromHome(self.get_card(card)));
             }
             first_card = Some(get_first_card(card, record.as_ref()));
+            if self.has_version_4_rules() {
+                exceeded_items = self.list_exceeded_items(record.as_ref(), lines, date);
+            }
             charges = self.charge_household(card, record, lines, Some(date))?;
         }
         let mut issued_lines = Vec::with_capacity(lines.len());
         for (line, charge) in lines.iter().zip(charges) {
             issued_lines.push(IssuedLine { item: line.item, parcels: self.remove_issued_stock(line, date)?, charge });
         }
+        for item in exceeded_items {
+            self.record_movement(item, None, 0, MovementKind::OverAllowance.into());
+        }
         self.append_undo_record(&UndoRecord::LateIssue(Handover { card: first_card, date, lines: issued_lines }));
         Ok(())
+    }
+
+    /// Returns the items of `lines` that exceed what the household of `record` had left in the ration period of `date`.
+    fn list_exceeded_items(&self, record: Option<&Household>, lines: &[Line], date: Date) -> Vec<ItemIndex> {
+        let unregistered = Household::create_unregistered(self.depot);
+        let household = record.unwrap_or(&unregistered);
+        let find_remaining = |item| {
+            let (allowance, period) = (self.get_allowance(household, item)?, self.get_period(item, date)?);
+            if period == allowance.period {
+                return Some(allowance.get_remaining());
+            }
+            let usages = household.usages.iter().filter(|usage| usage.item == item);
+            let usages = usages.filter(|usage| period.contains(&self.settings.correct_date(usage)));
+            Some(usages.fold(allowance.limit, |remaining, usage| remaining.saturating_sub(usage.quantity)))
+        };
+        let is_exceeded =
+            |line: &&Line| find_remaining(line.item).is_some_and(|remaining| sum_requested(lines, line) > remaining);
+        iter_distinct_items(lines).filter(is_exceeded).map(|line| line.item).collect()
     }
 
     /// Returns the identifier of a household's record, or `None` for a recipient that may receive goods.

@@ -2,7 +2,7 @@
 
 use slotledger_crypto::NodeIndex;
 use slotledger_http_api::{EntryMovement, EntryReply, EntryStatus, ReversedBy, Verdict};
-use slotledger_ledger::{DepotStatus, EntryKind, EntryRequest, Ledger, Movement};
+use slotledger_ledger::{DepotStatus, EntryKind, EntryRequest, Ledger, Movement, MovementKind};
 use slotledger_replica::{Submission, SubmissionState};
 
 use super::reading::Reading;
@@ -73,6 +73,7 @@ pub(super) fn describe_submission(
             (reply.height, reply.index) = (Some(position.height), Some(position.index as u64));
             reply.sequence = Some(position.sequence);
             if let Some(effects) = effects {
+                reply.verdict = reply.verdict.with_movements(&effects.movements, ledger.catalog());
                 (reply.date, reply.movements) =
                     (Some(effects.date), Some(describe_movements(effects.movements, ledger)));
             }
@@ -151,7 +152,8 @@ fn is_withdrawn_replacement(
 }
 
 pub(super) fn describe_movements(movements: Vec<Movement>, ledger: &Ledger) -> Vec<EntryMovement> {
-    movements.into_iter().map(|movement| describe_movement(movement, ledger)).collect()
+    let changes = movements.into_iter().filter(|movement| movement.kind != MovementKind::OverAllowance);
+    changes.map(|movement| describe_movement(movement, ledger)).collect()
 }
 
 fn describe_movement(movement: Movement, ledger: &Ledger) -> EntryMovement {

@@ -219,6 +219,11 @@ impl Classifier<'_> {
             let amount = amount.map(|(item, change)| (item, if is_signed { change } else { change.abs() }));
             let is_undone_loss =
                 exception == Reversal && movement.is_some_and(|it| it.kind == MovementKind::TransitLoss);
+            let is_marker = |other: &Movement| {
+                other.kind == MovementKind::OverAllowance && movement.is_some_and(|it| it.item == other.item)
+            };
+            let excess = entry.movements.iter().any(is_marker).then_some("over the household's allowance");
+            let details = Vec::from_iter(excess.into_iter().chain(detail.as_deref()));
             rows.push(ExceptionRow {
                 exception,
                 position: entry.position,
@@ -228,7 +233,7 @@ impl Classifier<'_> {
                 lot: movement.map_or(&request.lot, |movement| &movement.lot).clone(),
                 reason: request.reason_code.or(request.loss_reason),
                 issued_on: request.issued_on,
-                detail: detail.clone().or_else(|| describe_request(&request)),
+                detail: if details.is_empty() { describe_request(&request) } else { Some(details.join("; ")) },
                 submitted_by: submitter.clone(),
                 target_sequence: request.target_sequence,
                 reversed_by: None,
@@ -252,7 +257,7 @@ fn is_shown(exception: ExceptionKind, movement: &Movement) -> bool {
     match exception {
         ExceptionKind::TransitLoss => movement.kind == MovementKind::TransitLoss,
         ExceptionKind::Return | ExceptionKind::Operation => movement.kind == MovementKind::TransferOut,
-        _ => true,
+        _ => movement.kind != MovementKind::OverAllowance,
     }
 }
 

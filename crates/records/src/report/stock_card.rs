@@ -76,7 +76,8 @@ pub fn build_stock_card(
     let (ledger, catalog) = (&scanner.ledger, archive.get_catalog());
     let item = find_item(catalog, item_code)?;
     let is_on_card = |movement: &&Movement| {
-        (movement.depot, movement.item) == (depot, item) && movement.kind != MovementKind::TransitLoss
+        (movement.depot, movement.item) == (depot, item)
+            && !matches!(movement.kind, MovementKind::TransitLoss | MovementKind::OverAllowance)
     };
     let segment_indexes = scanner.select_segments(period.get_segment_indexes(), |segment| {
         let first_total = segment.summary.totals.movements.range((depot, item, MovementKind::Receive)..).next();
