@@ -94,6 +94,7 @@ fn wiped_node_installs_a_checkpoint_across_committee_changes_and_fills_its_gap()
         let path = cluster.directory().get_node_directory(node).join(NODE_CONFIG_FILE);
         let mut config = Config::load(&path).unwrap();
         config.options.resume_height = Some(PREPARED_HEIGHT);
+        config.options.absent.insert(0);
         fs::write(&path, toml::to_string(&config).unwrap()).unwrap();
     }
     cluster.replace_node_disk(0, None).unwrap();

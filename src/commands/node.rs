@@ -3,6 +3,7 @@
 use std::io;
 use std::path::PathBuf;
 
+use slotledger_crypto::{MAX_NODE_COUNT, NodeIndex};
 use slotledger_medium::UdpConnector;
 use slotledger_node::{Config, configure_allocator};
 use tracing::Level;
@@ -20,9 +21,14 @@ pub struct Arguments {
     #[arg(long, env = "SLOTLEDGER_LOG", value_name = "LEVEL", default_value = "info")]
     log_level: Level,
     /// In the state disks_lost only: vote although this node lost its disk. HEIGHT must be the greatest height that any
-    /// depot or archive has; a lower one can fork the ledger
+    /// depot or archive has. The node first hears every depot that --absent does not name
     #[arg(long, value_name = "HEIGHT")]
     resume_height: Option<u64>,
+    /// The indexes of depots that `status` says this node waits for, and that cannot be started. Naming one that has a
+    /// later block than this node can fork the ledger
+    #[arg(long = "absent", value_name = "INDEX", num_args = 1.., value_delimiter = ',')]
+    #[arg(value_parser = clap::value_parser!(NodeIndex).range(..MAX_NODE_COUNT as i64))]
+    absent_depots: Vec<NodeIndex>,
 }
 
 impl Arguments {
@@ -32,6 +38,7 @@ impl Arguments {
         configure_allocator();
         let mut config = Config::load(&self.config_path)?;
         config.options.resume_height = self.resume_height.or(config.options.resume_height);
+        config.options.absent = config.options.absent.union(&self.absent_depots.iter().copied().collect());
         // The core logs while it holds its mutex, so a blocked stream must drop lines instead of delaying frames.
         let (writer, guard) = NonBlockingBuilder::default().buffered_lines_limit(LOG_BUFFER_LINES).finish(io::stderr());
         tracing_subscriber::fmt()

@@ -9,7 +9,7 @@ use slotledger_core_api::{DiskState, WriteId};
 use slotledger_crypto::{Digest, PublicKey};
 use slotledger_voting::{ChainedVoter, Round};
 
-use crate::voting_state::{RecordBinding, VotingState};
+use crate::voting_state::{DiskOrigin, RecordBinding, VotingState};
 use crate::wire::{decode, encode};
 
 /// The votes at the latest height at which a key has voted.
@@ -88,6 +88,8 @@ impl VoteRecorder {
         match state.get_disk_state() {
             disk_state if known_records.contains(&record) => disk_state,
             DiskState::Confirmed if is_record_later && !is_key_unused => DiskState::Confirmed,
+            // An earlier start on a copy of the same backup may have written the record.
+            DiskState::Legacy(_) if is_record_later && !is_key_unused => DiskState::Legacy(Vec::new()),
             _ => lost,
         }
     }
@@ -107,7 +109,12 @@ impl VoteRecorder {
     /// Returns the binding for a voting state that is written before `next_record`.
     pub fn create_binding(&self, next_record: Option<VoteRecord>, disk_state: &DiskState) -> RecordBinding {
         let records = self.records.iter().map(|(_, record)| *record).chain(next_record.map(Some)).collect();
-        RecordBinding { key_hash: self.key_hash, records, is_founding: matches!(disk_state, DiskState::Founding(_)) }
+        let origin = match disk_state {
+            DiskState::Confirmed | DiskState::Lost(_) => DiskOrigin::Lost,
+            DiskState::Founding(_) => DiskOrigin::Founding,
+            DiskState::Legacy(_) => DiskOrigin::Legacy,
+        };
+        RecordBinding { key_hash: self.key_hash, records, origin }
     }
 
     /// Adds `record`, and returns the bytes for the write `write_id`.

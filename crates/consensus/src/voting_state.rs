@@ -21,8 +21,15 @@ pub struct RecordBinding {
     pub key_hash: Digest,
     /// The records that are consistent with the state. The record is written second, so it may be an earlier one.
     pub records: Vec<Option<VoteRecord>>,
-    /// Whether the boot ids are those of [`DiskState::Founding`].
-    pub is_founding: bool,
+    pub origin: DiskOrigin,
+}
+
+/// The variant of [`DiskState`] that the boot ids of a voting state belong to, if it has any.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DiskOrigin {
+    Lost,
+    Founding,
+    Legacy,
 }
 
 /// What must be on disk before a vote is sent.
@@ -43,6 +50,9 @@ pub struct VotingState {
     /// It precedes the other fields, from version 4 on.
     #[serde(skip)]
     pub binding: Option<RecordBinding>,
+    /// The value of [`predates_vote_record`] for the stored bytes.
+    #[serde(skip)]
+    pub is_legacy: bool,
 }
 
 impl VotingState {
@@ -62,7 +72,7 @@ impl VotingState {
             [version, ..] => return Err(SetupError::UnknownVersion(*version)),
             [] => Err("the state is empty".into()),
         };
-        let state = state.map_err(SetupError::CorruptVotingState)?;
+        let state = Self { is_legacy: predates_vote_record(bytes), ..state.map_err(SetupError::CorruptVotingState)? };
         match state.height.cmp(&(ledger_height + 1)) {
             std::cmp::Ordering::Less => {
                 Ok(Self { record: ChainedVoter::default(), attestation: None, block: None, ..state })
@@ -76,10 +86,12 @@ impl VotingState {
 
     /// Returns the state of the disk at the time of the write.
     pub fn get_disk_state(&self) -> DiskState {
-        match &self.binding {
+        match self.binding.as_ref().map(|binding| binding.origin) {
+            _ if self.boot_ids.is_empty() && self.is_legacy => DiskState::Legacy(Vec::new()),
             _ if self.boot_ids.is_empty() => DiskState::Confirmed,
-            Some(RecordBinding { is_founding: true, .. }) => DiskState::Founding(self.boot_ids.clone()),
-            _ => DiskState::Lost(self.boot_ids.clone()),
+            Some(DiskOrigin::Founding) => DiskState::Founding(self.boot_ids.clone()),
+            Some(DiskOrigin::Legacy) => DiskState::Legacy(self.boot_ids.clone()),
+            Some(DiskOrigin::Lost) | None => DiskState::Lost(self.boot_ids.clone()),
         }
     }
 

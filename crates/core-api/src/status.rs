@@ -82,6 +82,8 @@ pub struct Status {
     pub download: Option<DownloadStatus>,
     /// The value of [`Recovery::is_disk_lost`](crate::Recovery::is_disk_lost).
     pub is_disk_lost: bool,
+    /// The value of [`Recovery::list_awaited_depots`](crate::Recovery::list_awaited_depots).
+    pub awaited_depots: NodeSet,
     /// The height of the key's latest known vote, on any disk; 0 if none is known.
     pub voted_height: u64,
     /// What the node has observed of the other depots, in ascending order. One that was never heard may be absent.

@@ -136,6 +136,9 @@ pub struct CoreStatus {
     /// Whether the other depots use a later link key, which they have not granted to this node.
     #[serde(default)]
     pub is_link_key_missing: bool,
+    /// The depots that the node must hear, or that `node --absent` must name, before it votes in a stall.
+    #[serde(default)]
+    pub awaited_depots: Vec<u16>,
     /// Always empty, and kept because the commands of releases up to 0.2.0 require it. It does not mean that no node is hostile: see `suspects`.
     #[schema(value_type = Vec<u16>, deprecated)]
     pub offenders: Vec<NodeIndex>,

@@ -111,6 +111,7 @@ pub(crate) fn explain_state(state: Option<State>, status: &NodeStatus, local_cau
     let Some(state) = state else {
         return "The radio does not answer. Check medium_address and that the medium is running.".into();
     };
+    let local_cause = local_cause.or_else(|| describe_awaited_depots(status));
     let summary = (state != State::Stalled || local_cause.is_none()).then(|| summarize_state(state, status));
     let mut sentences = Vec::from_iter(summary.into_iter().chain(local_cause));
     if let Some(DownloadProgress { height, received_bytes }) = status.core.download {
@@ -154,6 +155,21 @@ pub(crate) fn describe_local_cause(status: &Status, height: u64) -> Option<Strin
             )
         }
         None => format!("{no_vote} is new, or the vote record beside its key does not match it or is a copy."),
+    })
+}
+
+/// Returns which depots the node must hear before it votes in a stall (rule F1), if any.
+fn describe_awaited_depots(status: &NodeStatus) -> Option<String> {
+    let depots = &status.core.awaited_depots;
+    let indexes = Vec::from_iter(depots.iter().take(MAX_NAMED_DEPOTS).map(NodeIndex::to_string)).join(",");
+    (!depots.is_empty()).then(|| {
+        format!(
+            "This node's data may be older than the ledger, so it does not vote until it has heard every depot at no \
+             greater height than {}. It waits for: {}. Start those depots with this release. If that is impossible and \
+             they have no later block, restart this node with --absent {indexes}.",
+            status.height,
+            list_names(status, depots)
+        )
     })
 }
 

@@ -486,22 +486,53 @@ fn quorum_of_old_images_that_hears_nobody_else_commits_nothing() {
     assert_eq!(simulation.finish().violation, None, "known bug: a quorum of old images forks");
 }
 
-/// No node can tell this from a true statement; see `journal/bug-fork-after-lost-disks.md`.
 #[test]
-#[should_panic(expected = "known bug: a false resume_height forks without vote records")]
 fn false_resume_height_commits_nothing() {
     let faults = vec![create_fault(FaultKind::Wipe, &[1, 2, 3], 60, 65), create_fault(FaultKind::Crash, &[0], 60, 999)];
     let scenario = create_quiet_scenario(4, 200, faults);
-    let find_violation = |record_fault| {
+    for record_fault in [RecordFault::None, RecordFault::Missing] {
         let mut simulation = start_simulation(&scenario, 0, 1);
         (1..4).for_each(|node| simulation.set_record_fault(node, record_fault));
         simulation.set_options(Options { resume_height: Some(0), ..Options::default() });
-        simulation.finish().violation
-    };
-    assert_eq!(find_violation(RecordFault::None), None);
-    assert_eq!(
-        find_violation(RecordFault::Missing),
-        None,
-        "known bug: a false resume_height forks without vote records"
-    );
+        simulation.run_until(199 * SECOND_US);
+        let (status, height) = simulation.get_status(1).unwrap();
+        assert_eq!((height, status.awaited_depots.contains(0)), (0, record_fault == RecordFault::Missing));
+        assert_eq!(simulation.finish().violation, None, "{record_fault:?}");
+    }
+}
+
+/// In a valley and on a ridge, most nodes cannot hear every other one.
+#[test]
+fn resumed_nodes_wait_for_exactly_the_depot_that_is_off_until_it_is_named_absent() {
+    for (topology, hilltop_count) in [(Topology::Full, 0), (Topology::Valley, 0), (Topology::Ridge, 3)] {
+        for seed in 0..3 {
+            let (lost_nodes, off_node) = (Vec::from_iter(0..40), 47);
+            let faults = vec![
+                create_fault(FaultKind::Wipe, &lost_nodes, 40, 45),
+                create_fault(FaultKind::Crash, &[off_node], 30, 999),
+            ];
+            let mut scenario = create_quiet_scenario(60, 520, faults);
+            (scenario.medium.topology, scenario.medium.hilltop_count) = (topology, hilltop_count);
+            let mut simulation = start_simulation(&scenario, 0, seed);
+            simulation.run_until(160 * SECOND_US);
+            let resume_height = (40..60).filter_map(|node| Some(simulation.get_ledger(node)?.height())).max();
+            simulation.set_options(Options { resume_height, ..Options::default() });
+            lost_nodes.iter().for_each(|&node| simulation.restart_node(node));
+            simulation.run_until(340 * SECOND_US);
+            for &node in &lost_nodes {
+                let (status, height) = simulation.get_status(node).unwrap();
+                let actual = (Some(height), Vec::from_iter(status.awaited_depots.iter()));
+                assert_eq!(actual, (resume_height, vec![off_node]), "{topology:?}, seed {seed}, node {node}");
+            }
+            // One node passes the statement on to the others.
+            simulation.set_options(Options {
+                resume_height,
+                absent: [off_node].into_iter().collect(),
+                ..Options::default()
+            });
+            simulation.restart_node(20);
+            simulation.run_until(519 * SECOND_US);
+            assert_recovered(simulation, &lost_nodes, seed);
+        }
+    }
 }

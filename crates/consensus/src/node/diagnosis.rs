@@ -10,7 +10,7 @@ use super::outbox::Computed;
 use crate::divergence::Mismatch;
 use crate::statement::{compute_content_hash, get_result_message};
 use crate::timing::{SLOT_US, Slot};
-use crate::wire::{Bulletin, DivergenceState, Frame, Position, Profile, SignedResult, get_hash_prefix};
+use crate::wire::{Bulletin, DiskClaim, DivergenceState, Frame, Position, Profile, SignedResult, get_hash_prefix};
 
 /// A node is deaf if it hears none of this many owners in a row.
 const DEAF_SLOTS: Slot = 64;
@@ -72,7 +72,7 @@ impl Node {
             software_version: version_parts.map(|part| part.parse().unwrap_or(u8::MAX)),
             date: self.health.date,
             divergence: self.get_divergence_state(),
-            is_disk_lost: self.mempool.recovery().is_disk_lost(self.chain.ledger()),
+            disk: self.get_disk_claim(),
             // A node that has just joined its grid has had no time to hear an owner.
             is_deaf: self.get_slot() >= self.grid.start_slot + self.scale_owner_slots(DEAF_SLOTS) && self.is_isolated(),
         }
@@ -112,7 +112,7 @@ impl Node {
                 (Some(ForeignCause::RadioFormat(version)), _) => Some(PeerProblem::RadioFormat(version)),
                 (_, Profile { is_deaf: true, .. }) => Some(PeerProblem::Deaf),
                 (_, Profile { divergence: DivergenceState::Confirmed, .. }) => Some(PeerProblem::Diverged),
-                (_, Profile { is_disk_lost: true, .. }) => Some(PeerProblem::DiskLost),
+                (_, Profile { disk: DiskClaim::Lost, .. }) => Some(PeerProblem::DiskLost),
                 _ => is_behind.then_some(PeerProblem::Lagging),
             };
             let height = match peer.position {

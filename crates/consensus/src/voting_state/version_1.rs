@@ -65,6 +65,7 @@ pub fn decode_state(bytes: &[u8]) -> DecodeResult<VotingState> {
         boot_ids: if rest.is_empty() { Vec::new() } else { decode(rest)? },
         slot: 0,
         binding: None,
+        is_legacy: true,
         attestation: body.as_ref().map(NotarizedBody::to_attestation),
         block: body.map(|body| body.decode_block(height)).transpose()?,
     })

@@ -40,5 +40,6 @@ struct StoredState {
 pub fn decode_state(bytes: &[u8]) -> DecodeResult<VotingState> {
     let (StoredState { height, record, boot_ids, slot, attestation }, rest) = postcard::take_from_bytes(bytes)?;
     let attestation = attestation.map(Attestation::from);
-    VotingState { height, record, boot_ids, slot, attestation, block: None, binding: None }.decode_block(rest)
+    VotingState { height, record, boot_ids, slot, attestation, block: None, binding: None, is_legacy: true }
+        .decode_block(rest)
 }

@@ -9,6 +9,7 @@ use slotledger_crypto::{Digest, NodeSet, Scheme, SecretKey};
 use slotledger_ledger::{CertifiedBlock, Outcome};
 
 use crate::harness::{Disk, Host, PEERS, Script, TARGET};
+use crate::vote_record::report_equal_heights;
 use crate::{STALE_ROUND, assert_locked};
 
 const LOCKED_BLOCK_HASH: &str = "0781af7a4a768751acc80328b83bf1c7bd7b68a5f60a6b2807ba9df3c2b0e4b2";
@@ -40,6 +41,7 @@ fn the_block_that_the_first_release_locked_is_the_one_that_commits() {
     let disk = read_disk(&directory.join(format!("node-{TARGET}/data/ledger.db")));
     let mut script = Script { host: Host::new(genesis, secret_keys, Scheme::bls(), disk), certifies_leases: false };
     script.wait_for_stall();
+    report_equal_heights(&mut script, &PEERS);
 
     let tip = script.host.node.chain().view().tip().unwrap().clone();
     let [other, _] = Script::create_siblings(&script.get_ledger());

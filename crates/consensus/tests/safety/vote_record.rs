@@ -1,7 +1,7 @@
 //! A node votes before its recovery point only if its data directory and its vote record agree (rule R3).
 
 use slotledger_consensus::encode_idle_voting_state;
-use slotledger_consensus::wire::{Frame, Progress};
+use slotledger_consensus::wire::{Bulletin, DiskClaim, Frame, Position, Profile, Progress, Report};
 use slotledger_core_api::Core;
 use slotledger_crypto::NodeIndex;
 use slotledger_ledger::{CommitProof, CommitteeChange};
@@ -111,18 +111,109 @@ fn a_committed_start_confirms_a_copied_record_without_a_vote() {
     assert_eq!(script.poll_notarize(&Script::create_siblings(&script.get_ledger())[0], 1), Ok(()));
 }
 
-/// It has the same bytes as a directory at its first start after the upgrade; see `journal/bug-hard-linked-key-backup.md`.
+/// Returns the voting state in which release 0.2.0 had no vote after `ledger_height`.
+fn encode_legacy_voting_state(ledger_height: u64) -> Option<Vec<u8>> {
+    // Version 3 has no binding, which is the second byte.
+    Some([&[3], &encode_idle_voting_state(ledger_height)[2..]].concat())
+}
+
+/// Returns a directory of release 0.2.0 with the target's blocks, and the empty record of its first start.
+fn create_legacy_disk(script: &Script) -> Disk {
+    let (blocks, voting_state) =
+        (script.host.disk.blocks.clone(), encode_legacy_voting_state(script.get_ledger().height()));
+    Disk { blocks, voting_state, vote_record: Some(Vec::new()), ..Disk::default() }
+}
+
+fn deliver_bulletin(script: &mut Script, peer: NodeIndex, height: u64, disk: DiskClaim) {
+    let profile = Some(Profile { disk, ..Profile::default() });
+    let bulletin = Bulletin { position: Position::Chain(height), relay: None, weak_link_count: 0, profile };
+    script.host.deliver_as_owner(peer, &Frame::Bulletin(Report::default(), bulletin));
+}
+
+/// Lets `peers` report the target's height, and waits for the stall that permits an early vote.
+pub fn report_equal_heights(script: &mut Script, peers: &[NodeIndex]) {
+    let height = script.get_ledger().height();
+    peers.iter().for_each(|&peer| deliver_bulletin(script, peer, height, DiskClaim::Trusted));
+    script.wait_for_stall();
+}
+
+fn list_awaited_depots(script: &Script) -> Vec<NodeIndex> {
+    script.host.node.get_status(script.host.now_us).awaited_depots.iter().collect()
+}
+
+/// It has the same bytes as a directory at its first start after the upgrade; see `journal/absent-depots.md`.
 #[test]
-#[should_panic(expected = "known bug: a backup from before the upgrade is trusted")]
 fn a_backup_of_both_directories_from_before_the_upgrade_does_not_vote_at_a_decided_height() {
     let mut script = Script::new();
-    let voting_state = Some(encode_idle_voting_state(1));
-    let backup = Disk { blocks: script.host.disk.blocks.clone(), voting_state, ..Disk::default() };
+    let backup = create_legacy_disk(&script);
     let [committed, other] = Script::create_siblings(&script.get_ledger());
     assert_eq!(script.poll_finalize(&committed, 1, None), Ok(()));
     script.host.disk = backup;
+    // The second start reads the voting state that the first has written in the current format.
+    for round in [2, 3] {
+        script.restart_into_stall();
+        report_equal_heights(&mut script, &PEERS[..2]);
+        assert_eq!(script.poll_notarize(&other, round), INELIGIBLE);
+        deliver_bulletin(&mut script, PEERS[2], committed.ledger.height(), DiskClaim::Unproven(0, 4));
+        script.wait_for_stall();
+        assert_eq!(script.poll_notarize(&other, round), INELIGIBLE);
+        assert_eq!(list_awaited_depots(&script), [PEERS[2]]);
+    }
+}
+
+#[test]
+fn an_unproven_disk_votes_early_once_each_member_is_heard_or_absent() {
+    for is_legacy in [true, false] {
+        for evidence in ["none", "bulletin", "range of a peer", "absent"] {
+            let mut script = Script::new();
+            let (height, last_peer) = (script.get_ledger().height(), PEERS[2]);
+            let disk = create_legacy_disk(&script);
+            script.host.disk = if is_legacy { disk } else { Disk { blocks: disk.blocks, ..Disk::default() } };
+            script.host.options.resume_height = (!is_legacy).then_some(height);
+            script.host.options.absent = (evidence == "absent").then_some(last_peer).into_iter().collect();
+            script.restart_into_stall();
+            match evidence {
+                "bulletin" => deliver_bulletin(&mut script, last_peer, height - 1, DiskClaim::Trusted),
+                "range of a peer" => {
+                    deliver_bulletin(&mut script, PEERS[0], height, DiskClaim::Unproven(last_peer, last_peer + 1));
+                }
+                _ => {}
+            }
+            report_equal_heights(&mut script, &PEERS[..2]);
+            let expected = if evidence == "none" { (vec![last_peer], INELIGIBLE) } else { (Vec::new(), Ok(())) };
+            let [block, _] = Script::create_siblings(&script.get_ledger());
+            assert_eq!(
+                (list_awaited_depots(&script), script.poll_notarize(&block, 1)),
+                expected,
+                "{is_legacy}, {evidence}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_start_on_a_backup_from_before_the_upgrade_does_not_make_the_record_evidence_for_it() {
+    let mut script = Script::new();
+    let [block, _] = Script::create_siblings(&script.get_ledger());
+    let backup = create_legacy_disk(&script);
+    script.host.disk = backup.clone();
     script.restart_into_stall();
-    assert_eq!(script.poll_notarize(&other, 2), INELIGIBLE, "known bug: a backup from before the upgrade is trusted");
+    report_equal_heights(&mut script, &PEERS);
+    assert_eq!(script.poll_notarize(&block, 1), Ok(()));
+    script.host.disk.replace_data_directory(backup);
+    script.restart_into_stall();
+    assert_eq!(script.poll_notarize(&block, 2), INELIGIBLE);
+    assert_eq!(list_awaited_depots(&script), PEERS);
+}
+
+#[test]
+fn a_committed_start_ends_the_wait_of_an_upgraded_disk_for_every_member() {
+    let mut script = Script::new();
+    script.host.disk = create_legacy_disk(&script);
+    script.host.restart_node();
+    script.commit_boot_entry();
+    script.restart_into_stall();
+    assert_eq!(script.poll_notarize(&Script::create_siblings(&script.get_ledger())[0], 1), Ok(()));
 }
 
 /// Commits two blocks, and returns the disk from before them. The last certificate has the votes of `signers`.
@@ -137,6 +228,7 @@ fn commit_blocks_signed_by(script: &mut Script, signers: &[NodeIndex]) -> Disk {
 
 fn poll_after_restart(script: &mut Script) -> Result<(), Progress> {
     script.restart_into_stall();
+    report_equal_heights(script, &PEERS);
     script.poll_notarize(&Script::create_siblings(&script.get_ledger())[0], 1)
 }
 
@@ -161,7 +253,7 @@ fn an_image_or_a_backup_from_before_the_upgrade_is_a_lost_disk_once_an_archive_h
         for has_record in [true, false] {
             let mut script = Script::new();
             let image = commit_blocks_signed_by(&mut script, &signers);
-            let backup = Disk { voting_state: Some(encode_idle_voting_state(1)), ..Disk::default() };
+            let backup = Disk { voting_state: encode_legacy_voting_state(1), ..Disk::default() };
             let blocks = script.host.disk.blocks.clone();
             script.host.disk = Disk { blocks, ..if has_record { image } else { backup } };
             assert_eq!(poll_after_restart(&mut script), expected, "{signers:?}, has_record: {has_record}");
@@ -194,8 +286,7 @@ fn an_archive_that_ends_with_a_change_of_a_weight_exposes_an_image() {
 fn the_votes_of_an_earlier_release_do_not_make_its_disk_lost() {
     let mut script = Script::new();
     commit_blocks_signed_by(&mut script, &OWN_QUORUM);
-    let (blocks, voting_state) = (script.host.disk.blocks.clone(), Some(encode_idle_voting_state(2)));
-    script.host.disk = Disk { blocks, voting_state, ..Disk::default() };
+    script.host.disk = Disk { voting_state: encode_legacy_voting_state(2), ..create_legacy_disk(&script) };
     script.restart_into_stall();
     assert_eq!(poll_after_restart(&mut script), Ok(()));
 }
@@ -246,9 +337,10 @@ fn resume_height_keeps_the_recorded_votes_in_force() {
     script.host.disk.replace_data_directory(old_copy);
     script.host.options.resume_height = Some(1);
     script.restart_into_stall();
+    report_equal_heights(&mut script, &PEERS);
     assert_eq!(script.poll_notarize(&other_parent, 5), INELIGIBLE);
     script.commit_block(&parent);
-    script.wait_for_stall();
+    report_equal_heights(&mut script, &PEERS);
     assert!(!is_disk_lost(&script));
     assert_eq!(script.poll_notarize(&other, 2), INELIGIBLE);
     assert_eq!(script.poll_notarize(&locked, 2), Ok(()));
