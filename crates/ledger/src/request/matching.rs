@@ -37,7 +37,7 @@ impl Catalog {
 impl EntryRequest {
     /// Returns the request without its statements about counts, which a repeat may change.
     pub fn to_content(&self) -> Self {
-        Self { ignore_later_counts: false, after_sequence: None, ..self.clone() }
+        Self { ignore_later_counts: false, after_sequence: None, expected_lots: None, ..self.clone() }
     }
 
     /// Returns whether the request and `other` are the same entry under `catalog`.

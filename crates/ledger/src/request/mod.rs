@@ -15,7 +15,7 @@ pub use self::{
     quantity::{Quantity, QuantityError},
     resolve::RequestError,
 };
-use crate::{Card, Date, Fragment, LotCode, OccurredOn, ReasonCode};
+use crate::{Card, Date, ExpectedLot, Fragment, LotCode, OccurredOn, ReasonCode};
 
 /// The kind of an entry, with the request fields that it takes. Fields in brackets are optional.
 #[derive(
@@ -116,6 +116,9 @@ pub struct EntryRequest {
     /// The last date on which the lot may be issued.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub expires_on: Option<Date>,
+    /// The expiry dates that the entry must move, where a lot has several. It is not part of the entry.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expected_lots: Option<Vec<ExpectedLot>>,
     /// The sequence number of the transfer at the sending depot.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub waybill: Option<u64>,
@@ -196,6 +199,7 @@ impl EntryRequest {
             lines: None,
             lot: None,
             expires_on: None,
+            expected_lots: None,
             waybill: None,
             loss_reason: None,
             reason_code: None,

@@ -75,7 +75,7 @@ impl EntryRequest {
 
     fn resolve_with(&self, catalog: &Catalog, find_card: FindCard) -> Result<EncodedEntry, RequestError> {
         // Each field that the kind uses is taken out of the copy, so that any field left in it is unexpected.
-        let mut remainder = self.clone();
+        let mut remainder = Self { expected_lots: None, ..self.clone() };
         let entry = remainder.take_entry(catalog, find_card)?;
         if self.is_backdated() {
             (remainder.ignore_later_counts, remainder.after_sequence) = (false, None);

@@ -14,6 +14,7 @@ mod counts;
 mod date_history;
 mod dated_operations;
 mod earlier_operations;
+mod expected_lots;
 mod expiry;
 mod flags;
 mod history;
@@ -44,6 +45,7 @@ pub use self::{
     book_search::BookSearch,
     count_conflicts::CountConflict,
     counts::MAX_BOOK_AGE_DAYS,
+    expected_lots::{ExpectedLot, UnexpectedExpiry},
     register_history::{EntryTime, HouseholdState, RegisterEntry, RegisterHistory},
 };
 use crate::{

@@ -96,3 +96,26 @@ fn reversal_across_an_evicted_correction_is_rejected() {
     }
     fixture.assert_rejected(0, create_reverse(waybill), "expiry_history_incomplete");
 }
+
+#[test]
+fn request_is_refused_if_it_would_move_another_expiry_date_than_it_expects() {
+    let mut fixture = Fixture::new();
+    for (depot, date) in [(0, MISTYPED_DATE), (1, TRUE_DATE)] {
+        fixture.assert_applied(depot, create_request(json!({"kind": "receive", "quantity": 4, "expires_on": date})));
+    }
+    fixture.assert_applied(0, create_transfer());
+    fixture.assert_applied(1, create_request(json!({"kind": "confirm", "quantity": 4, "counterparty": 0})));
+    let create_write_off =
+        |quantity: u64| fixture.resolve_request(create_request(json!({"kind": "write_off", "quantity": quantity})));
+    let check_write_off = |queued_quantities: &[u64], quantity, date| {
+        let queued_entries = Vec::from_iter(queued_quantities.iter().copied().map(create_write_off));
+        let lot = serde_json::from_value(create_request(json!({"quantity": quantity, "expires_on": date}))).unwrap();
+        let result = fixture.ledger.check_expected_lots(1, &queued_entries, &create_write_off(quantity), &[lot]);
+        result.map_err(|error| error.to_string())
+    };
+    assert_eq!(check_write_off(&[], 4, TRUE_DATE), Ok(()));
+    assert!(check_write_off(&[], 1, MISTYPED_DATE).unwrap_err().contains("expires on 2027-02-01, not 2028-02-01"));
+    assert!(check_write_off(&[], 5, TRUE_DATE).unwrap_err().contains("expires on 2028-02-01, not 2027-02-01"));
+    assert_eq!(check_write_off(&[4], 1, MISTYPED_DATE), Ok(()));
+    assert!(check_write_off(&[4], 1, TRUE_DATE).is_err());
+}
