@@ -90,7 +90,7 @@ export async function clickButton(scope, name) {
  * @param {string} name
  */
 export async function openPage(page, name) {
-  const link = page.getByRole("navigation").getByRole("link", { name });
+  const link = page.getByRole("navigation").getByRole("link", { name, exact: true });
   await link.click();
   await link.and(page.locator("[aria-current]")).waitFor();
 }
@@ -98,7 +98,7 @@ export async function openPage(page, name) {
 /**
  * @param {Page} page
  * @param {Record<string, string | true>} fields Values by label; `true` ticks a checkbox.
- * @returns {Promise<Locator>} The open dialog.
+ * @returns {Promise<Locator>} The open dialog. If it asks when goods moved, "Now" is chosen unless "Earlier" was.
  */
 export async function fillDialog(page, fields) {
   const dialog = page.getByRole("dialog");
@@ -108,6 +108,8 @@ export async function fillDialog(page, fields) {
     else if (await control.evaluate((element) => element.tagName === "SELECT")) await control.selectOption(value);
     else await control.fill(value);
   }
+  const now = dialog.getByRole("radio", { name: "Now" });
+  if ((await now.count()) > (await dialog.getByRole("radio", { checked: true }).count())) await now.check();
   return dialog;
 }
 
@@ -309,14 +311,24 @@ export function expectKnownBug(name, isCorrect) {
 }
 
 /**
+ * Opens and fills the dialog that receives `item` from a supplier.
+ * @param {Page} page
+ * @param {string} item
+ * @param {Record<string, string | true>} [fields]
+ */
+export async function openReceipt(page, item, fields = {}) {
+  await clickButton(locateRow(page, "Stock", item), "Receive");
+  return fillDialog(page, { "Where do the goods come from?": "supplier", Supplier: "Agency", ...fields });
+}
+
+/**
  * Submits the dialog that receives `quantity` of `item`, without waiting for it to close.
  * @param {Page} page
  * @param {string} item
  * @param {string} quantity
  */
 export async function submitReceipt(page, item, quantity) {
-  await clickButton(locateRow(page, "Stock", item), "Receive");
-  const dialog = await fillDialog(page, { Quantity: quantity });
+  const dialog = await openReceipt(page, item, { Quantity: quantity });
   await clickButton(dialog, "Submit");
   return dialog;
 }

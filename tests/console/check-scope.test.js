@@ -14,6 +14,7 @@ import {
   locateCard,
   locateRow,
   openPage,
+  openReceipt,
   patchReplies,
   patchSubmissions,
   scanCard,
@@ -77,7 +78,7 @@ describe("the check for an earlier entry", { concurrency: 4 }, () => {
     await assertVerdict(page, "Receive", "Recorded");
 
     await waitForText(locateRow(page, "Stock", "kerosene"), /20.300/);
-    await clickButton(locateRow(page, "Stock", "kerosene"), "Receive");
+    await openReceipt(page, "kerosene");
     await node.commitEntry({ kind: "count", item: "kerosene", quantity: 20_350 });
     const dialog = await fillDialog(page, { Quantity: "500" });
     await clickButton(dialog, "Submit");
@@ -156,7 +157,7 @@ describe("the check for an earlier entry", { concurrency: 4 }, () => {
     await clickButton(locateRow(page, "Incoming", `2-${sequence}`), "Confirm arrival");
     await phone.node.commitEntry({ kind: "confirm", ...goods, quantity: 400, counterparty: 2 });
     const dialog = await fillDialog(page, { "Any remainder": "return" });
-    await dialog.getByLabel(/^Arrived of/).fill("400");
+    await dialog.getByLabel(/^Kept of/).fill("400");
     await clickButton(dialog, "Submit");
     await waitForText(dialog.getByRole("alert"), /Already entered/);
   });

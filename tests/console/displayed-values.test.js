@@ -51,8 +51,8 @@ describe("displayed values", { concurrency: 3 }, () => {
     const receiverPage = await phone.openAs(test, "clerk", "Transfers");
     await clickButton(locateRow(receiverPage, "Incoming", "X1"), "Confirm arrival");
     const dialog = await fillDialog(receiverPage, {
-      "Arrived of 20 dose amoxicillin (lot X1)": "0",
-      "Arrived of 70 dose amoxicillin (lot X1)": "70",
+      "Kept of 20 dose amoxicillin (lot X1)": "0",
+      "Kept of 70 dose amoxicillin (lot X1)": "70",
     });
     await clickButton(dialog, "Submit");
     await waitForText(dialog.getByRole("alert"), refusal);

@@ -75,7 +75,7 @@ it("names the depots to call in an outage, and shows other devices' pending entr
       });
       const supervisorPage = await openAs(test, "supervisor", "Transfers");
       await clickButton(supervisorPage, "Confirm arrival");
-      const dialog = await fillDialog(supervisorPage, { "Arrived of 500 kg rice": "200" });
+      const dialog = await fillDialog(supervisorPage, { "Kept of 500 kg rice": "200", "Any remainder": "transit" });
       await clickButton(dialog, "Submit");
       await waitForText(dialog.getByRole("alert"), /Already entered .*200 kg rice/);
       await clickButton(dialog, "Cancel");

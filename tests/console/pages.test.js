@@ -10,6 +10,7 @@ import {
   locateRow,
   openConsole,
   openPage,
+  openReceipt,
   scanCard,
   setBasket,
   submitDialog,
@@ -64,7 +65,7 @@ describeOnDevices("pages", 3, ({ depot, node, openAs }) => {
     const cases = /** @type {const} */ ([
       ["auditor", []],
       ["clerk", ["Receive", "Transfer", "Supply"]],
-      ["supervisor", ["Receive", "Transfer", "Supply", "Count", "Write off"]],
+      ["supervisor", ["Receive", "Transfer", "Supply", "Write off"]],
     ]);
     for (const [user, expectedActions] of cases) {
       const page = await openAs(test, user, "Stock");
@@ -104,7 +105,7 @@ describeOnDevices("pages", 3, ({ depot, node, openAs }) => {
     }
 
     await openPage(page, "Stock");
-    await clickButton(locateRow(page, "Stock", "amoxicillin"), "Receive");
+    await openReceipt(page, "amoxicillin");
     const dialog = await fillDialog(page, { Quantity: "1", Lot: HOSTILE_TEXT, "Expiry date": "2090-01-31" });
     await clickButton(dialog, "Submit");
     await assertPageIsIntact(dialog.getByRole("alert").getByText("onerror"));

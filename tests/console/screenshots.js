@@ -44,9 +44,9 @@ async function captureDialogs(page, sizeName) {
   /** @type {[pageName: string, row: string | null, button: string, fields: Record<string, string>][]} */
   const dialogs = [
     ["Counter", null, "Change", {}],
-    ["Stock", "paracetamol", "Receive", { Quantity: "12.000" }],
+    ["Stock", "paracetamol", "Receive", { "Where do the goods come from?": "supplier", Quantity: "12.000" }],
     ["Stock", "amoxicillin", "Transfer", { "To depot": "1", Reference: "TRK-09/31", amoxicillin: "9000" }],
-    ["Transfers", null, "Confirm arrival", { "Arrived of 400 L diesel": "380" }],
+    ["Transfers", null, "Confirm arrival", { "Kept of 400 L diesel": "380" }],
     ["Tally", null, "Book a sheet", { "Card number": "SV-0412-00731", rice: "10" }],
   ];
   for (const [pageName, row, button, fields] of dialogs) {

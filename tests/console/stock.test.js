@@ -10,6 +10,7 @@ import {
   fillDialog,
   locateRow,
   openPage,
+  openReceipt,
   scanCard,
   submitDialog,
   waitForText,
@@ -21,7 +22,7 @@ const { describeOnDevices } = await startFixture();
 describeOnDevices("stock", 3, ({ node, decimalMark, openAs }) => {
   it("asks what 12.000 means, and displays each amount before Submit", async (test) => {
     const page = await openAs(test, "clerk", "Stock");
-    await clickButton(locateRow(page, "Stock", "paracetamol"), "Receive");
+    await openReceipt(page, "paracetamol");
     const dialog = await fillDialog(page, { Quantity: "1 000" });
     await waitForText(dialog.getByRole("status"), /^= 1 000 tablet paracetamol$/);
     for (const [text, expected] of Object.entries({
@@ -63,7 +64,7 @@ describeOnDevices("stock", 3, ({ node, decimalMark, openAs }) => {
 
   it("keeps a dialog's input after an invalid lot, then counts, corrects and writes off the lot", async (test) => {
     const page = await openAs(test, "supervisor", "Stock");
-    await clickButton(locateRow(page, "Stock", "amoxicillin"), "Receive");
+    await openReceipt(page, "amoxicillin");
     const dialog = await fillDialog(page, { Quantity: "500", Lot: "A392 #174", "Expiry date": "2090-01-31" });
     await clickButton(dialog, "Submit");
     await waitForText(dialog.getByRole("alert"), /invalid lot "A392 #174"/i);
@@ -96,7 +97,7 @@ describeOnDevices("stock", 3, ({ node, decimalMark, openAs }) => {
   it("warns of an equal entry that is unsent here, or that another device made meanwhile", async (test) => {
     const page = await openAs(test, "clerk", "Stock");
     const row = locateRow(page, "Stock", "diesel");
-    await clickButton(row, "Receive");
+    await openReceipt(page, "diesel");
     const dialog = await fillDialog(page, { Quantity: "200" });
     await node.commitEntry({ kind: "receive", item: "diesel", quantity: 200 });
     await clickButton(dialog, "Submit");
@@ -104,7 +105,7 @@ describeOnDevices("stock", 3, ({ node, decimalMark, openAs }) => {
     const unblock = await blockRequests(page, "**/v1/entries");
     await submitDialog(page, { "Submit it anyway": true });
 
-    await clickButton(row, "Receive");
+    await openReceipt(page, "diesel");
     await clickButton(await fillDialog(page, { Quantity: "200" }), "Submit");
     await waitForText(dialog.getByRole("alert"), /Already entered by amina/);
     await clickButton(dialog, "Submit");

@@ -70,9 +70,9 @@ describeOnDevices("transfers", 3, ({ depot, node, openAs }) => {
       { item: "amoxicillin", quantity: 200 },
       { item: "oil", quantity: 1255 },
     ]);
-    await clickButton(page.getByRole("dialog"), "Everything arrived");
+    await clickButton(page.getByRole("dialog"), "Keep everything");
     const dialog = await fillDialog(page, {
-      "Arrived of 100 dose amoxicillin (lot EARLY)": "0",
+      "Kept of 100 dose amoxicillin (lot EARLY)": "0",
       "Any remainder": "damaged",
     });
     await dialog.getByText("Remainder: 100 dose amoxicillin (lot EARLY).").waitFor();
@@ -99,10 +99,10 @@ describeOnDevices("transfers", 3, ({ depot, node, openAs }) => {
 
   it("returns a remainder on a new waybill", async (test) => {
     const { page, waybill } = await openArrival(test, [{ item: "diesel", quantity: 100 }]);
-    const dialog = await fillDialog(page, { "Arrived of 100 L diesel": "960", "Any remainder": "return" });
+    const dialog = await fillDialog(page, { "Kept of 100 L diesel": "960", "Any remainder": "return" });
     await clickButton(dialog, "Submit");
     await waitForText(dialog.getByRole("alert"), /Only 100 L diesel is in transit/);
-    await submitDialog(page, { "Arrived of 100 L diesel": "96" });
+    await submitDialog(page, { "Kept of 100 L diesel": "96" });
     await waitForText(await assertVerdict(page, `Return to Depot ${otherDepot}`, /^Send with waybill/), /4 L diesel/);
 
     const senderPage = await signIn(test, browser, otherNode);
@@ -114,10 +114,10 @@ describeOnDevices("transfers", 3, ({ depot, node, openAs }) => {
   it("warns before a part is confirmed again while the first confirmation has no result", async (test) => {
     const { page, waybill } = await openArrival(test, [{ item: "rice", quantity: 500 }]);
     const unblock = await blockRequests(page, "**/v1/entries");
-    await submitDialog(page, { "Arrived of 500 kg rice": "200" });
+    await submitDialog(page, { "Kept of 500 kg rice": "200", "Any remainder": "transit" });
     const row = locateRow(page, "Incoming", waybill);
     await clickButton(row, "Confirm arrival");
-    const dialog = await fillDialog(page, { "Arrived of 500 kg rice": "200" });
+    const dialog = await fillDialog(page, { "Kept of 500 kg rice": "200", "Any remainder": "transit" });
     await clickButton(dialog, "Submit");
     await waitForText(dialog.getByRole("alert"), /Already entered by amina: Arrival from Depot \d, 200 kg rice/);
 

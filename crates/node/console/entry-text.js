@@ -54,7 +54,10 @@ export function describeDetails(catalog, { entry, movements }) {
     ...differences,
     reason && `Reason: ${formatIdentifier(reason).toLowerCase()}`,
     entry.issued_on && `Handed out on ${formatDate(entry.issued_on)}`,
+    /^\d/.test(entry.occurred_on ?? "") && `Moved on ${formatDate(entry.occurred_on ?? "")}`,
+    entry.counted_on && `Counted on ${formatDate(entry.counted_on)}`,
     entry.expires_on && `Expires on ${formatDate(entry.expires_on)}`,
+    entry.supplier && `From ${entry.supplier}`,
     entry.reference && `Reference ${entry.reference}`,
     entry.waybill !== undefined && entry.counterparty !== undefined && `Waybill ${entry.counterparty}-${entry.waybill}`,
   ].filter((text) => typeof text === "string");

@@ -39,7 +39,7 @@ export function createReasonSelect(reasonCodes) {
 }
 
 /**
- * Opens a modal form. If `submit` throws, the form displays the error and keeps its input.
+ * Opens a modal form. Once edited, it is discarded only by Cancel, not by Back or Escape. If `submit` throws, the form displays the error and keeps its input.
  * @param {object} options
  * @param {string} options.title
  * @param {Child[]} options.children
@@ -51,7 +51,11 @@ export function createReasonSelect(reasonCodes) {
 export function openDialog({ title, children, confirmation = null, submitLabel, submit, handleSuccess }) {
   const alert = createAlert();
   const submitButton = createElement("button", { className: "primary" }, submitLabel);
-  const cancelButton = createButton("Cancel", () => dialog.close());
+  let isEdited = false;
+  const cancelButton = createButton("Cancel", () => {
+    isEdited = false;
+    dialog.close();
+  });
   const buttons = createElement("div", { className: "buttons" }, submitButton, cancelButton);
   const controls = createElement(
     "fieldset",
@@ -60,13 +64,20 @@ export function openDialog({ title, children, confirmation = null, submitLabel, 
     createElement("footer", {}, alert, confirmation, buttons),
   );
   const form = createElement("form", {}, createElement("h2", {}, title), controls);
-  const dialog = createElement("dialog", { ariaLabel: title, onclose: () => dialog.remove() }, form);
+  const dialog = createElement("dialog", { ariaLabel: title, onclose: handleClose }, form);
+
+  function handleClose() {
+    if (!isEdited || controls.disabled || !dialog.isConnected) return dialog.remove();
+    dialog.showModal();
+    alert.textContent = `Press ${submitLabel} to finish, or Cancel to discard the input.`;
+  }
 
   // A scanner that is too slow to be recognized also ends with Enter.
   form.onkeydown = (event) => {
     if (event.key === "Enter" && !(event.target instanceof HTMLButtonElement)) event.preventDefault();
   };
   form.oninput = ({ target }) => {
+    isEdited = true;
     if (confirmation?.contains(/** @type {Node} */ (target))) return;
     alert.textContent = "";
     if (confirmation) confirmation.hidden = true;

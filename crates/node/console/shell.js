@@ -8,6 +8,7 @@ import { createEntriesPage } from "./pages/entries.js";
 import { createHouseholdsPage } from "./pages/households.js";
 import { createNetworkPage } from "./pages/network.js";
 import { createStockPage } from "./pages/stock.js";
+import { createStocktakePage } from "./pages/stocktake.js";
 import { createTallyPage } from "./pages/tally.js";
 import { createTransfersPage } from "./pages/transfers.js";
 import { createValleyPage } from "./pages/valley.js";
@@ -31,6 +32,7 @@ const PAGES = [
   { title: "Counter", role: "clerk", create: createCounterPage },
   { title: "Stock", role: "auditor", create: createStockPage },
   { title: "Transfers", role: "auditor", create: createTransfersPage },
+  { title: "Stocktake", role: "supervisor", create: createStocktakePage },
   { title: "Households", role: "auditor", create: createHouseholdsPage },
   { title: "Entries", role: "auditor", create: createEntriesPage },
   { title: "Tally", role: "clerk", create: createTallyPage },

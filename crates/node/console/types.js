@@ -50,6 +50,13 @@
  * @property {Card} [new_card]
  * @property {string} [issued_on]
  * @property {string} [reference]
+ * @property {string} [supplier]
+ * @property {{item: string, lot: string, expires_on: string, quantity: number}[]} [expected_lots]
+ * @property {string} [counted_on]
+ * @property {boolean} [has_unbooked_documents]
+ * @property {number[]} [counted_sequences]
+ * @property {number[]} [uncounted_sequences]
+ * @property {string} [occurred_on] A date or `now`.
  */
 
 /** @typedef {{kind: string, item: string, quantity: number, lot: string | null, is_reversal: boolean}} Movement */

@@ -1,22 +1,15 @@
 /** @file The stock of one depot, by item and by lot. */
 
 import { createQuantityColumn, renderLotWarning } from "../columns.js";
-import {
-  openCountDialog,
-  openExpiryDialog,
-  openReceiveDialog,
-  openSupplyDialog,
-  openWriteOffDialog,
-} from "../dialogs/stock.js";
-import { openTransferDialog } from "../dialogs/transfers.js";
+import { openTransferDialog } from "../dialogs/dispatch.js";
+import { openReceiveDialog } from "../dialogs/receive.js";
+import { openExpiryDialog, openSupplyDialog, openWriteOffDialog } from "../dialogs/stock.js";
 import { createButton, createField, createPanel, createSelect, createTable } from "../dom.js";
 import { findItem, formatDate, formatIdentifier, getDepotName, getItemName } from "../format.js";
 import { createLedgerPage } from "../ledger-page.js";
 
 /** @import { Column } from "../dom.js" */
-/** @import { Balance, Context, Lot, Submission } from "../types.js" */
-
-const RECENT_ENTRY_COUNT = 20;
+/** @import { Balance, Context, Lot, Waybill } from "../types.js" */
 
 /**
  * @param {Context} context
@@ -26,19 +19,8 @@ export function createStockPage(context) {
   const { api, catalog, statusFeed, hasRole } = context;
   /** @type {Lot[]} */
   let lots = [];
-  /** @type {number | undefined} An entry of this depot that precedes the displayed stock. */
-  let afterSequence;
-
-  /** @returns {Promise<number | undefined>} The number of the depot's last committed entry. */
-  async function fetchLastSequence() {
-    if (!hasRole("supervisor")) return undefined;
-    /** @param {Submission} submission */
-    const isCommitted = ({ status }) => status === "committed";
-    const filter = { limit: RECENT_ENTRY_COUNT, allow_stale: true };
-    const { submissions } = await api.searchSubmissions(filter, isCommitted);
-    const sequences = submissions.filter(isCommitted).map(({ sequence }) => Number(sequence));
-    return sequences.length > 0 ? Math.max(...sequences) : undefined;
-  }
+  /** @type {Waybill[]} The open ones to the displayed depot. */
+  let incomingWaybills = [];
 
   /** @param {Balance | Lot} goods */
   function renderActions(goods) {
@@ -47,13 +29,10 @@ export function createStockPage(context) {
     const isLot = "lot" in goods;
     const isCorrectable = hasRole("supervisor") && item.is_lot_tracked === isLot;
     return [
-      !isLot && createButton("Receive", () => openReceiveDialog(context, goods)),
+      !isLot && createButton("Receive", () => openReceiveDialog(context, goods.item, incomingWaybills)),
       createButton("Transfer", () => openTransferDialog(context, lots, goods)),
-      catalog.recipients.length > 0 && createButton("Supply", () => openSupplyDialog(context, goods, lots)),
-      // A count records its difference from the displayed stock.
-      isCorrectable &&
-        createButton("Count", () => openCountDialog(context, goods, lots, afterSequence), "needs-current-data"),
-      isCorrectable && createButton("Write off", () => openWriteOffDialog(context, goods, lots)),
+      catalog.recipients.length > 0 && createButton("Supply", () => openSupplyDialog(context, goods)),
+      isCorrectable && createButton("Write off", () => openWriteOffDialog(context, goods)),
       isCorrectable && isLot && createButton("Correct expiry", () => openExpiryDialog(context, goods)),
     ];
   }
@@ -89,11 +68,15 @@ export function createStockPage(context) {
 
   const page = createLedgerPage(context, panels, async (read) => {
     const depot = depotSelect.value;
-    const lastSequence = await fetchLastSequence();
-    const [{ balances }, lotReply] = await Promise.all([read("balances", { depot }), read("lots", { depot })]);
+    /** @type {[{balances: Balance[]}, {lots: Lot[]}, {waybills: Waybill[]}]} */
+    const [{ balances }, lotReply, { waybills }] = await Promise.all([
+      read("balances", { depot }),
+      read("lots", { depot }),
+      read("waybills", { depot }),
+    ]);
     if (depot !== depotSelect.value) return;
     lots = lotReply.lots;
-    afterSequence = lastSequence;
+    incomingWaybills = waybills.filter((row) => row.is_open && row.receiver === Number(depot));
     balanceTable.update(balances);
     lotTable.update(lots);
   });

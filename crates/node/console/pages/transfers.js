@@ -1,7 +1,8 @@
 /** @file The waybills to and from this depot. */
 
 import { createWaybillColumns, renderWaybillLine } from "../columns.js";
-import { openConfirmDialog, openTakeBackDialog, openTransferDialog } from "../dialogs/transfers.js";
+import { openConfirmDialog, openTakeBackDialog } from "../dialogs/arrival.js";
+import { openTransferDialog } from "../dialogs/dispatch.js";
 import { createButton, createPanel, createTable } from "../dom.js";
 import { createLedgerPage } from "../ledger-page.js";
 

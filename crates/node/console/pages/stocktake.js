@@ -1,0 +1,154 @@
+/** @file The stocktake: one sheet for all items and lots, counted as of its cut-off. */
+
+import { createAlert, createButton, createElement, createField, createHint, createPanel, updateText } from "../dom.js";
+import { formatSentence } from "../format.js";
+import { openDialog } from "../forms.js";
+import { createLedgerPage } from "../ledger-page.js";
+import { describeError } from "../polling.js";
+import { describeCutOff, renderPaperSheet } from "../stocktake/paper.js";
+import { openReviewDialog } from "../stocktake/review.js";
+import { createRowInputs } from "../stocktake/rows.js";
+import { fetchSheet, getStorageKey, getWaybillName, loadSheet, saveSheet } from "../stocktake/sheet.js";
+import { renderWaybills } from "../stocktake/waybills.js";
+
+/** @import { EditSheet, Sheet } from "../stocktake/sheet.js" */
+/** @import { Context, Waybill } from "../types.js" */
+
+/**
+ * @param {Context} context
+ * @param {(sheet: Sheet) => void} setSheet
+ */
+function openPrintedSheetDialog({ api, statusFeed }, setSheet) {
+  const date = createElement("input", { type: "date", required: true, max: statusFeed.lastStatus.date });
+  const sequence = createElement("input", { type: "number", required: true, min: "0" });
+  openDialog({
+    title: "Type in a printed sheet",
+    children: [
+      createHint("Copy the cut-off from the top of the sheet."),
+      createField("Date", date),
+      createField("After entry", sequence),
+    ],
+    submitLabel: "Open",
+    submit: async () => setSheet(await fetchSheet(api, { date: date.value, afterSequence: sequence.valueAsNumber })),
+  });
+}
+
+/**
+ * @param {Context} context
+ * @returns {HTMLElement}
+ */
+export function createStocktakePage(context) {
+  const { api, catalog, signal } = context;
+  const content = createElement("div", { className: "stocktake" });
+  const waybillList = createElement("div", { className: "lines" });
+  const waybillPanel = createPanel(
+    "Open waybills",
+    createHint("Tick each truck whose goods were in the store at the cut-off. That confirms its waybill."),
+    waybillList,
+  );
+  const paper = createElement("div");
+  const alert = createAlert();
+  let sheet = loadSheet(api);
+
+  /** @param {unknown} error */
+  const reportError = (error) => updateText(alert, formatSentence(describeError(error)));
+
+  /** @param {Sheet | null} newSheet */
+  function setSheet(newSheet) {
+    saveSheet(api, newSheet);
+    displaySheet(newSheet);
+  }
+
+  /** @type {EditSheet} */
+  function editSheet(edit) {
+    if (!sheet) return;
+    edit(sheet);
+    setSheet(sheet);
+  }
+
+  /** @param {Sheet | null} newSheet */
+  function displaySheet(newSheet) {
+    sheet = newSheet;
+    alert.textContent = "";
+    content.replaceChildren(...(sheet ? renderSheet(sheet) : [renderStart()]));
+  }
+
+  function renderStart() {
+    const startCount = () => fetchSheet(api).then(setSheet).catch(reportError);
+    return createPanel(
+      "Stocktake",
+      createElement(
+        "p",
+        {},
+        "Press Start count just before you count. That moment is the cut-off: whatever moves after it is kept, however late you submit.",
+      ),
+      createElement(
+        "div",
+        { className: "buttons" },
+        createButton("Start count", startCount, "primary"),
+        createButton("Type in a printed sheet", () => openPrintedSheetDialog(context, setSheet)),
+      ),
+      alert,
+    );
+  }
+
+  /** @param {Sheet} openSheet */
+  function updateWaybills(openSheet) {
+    waybillList.replaceChildren(...renderWaybills(context, openSheet, editSheet, reportError));
+    waybillPanel.hidden = openSheet.waybills.length === 0;
+    paper.replaceChildren(renderPaperSheet(context, openSheet));
+  }
+
+  function openDiscardDialog() {
+    const children = [createHint("The cut-off and the typed counts are deleted. Confirmed waybills stay confirmed.")];
+    openDialog({ title: "Discard the sheet", children, submitLabel: "Discard", submit: () => setSheet(null) });
+  }
+
+  /** @param {Sheet} openSheet */
+  function renderSheet(openSheet) {
+    const { elements, listCounts } = createRowInputs(catalog, openSheet, editSheet);
+    const reviewButton = createButton("Review", reviewCounts, "primary");
+    const footer = createElement("div", { className: "count-footer" }, alert, reviewButton);
+    const form = createElement("form", { oninput: () => saveSheet(api, openSheet) }, ...elements, footer);
+    form.onsubmit = (event) => event.preventDefault();
+
+    function reviewCounts() {
+      if (!form.reportValidity()) return;
+      const counts = listCounts();
+      updateText(alert, counts.length > 0 ? "" : "Enter at least one counted quantity.");
+      if (counts.length > 0)
+        openReviewDialog(context, openSheet, counts, { editSheet, closeSheet: () => setSheet(null) });
+    }
+
+    updateWaybills(openSheet);
+    const header = createPanel(
+      "Stocktake",
+      createElement("p", { className: "cut-off" }, describeCutOff(openSheet)),
+      createHint("Enter what was in the store at the cut-off. The sheet stays on this device until you submit it."),
+      createElement(
+        "div",
+        { className: "buttons" },
+        createButton("Print", () => print()),
+        createButton("Discard", openDiscardDialog),
+      ),
+    );
+    return [header, waybillPanel, createPanel("Counted quantities", form), paper];
+  }
+
+  displaySheet(sheet);
+  addEventListener("storage", ({ key }) => key === getStorageKey(api) && displaySheet(loadSheet(api)), { signal });
+  // A sender may book a waybill after its truck has arrived.
+  return createLedgerPage(context, [content], async (read) => {
+    const { depot } = api.session;
+    /** @type {{waybills: Waybill[]}} */
+    const { waybills } = await read("waybills", { depot });
+    const names = sheet?.waybills.map(getWaybillName);
+    const newWaybills = waybills.filter(
+      (row) => row.is_open && row.receiver === depot && !names?.includes(getWaybillName(row)),
+    );
+    if (!sheet || newWaybills.length === 0) return;
+    sheet.waybills.push(...newWaybills);
+    saveSheet(api, sheet);
+    updateWaybills(sheet);
+  }).element;
+}

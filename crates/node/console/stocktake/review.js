@@ -1,0 +1,118 @@
+/** @file The last step of a stocktake: its differences, the node's questions, and the counts' way into the queue. */
+
+import { hasStatus } from "../api.js";
+import { createAcknowledgement } from "../dialogs/acknowledgement.js";
+import { checkRequest, createCheck } from "../dialogs/entry-dialog.js";
+import { createElement, createHint } from "../dom.js";
+import { formatCount, formatQuantity } from "../format.js";
+import { openDialog } from "../forms.js";
+import { describeError } from "../polling.js";
+import { describeRow, hasLargeDifference, renderDifference } from "./difference.js";
+import { findRow } from "./sheet.js";
+import { fetchCountedSequences } from "./waybills.js";
+
+/** @import { Context, EntryRequest, Lot } from "../types.js" */
+/** @import { Count } from "./difference.js" */
+/** @import { Sheet } from "./sheet.js" */
+
+/** The answers that hold for the whole stocktake, so that their questions are asked once. */
+const SHARED_ANSWERS = ["has_unbooked_documents", "current_date"];
+
+/**
+ * @param {Sheet} sheet
+ * @param {Count} count
+ * @param {number[]} countedSequences
+ * @param {Lot[]} lots Those in stock now. The ledger knows their expiry dates, which may have been corrected.
+ * @returns {EntryRequest}
+ */
+function createCountRequest(sheet, { row, quantity }, countedSequences, lots) {
+  const isInStock = lots.some(({ item, lot }) => item === row.item && lot === row.lot);
+  return {
+    kind: "count",
+    item: row.item,
+    quantity,
+    lot: row.lot ?? undefined,
+    expires_on: isInStock ? undefined : row.expiryDates.at(-1),
+    reason_code: row.reason,
+    counted_on: sheet.date,
+    after_sequence: sheet.afterSequence ?? undefined,
+    // With both lists, the node still asks about any other entry whose order it cannot tell.
+    ...(countedSequences.length > 0 && { counted_sequences: countedSequences, uncounted_sequences: [] }),
+  };
+}
+
+/**
+ * Asks the node's questions about each of `counts`. Throws if one would not be recorded.
+ * @param {Context} context
+ * @param {Sheet} sheet
+ * @param {Count[]} counts
+ * @param {() => boolean} isOpen
+ */
+async function checkCounts(context, sheet, counts, isOpen) {
+  const { api, catalog } = context;
+  const check = createCheck(context);
+  const countedSequences = await fetchCountedSequences(context, sheet);
+  const { lots } = await api.read("lots", { depot: api.session.depot });
+  const [sharedAnswers, checkedCounts] = [{}, []];
+  for (const count of counts) {
+    const request = { ...createCountRequest(sheet, count, countedSequences, lots), ...sharedAnswers };
+    const name = describeRow(catalog, count.row);
+    const checked = await checkRequest(context, request, check, isOpen).catch((error) => {
+      throw hasStatus(error, 422) ? new Error(`${name}: ${describeError(error)}`) : error;
+    });
+    if (!checked) throw new Error("Nothing was recorded.");
+    if (!checked.prediction) throw new Error("The depot's computer is not ready. The sheet is saved; submit it later.");
+    if (checked.prediction.reason) throw new Error(`${name} would be refused: ${checked.prediction.reason}`);
+    const answers = Object.entries(checked.answers).filter(([field]) => SHARED_ANSWERS.includes(field));
+    Object.assign(sharedAnswers, Object.fromEntries(answers));
+    checkedCounts.push({ ...checked, row: count.row });
+  }
+  return checkedCounts;
+}
+
+/**
+ * @param {Context} context
+ * @param {Sheet} sheet
+ * @param {Count[]} counts
+ * @param {{editSheet: import("./sheet.js").EditSheet, closeSheet: () => void}} page
+ */
+export function openReviewDialog(context, sheet, counts, { editSheet, closeSheet }) {
+  const { catalog, queue } = context;
+  const differingCounts = counts.filter(({ row, quantity }) => quantity !== row.bookQuantity);
+  const differences = differingCounts.map((count) => {
+    const [counted, book] = [count.quantity, count.row.bookQuantity].map((quantity) =>
+      formatQuantity(catalog, count.row.item, quantity),
+    );
+    const name = createElement("strong", {}, describeRow(catalog, count.row));
+    return createElement("li", {}, name, ` ${counted}, book ${book} `, renderDifference(catalog, count));
+  });
+  const matchCount = counts.length - differingCounts.length;
+  const skippedRows = sheet.rows.filter((row) => !counts.some((count) => count.row === row));
+  const skippedNames = skippedRows.map((row) => describeRow(catalog, row));
+  const acknowledgement = createAcknowledgement("I have checked them");
+  const largeNames = counts.filter(hasLargeDifference).map(({ row }) => describeRow(catalog, row));
+  acknowledgement.update(largeNames.length > 0 ? `Large differences: ${largeNames.join("; ")}.` : "");
+
+  /** @param {() => boolean} isOpen */
+  async function submit(isOpen) {
+    for (const { request, fields, row } of await checkCounts(context, sheet, counts, isOpen)) {
+      await queue.addEntry(request, fields);
+      // If the page closes now, the sheet keeps only the counts that are not in the queue.
+      editSheet((stored) => delete findRow(stored, row)?.input);
+    }
+    closeSheet();
+    scrollTo(0, 0);
+  }
+
+  openDialog({
+    title: `Submit ${formatCount(counts.length, "count")}`,
+    children: [
+      differences.length > 0 && createElement("ul", { className: "differences" }, ...differences),
+      matchCount > 0 && createHint(`No difference in ${formatCount(matchCount, "row")}.`),
+      skippedNames.length > 0 && createHint(`Not counted, and left as they are: ${skippedNames.join("; ")}.`),
+      acknowledgement.element,
+    ],
+    submitLabel: "Submit",
+    submit,
+  });
+}

@@ -1,0 +1,111 @@
+/** @file The inputs of a stocktake sheet: one for each item and lot. */
+
+import { createAmountInput } from "../amount-input.js";
+import { createButton, createElement, createField, createHint } from "../dom.js";
+import { formatDate, formatQuantity, getItemName } from "../format.js";
+import { LOSS_REASONS, createReasonSelect, openDialog } from "../forms.js";
+import { createScannableInput } from "../scanner.js";
+import { describeRow, renderDifference } from "./difference.js";
+import { addToBook, findRow, groupRows } from "./sheet.js";
+
+/** @import { Catalog, Item } from "../types.js" */
+/** @import { Count } from "./difference.js" */
+/** @import { EditSheet, Sheet, SheetRow } from "./sheet.js" */
+
+/**
+ * @param {Catalog} catalog
+ * @param {SheetRow} row
+ * @returns {string}
+ */
+function describeBook(catalog, { item, bookQuantity, expiryDates }) {
+  const dates = expiryDates.map(formatDate).join(" and ");
+  const expiry =
+    expiryDates.length > 1 ? ` Count the whole lot, with the expiry dates ${dates}.` : ` Expires ${dates}.`;
+  return `Book: ${formatQuantity(catalog, item, bookQuantity)}.${dates && expiry}`;
+}
+
+/**
+ * @param {Catalog} catalog
+ * @param {Item} item
+ * @param {SheetRow} row It receives each edit.
+ * @returns {{element: HTMLElement, getCount: () => Count | null}} The count is `null` while its input is empty or invalid.
+ */
+function createRowInput(catalog, item, row) {
+  const name = describeRow(catalog, row);
+  const amount = createAmountInput(catalog, item, name, { isRequired: false });
+  amount.input.placeholder = "Not counted";
+  const reason = createReasonSelect(["opening", "found", "scooping_loss", "entry_error", ...LOSS_REASONS]);
+  Object.assign(reason, { required: false, value: row.reason ?? "" });
+  const reasonField = createField("Reason", reason);
+  reason.ariaLabel = `Reason for ${name}`;
+  const difference = createElement("div", { className: "difference" });
+  const isCounted = () => amount.input.value !== "" && !amount.input.validity.customError;
+  const getCount = () => (isCounted() ? { row, quantity: amount.getQuantity() } : null);
+
+  function updateRow() {
+    const count = getCount();
+    difference.replaceChildren(...(count ? [renderDifference(catalog, count)] : []));
+    reasonField.hidden = !count || count.quantity === row.bookQuantity;
+    row.input = { text: amount.input.value, unit: amount.unitSelect.value };
+    row.reason = (!reasonField.hidden && reason.value) || undefined;
+  }
+
+  const book = createElement("div", { className: "book" }, createHint(describeBook(catalog, row)), difference);
+  const properties = { className: "count-row", role: "group", ariaLabel: `Count of ${name}`, oninput: updateRow };
+  const element = createElement("div", properties, amount.element, book, reasonField);
+  if (row.input) [amount.input.value, amount.unitSelect.value] = [row.input.text, row.input.unit];
+  amount.input.dispatchEvent(new Event("input", { bubbles: true }));
+  return { element, getCount };
+}
+
+/**
+ * @param {Catalog} catalog
+ * @param {string} item
+ * @param {EditSheet} editSheet
+ */
+function openLotDialog(catalog, item, editSheet) {
+  const lot = createScannableInput();
+  const expiry = createElement("input", { required: true, type: "date" });
+
+  /** @param {Sheet} sheet */
+  function addLot(sheet) {
+    const goods = { item, lot: lot.value.trim().toUpperCase(), expires_on: expiry.value };
+    if (!goods.lot) throw new Error("Enter the lot's code.");
+    if (findRow(sheet, goods)) throw new Error(`Lot ${goods.lot} has a row already. Count all of it there.`);
+    addToBook(sheet, goods, 0);
+  }
+
+  openDialog({
+    title: `Another lot of ${getItemName(catalog, item)}`,
+    children: [
+      createHint("If it came on a waybill that is still open, tick that waybill instead."),
+      createField("Lot", lot),
+      createField("Expiry date", expiry),
+    ],
+    submitLabel: "Save",
+    submit: () => editSheet(addLot),
+  });
+}
+
+/**
+ * @param {Catalog} catalog
+ * @param {Sheet} sheet Its rows receive each edit.
+ * @param {EditSheet} editSheet
+ * @returns {{elements: HTMLElement[], listCounts: () => Count[]}}
+ */
+export function createRowInputs(catalog, sheet, editSheet) {
+  const groups = groupRows(catalog, sheet).map(({ item, rows }) => ({
+    item,
+    inputs: rows.map((row) => createRowInput(catalog, item, row)),
+  }));
+  /** @param {string} code */
+  const createLotButton = (code) =>
+    createButton(`Another lot of ${getItemName(catalog, code)}`, () => openLotDialog(catalog, code, editSheet));
+  return {
+    elements: groups.flatMap(({ item, inputs }) => [
+      ...inputs.map(({ element }) => element),
+      ...(item.is_lot_tracked ? [createElement("div", { className: "count-row" }, createLotButton(item.code))] : []),
+    ]),
+    listCounts: () => groups.flatMap(({ inputs }) => inputs.flatMap(({ getCount }) => getCount() ?? [])),
+  };
+}

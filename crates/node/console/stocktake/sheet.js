@@ -1,0 +1,111 @@
+/** @file An open stocktake: its cut-off and what has been typed. It is stored on the device until it is submitted. */
+
+/** @import { Api } from "../api.js" */
+/** @import { Catalog, Item, Waybill } from "../types.js" */
+
+/**
+ * @typedef {object} SheetRow One item, or one lot code with all its expiry dates.
+ * @property {string} item
+ * @property {string | null} lot
+ * @property {string[]} expiryDates In ascending order.
+ * @property {number} bookQuantity At the cut-off, with the ticked waybills.
+ * @property {{text: string, unit: string}} [input] The counted quantity as it was typed.
+ * @property {string} [reason]
+ */
+
+/** @typedef {{item: string, quantity: number, lot?: string, expires_on?: string}} ArrivedLine */
+/** @typedef {(edit: (sheet: Sheet) => void) => void} EditSheet Stores an edit, and displays the sheet again. */
+
+/**
+ * @typedef {object} Sheet
+ * @property {string} date
+ * @property {number | null} afterSequence The depot's last entry before the cut-off.
+ * @property {SheetRow[]} rows
+ * @property {Waybill[]} waybills Those that were open at the cut-off or have been since.
+ * @property {Record<string, {id: string, lines: ArrivedLine[]}[]>} confirmations Those of each ticked waybill, by its name.
+ */
+
+/**
+ * @param {Waybill} waybill
+ * @returns {string}
+ */
+export function getWaybillName({ sender, waybill }) {
+  return `${sender}-${waybill}`;
+}
+
+/**
+ * @param {Sheet} sheet
+ * @param {{item: string, lot?: string | null}} goods
+ * @returns {SheetRow | undefined}
+ */
+export function findRow({ rows }, { item, lot }) {
+  return rows.find((row) => row.item === item && row.lot === (lot ?? null));
+}
+
+/**
+ * Adds `quantity` to the book of a row, which is created if `sheet` lacks it.
+ * @param {Sheet} sheet
+ * @param {{item: string, lot?: string | null, expires_on?: string | null}} goods
+ * @param {number} quantity
+ */
+export function addToBook(sheet, { item, lot = null, expires_on: expiresOn }, quantity) {
+  let row = findRow(sheet, { item, lot });
+  if (!row) {
+    row = { item, lot, expiryDates: [], bookQuantity: 0 };
+    sheet.rows.splice(sheet.rows.findLastIndex((other) => other.item === item) + 1 || Infinity, 0, row);
+  }
+  row.bookQuantity += quantity;
+  if (expiresOn) row.expiryDates = [...new Set([...row.expiryDates, expiresOn])].sort();
+}
+
+/**
+ * @param {Catalog} catalog
+ * @param {Sheet} sheet
+ * @returns {{item: Item, rows: SheetRow[]}[]} Every item, in the catalog's order.
+ */
+export function groupRows({ items }, { rows }) {
+  return items.map((item) => ({ item, rows: rows.filter((row) => row.item === item.code) }));
+}
+
+/**
+ * @param {Api} api
+ * @param {{afterSequence: number, date: string}} [cutOff] That of a printed sheet. The default is now.
+ * @returns {Promise<Sheet>}
+ */
+export async function fetchSheet(api, cutOff) {
+  const reply = await api.read("stocktake", { after_sequence: cutOff?.afterSequence });
+  /** @type {Sheet} */
+  const sheet = {
+    date: cutOff?.date ?? reply.date,
+    afterSequence: reply.after_sequence,
+    rows: [],
+    waybills: reply.waybills,
+    confirmations: {},
+  };
+  for (const row of reply.rows) addToBook(sheet, row, row.book_quantity);
+  return sheet;
+}
+
+/**
+ * @param {Api} api
+ * @returns {string}
+ */
+export function getStorageKey({ chainId, session }) {
+  return `slotledger/v1/${chainId}/${session.depot}/stocktake`;
+}
+
+/**
+ * @param {Api} api
+ * @returns {Sheet | null}
+ */
+export function loadSheet(api) {
+  return JSON.parse(localStorage.getItem(getStorageKey(api)) ?? "null");
+}
+
+/**
+ * @param {Api} api
+ * @param {Sheet | null} sheet
+ */
+export function saveSheet(api, sheet) {
+  localStorage.setItem(getStorageKey(api), JSON.stringify(sheet));
+}
