@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use slotledger_cluster::HostileLink;
+use slotledger_cluster::HostileInterceptor;
 use slotledger_node::{Server, wait_for_signal};
 
 /// Run a node that a scenario can make hostile; only `cluster run` starts it
@@ -19,6 +19,6 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let (config, _log_guard) = arguments.node.load_config_and_start_log()?;
     let connector = super::node::create_connector(&config);
-    let link = HostileLink::new(config.clone(), connector.clone(), arguments.assignment_path)?;
-    Ok(Server::open(config)?.run_until(&connector, Box::new(link), wait_for_signal())?)
+    let interceptor = HostileInterceptor::new(config.clone(), connector.clone(), arguments.assignment_path)?;
+    Ok(Server::open(config)?.run_until(&connector, Box::new(interceptor), wait_for_signal())?)
 }

@@ -1,7 +1,7 @@
 //! Hostile strategies in real node processes.
 //!
 //! A node turns hostile without a restart, so that a leader keeps its term. The runner writes the node's assignment to
-//! a file beside its configuration, and the node's [`HostileLink`] follows that file.
+//! a file beside its configuration, and the node's [`HostileInterceptor`] follows that file.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -13,7 +13,7 @@ use slotledger_consensus::Node;
 use slotledger_core_api::{Core, JobResult};
 use slotledger_crypto::Scheme;
 use slotledger_medium::UdpConnector;
-use slotledger_node::{Config, DirectLink, Link};
+use slotledger_node::{Config, FrameInterceptor, NullInterceptor};
 use slotledger_radio::{Radio, RadioError};
 use slotledger_scenario::FaultKind;
 
@@ -38,8 +38,8 @@ pub(crate) fn write_assignment(node_directory: &Path, assignment: Option<&Assign
     replace_file(&node_directory.join(ASSIGNMENT_FILE), &format_json(&assignment)?, Access::Secret)
 }
 
-/// The link of a node that follows the protocol except while its assignment file names a fault.
-pub struct HostileLink {
+/// The interceptor of a node that follows the protocol except while its assignment file names a fault.
+pub struct HostileInterceptor {
     config: Config,
     connector: UdpConnector,
     assignment_path: PathBuf,
@@ -48,13 +48,13 @@ pub struct HostileLink {
     next_reload_us: i64,
 }
 
-impl HostileLink {
+impl HostileInterceptor {
     /// Reads the assignment at `assignment_path` for the node of `config`.
     pub fn new(config: Config, connector: UdpConnector, assignment_path: PathBuf) -> anyhow::Result<Self> {
-        let mut link =
+        let mut interceptor =
             Self { config, connector, assignment_path, assignment: None, adversary: None, next_reload_us: i64::MIN };
-        link.reload_assignment()?;
-        Ok(link)
+        interceptor.reload_assignment()?;
+        Ok(interceptor)
     }
 
     fn reload_assignment(&mut self) -> anyhow::Result<()> {
@@ -79,11 +79,11 @@ impl HostileLink {
     }
 }
 
-impl Link for HostileLink {
+impl FrameInterceptor for HostileInterceptor {
     fn deliver_frame(&mut self, core: &mut Node, now_us: i64, frame_start_us: i64, payload: &[u8]) {
         match &mut self.adversary {
             Some(adversary) => adversary.handle_frame(core, now_us, frame_start_us, payload),
-            None => DirectLink.deliver_frame(core, now_us, frame_start_us, payload),
+            None => NullInterceptor.deliver_frame(core, now_us, frame_start_us, payload),
         }
     }
 
@@ -98,14 +98,14 @@ impl Link for HostileLink {
         }
         match &mut self.adversary {
             Some(adversary) => adversary.handle_timer(core, now_us),
-            None => DirectLink.fire_timer(core, now_us),
+            None => NullInterceptor.fire_timer(core, now_us),
         }
     }
 
     fn deliver_result(&mut self, core: &mut Node, now_us: i64, result: JobResult) {
         match &mut self.adversary {
             Some(adversary) => adversary.handle_computed(core, now_us, result),
-            None => DirectLink.deliver_result(core, now_us, result),
+            None => NullInterceptor.deliver_result(core, now_us, result),
         }
     }
 
@@ -114,7 +114,9 @@ impl Link for HostileLink {
     }
 
     fn send_frame(&mut self, core: &Node, radio: &dyn Radio, start_us: i64, payload: &[u8]) -> Result<(), RadioError> {
-        let Some(adversary) = &mut self.adversary else { return DirectLink.send_frame(core, radio, start_us, payload) };
+        let Some(adversary) = &mut self.adversary else {
+            return NullInterceptor.send_frame(core, radio, start_us, payload);
+        };
         adversary.handle_transmit(core, radio.read_clock_us(), start_us, payload);
         Ok(())
     }

@@ -18,7 +18,7 @@ mod usage;
 
 pub use cluster::{Cluster, ClusterOptions};
 pub use directory::ClusterDirectory;
-pub use hostile::HostileLink;
+pub use hostile::HostileInterceptor;
 pub use manifest::{Manifest, ManifestNode};
 pub use play::play_scenario;
 pub use ports::find_free_addresses;

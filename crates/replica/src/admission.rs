@@ -25,8 +25,8 @@ pub struct NewSubmission {
     pub submitted_unix_ms: u64,
     /// The highest height that the client knew before its first try.
     pub first_tried_height: Option<u64>,
-    /// The last height of an orphan that differs from `entry`, and to which an earlier catalog may have resolved the request.
-    pub equivalent_orphan_height: Option<u64>,
+    /// The last height of an unmatched entry that differs from `entry`, and to which an earlier catalog may have resolved the request.
+    pub equivalent_entry_height: Option<u64>,
 }
 
 /// Why a new submission was not recorded.
@@ -131,20 +131,20 @@ impl Admission {
             submitted_by,
             submitted_unix_ms,
             first_tried_height,
-            equivalent_orphan_height,
+            equivalent_entry_height,
         } = new_submission;
-        // Once the view is recovered, the store has every orphan.
+        // Once the view is recovered, the store has every unmatched entry.
         if let Some(reason) = view.get_stale_reason() {
             return Err(Refusal::Stale(reason).into());
         }
         if view.is_superseded {
             return Err(Refusal::Superseded.into());
         }
-        let orphan_height = store.get_orphan_height(&entry).map_err(AdmissionError::Store)?;
-        let orphan_height = orphan_height.max(equivalent_orphan_height).filter(|_| id.is_some());
-        let state = match (orphan_height, first_tried_height) {
-            (Some(orphan_height), None) => return Err(Refusal::MayBeRetry(orphan_height).into()),
-            _ if orphan_height > first_tried_height => SubmissionState::Unknown,
+        let unmatched_height = store.get_unmatched_height(&entry).map_err(AdmissionError::Store)?;
+        let unmatched_height = unmatched_height.max(equivalent_entry_height).filter(|_| id.is_some());
+        let state = match (unmatched_height, first_tried_height) {
+            (Some(unmatched_height), None) => return Err(Refusal::MayBeRetry(unmatched_height).into()),
+            _ if unmatched_height > first_tried_height => SubmissionState::Unknown,
             _ => SubmissionState::Pending,
         };
         let ticket = self.unsynced.back().map_or(0, |submission| submission.ticket).max(view.last_ticket) + 1;

@@ -140,7 +140,7 @@ fn write_commit<T: Transaction>(
         let position = Position { height: commit.header.height, index, sequence: commit.sequences[index] };
         transaction.resolve_submission(ticket, SubmissionState::Committed(position, commit.outcomes[index].clone()))?;
     }
-    transaction.insert_orphans(commit)?;
+    transaction.insert_unmatched_entries(commit)?;
     resolve_as_unknown(transaction, &commit.unknown_tickets)?;
     if commit.next_committee.hash() != committee.hash() {
         let previous = std::mem::replace(committee, commit.next_committee.clone());

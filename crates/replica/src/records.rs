@@ -72,7 +72,7 @@ pub struct Gap {
     pub last_height: u64,
     /// The hash of the block at `last_height`.
     pub block_hash: Digest,
-    /// Whether the blocks may have entries of this depot, which are then missing from the orphans.
+    /// Whether the blocks may have entries of this depot, which are then missing from the unmatched entries.
     pub has_own_entries: bool,
     /// The ledger's date at `last_height`. Database format versions below 5 lack it.
     #[serde(skip)]

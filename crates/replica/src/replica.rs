@@ -219,7 +219,7 @@ impl Replica {
                 submitted_by: String::new(),
                 submitted_unix_ms,
                 first_tried_height: None,
-                equivalent_orphan_height: None,
+                equivalent_entry_height: None,
             };
             match self.admission.create_submission(view, store, new_submission, submit) {
                 Ok(ticket) => tracing::info!(ticket, date = %dates.own, "date report or rule announcement submitted"),

@@ -18,8 +18,8 @@ pub trait Store {
     fn get_pending_submissions(&self) -> Result<Vec<Submission>, Self::Error>;
     /// Returns the submission with `id`.
     fn find_submission(&self, id: &str) -> Result<Option<Submission>, Self::Error>;
-    /// Returns the greatest height with which `content` was passed to [`Transaction::insert_orphan`].
-    fn find_orphan(&self, content: &EncodedEntry) -> Result<Option<u64>, Self::Error>;
+    /// Returns the greatest height with which `content` was passed to [`Transaction::insert_unmatched_entry`].
+    fn find_unmatched_entry(&self, content: &EncodedEntry) -> Result<Option<u64>, Self::Error>;
     /// Returns the last value of [`Transaction::set_last_sender`].
     fn is_last_sender(&self) -> Result<bool, Self::Error>;
     /// Returns the core's votes.
@@ -28,9 +28,9 @@ pub trait Store {
     fn get_download(&self) -> Result<Vec<u8>, Self::Error>;
 
     /// Returns the last height at which this depot may have committed `entry` without a submission on this disk.
-    fn get_orphan_height(&self, entry: &EncodedEntry) -> Result<Option<u64>, Self::Error> {
+    fn get_unmatched_height(&self, entry: &EncodedEntry) -> Result<Option<u64>, Self::Error> {
         let gap_height = self.get_gaps()?.iter().rfind(|gap| gap.has_own_entries).map(|gap| gap.last_height);
-        Ok(gap_height.max(self.find_orphan(&entry.to_content())?))
+        Ok(gap_height.max(self.find_unmatched_entry(&entry.to_content())?))
     }
 }
 
@@ -43,8 +43,8 @@ pub trait Transaction {
     fn insert_submission(&mut self, submission: &Submission) -> Result<(), Self::Error>;
     /// Gives the submission with `ticket` its final `state`. It fails unless that submission is pending.
     fn resolve_submission(&mut self, ticket: Ticket, state: SubmissionState) -> Result<(), Self::Error>;
-    /// Records an *orphan*: an entry of this depot at `height` that no submission on this disk explains.
-    fn insert_orphan(&mut self, content: &EncodedEntry, height: u64) -> Result<(), Self::Error>;
+    /// Records an *unmatched entry*: an entry of this depot at `height` that no submission on this disk explains.
+    fn insert_unmatched_entry(&mut self, content: &EncodedEntry, height: u64) -> Result<(), Self::Error>;
     /// Appends the next block.
     fn insert_block(&mut self, commit: &Commit) -> Result<(), Self::Error>;
     /// Appends a gap.
@@ -61,9 +61,9 @@ pub trait Transaction {
     fn extend_download(&mut self, bytes: &[u8]) -> Result<(), Self::Error>;
 
     /// Records those of this depot's entries in `commit` that a client may retry, and that no ticket explains.
-    fn insert_orphans(&mut self, commit: &Commit) -> Result<(), Self::Error> {
-        let mut orphans =
+    fn insert_unmatched_entries(&mut self, commit: &Commit) -> Result<(), Self::Error> {
+        let mut entries =
             commit.own_entries.iter().filter(|own| own.ticket.is_none() && !own.entry.decode().is_system());
-        orphans.try_for_each(|own| self.insert_orphan(&own.entry.to_content(), commit.header.height))
+        entries.try_for_each(|own| self.insert_unmatched_entry(&own.entry.to_content(), commit.header.height))
     }
 }

@@ -79,7 +79,7 @@ pub struct Disk {
     submissions: BTreeMap<Ticket, Submission>,
     tickets_by_id: BTreeMap<String, Ticket>,
     pending_tickets: BTreeSet<Ticket>,
-    orphan_heights: BTreeMap<EncodedEntry, u64>,
+    unmatched_heights: BTreeMap<EncodedEntry, u64>,
     gaps: Vec<Gap>,
     is_last_sender: bool,
 }
@@ -119,8 +119,8 @@ impl Store for Disk {
         Ok(self.tickets_by_id.get(id).map(|ticket| self.submissions[ticket].clone()))
     }
 
-    fn find_orphan(&self, content: &EncodedEntry) -> Result<Option<u64>, Infallible> {
-        Ok(self.orphan_heights.get(content).copied())
+    fn find_unmatched_entry(&self, content: &EncodedEntry) -> Result<Option<u64>, Infallible> {
+        Ok(self.unmatched_heights.get(content).copied())
     }
 
     fn is_last_sender(&self) -> Result<bool, Infallible> {
@@ -156,8 +156,8 @@ impl Transaction for Disk {
         Ok(())
     }
 
-    fn insert_orphan(&mut self, content: &EncodedEntry, height: u64) -> Result<(), String> {
-        self.orphan_heights.insert(content.clone(), height);
+    fn insert_unmatched_entry(&mut self, content: &EncodedEntry, height: u64) -> Result<(), String> {
+        self.unmatched_heights.insert(content.clone(), height);
         Ok(())
     }
 

@@ -17,7 +17,7 @@ use slotledger_replica::{
 };
 use utoipa::IntoParams;
 
-use super::auth::Holder;
+use super::auth::Principal;
 use super::problem::{Problem, QueryError};
 use crate::clock_steps::read_clock_offset_ms;
 use crate::host_clock::get_unix_time;
@@ -45,7 +45,7 @@ pub(super) struct Attempt {
     pub first_tried_height: Option<u64>,
     pub checked_id: Option<String>,
     pub request: EntryRequest,
-    pub holder: Holder,
+    pub principal: Principal,
     pub series: SeriesParameters,
 }
 
@@ -61,7 +61,7 @@ pub(super) enum Admitted {
 
 impl Attempt {
     pub fn admit_request(&self, shared: &Shared, view: &View, reader: &Reader) -> Result<Admitted, QueryError> {
-        let Self { id, first_tried_height, request, holder, series, .. } = self;
+        let Self { id, first_tried_height, request, principal, series, .. } = self;
         let (ledger, depot) = (&view.ledger, shared.config.index);
         let earlier_submission = shared.replica.lock().find_submission(view, reader, id)?;
         // A repeat records nothing, so every role may use it to learn a result whose reply was lost.
@@ -76,19 +76,19 @@ impl Attempt {
             return self.check_repeat(&submission, shared, ledger, reader);
         }
         self.check_depot(depot)?;
-        let equivalent_orphan_height = self.find_equivalent_orphan(shared, view, reader)?;
+        let equivalent_entry_height = self.find_equivalent_entry(shared, view, reader)?;
         let content = match ledger.resolve_request(request) {
             Ok(content) => content,
             Err(RequestError::UnknownItem(_) | RequestError::Quantity(_))
-                if first_tried_height.is_some() && equivalent_orphan_height > *first_tried_height =>
+                if first_tried_height.is_some() && equivalent_entry_height > *first_tried_height =>
             {
                 return Ok(Admitted::Unknown(None));
             }
             Err(error) => return Err(Problem::unprocessable(error).into()),
         };
-        let entry = ledger.attribute_entry(depot, &content, &holder.name);
+        let entry = ledger.attribute_entry(depot, &content, &principal.name);
         // A refusal of the conditions or the content is true only if no earlier try can have been recorded.
-        let may_be_retry = reader.get_orphan_height(&entry)?.max(equivalent_orphan_height) > *first_tried_height;
+        let may_be_retry = reader.get_unmatched_height(&entry)?.max(equivalent_entry_height) > *first_tried_height;
         match self.check_conditions(shared, view, reader) {
             // A stored `source` would claim that the entries before it are settled, so nothing is recorded.
             Err(QueryError::Refused(_)) if may_be_retry && first_tried_height.is_some() => {
@@ -97,7 +97,7 @@ impl Attempt {
             result => result?,
         }
         if !may_be_retry {
-            check_submitter(ledger, &entry, holder)?;
+            check_submitter(ledger, &entry, principal)?;
             check_later_counts(shared, view, reader, (request, series.source.is_none()), &entry)?;
             check_date_jump(shared, view, reader, &entry)?;
             check_distant_date(shared, view, reader, &entry)?;
@@ -107,10 +107,10 @@ impl Attempt {
             request_hash: Some(self.hash_request()),
             source: series.source.clone(),
             entry,
-            submitted_by: holder.name.clone(),
+            submitted_by: principal.name.clone(),
             submitted_unix_ms: get_unix_time().as_millis() as u64,
             first_tried_height: *first_tried_height,
-            equivalent_orphan_height,
+            equivalent_entry_height,
         };
         let submit = |submission| shared.driver.submit(submission);
         match shared.replica.lock().admit_entry(view, reader, new_submission, submit) {
@@ -215,8 +215,8 @@ impl Attempt {
         }
     }
 
-    /// Returns the last height of an orphan to which an earlier catalog may have resolved the request.
-    fn find_equivalent_orphan(
+    /// Returns the last height of an unmatched entry to which an earlier catalog may have resolved the request.
+    fn find_equivalent_entry(
         &self,
         shared: &Shared,
         view: &View,
@@ -228,11 +228,11 @@ impl Attempt {
         {
             return Ok(None);
         }
-        let is_match = |orphan: &EncodedEntry| {
-            request.may_resolve_to(&ledger.describe_entry(orphan), catalog, shared.genesis_item_count)
+        let is_match = |unmatched_entry: &EncodedEntry| {
+            request.may_resolve_to(&ledger.describe_entry(unmatched_entry), catalog, shared.genesis_item_count)
         };
         let gap_height = view.gaps.iter().rfind(|gap| gap.has_own_entries).map(|gap| gap.last_height);
-        Ok(reader.find_matching_orphan(self.first_tried_height.unwrap_or(0), is_match)?.max(gap_height))
+        Ok(reader.search_unmatched_entries(self.first_tried_height.unwrap_or(0), is_match)?.max(gap_height))
     }
 
     /// Refuses an `entry` that has no room for the name of the token's holder.
@@ -243,7 +243,7 @@ impl Attempt {
         } else {
             (Role::Clerk, "clerk or supervisor")
         };
-        (self.holder.role >= role)
+        (self.principal.role >= role)
             .then_some(())
             .ok_or_else(|| Problem::new(StatusCode::FORBIDDEN, format!("kind {kind} requires a {role_name} token")))
     }
@@ -348,11 +348,11 @@ pub(super) fn check_distant_date(
     Err(Problem::unprocessable(detail).with_date(ledger.date()).into())
 }
 
-/// Refuses the attributed `entry` if it has no room for the name of `holder`.
+/// Refuses the attributed `entry` if it has no room for the name of `principal`.
 pub(super) fn check_submitter(
     ledger: &Ledger,
     entry: &EncodedEntry,
-    Holder { name, .. }: &Holder,
+    Principal { name, .. }: &Principal,
 ) -> Result<(), Problem> {
     if ledger.is_submitter_omitted(entry, name) {
         return Err(Problem::unprocessable(format!(

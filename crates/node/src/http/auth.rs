@@ -17,7 +17,7 @@ use crate::config::{Config, ConfigError, Token};
 
 /// The holder of a request's token.
 #[derive(Clone)]
-pub(super) struct Holder {
+pub(super) struct Principal {
     pub name: String,
     pub role: slotledger_http_api::Role,
 }
@@ -124,7 +124,7 @@ fn get_bearer_token(request: &Request) -> Option<&[u8]> {
     scheme.eq_ignore_ascii_case("Bearer").then_some(secret.trim().as_bytes())
 }
 
-/// Attaches the [`Holder`] to the request, or refuses it.
+/// Attaches the [`Principal`] to the request, or refuses it.
 pub(super) async fn authenticate_request(
     State(authenticator): State<Arc<Authenticator>>,
     mut request: Request,
@@ -139,6 +139,6 @@ pub(super) async fn authenticate_request(
         let requests_per_s = authenticator.config.limits.requests_per_s;
         Problem::too_many_requests(format!("the token exceeds {requests_per_s} requests per second"), 1)
     })?;
-    request.extensions_mut().insert(Holder { name: account.token.name.clone(), role: account.token.role });
+    request.extensions_mut().insert(Principal { name: account.token.name.clone(), role: account.token.role });
     account.reply_budget.charge_response(next.run(request).await).await
 }

@@ -12,7 +12,7 @@ use utoipa::IntoParams;
 
 use super::extract::{PathParameter, QueryParameters, SharedState};
 use super::problem::{Problem, query_storage};
-use super::reading::{ReadParameters, Readable, Reading, describe_gap};
+use super::reading::{ReadParameters, ReadSnapshot, Readable, describe_gap};
 use super::row_stream::stream_rows;
 use crate::status::to_history_gap;
 
@@ -33,7 +33,7 @@ pub(super) async fn get_block(
     PathParameter(height): PathParameter<u64>,
     _: Readable,
 ) -> Result<impl IntoResponse, Problem> {
-    let reading = Reading::from(&*shared.view.borrow());
+    let reading = ReadSnapshot::from(&*shared.view.borrow());
     let ledger = &reading.ledger;
     if !(1..=ledger.height()).contains(&height) {
         return Err(Problem::not_found(format!("no block {height}; the node has heights 1 to {}", ledger.height())));
@@ -63,7 +63,7 @@ pub(super) async fn get_block(
 }
 
 /// Refuses a `height` that the node skipped by installing a checkpoint.
-fn check_gaps(reading: &Reading, height: u64) -> Result<(), Problem> {
+fn check_gaps(reading: &ReadSnapshot, height: u64) -> Result<(), Problem> {
     let gap = reading.gaps.iter().find(|gap| gap.contains(height));
     gap.map_or(Ok(()), |gap| Err(Problem::new(StatusCode::GONE, describe_gap(gap))))
 }
@@ -90,7 +90,7 @@ pub(super) async fn get_history(
     QueryParameters(HistoryParameters { from_height, limit }): QueryParameters<HistoryParameters>,
     _: Readable,
 ) -> Result<impl IntoResponse, Problem> {
-    let reading = Reading::from(&*shared.view.borrow());
+    let reading = ReadSnapshot::from(&*shared.view.borrow());
     let from_height = from_height.unwrap_or(1).max(1);
     check_gaps(&reading, from_height)?;
     let heights = (from_height..=reading.ledger.height()).take_while(|&height| check_gaps(&reading, height).is_ok());
@@ -112,7 +112,7 @@ pub(super) async fn get_history(
     (status = 200, description = "The changes by ascending height", body = AtHeight<CommitteeChanges>),
 ))]
 pub(super) async fn get_committee_changes(State(shared): SharedState, _: Readable) -> Result<Response, Problem> {
-    let reading = Reading::from(&*shared.view.borrow());
+    let reading = ReadSnapshot::from(&*shared.view.borrow());
     let unproven_gaps = reading.gaps.iter().filter(|gap| !gap.has_all_changes).map(to_history_gap).collect();
     let head = reading.create_reply(CommitteeChanges { changes: Vec::new(), unproven_gaps });
     let last_height = reading.ledger.height();

@@ -19,11 +19,11 @@ use utoipa::{IntoParams, PartialSchema, ToSchema};
 use super::admission::{
     Admitted, Attempt, SeriesParameters, check_date_jump, check_distant_date, check_later_counts, check_submitter,
 };
-use super::auth::Holder;
+use super::auth::Principal;
 use super::entry_reply::{create_reply, describe_submission};
 use super::extract::{JsonObject, PathParameter, QueryParameters, SharedState};
 use super::problem::{Problem, query_snapshot};
-use super::reading::{ReadParameters, ReadReply, Readable, Reading};
+use super::reading::{ReadParameters, ReadReply, ReadSnapshot, Readable};
 use super::reply_budget::SubmissionReply;
 use crate::host_clock::get_unix_time;
 use crate::shared::Shared;
@@ -101,7 +101,7 @@ impl WaitParameters {
 ))]
 pub(super) async fn submit_entry(
     State(shared): SharedState,
-    Extension(holder): Extension<Holder>,
+    Extension(principal): Extension<Principal>,
     QueryParameters(wait): QueryParameters<WaitParameters>,
     QueryParameters(series): QueryParameters<SeriesParameters>,
     mut body: JsonObject,
@@ -115,7 +115,7 @@ pub(super) async fn submit_entry(
     if series.source.as_ref().is_some_and(|source| source.chars().count() > MAX_SOURCE_LENGTH) {
         return Err(Problem::unprocessable(format!("source must have at most {MAX_SOURCE_LENGTH} characters")));
     }
-    let attempt = Attempt { id, first_tried_height, checked_id, request: body.parse_fields()?, holder, series };
+    let attempt = Attempt { id, first_tried_height, checked_id, request: body.parse_fields()?, principal, series };
     let (reading, reply) = loop {
         match query_snapshot(&shared, |view, reader| attempt.admit_request(&shared, view, reader)).await? {
             Admitted::Submission(ticket) => {
@@ -123,8 +123,8 @@ pub(super) async fn submit_entry(
                 break wait_for_commit(&shared, &attempt.id, deadline).await.map_err(Problem::into_unconfirmed)?;
             }
             Admitted::Unknown(reason) => {
-                let reading = Reading::from(&*shared.view.borrow());
-                let reply = create_reply(attempt.id, attempt.request, attempt.holder.name, &reading);
+                let reading = ReadSnapshot::from(&*shared.view.borrow());
+                let reply = create_reply(attempt.id, attempt.request, attempt.principal.name, &reading);
                 let (verdict, submitted_unix_ms) =
                     (Verdict { reason, ..Verdict::default() }, get_unix_time().as_millis() as u64);
                 break (reading, EntryReply { status: EntryStatus::Unknown, verdict, submitted_unix_ms, ..reply });
@@ -159,11 +159,11 @@ async fn wait_for_sync(shared: &Shared, ticket: Ticket) -> Result<(), Problem> {
         .ok_or_else(|| Problem::unavailable(StaleReason::DiskBlocked))
 }
 
-async fn wait_for_commit(shared: &Shared, id: &str, deadline: Instant) -> Result<(Reading, EntryReply), Problem> {
+async fn wait_for_commit(shared: &Shared, id: &str, deadline: Instant) -> Result<(ReadSnapshot, EntryReply), Problem> {
     let mut views = shared.view.subscribe();
     loop {
         let (reading, reply) = query_snapshot(shared, |view, reader| {
-            let reading = Reading { overtaken_date: shared.find_overtaken_date(view), ..view.into() };
+            let reading = ReadSnapshot { overtaken_date: shared.find_overtaken_date(view), ..view.into() };
             let submission = reader.find_submission(id)?;
             let submission =
                 submission.ok_or_else(|| Problem::not_found(format!("this node has no entry with id {id:?}")))?;
@@ -190,7 +190,7 @@ async fn wait_for_commit(shared: &Shared, id: &str, deadline: Instant) -> Result
 ))]
 pub(super) async fn predict_outcome(
     State(shared): SharedState,
-    Extension(holder): Extension<Holder>,
+    Extension(principal): Extension<Principal>,
     readable: Readable,
     body: JsonObject,
 ) -> Result<ReadReply<Verdict>, Problem> {
@@ -200,8 +200,8 @@ pub(super) async fn predict_outcome(
         let entry = view.ledger.resolve_request(&request).map_err(Problem::unprocessable)?;
         check_submitter(
             &view.ledger,
-            &view.ledger.attribute_entry(shared.config.index, &entry, &holder.name),
-            &holder,
+            &view.ledger.attribute_entry(shared.config.index, &entry, &principal.name),
+            &principal,
         )?;
         // A prediction has no `source`, and an import predicts its counts without `after_sequence`.
         check_later_counts(&shared, view, reader, (&request, request.after_sequence.is_some()), &entry)?;

@@ -5,7 +5,7 @@ use slotledger_http_api::{EntryMovement, EntryReply, EntryStatus, ReversedBy, Ve
 use slotledger_ledger::{DepotStatus, EntryKind, EntryRequest, Ledger, Movement, MovementKind};
 use slotledger_replica::{Submission, SubmissionState};
 
-use super::reading::Reading;
+use super::reading::ReadSnapshot;
 use crate::storage::{Reader, StorageError, SubmissionFilter};
 
 const REMOVAL_REASON: &str = "officers removed this depot before the entry committed, so it is not in the ledger";
@@ -14,7 +14,7 @@ const KEY_REPLACEMENT_REASON: &str = "officers replaced this node's key before t
     Slotledger-Height as first_tried_height";
 
 /// Returns why the node of `depot` will learn the outcome of none of its pending entries.
-pub(super) fn find_eviction_reason(reading: &Reading, depot: NodeIndex) -> Option<&'static str> {
+pub(super) fn find_eviction_reason(reading: &ReadSnapshot, depot: NodeIndex) -> Option<&'static str> {
     let ledger = &reading.ledger;
     let is_removed = !ledger.committee().members().contains(depot)
         && ledger.get_depots().get(usize::from(depot)).is_some_and(|view| view.status == DepotStatus::Removed);
@@ -22,7 +22,12 @@ pub(super) fn find_eviction_reason(reading: &Reading, depot: NodeIndex) -> Optio
 }
 
 /// Returns the reply for a pending `entry` that has neither a ticket nor a time.
-pub(super) fn create_reply(id: String, entry: EntryRequest, submitted_by: String, reading: &Reading) -> EntryReply {
+pub(super) fn create_reply(
+    id: String,
+    entry: EntryRequest,
+    submitted_by: String,
+    reading: &ReadSnapshot,
+) -> EntryReply {
     EntryReply {
         id,
         source: None,
@@ -52,7 +57,7 @@ pub(super) fn describe_submission(
     reader: &Reader,
     depot: NodeIndex,
     submission: Submission,
-    reading: &Reading,
+    reading: &ReadSnapshot,
 ) -> Result<EntryReply, StorageError> {
     let ledger = &reading.ledger;
     let entry = ledger.describe_entry(&submission.entry);

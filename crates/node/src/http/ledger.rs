@@ -12,7 +12,7 @@ use utoipa::IntoParams;
 
 use super::extract::{PathParameter, QueryParameters, SharedState};
 use super::problem::Problem;
-use super::reading::{ReadParameters, ReadReply, Readable, Reading};
+use super::reading::{ReadParameters, ReadReply, ReadSnapshot, Readable};
 use super::row_stream::{own_rows, stream_rows};
 
 #[derive(Deserialize, IntoParams)]
@@ -23,7 +23,7 @@ pub(super) struct DepotFilter {
 }
 
 impl DepotFilter {
-    fn resolve_depot(self, reading: &Reading) -> Result<Option<NodeIndex>, Problem> {
+    fn resolve_depot(self, reading: &ReadSnapshot) -> Result<Option<NodeIndex>, Problem> {
         let node_count = reading.ledger.committee().node_count();
         let Some(text) = self.depot else { return Ok(None) };
         let depot = reading.ledger.catalog().find_depot(&text).filter(|&depot| usize::from(depot) < node_count);
@@ -39,7 +39,7 @@ impl DepotFilter {
 ))]
 pub(super) async fn get_balances(
     QueryParameters(filter): QueryParameters<DepotFilter>,
-    reading: Reading,
+    reading: ReadSnapshot,
 ) -> Result<Response, Problem> {
     let (head, depot) = (reading.create_reply(Balances { balances: Vec::new() }), filter.resolve_depot(&reading)?);
     stream_rows(head, "balances", own_rows!(reading.ledger.iter_balances(depot))).await
@@ -52,7 +52,7 @@ pub(super) async fn get_balances(
 ))]
 pub(super) async fn get_transfers(
     QueryParameters(filter): QueryParameters<DepotFilter>,
-    reading: Reading,
+    reading: ReadSnapshot,
 ) -> Result<Response, Problem> {
     let (head, depot) = (reading.create_reply(Transfers { transfers: Vec::new() }), filter.resolve_depot(&reading)?);
     stream_rows(head, "transfers", own_rows!(reading.ledger.iter_transfers(depot))).await
@@ -65,7 +65,7 @@ pub(super) async fn get_transfers(
 ))]
 pub(super) async fn get_waybills(
     QueryParameters(filter): QueryParameters<DepotFilter>,
-    reading: Reading,
+    reading: ReadSnapshot,
 ) -> Result<Response, Problem> {
     let (head, depot) = (reading.create_reply(Waybills { waybills: Vec::new() }), filter.resolve_depot(&reading)?);
     stream_rows(head, "waybills", own_rows!(reading.ledger.iter_waybills(depot))).await
@@ -78,7 +78,7 @@ pub(super) async fn get_waybills(
 ))]
 pub(super) async fn get_flags(
     QueryParameters(filter): QueryParameters<DepotFilter>,
-    reading: Reading,
+    reading: ReadSnapshot,
 ) -> Result<Response, Problem> {
     let (head, depot) = (reading.create_reply(Flags { flags: Vec::new() }), filter.resolve_depot(&reading)?);
     stream_rows(head, "flags", own_rows!(reading.ledger.iter_flags(depot))).await
@@ -88,7 +88,7 @@ pub(super) async fn get_flags(
 #[utoipa::path(get, path = "/v1/depots", params(ReadParameters), responses(
     (status = 200, description = "The depots", body = AtHeight<Depots>),
 ))]
-pub(super) async fn get_depots(reading: Reading) -> ReadReply<Depots> {
+pub(super) async fn get_depots(reading: ReadSnapshot) -> ReadReply<Depots> {
     reading.create_reply(Depots { depots: reading.ledger.get_depots() })
 }
 
@@ -99,7 +99,7 @@ pub(super) async fn get_depots(reading: Reading) -> ReadReply<Depots> {
 ))]
 pub(super) async fn get_lots(
     QueryParameters(filter): QueryParameters<DepotFilter>,
-    reading: Reading,
+    reading: ReadSnapshot,
 ) -> Result<Response, Problem> {
     let (head, depot) = (reading.create_reply(Lots { lots: Vec::new() }), filter.resolve_depot(&reading)?);
     stream_rows(head, "lots", own_rows!(reading.ledger.iter_lots(depot))).await
@@ -112,13 +112,13 @@ pub(super) async fn get_lots(
 ))]
 pub(super) async fn get_recalled_lots(
     PathParameter(item): PathParameter<String>,
-    reading: Reading,
+    reading: ReadSnapshot,
 ) -> Result<ReadReply<RecalledLots>, Problem> {
     Ok(reading.create_reply(RecalledLots { lots: reading.ledger.get_recalled_lots(find_item(&reading, &item)?) }))
 }
 
 /// Returns the index of the item with the code or name `item`.
-pub(super) fn find_item(reading: &Reading, item: &str) -> Result<ItemIndex, Problem> {
+pub(super) fn find_item(reading: &ReadSnapshot, item: &str) -> Result<ItemIndex, Problem> {
     let index = reading.ledger.catalog().find_item(item);
     index.ok_or_else(|| Problem::not_found(format!("item {item:?} is not in the catalog")))
 }
@@ -130,7 +130,7 @@ pub(super) fn find_item(reading: &Reading, item: &str) -> Result<ItemIndex, Prob
 pub(super) async fn get_catalog(State(shared): SharedState, readable: Readable) -> ReadReply<Catalog> {
     let view = shared.view.borrow().clone();
     // A node that is cut off still queues entries, for which its clients need the catalog.
-    let reading = readable.read_shared_state(&shared, &view).unwrap_or_else(|_| Reading::from(&view));
+    let reading = readable.read_shared_state(&shared, &view).unwrap_or_else(|_| ReadSnapshot::from(&view));
     reading.create_reply(reading.ledger.catalog().clone())
 }
 
@@ -141,7 +141,7 @@ pub(super) async fn get_catalog(State(shared): SharedState, readable: Readable) 
 ))]
 pub(super) async fn get_household(
     PathParameter(card): PathParameter<String>,
-    reading: Reading,
+    reading: ReadSnapshot,
 ) -> Result<ReadReply<HouseholdView>, Problem> {
     let card: Card = card.parse().map_err(Problem::unprocessable)?;
     Ok(reading.create_reply(reading.ledger.get_household(card)))
@@ -151,7 +151,7 @@ pub(super) async fn get_household(
 #[utoipa::path(get, path = "/v1/admin", params(ReadParameters), responses(
     (status = 200, description = "The state of administration", body = AtHeight<AdminView>),
 ))]
-pub(super) async fn get_administration(reading: Reading) -> ReadReply<AdminView> {
+pub(super) async fn get_administration(reading: ReadSnapshot) -> ReadReply<AdminView> {
     reading.create_reply(reading.ledger.get_admin_view())
 }
 
@@ -159,7 +159,7 @@ pub(super) async fn get_administration(reading: Reading) -> ReadReply<AdminView>
 #[utoipa::path(get, path = "/v1/committee", params(ReadParameters), responses(
     (status = 200, description = "The committee", body = AtHeight<Signers>),
 ))]
-pub(super) async fn get_committee(reading: Reading) -> ReadReply<Signers> {
+pub(super) async fn get_committee(reading: ReadSnapshot) -> ReadReply<Signers> {
     let committee = reading.ledger.committee();
     let nodes = (0..).zip(committee.public_keys()).map(|(index, &public_key)| Signer {
         index,

@@ -9,7 +9,7 @@ use axum::{Extension, Json};
 use slotledger_http_api::{NodeStatus, Role, Session};
 use tokio_util::io::ReaderStream;
 
-use super::auth::Holder;
+use super::auth::Principal;
 use super::extract::{QueryParameters, SharedState};
 use super::problem::{HEIGHT_HEADER, Problem};
 use super::reading::ReadParameters;
@@ -22,15 +22,15 @@ const OPENMETRICS_MEDIA_TYPE: &str = "application/openmetrics-text; version=1.0.
 /// Tells the replica the time on a clerk's or supervisor's device, if the authenticated `request` has it.
 pub(super) async fn record_device_time(
     State(shared): SharedState,
-    Extension(holder): Extension<Holder>,
+    Extension(principal): Extension<Principal>,
     request: Request,
 ) -> Result<Request, Problem> {
     if let Some(value) = request.headers().get(CLIENT_TIME_HEADER) {
         let unix_ms = value.to_str().ok().and_then(|text| text.parse().ok()).ok_or_else(|| {
             Problem::new(StatusCode::BAD_REQUEST, "Slotledger-Client-Time must be whole milliseconds since 1970")
         })?;
-        if let Some(now_us) = shared.driver.read_clock_us().filter(|_| holder.role >= Role::Clerk) {
-            shared.replica.lock().record_device_time(&holder.name, i64::max(unix_ms, 0) as u64, now_us);
+        if let Some(now_us) = shared.driver.read_clock_us().filter(|_| principal.role >= Role::Clerk) {
+            shared.replica.lock().record_device_time(&principal.name, i64::max(unix_ms, 0) as u64, now_us);
         }
     }
     Ok(request)
@@ -51,10 +51,10 @@ pub(super) async fn get_status(
 }
 
 /// Get the holder of the request's token
-#[utoipa::path(get, path = "/v1/session", responses((status = 200, description = "The holder", body = Session)))]
+#[utoipa::path(get, path = "/v1/session", responses((status = 200, description = "The principal", body = Session)))]
 pub(super) async fn get_session(
     State(shared): SharedState,
-    Extension(Holder { name, role }): Extension<Holder>,
+    Extension(Principal { name, role }): Extension<Principal>,
 ) -> Json<Session> {
     let depot = shared.config.index;
     Json(Session { name, role, depot, depot_name: shared.view.borrow().ledger.catalog().get_depot_name(depot) })

@@ -9,7 +9,7 @@ use serde::Deserialize;
 use slotledger_http_api::{NewNote, Note, Notes, Role};
 use utoipa::IntoParams;
 
-use super::auth::Holder;
+use super::auth::Principal;
 use super::extract::{JsonObject, QueryParameters, SharedState};
 use super::problem::Problem;
 use crate::shared::{MAX_NOTE_REQUEST_COUNT, Shared};
@@ -31,10 +31,10 @@ pub(super) struct PageParameters {
 ))]
 pub(super) async fn append_note(
     State(shared): SharedState,
-    Extension(holder): Extension<Holder>,
+    Extension(principal): Extension<Principal>,
     body: JsonObject,
 ) -> Result<Json<Note>, Problem> {
-    if holder.role < Role::Clerk {
+    if principal.role < Role::Clerk {
         return Err(Problem::new(StatusCode::FORBIDDEN, "a note requires a clerk or supervisor token"));
     }
     let NewNote { text } = body.parse_fields()?;

@@ -41,7 +41,7 @@ impl ReadParameters {
 }
 
 /// A durable state that satisfies the request's [`ReadParameters`].
-pub(crate) struct Reading {
+pub(crate) struct ReadSnapshot {
     pub ledger: Arc<Ledger>,
     pub gaps: Vec<Gap>,
     pub stale_reason: Option<String>,
@@ -52,7 +52,7 @@ pub(crate) struct Reading {
     pub overtaken_date: Option<Date>,
 }
 
-impl From<&View> for Reading {
+impl From<&View> for ReadSnapshot {
     fn from(view: &View) -> Self {
         Self {
             ledger: Arc::clone(&view.ledger),
@@ -74,16 +74,18 @@ pub(super) struct Readable {
 
 impl Readable {
     /// Returns the reading of state that other depots change. While the node lags, it is marked stale or refused.
-    pub fn read_shared_state(&self, shared: &Shared, view: &View) -> Result<Reading, Problem> {
+    pub fn read_shared_state(&self, shared: &Shared, view: &View) -> Result<ReadSnapshot, Problem> {
         match shared.driver.get_status().and_then(|(status, _)| shared.find_lag_reason(view, &status)) {
             None => Ok(view.into()),
-            Some(reason) if self.allow_stale => Ok(Reading { stale_reason: Some(reason.to_string()), ..view.into() }),
+            Some(reason) if self.allow_stale => {
+                Ok(ReadSnapshot { stale_reason: Some(reason.to_string()), ..view.into() })
+            }
             Some(reason) => Err(Problem::unavailable(format!("{reason}; allow_stale=true returns its stored data"))),
         }
     }
 }
 
-impl FromRequestParts<Arc<Shared>> for Reading {
+impl FromRequestParts<Arc<Shared>> for ReadSnapshot {
     type Rejection = Problem;
 
     async fn from_request_parts(parts: &mut Parts, shared: &Arc<Shared>) -> Result<Self, Problem> {
@@ -122,7 +124,7 @@ pub(super) fn describe_gap(Gap { first_height, last_height, .. }: &Gap) -> Strin
     )
 }
 
-impl Reading {
+impl ReadSnapshot {
     /// Returns the last gap that may have entries of this depot.
     pub fn find_gap_with_own_entries(&self) -> Option<&Gap> {
         self.gaps.iter().rfind(|gap| gap.has_own_entries)

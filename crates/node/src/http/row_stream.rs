@@ -61,7 +61,7 @@ fn serialize_rows<Row: Serialize>(
     }
 }
 
-/// Turns an iterator that borrows from a [`Reading`](super::reading::Reading) into the `rows` of [`stream_rows`], which own
+/// Turns an iterator that borrows from a [`ReadSnapshot`](super::reading::ReadSnapshot) into the `rows` of [`stream_rows`], which own
 /// that reading.
 macro_rules! own_rows {
     ($rows:expr) => {

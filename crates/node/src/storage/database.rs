@@ -7,22 +7,19 @@ use rusqlite::{Connection, OptionalExtension};
 use slotledger_core_api::Ticket;
 use slotledger_crypto::NodeIndex;
 use slotledger_ledger::{Genesis, Ledger};
-use slotledger_replica::Transaction;
 
 use super::copies::check_small_tables;
 use super::counters::check_counters;
 use super::error::StorageFault;
 use super::files::{DATABASE_FILE, sync_directory};
-use super::transaction::{SqlTransaction, insert_committee};
-use super::{activity, version_5, wal};
+use super::migrations::{FORMAT_VERSION, VERSION_1_SCHEMA, migrate_database};
+use super::transaction::insert_committee;
+use super::wal;
 
-/// The version of the database's schema and row encodings.
-const FORMAT_VERSION: u32 = 5;
 /// Marks the database file as this program's: "SLDG".
 const APPLICATION_ID: u32 = 0x534c_4447;
 /// The number of latest own entries that are compared with the pending ones. No log has held as many.
 const CHECKED_ENTRY_COUNT: u32 = 10_000;
-pub(super) const SCHEMA: &str = include_str!("schema.sql");
 
 /// Checks what the last process left, and makes it durable. A new database gets format version 1.
 pub(super) fn open_database(directory: &Path, genesis: &Genesis, depot: NodeIndex) -> Result<Connection, StorageFault> {
@@ -46,7 +43,7 @@ pub(super) fn open_database(directory: &Path, genesis: &Genesis, depot: NodeInde
     wal::truncate_log(directory, &connection)?;
     if version == 0 {
         let transaction = connection.transaction()?;
-        transaction.execute_batch(SCHEMA)?;
+        transaction.execute_batch(VERSION_1_SCHEMA)?;
         transaction.pragma_update(None, "application_id", APPLICATION_ID)?;
         transaction.pragma_update(None, "user_version", 1)?;
         transaction.execute("INSERT INTO identity VALUES (?1, ?2)", (genesis.chain_id(), depot))?;
@@ -103,28 +100,6 @@ pub(super) fn read_version(connection: &Connection, genesis: &Genesis, depot: No
         return Err(StorageFault::WrongIdentity { depot: stored_depot, chain_id: hex::encode(chain_id) });
     }
     Ok(version)
-}
-
-fn migrate_database(
-    connection: &Connection,
-    version: u32,
-    ledger: &Ledger,
-    depot: NodeIndex,
-) -> Result<(), StorageFault> {
-    tracing::info!(version, "migrating the database");
-    if version < 2 {
-        activity::create_tables(connection)?;
-        connection.execute_batch(include_str!("version_2.sql"))?;
-        SqlTransaction(connection).set_last_sender(true)?;
-    }
-    if version < 3 {
-        activity::index_entries_without_card(connection)?;
-    }
-    if version < 4 {
-        connection.execute_batch(include_str!("version_4.sql"))?;
-    }
-    version_5::migrate(connection, version, ledger, depot)?;
-    Ok(connection.pragma_update(None, "user_version", FORMAT_VERSION)?)
 }
 
 /// Returns a pending submission whose entry a stored block has, and which the node would thus send again. Release 0.2.0

@@ -10,16 +10,19 @@ use slotledger_crypto::Digest;
 use slotledger_ledger::{BookSearch, CommitteeChange, Date, EncodedEntry, Header, Ledger, Movement};
 use slotledger_replica::{Gap, Store, Submission, SubmissionState};
 
-use super::activity::{self, Effects, HAS_CHANGED_SPELLINGS, Reversal, SubmissionFilter};
 use super::copies::{run_twice, select_twice};
 use super::daily_issues::{IssueTotals, select_issue_totals};
 use super::error::{StorageError, StorageFault, run_in_directory};
 use super::files::DATABASE_FILE;
 use super::gaps::select_gaps;
+use super::index::book_search;
+use super::index::effects::{self, Effects, Reversal};
+use super::index::search::{self, SubmissionFilter};
+use super::index::updates::HAS_CHANGED_SPELLINGS;
 use super::rows::{IS_LAST_SENDER, StoredBlock, select_submissions, select_variable, strip_checksum};
 
-/// The number of orphans that one request is compared with, while other requests wait.
-const MAX_COMPARED_ORPHANS: usize = 5000;
+/// The number of unmatched entries that one request is compared with, while other requests wait.
+const MAX_COMPARED_ENTRIES: usize = 5000;
 
 /// A read-only connection.
 pub(crate) struct Reader {
@@ -124,17 +127,17 @@ impl Reader {
     /// Returns the clients' submissions that match `filter`, newest first.
     pub fn search_submissions(&self, filter: &SubmissionFilter) -> Result<Vec<Submission>, StorageError> {
         let _snapshot = self.start_snapshot()?;
-        run_in_directory(&self.directory, || activity::search_submissions(&self.connection, filter))
+        run_in_directory(&self.directory, || search::search_submissions(&self.connection, filter))
     }
 
     /// Returns the movements of this depot's entry with `sequence`, if they are stored.
     pub fn get_movements(&self, sequence: u64) -> Result<Option<Vec<Movement>>, StorageError> {
-        run_in_directory(&self.directory, || activity::select_movements(&self.connection, sequence))
+        run_in_directory(&self.directory, || effects::select_movements(&self.connection, sequence))
     }
 
     /// Returns the effects of `submission`, if they are stored.
     pub fn get_effects(&self, submission: &Submission) -> Result<Option<Effects>, StorageError> {
-        run_in_directory(&self.directory, || activity::select_effects(&self.connection, submission))
+        run_in_directory(&self.directory, || effects::select_effects(&self.connection, submission))
     }
 
     /// Returns the date of the first entry that the node generated and that committed above `height`.
@@ -154,17 +157,17 @@ impl Reader {
         &self,
         search: &mut BookSearch,
         end_sequence: u64,
-        is_backdated: Option<activity::SourceFilter>,
+        is_backdated: Option<book_search::SourceFilter>,
     ) -> Result<(), StorageError> {
         let gap_height = self.get_gaps()?.iter().filter(|gap| gap.has_own_entries).map(|gap| gap.last_height).max();
         run_in_directory(&self.directory, || {
-            activity::run_book_search(&self.connection, search, end_sequence, gap_height, is_backdated)
+            book_search::run_book_search(&self.connection, search, end_sequence, gap_height, is_backdated)
         })
     }
 
     /// Returns what reversed this depot's entry with `sequence`.
     pub fn get_reversal(&self, sequence: u64) -> Result<Option<Reversal>, StorageError> {
-        run_in_directory(&self.directory, || activity::select_reversal(&self.connection, sequence))
+        run_in_directory(&self.directory, || effects::select_reversal(&self.connection, sequence))
     }
 
     /// Returns all depots' issues of at most `max_day_count` dates that end with that of `ledger`, which is at this height.
@@ -179,8 +182,8 @@ impl Reader {
         Ok(has_changed == Some(true) || !self.get_gaps()?.is_empty())
     }
 
-    /// Returns the last height above `min_height` of an orphan that `is_match`, or that is too old to be compared.
-    pub fn find_matching_orphan(
+    /// Returns the last height above `min_height` of an unmatched entry that `is_match`, or that is too old to be compared.
+    pub fn search_unmatched_entries(
         &self,
         min_height: u64,
         is_match: impl Fn(&EncodedEntry) -> bool,
@@ -192,7 +195,7 @@ impl Reader {
                 let (bytes, height): (Vec<u8>, u64) = row?;
                 let entry = EncodedEntry::from_bytes(&bytes)
                     .map_err(|_| StorageFault::Corrupt("a row of orphans is not an entry".into()))?;
-                if index == MAX_COMPARED_ORPHANS || is_match(&entry) {
+                if index == MAX_COMPARED_ENTRIES || is_match(&entry) {
                     return Ok(Some(height));
                 }
             }
@@ -273,7 +276,7 @@ impl Store for Reader {
         ticket.map(|ticket| self.get_indexed_submission(ticket, |found| found.id.as_deref() == Some(id))).transpose()
     }
 
-    fn find_orphan(&self, content: &EncodedEntry) -> Result<Option<u64>, StorageError> {
+    fn find_unmatched_entry(&self, content: &EncodedEntry) -> Result<Option<u64>, StorageError> {
         Ok(self.query_twice("SELECT height FROM {orphans} WHERE entry = ?1", [content.as_bytes()])?.pop())
     }
 

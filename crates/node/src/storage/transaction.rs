@@ -5,12 +5,13 @@ use slotledger_core_api::{Commit, Ticket};
 use slotledger_ledger::{Committee, CommitteeChange, EncodedEntry};
 use slotledger_replica::{Gap, Submission, SubmissionState, Transaction};
 
+use super::daily_issues;
 use super::error::StorageFault;
 use super::gaps::store_gap;
+use super::index::updates;
 use super::rows::{
     IS_LAST_SENDER, StoredBlock, append_checksum, encode_submission, select_submissions, store_variable,
 };
-use super::{activity, daily_issues};
 
 /// A connection on which a transaction is open.
 pub(super) struct SqlTransaction<'a>(pub &'a Connection);
@@ -29,7 +30,7 @@ impl Transaction for SqlTransaction<'_> {
         let is_pending = matches!(submission.state, SubmissionState::Pending);
         let row = (submission.ticket, &submission.id, is_pending, encode_submission(submission));
         self.execute_statement("INSERT INTO submissions VALUES (?1, ?2, ?3, ?4)", row)?;
-        activity::index_submission(self.0, submission)
+        updates::index_submission(self.0, submission)
     }
 
     fn resolve_submission(&mut self, ticket: Ticket, state: SubmissionState) -> Result<(), StorageFault> {
@@ -41,7 +42,7 @@ impl Transaction for SqlTransaction<'_> {
         self.execute_statement("UPDATE submissions SET is_pending = 0, data = ?2 WHERE ticket = ?1", row)
     }
 
-    fn insert_orphan(&mut self, content: &EncodedEntry, height: u64) -> Result<(), StorageFault> {
+    fn insert_unmatched_entry(&mut self, content: &EncodedEntry, height: u64) -> Result<(), StorageFault> {
         let statement = "INSERT INTO orphans VALUES (?1, ?2) ON CONFLICT DO UPDATE SET height = max(height, ?2)";
         self.execute_statement(statement, (content.as_bytes(), height))
     }
@@ -51,7 +52,7 @@ impl Transaction for SqlTransaction<'_> {
             "INSERT INTO blocks VALUES (?1, ?2)",
             (commit.header.height, StoredBlock::encode_row(commit)),
         )?;
-        activity::index_commit(self.0, commit)?;
+        updates::index_commit(self.0, commit)?;
         daily_issues::add_issues(self.0, commit)
     }
 

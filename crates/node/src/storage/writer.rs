@@ -11,8 +11,9 @@ use slotledger_replica::WriteBatch;
 use super::counters::{CountFile, Counters, store_height};
 use super::error::{StorageError, StorageFault, run_in_directory};
 use super::files::{DATABASE_FILE, FileStamp, WAL_FILE};
+use super::index::updates;
 use super::transaction::SqlTransaction;
-use super::{activity, wal};
+use super::wal;
 
 /// The number of changed rows after which the write-ahead log, about 3 MB by then, is moved into the database file.
 const WAL_CHECKPOINT_INTERVAL_ROWS: u64 = 250;
@@ -130,7 +131,7 @@ impl Writer {
     pub(super) fn index_targets(&mut self) -> Result<(), StorageError> {
         run_in_directory(&self.directory, || {
             let transaction = self.connection.transaction()?;
-            activity::index_targets(&transaction)?;
+            updates::index_targets(&transaction)?;
             transaction.commit()?;
             self.wal_stamp.record_write(&self.directory, WAL_FILE)
         })

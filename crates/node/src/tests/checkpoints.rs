@@ -76,7 +76,7 @@ fn installed_state_survives_a_restart_and_hides_the_outcome_of_own_entries() {
     assert_eq!(open_storage(&depot).unwrap().ledger.block_hash(), depot.blocks[2].block_hash);
     let reader = Reader::open(&depot.config.data_dir).unwrap();
     assert!(matches!(reader.find_submission("skipped").unwrap().unwrap().state, SubmissionState::Unknown));
-    assert_eq!(reader.get_orphan_height(&depot.encode_entry(create_issue(9))).unwrap(), Some(3));
+    assert_eq!(reader.get_unmatched_height(&depot.encode_entry(create_issue(9))).unwrap(), Some(3));
     assert!(reader.get_pending_submissions().unwrap().is_empty() && reader.get_download().unwrap().is_empty());
 }
 
@@ -147,8 +147,9 @@ fn restore_fills_a_gap_only_from_an_archive_that_reaches_its_hash() {
     let summary = depot.restore_blocks().unwrap();
     let reader = Reader::open(&depot.config.data_dir).unwrap();
     assert_eq!((summary.height, summary.filled_block_count, reader.get_gaps().unwrap()), (6, 3, Vec::new()));
-    let get_orphan_height = |quantity| reader.get_orphan_height(&depot.encode_entry(create_issue(quantity))).unwrap();
-    assert_eq!([3, 9].map(get_orphan_height), [Some(1), None]);
+    let get_unmatched_height =
+        |quantity| reader.get_unmatched_height(&depot.encode_entry(create_issue(quantity))).unwrap();
+    assert_eq!([3, 9].map(get_unmatched_height), [Some(1), None]);
     fs::remove_file(depot.config.data_dir.join("state.snapshot")).unwrap();
     assert_eq!(open_storage(&depot).unwrap().ledger.block_hash(), depot.ledger.block_hash());
 }

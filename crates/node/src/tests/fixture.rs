@@ -18,7 +18,7 @@ use slotledger_ledger::{
 use tempfile::TempDir;
 use tokio::sync::oneshot;
 
-use crate::{Config, DirectLink, Limits, NodeError, RestoreError, RestoreSummary, Role, Server, Token};
+use crate::{Config, Limits, NodeError, NullInterceptor, RestoreError, RestoreSummary, Role, Server, Token};
 
 pub const NODE_COUNT: NodeIndex = 4;
 pub const SUPERVISOR: &str = "supervisor-token-0";
@@ -178,7 +178,7 @@ impl RunningNode {
         let (stop_sender, stop_receiver) = oneshot::channel();
         let shutdown = async { stop_receiver.await.or(Ok(())) };
         let connector = slotledger_medium::UdpConnector::new(&config.medium_address, config.index, config.radio);
-        let thread = thread::spawn(move || server.run_until(&connector, Box::new(DirectLink), shutdown));
+        let thread = thread::spawn(move || server.run_until(&connector, Box::new(NullInterceptor), shutdown));
         let agent = ureq::Agent::config_builder().http_status_as_error(false).proxy(None).build().new_agent();
         Self { address, agent, stop_sender, thread }
     }

@@ -43,7 +43,7 @@ fn read_answers(depot: &Depot) -> Result<Vec<String>, StorageError> {
         }
         answers.push(format!("{rows:?}"));
     }
-    answers.push(format!("{:?}", reader.find_matching_orphan(0, |_| true)?));
+    answers.push(format!("{:?}", reader.search_unmatched_entries(0, |_| true)?));
     let count = depot.encode_entry(json!({"kind": "count", "item": "rice", "quantity": 1, "book_quantity": 100_000}));
     let mut search_result = Ok(String::new());
     let _: Result<(), CountConflict> = depot.ledger.check_later_counts(1, &[], &count, None, |search| {

@@ -13,11 +13,10 @@ use super::restore::{create_pending_submission, store_pending_submission};
 use super::storage::{execute_sql, open_storage};
 use crate::storage::{Reader, SubmissionFilter};
 
-pub const VERSION_4_SCHEMAS: [&str; 4] = [
-    include_str!("../storage/schema.sql"),
-    include_str!("../storage/activity.sql"),
-    include_str!("../storage/version_2.sql"),
-    include_str!("../storage/version_4.sql"),
+pub const VERSION_4_SCHEMAS: [&str; 3] = [
+    include_str!("../storage/migrations/version_1.sql"),
+    include_str!("../storage/migrations/version_2.sql"),
+    include_str!("../storage/migrations/version_4.sql"),
 ];
 
 fn convert_to_version_1(depot: &Depot) {
@@ -42,18 +41,18 @@ pub fn convert_to_version(depot: &Depot, version: u32, schemas: &[&str]) {
 }
 
 /// Returns the height and the sequence number of each entry without id, newest first.
-fn list_orphans(depot: &Depot) -> Vec<Option<(u64, u64)>> {
+fn list_unmatched_entries(depot: &Depot) -> Vec<Option<(u64, u64)>> {
     let filter = SubmissionFilter { is_without_id: true, ..SubmissionFilter::for_card(&depot.ledger, Some(17.into())) };
-    let orphans = Reader::open(&depot.config.data_dir).unwrap().search_submissions(&filter).unwrap();
+    let entries = Reader::open(&depot.config.data_dir).unwrap().search_submissions(&filter).unwrap();
     let get_position = |state| match state {
         SubmissionState::Committed(position, _) => Some((position.height, position.sequence)),
         _ => None,
     };
-    orphans.into_iter().map(|orphan| get_position(orphan.state)).collect()
+    entries.into_iter().map(|unmatched_entry| get_position(unmatched_entry.state)).collect()
 }
 
 /// Returns a depot with four equal entries, of which only the first has an id, and a reversal of the second.
-fn create_depot_with_equal_orphans() -> Depot {
+fn create_depot_with_equal_unmatched_entries() -> Depot {
     let mut depot = Depot::new();
     let entry = depot.encode_entry(create_issue(1));
     store_pending_submission(&depot, 1, "known", &entry);
@@ -66,19 +65,19 @@ fn create_depot_with_equal_orphans() -> Depot {
 
 #[test]
 fn migration_lists_each_of_equal_entries_without_id() {
-    let depot = create_depot_with_equal_orphans();
-    let expected_orphans = list_orphans(&depot);
-    assert_eq!(expected_orphans, [(3, 4), (3, 3), (2, 2), (1, 1)].map(Some));
+    let depot = create_depot_with_equal_unmatched_entries();
+    let expected_unmatched_entries = list_unmatched_entries(&depot);
+    assert_eq!(expected_unmatched_entries, [(3, 4), (3, 3), (2, 2), (1, 1)].map(Some));
     convert_to_version_1(&depot);
     open_storage(&depot).unwrap();
-    assert_eq!(list_orphans(&depot), expected_orphans);
+    assert_eq!(list_unmatched_entries(&depot), expected_unmatched_entries);
     assert_eq!(Reader::open(&depot.config.data_dir).unwrap().get_reversal(1).unwrap().unwrap().sequence, 4);
 }
 
 #[test]
 fn migration_expands_the_entries_that_version_4_merged_and_keeps_its_later_ones() {
-    let (depot, other_depot) = (create_depot_with_equal_orphans(), Depot::new());
-    let expected_orphans = list_orphans(&depot);
+    let (depot, other_depot) = (create_depot_with_equal_unmatched_entries(), Depot::new());
+    let expected_unmatched_entries = list_unmatched_entries(&depot);
     let pending = create_pending_submission(1, "", &depot.encode_entry(create_issue(1)));
     let submissions = vec![Submission { id: None, state: SubmissionState::Unknown, ..pending }];
     open_storage(&other_depot)
@@ -92,12 +91,12 @@ fn migration_expands_the_entries_that_version_4_merged_and_keeps_its_later_ones(
                       INSERT INTO orphan_entries SELECT ticket, data FROM other.submissions";
     execute_sql(&depot, &format!("ATTACH '{}' AS other; {statements}", other_path.display()));
     open_storage(&depot).unwrap();
-    assert_eq!(list_orphans(&depot), expected_orphans);
+    assert_eq!(list_unmatched_entries(&depot), expected_unmatched_entries);
 }
 
 #[test]
 fn migration_counts_sequence_numbers_back_to_a_gap() {
-    let source = create_depot_with_equal_orphans();
+    let source = create_depot_with_equal_unmatched_entries();
     let mut depot = Depot::new();
     (depot.blocks, depot.ledger) = (source.blocks.clone(), source.ledger.clone());
     let (state, mut batch) = (replay_state(&depot, 1), WriteBatch::default());
@@ -121,13 +120,13 @@ fn migration_counts_sequence_numbers_back_to_a_gap() {
                       INSERT INTO orphans SELECT * FROM source.orphans";
     execute_sql(&depot, &format!("ATTACH '{}' AS source; {statements}", source_path.display()));
     open_storage(&depot).unwrap();
-    let positions = list_orphans(&depot);
+    let positions = list_unmatched_entries(&depot);
     assert!(positions.ends_with(&[(3, 3), (2, 2)].map(Some)), "{positions:?}");
 }
 
 #[test]
 fn database_that_this_release_cannot_replay_is_not_migrated() {
-    let (depot, mut other_depot) = (create_depot_with_equal_orphans(), Depot::new());
+    let (depot, mut other_depot) = (create_depot_with_equal_unmatched_entries(), Depot::new());
     (0..3).for_each(|_| other_depot.append_block(Vec::new()));
     other_depot.restore_blocks().unwrap();
     convert_to_version_1(&depot);

@@ -97,7 +97,7 @@ fn play_seed(seed: u64) {
                 }
                 let mut depot = Depot::new();
                 depot.config = config.clone();
-                convert_to_version(&depot, version, &VERSION_4_SCHEMAS[..version as usize]);
+                convert_to_version(&depot, version, &VERSION_4_SCHEMAS[..(version as usize).min(3)]);
             }),
         }
         cluster.nodes[0].wait_until_ready();

@@ -119,7 +119,7 @@ fn list_kinds(reply: &Value) -> Vec<&str> {
 }
 
 #[test]
-fn search_finds_pending_and_orphaned_reversals_and_flags_of_an_orphan() {
+fn search_finds_pending_and_unmatched_reversals_and_flags_of_an_unmatched_entry() {
     let mut depot = Depot::new();
     let sequence = depot.append_requests(1, &[create_issue(5)]);
     depot.append_requests(1, &[json!({"kind": "flag", "target_sequence": sequence})]);

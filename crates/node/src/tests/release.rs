@@ -63,7 +63,7 @@ fn data_directory_of_release_0_1_0_opens_whole() {
     assert_eq!(ledger.to_snapshot(), stored_ledger.to_snapshot());
     assert_eq!(reader.get_committee_changes(1..=ledger.height(), u32::MAX).unwrap().len(), 1);
     assert!(reader.get_voting_state().unwrap().is_some());
-    assert!(reader.get_orphan_height(&reader.find_submission("lost").unwrap().unwrap().entry).unwrap().is_some());
+    assert!(reader.get_unmatched_height(&reader.find_submission("lost").unwrap().unwrap().entry).unwrap().is_some());
 
     // The core reports a pending entry only after it has accepted the stored votes.
     let node = RunningNode::start(&config);
@@ -73,8 +73,14 @@ fn data_directory_of_release_0_1_0_opens_whole() {
     assert_eq!(search_ids(&node, "item=amoxicillin"), ["entry-1", "entry-0"]);
     assert_eq!(search_ids(&node, "card=17&status=pending"), ["pending"]);
     let lost_entry = node.send_get("/v1/entries/lost?allow_stale=true").json["entry"].take();
-    let orphans = node.send_get("/v1/entries?without_id=true&allow_stale=true").json["entries"].take();
-    assert!(orphans.as_array().unwrap().iter().any(|orphan| orphan["entry"] == lost_entry && orphan["id"] == ""));
+    let entries = node.send_get("/v1/entries?without_id=true&allow_stale=true").json["entries"].take();
+    assert!(
+        entries
+            .as_array()
+            .unwrap()
+            .iter()
+            .any(|unmatched_entry| unmatched_entry["entry"] == lost_entry && unmatched_entry["id"] == "")
+    );
     let count = node.send_get("/v1/entries/entry-4?allow_stale=true").json;
     assert_eq!(search_ids(&node, &format!("sequence={}", count["sequence"])), ["entry-4"]);
     node.stop_node();

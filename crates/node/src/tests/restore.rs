@@ -74,7 +74,7 @@ fn restore_confirms_a_pending_submission_only_before_an_unknown_boot() {
     assert!(matches!(reader.find_submission("ambiguous").unwrap().unwrap().state, SubmissionState::Unknown));
     assert_eq!(Vec::from_iter(reader.get_pending_submissions().unwrap().iter().map(|pending| pending.ticket)), [3]);
     assert_eq!(
-        [known, ambiguous, unsent].map(|entry| reader.get_orphan_height(&entry).unwrap()),
+        [known, ambiguous, unsent].map(|entry| reader.get_unmatched_height(&entry).unwrap()),
         [None, Some(3), None]
     );
 }
@@ -91,7 +91,7 @@ fn restore_replaces_damaged_blocks_or_fails() {
     assert_eq!(Vec::from_iter((1..=3).map(|height| reader.get_existing_block(height).unwrap().block)), depot.blocks);
 }
 
-/// Returns a depot with votes, the committed submissions `issue` and `reversal`, an orphan and the pending `unsent`.
+/// Returns a depot with votes, the committed submissions `issue` and `reversal`, an unmatched entry and the pending `unsent`.
 pub fn create_depot_with_submissions() -> Depot {
     let mut depot = Depot::new();
     let requests = [
@@ -100,11 +100,11 @@ pub fn create_depot_with_submissions() -> Depot {
         create_issue(2),
         json!({"kind": "reverse", "target_sequence": 2}),
     ];
-    let [issue, reversal, orphan, unsent] = requests.map(|request| depot.encode_entry(request));
+    let [issue, reversal, unmatched_entry, unsent] = requests.map(|request| depot.encode_entry(request));
     store_pending_submission(&depot, 1, "issue", &issue);
     store_pending_submission(&depot, 2, "reversal", &reversal);
     depot.append_block(vec![(1, vec![issue, reversal])]);
-    depot.append_block(vec![(1, vec![orphan])]);
+    depot.append_block(vec![(1, vec![unmatched_entry])]);
     depot.append_sample_blocks();
     depot.restore_blocks().unwrap();
     store_pending_submission(&depot, 3, "unsent", &unsent);
@@ -239,7 +239,7 @@ fn erased_page_of_any_other_table_keeps_pending_entries_that_equal_earlier_ones(
         let blocks = depot.blocks.iter().cloned().map(Ok::<_, Infallible>);
         assert_eq!(restore_with_loss(&depot.config, blocks).unwrap().1.is_none(), is_derived, "{table}");
         let pending = Reader::open(&depot.config.data_dir).unwrap().get_pending_submissions().unwrap();
-        // If transactions may be lost, the orphan may be the pending entry.
+        // If transactions may be lost, the unmatched entry may be the pending entry.
         let expected_tickets = if is_derived { &[3, 4, 5][..] } else { &[3, 4] };
         assert_eq!(Vec::from_iter(pending.iter().map(|pending| pending.ticket)), expected_tickets, "{table}");
     }
@@ -270,7 +270,7 @@ fn accepted_loss_keeps_the_intact_submissions_and_a_copy() {
     assert!(matches!(reader.find_submission("issue").unwrap().unwrap().state, SubmissionState::Committed(..)));
     assert_eq!(Vec::from_iter(reader.get_pending_submissions().unwrap().iter().map(|pending| pending.ticket)), [3]);
     let reversal = depot.encode_entry(json!({"kind": "reverse", "target_sequence": 0}));
-    assert_eq!(reader.get_orphan_height(&reversal).unwrap(), Some(1));
+    assert_eq!(reader.get_unmatched_height(&reversal).unwrap(), Some(1));
     assert_eq!(reader.get_voting_state().unwrap().unwrap(), b"votes");
 }
 

@@ -327,16 +327,16 @@ fn request_is_compared_with_a_bounded_number_of_orphans_and_may_equal_the_older_
     }
     depot.store_blocks();
     let (reader, comparison_count) = (Reader::open(&depot.config.data_dir).unwrap(), Cell::new(0));
-    let find_orphan = |min_height, quantity| {
+    let find_unmatched_entry = |min_height, quantity| {
         let expected_entry = depot.encode_entry(create_receipt("rice", quantity));
         let is_match = |entry: &EncodedEntry| {
             comparison_count.update(|count| count + 1);
             *entry == expected_entry
         };
-        (reader.find_matching_orphan(min_height, is_match).unwrap(), comparison_count.take())
+        (reader.search_unmatched_entries(min_height, is_match).unwrap(), comparison_count.take())
     };
     // The search runs on two b-trees.
-    assert_eq!(find_orphan(0, "4500").0, Some(5));
-    assert_eq!(find_orphan(5, "4500"), (None, 2 * 3000));
-    assert_eq!(find_orphan(0, "1"), (Some(3), 2 * 5000));
+    assert_eq!(find_unmatched_entry(0, "4500").0, Some(5));
+    assert_eq!(find_unmatched_entry(5, "4500"), (None, 2 * 3000));
+    assert_eq!(find_unmatched_entry(0, "1"), (Some(3), 2 * 5000));
 }

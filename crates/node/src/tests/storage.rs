@@ -171,8 +171,8 @@ fn flipped_bit_in_a_b_tree_never_hides_an_id_an_orphan_or_a_pending_entry() {
         ["sqlite_autoindex_submissions_1", "submission_ids_copy", "orphans", "orphans_copy", "pending_submissions"]
     {
         let mut depot = Depot::new();
-        let [orphan, pending] = [1, 2].map(|quantity| depot.encode_entry(create_issue(quantity)));
-        depot.append_block(vec![(1, vec![orphan.clone()])]);
+        let [unmatched_entry, pending] = [1, 2].map(|quantity| depot.encode_entry(create_issue(quantity)));
+        depot.append_block(vec![(1, vec![unmatched_entry.clone()])]);
         depot.restore_blocks().unwrap();
         store_pending_submission(&depot, 3, "truck-40", &pending);
         let open_reader = |pattern: &[u8]| {
@@ -180,7 +180,9 @@ fn flipped_bit_in_a_b_tree_never_hides_an_id_an_orphan_or_a_pending_entry() {
             Reader::open(&depot.config.data_dir).unwrap()
         };
         let result = match name {
-            "orphans" | "orphans_copy" => open_reader(orphan.as_bytes()).get_orphan_height(&orphan).map(drop),
+            "orphans" | "orphans_copy" => {
+                open_reader(unmatched_entry.as_bytes()).get_unmatched_height(&unmatched_entry).map(drop)
+            }
             "pending_submissions" => open_reader(&[3, 1, 1, 3, 3]).get_pending_submissions().map(drop),
             _ => open_reader(b"truck-40").find_submission("truck-40").map(drop),
         };

@@ -106,7 +106,7 @@ impl Host {
             first_tried_height,
             request_hash: None,
             source: None,
-            equivalent_orphan_height: None,
+            equivalent_entry_height: None,
         };
         let submit = |submission| processor.run_inline(world.now_us, || node.submit(monotonic_us, submission));
         let result = replica.admit_entry(view, &self.disk, new_submission, submit);

@@ -7,7 +7,7 @@ use slotledger_core_api::Ticket;
 use slotledger_ledger::EncodedEntry;
 use slotledger_replica::Position;
 
-use super::error::{StorageError, run_in_directory};
+use crate::storage::error::{StorageError, run_in_directory};
 
 /// A scratch database, which is never synced.
 pub(crate) struct CommittedEntries {

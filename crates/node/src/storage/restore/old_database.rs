@@ -9,15 +9,16 @@ use slotledger_crypto::NodeIndex;
 use slotledger_ledger::{CertifiedBlock, Genesis};
 use slotledger_replica::{Gap, Submission};
 
-use super::copies::check_table;
-use super::counters::{check_counters, select_height};
-use super::database::{SCHEMA, find_committed_pending_ticket, read_version};
-use super::error::{StorageError, StorageFault, run_in_directory};
-use super::files::{DATABASE_FILE, WAL_FILE, get_file_bytes, lock_directory, open_read_only};
-use super::gaps::select_gaps;
-use super::replacement::finish_replacement;
-use super::rows::{IS_LAST_SENDER, StoredBlock, decode_submission, select_variable, strip_checksum};
-use super::wal;
+use super::swap::finish_replacement;
+use crate::storage::copies::check_table;
+use crate::storage::counters::{check_counters, select_height};
+use crate::storage::database::{find_committed_pending_ticket, read_version};
+use crate::storage::error::{StorageError, StorageFault, run_in_directory};
+use crate::storage::files::{DATABASE_FILE, WAL_FILE, get_file_bytes, lock_directory, open_read_only};
+use crate::storage::gaps::select_gaps;
+use crate::storage::migrations::VERSION_1_SCHEMA;
+use crate::storage::rows::{IS_LAST_SENDER, StoredBlock, decode_submission, select_variable, strip_checksum};
+use crate::storage::wal;
 
 /// The greatest number of damaged submissions that are named one by one.
 const MAX_NAMED_SUBMISSIONS: usize = 20;
@@ -57,7 +58,7 @@ impl OldDatabase {
                 Some(connection) => connection,
                 None => {
                     let connection = Connection::open_in_memory()?;
-                    connection.execute_batch(SCHEMA)?;
+                    connection.execute_batch(VERSION_1_SCHEMA)?;
                     connection
                 }
             };

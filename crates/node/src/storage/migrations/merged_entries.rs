@@ -1,18 +1,23 @@
-//! Finds each occurrence of the orphans that format versions below 4 stored once for each content.
+//! Finds each occurrence of the unmatched entries that format versions below 4 stored once for each content.
 
 use rusqlite::{Connection, OptionalExtension};
 use slotledger_crypto::NodeIndex;
-use slotledger_ledger::Ledger;
+use slotledger_ledger::{Entry, Ledger, Outcome};
 use slotledger_replica::{Position, Submission, SubmissionState};
 
-use super::error::StorageFault;
-use super::gaps::select_gaps;
-use super::rows::{StoredBlock, decode_submission};
-use super::{activity, orphan_entries};
 use crate::host_clock::get_unix_time;
+use crate::storage::error::StorageFault;
+use crate::storage::gaps::select_gaps;
+use crate::storage::index::effects::{UNMATCHED_TICKET, insert_reversal};
+use crate::storage::index::unmatched_entries;
+use crate::storage::rows::{StoredBlock, decode_submission};
 
 /// Fills `orphan_entries` again from the blocks, unless it was complete from the start. `ledger` is the stored state.
-pub(super) fn expand_orphans(connection: &Connection, ledger: &Ledger, depot: NodeIndex) -> Result<(), StorageFault> {
+pub(super) fn expand_unmatched_entries(
+    connection: &Connection,
+    ledger: &Ledger,
+    depot: NodeIndex,
+) -> Result<(), StorageFault> {
     let query = "SELECT ticket, data FROM orphan_entries ORDER BY ticket LIMIT 1";
     let first_row: Option<(u64, Vec<u8>)> = connection.query_row(query, [], |row| row.try_into()).optional()?;
     let first_entry = first_row.map(|(ticket, data)| decode_submission(ticket, None, &data)).transpose()?;
@@ -57,19 +62,19 @@ pub(super) fn expand_orphans(connection: &Connection, ledger: &Ledger, depot: No
                     Some(sequence) => {
                         let (position, outcome) =
                             (Position { height: block.height, index, sequence }, stored.get_outcome(index));
-                        activity::index_old_orphan(connection, &entry.decode(), position, outcome)?;
+                        index_old_unmatched_entry(connection, &entry.decode(), position, outcome)?;
                         (SubmissionState::Committed(position, outcome.clone()), unix_ms)
                     }
                 },
             };
-            orphan_entries::insert_entry(connection, entry.clone(), state, unix_ms)?;
+            unmatched_entries::insert_entry(connection, entry.clone(), state, unix_ms)?;
         }
         Ok(())
     })?;
     Ok(connection.execute_batch("DROP TABLE known_positions")?)
 }
 
-/// Lists the position of each committed submission, and that of each complete orphan with its state and time.
+/// Lists the position of each committed submission, and that of each complete unmatched entry with its state and time.
 fn store_known_positions(connection: &Connection) -> Result<(), StorageFault> {
     connection.execute_batch(
         "CREATE TABLE known_positions (height, entry_index, data, PRIMARY KEY (height, entry_index)) WITHOUT ROWID",
@@ -79,11 +84,11 @@ fn store_known_positions(connection: &Connection) -> Result<(), StorageFault> {
     let mut statement = connection.prepare(query)?;
     let mut rows = statement.query([])?;
     while let Some(row) = rows.next()? {
-        let (ticket, id, data, is_orphan): (u64, Option<String>, Vec<u8>, bool) = row.try_into()?;
+        let (ticket, id, data, is_unmatched): (u64, Option<String>, Vec<u8>, bool) = row.try_into()?;
         let Submission { state, submitted_unix_ms, .. } = decode_submission(ticket, id, &data)?;
         if let SubmissionState::Committed(position, _) = &state {
-            let data =
-                is_orphan.then(|| postcard::to_stdvec(&(&state, submitted_unix_ms)).expect("a state is serializable"));
+            let data = is_unmatched
+                .then(|| postcard::to_stdvec(&(&state, submitted_unix_ms)).expect("a state is serializable"));
             let statement = "INSERT OR IGNORE INTO known_positions VALUES (?1, ?2, ?3)";
             connection.prepare_cached(statement)?.execute((position.height, position.index, data))?;
         }
@@ -104,4 +109,16 @@ fn visit_blocks(
         visit(StoredBlock::decode_row(row.get(0)?, &row.get::<_, Vec<u8>>(1)?)?)?;
     }
     Ok(())
+}
+
+/// Records an unmatched entry of a format version below 4, whose effects are unknown.
+fn index_old_unmatched_entry(
+    connection: &Connection,
+    entry: &Entry,
+    position: Position,
+    outcome: &Outcome,
+) -> Result<(), StorageFault> {
+    let statement = "INSERT OR IGNORE INTO effects (sequence, ticket) VALUES (?1, ?2)";
+    connection.prepare_cached(statement)?.execute((position.sequence, UNMATCHED_TICKET))?;
+    insert_reversal(connection, entry, outcome, position.sequence, position.height)
 }

@@ -7,18 +7,13 @@ use std::path::{Path, PathBuf};
 use slotledger_crypto::NodeIndex;
 use slotledger_ledger::Genesis;
 
-use super::error::{StorageError, StorageFault, run_in_directory};
-use super::files::{COUNT_FILE, DATABASE_FILE, WAL_FILE, ignore_not_found, sync_directory};
+use super::committed_entries::CommittedEntries;
 use super::old_database::OldDatabase;
-use super::{CommittedEntries, Storage, Writer};
+use super::swap::{RESTORED_FILE, STAGING_DIRECTORY, finish_replacement};
 use crate::host_clock::get_unix_time;
-
-/// The subdirectory in which the new database is built.
-const STAGING_DIRECTORY: &str = "restore.tmp";
-/// The complete new database. Once this file exists, it is the node's database.
-const RESTORED_FILE: &str = "ledger.db-restored";
-const SHARED_MEMORY_FILE: &str = "ledger.db-shm";
-const JOURNAL_FILE: &str = "ledger.db-journal";
+use crate::storage::error::{StorageError, run_in_directory};
+use crate::storage::files::{DATABASE_FILE, WAL_FILE, ignore_not_found, sync_directory};
+use crate::storage::{Storage, Writer};
 
 /// A new database inside a locked data directory. Dropping it deletes it.
 pub(crate) struct Replacement {
@@ -64,21 +59,6 @@ impl Drop for Replacement {
         // If this fails, the next `finish_replacement` repeats it.
         let _ = fs::remove_dir_all(&self.staging_directory);
     }
-}
-
-/// Completes a replacement that has passed its commit point, and deletes one that has not. `directory` must be locked.
-pub(super) fn finish_replacement(directory: &Path) -> Result<(), StorageFault> {
-    if directory.join(RESTORED_FILE).try_exists()? {
-        sync_directory(directory)?;
-        for name in [WAL_FILE, SHARED_MEMORY_FILE, JOURNAL_FILE, COUNT_FILE] {
-            ignore_not_found(fs::remove_file(directory.join(name)))?;
-        }
-        // SQLite would apply the old log or journal to the new file.
-        sync_directory(directory)?;
-        fs::rename(directory.join(RESTORED_FILE), directory.join(DATABASE_FILE))?;
-        sync_directory(directory)?;
-    }
-    Ok(ignore_not_found(fs::remove_dir_all(directory.join(STAGING_DIRECTORY)))?)
 }
 
 fn copy_database(directory: &Path) -> io::Result<PathBuf> {

@@ -1,3 +1,14 @@
+-- What format version 2 adds.
+
+-- Single values: `is_last_sender`, and the counters of `counters.rs`.
+CREATE TABLE variables (name TEXT PRIMARY KEY, data BLOB NOT NULL) STRICT, WITHOUT ROWID;
+
+-- A checksum cannot show that a row is missing from a result, and a missing row would let an entry apply twice. So
+-- each such lookup runs on two b-trees, whose results must agree.
+CREATE INDEX submission_ids_copy ON submissions (id);
+CREATE INDEX pending_submissions_copy ON submissions (ticket) WHERE is_pending;
+CREATE INDEX orphans_copy ON orphans (entry, height);
+
 -- The tables that are derived from the blocks and the submissions, for search and for the overview.
 
 -- The cards and items of each submission. A card's key is its number, or a hash of its text with bit 62 set. An

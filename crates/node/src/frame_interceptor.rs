@@ -7,7 +7,7 @@ use slotledger_radio::{Radio, RadioError};
 /// Carries frames between the core and the radio. Times are on the radio's clock.
 ///
 /// The provided methods pass every frame unchanged. Fault injection overrides them.
-pub trait Link: Send {
+pub trait FrameInterceptor: Send {
     /// Delivers a received frame to `core`.
     fn deliver_frame(&mut self, core: &mut Node, now_us: i64, frame_start_us: i64, payload: &[u8]) {
         core.handle_frame(now_us, frame_start_us, payload);
@@ -25,7 +25,7 @@ pub trait Link: Send {
         core.handle_computed(now_us, result);
     }
 
-    /// Returns the time at which [`Link::fire_timer`] is next due.
+    /// Returns the time at which [`FrameInterceptor::fire_timer`] is next due.
     fn next_timer_us(&self, core: &Node) -> i64 {
         core.next_timer_us()
     }
@@ -35,13 +35,13 @@ pub trait Link: Send {
         radio.transmit(start_us, payload)
     }
 
-    /// Sends the link's own frames. It runs after every input.
+    /// Sends the interceptor's own frames. It runs after every input.
     fn flush_frames(&mut self, _radio: &dyn Radio) -> Result<(), RadioError> {
         Ok(())
     }
 }
 
-/// The link of an honest node.
-pub struct DirectLink;
+/// The interceptor of an honest node.
+pub struct NullInterceptor;
 
-impl Link for DirectLink {}
+impl FrameInterceptor for NullInterceptor {}

@@ -1,0 +1,45 @@
+//! The keys under which a search finds an entry: its cards and its items.
+
+use slotledger_ledger::{Beneficiary, Card, Entry, FlagTarget, ItemIndex, Line};
+
+/// The search key of an entry that has goods and no card.
+pub const NO_CARD_KEY: i64 = i64::MIN;
+
+pub fn get_card_key(card: Card) -> i64 {
+    match card {
+        Card::Number(number) => number as i64,
+        Card::Printed(_) => {
+            let hash = blake3::hash(card.to_string().as_bytes());
+            i64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes")) & i64::MAX | 1 << 62
+        }
+    }
+}
+
+pub fn get_item_key(item: ItemIndex) -> i64 {
+    -1 - i64::from(item)
+}
+
+pub fn list_search_keys(entry: &Entry) -> Vec<i64> {
+    let (lines, cards): (&[Line], Vec<Card>) = match entry {
+        Entry::Issue { beneficiary, lines } | Entry::LateIssue { beneficiary, lines, .. } => match *beneficiary {
+            Beneficiary::Household(card) => (lines, vec![card.into()]),
+            Beneficiary::Recipient(_) => (lines, Vec::new()),
+        },
+        Entry::Convoy { lines, .. } | Entry::ConfirmLines { lines, .. } => (lines, Vec::new()),
+        Entry::Receive { line, .. }
+        | Entry::Transfer { line, .. }
+        | Entry::Confirm { line, .. }
+        | Entry::WriteOff { line, .. }
+        | Entry::Count { line, .. } => (std::slice::from_ref(line), Vec::new()),
+        &Entry::ReplaceCard { old_card, new_card } => (&[], vec![old_card.into(), new_card]),
+        &Entry::Flag(FlagTarget::Card(card)) => (&[], vec![card.into()]),
+        &Entry::CorrectExpiry { item, .. } => return vec![get_item_key(item)],
+        _ => return Vec::new(),
+    };
+    lines.iter().map(|line| get_item_key(line.item)).chain(cards.into_iter().map(get_card_key)).collect()
+}
+
+pub fn has_goods_without_card(search_keys: &[i64]) -> bool {
+    // The keys of items are negative, and those of cards are not.
+    search_keys.iter().max().is_some_and(|&key| key < 0)
+}

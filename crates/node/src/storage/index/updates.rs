@@ -1,0 +1,70 @@
+//! Adds new submissions and blocks to the index.
+
+use rusqlite::Connection;
+use slotledger_core_api::{Commit, Ticket};
+use slotledger_ledger::Entry;
+use slotledger_replica::{Position, Submission, SubmissionState};
+
+use super::effects::{Effects, UNMATCHED_TICKET, insert_effects, insert_reversal};
+use super::keys::{NO_CARD_KEY, has_goods_without_card, list_search_keys};
+use super::unmatched_entries::{self, list_target_keys};
+use crate::storage::error::StorageFault;
+use crate::storage::rows::{decode_submission, store_variable};
+
+/// The variable that is set once a stored block may have changed the meaning of an item name, a unit or a pack.
+pub const HAS_CHANGED_SPELLINGS: &str = "has_changed_spellings";
+
+/// Makes a new submission searchable.
+pub fn index_submission(connection: &Connection, submission: &Submission) -> Result<(), StorageFault> {
+    insert_keys(connection, list_all_keys(connection, &submission.entry.decode())?, submission.ticket)
+}
+
+/// Records the effects and the reversals of this depot's entries in `commit`.
+pub fn index_commit(connection: &Connection, commit: &Commit) -> Result<(), StorageFault> {
+    if commit.has_changed_spellings {
+        store_variable(connection, HAS_CHANGED_SPELLINGS, &true)?;
+    }
+    for own in &commit.own_entries {
+        let sequence = commit.sequences[own.index];
+        let entry = own.entry.decode();
+        insert_reversal(connection, &entry, &commit.outcomes[own.index], sequence, commit.header.height)?;
+        let movements = commit.movements.iter().filter(|movement| movement.entry_index == own.index);
+        let effects = Effects { date: commit.date, movements: movements.cloned().collect() };
+        if let Some(ticket) = own.ticket {
+            insert_effects(connection, sequence, ticket, Some(effects))?;
+            // The target may have committed after the submission.
+            insert_keys(connection, list_target_keys(connection, &entry)?, ticket)?;
+        } else if !entry.is_system() {
+            insert_effects(connection, sequence, UNMATCHED_TICKET, Some(effects))?;
+            let position = Position { height: commit.header.height, index: own.index, sequence };
+            let state = SubmissionState::Committed(position, commit.outcomes[own.index].clone());
+            let unix_ms = u64::from(commit.date.to_epoch_days()) * 86_400_000;
+            let ticket = unmatched_entries::insert_entry(connection, own.entry.clone(), state, unix_ms)?;
+            unmatched_entries::index_sequence(connection, ticket, sequence, &entry)?;
+        }
+    }
+    Ok(())
+}
+
+/// Gives each submission the keys of the entry that it reverses or flags.
+pub fn index_targets(connection: &Connection) -> Result<(), StorageFault> {
+    let mut statement = connection.prepare("SELECT ticket, id, data FROM submissions")?;
+    let mut rows = statement.query([])?;
+    while let Some(row) = rows.next()? {
+        let submission = decode_submission(row.get(0)?, row.get(1)?, &row.get::<_, Vec<u8>>(2)?)?;
+        insert_keys(connection, list_target_keys(connection, &submission.entry.decode())?, submission.ticket)?;
+    }
+    Ok(())
+}
+
+pub fn list_all_keys(connection: &Connection, entry: &Entry) -> Result<Vec<i64>, StorageFault> {
+    let mut keys = list_search_keys(entry);
+    keys.extend(has_goods_without_card(&keys).then_some(NO_CARD_KEY));
+    keys.extend(list_target_keys(connection, entry)?);
+    Ok(keys)
+}
+
+pub fn insert_keys(connection: &Connection, keys: Vec<i64>, ticket: Ticket) -> Result<(), StorageFault> {
+    let mut statement = connection.prepare_cached("INSERT OR IGNORE INTO search_keys VALUES (?1, ?2)")?;
+    Ok(keys.into_iter().try_for_each(|key| statement.execute((key, ticket)).map(drop))?)
+}

@@ -1,0 +1,1 @@
+-- What format version 6 adds.
