@@ -103,6 +103,8 @@ fn ceremony_refuses_forged_duplicate_and_foreign_keys_and_overwrites_nothing() {
     forged_key["proof_of_possession"] =
         read_json::<Value>(&directory.join("officer.pub")).unwrap()["proof_of_possession"].take();
     fs::write(directory.join("forged.pub"), forged_key.to_string()).unwrap();
+    // Without names in the catalog, a key file may have any name.
+    fs::write(directory.join("catalog.toml"), "items = [{code = 'rice', category = 'ration', unit = 'g'}]").unwrap();
     let create_genesis = |last_depot: &str| run_command(directory, &format!("{CREATE_COMMAND} {last_depot}"));
     expect_failure(create_genesis(""), "at least 4");
     expect_failure(create_genesis("forged.pub"), "proof of possession");

@@ -53,14 +53,17 @@ pub fn run(arguments: &Arguments) -> anyhow::Result<()> {
     let _lock = ExportLock::acquire(&path).with_context(describe_failure)?;
     let staged_file = create_staged_file(&path).with_context(describe_failure)?;
     let output = BufWriter::new(&staged_file);
-    let previous_archive = path.exists().then(|| open_blocks(&path)).transpose()?;
+    // An empty file, as on a USB stick that was unplugged too early, holds nothing that an export could lose.
+    let has_content = fs::metadata(&path).is_ok_and(|metadata| metadata.len() > 0);
+    let describe_damage = || format!("cannot update {}; rename or delete it, or export to a new file", path.display());
+    let previous_archive = has_content.then(|| open_blocks(&path)).transpose().with_context(describe_damage)?;
     let mut writer = if let Some(archive) = &previous_archive {
         ensure!(
             archive.genesis().chain_id() == genesis.chain_id(),
-            "{} belongs to another ledger than the node",
+            "{} belongs to another ledger than the node; export to a new file",
             path.display()
         );
-        ArchiveWriter::resume(output, archive)?
+        ArchiveWriter::resume(output, archive).with_context(describe_damage)?
     } else {
         ArchiveWriter::create(output, &genesis)?
     };
@@ -87,7 +90,10 @@ pub fn run(arguments: &Arguments) -> anyhow::Result<()> {
     // A later block proves the common history by its parent's hash.
     if let Some(archive) = previous_archive.filter(|_| (1..=previous_height).contains(&last_height)) {
         let node_hash = fetch_blocks(&client, last_height, arguments)?.first().map(|block| block.block_hash);
-        ensure!(node_hash == Some(archive.read_block_hash(last_height)?), describe_other_history());
+        ensure!(
+            node_hash == Some(archive.read_block_hash(last_height).with_context(describe_damage)?),
+            describe_other_history()
+        );
     }
     let bar = create_progress_bar("exporting", last_height).with_position(writer.ledger().height());
     loop {
@@ -113,8 +119,9 @@ pub fn run(arguments: &Arguments) -> anyhow::Result<()> {
     (&staged_file).rewind()?;
     let verified_archive =
         verify_with_progress(BufReader::new(&staged_file), &genesis, CertificateCheck::Above(previous_height));
-    let verified_archive =
-        verified_archive.with_context(|| format!("the new content of {} is invalid", path.display()))?;
+    let verified_archive = verified_archive.with_context(|| {
+        if has_content { describe_damage() } else { format!("the new content of {} is invalid", path.display()) }
+    })?;
     staged_file.commit().with_context(describe_failure)?;
     remove_abandoned_files(&path, |ledger| {
         ledger.chain_id() == genesis.chain_id() && ledger.height() <= verified_archive.height

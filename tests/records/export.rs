@@ -128,6 +128,23 @@ fn an_export_reads_the_archive_only_after_another_export_has_ended() {
 }
 
 #[test]
+fn export_replaces_an_empty_file_and_names_the_remedy_for_a_damaged_one() {
+    let cluster = TestCluster::start(4);
+    let (path, export) =
+        (cluster.get_path("ledger.archive"), || cluster.run_command_line(0, "export archive ledger.archive"));
+    fs::write(&path, "").unwrap();
+    expect_success(export());
+    let bytes = fs::read(&path).unwrap();
+    let flip_byte = |index: usize| [&bytes[..index], &[!bytes[index]], &bytes[index + 1..]].concat();
+    let lengths = (1..8).map(|eighths| bytes.len() * eighths / 8).chain([5, bytes.len() - 1]);
+    for damaged_bytes in lengths.flat_map(|length| [bytes[..length].to_vec(), flip_byte(length)]) {
+        fs::write(&path, &damaged_bytes).unwrap();
+        expect_failure(export(), "rename or delete it");
+        assert_eq!(fs::read(&path).unwrap(), damaged_bytes);
+    }
+}
+
+#[test]
 fn restore_creates_every_file_as_the_user_of_the_node() {
     let mut cluster = TestCluster::start(4);
     expect_success(cluster.run_command_line(0, "export archive ledger.archive"));

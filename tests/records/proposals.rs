@@ -43,7 +43,7 @@ fn update_changes_only_what_it_names() {
     cluster.write_file("register.csv", "household,size\nSV-1,6\nSV-3,2\n");
     let output = cluster.run_command_line(0, "import register.csv --proposal register-update.json");
     assert!(String::from_utf8_lossy(&output.stderr).contains("household SV-1 stays suspended"), "{output:?}");
-    assert!(expect_success(output).contains(r#"register_households [{"card":"SV-3","#));
+    assert!(expect_success(output).contains("register_households: card SV-3 is for 2 persons"));
     assert!(cluster.collect_warnings("again", "set-household SV-1 3").contains("the change applies to card SV-2"));
 }
 
@@ -84,6 +84,76 @@ fn depots_are_resumed_together_only_if_the_other_members_make_the_new_quorum() {
     let cluster = TestCluster::start(7);
     cluster.apply_operation("suspend", "suspend-depots 4 5 6");
     let output = cluster.run_command_line(0, "admin propose resume-depots 4 5 6 --output all.json");
-    expect_failure(output, "raises the quorum to 5");
+    expect_failure(output, "a commit needs 5 of 7 depots, but only 4 of them take part");
     assert_eq!(cluster.apply_and_read("resume", "resume-depots 5", "/v1/committee")["nodes"][5]["is_member"], true);
+}
+
+#[test]
+fn change_after_which_nothing_would_commit_is_refused() {
+    let cluster = TestCluster::start(4);
+    let format_change = |name: &str, change: &str| {
+        expect_success(cluster.run_offline(&format!("keygen --output {name}")));
+        format!("{change} {name}.pub --link-keys {name}-keys.json")
+    };
+    cluster.apply_operation("fifth", &format_change("fifth", "add-depot"));
+    cluster.apply_operation("sixth", &format_change("sixth", "add-depot"));
+    for (name, change, expected) in
+        [("seventh", "add-depot", "needs 5 of 7"), ("spare", "replace-key 1", "only 3 of them")]
+    {
+        let command_line = format!("admin propose {} --output {name}.json", format_change(name, change));
+        expect_failure(cluster.run_command_line(0, &command_line), expected);
+        assert!([".json", "-keys.json"].iter().all(|suffix| !cluster.get_path(&format!("{name}{suffix}")).exists()));
+    }
+    cluster.apply_operation("undo", "remove-depot 5");
+}
+
+#[test]
+fn operation_that_the_ledger_would_reject_is_not_written() {
+    let cluster = TestCluster::start(4);
+    cluster.apply_operation("name", "set-depot-name 1 Ford");
+    cluster.apply_operation("recall", "recall-lot amoxicillin K1 --effective-date 2098-01-01");
+    cluster.write_file("unit.json", r#"{"code": "rice", "unit": "g"}"#);
+    expect_success(cluster.run_offline("keygen --output officer"));
+    for (change, expected) in [
+        ("set-officers 2 officer.pub", "threshold"),
+        ("set-officers 2 officer.pub --effective-date 2099-01-01", "threshold"),
+        ("set-depot-name 2 ford", "ford"),
+        ("set-item unit.json", "unit of rice cannot change"),
+        ("recall-lot rice K1", "rice is not tracked by lot"),
+        ("release-lot amoxicillin K1", "already has that recall status"),
+        ("release-lot amoxicillin K1 --effective-date 2097-01-01", "already has that recall status"),
+        ("clear-home-depot 17", "17"),
+    ] {
+        let output = cluster.run_command_line(0, &format!("admin propose {change} --output refused.json"));
+        assert!(String::from_utf8_lossy(&output.stderr).contains("the ledger would reject"), "{output:?}");
+        expect_failure(output, expected);
+        assert!(!cluster.get_path("refused.json").exists(), "{change}");
+    }
+    cluster.apply_operation("release", "release-lot amoxicillin K1 --effective-date 2099-01-01");
+}
+
+#[test]
+fn officers_read_units_and_names_that_the_ledger_confirms() {
+    let cluster = TestCluster::start(5);
+    cluster.apply_operation("name", "set-depot-name 4 Ford");
+    let show_proposal = |name: &str| expect_success(cluster.run_offline(&format!("admin show {name}.json")));
+    for (name, change, expected) in [
+        ("ration", "set-ration beans --limit 10kg", "beans; each person may collect 10 kg (10000 g) per period"),
+        ("suspension", "suspend-depots ford", "suspend Ford (index 4); replace the link key"),
+        ("household", "set-household 7 3 --home-depot 4", "card 7 is for 3 persons; its home is Ford (index 4)"),
+    ] {
+        cluster.collect_warnings(name, change);
+        assert!(show_proposal(name).contains(expected), "{}", show_proposal(name));
+    }
+
+    let text = std::fs::read_to_string(cluster.get_path("ration.json")).unwrap();
+    cluster.write_file("altered.json", &text.replace(r#""unit": "g""#, r#""unit": "mg""#));
+    let [fingerprint, altered_fingerprint] =
+        ["ration", "altered"].map(|it| show_proposal(it).lines().nth(1).unwrap().to_owned());
+    assert_ne!(fingerprint, altered_fingerprint);
+    for (officer, key) in cluster.manifest().officer_keys.iter().enumerate() {
+        let command_line = format!("admin sign altered.json --secret-key {} --output {officer}.sig", key.display());
+        expect_success(cluster.run_offline(&command_line));
+    }
+    expect_failure(cluster.run_command_line(0, "admin submit altered.json 0.sig 1.sig"), "but in the ledger it means");
 }

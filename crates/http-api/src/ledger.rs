@@ -93,3 +93,10 @@ pub struct Signer {
     /// The depot's share of spare airtime.
     pub weight: u16,
 }
+
+/// The reply of `POST /v1/admin/predictions`.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ProposalPrediction {
+    /// Why the ledger would reject the proposal, or drop it when it is due; null if it would apply.
+    pub error: Option<String>,
+}

@@ -16,7 +16,9 @@ pub use blocks::{BlockEntry, BlockReply, CommitteeChangeReply, CommitteeChanges,
 pub use entries::{
     Entries, EntryMovement, EntryReply, EntryStatus, ReversedBy, Verdict, create_bound_id, get_bound_depot,
 };
-pub use ledger::{AtHeight, Balances, Depots, Flags, Lots, RecalledLots, Signer, Signers, Transfers, Waybills};
+pub use ledger::{
+    AtHeight, Balances, Depots, Flags, Lots, ProposalPrediction, RecalledLots, Signer, Signers, Transfers, Waybills,
+};
 pub use notes::{NewNote, Note, Notes};
 pub use overview::{DepotCover, ExpiringLot, ItemCover, ItemTotal, OldWaybill, Overview};
 pub use problem::ProblemDocument;

@@ -51,7 +51,7 @@ fn get_distribution(archive: &TestArchive, month: &str) -> Option<(u64, u64, Str
 }
 
 fn list_exceptions(archive: &TestArchive, month: Month) -> Vec<ExceptionRow> {
-    build_exception_report(archive, month, None, |proposal| proposal.operation.name().to_owned()).unwrap().rows
+    build_exception_report(archive, month, None, |proposal, _| proposal.operation.name().to_owned()).unwrap().rows
 }
 
 fn create_late_issue(issued_on: &str) -> Value {
@@ -385,7 +385,8 @@ fn exceptions_list_moved_stock_under_its_source() {
     chain.append_stock_move(2, 1);
     let archive = open_archive(chain);
     for (depot, is_listed) in [(None, true), (Some(1), true), (Some(2), true), (Some(3), false)] {
-        let rows = build_exception_report(&archive, "2025-01".parse().unwrap(), depot, |_| String::new()).unwrap().rows;
+        let rows =
+            build_exception_report(&archive, "2025-01".parse().unwrap(), depot, |_, _| String::new()).unwrap().rows;
         let rows = rows.iter().filter(|row| row.goods.as_ref().is_some_and(|goods| goods.item == "rice"));
         let parties = Vec::from_iter(rows.map(|row| (row.parties.depot, row.parties.counterparty)));
         assert_eq!(parties, Vec::from_iter(is_listed.then_some((2, Some(1)))), "{depot:?}");

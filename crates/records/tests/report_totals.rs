@@ -522,7 +522,7 @@ fn check_exception_totals(archive: &TestArchive, model: &Model, month: &str) {
         let rows = model.rows.iter().filter(|(row, it)| row.kind == kind && it == month && model.is_standing(row));
         add_figure(&mut expected, exception.to_owned(), rows.count() as i64);
     }
-    let rows = build_exception_report(archive, month.parse().unwrap(), None, |_| String::new()).unwrap().rows;
+    let rows = build_exception_report(archive, month.parse().unwrap(), None, |_, _| String::new()).unwrap().rows;
     for total in convert_rows(sum_exceptions(&rows, archive.get_catalog())) {
         match (total["exception"].as_str().unwrap(), total["item"].as_str()) {
             // Officers also move the stock of items that no entry has.

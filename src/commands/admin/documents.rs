@@ -2,16 +2,19 @@
 
 use std::path::Path;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use slotledger_ceremony::files::read_json;
+use slotledger_ceremony::files::{Access, create_file, format_json, read_json};
 use slotledger_crypto::{Digest, PublicKey, Signature};
-use slotledger_ledger::{Operation, Proposal};
+use slotledger_ledger::{Catalog, Proposal};
 
+use super::description::describe_proposal;
 use crate::output::{print_json, print_line};
 
-pub const FORMAT_VERSION: u32 = 1;
+/// Version 1 has no `catalog`.
+pub const PROPOSAL_FILE_VERSION: u32 = 2;
+pub const SIGNATURE_FILE_VERSION: u32 = 1;
 
 /// Proposals with consecutive nonces.
 #[derive(Serialize, Deserialize)]
@@ -21,6 +24,10 @@ pub struct ProposalFile {
     #[serde(with = "hex")]
     pub chain_id: Digest,
     pub proposals: Vec<Proposal>,
+    /// The units and names with which officers read the proposals. The fingerprint covers the resulting text, and
+    /// `admin submit` compares it with the text that the ledger's catalog gives.
+    #[serde(default)]
+    pub catalog: Option<Catalog>,
 }
 
 /// One officer's signatures, in the order of the proposals.
@@ -35,9 +42,16 @@ pub struct SignatureFile {
 impl ProposalFile {
     pub fn read(path: &Path) -> anyhow::Result<Self> {
         let file: Self = read_json(path)?;
-        check_version(path, file.version)?;
+        check_version(path, file.version, PROPOSAL_FILE_VERSION)?;
+        let catalog_check = file.catalog.as_ref().map_or(Ok(()), Catalog::validate);
+        catalog_check.with_context(|| format!("the catalog in {} is invalid", path.display()))?;
         ensure!(!file.proposals.is_empty(), "{} has no proposals", path.display());
         Ok(file)
+    }
+
+    pub fn write_and_print(&self, path: &Path, is_json: bool) -> anyhow::Result<()> {
+        create_file(path, &format_json(self)?, Access::Public)?;
+        self.print(is_json)
     }
 
     /// Returns the bytes to sign for each proposal.
@@ -47,58 +61,30 @@ impl ProposalFile {
 
     /// Prints what a signature authorizes, and a fingerprint that officers can compare by voice.
     pub fn print(&self, is_json: bool) -> anyhow::Result<()> {
-        let digest = blake3::hash(&self.get_messages().flatten().collect::<Vec<_>>());
+        let catalog = self.catalog.clone().unwrap_or_default();
+        let lines = Vec::from_iter(self.proposals.iter().map(|proposal| describe_proposal(proposal, &catalog)));
+        let text_bytes = lines.iter().flat_map(|line| line.bytes()).filter(|_| self.catalog.is_some());
+        let digest = blake3::hash(&Vec::from_iter(self.get_messages().flatten().chain(text_bytes)));
         let fingerprint = digest.as_bytes()[..16].chunks(2).map(hex::encode).collect::<Vec<_>>().join("-");
         let chain_id = hex::encode(self.chain_id);
         if is_json {
-            return print_json(&json!({"chain_id": chain_id, "fingerprint": fingerprint, "proposals": self.proposals}));
+            return print_json(
+                &json!({"chain_id": chain_id, "fingerprint": fingerprint, "proposals": self.proposals, "descriptions": lines}),
+            );
         }
         print_line(format!("chain {chain_id}\nproposal fingerprint {fingerprint}"))?;
-        self.proposals.iter().try_for_each(|proposal| print_line(describe_proposal(proposal)))
+        lines.iter().try_for_each(print_line)
     }
 }
 
 impl SignatureFile {
     pub fn read(path: &Path) -> anyhow::Result<Self> {
         let file: Self = read_json(path)?;
-        check_version(path, file.version).map(|()| file)
+        check_version(path, file.version, SIGNATURE_FILE_VERSION).map(|()| file)
     }
 }
 
-fn check_version(path: &Path, version: u32) -> anyhow::Result<()> {
-    ensure!(version == FORMAT_VERSION, "{} has version {version}; expected {FORMAT_VERSION}", path.display());
+fn check_version(path: &Path, version: u32, max_version: u32) -> anyhow::Result<()> {
+    ensure!((1..=max_version).contains(&version), "{} has version {version}; expected {max_version}", path.display());
     Ok(())
-}
-
-/// Returns one line with the nonce, the effective height and the parameters.
-pub fn describe_proposal(proposal: &Proposal) -> String {
-    let parameters = match &proposal.operation {
-        Operation::RegisterHouseholds(households) if households.len() > 1 => {
-            let person_count: usize = households.iter().map(|household| usize::from(household.size)).sum();
-            format!("{} households with {person_count} persons", households.len())
-        }
-        Operation::Update(update) => {
-            let mut parameters = json!(update)[proposal.operation.name()].take();
-            parameters.as_object_mut().into_iter().for_each(|fields| fields.retain(|_, value| !value.is_null()));
-            parameters.to_string()
-        }
-        operation => {
-            let mut parameters = json!(operation)[operation.name()].take();
-            if let Some(rotation) = parameters.get_mut("rotation") {
-                *rotation = "a new link key".into();
-            }
-            parameters.to_string()
-        }
-    };
-    let effective_time = describe_effective_time(proposal);
-    format!("nonce {}, effective {effective_time}: {} {parameters}", proposal.nonce, proposal.operation.name())
-}
-
-/// Returns when `proposal` applies, as in "from 2027-03-01".
-pub fn describe_effective_time(proposal: &Proposal) -> String {
-    match (proposal.get_effective_date(), proposal.effective_height) {
-        (Some(date), _) => format!("from {date}"),
-        (None, 0) => "on commit".to_owned(),
-        (None, height) => format!("from height {height}"),
-    }
 }

@@ -1,12 +1,14 @@
 //! `slotledger admin`.
 
+mod description;
 mod documents;
+mod preconditions;
 mod propose;
 mod sign;
 mod status;
 mod submit;
 
-pub use documents::describe_proposal;
+pub use description::describe_proposal;
 pub use propose::write_proposals;
 
 /// Change the catalog, the register or the committee, with the signatures of enough officers

@@ -6,7 +6,7 @@ use slotledger_ceremony::files::{Access, create_file, format_json};
 use slotledger_ceremony::read_secret_key;
 use slotledger_crypto::Scheme;
 
-use super::documents::{FORMAT_VERSION, ProposalFile, SignatureFile};
+use super::documents::{ProposalFile, SIGNATURE_FILE_VERSION, SignatureFile};
 
 /// Print what a proposal file would change
 #[derive(clap::Args)]
@@ -40,7 +40,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let file = ProposalFile::read(&arguments.proposal.proposal_path)?;
     let secret_key = read_secret_key(&arguments.secret_key_path)?;
     let signatures = file.get_messages().map(|message| Scheme::bls().sign(&secret_key, &message)).collect();
-    let signature_file = SignatureFile { version: FORMAT_VERSION, public_key: secret_key.public_key(), signatures };
+    let signature_file =
+        SignatureFile { version: SIGNATURE_FILE_VERSION, public_key: secret_key.public_key(), signatures };
     create_file(&arguments.output_path, &format_json(&signature_file)?, Access::Public)?;
     file.print(arguments.proposal.json)
 }

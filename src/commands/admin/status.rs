@@ -3,7 +3,7 @@
 use serde_json::Value;
 use slotledger_ledger::AdminView;
 
-use super::documents::describe_proposal;
+use super::description::describe_proposal;
 use crate::connection::ConnectionArguments;
 use crate::output::{print_json, print_line};
 
@@ -18,7 +18,8 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let reply: Value = arguments.connection.connect()?.read("/v1/admin", &[])?;
+    let client = arguments.connection.connect()?;
+    let reply: Value = client.read("/v1/admin", &[])?;
     if arguments.json {
         return print_json(&reply);
     }
@@ -30,5 +31,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         let outcome = result.error.map_or("applied".to_owned(), |error| format!("dropped ({error})"));
         print_line(format!("nonce {}: {} {outcome} at height {}", result.nonce, result.operation, result.height))?;
     }
-    scheduled.iter().try_for_each(|proposal| print_line(format!("scheduled: {}", describe_proposal(proposal))))
+    let catalog = client.read("/v1/catalog", &[])?;
+    scheduled
+        .iter()
+        .try_for_each(|proposal| print_line(format!("scheduled: {}", describe_proposal(proposal, &catalog))))
 }

@@ -7,9 +7,11 @@ use anyhow::{Context, bail, ensure};
 use serde_json::json;
 use slotledger_client::{Client, EntryReply, EntryStatus};
 use slotledger_crypto::{Digest, PublicKey, Scheme, Signature};
-use slotledger_ledger::{AdminView, Proposal};
+use slotledger_ledger::{AdminView, Catalog, Proposal};
 
-use super::documents::{ProposalFile, SignatureFile, describe_effective_time};
+use super::description::{describe_effective_time, describe_proposal};
+use super::documents::{ProposalFile, SignatureFile};
+use super::preconditions::check_quorum;
 use crate::bulk_submission::{TimeoutArguments, commit_in_order};
 use crate::connection::ConnectionArguments;
 use crate::output::{print_json, print_line};
@@ -49,7 +51,13 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             (proposal.nonce, proposal.operation.name(), proposal.effective_height);
         let effective_time = describe_effective_time(&proposal);
         let signatures: Vec<_> = signature_files.iter().map(|file| (file.public_key, file.signatures[index])).collect();
-        let reply = commit_proposal(&client, &file.chain_id, proposal, &signatures, &arguments.timeout);
+        let reply = commit_proposal(
+            &client,
+            (&file.chain_id, file.catalog.as_ref()),
+            proposal,
+            &signatures,
+            &arguments.timeout,
+        );
         let height =
             reply.with_context(|| format!("{operation} with nonce {nonce} is not confirmed"))?.height.unwrap_or(0);
         if !arguments.json {
@@ -79,10 +87,21 @@ fn read_signature_files(paths: &[PathBuf], proposal_file: &ProposalFile) -> anyh
     paths.iter().map(read_file).collect()
 }
 
+/// Fails unless officers who read `proposal` with `signed_catalog` saw the ledger's own units and names.
+fn check_description(client: &Client, proposal: &Proposal, signed_catalog: &Catalog) -> anyhow::Result<()> {
+    let [signed_text, actual_text] =
+        [signed_catalog, &client.read("/v1/catalog", &[])?].map(|catalog| describe_proposal(proposal, catalog));
+    ensure!(
+        signed_text == actual_text,
+        "the officers read {signed_text:?}, but in the ledger it means {actual_text:?}; propose it again"
+    );
+    Ok(())
+}
+
 /// Returns the applied reply of the proposal's last fragment.
 fn commit_proposal(
     client: &Client,
-    chain_id: &Digest,
+    (chain_id, signed_catalog): (&Digest, Option<&Catalog>),
     proposal: Proposal,
     signatures: &[(PublicKey, Signature)],
     timeout: &TimeoutArguments,
@@ -107,6 +126,10 @@ fn commit_proposal(
         proposal.nonce == next_nonce,
         "the ledger expects nonce {next_nonce}; see `admin status`, and propose again if needed"
     );
+    if let Some(signed_catalog) = signed_catalog {
+        check_description(client, &proposal, signed_catalog)?;
+    }
+    check_quorum(client, &proposal.operation)?;
     let requests = proposal.attach_signatures(chain_id, &view.officers, signatures)?.to_requests()?;
     let ids: Vec<_> = (0..requests.len()).rev().map(|remaining_count| format_id(attempt, remaining_count)).collect();
     let entries: Vec<_> = ids.iter().map(String::as_str).zip(&requests).collect();

@@ -11,6 +11,7 @@ use slotledger_ledger::{
     Catalog, Date, Depot, Genesis, GenesisParameters, Item, LateIssuePolicy, Recipient, UtcOffset,
 };
 
+use super::depot_keys::pair_depot_keys;
 use crate::commands::import::FormatArguments;
 use crate::output::{print_json, print_table};
 
@@ -23,8 +24,9 @@ pub struct Arguments {
     /// The first household register: a CSV or .xlsx file with the columns household, size and home_depot
     #[arg(long = "register", value_name = "FILE")]
     register_path: Option<PathBuf>,
-    /// The depots' .pub files; the first is depot 0
-    #[arg(long = "depots", value_name = "FILE", num_args = 1.., required = true)]
+    /// The depots' .pub files. Each file or its directory has the name of its depot in the catalog, or NAME= states it.
+    /// The catalog's order assigns the indexes; without [[depots]], this order does
+    #[arg(long = "depots", value_name = "[NAME=]FILE", num_args = 1.., required = true)]
     depot_key_paths: Vec<PathBuf>,
     /// The officers' .pub files
     #[arg(long = "officers", value_name = "FILE", num_args = 1.., required = true)]
@@ -67,7 +69,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         |paths: &[PathBuf]| paths.iter().map(|path| read_public_key(path)).collect::<Result<Vec<_>, _>>();
     let depot_count = arguments.depot_key_paths.len();
     ensure!(depot_count >= 4, "--depots names {depot_count} files; tolerating one faulty node needs at least 4");
-    let CatalogFile { items, recipients, depots, late_issues, utc_offset } = read_toml(&arguments.catalog_path)?;
+    let CatalogFile { items, recipients, mut depots, late_issues, utc_offset } = read_toml(&arguments.catalog_path)?;
+    let depot_key_paths = pair_depot_keys(&arguments.depot_key_paths, &mut depots)?;
     let catalog = Catalog { items, recipients, depots, late_issues, utc_offset };
     let households = arguments.register_path.map(|path| arguments.register_format.read_register(&path, &catalog));
     let households = households.transpose()?.unwrap_or_default();
@@ -79,7 +82,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         catalog,
         households: households.into(),
         ..GenesisParameters::from_proven_keys(
-            &read_public_keys(&arguments.depot_key_paths)?,
+            &read_public_keys(&depot_key_paths)?,
             &read_public_keys(&arguments.officer_key_paths)?,
             arguments.threshold,
         )
@@ -87,7 +90,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let link_key = publish_genesis(&genesis, &arguments.output_directory)?;
     let fingerprint = compute_fingerprint(&genesis.chain_id(), genesis.committee(), &link_key);
     let (chain_id, quorum) = (hex::encode(genesis.chain_id()), genesis.committee().quorum());
-    let depot_files: Vec<_> = arguments.depot_key_paths.iter().map(|path| path.display().to_string()).collect();
+    let depot_files: Vec<_> = depot_key_paths.iter().map(|path| path.display().to_string()).collect();
     if arguments.json {
         return print_json(&json!({
             "chain_id": chain_id, "quorum": quorum, "fingerprint": fingerprint, "depots": depot_files,

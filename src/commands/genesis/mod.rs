@@ -1,6 +1,7 @@
 //! `slotledger genesis`.
 
 mod create;
+mod depot_keys;
 mod join;
 
 /// Start a ledger from public keys, or configure a depot's node for one

@@ -287,20 +287,31 @@ impl Catalog {
         }
     }
 
-    /// Returns the name of `depot`, or text such as "depot 17" if it has none.
+    /// Returns the name of `depot`, or text such as "depot 17" if it has none. [`Catalog::find_depot`] resolves it to
+    /// `depot`, even if another depot is named "Depot 17".
     pub fn get_depot_name(&self, depot: NodeIndex) -> String {
-        match self.depots.get(usize::from(depot)) {
-            Some(Depot { name }) if !name.is_empty() => name.clone(),
-            _ => format!("depot {depot}"),
+        if let Some(Depot { name }) = self.depots.get(usize::from(depot)).filter(|it| !it.name.is_empty()) {
+            return name.clone();
         }
+        let default_names = [format!("depot {depot}"), format!("unnamed depot {depot}")];
+        default_names.into_iter().find(|name| self.find_named_depot(name).is_none()).unwrap_or(depot.to_string())
     }
 
     /// Returns the depot that `text` names: by name, or by index as in "17" or "depot 17". An index may not exist.
     pub fn find_depot(&self, text: &str) -> Option<NodeIndex> {
+        let parse_default_name = || {
+            let text = text.trim().to_lowercase();
+            text.trim_start_matches("unnamed ").trim_start_matches("depot").trim_start().parse().ok()
+        };
+        // Names are compared without their spaces, so "12" would otherwise select the depot named "1 2".
+        let index = text.trim().parse().ok().filter(|_| text.trim().bytes().all(|byte| byte.is_ascii_digit()));
+        index.or_else(|| self.find_named_depot(text)).or_else(parse_default_name)
+    }
+
+    fn find_named_depot(&self, text: &str) -> Option<NodeIndex> {
         let index = self.depots.iter().position(|depot| !depot.name.is_empty() && is_same_name(&depot.name, text));
         let index = index.or_else(|| self.depots.iter().position(|depot| is_same_text(&depot.name, text)));
-        let parse_index = || text.trim().to_lowercase().trim_start_matches("depot").trim_start().parse().ok();
-        index.map(|index| index as NodeIndex).or_else(parse_index)
+        index.map(|index| index as NodeIndex)
     }
 
     /// Returns the index of the recipient with `code`.
@@ -327,7 +338,7 @@ impl Catalog {
             validate_name(name, self.find_item(name) == Some(index))?;
         }
         for (index, Depot { name }) in self.depots.iter().enumerate().filter(|(_, depot)| !depot.name.is_empty()) {
-            validate_name(name, self.find_depot(name).map(usize::from) == Some(index))?;
+            validate_name(name, self.find_named_depot(name).map(usize::from) == Some(index))?;
         }
         self.items.iter().try_for_each(Item::validate)
     }

@@ -106,7 +106,7 @@ impl Executor<'_> {
         }
     }
 
-    fn apply_or_schedule(&mut self, proposal: &Proposal) -> Result<(), AdminError> {
+    pub(super) fn apply_or_schedule(&mut self, proposal: &Proposal) -> Result<(), AdminError> {
         let is_date_reached =
             !self.has_released_rules() && proposal.get_effective_date().is_some_and(|date| date <= self.globals.date);
         self.check_never_rejected(proposal)?;

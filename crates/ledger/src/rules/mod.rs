@@ -23,6 +23,7 @@ mod issues;
 mod lot_history;
 mod membership;
 mod operations;
+mod proposal_prediction;
 mod quotas;
 mod recorded_dates;
 mod register;

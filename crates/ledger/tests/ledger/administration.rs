@@ -223,3 +223,16 @@ fn rule_version_1_drops_a_key_for_a_removed_depot_with_the_error_of_its_release(
         fixture.submit_operation(Operation::ReplaceKey { depot: 4, key: ProvenKey::new(&create_key(0)), rotation });
     assert_eq!(error.unwrap_err(), "depot 4 is not a committee member");
 }
+
+#[test]
+fn shown_name_and_index_of_each_depot_resolve_to_that_depot() {
+    let mut fixture = Fixture::new();
+    for (depot, name) in [(0, "Depot 4"), (1, "depot5"), (2, "Unnamed depot 5"), (3, "0 6")] {
+        fixture.submit_operation(Operation::SetDepotName { depot, name: name.to_owned() }).unwrap();
+    }
+    let catalog = fixture.ledger.catalog();
+    for depot in 0..7 {
+        let texts = [catalog.get_depot_name(depot), format!("{depot:02}")];
+        assert_eq!(texts.each_ref().map(|text| catalog.find_depot(text)), [Some(depot); 2], "{texts:?}");
+    }
+}

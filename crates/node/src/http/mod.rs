@@ -14,6 +14,7 @@ mod notes;
 mod openapi;
 mod overview;
 mod problem;
+mod proposals;
 mod reading;
 mod reply_budget;
 mod row_stream;
@@ -70,6 +71,7 @@ fn create_router(shared: Arc<Shared>) -> Router {
         .routes(routes!(ledger::get_recalled_lots))
         .routes(routes!(ledger::get_committee))
         .routes(routes!(ledger::get_administration))
+        .routes(routes!(proposals::predict_proposal))
         .routes(routes!(overview::get_overview))
         .routes(routes!(blocks::get_block))
         .routes(routes!(blocks::get_history))

@@ -93,7 +93,7 @@ pub fn build_exception_report(
     archive: &Archive<impl Read + Seek>,
     month: Month,
     depot: Option<NodeIndex>,
-    describe_proposal: fn(&Proposal) -> String,
+    describe_proposal: fn(&Proposal, &Catalog) -> String,
 ) -> Result<MonthReport<ExceptionRow>, ArchiveError> {
     let (scanner, period) = (Scanner::new(archive)?, Period::select(archive, Some(month))?);
     period.check_depot(depot)?;
@@ -170,7 +170,7 @@ pub fn sum_exceptions(rows: &[ExceptionRow], catalog: &Catalog) -> Vec<Exception
 struct Classifier<'a> {
     ledger: &'a Ledger,
     history: History,
-    describe_proposal: fn(&Proposal) -> String,
+    describe_proposal: fn(&Proposal, &Catalog) -> String,
 }
 
 impl Classifier<'_> {
@@ -191,7 +191,8 @@ impl Classifier<'_> {
             }
             Entry::Admin(_) => {
                 let Some(proposal) = self.history.proposals.get(&time) else { return };
-                (detail, operation_card) = (Some((self.describe_proposal)(proposal)), get_card(&proposal.operation));
+                (detail, operation_card) =
+                    (Some((self.describe_proposal)(proposal, self.ledger.catalog())), get_card(&proposal.operation));
                 ExceptionKind::Operation
             }
             Entry::WriteOff { .. } => WriteOff,

@@ -1,32 +1,42 @@
 //! Builds an operation from its arguments and the node's state.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use serde_json::{Map, Value, json};
 use slotledger_ceremony::files::{Access, create_file, format_json, read_json};
 use slotledger_ceremony::{SealedLinkKey, compute_fingerprint};
 use slotledger_client::{Client, encode_path_segment};
-use slotledger_crypto::{LinkKey, NodeIndex, SecretKey};
-use slotledger_http_api::{DepotCondition, Signers};
+use slotledger_crypto::{Digest, LinkKey, NodeIndex, SecretKey};
 use slotledger_ledger::{
     AdminError, AdminView, Card, CardStatus, Catalog, Committee, CurrentSettings, DepotWeight, FIRST_RULE_VERSION,
     HouseholdView, LinkKeyRotation, Operation, Proposal, ProvenKey, Quantity, UPDATE_RULE_VERSION, Update,
 };
 
-use super::{change::Change, early_changes::check_new_date, fetch_chain_id};
+use super::{change::Change, early_changes::check_new_date};
+use crate::commands::admin::preconditions::fetch_committee;
 use crate::output::print_diagnostic;
 
-/// Checks what it can against the node's state, so that officers do not sign an operation that must fail.
-pub fn build_operation(change: Change, client: &Client, is_scheduled: bool) -> anyhow::Result<Operation> {
+/// Resolves the names and quantities in `change`. Sets `link_keys` if the change asks for that file.
+pub fn build_operation(
+    change: Change,
+    client: &Client,
+    is_scheduled: bool,
+    link_keys: &mut Option<LinkKeyFile>,
+) -> anyhow::Result<Operation> {
     let catalog: Catalog = client.read("/v1/catalog", &[])?;
     let find_item = |code: &str| {
         let item = catalog.find_item(code).and_then(|index| catalog.get_item(index));
         item.with_context(|| format!("item {code:?} is not in the catalog"))
     };
-    let Signers { nodes, .. } = client.read("/v1/committee", &[])?;
-    let (public_keys, weights) = nodes.into_iter().map(|node| (node.public_key, node.weight)).unzip();
-    let committee = Committee::new(public_keys, weights)?;
+    let committee = fetch_committee(client)?;
+    let mut rotate_link_key = |committee: Committee, path: Option<&Path>| {
+        let link_key = LinkKey(rand::random());
+        let rotation = LinkKeyRotation::seal(&link_key, &SecretKey::from_seed(&rand::random()), &committee);
+        *link_keys =
+            path.map(|path| LinkKeyFile { path: path.into(), link_key, committee, rotation: rotation.clone() });
+        rotation
+    };
     let view: AdminView = client.read("/v1/admin", &[])?;
     let find_depot = |text: &str| {
         let depot = catalog.find_depot(text).filter(|&depot| usize::from(depot) < committee.node_count());
@@ -108,16 +118,12 @@ pub fn build_operation(change: Change, client: &Client, is_scheduled: bool) -> a
         }
         Change::SuspendDepots { depots } => {
             let depots = find_depots(&depots)?;
-            Operation::SuspendDepots {
-                rotation: rotate_link_key(client, committee.suspend_depots(&depots)?, None)?,
-                depots,
-            }
+            Operation::SuspendDepots { rotation: rotate_link_key(committee.suspend_depots(&depots)?, None), depots }
         }
         Change::ResumeDepots { depots, link_keys_path } => {
             let depots = find_depots(&depots)?.into_iter().map(find_suspension).collect::<Result<Vec<_>, _>>()?;
             let next_committee = committee.resume_depots(&depots)?;
-            check_resumption(client, depots.len(), next_committee.quorum())?;
-            let rotation = rotate_link_key(client, next_committee, link_keys_path.as_deref())?;
+            let rotation = rotate_link_key(next_committee, link_keys_path.as_deref());
             Operation::ResumeDepots { depots, rotation }
         }
         Change::MoveStock { from, to } => {
@@ -159,21 +165,20 @@ pub fn build_operation(change: Change, client: &Client, is_scheduled: bool) -> a
         Change::ReplaceKey { depot, node } => {
             let depot = find_unremoved_depot(&depot)?;
             let key: ProvenKey = read_json(&node.public_key_file)?;
-            let rotation =
-                rotate_link_key(client, committee.replace_key(depot, key.verify()?)?, Some(&node.link_keys_path))?;
+            let rotation = rotate_link_key(committee.replace_key(depot, key.verify()?)?, Some(&node.link_keys_path));
             Operation::ReplaceKey { depot, key, rotation }
         }
         Change::AddDepot(node) => {
             let key: ProvenKey = read_json(&node.public_key_file)?;
-            let rotation = rotate_link_key(client, committee.add_depot(key.verify()?)?, Some(&node.link_keys_path))?;
+            let rotation = rotate_link_key(committee.add_depot(key.verify()?)?, Some(&node.link_keys_path));
             Operation::AddDepot { key, rotation }
         }
         Change::RemoveDepot { depot } => {
             let depot = find_unremoved_depot(&depot)?;
-            Operation::RemoveDepot { depot, rotation: rotate_link_key(client, committee.remove_depot(depot)?, None)? }
+            Operation::RemoveDepot { depot, rotation: rotate_link_key(committee.remove_depot(depot)?, None) }
         }
         Change::RotateLinkKey { link_keys_path } => {
-            Operation::RotateLinkKey { rotation: rotate_link_key(client, committee, link_keys_path.as_deref())? }
+            Operation::RotateLinkKey { rotation: rotate_link_key(committee, link_keys_path.as_deref()) }
         }
     };
     let Operation::Update(update) = &operation else { return Ok(operation) };
@@ -272,33 +277,20 @@ fn read_item_change(path: &Path, catalog: &Catalog) -> anyhow::Result<Operation>
     operation.with_context(|| format!("{} is not an item", path.display()))
 }
 
-/// A suspended node cannot catch up beforehand, so the present members must make the new `quorum` alone. One depot is
-/// always allowed, since there is no smaller step.
-fn check_resumption(client: &Client, depot_count: usize, quorum: usize) -> anyhow::Result<()> {
-    let depots = client.get_status()?.depots;
-    let working_count = depots.iter().filter(|health| health.condition == DepotCondition::Ok).count();
-    ensure!(
-        depot_count == 1 || working_count >= quorum,
-        "resuming {depot_count} depots raises the quorum to {quorum}, but only {working_count} members take part, so \
-         nothing would commit until the resumed nodes have caught up; resume fewer at a time, and wait until they are ready"
-    );
-    Ok(())
+/// The file from which `genesis join` takes a new link key. It is written only with a valid proposal.
+pub struct LinkKeyFile {
+    path: PathBuf,
+    link_key: LinkKey,
+    committee: Committee,
+    rotation: LinkKeyRotation,
 }
 
-/// Seals a new random link key to `committee`. The key itself is never written.
-fn rotate_link_key(
-    client: &Client,
-    committee: Committee,
-    link_keys_path: Option<&Path>,
-) -> anyhow::Result<LinkKeyRotation> {
-    let link_key = LinkKey(rand::random());
-    let rotation = LinkKeyRotation::seal(&link_key, &SecretKey::from_seed(&rand::random()), &committee);
-    if let Some(path) = link_keys_path {
-        create_file(path, &format_json(&SealedLinkKey::new(committee.clone(), rotation.clone()))?, Access::Public)?;
-        print_diagnostic(format!(
-            "`genesis join` must print the fingerprint {}",
-            compute_fingerprint(&fetch_chain_id(client)?, &committee, &link_key)
-        ));
+impl LinkKeyFile {
+    /// Writes the sealed key, and prints its fingerprint. The key itself is never written.
+    pub fn write(self, chain_id: &Digest) -> anyhow::Result<()> {
+        let fingerprint = compute_fingerprint(chain_id, &self.committee, &self.link_key);
+        create_file(&self.path, &format_json(&SealedLinkKey::new(self.committee, self.rotation))?, Access::Public)?;
+        print_diagnostic(format!("`genesis join` must print the fingerprint {fingerprint}"));
+        Ok(())
     }
-    Ok(rotation)
 }

@@ -10,7 +10,6 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use hex::FromHex;
-use slotledger_ceremony::files::{Access, create_file, format_json};
 use slotledger_client::Client;
 use slotledger_crypto::Digest;
 use slotledger_ledger::{AdminError, AdminView, Date, FIRST_RULE_VERSION, Operation, Proposal};
@@ -21,7 +20,8 @@ use self::{
     early_changes::check_effective_date,
     warnings::collect_warnings,
 };
-use super::documents::{FORMAT_VERSION, ProposalFile};
+use super::documents::{PROPOSAL_FILE_VERSION, ProposalFile};
+use super::preconditions::{check_prediction, check_quorum};
 use crate::connection::ConnectionArguments;
 use crate::output::print_diagnostic;
 
@@ -54,21 +54,34 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     ensure!(!output_path.exists(), "{} exists already", output_path.display());
     let client = connection.connect()?;
     let effective_height = effective_date.map(Proposal::encode_effective_date).or(effective_height);
-    let operation = build_operation(change, &client, effective_height.is_some_and(|height| height > 0))?;
+    let mut link_keys = None;
+    let operation =
+        build_operation(change, &client, effective_height.is_some_and(|height| height > 0), &mut link_keys)?;
     if let Some(date) = effective_date {
         check_effective_date(&operation, date, client.get_status()?.date)?;
     }
-    write_proposals(&client, vec![operation], effective_height.unwrap_or(0), &output_path, json)
+    let file = create_proposal_file(&client, vec![operation], effective_height.unwrap_or(0))?;
+    link_keys.map_or(Ok(()), |link_keys| link_keys.write(&file.chain_id))?;
+    file.write_and_print(&output_path, json)
 }
 
 /// Creates a proposal file in which `operations` have the ledger's next nonces, and prints it.
 pub fn write_proposals(
     client: &Client,
-    mut operations: Vec<Operation>,
-    mut effective_height: u64,
+    operations: Vec<Operation>,
+    effective_height: u64,
     output_path: &Path,
     is_json: bool,
 ) -> anyhow::Result<()> {
+    create_proposal_file(client, operations, effective_height)?.write_and_print(output_path, is_json)
+}
+
+/// Fails if officers would sign one of `operations` in vain.
+fn create_proposal_file(
+    client: &Client,
+    mut operations: Vec<Operation>,
+    mut effective_height: u64,
+) -> anyhow::Result<ProposalFile> {
     let view: AdminView = client.read("/v1/admin", &[])?;
     ensure!(!view.officers.public_keys.is_empty(), "the ledger has no officers, so its settings cannot change");
     if view.rule_version <= FIRST_RULE_VERSION {
@@ -84,17 +97,17 @@ pub fn write_proposals(
             effective_height = view.min_effective_height;
         }
     }
-    let mut warnings = BTreeSet::new();
-    for operation in &operations {
-        warnings.extend(collect_warnings(client, &view, operation)?);
-    }
-    warnings.iter().for_each(|warning| print_diagnostic(format!("warning: {warning}")));
     let proposals =
         (view.next_nonce..).zip(operations).map(|(nonce, operation)| Proposal { nonce, effective_height, operation });
-    let file =
-        ProposalFile { version: FORMAT_VERSION, chain_id: fetch_chain_id(client)?, proposals: proposals.collect() };
-    create_file(output_path, &format_json(&file)?, Access::Public)?;
-    file.print(is_json)
+    let (proposals, mut warnings) = (Vec::from_iter(proposals), BTreeSet::new());
+    for proposal in &proposals {
+        check_prediction(client, proposal)?;
+        check_quorum(client, &proposal.operation)?;
+        warnings.extend(collect_warnings(client, &view, &proposal.operation)?);
+    }
+    warnings.iter().for_each(|warning| print_diagnostic(format!("warning: {warning}")));
+    let (chain_id, catalog) = (fetch_chain_id(client)?, Some(client.read("/v1/catalog", &[])?));
+    Ok(ProposalFile { version: PROPOSAL_FILE_VERSION, chain_id, proposals, catalog })
 }
 
 /// The first rule version removes the home depot that a registration omits.

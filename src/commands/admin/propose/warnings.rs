@@ -56,10 +56,6 @@ pub fn collect_warnings(client: &Client, view: &AdminView, operation: &Operation
                 warnings.extend(check_departure(client, depot)?);
             }
         }
-        Operation::ResumeDepots { .. } => {
-            warnings
-                .push("these depots count towards the quorum at once; start their nodes before you submit".to_owned());
-        }
         _ => {}
     }
     Ok(warnings)
