@@ -10,7 +10,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use slotledger_http_api::{
-    AtHeight, Balances, EntryReply, EntryStatus, NodeStatus, ProblemDocument, Session, create_bound_id, get_bound_depot,
+    AtHeight, Balances, EntryReply, EntryStatus, NodeStatus, Prediction, Predictions, ProblemDocument, Session,
+    create_bound_id, get_bound_depot,
 };
 use ureq::http::{Response, StatusCode, Uri};
 use ureq::{Agent, Body, RequestBuilder};
@@ -217,6 +218,14 @@ impl Client {
             }
             result => result,
         }
+    }
+
+    /// Predicts each of `entries` after the node's pending entries and the earlier ones of the series.
+    pub fn predict_series(&self, entries: &[impl Serialize]) -> Result<Vec<Prediction>, ClientError> {
+        let parameters = vec![("min_height", self.history.get_height()?.to_string())];
+        let body = std::collections::BTreeMap::from([("entries", entries)]);
+        let reply: Predictions = Self { parameters, ..self.clone() }.post("/v1/predictions/series", &body, 0)?;
+        Ok(reply.predictions)
     }
 
     /// Returns the entry named `id` after waiting up to `wait_s` for its commit, or `None` if the node has no such id.

@@ -8,6 +8,7 @@ mod entries;
 mod ledger;
 mod notes;
 mod overview;
+mod predictions;
 mod problem;
 mod session;
 mod status;
@@ -21,6 +22,7 @@ pub use ledger::{
 };
 pub use notes::{NewNote, Note, Notes};
 pub use overview::{DepotCover, ExpiringLot, ItemCover, ItemTotal, OldWaybill, Overview};
+pub use predictions::{MAX_SERIES_BYTES, MAX_SERIES_LENGTH, Prediction, Predictions};
 pub use problem::ProblemDocument;
 pub use session::{Role, Session};
 pub use status::{

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use slotledger_core_api::Status;
-use slotledger_ledger::{Date, ItemHistory};
+use slotledger_ledger::Date;
 use slotledger_replica::{REVIEW_INTERVAL_US, Replica, StaleReason, View};
 use tokio::sync::{Semaphore, watch};
 
@@ -31,9 +31,6 @@ pub(crate) const MAX_NOTE_REQUEST_COUNT: usize = 8;
 /// The state that the threads share.
 pub(crate) struct Shared {
     pub config: Config,
-    pub genesis_item_count: usize,
-    /// It is read from the blocks when the retry of a submission without a request hash needs it.
-    pub item_history: Mutex<ItemHistory>,
     pub view: watch::Sender<View>,
     /// The HTTP thread's connection.
     pub reader: Mutex<Reader>,
@@ -43,6 +40,8 @@ pub(crate) struct Shared {
     pub clock_steps: Mutex<ClockSteps>,
     /// One for each running request for notes.
     pub notes_permits: Semaphore,
+    /// Held by the running prediction of a series, which needs several MiB.
+    pub series_permit: Semaphore,
     pub driver: Driver,
     pub write_queue: Arc<WriteQueue>,
     pub metrics: Metrics,

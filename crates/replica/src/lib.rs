@@ -1,6 +1,6 @@
 //! What a node does around its protocol core, without I/O. The node process and the simulator both run it.
 //!
-//! An entry goes through [`Replica::admit_entry`] into the [`BatchingCore`], whose writes leave as a [`WriteBatch`].
+//! An entry goes through [`Replica::admit_request`] into the [`BatchingCore`], whose writes leave as a [`WriteBatch`].
 //! The driver stores each batch through a [`Transaction`], syncs it, and then applies it to the [`View`] from which
 //! clients are answered. These are separate values, so that no disk access needs the core's lock.
 
@@ -10,16 +10,19 @@ mod batching_core;
 mod calendar;
 mod date_gate;
 mod lag;
+mod queue;
 mod records;
+mod refusal;
 mod replica;
 mod store;
 mod view;
 
-pub use admission::{AdmissionError, NewSubmission, Refusal};
+pub use admission::{Admitted, Attempt, Draft, Series};
 pub use batch::{ChainStep, DownloadUpdate, WriteBatch};
 pub use batching_core::{Action, BatchingCore};
 pub use calendar::{DateAlarm, HostClock};
 pub use records::{Gap, Position, RequestHash, Submission, SubmissionState};
+pub use refusal::{AdmissionError, Refusal};
 pub use replica::{BootState, REVIEW_INTERVAL_US, Replica, Review};
 pub use store::{Store, Transaction};
 pub use view::{StaleReason, View};

@@ -1,13 +1,14 @@
 //! A node's dealings with its clients, and the entries that it submits by itself.
 
 use slotledger_core_api::{Hold, PeerProblem, State, Status, SubmitError, Ticket};
-use slotledger_ledger::{Date, EncodedEntry, RuleAnnouncer};
+use slotledger_ledger::{Catalog, Date, EncodedEntry, ItemHistory, RuleAnnouncer};
 
-use crate::admission::{Admission, AdmissionError, NewSubmission, Refusal};
 use crate::calendar::{Calendar, DateAlarm, HostClock};
 use crate::date_gate::{DateGate, get_report_timeout_us};
 use crate::lag::LagMonitor;
+use crate::queue::{NewSubmission, SubmissionQueue};
 use crate::records::Submission;
+use crate::refusal::Refusal;
 use crate::store::Store;
 use crate::view::{StaleReason, View};
 
@@ -76,7 +77,9 @@ enum DateWait {
 /// The `view` of each call must be at least as recent as that of the call before. `submit` must pass its argument to
 /// [`BatchingCore::submit`](crate::BatchingCore::submit).
 pub struct Replica {
-    admission: Admission,
+    pub(crate) queue: SubmissionQueue,
+    /// It is read from the blocks when the retry of a submission without a request hash needs it.
+    pub(crate) item_history: ItemHistory,
     calendar: Calendar,
     announcer: RuleAnnouncer,
     date_wait: DateWait,
@@ -95,9 +98,10 @@ pub struct Replica {
 
 impl Replica {
     /// Starts from the `view` at the boot.
-    pub fn new(view: &View) -> Self {
+    pub fn new(view: &View, genesis_catalog: &Catalog) -> Self {
         Self {
-            admission: Admission::default(),
+            queue: SubmissionQueue::default(),
+            item_history: ItemHistory::new(genesis_catalog.clone()),
             calendar: Calendar::new(&view.ledger),
             announcer: RuleAnnouncer::default(),
             date_wait: DateWait::default(),
@@ -111,37 +115,19 @@ impl Replica {
         }
     }
 
-    /// Returns the ticket of the submission with `new_submission`'s id, and creates that submission if there is none.
-    /// It is durable once the view's `last_ticket` reaches the ticket, and its entry may differ from the given one.
-    pub fn admit_entry<S: Store>(
-        &mut self,
-        view: &View,
-        store: &S,
-        new_submission: NewSubmission,
-        submit: impl FnOnce(Submission) -> Result<(), SubmitError>,
-    ) -> Result<Ticket, AdmissionError<S::Error>> {
-        if let Some(id) = &new_submission.id
-            && let Some(submission) = self.find_submission(view, store, id).map_err(AdmissionError::Store)?
-        {
-            return Ok(submission.ticket);
-        }
-        let NewSubmission { entry, submitted_unix_ms, .. } = &new_submission;
+    /// Refuses `entry` if it could execute under an earlier date than the depot's own.
+    pub(crate) fn check_date(&self, view: &View, entry: &EncodedEntry, clock: HostClock) -> Result<(), Refusal> {
         let is_blocked = || {
-            self.date_gate.blocks_entry(&view.ledger, view.depot, entry, *submitted_unix_ms)
+            self.date_gate.blocks_entry(&view.ledger, view.depot, entry, clock.unix_ms)
                 || self
                     .calendar
                     .claimed_date()
                     .is_some_and(|date| view.ledger.is_date_dependent(view.depot, entry, date))
         };
         if view.get_stale_reason().is_none() && (!self.is_date_settled(view) || self.is_queue_held || is_blocked()) {
-            return Err(Refusal::DateUnsettled.into());
+            return Err(Refusal::DateUnsettled);
         }
-        self.admission.create_submission(view, store, new_submission, submit)
-    }
-
-    /// Returns the ticket of the last submission with a source since the node started, or 0.
-    pub fn get_last_source_ticket(&self) -> Ticket {
-        self.admission.last_source_ticket
+        Ok(())
     }
 
     /// Returns the submission with `id`. It is durable once the view's `last_ticket` reaches its ticket.
@@ -151,18 +137,13 @@ impl Replica {
         store: &S,
         id: &str,
     ) -> Result<Option<Submission>, S::Error> {
-        self.admission.find_submission(view, store, id)
+        self.queue.find_submission(view, store, id)
     }
 
     /// Returns the admitted entries, synced or not, that will execute after the blocks in `store`, in their order.
     /// `store` must not change during the call.
     pub fn list_queued_entries<S: Store>(&self, store: &S) -> Result<Vec<EncodedEntry>, S::Error> {
-        self.admission.list_queued_entries(store)
-    }
-
-    /// Returns those of [`Self::list_queued_entries`] that `store` does not show yet.
-    pub fn list_unsynced_entries<S: Store>(&self, store: &S) -> Result<Vec<EncodedEntry>, S::Error> {
-        self.admission.list_unsynced_entries(store)
+        self.queue.list_queued_entries(store)
     }
 
     /// Logs a change of state, follows the date, and submits a due date report or rule announcement. Call it as soon as
@@ -208,7 +189,7 @@ impl Replica {
         self.is_queue_held = hold.is_some() && !is_stalled;
         if hold.is_none()
             && let Some(entry) = report.or_else(|| self.announcer.poll_entry(ledger, view.depot, now_us))
-            && !self.admission.has_generated_entry(view, store)?
+            && !self.queue.has_generated_entry(view, store)?
         {
             let submitted_unix_ms = clock.unix_ms;
             let new_submission = NewSubmission {
@@ -218,13 +199,11 @@ impl Replica {
                 entry,
                 submitted_by: String::new(),
                 submitted_unix_ms,
-                first_tried_height: None,
-                equivalent_entry_height: None,
+                is_unknown: false,
             };
-            match self.admission.create_submission(view, store, new_submission, submit) {
+            match self.queue.create_submission(view, new_submission, submit) {
                 Ok(ticket) => tracing::info!(ticket, date = %dates.own, "date report or rule announcement submitted"),
-                Err(AdmissionError::Refused(refusal)) => tracing::debug!(%refusal, "generated entry deferred"),
-                Err(AdmissionError::Store(error)) => return Err(error),
+                Err(refusal) => tracing::debug!(%refusal, "generated entry deferred"),
             }
         }
         let local_date = self.date_gate.get_awaited_date(ledger, clock.unix_ms).max(self.calendar.claimed_date());

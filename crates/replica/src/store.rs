@@ -1,7 +1,7 @@
 //! The interface to a node's disk. The node implements it with SQLite, and the simulator in memory.
 
 use slotledger_core_api::{Commit, Ticket};
-use slotledger_ledger::{Committee, CommitteeChange, EncodedEntry};
+use slotledger_ledger::{BookSearch, Card, Committee, CommitteeChange, EncodedEntry, ItemHistory, ItemIndex, Ledger};
 
 use crate::records::{Gap, Submission, SubmissionState};
 
@@ -20,6 +20,26 @@ pub trait Store {
     fn find_submission(&self, id: &str) -> Result<Option<Submission>, Self::Error>;
     /// Returns the greatest height with which `content` was passed to [`Transaction::insert_unmatched_entry`].
     fn find_unmatched_entry(&self, content: &EncodedEntry) -> Result<Option<u64>, Self::Error>;
+    /// Returns the last height above `min_height` of an unmatched entry that `is_match`, or that is too old to be compared.
+    fn search_unmatched_entries(
+        &self,
+        min_height: u64,
+        is_match: impl Fn(&EncodedEntry) -> bool,
+    ) -> Result<Option<u64>, Self::Error>;
+    /// Returns the highest ticket of a client's submission with `card`, or with goods and no card if that is `None`.
+    /// With `item`, the submission must also have that.
+    fn find_last_ticket(
+        &self,
+        ledger: &Ledger,
+        card: Option<Card>,
+        item: Option<ItemIndex>,
+    ) -> Result<Option<Ticket>, Self::Error>;
+    /// Returns whether an item name, a unit or a pack may have had another meaning at a lower height.
+    fn may_have_changed_spellings(&self) -> Result<bool, Self::Error>;
+    /// Adds the block after those of `history` to it. That block must be stored.
+    fn add_next_block(&self, history: &mut ItemHistory) -> Result<(), Self::Error>;
+    /// Adds this depot's entries below `end_sequence` to `search`, as far as they are stored.
+    fn run_book_search(&self, search: &mut BookSearch, end_sequence: u64) -> Result<(), Self::Error>;
     /// Returns the last value of [`Transaction::set_last_sender`].
     fn is_last_sender(&self) -> Result<bool, Self::Error>;
     /// Returns the core's votes.
@@ -62,8 +82,14 @@ pub trait Transaction {
 
     /// Records those of this depot's entries in `commit` that a client may retry, and that no ticket explains.
     fn insert_unmatched_entries(&mut self, commit: &Commit) -> Result<(), Self::Error> {
-        let mut entries =
-            commit.own_entries.iter().filter(|own| own.ticket.is_none() && !own.entry.decode().is_system());
-        entries.try_for_each(|own| self.insert_unmatched_entry(&own.entry.to_content(), commit.header.height))
+        for own in commit.own_entries.iter().filter(|own| own.ticket.is_none() && !own.entry.decode().is_system()) {
+            let (content, unanswered_content) = (own.entry.to_content(), own.entry.to_unanswered_content());
+            self.insert_unmatched_entry(&content, commit.header.height)?;
+            // A retry may lack the answers that the entry has.
+            if unanswered_content != content {
+                self.insert_unmatched_entry(&unanswered_content, commit.header.height)?;
+            }
+        }
+        Ok(())
     }
 }

@@ -6,7 +6,10 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use slotledger_core_api::{BlockStore, Checkpoint, Commit, RETAINED_CHECKPOINT_COUNT, Ticket};
-use slotledger_ledger::{CertifiedBlock, CommitProof, Committee, CommitteeChange, EncodedEntry, Ledger};
+use slotledger_ledger::{
+    BookSearch, Card, CertifiedBlock, CommitProof, Committee, CommitteeChange, EncodedEntry, ItemHistory, ItemIndex,
+    Ledger,
+};
 use slotledger_replica::{Gap, Store, Submission, SubmissionState, Transaction, WriteBatch};
 
 /// The synced blocks and checkpoints.
@@ -121,6 +124,38 @@ impl Store for Disk {
 
     fn find_unmatched_entry(&self, content: &EncodedEntry) -> Result<Option<u64>, Infallible> {
         Ok(self.unmatched_heights.get(content).copied())
+    }
+
+    fn search_unmatched_entries(
+        &self,
+        min_height: u64,
+        is_match: impl Fn(&EncodedEntry) -> bool,
+    ) -> Result<Option<u64>, Infallible> {
+        let matches = self.unmatched_heights.iter().filter(|&(entry, &height)| height > min_height && is_match(entry));
+        Ok(matches.map(|(_, &height)| height).max())
+    }
+
+    fn find_last_ticket(
+        &self,
+        _: &Ledger,
+        _: Option<Card>,
+        _: Option<ItemIndex>,
+    ) -> Result<Option<Ticket>, Infallible> {
+        unreachable!("simulated clients send no checked_id")
+    }
+
+    /// Simulated clients send codes and base units, whose meaning never changes.
+    fn may_have_changed_spellings(&self) -> Result<bool, Infallible> {
+        Ok(false)
+    }
+
+    fn add_next_block(&self, _: &mut ItemHistory) -> Result<(), Infallible> {
+        unreachable!("every simulated submission has a request hash")
+    }
+
+    fn run_book_search(&self, search: &mut BookSearch, _: u64) -> Result<(), Infallible> {
+        search.stop_at_gap();
+        Ok(())
     }
 
     fn is_last_sender(&self) -> Result<bool, Infallible> {

@@ -50,6 +50,11 @@ impl ItemHistory {
         self.height
     }
 
+    /// Returns the number of items at height 0.
+    pub fn get_genesis_item_count(&self) -> usize {
+        self.genesis_catalog.items.len()
+    }
+
     /// Adds the next `block`. `has_salt` is false under the first rule version, and `is_applied` takes an entry index.
     pub fn add_block(&mut self, block: &Block, has_salt: bool, is_applied: impl Fn(usize) -> bool) {
         self.height = block.height;

@@ -1,5 +1,6 @@
 //! The JSON form of an entry, shared by the HTTP API, CSV import and the simulator.
 
+mod answers;
 mod display;
 mod item_history;
 mod matching;

@@ -9,24 +9,24 @@ use axum::{Extension, Json};
 use serde::Deserialize;
 use serde_json::json;
 use slotledger_core_api::Ticket;
-use slotledger_http_api::{AtHeight, EntryReply, EntryStatus, Verdict};
+use slotledger_http_api::{EntryReply, EntryStatus, Verdict};
 use slotledger_ledger::EntryRequest;
-use slotledger_replica::{StaleReason, Store};
+use slotledger_replica::{Admitted, Attempt, Draft, StaleReason, Store, Submission, View};
 use tokio::time::Instant;
 use utoipa::openapi::{RefOr, Schema};
 use utoipa::{IntoParams, PartialSchema, ToSchema};
 
-use super::admission::{
-    Admitted, Attempt, SeriesParameters, check_date_jump, check_distant_date, check_later_counts, check_submitter,
-};
+use super::admission::{convert_error, parse_draft, read_clock};
 use super::auth::Principal;
 use super::entry_reply::{create_reply, describe_submission};
 use super::extract::{JsonObject, PathParameter, QueryParameters, SharedState};
-use super::problem::{Problem, query_snapshot};
-use super::reading::{ReadParameters, ReadReply, ReadSnapshot, Readable};
+use super::problem::{Problem, QueryError, query_snapshot};
+use super::reading::{ReadParameters, ReadSnapshot, Readable};
 use super::reply_budget::SubmissionReply;
+use crate::clock_steps::read_clock_offset_ms;
 use crate::host_clock::get_unix_time;
 use crate::shared::Shared;
+use crate::storage::Reader;
 
 const MAX_ID_LENGTH: usize = 256;
 const MAX_SOURCE_LENGTH: usize = 1024;
@@ -65,6 +65,18 @@ impl PartialSchema for SubmitRequest {
 
 impl ToSchema for SubmitRequest {}
 
+/// The parameters of a client that submits the rows of a file.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct SeriesParameters {
+    /// Where the entry came from. The node stores this text with the submission.
+    #[param(max_length = 1024)]
+    source: Option<String>,
+    /// Accepts a new entry only if the node has this `id`, and has accepted no entry with a `source` after it. An empty
+    /// value precedes all ids.
+    previous_id: Option<String>,
+}
+
 #[derive(Default, Deserialize, IntoParams)]
 #[serde(default)]
 #[into_params(parameter_in = Query)]
@@ -95,7 +107,7 @@ impl WaitParameters {
     (status = 403, description = "The token's role may not submit this kind"),
     (status = 409, description = "The id was used with other content, or is bound to another depot"),
     (status = 412, description = "The condition `previous_id` or `checked_id` does not hold"),
-    (status = 422, description = "The entry is invalid, a later count may already have made its change, or a jump of the date would allow a second ration"),
+    (status = 422, description = "The entry is invalid, or the node needs the answer to a `question`"),
     (status = 428, description = "The node lost a disk, and needs `first_tried_height` to tell whether this is a retry"),
     (status = 504, description = "The node's disk does not answer. The entry may still commit; repeat it with the same id"),
 ))]
@@ -115,16 +127,17 @@ pub(super) async fn submit_entry(
     if series.source.as_ref().is_some_and(|source| source.chars().count() > MAX_SOURCE_LENGTH) {
         return Err(Problem::unprocessable(format!("source must have at most {MAX_SOURCE_LENGTH} characters")));
     }
-    let attempt = Attempt { id, first_tried_height, checked_id, request: body.parse_fields()?, principal, series };
+    let draft = Draft { source: series.source, ..parse_draft(body, &principal)? };
+    let attempt = Attempt { id, first_tried_height, previous_id: series.previous_id, checked_id, draft };
     let (reading, reply) = loop {
-        match query_snapshot(&shared, |view, reader| attempt.admit_request(&shared, view, reader)).await? {
+        match query_snapshot(&shared, |view, reader| admit_request(&shared, view, reader, &attempt)).await? {
             Admitted::Submission(ticket) => {
                 wait_for_sync(&shared, ticket).await.map_err(Problem::into_unconfirmed)?;
                 break wait_for_commit(&shared, &attempt.id, deadline).await.map_err(Problem::into_unconfirmed)?;
             }
             Admitted::Unknown(reason) => {
                 let reading = ReadSnapshot::from(&*shared.view.borrow());
-                let reply = create_reply(attempt.id, attempt.request, attempt.principal.name, &reading);
+                let reply = create_reply(attempt.id, attempt.draft.request, principal.name, &reading);
                 let (verdict, submitted_unix_ms) =
                     (Verdict { reason, ..Verdict::default() }, get_unix_time().as_millis() as u64);
                 break (reading, EntryReply { status: EntryStatus::Unknown, verdict, submitted_unix_ms, ..reply });
@@ -134,6 +147,17 @@ pub(super) async fn submit_entry(
     };
     let status = if reply.status == EntryStatus::Pending { StatusCode::ACCEPTED } else { StatusCode::OK };
     Ok((status, reading.get_height_header(), Extension(SubmissionReply), Json(reply)))
+}
+
+fn admit_request(shared: &Shared, view: &View, reader: &Reader, attempt: &Attempt) -> Result<Admitted, QueryError> {
+    let submit = |submission: Submission| {
+        let ticket = submission.ticket;
+        shared.driver.submit(submission)?;
+        shared.clock_steps.lock().record_submission(ticket, read_clock_offset_ms());
+        Ok(())
+    };
+    let result = shared.replica.lock().admit_request(view, reader, attempt, read_clock(shared), submit);
+    result.map_err(|error| convert_error(shared, view, error))
 }
 
 /// Get a submission
@@ -179,36 +203,4 @@ async fn wait_for_commit(shared: &Shared, id: &str, deadline: Instant) -> Result
         drop(reading);
         let _ = tokio::time::timeout_at(deadline, views.wait_for(|view| view.ledger.height() > height)).await;
     }
-}
-
-/// Predict an entry's outcome
-///
-/// Executes the entry against the current state, without recording or transmitting it. Pending entries of this and
-/// other depots may change the outcome, so it is no basis for handing over goods.
-#[utoipa::path(post, path = "/v1/predictions", params(ReadParameters), request_body = EntryRequest, responses(
-    (status = 200, description = "The outcome if the entry committed next", body = AtHeight<Verdict>),
-))]
-pub(super) async fn predict_outcome(
-    State(shared): SharedState,
-    Extension(principal): Extension<Principal>,
-    readable: Readable,
-    body: JsonObject,
-) -> Result<ReadReply<Verdict>, Problem> {
-    let request = body.parse_fields()?;
-    query_snapshot(&shared, |view, reader| {
-        let reading = readable.read_shared_state(&shared, view)?;
-        let entry = view.ledger.resolve_request(&request).map_err(Problem::unprocessable)?;
-        check_submitter(
-            &view.ledger,
-            &view.ledger.attribute_entry(shared.config.index, &entry, &principal.name),
-            &principal,
-        )?;
-        // A prediction has no `source`, and an import predicts its counts without `after_sequence`.
-        check_later_counts(&shared, view, reader, (&request, request.after_sequence.is_some()), &entry)?;
-        check_date_jump(&shared, view, reader, &entry)?;
-        check_distant_date(&shared, view, reader, &entry)?;
-        let outcome = view.ledger.predict_outcome(shared.config.index, &entry);
-        Ok(reading.create_reply(Verdict::new(&outcome, view.ledger.catalog())))
-    })
-    .await
 }

@@ -13,7 +13,7 @@ use serde_json::{Map, Value};
 use super::problem::Problem;
 use crate::shared::Shared;
 
-/// The largest request body. The largest entry is under 1 KiB of JSON.
+/// The largest request body, except for a series. The largest entry is under 1 KiB of JSON.
 const MAX_BODY_BYTES: usize = 16 * 1024;
 
 pub(super) type SharedState = axum::extract::State<std::sync::Arc<Shared>>;
@@ -47,26 +47,24 @@ impl<State: Send + Sync> FromRequest<State> for JsonObject {
     type Rejection = Problem;
 
     async fn from_request(request: Request, _: &State) -> Result<Self, Problem> {
-        let bytes = tokio::time::timeout(BODY_TIMEOUT, read_body(request.into_body()))
-            .await
-            .map_err(|_| Problem::new(StatusCode::REQUEST_TIMEOUT, format!("the body took over {BODY_TIMEOUT:?}")))??;
-        serde_json::from_slice(&bytes)
-            .map(Self)
-            .map_err(|error| Problem::new(StatusCode::BAD_REQUEST, format!("the body is not a JSON object: {error}")))
+        Self::from_slice(&read_body(request.into_body(), MAX_BODY_BYTES).await?)
     }
 }
 
+/// Reads a body of at most `max_bytes`.
+pub(super) async fn read_body(body: Body, max_bytes: usize) -> Result<Vec<u8>, Problem> {
+    let result = tokio::time::timeout(BODY_TIMEOUT, collect_frames(body, max_bytes)).await;
+    result.map_err(|_| Problem::new(StatusCode::REQUEST_TIMEOUT, format!("the body took over {BODY_TIMEOUT:?}")))?
+}
+
 /// Copies and drops each frame as it arrives, because a frame of one byte holds a whole read buffer.
-async fn read_body(body: Body) -> Result<Vec<u8>, Problem> {
+async fn collect_frames(body: Body, max_bytes: usize) -> Result<Vec<u8>, Problem> {
     let (mut frames, mut bytes) = (body.into_data_stream(), Vec::new());
     while let Some(frame) = frames.next().await {
         let frame =
             frame.map_err(|error| Problem::new(StatusCode::BAD_REQUEST, format!("cannot read the body: {error}")))?;
-        if bytes.len() + frame.len() > MAX_BODY_BYTES {
-            return Err(Problem::new(
-                StatusCode::PAYLOAD_TOO_LARGE,
-                format!("the body exceeds {MAX_BODY_BYTES} bytes"),
-            ));
+        if bytes.len() + frame.len() > max_bytes {
+            return Err(Problem::new(StatusCode::PAYLOAD_TOO_LARGE, format!("the body exceeds {max_bytes} bytes")));
         }
         bytes.extend_from_slice(&frame);
     }
@@ -74,6 +72,12 @@ async fn read_body(body: Body) -> Result<Vec<u8>, Problem> {
 }
 
 impl JsonObject {
+    pub fn from_slice(bytes: &[u8]) -> Result<Self, Problem> {
+        serde_json::from_slice(bytes)
+            .map(Self)
+            .map_err(|error| Problem::new(StatusCode::BAD_REQUEST, format!("the body is not a JSON object: {error}")))
+    }
+
     /// Moves the fields called `names` into a new object.
     pub fn split_fields(&mut self, names: &[&str]) -> Self {
         Self(names.iter().filter_map(|name| self.0.remove_entry(*name)).collect())

@@ -13,6 +13,7 @@ mod node;
 mod notes;
 mod openapi;
 mod overview;
+mod predictions;
 mod problem;
 mod proposals;
 mod reading;
@@ -37,8 +38,6 @@ use httpdate::HttpDate;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-#[cfg(test)]
-pub(crate) use self::admission::match_released_submission;
 use self::auth::Authenticator;
 use self::extract::SharedState;
 use self::problem::Problem;
@@ -58,7 +57,8 @@ fn create_router(shared: Arc<Shared>) -> Router {
     let (router, description) = OpenApiRouter::new()
         .routes(routes!(entries::submit_entry, search::list_submissions))
         .routes(routes!(entries::get_submission))
-        .routes(routes!(entries::predict_outcome))
+        .routes(routes!(predictions::predict_outcome))
+        .routes(routes!(predictions::predict_series))
         .routes(routes!(notes::append_note, notes::list_notes))
         .routes(routes!(ledger::get_balances))
         .routes(routes!(ledger::get_catalog))

@@ -4,7 +4,7 @@ use axum::Json;
 use axum::http::{HeaderName, HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use slotledger_http_api::ProblemDocument;
-use slotledger_ledger::{Date, Question};
+use slotledger_ledger::Question;
 use slotledger_replica::{StaleReason, View};
 
 use crate::shared::Shared;
@@ -39,11 +39,6 @@ impl Problem {
     /// Adds the header `Slotledger-Height`.
     pub fn with_height(self, height: u64) -> Self {
         Self { height: Some(height), ..self }
-    }
-
-    /// Adds the member `date`.
-    pub fn with_date(self, date: Date) -> Self {
-        Self { document: ProblemDocument { date: Some(date), ..*self.document }.into(), ..self }
     }
 
     pub fn not_found(detail: impl ToString) -> Self {

@@ -7,7 +7,9 @@ use rusqlite::{Connection, OpenFlags, OptionalExtension, Params, Statement, Tran
 use serde_json::value::RawValue;
 use slotledger_core_api::Ticket;
 use slotledger_crypto::Digest;
-use slotledger_ledger::{BookSearch, CommitteeChange, Date, EncodedEntry, Header, Ledger, Movement};
+use slotledger_ledger::{
+    BookSearch, Card, CommitteeChange, Date, EncodedEntry, Header, ItemHistory, ItemIndex, Ledger, Movement,
+};
 use slotledger_replica::{Gap, Store, Submission, SubmissionState};
 
 use super::copies::{run_twice, select_twice};
@@ -151,20 +153,6 @@ impl Reader {
         Ok(self.get_effects(&submission)?.map(|effects| effects.date))
     }
 
-    /// Adds this depot's entries below `end_sequence` to `search`, as far as they are stored. Those that
-    /// `is_backdated` selects may have happened before the count.
-    pub fn run_book_search(
-        &self,
-        search: &mut BookSearch,
-        end_sequence: u64,
-        is_backdated: Option<book_search::SourceFilter>,
-    ) -> Result<(), StorageError> {
-        let gap_height = self.get_gaps()?.iter().filter(|gap| gap.has_own_entries).map(|gap| gap.last_height).max();
-        run_in_directory(&self.directory, || {
-            book_search::run_book_search(&self.connection, search, end_sequence, gap_height, is_backdated)
-        })
-    }
-
     /// Returns what reversed this depot's entry with `sequence`.
     pub fn get_reversal(&self, sequence: u64) -> Result<Option<Reversal>, StorageError> {
         run_in_directory(&self.directory, || effects::select_reversal(&self.connection, sequence))
@@ -173,36 +161,6 @@ impl Reader {
     /// Returns all depots' issues of at most `max_day_count` dates that end with that of `ledger`, which is at this height.
     pub fn get_issue_totals(&self, ledger: &Ledger, max_day_count: u16) -> Result<IssueTotals, StorageError> {
         run_in_directory(&self.directory, || select_issue_totals(&self.connection, ledger, max_day_count))
-    }
-
-    /// Returns whether an item name, a unit or a pack may have had another meaning at a lower height.
-    pub fn may_have_changed_spellings(&self) -> Result<bool, StorageError> {
-        let has_changed =
-            run_in_directory(&self.directory, || select_variable(&self.connection, HAS_CHANGED_SPELLINGS))?;
-        Ok(has_changed == Some(true) || !self.get_gaps()?.is_empty())
-    }
-
-    /// Returns the last height above `min_height` of an unmatched entry that `is_match`, or that is too old to be compared.
-    pub fn search_unmatched_entries(
-        &self,
-        min_height: u64,
-        is_match: impl Fn(&EncodedEntry) -> bool,
-    ) -> Result<Option<u64>, StorageError> {
-        let find_height = |statement: &mut Statement| {
-            for (index, row) in
-                statement.query_map([min_height.min(i64::MAX as u64)], |row| row.try_into())?.enumerate()
-            {
-                let (bytes, height): (Vec<u8>, u64) = row?;
-                let entry = EncodedEntry::from_bytes(&bytes)
-                    .map_err(|_| StorageFault::Corrupt("a row of orphans is not an entry".into()))?;
-                if index == MAX_COMPARED_ENTRIES || is_match(&entry) {
-                    return Ok(Some(height));
-                }
-            }
-            Ok(None)
-        };
-        let query = "SELECT entry, height FROM {orphan_heights} WHERE height > ?1 ORDER BY height DESC";
-        run_in_directory(&self.directory, || run_twice(&self.connection, query, find_height))
     }
 
     fn query_twice(&self, query: &str, parameters: impl Params + Copy) -> Result<Vec<u64>, StorageError> {
@@ -278,6 +236,57 @@ impl Store for Reader {
 
     fn find_unmatched_entry(&self, content: &EncodedEntry) -> Result<Option<u64>, StorageError> {
         Ok(self.query_twice("SELECT height FROM {orphans} WHERE entry = ?1", [content.as_bytes()])?.pop())
+    }
+
+    fn may_have_changed_spellings(&self) -> Result<bool, StorageError> {
+        let has_changed =
+            run_in_directory(&self.directory, || select_variable(&self.connection, HAS_CHANGED_SPELLINGS))?;
+        Ok(has_changed == Some(true) || !self.get_gaps()?.is_empty())
+    }
+
+    fn search_unmatched_entries(
+        &self,
+        min_height: u64,
+        is_match: impl Fn(&EncodedEntry) -> bool,
+    ) -> Result<Option<u64>, StorageError> {
+        let find_height = |statement: &mut Statement| {
+            for (index, row) in
+                statement.query_map([min_height.min(i64::MAX as u64)], |row| row.try_into())?.enumerate()
+            {
+                let (bytes, height): (Vec<u8>, u64) = row?;
+                let entry = EncodedEntry::from_bytes(&bytes)
+                    .map_err(|_| StorageFault::Corrupt("a row of orphans is not an entry".into()))?;
+                if index == MAX_COMPARED_ENTRIES || is_match(&entry) {
+                    return Ok(Some(height));
+                }
+            }
+            Ok(None)
+        };
+        let query = "SELECT entry, height FROM {orphan_heights} WHERE height > ?1 ORDER BY height DESC";
+        run_in_directory(&self.directory, || run_twice(&self.connection, query, find_height))
+    }
+
+    fn find_last_ticket(
+        &self,
+        ledger: &Ledger,
+        card: Option<Card>,
+        item: Option<ItemIndex>,
+    ) -> Result<Option<Ticket>, StorageError> {
+        let filter = SubmissionFilter { item, limit: 1, ..SubmissionFilter::for_card(ledger, card) };
+        Ok(self.search_submissions(&filter)?.first().map(|submission| submission.ticket))
+    }
+
+    fn add_next_block(&self, history: &mut ItemHistory) -> Result<(), StorageError> {
+        let stored = self.get_existing_block(history.height() + 1)?;
+        history.add_block(&stored.block.block, stored.salt.is_some(), |index| stored.get_outcome(index).is_applied());
+        Ok(())
+    }
+
+    fn run_book_search(&self, search: &mut BookSearch, end_sequence: u64) -> Result<(), StorageError> {
+        let gap_height = self.get_gaps()?.iter().filter(|gap| gap.has_own_entries).map(|gap| gap.last_height).max();
+        run_in_directory(&self.directory, || {
+            book_search::run_book_search(&self.connection, search, end_sequence, gap_height)
+        })
     }
 
     fn is_last_sender(&self) -> Result<bool, StorageError> {

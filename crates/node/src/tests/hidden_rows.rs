@@ -48,7 +48,7 @@ fn read_answers(depot: &Depot) -> Result<Vec<String>, StorageError> {
     let mut search_result = Ok(String::new());
     let _: Result<(), CountConflict> = depot.ledger.check_later_counts(1, &[], &count, None, |search| {
         search_result =
-            reader.run_book_search(search, depot.ledger.get_next_sequence(1), None).map(|()| format!("{search:?}"));
+            reader.run_book_search(search, depot.ledger.get_next_sequence(1)).map(|()| format!("{search:?}"));
         Ok(())
     });
     answers.push(search_result?);

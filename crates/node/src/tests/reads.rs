@@ -11,7 +11,7 @@ use slotledger_http_api::{AtHeight, Entries};
 use slotledger_ledger::{
     Committee, CountConflict, EncodedEntry, LateIssuePolicy, LinkKeyRotation, Operation, ProvenKey, Registration,
 };
-use slotledger_replica::{HostClock, Replica, StaleReason, View, WriteBatch};
+use slotledger_replica::{HostClock, Replica, StaleReason, Store, View, WriteBatch};
 
 use super::activity::search_ids;
 use super::checkpoints::replay_state;
@@ -83,7 +83,7 @@ impl Depot {
         reply.json
     }
 
-    fn load_recovered_view(&self, reader: &Reader) -> View {
+    pub fn load_recovered_view(&self, reader: &Reader) -> View {
         let public_key = self.ledger.committee().public_keys()[usize::from(self.config.index)];
         let mut view = View::load(reader, self.ledger.clone(), self.config.index, public_key).unwrap();
         view.is_recovered = true;
@@ -300,7 +300,7 @@ fn pending_entry_is_held_for_the_date_of_a_device_before_and_after_the_recovery(
     let clock = HostClock { unix_ms: to_unix_ms(0), monotonic_us: 0, is_continuous: false };
     for (device_day, expected_ticket) in [(0, None), (40, Some(2))] {
         let mut view = depot.load_recovered_view(&reader);
-        let mut replica = Replica::new(&view);
+        let mut replica = Replica::new(&view, depot.genesis.catalog());
         replica.record_device_time("amina", to_unix_ms(device_day), 0);
         for is_recovered in [false, true] {
             view.is_recovered = is_recovered;
@@ -326,7 +326,8 @@ fn pending_entry_is_held_until_other_depots_confirm_the_date_of_a_device() {
     store_pending_submission(&depot, 1, "a", &depot.encode_entry(create_issue(1)));
     let reader = Reader::open(&depot.config.data_dir).unwrap();
     let (view, status) = (depot.load_recovered_view(&reader), Status { state: State::Ready, ..Status::default() });
-    let (mut replica, unix_ms) = (Replica::new(&view), u64::from(depot.ledger.date().to_epoch_days()) * 86_400_000);
+    let (mut replica, unix_ms) =
+        (Replica::new(&view, depot.genesis.catalog()), u64::from(depot.ledger.date().to_epoch_days()) * 86_400_000);
     replica.record_device_time("amina", unix_ms + 40 * 86_400_000, 0);
     let [is_held, is_held_later] = [0, 60_000_000].map(|monotonic_us| {
         let clock = HostClock { unix_ms, monotonic_us, is_continuous: false };
@@ -436,7 +437,11 @@ fn node_in_a_stall_lags_only_if_the_depots_that_it_does_not_hear_at_its_height_a
         }));
         let heard_nodes = peers.iter().map(|peer| peer.depot).chain([depot.config.index]).collect();
         let status = Status { state, local_fault, heard_nodes, peers, ..Status::default() };
-        assert_eq!(Replica::new(&view).find_lag_reason(&view, &status, 0), expected, "{state:?} {peer_leads:?}");
+        assert_eq!(
+            Replica::new(&view, depot.genesis.catalog()).find_lag_reason(&view, &status, 0),
+            expected,
+            "{state:?} {peer_leads:?}"
+        );
     }
 }
 
@@ -445,7 +450,7 @@ fn lag_outlasts_a_pause_the_first_frames_of_a_returning_link_and_a_neighbour_tha
     let depot = create_depot_with_history();
     drop(open_storage(&depot).unwrap());
     let view = depot.load_recovered_view(&Reader::open(&depot.config.data_dir).unwrap());
-    let mut replica = Replica::new(&view);
+    let mut replica = Replica::new(&view, depot.genesis.catalog());
     for (time_s, state, is_resuming, problem, is_lagging) in [
         (0, State::NoQuorum, false, Some(PeerProblem::DiskLost), true),
         (1, State::NoQuorum, false, None, true),
@@ -496,7 +501,7 @@ fn search_for_a_book_quantity_passes_a_restart_and_stops_at_a_gap() {
     let check_count = |book_quantity: u64| {
         let count = json!({"kind": "count", "item": "diesel", "quantity": 7, "book_quantity": book_quantity});
         depot.ledger.check_later_counts(1, &[], &depot.encode_entry(count), None, |search| {
-            reader.run_book_search(search, depot.ledger.get_next_sequence(1), None).unwrap();
+            reader.run_book_search(search, depot.ledger.get_next_sequence(1)).unwrap();
             Ok(())
         })
     };

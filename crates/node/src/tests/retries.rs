@@ -4,14 +4,16 @@ use std::cell::Cell;
 use std::fs;
 
 use serde_json::{Value, json};
-use slotledger_ledger::{EncodedEntry, Item, ItemHistory, Ledger, Operation, Proposal, RepeatMatch};
+use slotledger_http_api::Role;
+use slotledger_ledger::{EncodedEntry, Item, Ledger, Operation, Proposal, RepeatMatch};
 use slotledger_replica::Store;
+use slotledger_replica::{AdmissionError, Admitted, Attempt, Draft, Refusal, Replica};
 
 use super::cluster::{Cluster, get_today};
 use super::concurrency::post_entry;
 use super::fixture::{Depot, SUPERVISOR, sign_operation_with_nonce, sign_proposal};
 use super::restore::store_pending_submission;
-use crate::http::match_released_submission;
+use crate::host_clock::read_host_clock;
 use crate::storage::Reader;
 
 impl Cluster {
@@ -156,7 +158,7 @@ fn other_quantity_in_packs_is_new_after_a_lost_disk_while_no_pack_has_changed() 
 }
 
 /// Starts a cluster whose node 0 has 40 bags of 25 kg as an earlier release stored them, and then resizes the bag.
-fn start_with_released_submission() -> Cluster {
+fn start_with_unhashed_submission() -> Cluster {
     let mut cluster = Cluster::start(get_today());
     cluster.restart_first_node(|config| {
         let mut depot = Depot::new();
@@ -172,7 +174,7 @@ fn start_with_released_submission() -> Cluster {
 
 #[test]
 fn submission_without_a_request_hash_confirms_only_the_content_that_it_had() {
-    let cluster = start_with_released_submission();
+    let cluster = start_with_unhashed_submission();
     for (item, quantity) in [("rice", "2 bags"), ("no such item", "9 crates"), ("rice", "2000")] {
         post_entry(&cluster.nodes[0], "released", create_receipt(item, quantity), 0)
             .assert_problem(409, "other content");
@@ -213,8 +215,9 @@ fn retry_without_a_request_hash_is_resolved_under_the_catalog_of_its_commit() {
     resize_bag(&mut depot, 7, 0);
     depot.store_blocks();
 
-    let (reader, ledger) = (Reader::open(&depot.config.data_dir).unwrap(), &depot.ledger);
-    let mut history = ItemHistory::new(depot.genesis.catalog().clone());
+    let reader = Reader::open(&depot.config.data_dir).unwrap();
+    let view = depot.load_recovered_view(&reader);
+    let mut replica = Replica::new(&view, depot.genesis.catalog());
     for (id, item, quantity, expected) in [
         ("10", "Rice 10", "40 bags", RepeatMatch::Same),
         ("25", "rice", "40 bags", RepeatMatch::Same),
@@ -226,10 +229,17 @@ fn retry_without_a_request_hash_is_resolved_under_the_catalog_of_its_commit() {
         ("after-gap", "rice", "40 bags", RepeatMatch::Unknown),
     ] {
         let request = serde_json::from_value(create_receipt(item, quantity)).unwrap();
-        let submission = reader.find_submission(id).unwrap().unwrap();
-        let match_step = || match_released_submission(&request, &submission, &mut history, ledger, &reader);
-        let repeat_match = std::iter::repeat_with(match_step).find_map(Result::unwrap);
-        assert_eq!(repeat_match, Some(expected), "{id}: {quantity} of {item}");
+        let attempt = Attempt::new(id.into(), None, Draft::new(request, String::new(), Role::Clerk));
+        let repeat_match = loop {
+            match replica.admit_request(&view, &reader, &attempt, read_host_clock(0), |_| panic!("{id} is new")) {
+                Ok(Admitted::Deferred) => {}
+                Ok(Admitted::Submission(_)) => break RepeatMatch::Same,
+                Ok(Admitted::Unknown(_)) => break RepeatMatch::Unknown,
+                Err(AdmissionError::Refused(Refusal::OtherContent(_))) => break RepeatMatch::Different,
+                Err(error) => panic!("{id}: {error:?}"),
+            }
+        };
+        assert_eq!(repeat_match, expected, "{id}: {quantity} of {item}");
     }
 }
 

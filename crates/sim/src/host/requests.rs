@@ -1,9 +1,10 @@
 //! The depot's client and the node's answers to it: what the HTTP API does on a real node.
 
 use slotledger_core_api::{Core, SubmitError, Ticket};
+use slotledger_http_api::Role;
 use slotledger_ledger::EncodedEntry;
 use slotledger_replica::{
-    AdmissionError, HostClock, NewSubmission, REVIEW_INTERVAL_US, Refusal, StaleReason, Store, Submission,
+    AdmissionError, Admitted, Attempt, Draft, HostClock, REVIEW_INTERVAL_US, Refusal, StaleReason, Store, Submission,
     SubmissionState,
 };
 use slotledger_scenario::{Commit, Reply, SECOND_US};
@@ -95,23 +96,18 @@ impl Host {
         first_tried_height: Option<u64>,
     ) -> Result<Ticket, Refusal> {
         let _span = self.enter_span(world);
-        let HostClock { unix_ms: submitted_unix_ms, monotonic_us, .. } = self.read_clock(world);
+        let clock = self.read_clock(world);
         let process = self.process.as_mut().filter(|process| !self.is_paused && process.view.is_recovered);
         let Process { node, replica, view, processor, .. } = process.ok_or(StaleReason::NotRecovered)?;
-        let new_submission = NewSubmission {
-            id: Some(id),
-            entry,
-            submitted_by: String::new(),
-            submitted_unix_ms,
-            first_tried_height,
-            request_hash: None,
-            source: None,
-            equivalent_entry_height: None,
-        };
-        let submit = |submission| processor.run_inline(world.now_us, || node.submit(monotonic_us, submission));
-        let result = replica.admit_entry(view, &self.disk, new_submission, submit);
+        let draft = Draft::new(view.ledger.describe_entry(&entry), String::new(), Role::Supervisor);
+        let attempt = Attempt::new(id, first_tried_height, draft);
+        let submit = |submission| processor.run_inline(world.now_us, || node.submit(clock.monotonic_us, submission));
+        let result = replica.admit_request(view, &self.disk, &attempt, clock, submit);
         self.finish_inputs(world);
-        result.map_err(|AdmissionError::Refused(refusal)| refusal)
+        match result.map_err(|AdmissionError::Refused(refusal)| refusal)? {
+            Admitted::Submission(ticket) => Ok(ticket),
+            admitted => unreachable!("{admitted:?} needs a request with a name or a pack, or a precondition"),
+        }
     }
 
     /// Tells the client the state of the submission with `ticket`, if that is one of its rows and on the disk.

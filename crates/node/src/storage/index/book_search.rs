@@ -1,16 +1,13 @@
 //! Walks through this depot's committed entries, newest first.
 
 use rusqlite::Connection;
-use slotledger_ledger::{BookSearch, Date, Movement, MovementKind};
+use slotledger_ledger::BookSearch;
 use slotledger_replica::SubmissionState;
 
 use super::effects::{Effects, Reversal};
 use crate::storage::copies::select_twice;
 use crate::storage::error::StorageFault;
 use crate::storage::rows::{decode_value, select_submissions};
-
-/// Selects imported entries by their `source` and the date of their booking.
-pub type SourceFilter<'a> = &'a dyn Fn(&str, Date) -> bool;
 
 /// Adds this depot's entries below `end_sequence` to `search`, newest first, until it is finished or the history ends.
 /// A missing sequence number is that of a boot entry, unless it may lie in a gap that ends at `gap_height` or earlier.
@@ -19,7 +16,6 @@ pub fn run_book_search(
     search: &mut BookSearch,
     mut end_sequence: u64,
     gap_height: Option<u64>,
-    is_backdated: Option<SourceFilter>,
 ) -> Result<(), StorageFault> {
     let select_submission = |sequence: u64| {
         let condition = "ticket = (SELECT ticket FROM effects WHERE sequence = ?1)";
@@ -45,19 +41,7 @@ pub fn run_book_search(
             break;
         };
         let key = sequence.to_le_bytes();
-        let Effects { date, mut movements } = decode_value("effects", &key, &data)?;
-        if let Some(is_backdated) = is_backdated
-            && select_submission(sequence)?.and_then(|it| it.source).is_some_and(|source| is_backdated(&source, date))
-        {
-            // The search takes a late issue for a change that a count may have seen. Confirmations have their own rule.
-            use MovementKind::{Issue, LateIssue, Receive, TransferOut, WriteOff};
-            let is_plain = |movement: &Movement| {
-                !movement.is_reversal && matches!(movement.kind, Issue | Receive | TransferOut | WriteOff)
-            };
-            if movements.iter().all(is_plain) {
-                movements.iter_mut().for_each(|movement| movement.kind = LateIssue);
-            }
-        }
+        let Effects { date, movements } = decode_value("effects", &key, &data)?;
         let reversal: Option<Reversal> =
             reversal_data.map(|data| decode_value("reversals", &key, &data)).transpose()?;
         search.add_entry(sequence, date, &movements, reversal.map(|reversal| reversal.sequence));

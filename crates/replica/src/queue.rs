@@ -1,4 +1,4 @@
-//! Decides whether a submitted entry is new, so that no retry applies twice.
+//! The depot's submissions from their acceptance to their commit.
 
 use std::collections::VecDeque;
 
@@ -6,11 +6,12 @@ use slotledger_core_api::{SubmitError, Ticket};
 use slotledger_ledger::EncodedEntry;
 
 use crate::records::{RequestHash, Submission, SubmissionState};
+use crate::refusal::Refusal;
 use crate::store::Store;
-use crate::view::{StaleReason, View};
+use crate::view::View;
 
 /// An entry from a client or from the node itself, before it has a ticket.
-pub struct NewSubmission {
+pub(crate) struct NewSubmission {
     /// The client's name for the entry; `None` if the node generated it.
     pub id: Option<String>,
     /// The hash of the client's request.
@@ -23,64 +24,29 @@ pub struct NewSubmission {
     pub submitted_by: String,
     /// The host's wall clock.
     pub submitted_unix_ms: u64,
-    /// The highest height that the client knew before its first try.
-    pub first_tried_height: Option<u64>,
-    /// The last height of an unmatched entry that differs from `entry`, and to which an earlier catalog may have resolved the request.
-    pub equivalent_entry_height: Option<u64>,
+    /// Whether an earlier try may have committed from a lost disk. The entry is then recorded and not sent.
+    pub is_unknown: bool,
 }
 
-/// Why a new submission was not recorded.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Refusal {
-    /// The core refused it.
-    #[error(transparent)]
-    Core(#[from] SubmitError),
-    /// It could not commit through this node.
-    #[error(transparent)]
-    Stale(#[from] StaleReason),
-    /// It could execute under an earlier date than this node's own.
-    #[error(
-        "the node waits for the depots to agree on today's date; if this lasts, see date_alarm in its status, and correct \
-         the clocks, sign in devices at other depots or have the officers run set-date"
-    )]
-    DateUnsettled,
-    /// This node could not tell its entries from those of the other process.
-    #[error("another node has started with this depot's key; switch one of them off and restart the other")]
-    Superseded,
-    /// It has no `first_tried_height`, and an equal entry of unknown id may have committed at this height.
-    #[error(
-        "this node lost the disk that knew the ids of its entries up to height {0}, and one of them may equal this one, \
-         so it cannot tell whether this is a retry; send it again with first_tried_height, which for a first try is \
-         the node's current height"
-    )]
-    MayBeRetry(u64),
-}
-
-/// Why [`Replica::admit_entry`](crate::Replica::admit_entry) returned no ticket.
-#[derive(Debug)]
-pub enum AdmissionError<E> {
-    /// Nothing was recorded.
-    Refused(Refusal),
-    /// The store failed.
-    Store(E),
-}
-
-impl<E> From<Refusal> for AdmissionError<E> {
-    fn from(refusal: Refusal) -> Self {
-        Self::Refused(refusal)
+/// Refuses every new entry while it could not commit through this node.
+pub(crate) fn check_view(view: &View) -> Result<(), Refusal> {
+    match view.get_stale_reason() {
+        Some(reason) => Err(reason.into()),
+        None if view.is_superseded => Err(Refusal::Superseded),
+        None => Ok(()),
     }
 }
 
 /// Assigns tickets, which reach the disk in increasing order.
 #[derive(Default)]
-pub(crate) struct Admission {
+pub(crate) struct SubmissionQueue {
     /// The submissions that the store may not show yet.
     unsynced: VecDeque<Submission>,
     /// The ticket of the last submission with a source since the node started, or 0.
     pub last_source_ticket: Ticket,
 }
 
-impl Admission {
+impl SubmissionQueue {
     /// Returns the submission with `id`. `view` must be at most as recent as `store`.
     pub fn find_submission<S: Store>(
         &mut self,
@@ -116,40 +82,19 @@ impl Admission {
     }
 
     /// Gives a ticket to `new_submission`, whose id the node does not know, and passes it to `submit`.
-    pub fn create_submission<S: Store>(
+    pub fn create_submission(
         &mut self,
         view: &View,
-        store: &S,
         new_submission: NewSubmission,
         submit: impl FnOnce(Submission) -> Result<(), SubmitError>,
-    ) -> Result<Ticket, AdmissionError<S::Error>> {
-        let NewSubmission {
-            id,
-            request_hash,
-            source,
-            entry,
-            submitted_by,
-            submitted_unix_ms,
-            first_tried_height,
-            equivalent_entry_height,
-        } = new_submission;
-        // Once the view is recovered, the store has every unmatched entry.
-        if let Some(reason) = view.get_stale_reason() {
-            return Err(Refusal::Stale(reason).into());
-        }
-        if view.is_superseded {
-            return Err(Refusal::Superseded.into());
-        }
-        let unmatched_height = store.get_unmatched_height(&entry).map_err(AdmissionError::Store)?;
-        let unmatched_height = unmatched_height.max(equivalent_entry_height).filter(|_| id.is_some());
-        let state = match (unmatched_height, first_tried_height) {
-            (Some(unmatched_height), None) => return Err(Refusal::MayBeRetry(unmatched_height).into()),
-            _ if unmatched_height > first_tried_height => SubmissionState::Unknown,
-            _ => SubmissionState::Pending,
-        };
+    ) -> Result<Ticket, Refusal> {
+        check_view(view)?;
+        let NewSubmission { id, request_hash, source, entry, submitted_by, submitted_unix_ms, is_unknown } =
+            new_submission;
+        let state = if is_unknown { SubmissionState::Unknown } else { SubmissionState::Pending };
         let ticket = self.unsynced.back().map_or(0, |submission| submission.ticket).max(view.last_ticket) + 1;
         let submission = Submission { ticket, id, request_hash, source, entry, submitted_by, submitted_unix_ms, state };
-        submit(submission.clone()).map_err(Refusal::Core)?;
+        submit(submission.clone())?;
         if submission.source.is_some() {
             self.last_source_ticket = ticket;
         }

@@ -1,0 +1,117 @@
+//! The outcomes that entries would have, without recording or transmitting them.
+
+use axum::Extension;
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::StatusCode;
+use serde::Deserialize;
+use serde_json::value::RawValue;
+use slotledger_http_api::{AtHeight, MAX_SERIES_BYTES, MAX_SERIES_LENGTH, Prediction, Predictions, Verdict};
+use slotledger_ledger::EntryRequest;
+use slotledger_replica::{Series, View};
+use utoipa::ToSchema;
+
+use super::admission::{convert_error, parse_draft, read_clock};
+use super::auth::Principal;
+use super::extract::{JsonObject, SharedState, read_body};
+use super::problem::{Problem, QueryError, query_snapshot};
+use super::reading::{ReadParameters, ReadReply, Readable};
+use crate::shared::Shared;
+use crate::storage::Reader;
+
+/// The number of entries of a series that are predicted while other requests wait.
+const SERIES_STEP_LENGTH: usize = 50;
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct SeriesRequest<'a> {
+    /// The entries without `id`, in the order of their submission.
+    #[serde(borrow)]
+    #[schema(value_type = Vec<EntryRequest>, max_items = 20_000)]
+    entries: Vec<&'a RawValue>,
+}
+
+/// Predict an entry's outcome
+///
+/// Executes the entry after this node's pending ones, and asks the questions that its submission would ask. Other
+/// entries may commit first and change the outcome, so it is no basis for handing over goods.
+#[utoipa::path(post, path = "/v1/predictions", params(ReadParameters), request_body = EntryRequest, responses(
+    (status = 200, description = "The outcome if the entry were submitted now", body = AtHeight<Verdict>),
+))]
+pub(super) async fn predict_outcome(
+    State(shared): SharedState,
+    Extension(principal): Extension<Principal>,
+    readable: Readable,
+    body: JsonObject,
+) -> Result<ReadReply<Verdict>, Problem> {
+    let draft = parse_draft(body, &principal)?;
+    query_snapshot(&shared, |view, reader| {
+        let snapshot = readable.read_shared_state(&shared, view)?;
+        let result = shared.replica.lock().predict_outcome(view, reader, &draft, read_clock(&shared));
+        let outcome = result.map_err(|error| convert_error(&shared, view, error))?;
+        Ok(snapshot.create_reply(Verdict::new(&outcome, view.ledger.catalog())))
+    })
+    .await
+}
+
+/// Predict a series of entries
+///
+/// Executes each entry after this node's pending ones and the earlier ones of the series.
+#[utoipa::path(post, path = "/v1/predictions/series", params(ReadParameters), request_body = inline(SeriesRequest), responses(
+    (status = 200, description = "The outcome, refusal or question of each entry", body = AtHeight<Predictions>),
+))]
+pub(super) async fn predict_series(
+    State(shared): SharedState,
+    Extension(principal): Extension<Principal>,
+    readable: Readable,
+    body: Body,
+) -> Result<ReadReply<Predictions>, Problem> {
+    let _permit = (shared.series_permit.try_acquire())
+        .map_err(|_| Problem::unavailable("the node predicts one series at a time"))?;
+    let bytes = read_body(body, MAX_SERIES_BYTES).await?;
+    let SeriesRequest { entries } = serde_json::from_slice(&bytes).map_err(|error| {
+        let status = if error.is_data() { StatusCode::UNPROCESSABLE_ENTITY } else { StatusCode::BAD_REQUEST };
+        Problem::new(status, format!("the body is not a JSON object with the array entries: {error}"))
+    })?;
+    if entries.len() > MAX_SERIES_LENGTH {
+        let detail = format!("the series has {} entries, and the limit is {MAX_SERIES_LENGTH}", entries.len());
+        return Err(Problem::new(StatusCode::PAYLOAD_TOO_LARGE, detail));
+    }
+    let (snapshot, mut series) = query_snapshot(&shared, |view, reader| {
+        let snapshot = readable.read_shared_state(&shared, view)?;
+        Ok((snapshot, shared.replica.lock().start_series(view, reader)?))
+    })
+    .await?;
+    let mut predictions = Vec::with_capacity(entries.len());
+    for entries in entries.chunks(SERIES_STEP_LENGTH) {
+        query_snapshot(&shared, |view, reader| {
+            for entry in entries {
+                predictions.push(match predict_next_entry(&shared, view, reader, &mut series, entry, &principal) {
+                    Err(QueryError::Refused(Problem { document, .. })) if document.status < 500 => {
+                        Prediction { refusal: Some(*document), ..Prediction::default() }
+                    }
+                    result => result?,
+                });
+            }
+            Ok(())
+        })
+        .await?;
+        tokio::task::yield_now().await;
+    }
+    Ok(snapshot.create_reply(Predictions { predictions }))
+}
+
+fn predict_next_entry(
+    shared: &Shared,
+    view: &View,
+    reader: &Reader,
+    series: &mut Series,
+    entry: &RawValue,
+    principal: &Principal,
+) -> Result<Prediction, QueryError> {
+    let draft = parse_draft(JsonObject::from_slice(entry.get().as_bytes())?, principal)?;
+    let result = shared.replica.lock().extend_series(view, reader, series, &draft, read_clock(shared));
+    let (sequence, outcome) = result.map_err(|error| convert_error(shared, view, error))?;
+    let verdict = Verdict::new(&outcome, series.ledger().catalog());
+    Ok(Prediction { sequence: Some(sequence), verdict, refusal: None })
+}

@@ -1,0 +1,67 @@
+//! What a client sends, and the state against which it is checked.
+
+use slotledger_crypto::NodeIndex;
+use slotledger_http_api::Role;
+use slotledger_ledger::{EncodedEntry, EntryRequest, Ledger};
+
+use crate::calendar::HostClock;
+use crate::refusal::Refusal;
+use crate::view::View;
+
+/// What a submission and a prediction have in common.
+pub struct Draft {
+    /// The entry.
+    pub request: EntryRequest,
+    /// The name of the token's holder.
+    pub submitted_by: String,
+    /// The token's role.
+    pub role: Role,
+    /// The client's note on where the entry came from.
+    pub source: Option<String>,
+}
+
+impl Draft {
+    /// Returns the draft of `request` without any optional field.
+    pub fn new(request: EntryRequest, submitted_by: String, role: Role) -> Self {
+        Self { request, submitted_by, role, source: None }
+    }
+
+    pub(super) fn check_permission(&self) -> Result<(), Refusal> {
+        let role = if self.request.needs_supervisor() { Role::Supervisor } else { Role::Clerk };
+        (self.role >= role).then_some(()).ok_or(Refusal::Forbidden(self.request.kind, role))
+    }
+}
+
+/// One try to submit a [`Draft`].
+pub struct Attempt {
+    /// The client's name for the entry.
+    pub id: String,
+    /// The highest height that the client knew before its first try.
+    pub first_tried_height: Option<u64>,
+    /// The last entry with a source that the client knows.
+    pub previous_id: Option<String>,
+    /// The last entry with the same card, or with the same items and no card, that the client knows.
+    pub checked_id: Option<String>,
+    /// The entry and its submitter.
+    pub draft: Draft,
+}
+
+impl Attempt {
+    /// Returns the attempt without preconditions.
+    pub fn new(id: String, first_tried_height: Option<u64>, draft: Draft) -> Self {
+        Self { id, first_tried_height, previous_id: None, checked_id: None, draft }
+    }
+}
+
+/// The state against which a [`Draft`] is checked.
+pub(super) struct Context<'a, S> {
+    pub view: &'a View,
+    /// It is at the height of `view`.
+    pub store: &'a S,
+    pub depot: NodeIndex,
+    /// The ledger of `view`, or in a series its copy after the entries that precede the draft.
+    pub ledger: &'a Ledger,
+    /// The depot's entries that will execute after `ledger` and before the draft.
+    pub queued_entries: &'a [EncodedEntry],
+    pub clock: HostClock,
+}

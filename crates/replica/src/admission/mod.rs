@@ -1,0 +1,143 @@
+//! Decides whether a request repeats a submission, is refused, needs an answer or joins the queue.
+//!
+//! The `view` and the `store` of a call must be at one height, and no other request may run during the call. Each entry
+//! is then checked against exactly the entries that will execute before it.
+
+mod attempt;
+mod counts;
+mod preconditions;
+mod retry;
+mod series;
+
+use slotledger_core_api::SubmitError;
+use slotledger_http_api::get_bound_depot;
+use slotledger_ledger::{EncodedEntry, Outcome, RequestError};
+
+use self::attempt::Context;
+pub use self::attempt::{Attempt, Draft};
+pub use self::retry::Admitted;
+pub use self::series::Series;
+use crate::calendar::HostClock;
+use crate::queue::{NewSubmission, check_view};
+use crate::records::Submission;
+use crate::refusal::{AdmissionError, Refusal};
+use crate::replica::Replica;
+use crate::store::Store;
+use crate::view::{StaleReason, View};
+
+impl Replica {
+    /// Returns the submission with `attempt`'s id. If there is none, creates one and passes it to `submit`.
+    pub fn admit_request<S: Store>(
+        &mut self,
+        view: &View,
+        store: &S,
+        attempt: &Attempt,
+        clock: HostClock,
+        submit: impl FnOnce(Submission) -> Result<(), SubmitError>,
+    ) -> Result<Admitted, AdmissionError<S::Error>> {
+        let Attempt { id, first_tried_height, draft, .. } = attempt;
+        let (ledger, depot) = (&*view.ledger, view.depot);
+        let earlier_submission = self.find_submission(view, store, id).map_err(AdmissionError::Store)?;
+        // A repeat records nothing, so every role may use it to learn a result whose reply was lost.
+        if earlier_submission.is_none() {
+            draft.check_permission()?;
+        }
+        // An old catalog could make a valid request look malformed.
+        if !view.is_recovered {
+            return Err(StaleReason::NotRecovered.into());
+        }
+        if let Some(submission) = earlier_submission {
+            return retry::check_repeat(&draft.request, &submission, &mut self.item_history, ledger, store);
+        }
+        if let Some(bound_depot) = get_bound_depot(id).filter(|&bound_depot| bound_depot != depot) {
+            return Err(Refusal::OtherDepot { id: id.clone(), bound_depot, depot }.into());
+        }
+        let lost_try_height =
+            retry::find_lost_try(attempt, &self.item_history, view, store).map_err(AdmissionError::Store)?;
+        // A refusal of the preconditions or the content is true only if no earlier try can have been recorded.
+        let may_be_retry = lost_try_height > *first_tried_height;
+        let is_unknown = may_be_retry && first_tried_height.is_some();
+        let content = match ledger.resolve_request(&draft.request) {
+            Err(RequestError::UnknownItem(_) | RequestError::Quantity(_)) if is_unknown => {
+                return Ok(Admitted::Unknown(None));
+            }
+            result => result?,
+        };
+        match preconditions::check_preconditions(attempt, &mut self.queue, view, store) {
+            // A stored `source` would claim that the entries before it are settled, so nothing is recorded.
+            Err(AdmissionError::Refused(_)) if is_unknown => return Ok(Admitted::Unknown(None)),
+            result => result?,
+        }
+        // A question or a refusal from an outdated state could be wrong.
+        check_view(view)?;
+        let entry = match lost_try_height.filter(|_| may_be_retry) {
+            Some(_) if is_unknown => ledger.attribute_entry(depot, &content, &draft.submitted_by),
+            Some(height) => return Err(Refusal::MayBeRetry(height).into()),
+            None => {
+                let queued_entries = &self.list_queued_entries(store).map_err(AdmissionError::Store)?;
+                self.prepare_entry(&Context { view, store, depot, ledger, queued_entries, clock }, draft)?
+            }
+        };
+        let new_submission = NewSubmission {
+            id: Some(id.clone()),
+            request_hash: Some(retry::hash_request(&draft.request)),
+            source: draft.source.clone(),
+            entry,
+            submitted_by: draft.submitted_by.clone(),
+            submitted_unix_ms: clock.unix_ms,
+            is_unknown,
+        };
+
+        Ok(Admitted::Submission(self.queue.create_submission(view, new_submission, submit)?))
+    }
+
+    /// Returns the outcome that `draft` would have after the depot's queued entries, or what would refuse it.
+    pub fn predict_outcome<S: Store>(
+        &mut self,
+        view: &View,
+        store: &S,
+        draft: &Draft,
+        clock: HostClock,
+    ) -> Result<Outcome, AdmissionError<S::Error>> {
+        let (ledger, depot) = (&*view.ledger, view.depot);
+        let queued_entries = &self.list_queued_entries(store).map_err(AdmissionError::Store)?;
+        let entry = self.prepare_entry(&Context { view, store, depot, ledger, queued_entries, clock }, draft)?;
+        Ok(Series::new(view, queued_entries.clone()).ledger().predict_outcome(depot, &entry))
+    }
+
+    /// Returns the series that starts after the depot's queued entries.
+    pub fn start_series<S: Store>(&self, view: &View, store: &S) -> Result<Series, S::Error> {
+        Ok(Series::new(view, self.list_queued_entries(store)?))
+    }
+
+    /// Appends `draft` to `series`, unless its submission would be refused. Returns its sequence number and its outcome.
+    pub fn extend_series<S: Store>(
+        &mut self,
+        view: &View,
+        store: &S,
+        series: &mut Series,
+        draft: &Draft,
+        clock: HostClock,
+    ) -> Result<(u64, Outcome), AdmissionError<S::Error>> {
+        draft.check_permission()?;
+        let context = Context { view, store, depot: view.depot, ledger: series.ledger(), queued_entries: &[], clock };
+        let entry = self.prepare_entry(&context, draft)?;
+        Ok(series.append_entry(entry)?)
+    }
+
+    /// Returns the entry to queue for `draft`, which is no retry. Submissions and predictions share all of these checks.
+    fn prepare_entry<S: Store>(
+        &mut self,
+        context: &Context<S>,
+        draft: &Draft,
+    ) -> Result<EncodedEntry, AdmissionError<S::Error>> {
+        let Context { view, depot, ledger, clock, .. } = *context;
+        let content = ledger.resolve_request(&draft.request)?;
+        self.check_date(view, &content, clock)?;
+        let entry = ledger.attribute_entry(depot, &counts::prepare_entry(context, draft)?, &draft.submitted_by);
+        if ledger.is_submitter_omitted(&entry, &draft.submitted_by) {
+            return Err(Refusal::NoRoomForSubmitter(entry.as_bytes().len(), draft.submitted_by.clone()).into());
+        }
+        Ok(entry)
+    }
+}

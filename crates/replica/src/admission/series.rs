@@ -1,0 +1,52 @@
+//! Executes a depot's entries on a copy of the ledger, before they commit or are submitted.
+
+use slotledger_crypto::NodeIndex;
+use slotledger_ledger::{Batch, Block, BlockError, EncodedEntry, Ledger, Outcome};
+
+use crate::view::{StaleReason, View};
+
+/// The state that the ledger would have if one depot's entries committed next.
+pub struct Series {
+    depot: NodeIndex,
+    ledger: Ledger,
+}
+
+impl Series {
+    /// Returns the state of `view` after `queued_entries`, or after none of them if they cannot commit.
+    pub(super) fn new(view: &View, queued_entries: Vec<EncodedEntry>) -> Self {
+        let mut series = Self { depot: view.depot, ledger: Ledger::clone(&view.ledger) };
+        if !queued_entries.is_empty() {
+            _ = series.execute_entries(queued_entries);
+        }
+        series
+    }
+
+    /// Returns the state after the last entry.
+    pub fn ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+
+    /// Returns the sequence number of the depot's last entry, unless it has none.
+    pub fn get_last_sequence(&self) -> Option<u64> {
+        self.ledger.get_next_sequence(self.depot).checked_sub(1)
+    }
+
+    /// Executes `entry`, and returns its sequence number and its outcome.
+    pub(super) fn append_entry(&mut self, entry: EncodedEntry) -> Result<(u64, Outcome), StaleReason> {
+        let sequence = self.ledger.get_next_sequence(self.depot);
+        Ok((sequence, self.execute_entries(vec![entry])?.remove(0)))
+    }
+
+    fn execute_entries(&mut self, entries: Vec<EncodedEntry>) -> Result<Vec<Outcome>, StaleReason> {
+        let block = Block { height: self.ledger.height() + 1, batches: vec![Batch { depot: self.depot, entries }] };
+        let execution = self.ledger.execute(&block).map_err(|error| match error {
+            BlockError::UnsupportedRuleVersion { active, .. } => {
+                StaleReason::UnsupportedRules { height: block.height, rule_version: active }
+            }
+            _ => StaleReason::NotAMember,
+        })?;
+        let outcomes = execution.outcomes.clone();
+        self.ledger.apply(execution);
+        Ok(outcomes)
+    }
+}

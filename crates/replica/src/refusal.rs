@@ -1,0 +1,87 @@
+//! The reasons why a request is not recorded.
+
+use slotledger_core_api::SubmitError;
+use slotledger_crypto::NodeIndex;
+use slotledger_http_api::Role;
+use slotledger_ledger::{EntryKind, MAX_ENTRY_BYTES, Question, RequestError};
+
+use crate::view::StaleReason;
+
+/// Why a request was not recorded.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum Refusal {
+    /// The core refused it.
+    #[error(transparent)]
+    Core(#[from] SubmitError),
+    /// It could not commit through this node.
+    #[error(transparent)]
+    Stale(#[from] StaleReason),
+    /// It could execute under an earlier date than this node's own.
+    #[error(
+        "the node waits for the depots to agree on today's date; if this lasts, see date_alarm in its status, and correct \
+         the clocks, sign in devices at other depots or have the officers run set-date"
+    )]
+    DateUnsettled,
+    /// This node could not tell its entries from those of the other process.
+    #[error("another node has started with this depot's key; switch one of them off and restart the other")]
+    Superseded,
+    /// It has no `first_tried_height`, and an equal entry of unknown id may have committed at this height.
+    #[error(
+        "this node lost the disk that knew the ids of its entries up to height {0}, and one of them may equal this one, \
+         so it cannot tell whether this is a retry; send it again with first_tried_height, which for a first try is \
+         the node's current height"
+    )]
+    MayBeRetry(u64),
+    /// Its kind needs at least this role.
+    #[error("kind {0} requires a {role} token", role = if *.1 == Role::Clerk { "clerk or supervisor" } else { "supervisor" })]
+    Forbidden(EntryKind, Role),
+    /// Its id is one that only another depot accepts.
+    #[error(
+        "id {id:?} is bound to depot {bound_depot}, where it may have applied, and this is depot {depot}; ask depot \
+         {bound_depot}'s node for its outcome"
+    )]
+    OtherDepot {
+        /// The request's id.
+        id: String,
+        /// The depot that the id names.
+        bound_depot: NodeIndex,
+        /// This node's depot.
+        depot: NodeIndex,
+    },
+    /// This id names another entry.
+    #[error("id {0:?} was already used with other content")]
+    OtherContent(String),
+    /// Its `previous_id` or `checked_id` does not hold.
+    #[error("{0}")]
+    PreconditionFailed(String),
+    /// It is malformed.
+    #[error(transparent)]
+    Request(#[from] RequestError),
+    /// Its entry of this many bytes has no room for this name.
+    #[error(
+        "the entry needs {0} bytes, which leaves no room for the submitter {1:?} within the limit of {MAX_ENTRY_BYTES}; \
+         split its lines between two entries"
+    )]
+    NoRoomForSubmitter(usize, String),
+    /// It contradicts the depot's stock or history.
+    #[error("{0}")]
+    Contradiction(String),
+    /// It needs a fact that only a person knows.
+    #[error(transparent)]
+    Question(#[from] Question),
+}
+
+/// Why the admission of a request ended without a result.
+#[derive(Debug)]
+pub enum AdmissionError<E> {
+    /// Nothing was recorded.
+    Refused(Refusal),
+    /// The store failed.
+    Store(E),
+}
+
+impl<E, R: Into<Refusal>> From<R> for AdmissionError<E> {
+    fn from(refusal: R) -> Self {
+        Self::Refused(refusal.into())
+    }
+}
