@@ -1,3 +1,5 @@
+//! The goods that an entry would move.
+//!
 //! An entry names a lot by its code, and takes that code's earliest expiry date first. A request may state the dates that
 //! its author means, and is refused if the entry would move others.
 
@@ -7,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use slotledger_crypto::NodeIndex;
 
 use super::Executor;
-use crate::{Date, EncodedEntry, ItemIndex, Ledger, LotCode};
+use crate::{Date, EncodedEntry, ItemIndex, Ledger, LotCode, Movement, Outcome};
 
 /// A quantity of one lot with one expiry date that an entry must move.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
@@ -36,6 +38,13 @@ pub struct UnexpectedExpiry {
 }
 
 impl Ledger {
+    /// Returns the outcome and the movements that `entry` would have as `depot`'s next one.
+    pub fn predict_movements(&self, depot: NodeIndex, entry: &EncodedEntry) -> (Outcome, Vec<Movement>) {
+        let mut executor = self.create_executor();
+        executor.start_batch(depot);
+        (executor.execute_entry(entry), executor.movements)
+    }
+
     /// Checks that `entry`, after `depot`'s `queued_entries`, moves `expected_lots` instead of other dates of those lots.
     /// A node calls this before it admits an entry; the result of a block does not depend on it.
     pub fn check_expected_lots(

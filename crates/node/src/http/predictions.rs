@@ -4,15 +4,18 @@ use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
-use slotledger_http_api::{AtHeight, MAX_SERIES_BYTES, MAX_SERIES_LENGTH, Prediction, Predictions, Verdict};
+use slotledger_http_api::{
+    AtHeight, EntryMovement, MAX_SERIES_BYTES, MAX_SERIES_LENGTH, Prediction, Predictions, Verdict,
+};
 use slotledger_ledger::EntryRequest;
 use slotledger_replica::{Series, View};
 use utoipa::ToSchema;
 
 use super::admission::{convert_error, parse_draft, read_clock};
 use super::auth::Principal;
+use super::entry_reply::describe_movements;
 use super::extract::{JsonObject, SharedState, read_body};
 use super::problem::{Problem, QueryError, query_snapshot};
 use super::reading::{ReadParameters, ReadReply, Readable};
@@ -31,25 +34,35 @@ struct SeriesRequest<'a> {
     entries: Vec<&'a RawValue>,
 }
 
+/// The predicted effect of one entry.
+#[derive(Serialize, ToSchema)]
+pub(super) struct EntryPrediction {
+    #[serde(flatten)]
+    verdict: Verdict,
+    /// What the entry would move, such as a count's difference.
+    movements: Vec<EntryMovement>,
+}
+
 /// Predict an entry's outcome
 ///
 /// Executes the entry after this node's pending ones, and asks the questions that its submission would ask. Other
 /// entries may commit first and change the outcome, so it is no basis for handing over goods.
 #[utoipa::path(post, path = "/v1/predictions", params(ReadParameters), request_body = EntryRequest, responses(
-    (status = 200, description = "The outcome if the entry were submitted now", body = AtHeight<Verdict>),
+    (status = 200, description = "The outcome if the entry were submitted now", body = AtHeight<EntryPrediction>),
 ))]
 pub(super) async fn predict_outcome(
     State(shared): SharedState,
     Extension(principal): Extension<Principal>,
     readable: Readable,
     body: JsonObject,
-) -> Result<ReadReply<Verdict>, Problem> {
+) -> Result<ReadReply<EntryPrediction>, Problem> {
     let draft = parse_draft(body, &principal)?;
     query_snapshot(&shared, |view, reader| {
         let snapshot = readable.read_shared_state(&shared, view)?;
         let result = shared.replica.lock().predict_outcome(view, reader, &draft, read_clock(&shared));
-        let outcome = result.map_err(|error| convert_error(&shared, view, error))?;
-        Ok(snapshot.create_reply(Verdict::new(&outcome, view.ledger.catalog())))
+        let (outcome, movements) = result.map_err(|error| convert_error(&shared, view, error))?;
+        let verdict = Verdict::new(&outcome, view.ledger.catalog());
+        Ok(snapshot.create_reply(EntryPrediction { verdict, movements: describe_movements(movements, &view.ledger) }))
     })
     .await
 }

@@ -11,7 +11,7 @@ mod series;
 
 use slotledger_core_api::SubmitError;
 use slotledger_http_api::get_bound_depot;
-use slotledger_ledger::{EncodedEntry, Outcome, RequestError};
+use slotledger_ledger::{EncodedEntry, Movement, Outcome, RequestError};
 
 use self::attempt::Context;
 pub use self::attempt::{Attempt, Draft};
@@ -91,18 +91,18 @@ impl Replica {
         Ok(Admitted::Submission(self.queue.create_submission(view, new_submission, submit)?))
     }
 
-    /// Returns the outcome that `draft` would have after the depot's queued entries, or what would refuse it.
+    /// Returns the outcome and the movements that `draft` would have after the depot's queued entries, or what would refuse it.
     pub fn predict_outcome<S: Store>(
         &mut self,
         view: &View,
         store: &S,
         draft: &Draft,
         clock: HostClock,
-    ) -> Result<Outcome, AdmissionError<S::Error>> {
+    ) -> Result<(Outcome, Vec<Movement>), AdmissionError<S::Error>> {
         let (ledger, depot) = (&*view.ledger, view.depot);
         let queued_entries = &self.list_queued_entries(store).map_err(AdmissionError::Store)?;
         let entry = self.prepare_entry(&Context { view, store, depot, ledger, queued_entries, clock }, draft)?;
-        Ok(Series::new(view, queued_entries.clone()).ledger().predict_outcome(depot, &entry))
+        Ok(Series::new(view, queued_entries.clone()).ledger().predict_movements(depot, &entry))
     }
 
     /// Returns the series that starts after the depot's queued entries.
@@ -135,6 +135,9 @@ impl Replica {
         let content = ledger.resolve_request(&draft.request)?;
         self.check_date(view, &content, clock)?;
         let entry = ledger.attribute_entry(depot, &counts::prepare_entry(context, draft)?, &draft.submitted_by);
+        let expected_lots = draft.request.expected_lots.as_deref().unwrap_or_default();
+        (ledger.check_expected_lots(depot, context.queued_entries, &entry, expected_lots))
+            .map_err(|error| Refusal::Contradiction(error.to_string()))?;
         if ledger.is_submitter_omitted(&entry, &draft.submitted_by) {
             return Err(Refusal::NoRoomForSubmitter(entry.as_bytes().len(), draft.submitted_by.clone()).into());
         }
