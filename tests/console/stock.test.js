@@ -16,6 +16,7 @@ import {
   waitForText,
 } from "./browser.js";
 import { startFixture } from "./fixture.js";
+import { fillSheet, startCount, submitSheet } from "./stocktake.js";
 
 const { describeOnDevices } = await startFixture();
 
@@ -76,9 +77,12 @@ describeOnDevices("stock", 3, ({ node, decimalMark, openAs }) => {
     await assertVerdict(page, "Receive", "Recorded");
 
     // An issue commits while the count of 495 against 500 is being entered, so both differences apply.
-    await clickButton(lotRow, "Count");
+    await startCount(page);
     await node.commitEntry({ kind: "issue", item: "amoxicillin", quantity: 10, recipient: "clinic-1" });
-    await submitDialog(page, { "Counted quantity": "495", "Reason for a difference": "missing" });
+    await fillSheet(page, { "amoxicillin, lot A392/174": "495" });
+    await page.getByLabel("Reason for amoxicillin, lot A392/174").selectOption("missing");
+    await submitSheet(page, {});
+    await openPage(page, "Stock");
     await waitForText(lotRow, /485 dose/);
     await clickButton(lotRow, "Write off");
     await submitDialog(page, { Quantity: "5", Reason: "cold_chain" });

@@ -1,6 +1,8 @@
 /** @file The actions of a supervisor who counts stock. */
 
-import { clickButton, openPage } from "./browser.js";
+import assert from "node:assert/strict";
+import { answerQuestion, clickButton, openPage, submitDialog } from "./browser.js";
+import { waitUntil } from "./cluster.js";
 
 /** @import { Page } from "playwright-core" */
 
@@ -21,22 +23,31 @@ export async function fillSheet(page, quantities) {
 }
 
 /**
- * Fills the open sheet and submits it, up to the answer to its first question.
+ * Fills the open sheet, presses Review and answers the question that every stocktake meets.
+ * @param {Page} page
+ * @param {Record<string, string>} quantities
+ * @param {boolean} [hasUnbookedDocuments]
+ */
+export async function reviewSheet(page, quantities, hasUnbookedDocuments = false) {
+  await fillSheet(page, quantities);
+  await clickButton(page, "Review");
+  const label = hasUnbookedDocuments ? "Yes, some documents were not booked yet" : "No, everything was booked";
+  await answerQuestion(page, /not booked yet/, label);
+}
+
+/**
+ * Submits the open sheet. The page then displays the result cards.
  * @param {Page} page
  * @param {Record<string, string>} quantities
  * @param {{hasUnbookedDocuments?: boolean, isLarge?: boolean}} [options] `isLarge` acknowledges a large difference.
  */
-export async function submitSheet(page, quantities, { hasUnbookedDocuments = false, isLarge = false } = {}) {
-  await fillSheet(page, quantities);
-  await clickButton(page, "Review");
-  const dialog = page.getByRole("dialog");
-  if (isLarge) await dialog.getByLabel("I have checked them").check();
-  await clickButton(dialog, "Submit");
-  await page.getByRole("alertdialog").getByRole("button").nth(Number(hasUnbookedDocuments)).click();
+export async function submitSheet(page, quantities, { hasUnbookedDocuments, isLarge } = {}) {
+  await reviewSheet(page, quantities, hasUnbookedDocuments);
+  await submitDialog(page, isLarge ? { "I have checked them": true } : {});
 }
 
 /**
- * Starts a sheet and submits `quantities`. The page then displays the result cards.
+ * Starts a sheet and submits `quantities`.
  * @param {Page} page
  * @param {Record<string, string>} quantities
  * @param {Parameters<typeof submitSheet>[2]} [options]
@@ -44,5 +55,30 @@ export async function submitSheet(page, quantities, { hasUnbookedDocuments = fal
 export async function submitCount(page, quantities, options) {
   await startCount(page);
   await submitSheet(page, quantities, options);
-  await page.getByRole("button", { name: "Start count" }).waitFor();
+}
+
+/**
+ * Waits until `page` has no open entry, and checks that each is recorded.
+ * @param {Page} page
+ */
+export async function clearResults(page) {
+  await page.locator(".card").first().waitFor();
+  await waitUntil(async () => assert.deepEqual(await page.locator(".card:not(.go)").allInnerTexts(), []));
+  await page.locator(".clear-all").dispatchEvent("click");
+  await page.locator(".card").first().waitFor({ state: "detached" });
+}
+
+/**
+ * @param {import("./cluster.js").ClusterNode} node
+ * @param {string} item
+ * @param {string} [lot]
+ * @returns {Promise<number>} The stock of `node`'s depot, in base units.
+ */
+export async function fetchStock(node, item, lot) {
+  const { depot } = await node.sendRequest("session");
+  const reply = await waitUntil(() => node.sendRequest(`${lot ? "lots" : "balances"}?depot=${depot}`));
+  /** @type {{item: string, lot?: string, quantity?: number, stock?: number}[]} */
+  const rows = reply.lots ?? reply.balances;
+  const matches = rows.filter((row) => row.item === item && row.lot === lot);
+  return matches.reduce((sum, row) => sum + Number(row.quantity ?? row.stock), 0);
 }

@@ -14,6 +14,7 @@ import {
   waitForText,
 } from "./browser.js";
 import { startFixture } from "./fixture.js";
+import { startCount, submitSheet } from "./stocktake.js";
 
 /** @import { Line, Lot } from "../../crates/node/console/types.js" */
 
@@ -128,7 +129,7 @@ describeOnDevices("transfers", 3, ({ depot, node, openAs }) => {
   });
 });
 
-// A count is questioned while another test's transfer of its item is pending, so it runs afterwards.
+// The other tests' transfers of the item would raise questions about a count, so it runs afterwards.
 describeOnDevices("counts after transfers", 1, ({ depot, node, openAs }) => {
   const otherDepot = depot + 2;
   const otherNode = cluster.getNode(otherDepot);
@@ -141,9 +142,9 @@ describeOnDevices("counts after transfers", 1, ({ depot, node, openAs }) => {
     const address = { counterparty: otherDepot, waybill: transfer.sequence ?? 0 };
     await node.commitEntry({ kind: "confirm", ...goods, quantity: 10, ...address });
     const page = await openAs(test, "supervisor", "Stock");
-    await clickButton(locateRow(page, "Lots", "31 Jan 2099"), "Count");
-    await waitForText(await fillDialog(page, {}), /Count the whole lot.*difference from 60 dose/);
-    await submitDialog(page, { "Counted quantity": "58" });
+    await startCount(page);
+    await waitForText(page.getByRole("group", { name: "lot SPLIT" }), /Book: 60 dose\. Count the whole lot/);
+    await submitSheet(page, { "amoxicillin, lot SPLIT": "58" });
     await assertVerdict(page, "Count", "Recorded");
     /** @type {{lots: Lot[]}} */
     const { lots } = await node.sendRequest(`lots?depot=${depot}`);

@@ -45,6 +45,7 @@ function createLoadLine(catalog, lots, { item, lot, expires_on: expiresOn }) {
   const updateWarning = () => acknowledgement.update(describeUnusableLot(getRow()));
   lotSelect.onchange = updateWarning;
   updateWarning();
+  /** @type {HTMLElement} */
   const element = createElement(
     "div",
     { className: "line" },

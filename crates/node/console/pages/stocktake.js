@@ -6,7 +6,7 @@ import { openDialog } from "../forms.js";
 import { createLedgerPage } from "../ledger-page.js";
 import { describeError } from "../polling.js";
 import { describeCutOff, renderPaperSheet } from "../stocktake/paper.js";
-import { openReviewDialog } from "../stocktake/review.js";
+import { reviewCounts } from "../stocktake/review.js";
 import { createRowInputs } from "../stocktake/rows.js";
 import { fetchSheet, getStorageKey, getWaybillName, loadSheet, saveSheet } from "../stocktake/sheet.js";
 import { renderWaybills } from "../stocktake/waybills.js";
@@ -18,18 +18,23 @@ import { renderWaybills } from "../stocktake/waybills.js";
  * @param {Context} context
  * @param {(sheet: Sheet) => void} setSheet
  */
-function openPrintedSheetDialog({ api, statusFeed }, setSheet) {
+function openEarlierCountDialog({ api, statusFeed }, setSheet) {
   const date = createElement("input", { type: "date", required: true, max: statusFeed.lastStatus.date });
-  const sequence = createElement("input", { type: "number", required: true, min: "0" });
+  const sequence = createElement("input", { type: "number", min: "0", placeholder: "Only from a printed sheet" });
   openDialog({
-    title: "Type in a printed sheet",
+    title: "Type in an earlier count",
     children: [
-      createHint("Copy the cut-off from the top of the sheet."),
+      createHint(
+        "Copy the cut-off from the top of the printed sheet. If you counted without one, enter only the date.",
+      ),
       createField("Date", date),
       createField("After entry", sequence),
     ],
     submitLabel: "Open",
-    submit: async () => setSheet(await fetchSheet(api, { date: date.value, afterSequence: sequence.valueAsNumber })),
+    submit: async () =>
+      setSheet(
+        await fetchSheet(api, { date: date.value, afterSequence: sequence.value ? sequence.valueAsNumber : null }),
+      ),
   });
 }
 
@@ -80,13 +85,13 @@ export function createStocktakePage(context) {
       createElement(
         "p",
         {},
-        "Press Start count just before you count. That moment is the cut-off: whatever moves after it is kept, however late you submit.",
+        "Press Start count just before you count. That moment is the cut-off: whatever moves after it is kept, however late you submit. If you have counted already, type it in as an earlier count.",
       ),
       createElement(
         "div",
         { className: "buttons" },
         createButton("Start count", startCount, "primary"),
-        createButton("Type in a printed sheet", () => openPrintedSheetDialog(context, setSheet)),
+        createButton("Type in an earlier count", () => openEarlierCountDialog(context, setSheet)),
       ),
       alert,
     );
@@ -107,17 +112,26 @@ export function createStocktakePage(context) {
   /** @param {Sheet} openSheet */
   function renderSheet(openSheet) {
     const { elements, listCounts } = createRowInputs(catalog, openSheet, editSheet);
-    const reviewButton = createButton("Review", reviewCounts, "primary");
-    const footer = createElement("div", { className: "count-footer" }, alert, reviewButton);
-    const form = createElement("form", { oninput: () => saveSheet(api, openSheet) }, ...elements, footer);
+    const footer = createElement(
+      "div",
+      { className: "count-footer" },
+      alert,
+      createButton("Review", review, "primary"),
+    );
+    const controls = createElement("fieldset", {}, ...elements, footer);
+    const form = createElement("form", { oninput: () => saveSheet(api, openSheet) }, controls);
     form.onsubmit = (event) => event.preventDefault();
 
-    function reviewCounts() {
+    async function review() {
       if (!form.reportValidity()) return;
       const counts = listCounts();
-      updateText(alert, counts.length > 0 ? "" : "Enter at least one counted quantity.");
-      if (counts.length > 0)
-        openReviewDialog(context, openSheet, counts, { editSheet, closeSheet: () => setSheet(null) });
+      if (counts.length === 0) return updateText(alert, "Enter at least one counted quantity.");
+      alert.textContent = "";
+      controls.disabled = true;
+      await reviewCounts(context, openSheet, counts, { editSheet, closeSheet: () => setSheet(null) }).catch(
+        reportError,
+      );
+      controls.disabled = false;
     }
 
     updateWaybills(openSheet);

@@ -6,7 +6,7 @@ import { formatQuantity, getItemName } from "../format.js";
 /** @import { Catalog } from "../types.js" */
 /** @import { SheetRow } from "./sheet.js" */
 
-/** @typedef {{row: SheetRow, quantity: number}} Count */
+/** @typedef {{row: SheetRow, quantity: number, bookQuantity: number}} Count */
 
 /** A missing or a doubled digit changes a quantity by more than this fraction. */
 const LARGE_FRACTION = 0.25;
@@ -24,7 +24,7 @@ export function describeRow(catalog, { item, lot }) {
  * @param {Count} count
  * @returns {boolean}
  */
-export function hasLargeDifference({ row: { bookQuantity }, quantity }) {
+export function hasLargeDifference({ bookQuantity, quantity }) {
   return bookQuantity > 0 && Math.abs(quantity - bookQuantity) > LARGE_FRACTION * bookQuantity;
 }
 
@@ -34,10 +34,10 @@ export function hasLargeDifference({ row: { bookQuantity }, quantity }) {
  * @returns {HTMLElement}
  */
 export function renderDifference(catalog, count) {
-  const { item, bookQuantity } = count.row;
+  const { row, bookQuantity } = count;
   const difference = count.quantity - bookQuantity;
   if (difference === 0) return createBadge("go", "No difference");
-  const text = `${difference > 0 ? "Surplus" : "Shortage"}: ${formatQuantity(catalog, item, Math.abs(difference))}`;
+  const text = `${difference > 0 ? "Surplus" : "Shortage"}: ${formatQuantity(catalog, row.item, Math.abs(difference))}`;
   if (!hasLargeDifference(count)) return createBadge("wait", text);
   return createBadge("stop", `${text} (${Math.round((100 * Math.abs(difference)) / bookQuantity)}%)`);
 }

@@ -17,7 +17,7 @@ const SPARE_ROW_COUNT = 2;
  * @returns {string}
  */
 export function describeCutOff({ date, afterSequence }) {
-  return `Cut-off: ${formatDate(date)}, ${afterSequence === null ? "before any entry" : `after entry ${afterSequence}`}`;
+  return `Cut-off: ${formatDate(date)}${afterSequence === null ? "" : `, after entry ${afterSequence}`}`;
 }
 
 /**
@@ -38,7 +38,7 @@ export function renderPaperSheet({ api, catalog }, sheet) {
   const cellTexts = groupRows(catalog, sheet).flatMap(({ item, rows }) => {
     const [name, { unit }] = [getItemName(catalog, item.code), convertToAmount(item, 0)];
     const bookRows = rows.map(({ lot, expiryDates, bookQuantity }) => {
-      const book = formatQuantity(catalog, item.code, bookQuantity);
+      const book = sheet.isEarlier ? "" : formatQuantity(catalog, item.code, bookQuantity);
       return [name, lot ?? "", expiryDates.map(formatDate).join(", "), book, "", unit];
     });
     const spareRows = Array(item.is_lot_tracked ? SPARE_ROW_COUNT : 0).fill([name, "", "", "", "", unit]);

@@ -15,6 +15,8 @@ import { fetchCountedSequences } from "./waybills.js";
 /** @import { Count } from "./difference.js" */
 /** @import { Sheet } from "./sheet.js" */
 
+/** @typedef {Count & import("../dialogs/entry-dialog.js").CheckedRequest} CheckedCount */
+
 /** The answers that hold for the whole stocktake, so that their questions are asked once. */
 const SHARED_ANSWERS = ["has_unbooked_documents", "current_date"];
 
@@ -46,41 +48,48 @@ function createCountRequest(sheet, { row, quantity }, countedSequences, lots) {
  * @param {Context} context
  * @param {Sheet} sheet
  * @param {Count[]} counts
- * @param {() => boolean} isOpen
+ * @returns {Promise<CheckedCount[] | null>} `null` if the user has cancelled. Each book quantity is the ledger's, which
+ *   includes the entries that precede the cut-off but were booked after it.
  */
-async function checkCounts(context, sheet, counts, isOpen) {
+async function checkCounts(context, sheet, counts) {
   const { api, catalog } = context;
   const check = createCheck(context);
   const countedSequences = await fetchCountedSequences(context, sheet);
   const { lots } = await api.read("lots", { depot: api.session.depot });
-  const [sharedAnswers, checkedCounts] = [{}, []];
+  const sharedAnswers = {};
+  /** @type {CheckedCount[]} */
+  const checkedCounts = [];
   for (const count of counts) {
     const request = { ...createCountRequest(sheet, count, countedSequences, lots), ...sharedAnswers };
     const name = describeRow(catalog, count.row);
-    const checked = await checkRequest(context, request, check, isOpen).catch((error) => {
+    const checked = await checkRequest(context, request, check, () => !context.signal.aborted).catch((error) => {
       throw hasStatus(error, 422) ? new Error(`${name}: ${describeError(error)}`) : error;
     });
-    if (!checked) throw new Error("Nothing was recorded.");
+    if (!checked) return null;
     if (!checked.prediction) throw new Error("The depot's computer is not ready. The sheet is saved; submit it later.");
     if (checked.prediction.reason) throw new Error(`${name} would be refused: ${checked.prediction.reason}`);
     const answers = Object.entries(checked.answers).filter(([field]) => SHARED_ANSWERS.includes(field));
     Object.assign(sharedAnswers, Object.fromEntries(answers));
-    checkedCounts.push({ ...checked, row: count.row });
+    const difference = checked.prediction.movements.reduce((sum, { quantity }) => sum + quantity, 0);
+    checkedCounts.push({ ...count, ...checked, bookQuantity: count.quantity - difference });
   }
   return checkedCounts;
 }
 
 /**
+ * Asks the node's questions, and opens the dialog that lists the differences and submits the counts.
  * @param {Context} context
  * @param {Sheet} sheet
- * @param {Count[]} counts
+ * @param {Count[]} typedCounts
  * @param {{editSheet: import("./sheet.js").EditSheet, closeSheet: () => void}} page
  */
-export function openReviewDialog(context, sheet, counts, { editSheet, closeSheet }) {
+export async function reviewCounts(context, sheet, typedCounts, { editSheet, closeSheet }) {
+  const counts = await checkCounts(context, sheet, typedCounts);
+  if (!counts) return;
   const { catalog, queue } = context;
-  const differingCounts = counts.filter(({ row, quantity }) => quantity !== row.bookQuantity);
+  const differingCounts = counts.filter(({ quantity, bookQuantity }) => quantity !== bookQuantity);
   const differences = differingCounts.map((count) => {
-    const [counted, book] = [count.quantity, count.row.bookQuantity].map((quantity) =>
+    const [counted, book] = [count.quantity, count.bookQuantity].map((quantity) =>
       formatQuantity(catalog, count.row.item, quantity),
     );
     const name = createElement("strong", {}, describeRow(catalog, count.row));
@@ -93,16 +102,15 @@ export function openReviewDialog(context, sheet, counts, { editSheet, closeSheet
   const largeNames = counts.filter(hasLargeDifference).map(({ row }) => describeRow(catalog, row));
   acknowledgement.update(largeNames.length > 0 ? `Large differences: ${largeNames.join("; ")}.` : "");
 
-  /** @param {() => boolean} isOpen */
-  async function submit(isOpen) {
-    for (const { request, fields, row } of await checkCounts(context, sheet, counts, isOpen)) {
+  const submit = async () => {
+    for (const { request, fields, row } of counts) {
       await queue.addEntry(request, fields);
       // If the page closes now, the sheet keeps only the counts that are not in the queue.
       editSheet((stored) => delete findRow(stored, row)?.input);
     }
     closeSheet();
     scrollTo(0, 0);
-  }
+  };
 
   openDialog({
     title: `Submit ${formatCount(counts.length, "count")}`,

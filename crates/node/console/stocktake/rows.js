@@ -13,24 +13,22 @@ import { addToBook, findRow, groupRows } from "./sheet.js";
 /** @import { EditSheet, Sheet, SheetRow } from "./sheet.js" */
 
 /**
- * @param {Catalog} catalog
  * @param {SheetRow} row
  * @returns {string}
  */
-function describeBook(catalog, { item, bookQuantity, expiryDates }) {
+function describeExpiry({ expiryDates }) {
   const dates = expiryDates.map(formatDate).join(" and ");
-  const expiry =
-    expiryDates.length > 1 ? ` Count the whole lot, with the expiry dates ${dates}.` : ` Expires ${dates}.`;
-  return `Book: ${formatQuantity(catalog, item, bookQuantity)}.${dates && expiry}`;
+  return expiryDates.length > 1 ? `Count the whole lot, with the expiry dates ${dates}.` : dates && `Expires ${dates}.`;
 }
 
 /**
  * @param {Catalog} catalog
  * @param {Item} item
  * @param {SheetRow} row It receives each edit.
+ * @param {boolean} isBookKnown
  * @returns {{element: HTMLElement, getCount: () => Count | null}} The count is `null` while its input is empty or invalid.
  */
-function createRowInput(catalog, item, row) {
+function createRowInput(catalog, item, row, isBookKnown) {
   const name = describeRow(catalog, row);
   const amount = createAmountInput(catalog, item, name, { isRequired: false });
   amount.input.placeholder = "Not counted";
@@ -40,17 +38,18 @@ function createRowInput(catalog, item, row) {
   reason.ariaLabel = `Reason for ${name}`;
   const difference = createElement("div", { className: "difference" });
   const isCounted = () => amount.input.value !== "" && !amount.input.validity.customError;
-  const getCount = () => (isCounted() ? { row, quantity: amount.getQuantity() } : null);
+  const getCount = () => (isCounted() ? { row, quantity: amount.getQuantity(), bookQuantity: row.bookQuantity } : null);
 
   function updateRow() {
     const count = getCount();
-    difference.replaceChildren(...(count ? [renderDifference(catalog, count)] : []));
-    reasonField.hidden = !count || count.quantity === row.bookQuantity;
+    difference.replaceChildren(...(count && isBookKnown ? [renderDifference(catalog, count)] : []));
+    reasonField.hidden = !count || (isBookKnown && count.quantity === row.bookQuantity);
     row.input = { text: amount.input.value, unit: amount.unitSelect.value };
     row.reason = (!reasonField.hidden && reason.value) || undefined;
   }
 
-  const book = createElement("div", { className: "book" }, createHint(describeBook(catalog, row)), difference);
+  const bookText = isBookKnown ? `Book: ${formatQuantity(catalog, item.code, row.bookQuantity)}. ` : "";
+  const book = createElement("div", { className: "book" }, createHint(bookText + describeExpiry(row)), difference);
   const properties = { className: "count-row", role: "group", ariaLabel: `Count of ${name}`, oninput: updateRow };
   const element = createElement("div", properties, amount.element, book, reasonField);
   if (row.input) [amount.input.value, amount.unitSelect.value] = [row.input.text, row.input.unit];
@@ -96,7 +95,7 @@ function openLotDialog(catalog, item, editSheet) {
 export function createRowInputs(catalog, sheet, editSheet) {
   const groups = groupRows(catalog, sheet).map(({ item, rows }) => ({
     item,
-    inputs: rows.map((row) => createRowInput(catalog, item, row)),
+    inputs: rows.map((row) => createRowInput(catalog, item, row, !sheet.isEarlier)),
   }));
   /** @param {string} code */
   const createLotButton = (code) =>

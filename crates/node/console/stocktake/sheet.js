@@ -19,7 +19,8 @@
 /**
  * @typedef {object} Sheet
  * @property {string} date
- * @property {number | null} afterSequence The depot's last entry before the cut-off.
+ * @property {number | null} afterSequence The depot's last entry before the cut-off, if there is one and it is known.
+ * @property {boolean} isEarlier Whether the cut-off precedes the sheet. The rows' `bookQuantity` is then meaningless.
  * @property {SheetRow[]} rows
  * @property {Waybill[]} waybills Those that were open at the cut-off or have been since.
  * @property {Record<string, {id: string, lines: ArrivedLine[]}[]>} confirmations Those of each ticked waybill, by its name.
@@ -69,15 +70,15 @@ export function groupRows({ items }, { rows }) {
 
 /**
  * @param {Api} api
- * @param {{afterSequence: number, date: string}} [cutOff] That of a printed sheet. The default is now.
+ * @param {Pick<Sheet, "afterSequence" | "date">} [cutOff] That of an earlier count. The default is now.
  * @returns {Promise<Sheet>}
  */
 export async function fetchSheet(api, cutOff) {
-  const reply = await api.read("stocktake", { after_sequence: cutOff?.afterSequence });
+  const reply = await api.read("stocktake");
   /** @type {Sheet} */
   const sheet = {
-    date: cutOff?.date ?? reply.date,
-    afterSequence: reply.after_sequence,
+    ...(cutOff ?? { date: reply.date, afterSequence: reply.after_sequence }),
+    isEarlier: cutOff !== undefined,
     rows: [],
     waybills: reply.waybills,
     confirmations: {},

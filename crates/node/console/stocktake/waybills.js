@@ -52,9 +52,10 @@ function untickWaybill(sheet, name) {
  * @param {Waybill} waybill
  * @returns {Promise<Submission[]>} The confirmations of `waybill` since the cut-off that stand or are pending.
  */
-async function findConfirmations({ api }, { afterSequence }, { sender, waybill, lines }) {
+async function findConfirmations({ api }, { afterSequence, date }, { sender, waybill, lines }) {
   /** @param {Submission} submission */
-  const precedesCutOff = ({ sequence }) => (sequence ?? Infinity) <= (afterSequence ?? -1);
+  const precedesCutOff = ({ sequence, date: entryDate }) =>
+    afterSequence === null ? (entryDate ?? date) < date : (sequence ?? Infinity) <= afterSequence;
   const replies = await Promise.all(lines.map(({ item }) => api.searchSubmissions({ item }, precedesCutOff)));
   const submissions = new Map(replies.flatMap((reply) => reply.submissions).map((each) => [each.id, each]));
   return [...submissions.values()].filter(
