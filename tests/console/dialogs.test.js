@@ -21,11 +21,11 @@ const { cluster, describeOnDevices } = await startFixture();
 await cluster.commitOperation("recall-lot", "amoxicillin", "BAD");
 
 /**
- * Presses Submit, and checks that the browser refuses the form for the lack of `label`.
+ * Presses Submit, and checks that the browser refuses the form because of the input `label`.
  * @param {Locator} dialog
  * @param {string} label
  */
-async function assertRequired(dialog, label) {
+async function assertInvalid(dialog, label) {
   await clickButton(dialog, "Submit");
   assert.equal(await dialog.getByLabel(label, { exact: true }).and(dialog.locator(":invalid:focus")).count(), 1);
 }
@@ -68,7 +68,7 @@ describeOnDevices("dialogs", 3, ({ depot, node, openAs }) => {
     for (const key of ["Escape", "Escape"]) await page.keyboard.press(key);
     await dialog.waitFor();
 
-    await assertRequired(dialog, "paracetamol");
+    await assertInvalid(dialog, "paracetamol");
     await clickButton(dialog, "Remove paracetamol");
     await clickButton(dialog, "Submit");
     await waitForText(dialog.getByRole("alert"), /Enter the quantity of beans, or remove its line/);
@@ -87,7 +87,7 @@ describeOnDevices("dialogs", 3, ({ depot, node, openAs }) => {
     await dialog.getByLabel("Quantity").fill("6 bags");
     await waitForText(dialog.getByRole("status"), /“bags” is not one of the units L, ml/);
     await dialog.getByLabel("Quantity").fill("1200 ML");
-    await assertRequired(dialog, "Now");
+    await assertInvalid(dialog, "Now");
     await submitDialog(page, { "Delivery note number": "DN-77" });
     await waitForText(await assertVerdict(page, "Receive", "Recorded"), /From Agency\. Reference DN-77/);
     assert.equal(await fetchStock(node, "oil"), oldStock + 1200);
@@ -97,16 +97,17 @@ describeOnDevices("dialogs", 3, ({ depot, node, openAs }) => {
     const page = await openAs(test, "clerk", "Stock");
     const dialog = await openReceipt(page, "amoxicillin", { Quantity: "80", Lot: "bad", "Expiry date": "2090-01-31" });
     await dialog.getByText("Lot BAD is recalled.").waitFor();
+    await assertInvalid(await fillDialog(page, { Lot: "NEW", "Expiry date": "2290-01-31" }), "Expiry date");
     await fillDialog(page, { Lot: "OLD", "Expiry date": "2020-01-31" });
     await dialog.getByText("Lot OLD expired on 31 Jan 2020.").waitFor();
-    await assertRequired(dialog, "Receive it although it cannot be issued");
+    await assertInvalid(dialog, "Receive it although it cannot be issued");
     await submitDialog(page, { "Receive it although it cannot be issued": true });
     await clearResults(page);
 
     await clickButton(locateRow(page, "Lots", "OLD"), "Transfer");
     await fillDialog(page, { "To depot": String(otherDepot), amoxicillin: "30" });
     await dialog.getByText("Lot OLD expired on 31 Jan 2020.").waitFor();
-    await assertRequired(dialog, "Send it although it cannot be issued");
+    await assertInvalid(dialog, "Send it although it cannot be issued");
     await submitDialog(page, { "Send it although it cannot be issued": true });
     await clearResults(page);
     assert.equal(await fetchStock(node, "amoxicillin", "OLD"), 50);

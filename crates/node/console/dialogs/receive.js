@@ -8,7 +8,7 @@ import { createScannableInput } from "../scanner.js";
 import { createAcknowledgement, describeUnusableLot } from "./acknowledgement.js";
 import { describeWaybill, openConfirmDialog } from "./arrival.js";
 import { openEntryDialog } from "./entry-dialog.js";
-import { createTimeInput } from "./time-input.js";
+import { createDateInput, createTimeInput } from "./time-input.js";
 
 /** @import { Child } from "../dom.js" */
 /** @import { Context, EntryRequest, Waybill } from "../types.js" */
@@ -23,7 +23,7 @@ const MISSING_WAYBILL_ADVICE =
  */
 function createLotInput({ api, statusFeed }, item) {
   const lot = createScannableInput();
-  const expiry = createElement("input", { required: true, type: "date" });
+  const expiry = createDateInput();
   const acknowledgement = createAcknowledgement("Receive it although it cannot be issued");
   /** @type {string[]} */
   let recalledCodes = [];

@@ -1,12 +1,12 @@
 /** @file The dialogs that take one item out of this depot's stock, or correct a lot. */
 
 import { createAmountInput } from "../amount-input.js";
-import { createElement, createField, createHint } from "../dom.js";
+import { createField, createHint } from "../dom.js";
 import { formatDate, getItem, getItemName } from "../format.js";
 import { LOSS_REASONS, createChoiceSelect, createReasonSelect } from "../forms.js";
 import { openEntryDialog } from "./entry-dialog.js";
 import { createGoodsFields } from "./goods.js";
-import { createTimeInput } from "./time-input.js";
+import { createDateInput, createTimeInput } from "./time-input.js";
 
 /** @import { Balance, Context, EntryRequest, Lot } from "../types.js" */
 
@@ -67,7 +67,7 @@ export function openWriteOffDialog(context, goods) {
  * @param {Lot} lot
  */
 export function openExpiryDialog(context, { item, lot, expires_on: oldDate }) {
-  const expiry = createElement("input", { required: true, type: "date" });
+  const expiry = createDateInput();
   const children = [createHint(`The recorded date is ${formatDate(oldDate)}.`), createField("Expiry date", expiry)];
   openEntryDialog(context, `Correct the expiry of lot ${lot}`, children, () => ({
     kind: "correct_expiry",

@@ -1,10 +1,21 @@
-/** @file The input with which a user states when goods moved. */
+/** @file The inputs for dates, and for when goods moved. */
 
 import { createElement, createField } from "../dom.js";
 
 /** @import { Context } from "../types.js" */
 
 /** @typedef {{element: HTMLElement, getValue: () => string}} TimeInput The value is that of `occurred_on`. */
+
+/** The range of dates that the ledger stores. */
+const [MIN_DATE, MAX_DATE] = ["1970-01-01", "2149-06-06"];
+
+/**
+ * @param {string} [lastDate]
+ * @returns {HTMLInputElement} The browser explains a mistyped year in the user's language.
+ */
+export function createDateInput(lastDate = MAX_DATE) {
+  return createElement("input", { type: "date", required: true, min: MIN_DATE, max: lastDate });
+}
 
 /**
  * @param {Context} context
@@ -14,11 +25,10 @@ import { createElement, createField } from "../dom.js";
 export function createTimeInput({ statusFeed }, legend) {
   const createRadio = () => createElement("input", { type: "radio", name: "time", required: true });
   const [now, earlier] = [createRadio(), createRadio()];
-  const date = createElement("input", { type: "date", max: statusFeed.lastStatus.date });
+  const date = createDateInput(statusFeed.lastStatus.date);
   const dateField = createField("Date", date);
 
   function updateDate() {
-    date.required = earlier.checked;
     date.disabled = dateField.hidden = !earlier.checked;
   }
 
@@ -40,6 +50,6 @@ export function createTimeInput({ statusFeed }, legend) {
  * @returns {TimeInput} For goods that are known to have moved earlier.
  */
 export function createPastTimeInput(label, lastDate) {
-  const date = createElement("input", { type: "date", required: true, value: lastDate, max: lastDate });
+  const date = Object.assign(createDateInput(lastDate), { value: lastDate });
   return { element: createField(label, date), getValue: () => date.value };
 }

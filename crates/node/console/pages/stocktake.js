@@ -1,5 +1,6 @@
 /** @file The stocktake: one sheet for all items and lots, counted as of its cut-off. */
 
+import { createDateInput } from "../dialogs/time-input.js";
 import { createAlert, createButton, createElement, createField, createHint, createPanel, updateText } from "../dom.js";
 import { formatSentence } from "../format.js";
 import { openDialog } from "../forms.js";
@@ -19,8 +20,12 @@ import { renderWaybills } from "../stocktake/waybills.js";
  * @param {(sheet: Sheet) => void} setSheet
  */
 function openEarlierCountDialog({ api, statusFeed }, setSheet) {
-  const date = createElement("input", { type: "date", required: true, max: statusFeed.lastStatus.date });
-  const sequence = createElement("input", { type: "number", min: "0", placeholder: "Only from a printed sheet" });
+  const date = createDateInput(statusFeed.lastStatus.date);
+  const sequence = createElement("input", {
+    inputMode: "numeric",
+    pattern: "\\d{1,12}",
+    placeholder: "Only from a printed sheet",
+  });
   openDialog({
     title: "Type in an earlier count",
     children: [
@@ -33,7 +38,7 @@ function openEarlierCountDialog({ api, statusFeed }, setSheet) {
     submitLabel: "Open",
     submit: async () =>
       setSheet(
-        await fetchSheet(api, { date: date.value, afterSequence: sequence.value ? sequence.valueAsNumber : null }),
+        await fetchSheet(api, { date: date.value, afterSequence: sequence.value ? Number(sequence.value) : null }),
       ),
   });
 }

@@ -1,6 +1,7 @@
 /** @file The inputs of a stocktake sheet: one for each item and lot. */
 
 import { createAmountInput } from "../amount-input.js";
+import { createDateInput } from "../dialogs/time-input.js";
 import { createButton, createElement, createField, createHint } from "../dom.js";
 import { formatDate, formatQuantity, getItemName } from "../format.js";
 import { LOSS_REASONS, createReasonSelect, openDialog } from "../forms.js";
@@ -64,7 +65,7 @@ function createRowInput(catalog, item, row, isBookKnown) {
  */
 function openLotDialog(catalog, item, editSheet) {
   const lot = createScannableInput();
-  const expiry = createElement("input", { required: true, type: "date" });
+  const expiry = createDateInput();
 
   /** @param {Sheet} sheet */
   function addLot(sheet) {
