@@ -1,10 +1,10 @@
 /** @file The dialogs that record what became of a waybill's goods. */
 
 import { createAmountInput } from "../amount-input.js";
-import { createButton, createElement, createField, createHint, updateText } from "../dom.js";
+import { createButton, createElement, createField, createHint, createSelect, updateText } from "../dom.js";
 import { describeLine } from "../entry-text.js";
 import { formatIdentifier, getDepotName, getItem } from "../format.js";
-import { LOSS_REASONS, createChoiceSelect } from "../forms.js";
+import { LOSS_REASONS } from "../forms.js";
 import { convertToAmount } from "../quantity.js";
 import { describeUnusableLot } from "./acknowledgement.js";
 import { openEntryDialog } from "./entry-dialog.js";
@@ -54,7 +54,8 @@ export function openConfirmDialog(context, waybill, stocktake) {
   });
   /** @type {[string, string][]} */
   const lossOptions = LOSS_REASONS.map((code) => [code, `Is lost: ${formatIdentifier(code).toLowerCase()}`]);
-  const remainderSelect = createChoiceSelect([
+  const remainderSelect = createSelect([
+    ["", "There is none"],
     ["transit", "Stays in transit"],
     ["return", `Goes back to ${senderName}`],
     ...lossOptions,
@@ -83,7 +84,7 @@ export function openConfirmDialog(context, waybill, stocktake) {
     if (remainder && !choice) throw new Error(`Choose what happens to the remainder: ${remainder}.`);
     if (!remainder && choice) {
       const cause = `The quantities keep the whole load here, so nothing is left for “${remainderSelect.selectedOptions[0]?.text}”.`;
-      throw new Error(`${cause} Enter only what this depot keeps, or unselect that.`);
+      throw new Error(`${cause} Enter only what this depot keeps, or choose “There is none”.`);
     }
     const lines = rows
       .map(({ line, getQuantity }) => ({ ...line, quantity: getQuantity() }))

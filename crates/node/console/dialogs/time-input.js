@@ -33,6 +33,7 @@ export function createTimeInput({ statusFeed }, legend) {
   }
 
   updateDate();
+  earlier.onchange = () => dateField.scrollIntoView({ block: "nearest" });
   const element = createElement(
     "fieldset",
     { className: "time-input", oninput: updateDate },
