@@ -34,6 +34,19 @@ impl ConnectionArguments {
         self.open_client(|url, token, history_path| Client::connect_until(url, token, history_path, deadline))
     }
 
+    /// Like [`Self::connect`], but the history lasts only for this process if the state directory is unusable. Use it
+    /// only for a command whose result needs no history.
+    pub fn connect_with_optional_history(&self) -> anyhow::Result<Client> {
+        self.connect().or_else(|error| match error.downcast_ref() {
+            None | Some(ClientError::History { .. }) => Ok(Client::new(&self.url, self.get_token()?)?),
+            Some(_) => Err(error),
+        })
+    }
+
+    fn get_token(&self) -> anyhow::Result<&str> {
+        self.token.as_deref().context("no API token: pass --token or set SLOTLEDGER_TOKEN")
+    }
+
     pub fn get_state_directory(&self) -> anyhow::Result<PathBuf> {
         (self.state_dir.clone())
             .or_else(|| Some(dirs::data_local_dir()?.join("slotledger")))
@@ -44,9 +57,11 @@ impl ConnectionArguments {
         &self,
         connect: impl Fn(&str, &str, &Path) -> Result<Client, ClientError>,
     ) -> anyhow::Result<Client> {
-        let token = self.token.as_deref().context("no API token: pass --token or set SLOTLEDGER_TOKEN")?;
+        let token = self.get_token()?;
         let state_directory = self.get_state_directory()?;
-        let describe_failure = || format!("cannot create the state directory {}", state_directory.display());
+        let describe_failure = || {
+            format!("cannot create the state directory {}; pass another with --state-dir", state_directory.display())
+        };
         create_durable_directory(&state_directory).with_context(describe_failure)?;
         let client = connect(&self.url, token, &state_directory.join("client.sqlite"))?;
         // SQLite ignores a failed sync of the directory.

@@ -200,8 +200,7 @@ fn create_staged_file(path: &Path) -> io::Result<AtomicWriteFile> {
     file.lock().map(|()| file)
 }
 
-/// Removes the temporary files of interrupted exports to `path`; a complete one only if it `is_redundant`. Such a file
-/// has a name on a file system without `O_TMPFILE`, such as a USB stick's, and just before its rename.
+/// Removes the temporary files of interrupted exports to `path`; a complete one only if it `is_redundant`.
 fn remove_abandoned_files(path: &Path, is_redundant: impl Fn(&Ledger) -> bool) -> io::Result<()> {
     let is_abandoned = |path: &Path| {
         let (mut file, mut first_bytes) = (File::open(path)?, Vec::new());

@@ -23,7 +23,7 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let client = arguments.connection.connect()?;
+    let client = arguments.connection.connect_with_optional_history()?;
     let status = client.get_status()?;
     let highest_height = client.get_highest_height()?;
     if status.height < highest_height {

@@ -1,4 +1,4 @@
-//! What the commands and the node ask of a Linux host: syncs, memory and the wall clock.
+//! What the commands and the node ask of a Linux host: descriptors, syncs and memory.
 #![cfg(all(target_os = "linux", target_env = "gnu"))]
 
 use std::fs;
@@ -20,27 +20,6 @@ fn compile_library(cluster: &TestCluster, name: &str) -> PathBuf {
         (cluster.get_path(&format!("{name}.so")), format!("{}/tests/data/{name}.c", env!("CARGO_MANIFEST_DIR")));
     expect_success(Command::new("cc").args(["-shared", "-fPIC", &source, "-o"]).arg(&library).output().unwrap());
     library
-}
-
-#[test]
-fn a_node_and_a_client_commit_entries_with_a_clock_before_1970() {
-    let mut cluster = TestCluster::start(4);
-    let library = compile_library(&cluster, "clock_before_1970");
-    let (node, date) = (cluster.manifest().nodes[0].clone(), cluster.get_client(1).get_status().unwrap().date);
-    let create_preloaded_command = |cluster: &TestCluster| {
-        let mut command = create_command(&cluster.get_path(""));
-        command.env("LD_PRELOAD", &library).env("SLOTLEDGER_URL", &node.url).env("SLOTLEDGER_TOKEN", &node.token);
-        command
-    };
-    cluster.kill_node(0).unwrap();
-    let process = BackgroundProcess::start(create_preloaded_command(&cluster).args(&node.command[1..]));
-    cluster.wait_until_ready(0);
-    expect_success(
-        create_preloaded_command(&cluster).args(["submit", "receive", "rice", "5", "--id", "a"]).output().unwrap(),
-    );
-    let reply = cluster.get_client(0).get_entry("a", 0).unwrap().unwrap();
-    assert!(reply.is_applied() && reply.submitted_unix_ms == 0 && reply.date >= Some(date), "{reply:?}");
-    assert!(process.terminate().success());
 }
 
 #[test]

@@ -14,6 +14,8 @@ use serde::{Deserialize, Serialize};
 pub(crate) const FAT_TYPE: u32 = 0x4d44;
 pub(crate) const EXFAT_TYPE: u32 = 0x2011_bab0;
 pub(crate) const TMPFS_TYPE: u32 = 0x0102_1994;
+pub(crate) const OVERLAY_TYPE: u32 = 0x794c_7630;
+const RAMFS_TYPE: u32 = 0x8584_58f6;
 
 /// What no copy of a file has. The inode number alone does not suffice, since file systems reuse it. The default is the id
 /// of no file.
@@ -47,18 +49,49 @@ impl FileId {
         self.inode == other.inode && results.contains(&Some(true)) && !results.contains(&Some(false))
     }
 
-    /// Returns why this file, on a file system of `record_type`, could not be recognized after a power cut that leaves a
-    /// data directory on `data_type` intact.
-    pub fn find_defect(&self, record_type: u32, data_type: u32) -> Option<&'static str> {
-        match record_type {
+    /// Returns why this file, on `record`, could not be recognized after a power cut that leaves a data directory on `data`
+    /// intact.
+    pub fn find_defect(&self, record: FileSystem, data: FileSystem) -> Option<&'static str> {
+        let is_lost_alone = record.is_in_memory && !data.is_in_memory && record.device != data.device;
+        match record.kind {
             FAT_TYPE | EXFAT_TYPE => Some("is FAT or exFAT, which gives each file another inode number at each mount"),
-            TMPFS_TYPE if data_type != TMPFS_TYPE => Some("is a tmpfs, which loses the file in a power cut"),
+            OVERLAY_TYPE if is_lost_alone => {
+                Some("is an overlay that keeps its changes in memory, and so loses them in a power cut")
+            }
+            _ if is_lost_alone => Some("is a tmpfs or ramfs, which loses the file in a power cut"),
             _ if !self.is_same_file(self) => Some("reports neither a creation time nor an inode generation"),
             _ => None,
         }
     }
 }
 
-pub(crate) fn get_file_system_type(path: &Path) -> io::Result<u32> {
-    Ok(rustix::fs::statfs(path)?.f_type as u32)
+/// The file system of a directory.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct FileSystem {
+    /// The value of `statfs.f_type`.
+    pub kind: u32,
+    pub device: u64,
+    /// Whether it is known to lose its files in a power cut.
+    pub is_in_memory: bool,
+}
+
+impl FileSystem {
+    /// Examines `directory`. Only a `file` in it that is open for writing shows where an overlay keeps its changes.
+    pub fn read(directory: &Path, file: Option<&File>) -> io::Result<Self> {
+        let kind = rustix::fs::statfs(directory)?.f_type as u32;
+        let is_in_memory = match kind {
+            OVERLAY_TYPE => file.is_some_and(|file| !has_disk_extents(file)),
+            _ => matches!(kind, TMPFS_TYPE | RAMFS_TYPE),
+        };
+        Ok(Self { kind, device: directory.metadata()?.dev(), is_in_memory })
+    }
+}
+
+/// Returns whether `file` supports `FS_IOC_FIEMAP`. An overlay passes that request to its upper layer, whose type it hides.
+fn has_disk_extents(file: &File) -> bool {
+    // `struct fiemap`, with `fm_length` = 1 and room for no extent.
+    let mut request: [u64; 4] = [0, 1, 0, 0];
+    // SAFETY: the descriptor is open, and with `fm_extent_count` = 0 the request writes only these 32 bytes.
+    let result = unsafe { libc::ioctl(file.as_raw_fd(), libc::_IOWR::<[u64; 4]>(b'f'.into(), 11), &raw mut request) };
+    result == 0 || io::Error::last_os_error().raw_os_error() != Some(libc::EOPNOTSUPP)
 }

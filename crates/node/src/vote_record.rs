@@ -19,7 +19,7 @@ use slotledger_ledger::{Genesis, Ledger};
 use slotledger_replica::WriteBatch;
 
 use crate::config::Config;
-use crate::file_id::{FileId, get_file_system_type};
+use crate::file_id::{FileId, FileSystem};
 
 const FORMAT_VERSION: u8 = 1;
 /// Writes alternate between two slots in different disk blocks, so a torn write leaves the previous record.
@@ -31,6 +31,8 @@ const MIN_REPLACEMENT_INTERVAL: Duration = Duration::from_secs(5);
 const REPLACEMENT_INTERVAL_FACTOR: u32 = 100;
 /// It bounds the age of a backup that is trusted, however slow one move was.
 const MAX_REPLACEMENT_INTERVAL: Duration = Duration::from_secs(60);
+/// `atomic-write-file` names a temporary file `.NAME.` and this many random letters and digits.
+const TEMPORARY_SUFFIX_BYTES: usize = 6;
 const FOUNDING_MARKER_FILE: &str = "founding.marker";
 
 /// The vote record or the founding marker cannot be read or written.
@@ -192,6 +194,7 @@ impl VoteFiles {
         chain_id: Digest,
     ) -> Result<(Self, Option<Vec<u8>>), VoteRecordError> {
         let mut record_file = RecordFile::open(&config.secret_key_file, public_key)?;
+        run_with_record(&record_file.path, |_| remove_abandoned_files(&record_file.path.canonicalize()?))?;
         if record_file.origin == Origin::Original {
             record_file.replace_file()?;
         }
@@ -270,8 +273,9 @@ fn compute_replacement_interval(move_duration: Duration) -> Duration {
 pub(crate) fn check_record_file_system(config: &Config) -> Result<(), VoteRecordError> {
     let path = get_record_path(&config.secret_key_file);
     let defect = run_with_record(&path, |file| {
-        let data_type = path::absolute(&config.data_dir)?.ancestors().find_map(|it| get_file_system_type(it).ok());
-        Ok(FileId::read(file)?.find_defect(get_file_system_type(&path)?, data_type.unwrap_or_default()))
+        let data = path::absolute(&config.data_dir)?.ancestors().find_map(|it| FileSystem::read(it, None).ok());
+        let record = FileSystem::read(&path.canonicalize()?.with_file_name(""), Some(file))?;
+        Ok(FileId::read(file)?.find_defect(record, data.unwrap_or_default()))
     })?;
     defect.map_or(Ok(()), |defect| Err(VoteRecordError::FileSystem { path, defect }))
 }
@@ -324,6 +328,20 @@ pub fn move_founding_marker(old_directory: &Path, new_directory: &Path) -> Resul
 
 fn get_record_path(secret_key_file: &Path) -> PathBuf {
     secret_key_file.with_extension("votes")
+}
+
+/// Removes the temporary files that an interrupted [`RecordFile::replace_file`] left beside `record_path`.
+fn remove_abandoned_files(record_path: &Path) -> io::Result<()> {
+    let prefix = format!(".{}.", record_path.file_name().unwrap_or_default().display());
+    for entry in fs::read_dir(record_path.with_file_name(""))? {
+        let entry = entry?;
+        if entry.file_name().to_str().and_then(|name| Some(name.strip_prefix(&prefix)?.len()))
+            == Some(TEMPORARY_SUFFIX_BYTES)
+        {
+            fs::remove_file(entry.path())?;
+        }
+    }
+    Ok(())
 }
 
 fn remove_founding_marker(directory: &Path) -> Result<(), VoteRecordError> {

@@ -307,3 +307,19 @@ fn state_root_mismatch_makes_the_view_stale_and_names_its_height() {
     view.apply_batch(WriteBatch::default());
     assert!(view.get_stale_reason().unwrap().to_string().contains("another state root for block 4"));
 }
+
+#[test]
+fn temporary_file_of_a_large_sort_is_in_the_data_directory() {
+    let depot = Depot::new();
+    let _storage = open_storage(&depot).unwrap();
+    let connection = rusqlite::Connection::open(depot.config.data_dir.join("ledger.db")).unwrap();
+    let query = "WITH RECURSIVE numbers (n) AS (VALUES (1) UNION ALL SELECT n + 1 FROM numbers LIMIT 1000000)
+                 SELECT n FROM numbers ORDER BY -n";
+    let mut statement = connection.prepare(query).unwrap();
+    let mut rows = statement.query([]).unwrap();
+    rows.next().unwrap();
+    let paths = std::fs::read_dir("/proc/self/fd").unwrap().filter_map(|entry| entry.ok()?.path().read_link().ok());
+    let paths = Vec::from_iter(paths.filter(|path| path.to_string_lossy().contains("/etilqs_")));
+    let data_directory = depot.config.data_dir.canonicalize().unwrap();
+    assert!(!paths.is_empty() && paths.iter().all(|path| path.starts_with(&data_directory)), "{paths:?}");
+}

@@ -13,7 +13,7 @@ use slotledger_replica::WriteBatch;
 use super::faulty_disk::{Fault, FaultyDisk, Operation};
 use super::fixture::{Depot, create_key};
 use super::storage::open_storage;
-use crate::file_id::{EXFAT_TYPE, FAT_TYPE, FileId, TMPFS_TYPE};
+use crate::file_id::{EXFAT_TYPE, FAT_TYPE, FileId, FileSystem, OVERLAY_TYPE, TMPFS_TYPE};
 use crate::vote_record::VoteFiles;
 use crate::{Config, adopt_vote_record, create_vote_record, move_founding_marker, record_join};
 
@@ -279,11 +279,18 @@ fn a_file_system_that_cannot_identify_the_record_after_a_power_cut_is_named() {
         (timed_id, EXT4_TYPE, TMPFS_TYPE, None),
         (timed_id, TMPFS_TYPE, TMPFS_TYPE, None),
         (timed_id, TMPFS_TYPE, EXT4_TYPE, Some("tmpfs")),
+        (timed_id, OVERLAY_TYPE, EXT4_TYPE, Some("overlay")),
+        (timed_id, OVERLAY_TYPE, OVERLAY_TYPE, None),
         (timed_id, FAT_TYPE, EXT4_TYPE, Some("FAT")),
         (timed_id, EXFAT_TYPE, EXFAT_TYPE, Some("exFAT")),
         (bare_id, EXT4_TYPE, EXT4_TYPE, Some("creation time")),
     ] {
-        let defect = file_id.find_defect(record_type, data_type);
+        let describe = |kind: u32| FileSystem {
+            kind,
+            device: kind.into(),
+            is_in_memory: [TMPFS_TYPE, OVERLAY_TYPE].contains(&kind),
+        };
+        let defect = file_id.find_defect(describe(record_type), describe(data_type));
         let is_expected = expected_word.map_or(defect.is_none(), |word| defect.is_some_and(|text| text.contains(word)));
         assert!(is_expected, "{file_id:?} on {record_type:x}, data on {data_type:x}: {defect:?}");
     }
