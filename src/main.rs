@@ -3,6 +3,7 @@
 // These macros panic if the stream is closed or its device is full; `output` has the replacements.
 #![deny(clippy::print_stdout, clippy::print_stderr)]
 
+mod answer_arguments;
 mod bulk_submission;
 mod commands;
 mod connection;

@@ -25,6 +25,7 @@ mod search;
 #[cfg(feature = "simulation")]
 mod sim;
 mod status;
+mod stocktake;
 mod submit;
 mod token;
 mod verify;
@@ -47,6 +48,7 @@ pub enum Command {
     Token(token::Arguments),
     Submit(Box<submit::Arguments>),
     Balance(balance::Arguments),
+    Stocktake(stocktake::Arguments),
     Status(status::Arguments),
     #[cfg(feature = "simulation")]
     Sim(sim::Arguments),
@@ -79,6 +81,7 @@ impl Command {
             Self::Token(arguments) => token::run(arguments),
             Self::Submit(arguments) => submit::run(*arguments),
             Self::Balance(arguments) => balance::run(arguments),
+            Self::Stocktake(arguments) => stocktake::run(arguments),
             Self::Status(arguments) => status::run(arguments),
             #[cfg(feature = "simulation")]
             Self::Sim(arguments) => sim::run(arguments),

@@ -26,6 +26,9 @@ pub struct AtHeight<Content> {
 pub struct Balances {
     /// One row for each depot and item.
     pub balances: Vec<Balance>,
+    /// The number of the last entry of this node's depot, committed or pending: the cut-off of a count that starts now. It
+    /// is null before the depot's first entry, and while the node's disk is blocked.
+    pub after_sequence: Option<u64>,
 }
 
 /// The reply to `GET /v1/transfers`.

@@ -12,6 +12,7 @@ mod predictions;
 mod problem;
 mod session;
 mod status;
+mod stocktake;
 
 pub use blocks::{BlockEntry, BlockReply, CommitteeChangeReply, CommitteeChanges, decode_history};
 pub use entries::{
@@ -28,3 +29,4 @@ pub use session::{Role, Session};
 pub use status::{
     CoreStatus, DepotCondition, DepotHealth, DownloadProgress, HistoryGap, Membership, NodeStatus, RadioHealth,
 };
+pub use stocktake::{Stocktake, StocktakeRow};

@@ -59,7 +59,7 @@ impl NodeReader<'_> {
             catalog.items.iter().filter_map(|item| Some((item.code.clone(), item.get_period(start_date, date)?)));
         let unusable_lots = lots.iter().filter(|view| view.is_expired || view.is_recalled);
         let unusable_lots = unusable_lots.map(|view| (view.item.clone(), view.expires_on)).collect();
-        let AtHeight { height, content: Balances { balances }, .. } =
+        let AtHeight { height, content: Balances { balances, .. }, .. } =
             self.read("/v1/balances", &[("depot", index.to_string())])?;
         let mut stocks = HashMap::from_iter(balances.into_iter().map(|view| ((view.item, None), view.stock)));
         for view in &lots {
@@ -92,7 +92,7 @@ impl NodeReader<'_> {
                 lots.iter().filter(|view| is_item(&view.item) && view.lot == *lot).map(|view| view.quantity).sum()
             }
             None => {
-                let Balances { balances } = self.read("/v1/balances", &query)?;
+                let Balances { balances, .. } = self.read("/v1/balances", &query)?;
                 balances.iter().filter(|view| is_item(&view.item)).map(|view| view.stock).sum()
             }
         })

@@ -2,8 +2,12 @@
 
 use anyhow::Context;
 use clap::builder::{PossibleValue, PossibleValuesParser, TypedValueParser};
-use slotledger_ledger::{Card, Date, EntryKind, EntryRequest, Fragment, LineRequest, LotCode, Quantity, ReasonCode};
+use slotledger_ledger::{
+    Card, Date, EntryKind, EntryRequest, Fragment, LineRequest, LotCode, OccurredOn, Quantity, ReasonCode,
+};
 use strum::VariantArray;
+
+use crate::answer_arguments::AnswerArguments;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Entry")]
@@ -37,7 +41,7 @@ pub struct EntryArguments {
     /// The date on which the goods of a late issue were handed over
     #[arg(long, value_name = "YYYY-MM-DD")]
     issued_on: Option<Date>,
-    /// The sender's own name for a waybill
+    /// The sender's own name for a waybill, or the number of a supplier's delivery note
     #[arg(long, value_name = "TEXT")]
     reference: Option<String>,
     /// The number of the transfer at the sending depot
@@ -49,15 +53,27 @@ pub struct EntryArguments {
     /// The cause of a write-off, count difference, return or reversal
     #[arg(long, value_name = "REASON", ignore_case = true, value_parser = create_variant_parser::<ReasonCode>(&[]))]
     reason_code: Option<ReasonCode>,
+    /// When the goods moved [default: now for an issue, and otherwise unknown]
+    #[arg(long, value_name = "YYYY-MM-DD|now|unknown")]
+    occurred_on: Option<OccurredOn>,
+    /// Where the goods of a receipt came from
+    #[arg(long, value_name = "TEXT")]
+    supplier: Option<String>,
+    /// The cut-off of a count: after_sequence, as `stocktake open` printed it when the count began
+    #[arg(long, value_name = "NUMBER")]
+    after_sequence: Option<u64>,
+    /// The date on which a count was taken
+    #[arg(long, value_name = "YYYY-MM-DD")]
+    counted_on: Option<Date>,
     /// The ledger's stock at the time of the count
     #[arg(long, value_name = "QUANTITY")]
     book_quantity: Option<String>,
-    /// State that no later count has made the change of this entry, or no other entry that of this count
+    /// Whether any goods had arrived or left before the count, and were not booked yet
+    #[arg(long, value_name = "true|false", num_args = 0..=1, default_missing_value = "true")]
+    has_unbooked_documents: Option<bool>,
+    /// The same as --is-counted false
     #[arg(long)]
     ignore_later_counts: bool,
-    /// State that the goods of a late issue left, or that --book-quantity was read, after this depot's entry NUMBER
-    #[arg(long, value_name = "NUMBER")]
-    after_sequence: Option<u64>,
     /// The number of this depot's entry to reverse or flag
     #[arg(long, value_name = "NUMBER")]
     target_sequence: Option<u64>,
@@ -67,18 +83,26 @@ pub struct EntryArguments {
     /// A part of a signed operation; `admin submit` sends all parts by itself
     #[arg(long, value_name = "JSON", value_parser = |text: &str| serde_json::from_str::<Fragment>(text))]
     fragment: Option<Fragment>,
+    /// The lines with their lots, as a question lists them; they replace those of --line
+    #[arg(long = "lines", value_name = "JSON", value_parser = |text: &str| serde_json::from_str::<Lines>(text))]
+    answered_lines: Option<Lines>,
+    #[command(flatten)]
+    answers: AnswerArguments,
 }
+
+/// The alias makes clap parse the list as one value.
+type Lines = Vec<LineRequest>;
 
 impl EntryArguments {
     /// Returns the request with items and quantities as typed, so that a repeat is equal whatever the catalog is by then.
     pub fn into_request(self, find_depot: impl FnOnce(String) -> anyhow::Result<u16>) -> anyhow::Result<EntryRequest> {
         // A confirmation without lines records that nothing arrived.
         let has_lines = !self.lines.is_empty() || self.item.is_none() && self.loss_reason.is_some();
-        Ok(EntryRequest {
+        Ok(self.answers.add_to(EntryRequest {
             kind: if has_lines && self.kind == EntryKind::Issue { EntryKind::Basket } else { self.kind },
             item: self.item,
             quantity: self.quantity.map(|words| Quantity::from(&*words.join(" "))),
-            lines: has_lines.then_some(self.lines),
+            lines: self.answered_lines.or(has_lines.then_some(self.lines)),
             household: self.household,
             recipient: self.recipient,
             counterparty: self.counterparty.map(find_depot).transpose()?,
@@ -93,11 +117,14 @@ impl EntryArguments {
             target_sequence: self.target_sequence,
             new_card: self.new_card,
             fragment: self.fragment,
-            date: None,
             ignore_later_counts: self.ignore_later_counts,
             after_sequence: self.after_sequence,
+            occurred_on: self.occurred_on,
+            supplier: self.supplier,
+            counted_on: self.counted_on,
+            has_unbooked_documents: self.has_unbooked_documents,
             ..EntryRequest::new(self.kind)
-        })
+        }))
     }
 }
 

@@ -17,6 +17,7 @@ use crate::questions::answer_questions;
 ///
 /// Fails unless the entry is committed and applied, or accepted with --no-wait.
 #[derive(clap::Args)]
+#[command(args_override_self = true)]
 pub struct Arguments {
     /// The entry's name; submitting the same id again never applies the entry twice. Only depot N accepts an id that
     /// starts with @N- [default: that prefix and random digits]

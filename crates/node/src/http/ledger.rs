@@ -11,7 +11,7 @@ use slotledger_ledger::{AdminView, Card, Catalog, HouseholdView, ItemIndex};
 use utoipa::IntoParams;
 
 use super::extract::{PathParameter, QueryParameters, SharedState};
-use super::problem::Problem;
+use super::problem::{Problem, query_snapshot};
 use super::reading::{ReadParameters, ReadReply, ReadSnapshot, Readable};
 use super::row_stream::{own_rows, stream_rows};
 
@@ -38,10 +38,21 @@ impl DepotFilter {
     (status = 404, description = "No such depot"),
 ))]
 pub(super) async fn get_balances(
+    State(shared): SharedState,
     QueryParameters(filter): QueryParameters<DepotFilter>,
-    reading: ReadSnapshot,
+    readable: Readable,
 ) -> Result<Response, Problem> {
-    let (head, depot) = (reading.create_reply(Balances { balances: Vec::new() }), filter.resolve_depot(&reading)?);
+    let result = query_snapshot(&shared, |view, reader| {
+        Ok((view.clone(), shared.replica.lock().get_last_sequence(view, reader)?))
+    });
+    let (reading, after_sequence) = match (result.await, shared.view.borrow().clone()) {
+        (Ok((view, after_sequence)), _) => (readable.read_shared_state(&shared, &view)?, after_sequence),
+        // The stock is in memory, and `allow_stale` promises it.
+        (Err(_), view) if view.is_disk_blocked => (readable.read_shared_state(&shared, &view)?, None),
+        (Err(problem), _) => return Err(problem),
+    };
+    let head = reading.create_reply(Balances { balances: Vec::new(), after_sequence });
+    let depot = filter.resolve_depot(&reading)?;
     stream_rows(head, "balances", own_rows!(reading.ledger.iter_balances(depot))).await
 }
 

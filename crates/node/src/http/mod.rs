@@ -20,6 +20,7 @@ mod reading;
 mod reply_budget;
 mod row_stream;
 mod search;
+mod stocktake;
 mod write_timeout;
 
 use std::convert::Infallible;
@@ -61,6 +62,7 @@ fn create_router(shared: Arc<Shared>) -> Router {
         .routes(routes!(predictions::predict_series))
         .routes(routes!(notes::append_note, notes::list_notes))
         .routes(routes!(ledger::get_balances))
+        .routes(routes!(stocktake::get_stocktake))
         .routes(routes!(ledger::get_catalog))
         .routes(routes!(ledger::get_household))
         .routes(routes!(ledger::get_transfers))

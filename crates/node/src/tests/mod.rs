@@ -15,6 +15,7 @@ mod imported_rows;
 mod migration;
 mod notes;
 mod persister;
+mod predictions;
 mod random_retries;
 mod reads;
 mod release;

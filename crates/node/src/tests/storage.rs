@@ -319,7 +319,7 @@ fn temporary_file_of_a_large_sort_is_in_the_data_directory() {
     let mut rows = statement.query([]).unwrap();
     rows.next().unwrap();
     let paths = std::fs::read_dir("/proc/self/fd").unwrap().filter_map(|entry| entry.ok()?.path().read_link().ok());
-    let paths = Vec::from_iter(paths.filter(|path| path.to_string_lossy().contains("/etilqs_")));
+    let paths = Vec::from_iter(paths.filter(|path| path.to_string_lossy().ends_with(" (deleted)")));
     let data_directory = depot.config.data_dir.canonicalize().unwrap();
     assert!(!paths.is_empty() && paths.iter().all(|path| path.starts_with(&data_directory)), "{paths:?}");
 }

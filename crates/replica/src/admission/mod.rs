@@ -105,6 +105,12 @@ impl Replica {
         Ok(Series::new(view, queued_entries.clone()).ledger().predict_movements(depot, &entry))
     }
 
+    /// Returns the sequence number that the depot's last entry has or will have, unless it has none.
+    pub fn get_last_sequence<S: Store>(&self, view: &View, store: &S) -> Result<Option<u64>, S::Error> {
+        let queued_count = self.list_queued_entries(store)?.len() as u64;
+        Ok((view.ledger.get_next_sequence(view.depot) + queued_count).checked_sub(1))
+    }
+
     /// Returns the series that starts after the depot's queued entries.
     pub fn start_series<S: Store>(&self, view: &View, store: &S) -> Result<Series, S::Error> {
         Ok(Series::new(view, self.list_queued_entries(store)?))

@@ -26,11 +26,6 @@ impl Series {
         &self.ledger
     }
 
-    /// Returns the sequence number of the depot's last entry, unless it has none.
-    pub fn get_last_sequence(&self) -> Option<u64> {
-        self.ledger.get_next_sequence(self.depot).checked_sub(1)
-    }
-
     /// Executes `entry`, and returns its sequence number and its outcome.
     pub(super) fn append_entry(&mut self, entry: EncodedEntry) -> Result<(u64, Outcome), StaleReason> {
         let sequence = self.ledger.get_next_sequence(self.depot);
