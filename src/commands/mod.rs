@@ -5,6 +5,7 @@ mod balance;
 #[cfg(feature = "simulation")]
 mod cluster;
 mod completions;
+mod date;
 #[cfg(feature = "simulation")]
 mod demo;
 mod export;
@@ -49,6 +50,7 @@ pub enum Command {
     Submit(Box<submit::Arguments>),
     Balance(balance::Arguments),
     Stocktake(stocktake::Arguments),
+    Date(date::Arguments),
     Status(status::Arguments),
     #[cfg(feature = "simulation")]
     Sim(sim::Arguments),
@@ -80,6 +82,7 @@ impl Command {
             Self::Genesis(arguments) => genesis::run(arguments),
             Self::Token(arguments) => token::run(arguments),
             Self::Submit(arguments) => submit::run(*arguments),
+            Self::Date(arguments) => date::run(arguments),
             Self::Balance(arguments) => balance::run(arguments),
             Self::Stocktake(arguments) => stocktake::run(arguments),
             Self::Status(arguments) => status::run(arguments),

@@ -10,8 +10,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use slotledger_http_api::{
-    AtHeight, Balances, EntryReply, EntryStatus, NodeStatus, Prediction, Predictions, ProblemDocument, Session,
-    create_bound_id, get_bound_depot,
+    AtHeight, Balances, DateReply, DateStatement, EntryReply, EntryStatus, NodeStatus, Prediction, Predictions,
+    ProblemDocument, Session, create_bound_id, get_bound_depot,
 };
 use ureq::http::{Response, StatusCode, Uri};
 use ureq::{Agent, Body, RequestBuilder};
@@ -192,6 +192,18 @@ impl Client {
         let request = self.configure_request(self.agent.post(format!("{}{path}", self.url)), wait_s);
         let request = request.query_pairs(self.parameters.iter().map(|(name, value)| (name, value)));
         let result = request.content_type("application/json").send(serde_json::to_vec(body)?);
+        self.parse_reply(self.check_response(result)?, 0)
+    }
+
+    /// Returns the ledger's date and the depot's, in every state of the node.
+    pub fn get_date(&self) -> Result<DateReply, ClientError> {
+        self.parse_reply(self.send_get("/v1/date", &[], 0)?, 0)
+    }
+
+    /// States today's date at the depot.
+    pub fn state_date(&self, statement: &DateStatement) -> Result<DateReply, ClientError> {
+        let request = self.configure_request(self.agent.put(format!("{}/v1/date", self.url)), 0);
+        let result = request.content_type("application/json").send(serde_json::to_vec(statement)?);
         self.parse_reply(self.check_response(result)?, 0)
     }
 

@@ -110,6 +110,7 @@ impl Cluster {
                 listen_address,
                 medium_address: manifest.medium_address.to_string(),
                 radio: options.radio,
+                has_clock_chip: None,
                 commit_log_file: options.is_recorded.then(|| COMMIT_LOG_FILE.into()),
                 ..read_toml(&config_path)?
             };

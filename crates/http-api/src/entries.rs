@@ -106,10 +106,6 @@ pub struct EntryReply {
     /// A lot that this issue took, and that has expired since. `outcome` stays `applied`, but it must not be handed over.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub expired_lot: Option<LotCode>,
-    /// This node's date, if the issue exceeds the household's limit on it, and applied only because other depots' clocks had
-    /// moved the ledger's date. `outcome` stays `applied`, but the goods must not be handed over.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub exceeds_limit_on: Option<Date>,
     /// The order of submission on this node's disk.
     pub ticket: u64,
     /// The name of the token that submitted the entry.

@@ -4,6 +4,7 @@
 //! A field that release 0.1.0 lacks is optional or has a default, so that a client can read from a node of that release.
 
 mod blocks;
+mod date;
 mod entries;
 mod ledger;
 mod notes;
@@ -15,6 +16,7 @@ mod status;
 mod stocktake;
 
 pub use blocks::{BlockEntry, BlockReply, CommitteeChangeReply, CommitteeChanges, decode_history};
+pub use date::{DateReply, DateSource, DateStatement};
 pub use entries::{
     Entries, EntryMovement, EntryReply, EntryStatus, ReversedBy, Verdict, create_bound_id, get_bound_depot,
 };

@@ -1,7 +1,7 @@
 //! The body of every error reply.
 
 use serde::{Deserialize, Serialize};
-use slotledger_ledger::{Date, Question};
+use slotledger_ledger::Question;
 use utoipa::ToSchema;
 
 /// An RFC 9457 problem document.
@@ -16,9 +16,6 @@ pub struct ProblemDocument {
     pub status: u16,
     /// The cause.
     pub detail: String,
-    /// The ledger's date, if the cause is that the node's clock contradicts it.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub date: Option<Date>,
     /// In a 422: a fact that the node needs. Nothing is recorded; send the request again with one answer's `fields`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub question: Option<Question>,

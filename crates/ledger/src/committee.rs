@@ -101,6 +101,11 @@ impl Committee {
         (self.members.len() - 1) / 3
     }
 
+    /// Returns half of the members, rounded up: more than can be faulty, and no more than are honest.
+    pub fn half(&self) -> usize {
+        self.members().len().div_ceil(2)
+    }
+
     /// Returns the smallest number of signers for which any two such sets share an honest member.
     pub fn quorum(&self) -> usize {
         (self.members.len() + self.max_faulty()) / 2 + 1

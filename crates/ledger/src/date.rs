@@ -18,6 +18,9 @@ pub struct Date(u16);
 pub struct DateError(String);
 
 impl Date {
+    /// The latest supported date.
+    pub const MAX: Self = Self(u16::MAX);
+
     /// Returns the date `epoch_days` days after 1970-01-01.
     pub const fn from_epoch_days(epoch_days: u16) -> Self {
         Self(epoch_days)
@@ -67,6 +70,11 @@ impl Date {
     /// Formats the date for a message to a clerk, as in "3 March".
     pub fn format_day_and_month(self) -> String {
         self.to_naive_date().format("%-d %B").to_string()
+    }
+
+    /// Formats the date for a question to a clerk, as in "Wednesday 3 March 2027".
+    pub fn format_in_full(self) -> String {
+        self.to_naive_date().format("%A %-d %B %Y").to_string()
     }
 
     fn to_naive_date(self) -> NaiveDate {

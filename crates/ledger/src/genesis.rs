@@ -98,6 +98,9 @@ pub enum GenesisError {
     /// A genesis of the first version has a later version's fields.
     #[error("genesis version 1 has no names, months, late issues or cards other than 32-bit numbers")]
     NewerVersionRequired,
+    /// A genesis before version 4 has a time zone.
+    #[error("genesis version {0} has no utc_offset")]
+    UnsupportedUtcOffset(u32),
     /// The number of proofs of possession is not the number of keys.
     #[error("proofs_of_possession has {0} proofs; expected {1}, one for each node and officer")]
     WrongProofCount(usize, usize),
@@ -192,6 +195,9 @@ impl Genesis {
             && !(catalog.is_released() && households.iter().all(|household| household.card.is_released()))
         {
             return Err(GenesisError::NewerVersionRequired);
+        }
+        if parameters.rule_version < 4 && !catalog.utc_offset.is_zero() {
+            return Err(GenesisError::UnsupportedUtcOffset(parameters.rule_version));
         }
         parameters.catalog.validate()?;
         parameters.officers.validate()?;

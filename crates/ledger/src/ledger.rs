@@ -9,10 +9,10 @@ use std::{
 use slotledger_crypto::{Digest, LinkKeyEnvelope, NodeIndex, Scheme};
 
 use crate::{
-    Block, BlockError, BlockSalt, BookSearch, Catalog, Committee, CountConflict, Date, EncodedEntry, Entry, Execution,
+    Block, BlockError, BlockSalt, BookSearch, Catalog, Committee, CountConflict, Date, EncodedEntry, Execution,
     Genesis, Header, Outcome, RULE_VERSION, apply_salt, hash_effects,
     rules::{self, Executor},
-    state::{CalendarRecord, DepotRecord, NextRegisterIndex, State},
+    state::{DepotRecord, NextRegisterIndex, State},
 };
 
 const SHARED_EXECUTION_COUNT: usize = 16;
@@ -101,24 +101,9 @@ impl Ledger {
         self.state.globals.date
     }
 
-    /// Returns the date that `depot` has reported, if it is later than [`Ledger::date`].
-    pub fn get_date_report(&self, depot: NodeIndex) -> Option<Date> {
-        self.state.get::<CalendarRecord>(())?.reports.get(&depot).copied()
-    }
-
-    /// Returns the calendar entry that `depot` must submit if its own date is `date`: a report of a date after the
-    /// ledger's, the withdrawal of a report that is no longer true, or the confirmation of a date that was set back.
-    pub fn create_date_report(&self, depot: NodeIndex, date: Date) -> Option<EncodedEntry> {
-        let is_confirmation = date <= self.date() && self.create_executor().needs_confirmation(depot);
-        (is_confirmation || self.get_date_report(depot) != (date > self.date()).then_some(date))
-            .then(|| Entry::Calendar { date }.encode().expect("every calendar entry is valid"))
-    }
-
-    /// Returns [`Ledger::create_date_report`] for a `date` that `depot` has reached by a correction of its clock.
-    pub fn create_corrected_date_report(&self, depot: NodeIndex, date: Date) -> Option<EncodedEntry> {
-        let (report, entry) = (self.create_date_report(depot, date)?, Entry::CorrectedCalendar { date });
-        let is_correction = date > self.date() && entry.get_rule_version() <= self.rule_version();
-        Some(if is_correction { entry.encode().expect("every calendar entry is valid") } else { report })
+    /// Returns the first date, which the genesis states.
+    pub fn start_date(&self) -> Date {
+        self.state.globals.start_date
     }
 
     /// Returns the number of `depot`'s committed entries, of every kind and outcome.

@@ -38,6 +38,9 @@ pub struct Config {
     pub listen_address: SocketAddr,
     /// The UDP address of the medium, as `host:port`.
     pub medium_address: String,
+    /// Whether the host's clock keeps time without power. By default it does if the kernel has a real-time clock.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub has_clock_chip: Option<bool>,
     /// The timing of the radios, which must be the same at every node.
     #[serde(default, skip_serializing_if = "RadioParameters::is_default")]
     pub radio: RadioParameters,

@@ -45,6 +45,14 @@ pub enum NodeError {
         /// The operating system's error.
         cause: io::Error,
     },
+    /// The file that tells whether the host has rebooted cannot be read or written.
+    #[error("cannot use the clock record {path}: {cause}")]
+    ClockRecord {
+        /// The file.
+        path: PathBuf,
+        /// The operating system's error.
+        cause: io::Error,
+    },
     /// The operating system refused a thread, a signal handler or randomness.
     #[error("the operating system refused a resource: {0}")]
     System(io::Error),

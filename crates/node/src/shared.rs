@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use slotledger_core_api::Status;
-use slotledger_ledger::Date;
 use slotledger_replica::{REVIEW_INTERVAL_US, Replica, StaleReason, View};
 use tokio::sync::{Semaphore, watch};
 
@@ -14,7 +13,7 @@ use crate::clock_steps::ClockSteps;
 use crate::config::Config;
 use crate::driver::Driver;
 use crate::error::FailureSender;
-use crate::host_clock::read_host_clock;
+use crate::host_clock::WallClock;
 use crate::metrics::Metrics;
 use crate::storage::{Checkpoints, Reader, StorageError};
 use crate::write_queue::WriteQueue;
@@ -37,6 +36,7 @@ pub(crate) struct Shared {
     pub checkpoints: Arc<Checkpoints>,
     /// Only the HTTP thread locks it.
     pub replica: Mutex<Replica>,
+    pub wall_clock: WallClock,
     pub clock_steps: Mutex<ClockSteps>,
     /// One for each running request for notes.
     pub notes_permits: Semaphore,
@@ -96,12 +96,6 @@ impl Shared {
         }
     }
 
-    /// Calls [`Replica::find_overtaken_date`] with the present clocks.
-    pub fn find_overtaken_date(&self, view: &View) -> Option<Date> {
-        let clock = read_host_clock(self.driver.read_clock_us()?);
-        self.replica.lock().find_overtaken_date(view, clock)
-    }
-
     async fn follow_link_key(&self) -> Infallible {
         loop {
             let status = self.driver.get_status().map(|(status, _)| status);
@@ -121,10 +115,11 @@ impl Shared {
         }
         let mut views = self.view.subscribe();
         loop {
-            let was_recovered = views.borrow().is_recovered;
+            let get_trigger = |view: &View| (view.is_recovered, view.ledger.date());
+            let trigger = get_trigger(&views.borrow());
             self.review_state()?;
-            let recovery = views.wait_for(|view| view.is_recovered != was_recovered);
-            let _ = tokio::time::timeout(Duration::from_micros(REVIEW_INTERVAL_US as u64), recovery).await;
+            let change = views.wait_for(|view| get_trigger(view) != trigger);
+            let _ = tokio::time::timeout(Duration::from_micros(REVIEW_INTERVAL_US as u64), change).await;
         }
     }
 
@@ -133,12 +128,15 @@ impl Shared {
             return Ok(());
         };
         let mut replica = self.replica.lock();
-        let (view, clock) = (self.view.borrow().clone(), read_host_clock(now_us));
+        let (view, clock) = (self.view.borrow().clone(), self.wall_clock.read_clock(now_us));
         let submit = |submission| self.driver.submit(submission);
         let review = replica.review_state(&view, &*self.reader.lock(), &status, clock, submit)?;
         let date = review.local_date;
         self.view.send_if_modified(|view| std::mem::replace(&mut view.local_date, date) != date);
         self.driver.apply_review(review);
+        if replica.calendar.is_host_clock_confirmed() {
+            self.wall_clock.record_confirmation();
+        }
         Ok(())
     }
 }

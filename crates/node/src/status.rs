@@ -42,7 +42,7 @@ pub(crate) fn collect_status(shared: &Shared, min_height: u64) -> NodeStatus {
         explanation: String::new(),
         stale: stale_reason.is_some(),
         stale_reason,
-        date_alarm: shared.replica.lock().date_alarm().map(ToString::to_string),
+        date_alarm: shared.replica.lock().calendar.alarm().map(str::to_owned),
         is_recovered: view.is_recovered,
         history_gaps: view.gaps.iter().map(to_history_gap).collect(),
         slot_us: slotledger_consensus::timing::SLOT_US,

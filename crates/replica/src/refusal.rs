@@ -5,6 +5,7 @@ use slotledger_crypto::NodeIndex;
 use slotledger_http_api::Role;
 use slotledger_ledger::{EntryKind, MAX_ENTRY_BYTES, Question, RequestError};
 
+use crate::calendar::DateRefusal;
 use crate::view::StaleReason;
 
 /// Why a request was not recorded.
@@ -16,12 +17,9 @@ pub enum Refusal {
     /// It could not commit through this node.
     #[error(transparent)]
     Stale(#[from] StaleReason),
-    /// It could execute under an earlier date than this node's own.
-    #[error(
-        "the node waits for the depots to agree on today's date; if this lasts, see date_alarm in its status, and correct \
-         the clocks, sign in devices at other depots or have the officers run set-date"
-    )]
-    DateUnsettled,
+    /// It depends on a date that the depot doubts.
+    #[error(transparent)]
+    Date(#[from] DateRefusal),
     /// This node could not tell its entries from those of the other process.
     #[error("another node has started with this depot's key; switch one of them off and restart the other")]
     Superseded,

@@ -137,6 +137,10 @@ impl Describer<'_> {
                 daily_replacement_count
                     .map(|count| format!("each depot may replace {} a day", count_nouns(count, "card"))),
             ]),
+            Update::SetDateApplyingScheduled { date } => {
+                format!("the ledger's date becomes {date}, even if that applies scheduled operations for good")
+            }
+            Update::SetUtcOffset { utc_offset } => format!("dates change at midnight in the time zone UTC{utc_offset}"),
             Update::SetDate { date, is_after_outage } => {
                 let cause = if *is_after_outage { "right, and an outage followed" } else { "a mistake" };
                 format!("the ledger's date becomes {date}; the last set-back was {cause}")

@@ -32,6 +32,9 @@ pub struct Arguments {
     /// Stop retrying and waiting after this many seconds
     #[arg(long, value_name = "SECONDS", default_value_t = 120)]
     timeout_s: u32,
+    /// Answer the node's question about today's date, with one of the values that it has offered
+    #[arg(long, value_name = "ANSWER")]
+    current_date: Option<String>,
     /// Print the node's reply as JSON
     #[arg(long)]
     json: bool,
@@ -64,7 +67,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         return Err(error.into());
     }
     check_other_depots(&client, &id, &request, &catalog)?;
-    let mut body = serde_json::from_value(serde_json::to_value(&request)?)?;
+    let mut body: serde_json::Map<_, _> = serde_json::from_value(serde_json::to_value(&request)?)?;
+    body.extend(arguments.current_date.map(|answer| ("current_date".to_owned(), answer.into())));
     let mut first_deadline = Some(deadline);
     let result = answer_questions(&mut body, |body| {
         // The timeout starts again after each answer.
@@ -97,16 +101,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         (EntryStatus::Committed, ..) if reply.stale => {
             bail!("entry {id:?} was applied, but the node lacks later blocks and cannot tell whether it was reversed")
         }
-        _ => match (reply.expired_lot, reply.exceeds_limit_on) {
-            (Some(lot), _) => {
-                bail!("entry {id:?} was applied, but lot {lot} has expired since; reverse it instead of handing over")
-            }
-            (None, Some(date)) => bail!(
-                "entry {id:?} was applied after a jump of the ledger's date, but exceeds the household's limit on {date}, the \
-                 node's date; reverse it instead of handing over"
-            ),
-            (None, None) => Ok(()),
-        },
+        _ => reply.expired_lot.map_or(Ok(()), |lot| {
+            bail!("entry {id:?} was applied, but lot {lot} has expired since; reverse it instead of handing over")
+        }),
     }
 }
 

@@ -5,7 +5,7 @@ use slotledger_crypto::NodeIndex;
 
 use super::{AdminError, LinkKeyRotation, MAX_OPERATION_BYTES, ProvenKey, Update};
 use crate::{
-    Card, Committee, Date, Item, LateIssuePolicy, LotCode, REGISTER_INDEX_BASE, Recipient, state::encode_value,
+    Card, Catalog, Committee, Date, Item, LateIssuePolicy, LotCode, REGISTER_INDEX_BASE, Recipient, state::encode_value,
 };
 
 /// More than the version, the signatures and the other fields of a proposal take.
@@ -109,7 +109,7 @@ pub enum Operation {
         /// The lot.
         lot: LotCode,
     },
-    /// Sets the agreed date, forwards or backwards, and discards the depots' reports.
+    /// Sets the agreed date: forwards, or back to one that half of the depots report.
     SetDate(Date),
     /// Replaces all officers.
     SetOfficers {
@@ -252,6 +252,20 @@ impl Operation {
             | Self::SetDepotLimits(_)
             | Self::Update(_) => false,
             _ => true,
+        }
+    }
+
+    /// Returns whether a set-back of the date takes the operation back, if it has applied to `catalog`.
+    pub fn is_reversible(&self, catalog: &Catalog) -> bool {
+        match self {
+            // A new item stays in the catalog, and only a limit of 0 can keep it from being issued.
+            Self::SetItem(item) => item.household_limit.is_some() || catalog.find_operation_item(&item.code).is_some(),
+            Self::Update(update) => !matches!(
+                update,
+                Update::SetDate { .. } | Update::SetDateApplyingScheduled { .. } | Update::SetUtcOffset { .. }
+            ),
+            Self::SetOfficers { .. } | Self::SetDate(_) => false,
+            _ => self.rotation().is_none(),
         }
     }
 

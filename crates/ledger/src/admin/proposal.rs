@@ -5,7 +5,7 @@ use slotledger_crypto::{Aggregate, Digest, NodeIndex, PublicKey, Scheme, Signatu
 
 use super::{AdminError, Officers, Operation};
 use crate::{
-    Date, EntryKind, EntryRequest, Fragment, MAX_FRAGMENT_BYTES,
+    Catalog, Date, EntryKind, EntryRequest, Fragment, MAX_FRAGMENT_BYTES,
     certificate::{take_aggregate, write_aggregate},
     state::{append_value, encode_value},
 };
@@ -49,6 +49,21 @@ impl Proposal {
     /// Returns the date that `effective_height` stands for, or `None` if it is a height.
     pub fn get_effective_date(&self) -> Option<Date> {
         self.effective_height.checked_sub(EFFECTIVE_DATE_BASE)?.try_into().ok().map(Date::from_epoch_days)
+    }
+
+    /// Fails if setting the ledger's date to `date` would apply this scheduled proposal for good (rule D6).
+    pub(crate) fn check_reversible_on(&self, date: Date, catalog: &Catalog) -> Result<(), AdminError> {
+        match self.get_effective_date() {
+            Some(effective_date) if effective_date <= date && !self.operation.is_reversible(catalog) => {
+                Err(AdminError::Invalid(format!(
+                    "{date} would apply {} (nonce {}), which is scheduled for {effective_date} and cannot be taken \
+                     back; if that date is right, propose set-date with --apply-scheduled",
+                    self.operation.name(),
+                    self.nonce
+                )))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Returns the bytes that officers sign, always with [`Scheme::bls`].

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use slotledger_crypto::NodeIndex;
 
 use super::{AdminError, DepotLimits, Operation, Registration};
-use crate::{Card, Catalog, Category, Date, Item, LateIssuePolicy, Recipient, RecipientKind};
+use crate::{Card, Catalog, Category, Date, Item, LateIssuePolicy, Recipient, RecipientKind, UtcOffset};
 
 /// The first rule version with [`Operation::Update`].
 pub const UPDATE_RULE_VERSION: u32 = 3;
@@ -52,11 +52,20 @@ pub enum Update {
         daily_household_count: Option<u32>,
         daily_replacement_count: Option<u32>,
     },
-    /// Advances the date, and states why it returns to where it was before a set-back.
+    /// Under rule version 3, advances the date and states why it returns to where it was before a set-back.
     SetDate {
         date: Date,
         /// Whether the set-back was right, and the days have since passed in an outage. Otherwise it was a mistake.
         is_after_outage: bool,
+    },
+    /// Sets the date, even if that applies a scheduled operation that cannot be taken back.
+    #[strum(serialize = "set_date")]
+    SetDateApplyingScheduled {
+        date: Date,
+    },
+    /// Changes the catalog's `utc_offset`.
+    SetUtcOffset {
+        utc_offset: UtcOffset,
     },
 }
 
@@ -91,6 +100,14 @@ pub struct CurrentSettings<'a> {
 }
 
 impl Update {
+    /// Returns the earliest rule version that has this update.
+    pub fn get_rule_version(&self) -> u32 {
+        match self {
+            Self::SetDateApplyingScheduled { .. } | Self::SetUtcOffset { .. } => 4,
+            _ => UPDATE_RULE_VERSION,
+        }
+    }
+
     /// Returns the operation that makes this change to `settings`.
     pub fn resolve_fields(&self, settings: CurrentSettings) -> Result<Operation, AdminError> {
         let CurrentSettings { catalog, late_issues, depot_limits, household_size } = settings;
@@ -141,7 +158,9 @@ impl Update {
                     daily_replacement_count: daily_replacement_count.unwrap_or(depot_limits.daily_replacement_count),
                 })
             }
-            Self::SetDate { date, .. } => Operation::SetDate(date),
+            update @ (Self::SetDate { .. } | Self::SetDateApplyingScheduled { .. } | Self::SetUtcOffset { .. }) => {
+                Operation::Update(update)
+            }
         })
     }
 }

@@ -5,7 +5,7 @@ use slotledger_crypto::NodeIndex;
 
 use crate::{
     Card, Date, Ledger,
-    state::{CalendarRecord, Flag, SuspendedDepot, UndoRecord},
+    state::{Flag, SuspendedDepot, UndoRecord},
 };
 
 /// Whether a depot takes part in the ledger.
@@ -32,7 +32,7 @@ pub struct DepotView {
     pub status: DepotStatus,
     /// Its share of spare airtime; 0 unless it is active.
     pub weight: u16,
-    /// Its own date, if it has reported one after the ledger's.
+    /// Its own date, if it has reported another one than the ledger's.
     pub reported_date: Option<Date>,
     /// The rule version that it has announced, or else the ledger's.
     pub rule_version: u32,
@@ -62,7 +62,7 @@ pub struct FlagView {
 impl Ledger {
     /// Returns every depot that has ever been a member, by index.
     pub fn get_depots(&self) -> Vec<DepotView> {
-        let CalendarRecord { reports } = self.state.get(()).unwrap_or_default();
+        let reports = self.get_date_status().reports;
         let describe_depot = |(depot, &weight)| DepotView {
             depot,
             name: self.catalog().get_depot_name(depot),
@@ -72,7 +72,7 @@ impl Ledger {
                 None => DepotStatus::Removed,
             },
             weight,
-            reported_date: reports.get(&depot).copied(),
+            reported_date: reports.get(&depot).copied().flatten().filter(|&date| date != self.date()),
             rule_version: self.get_announced_rule_version(depot).unwrap_or(self.rule_version()),
         };
         (0..).zip(self.committee().weights()).map(describe_depot).collect()

@@ -1,5 +1,6 @@
 //! Read-only views of the state, in the form that the HTTP API serves.
 
+mod date_reports;
 mod dates;
 mod depots;
 mod households;
@@ -9,13 +10,14 @@ use serde::{Deserialize, Serialize};
 use slotledger_crypto::NodeIndex;
 
 pub use self::{
+    date_reports::DateStatus,
     depots::{DepotStatus, DepotView, FlagView},
     households::{AllowanceView, CardStatus, HouseholdView},
     waybills::{WaybillLineView, WaybillView},
 };
 use crate::{
     Date, DepotLimits, DepotWeight, ItemIndex, Ledger, LotCode, Officers, OperationResult, Proposal,
-    state::{Parcel, RecalledLots, ScheduledProposal, Shipment, Stock, SuspendedDepot, Waybill, sum_quantities},
+    state::{Parcel, RecalledLots, Shipment, Stock, SuspendedDepot, Waybill, sum_quantities},
 };
 
 /// One depot's stock of one item.
@@ -209,23 +211,25 @@ impl Ledger {
 
     /// Returns the officers, the next nonce and the scheduled and latest operations.
     pub fn get_admin_view(&self) -> AdminView {
-        let scheduled = self.state.scan((0, 0)..=(u64::MAX, u32::MAX));
-        let mut results: Vec<OperationResult> = self.state.scan(0..=u64::MAX).map(|(_, result)| result).collect();
-        results.sort_by_key(|result| result.nonce);
+        let (next_nonce, scheduled, results) = self.create_executor().list_operations();
         let suspended_depots = self.state.scan(0..=NodeIndex::MAX);
         AdminView {
             officers: self.state.get(()).unwrap_or_default(),
-            next_nonce: self.state.globals.next_nonce,
+            next_nonce,
             is_register_required: self.state.globals.is_register_required,
             registered_count: self.state.globals.registered_count,
-            scheduled: scheduled.map(|(_, ScheduledProposal(proposal))| proposal).collect(),
+            scheduled,
             results,
             rule_version: self.rule_version(),
             suspended_depots: suspended_depots
                 .map(|(depot, SuspendedDepot { weight })| DepotWeight { depot, weight })
                 .collect(),
             depot_limits: self.state.settings.depot_limits,
-            min_effective_height: self.create_executor().get_min_effective_height(),
+            min_effective_height: if self.rule_version() == 3 {
+                self.create_executor().get_min_effective_height()
+            } else {
+                0
+            },
         }
     }
 

@@ -39,6 +39,15 @@ impl Executor<'_> {
         Ok(())
     }
 
+    /// Returns the next nonce, the scheduled proposals and the latest results, as the block's first operation meets them.
+    pub fn list_operations(mut self) -> (u64, Vec<Proposal>, Vec<OperationResult>) {
+        self.start_version_4_rules();
+        let scheduled = self.transaction.scan((0, 0)..=(u64::MAX, u32::MAX)).map(|(_, ScheduledProposal(it))| it);
+        let mut results = Vec::from_iter(self.transaction.scan::<OperationResult>(0..=u64::MAX).map(|(_, it)| it));
+        results.sort_by_key(|result| result.nonce);
+        (self.globals.next_nonce, scheduled.collect(), results)
+    }
+
     /// Applies the operations that take effect at the next height.
     pub(super) fn apply_scheduled_operations(&mut self) {
         self.apply_due_operations(self.height + 1, self.height + 1);
@@ -80,7 +89,7 @@ impl Executor<'_> {
             officers.verify_aggregate(self.scheme, &Proposal::create_message(&self.chain_id, body), aggregate)
         })?;
         // The software of earlier versions cannot decode it.
-        if !self.has_version_3_rules() && matches!(proposal.operation, Operation::Update(_)) {
+        if matches!(&proposal.operation, Operation::Update(it) if it.get_rule_version() > self.parent.rule_version) {
             return Err(AdminError::Malformed);
         }
         if proposal.nonce != self.globals.next_nonce {
@@ -109,7 +118,9 @@ impl Executor<'_> {
     pub(super) fn apply_or_schedule(&mut self, proposal: &Proposal) -> Result<(), AdminError> {
         let is_date_reached =
             !self.has_released_rules() && proposal.get_effective_date().is_some_and(|date| date <= self.globals.date);
-        self.check_never_rejected(proposal)?;
+        if !self.has_version_4_rules() {
+            self.check_never_rejected(proposal)?;
+        }
         if proposal.effective_height <= self.height || is_date_reached {
             self.apply_proposal(proposal)?;
             self.record_result(proposal, None);

@@ -1,142 +1,87 @@
-//! The date on which the depots agree, and officers' corrections of it.
-
-use std::sync::Arc;
-
-use slotledger_crypto::NodeIndex;
+//! The date on which the depots agree, and officers' changes of it (rules D2, D5 and D6).
 
 use super::Executor;
 use crate::{
     AdminError, Block, Date, Entry,
-    state::{CalendarRecord, CorrectedReport, DateCorrection, RecordedDate, Settings, Usage},
+    state::{DateRecord, ScheduledProposal},
 };
-
-/// One change of the date moves [`Settings::retention_date`] by at most this, so that a mistyped year deletes nothing.
-pub(super) const MAX_RETENTION_STEP_DAYS: u16 = 7;
-
-impl Settings {
-    /// Returns the date of a collection after the corrections that followed it.
-    pub(super) fn correct_date(&self, usage: &Usage) -> Date {
-        self.correct_recorded_date(usage.collection.date, usage.epoch)
-    }
-
-    /// Returns a date that was recorded after `epoch` corrections, with the later ones applied.
-    pub(crate) fn correct_recorded_date(&self, date: Date, epoch: u32) -> Date {
-        self.date_corrections[epoch as usize..].iter().fold(date, |date, correction| match *correction {
-            DateCorrection::SetBack { to, is_undone: false, .. } => date.min(to),
-            DateCorrection::Undo { first_epoch, from, to } if epoch >= first_epoch && date >= from => date.max(to),
-            _ => date,
-        })
-    }
-
-    /// Returns the epoch of the last set-back that would have corrected `date`, for a record that has no epoch.
-    pub(super) fn find_set_back(&self, date: Date) -> Option<u32> {
-        let covers_date = |correction: &DateCorrection| matches!(*correction, DateCorrection::SetBack { from, to, .. } if to < date && date <= from);
-        self.date_corrections.iter().rposition(covers_date).map(|index| index as u32)
-    }
-
-    pub(super) fn get_epoch(&self) -> u32 {
-        self.date_corrections.len() as u32
-    }
-
-    /// Marks the set-backs from `index` on as mistakes, which `new_date` corrects.
-    pub(super) fn undo_set_backs(&mut self, index: usize, old_date: Date, new_date: Date) {
-        let mut from = old_date;
-        for correction in &mut self.date_corrections[index..] {
-            if let DateCorrection::SetBack { to, is_undone, .. } = correction {
-                if !*is_undone {
-                    from = from.min(*to);
-                }
-                *is_undone = true;
-            }
-        }
-        self.date_corrections.push(DateCorrection::Undo { first_epoch: index as u32 + 1, from, to: new_date });
-    }
-
-    /// Follows a change of the date under rule version 2.
-    fn record_date_change(&mut self, old_date: Date, new_date: Date, is_reported: bool) {
-        let step_days = u32::from(new_date.count_days_since(old_date));
-        // A jump to where the date was before it was set back shows that setting it back was the mistake.
-        let is_undone_now = |correction: &DateCorrection| {
-            matches!(*correction, DateCorrection::SetBack { from, to, was_reported, is_undone: false }
-                if (old_date < from && from <= new_date)
-                    && 2 * step_days > from.count_days_since(to).into()
-                    && (was_reported || !is_reported && old_date <= to && new_date <= from.add_days(1)))
-        };
-        let corrections = &mut self.date_corrections;
-        if new_date < old_date {
-            let was_reported = old_date == self.last_reported_date;
-            corrections.push(DateCorrection::SetBack { from: old_date, to: new_date, was_reported, is_undone: false });
-        } else if let Some(index) = corrections.iter().position(is_undone_now) {
-            self.undo_set_backs(index, old_date, new_date);
-        }
-        if is_reported {
-            self.last_reported_date = new_date;
-        }
-        self.retention_date = self.retention_date.add_days(MAX_RETENTION_STEP_DAYS).min(new_date);
-    }
-}
 
 impl Executor<'_> {
     /// Counts the block's date reports before its other entries, so that the first block after an outage has the new
-    /// date. A restart may have corrected the depot's clock, so a boot entry withdraws its report.
+    /// date. A restart may have changed the depot's clock, so a boot entry withdraws its report.
     pub(super) fn record_date_reports(&mut self, block: &Block) {
-        for (depot, entry) in block.iter_entries().filter(|(_, entry)| entry.affects_date()) {
-            let date = match entry.decode() {
-                Entry::Calendar { date } => date,
-                Entry::CorrectedCalendar { .. } if !self.has_version_3_rules() => continue,
-                Entry::CorrectedCalendar { date } => {
-                    self.transaction.put(depot, &CorrectedReport(RecordedDate::new(date, self.settings.get_epoch())));
-                    date
-                }
-                Entry::Boot { .. } => Date::default(),
-                _ => continue,
-            };
-            self.record_confirmation(depot, date);
-            self.record_date_report(depot, date);
+        let mut entries = block.iter_entries().filter(|(_, entry)| entry.affects_date()).peekable();
+        if entries.peek().is_none() {
+            return;
         }
-    }
-
-    pub(super) fn record_date_report(&mut self, depot: NodeIndex, date: Date) {
-        let mut record: CalendarRecord = self.transaction.get(()).unwrap_or_default();
-        record.reports.insert(depot, date);
+        let mut record = self.get_date_record();
+        for (depot, entry) in entries {
+            match entry.decode() {
+                Entry::Calendar { date } | Entry::CorrectedCalendar { date } => {
+                    record.reports.insert(depot, Some(date));
+                }
+                Entry::DateAbstention => _ = record.reports.insert(depot, None),
+                Entry::ElapsedDay { change_count } if change_count == record.change_count => {
+                    record.elapsed_depots.insert(depot);
+                }
+                Entry::Boot { .. } => _ = record.reports.remove(&depot),
+                _ => {}
+            }
+        }
         self.advance_date(record);
     }
 
-    /// Advances the agreed date to the latest one that half of the members have reached.
-    ///
-    /// Half is more than the faulty members, who thus cannot advance the date, and at most the honest ones, who thus can.
-    pub(super) fn advance_date(&mut self, mut record: CalendarRecord) {
-        let members = self.committee.members();
-        record.reports.retain(|&depot, _| members.contains(depot));
-        let mut dates: Vec<Date> = record.reports.values().copied().collect();
-        if let Some(rank) = dates.len().checked_sub(members.len().div_ceil(2))
-            && let date = *dates.select_nth_unstable(rank).1
-            && date > self.globals.date
-        {
-            self.change_date(date, true);
-        }
-        record.reports.retain(|_, date| *date > self.globals.date);
-        self.transaction.put((), &record);
+    pub(super) fn get_date_record(&self) -> DateRecord {
+        self.transaction.get(()).unwrap_or_default()
     }
 
-    pub(super) fn set_date(&mut self, date: Date, is_after_outage: Option<bool>) -> Result<(), AdminError> {
+    /// Stores the members' part of `record`, and advances the date as far as that allows.
+    pub(super) fn advance_date(&mut self, mut record: DateRecord) {
+        let members = self.committee.members();
+        record.reports.retain(|&depot, _| members.contains(depot));
+        record.elapsed_depots.retain(|&depot| members.contains(depot));
+        while let Some(date) = record.find_next_date(&self.committee, self.globals.date) {
+            self.change_date(&mut record, date, false);
+        }
+        if record != self.get_date_record() {
+            self.transaction.put((), &record);
+        }
+    }
+
+    /// Executes the officers' change to `date`, which may apply an irreversible operation only if `applies_scheduled`.
+    pub(super) fn set_date(&mut self, date: Date, applies_scheduled: bool) -> Result<(), AdminError> {
         if date < self.globals.start_date {
             return Err(AdminError::Invalid(format!("{date} is before start_date {}", self.globals.start_date)));
         }
-        self.resolve_open_set_backs(date, is_after_outage)?;
-        self.change_date(date, false);
-        self.transaction.delete::<CalendarRecord>(());
-        self.reported_date = Date::default();
+        let mut record = self.get_date_record();
+        if date < self.globals.date && !record.is_confirmed(&self.committee, date) {
+            return Err(AdminError::Invalid(format!(
+                "the date can be set back only to one that {} depots report, and {} report {date}; if that is today's \
+                 date, correct the other depots' clocks or run `slotledger date set` there, and propose it again",
+                self.committee.half(),
+                record.count_reports(date)
+            )));
+        }
+        if !applies_scheduled && date > self.globals.date {
+            let mut proposals = self.transaction.scan((0, 0)..=(u64::MAX, u32::MAX));
+            proposals.try_for_each(|(_, ScheduledProposal(it))| it.check_reversible_on(date, &self.catalog))?;
+        }
+        self.change_date(&mut record, date, true);
+        self.advance_date(record);
         Ok(())
     }
 
-    fn change_date(&mut self, date: Date, is_reported: bool) {
-        self.record_date_jump(date, is_reported);
+    fn change_date(&mut self, record: &mut DateRecord, date: Date, is_set_by_officers: bool) {
         let old_date = std::mem::replace(&mut self.globals.date, date);
-        if self.has_version_3_rules() {
-            self.update_date_history(old_date, is_reported);
-        } else if !self.has_released_rules() && date != old_date {
-            Arc::make_mut(&mut self.settings).record_date_change(old_date, date, is_reported);
+        (record.change_count, record.is_set_by_officers) = (record.change_count.wrapping_add(1), is_set_by_officers);
+        record.elapsed_depots.clear();
+        if date < old_date {
+            self.record_set_back(old_date);
+        } else if date > old_date {
+            // A depot that is off would otherwise confirm a set-back to its last date. A running one reports again.
+            record.reports.retain(|_, report| report.is_none_or(|reported_date| reported_date >= date));
+            record.step_count = if date == old_date.add_days(1) { record.step_count.saturating_add(1) } else { 0 };
+            self.advance_retention_date(record.step_count);
         }
     }
 }

@@ -112,7 +112,7 @@ impl Executor<'_> {
     pub(super) fn get_replacement_origin(&self, old_card: CardNumber) -> ReplacementOrigin {
         self.transaction.get(old_card).unwrap_or_else(|| ReplacementOrigin {
             sequence: None,
-            epoch: self.get_date_history().first_epoch,
+            epoch: self.get_version_2_epoch(),
             is_undone: false,
         })
     }

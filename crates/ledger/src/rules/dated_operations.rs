@@ -30,7 +30,10 @@ impl Executor<'_> {
             }
             _ => None,
         };
-        self.apply_signed_operation(&proposal)?;
+        match self.has_version_4_rules() {
+            true => self.apply_operation(&proposal.operation)?,
+            false => self.apply_signed_operation(&proposal)?,
+        }
         let changes_households = snapshot.is_some_and(|it| self.record_household_changes(proposal.nonce, it));
         if !is_dated && let Operation::UndoDepots { depots, since } = &proposal.operation {
             self.discard_restorable_changes(depots, *since);
@@ -46,7 +49,7 @@ impl Executor<'_> {
             (proposal.operation, old_values) = (operation, values);
         }
         self.update_later_proposals(&proposal, &settings, &mut old_values);
-        let is_update = matches!(&proposal.operation, Operation::Update(it) if !matches!(it, Update::SetDate { .. }));
+        let is_update = matches!(&proposal.operation, Operation::Update(it) if !matches!(it, Update::SetDate { .. } | Update::SetDateApplyingScheduled { .. } | Update::SetUtcOffset { .. }));
         if is_dated && (!old_values.is_empty() || is_update || changes_households || cancelled_proposal.is_some()) {
             self.put_applied_proposal(AppliedProposal { proposal, old_values, cancelled_proposal });
         }
@@ -121,7 +124,7 @@ impl Executor<'_> {
         }
     }
 
-    fn put_applied_proposal(&mut self, record: AppliedProposal) {
+    pub(super) fn put_applied_proposal(&mut self, record: AppliedProposal) {
         self.transaction.put((record.proposal.effective_height, record.proposal.nonce as u32), &record);
         let ids = Vec::from_iter(self.scan_applied_proposals(0).map(|(id, _)| id));
         for &id in ids.iter().rev().skip(MAX_SCHEDULED_OPERATIONS) {
@@ -163,31 +166,6 @@ impl Executor<'_> {
         let result = self.transaction.get::<OperationResult>(id).filter(|it| it.nonce == proposal.nonce)?;
         self.transaction.delete::<OperationResult>(id);
         Some(result)
-    }
-
-    /// Gives back their former effect to the due operations that were rescheduled from `first_epoch` on, by mistake.
-    /// Applying them again would override what officers have set since their dates.
-    pub(super) fn reinstate_dated_operations(&mut self, first_epoch: u32) {
-        let ids = (0, 0)..=(Proposal::encode_effective_date(self.globals.date), u32::MAX);
-        let records = self.transaction.scan::<RescheduledProposal>(ids).filter(|(_, it)| it.epoch >= first_epoch);
-        for (id, RescheduledProposal { record, new_values, result, .. }) in Vec::from_iter(records) {
-            // Officers who have set one of its values since the set-back expect it to apply.
-            let is_unchanged =
-                record.old_values.iter().all(|(setting, value)| self.describe_setting(setting) == *value);
-            let mut values = record.old_values.iter().map(|(setting, _)| setting.clone()).zip(new_values);
-            // A cancellation overrides nothing, so it applies again.
-            if is_unchanged
-                && record.cancelled_proposal.is_none()
-                && values.try_for_each(|value| self.restore_setting(&value)).is_ok()
-            {
-                self.transaction.delete::<RescheduledProposal>(id);
-                self.delete_scheduled_proposal(id);
-                self.reinstate_household_changes(record.proposal.nonce);
-                self.update_suspension_nonces(&record.proposal, |nonces, _| _ = nonces.insert(record.proposal.nonce));
-                self.put_applied_proposal(record);
-                result.iter().for_each(|result| _ = self.transaction.put(result.nonce % RETAINED_RESULT_COUNT, result));
-            }
-        }
     }
 
     pub(super) fn delete_scheduled_proposal(&mut self, id: (u64, u32)) {

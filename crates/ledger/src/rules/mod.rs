@@ -1,5 +1,6 @@
 //! The state transition: one file for each group of rules.
 
+mod activation;
 mod allowances;
 mod authorization;
 mod book_search;
@@ -11,12 +12,12 @@ mod count_conflicts;
 mod count_history;
 mod counted_arrivals;
 mod counts;
-mod date_history;
+mod date_corrections;
 mod dated_operations;
-mod earlier_operations;
 mod expected_lots;
 mod expiry;
 mod flags;
+mod frozen;
 mod history;
 mod household_changes;
 mod issues;
@@ -25,7 +26,6 @@ mod membership;
 mod operations;
 mod proposal_prediction;
 mod quotas;
-mod recorded_dates;
 mod register;
 mod register_history;
 mod released;
@@ -90,7 +90,7 @@ pub(crate) struct Executor<'a> {
     depot: NodeIndex,
     /// That depot's record, whose `next_sequence` is the sequence number of the executing entry.
     depot_record: DepotRecord,
-    /// The date that the depot has reported, if it is after the ledger's.
+    /// Before rule version 4, the date that the depot has reported, if it is after the ledger's.
     reported_date: Date,
     /// Whether the executing entry has `ignore_later_counts`.
     ignores_later_counts: bool,
@@ -192,10 +192,16 @@ impl<'a> Executor<'a> {
     fn execute_observed_block(mut self, block: &Block, mut observe: impl FnMut(&mut Self, usize)) -> BlockResult {
         let entry_count = block.count_entries();
         let (mut outcomes, mut sequences) = (Vec::with_capacity(entry_count), Vec::with_capacity(entry_count));
-        self.record_upgrade();
+        match self.has_version_4_rules() {
+            true => self.start_version_4_rules(),
+            false => self.record_upgrade(),
+        }
         self.collect_expired_households(entry_count);
         if !self.has_released_rules() {
-            self.record_date_reports(block);
+            match self.has_version_4_rules() {
+                true => self.record_date_reports(block),
+                false => self.record_legacy_date_reports(block),
+            }
             self.apply_dated_operations();
         }
         self.start_lot_history();
@@ -212,8 +218,10 @@ impl<'a> Executor<'a> {
         self.apply_scheduled_operations();
         let is_committee_changed = !Arc::ptr_eq(&self.committee, &self.parent.committee);
         if !self.has_released_rules() {
-            if is_committee_changed {
-                self.advance_date(self.transaction.get(()).unwrap_or_default());
+            if is_committee_changed && self.has_version_4_rules() {
+                self.advance_date(self.get_date_record());
+            } else if is_committee_changed {
+                self.advance_legacy_date(self.transaction.get(()).unwrap_or_default());
             }
             self.apply_dated_operations();
         }
@@ -227,6 +235,7 @@ impl<'a> Executor<'a> {
     }
 
     pub fn predict_outcome(mut self, depot: NodeIndex, entry: &EncodedEntry) -> Outcome {
+        self.start_version_4_rules();
         self.start_batch(depot);
         self.execute_entry(entry)
     }
@@ -285,14 +294,15 @@ impl<'a> Executor<'a> {
             Entry::ReplaceCard { old_card, new_card } => self.execute_replace_card(old_card, new_card),
             Entry::Admin(fragment) => Ok(self.execute_fragment(fragment)?),
             Entry::Calendar { date } if self.has_released_rules() => {
-                self.record_date_report(self.depot, date);
+                self.record_legacy_date_report(self.depot, date);
                 Ok(())
             }
-            Entry::Boot { .. } => {
+            Entry::Boot { .. } if !self.has_version_4_rules() => {
                 self.record_restart();
                 Ok(())
             }
-            Entry::Calendar { .. }
+            Entry::Boot { .. }
+            | Entry::Calendar { .. }
             | Entry::CorrectedCalendar { .. }
             | Entry::DateAbstention
             | Entry::ElapsedDay { .. } => Ok(()),

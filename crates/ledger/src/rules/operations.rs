@@ -37,8 +37,18 @@ impl Executor<'_> {
                 self.replace_catalog(catalog)?;
             }
             Operation::RegisterHouseholds(registrations) => self.apply_register(registrations)?,
+            Operation::SetDate(date) | Operation::Update(Update::SetDate { date, .. })
+                if self.has_version_4_rules() =>
+            {
+                self.set_date(*date, false)?
+            }
+            Operation::SetDate(date) => self.set_legacy_date(*date, None)?,
             Operation::Update(Update::SetDate { date, is_after_outage }) => {
-                self.set_date(*date, Some(*is_after_outage))?
+                self.set_legacy_date(*date, Some(*is_after_outage))?
+            }
+            Operation::Update(Update::SetDateApplyingScheduled { date }) => self.set_date(*date, true)?,
+            &Operation::Update(Update::SetUtcOffset { utc_offset }) => {
+                self.replace_catalog(Catalog { utc_offset, ..Catalog::clone(&self.catalog) })?
             }
             Operation::Update(update) => match self.resolve_update(update)? {
                 Operation::RegisterHouseholds(registrations) => {
@@ -64,7 +74,6 @@ impl Executor<'_> {
                 self.update_recalled_lots(item, lot, |lots| lots.0.insert(lot.clone()))?
             }
             Operation::ReleaseLot { item, lot } => self.update_recalled_lots(item, lot, |lots| lots.0.remove(lot))?,
-            Operation::SetDate(date) => self.set_date(*date, None)?,
             Operation::SetOfficers { threshold, keys } => {
                 let public_keys = keys.iter().map(|key| key.verify()).collect::<Result<_, _>>()?;
                 let officers = Officers { threshold: *threshold, public_keys };
@@ -89,24 +98,6 @@ impl Executor<'_> {
             | Operation::RotateLinkKey { .. } => self.change_committee(operation)?,
         }
         Ok(())
-    }
-
-    /// Applies an operation that was scheduled under the first rule version, where an omitted field means none.
-    pub(super) fn apply_released_operation(&mut self, operation: &Operation) -> Result<(), AdminError> {
-        match operation {
-            Operation::SetItem(item) => self.set_item(item),
-            Operation::RegisterHouseholds(registrations) => {
-                let is_current = |card| self.find_card_id(card).is_none_or(|id| self.find_current_card(id) == id);
-                let registrations = Vec::from_iter(registrations.iter().copied().filter(|it| is_current(it.card)));
-                self.apply_register(&registrations)?;
-                for registration in registrations.iter().filter(|registration| registration.home_depot.is_none()) {
-                    // It fails only if there is no home depot.
-                    _ = self.clear_home_depot(registration.card);
-                }
-                Ok(())
-            }
-            _ => self.apply_operation(operation),
-        }
     }
 
     pub(super) fn resolve_update(&self, update: &Update) -> Result<Operation, AdminError> {
@@ -166,7 +157,7 @@ impl Executor<'_> {
         Ok(())
     }
 
-    fn set_item(&mut self, item: &Item) -> Result<(), AdminError> {
+    pub(super) fn set_item(&mut self, item: &Item) -> Result<(), AdminError> {
         if self.has_version_3_rules() {
             self.check_pack_names(item)?;
         }

@@ -15,6 +15,7 @@ impl Ledger {
         SignedProposal { proposal: proposal.clone(), aggregate }.to_requests()?;
 
         let mut executor = self.create_executor();
+        executor.start_version_4_rules();
         executor.start_batch(depot);
         executor.apply_or_schedule(proposal)?;
         if executor.transaction.get::<ScheduledProposal>((proposal.effective_height, proposal.nonce as u32)).is_none() {
@@ -23,6 +24,7 @@ impl Ledger {
         // Nobody knows whether a height or a date comes first, so the proposal must fail in both orders.
         let predict_due_result = |follows_other_kind| {
             let mut executor = self.create_executor();
+            executor.start_version_4_rules();
             executor.start_batch(depot);
             executor.apply_when_due(proposal, follows_other_kind)
         };

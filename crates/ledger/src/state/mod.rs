@@ -1,6 +1,7 @@
 //! The ledger's state: typed records in one authenticated trie.
 
 mod counts;
+mod dates;
 mod history;
 mod household;
 mod records;
@@ -12,9 +13,11 @@ use std::{ops::RangeInclusive, sync::Arc};
 
 use serde::{Serialize, de::DeserializeOwned};
 
+pub use self::dates::MAX_REPORTED_ADVANCE_DAYS;
 use self::trie::Key;
 pub(crate) use self::{
     counts::*,
+    dates::DateRecord,
     history::*,
     household::*,
     records::*,

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use slotledger_crypto::NodeIndex;
 
 use super::{
-    CancelledArrivals, CardRecord, ClearedUsages, CorrectedReport, CountHistory, DateHistory, DateJumps,
+    CancelledArrivals, CardRecord, ClearedUsages, CorrectedReport, CountHistory, DateHistory, DateJumps, DateRecord,
     FormerActivity, ItemHistory, LastRestart, LotHistory, LotHistoryStart, PrecedingCount, Reassignment, RecallDates,
     Record, RefundedRanges, ReplacementChange, ReplacementOrigin, SettingValue, UndoRecord, UpgradeRecord,
 };
@@ -90,6 +90,7 @@ define_tables! {
     PrecedingCount: (NodeIndex, u64),
     ClearedUsages: (CardNumber, u32),
     ReplacementChange: (CardNumber, u32),
+    DateRecord: (),
 }
 
 /// The secret from which [`crate::BlockSalt`]s are derived. It is absent until the first salted block.
@@ -356,7 +357,7 @@ pub(crate) struct RetainedShipments {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct RecalledLots(pub BTreeSet<LotCode>);
 
-/// The depots' reports of dates that are later than the agreed date.
+/// Under rule versions 1 to 3, the depots' reports of dates that are later than the agreed date.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct CalendarRecord {
     pub reports: BTreeMap<NodeIndex, Date>,

@@ -1,7 +1,6 @@
 //! Allowances and cards after officers have corrected the date.
 
 use serde_json::json;
-use slotledger_ledger::{Operation, Update};
 
 use crate::fixture::{Fixture, create_issue, create_lot_receive};
 
@@ -30,8 +29,8 @@ fn minority_of_depots_cannot_confirm_a_mistaken_correction() {
     let mut fixture = Fixture::new();
     fixture.advance_days(30);
     fixture.assert_applied(0, create_issue(1, 50));
-    fixture.set_day(29);
     fixture.report_date(0..3, "2027-03-30");
+    fixture.assert_set_back_rejected(29);
     fixture.report_date(3..7, "2027-03-31");
     fixture.assert_rejected(0, create_issue(1, 1), "household_limit");
 }
@@ -49,19 +48,16 @@ fn second_wrong_jump_does_not_undo_the_first_correction() {
 
 #[test]
 fn mistyped_correction_moves_no_collection_into_an_earlier_period() {
-    for (wrong_day, is_reported) in [(2, false), (2, true), (29, true)] {
+    for wrong_day in [2, 29] {
         let mut fixture = Fixture::new();
         fixture.advance_days(30);
         fixture.assert_applied(0, create_issue(1, 50));
         fixture.set_day(70);
         fixture.assert_applied(0, create_issue(2, 50));
-        fixture.set_day(wrong_day);
+        fixture.report_day(30);
+        fixture.assert_set_back_rejected(wrong_day);
         fixture.assert_applied(0, create_issue(3, 50));
-        if is_reported {
-            fixture.report_day(30)
-        } else {
-            fixture.set_day(30)
-        }
+        fixture.set_day(30);
         assert_eq!([1, 2, 3].map(|card| fixture.get_rice_allowance(card).used), [50; 3]);
         fixture.advance_days(30);
         assert_eq!([1, 2, 3].map(|card| fixture.get_rice_allowance(card).used), [0; 3]);
@@ -152,7 +148,7 @@ fn collection_under_a_mistyped_year_of_rule_version_1_counts_in_no_later_period(
     fixture.set_day(1);
     fixture.announce_latest_rules();
     for day_index in [1, 30, 365] {
-        fixture.report_day(day_index);
+        fixture.set_day(day_index);
         assert_eq!(fixture.get_rice_allowance(1).used, 0);
     }
 }
@@ -178,18 +174,23 @@ fn only_entries_whose_result_changes_depend_on_the_date() {
 }
 
 #[test]
-fn late_issue_of_the_date_of_an_open_set_back_depends_on_the_date() {
+fn entry_depends_on_an_earlier_date_if_its_period_lot_or_an_operation_lies_between() {
     let mut fixture = Fixture::new();
-    fixture.advance_days(30);
-    let is_dependent = |fixture: &Fixture, day_index| {
-        let issued_on = fixture.get_date(day_index);
-        let request =
-            json!({"kind": "late_issue", "item": "rice", "quantity": 1, "household": 1, "issued_on": issued_on});
-        fixture.ledger.is_date_dependent(0, &fixture.resolve_request(request), fixture.ledger.date().add_days(1))
+    fixture.assert_applied(0, create_lot_receive("A", Some("2027-04-03")));
+    fixture.schedule_operation(20, json!({"set_register_required": false}));
+    fixture.set_day(40);
+    let find_last_dependent_day = |request| {
+        let entry = fixture.resolve_request(request);
+        (0..=40).rfind(|&day_index| fixture.ledger.is_date_dependent(0, &entry, fixture.get_date(day_index)))
     };
-    assert!(!is_dependent(&fixture, 30));
-    fixture.set_day(29);
-    assert_eq!([28, 29].map(|day_index| is_dependent(&fixture, day_index)), [false, true]);
+    let requests = [
+        json!({"kind": "late_issue", "item": "rice", "quantity": 1, "household": 1, "issued_on": fixture.get_date(38)}),
+        json!({"kind": "issue", "item": "amoxicillin", "quantity": 1, "recipient": "clinic-1"}),
+        create_issue(1, 1),
+        json!({"kind": "issue", "item": "diesel", "quantity": 1, "recipient": "generator-1"}),
+        json!({"kind": "receive", "item": "rice", "quantity": 5}),
+    ];
+    assert_eq!(requests.map(find_last_dependent_day), [Some(37), Some(33), Some(29), Some(19), None]);
 }
 
 #[test]
@@ -235,73 +236,32 @@ fn issued_lot_expires_on_its_corrected_date() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a late issue moves with a mistaken set-back")]
 fn late_issue_of_the_date_of_a_lasting_mistaken_set_back_keeps_its_date() {
     let mut fixture = Fixture::new();
     fixture.advance_days(31);
-    fixture.set_day(29);
+    fixture.assert_set_back_rejected(29);
     let issued_on = fixture.get_date(29);
     fixture.assert_applied(
         0,
         json!({"kind": "late_issue", "item": "rice", "quantity": 50, "household": 1, "issued_on": issued_on}),
     );
     fixture.set_day(31);
-    assert_eq!(fixture.get_rice_allowance(1).used, 0, "known bug: a late issue moves with a mistaken set-back");
+    assert_eq!(fixture.get_rice_allowance(1).used, 0);
 }
 
 #[test]
-fn mistaken_set_back_that_is_undone_in_two_steps_frees_no_ration() {
-    // Depots confirm a date that is too early for their clocks to be plausible.
-    for (day_indexes, is_confirmed) in [([70, 100], false), ([5, 100], true)] {
-        for is_reported in [false, true] {
-            let mut fixture = Fixture::new();
-            fixture.advance_days(130);
-            fixture.assert_applied(0, create_issue(1, 50));
-            fixture.set_day(day_indexes[0]);
-            if is_confirmed {
-                fixture.report_day(day_indexes[0]);
-            }
-            fixture.set_day(day_indexes[1]);
-            if is_reported {
-                fixture.report_day(130)
-            } else {
-                fixture.set_day(130)
-            }
-            assert_eq!(fixture.get_rice_allowance(1).used, 50, "{day_indexes:?}, is_reported {is_reported}");
-            fixture.advance_days(20);
-            fixture.assert_applied(0, create_issue(1, 50));
-        }
+fn mistaken_set_back_frees_no_ration_by_any_way_back() {
+    // The dates that officers set after the mistake. The last is the true one.
+    for day_indexes in [&[100, 130][..], &[129, 130], &[119, 120], &[60, 30, 130]] {
+        let (mut fixture, (&today, wrong_days)) = (Fixture::new(), day_indexes.split_last().unwrap());
+        fixture.advance_days(today);
+        fixture.assert_applied(0, create_issue(1, 50));
+        [5].iter().chain(wrong_days).for_each(|&day_index| fixture.assert_set_back_rejected(day_index));
+        fixture.set_day(today);
+        assert_eq!(fixture.get_rice_allowance(1).used, 50, "{day_indexes:?}");
+        fixture.advance_days(30);
+        fixture.assert_applied(0, create_issue(1, 50));
     }
-}
-
-/// Returns what a household has used of the ration that it collected on the last of `day_indexes`, after a confirmed
-/// set-back to day 5 and a step to each.
-fn get_usage_after_undoing(day_indexes: &[u16]) -> u64 {
-    let mut fixture = Fixture::new();
-    fixture.advance_days(*day_indexes.last().unwrap());
-    fixture.assert_applied(0, create_issue(1, 50));
-    fixture.set_day(5);
-    fixture.report_day(5);
-    day_indexes.iter().for_each(|&day_index| fixture.set_day(day_index));
-    fixture.get_rice_allowance(1).used
-}
-
-#[test]
-fn mistaken_set_back_that_is_undone_one_day_short_frees_no_ration() {
-    assert_eq!(get_usage_after_undoing(&[129, 130]), 50);
-}
-
-#[test]
-#[should_panic(expected = "known bug: an undoing one day short dates collections in the previous period")]
-fn mistaken_set_back_that_is_undone_to_the_day_before_a_period_frees_no_ration() {
-    let used = get_usage_after_undoing(&[119, 120]);
-    assert_eq!(used, 50, "known bug: an undoing one day short dates collections in the previous period");
-}
-
-#[test]
-#[should_panic(expected = "known bug: a second set-back closes a mistaken one")]
-fn mistaken_set_back_that_is_undone_across_a_second_one_frees_no_ration() {
-    assert_eq!(get_usage_after_undoing(&[60, 30, 130]), 50, "known bug: a second set-back closes a mistaken one");
 }
 
 #[test]
@@ -342,57 +302,33 @@ fn mistaken_set_back_leaves_the_correction_before_it() {
         0,
         json!({"kind": "late_issue", "item": "rice", "quantity": 50, "household": 1, "issued_on": issued_on}),
     );
-    fixture.set_day(25);
-    fixture.report_day(30);
+    fixture.assert_set_back_rejected(25);
     assert_eq!(fixture.get_rice_allowance(1).used, 0);
 }
 
 #[test]
-fn depots_overrule_a_set_back_to_the_start_of_an_outage_from_a_day_too_late() {
+fn set_back_to_the_start_of_an_outage_is_rejected_from_a_day_too_late() {
     let mut fixture = Fixture::new();
     fixture.advance_days(27);
     fixture.report_day(30);
     fixture.assert_applied(0, create_issue(1, 50));
     fixture.report_day(31);
-    fixture.set_day(28);
     fixture.report_day(30);
+    fixture.assert_set_back_rejected(28);
+    fixture.set_day(30);
     assert_eq!(fixture.get_rice_allowance(1).used, 50);
 }
 
 #[test]
-fn officers_state_whether_a_return_to_the_wrong_date_follows_an_outage() {
-    for (wrong_day, is_after_outage) in [(29, true), (30, true), (29, false), (30, false)] {
-        let mut fixture = Fixture::new();
-        fixture.advance_days(28);
-        fixture.set_day(wrong_day);
-        fixture.set_day(28);
-        fixture.report_day(28);
-        fixture.assert_applied(0, create_issue(1, 50));
-        // Either the power fails for two days, or the clocks lag and it fails for a minute.
-        fixture.restart_depots();
-        let date = fixture.get_date(30);
-        let result = fixture.submit_operation(Operation::SetDate(date));
-        assert!(result.is_err_and(|error| error.contains("--after-outage")));
-        assert_eq!(fixture.ledger.date(), fixture.get_date(28));
-        assert_eq!(fixture.submit_operation(Operation::Update(Update::SetDate { date, is_after_outage })), Ok(()));
-        assert_eq!(
-            (fixture.ledger.date(), fixture.get_rice_allowance(1).used),
-            (date, if is_after_outage { 0 } else { 50 })
-        );
-    }
-}
-
-#[test]
-fn date_is_set_without_a_statement_unless_it_returns_after_a_restart() {
-    // The days after the set-back from day 30 to day 28 and before the restart, and the day that officers then set.
-    for (day_count, has_restarted, day_index, expected_usage) in
-        [(0, false, 30, 50), (0, true, 29, 50), (0, true, 35, 0), (1, true, 30, 0)]
+fn return_to_the_wrong_date_leaves_the_correction_with_or_without_an_outage() {
+    // The days after the set-back to day 28, whether the depots then restart, and the day that officers then set.
+    let histories = [(0, false, 30, 0), (0, true, 30, 0), (0, true, 29, 50), (0, true, 35, 0), (1, true, 30, 0)];
+    for (wrong_day, (day_count, has_restarted, day_index, expected_usage)) in
+        [29, 30].into_iter().flat_map(|wrong_day| histories.map(|history| (wrong_day, history)))
     {
         let mut fixture = Fixture::new();
         fixture.advance_days(28);
-        fixture.restart_depots();
-        [30, 28].into_iter().for_each(|day_index| fixture.set_day(day_index));
-        fixture.report_day(28);
+        [wrong_day, 28].into_iter().for_each(|day_index| fixture.set_day(day_index));
         fixture.assert_applied(0, create_issue(1, 50));
         fixture.advance_days(day_count);
         if has_restarted {
@@ -418,7 +354,6 @@ fn stall_leaves_the_correction_of_a_second_wrong_date() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a stall undoes a correction of the date")]
 fn stall_that_ends_on_a_wrong_date_that_was_reached_without_a_jump_leaves_the_correction() {
     // The clocks gain two days, one at a time.
     let mut fixture = Fixture::new();
@@ -427,7 +362,7 @@ fn stall_that_ends_on_a_wrong_date_that_was_reached_without_a_jump_leaves_the_co
     fixture.report_day(28);
     fixture.assert_applied(0, create_issue(1, 50));
     fixture.report_day(30);
-    assert_eq!(fixture.get_rice_allowance(1).used, 0, "known bug: a stall undoes a correction of the date");
+    assert_eq!(fixture.get_rice_allowance(1).used, 0);
 }
 
 #[test]
@@ -440,4 +375,15 @@ fn midnight_leaves_a_set_back_of_two_days_that_half_of_the_depots_have_confirmed
     fixture.assert_applied(0, create_issue(1, 50));
     fixture.report_day(30);
     fixture.assert_applied(0, create_issue(1, 50));
+}
+
+#[test]
+fn set_back_of_rule_version_3_is_not_undone_after_the_upgrade() {
+    let mut fixture = Fixture::with_rule_version(3);
+    fixture.advance_days(30);
+    fixture.set_day(28);
+    fixture.assert_applied(0, create_issue(1, 50));
+    fixture.announce_latest_rules();
+    fixture.report_day(30);
+    assert_eq!((fixture.ledger.date(), fixture.get_rice_allowance(1).used), (fixture.get_date(30), 0));
 }

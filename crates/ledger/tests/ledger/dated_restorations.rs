@@ -108,7 +108,7 @@ fn mistaken_set_back_undoes_no_later_work_of_a_depot() {
     fixture.report_day(10);
     fixture.assert_applied(2, create_issue(2, 20));
     let expected_views = get_views(&fixture);
-    fixture.set_day(0);
+    fixture.assert_set_back_rejected(0);
     fixture.report_day(10);
     assert_eq!(get_views(&fixture), expected_views);
 }
@@ -142,7 +142,7 @@ fn create_new_item() -> Value {
 fn corrected_date_gives_a_new_item_no_period_and_keeps_its_corrected_pack() {
     let mut fixture = create_fixture();
     fixture.schedule_operation(20, create_new_item());
-    fixture.set_day(30);
+    fixture.report_day(30);
     fixture.apply_operation(json!({"update": {"set_item": {"code": "soap", "packs": {"box": 25}}}}));
     for day_index in [0, 20] {
         fixture.set_day(day_index);
@@ -152,13 +152,9 @@ fn corrected_date_gives_a_new_item_no_period_and_keeps_its_corrected_pack() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a corrected date leaves a new item without a limit")]
-fn corrected_date_stops_issues_of_a_new_item_without_a_limit() {
+fn mistyped_date_adds_no_item_without_a_limit() {
     let mut fixture = create_fixture();
     fixture.schedule_operation(20, create_new_item());
-    fixture.set_day(30);
-    fixture.assert_applied(0, json!({"kind": "receive", "item": "soap", "quantity": 10}));
-    fixture.set_day(0);
-    let execution = fixture.submit_request(0, json!({"kind": "issue", "item": "soap", "quantity": 4, "household": 2}));
-    assert!(!execution.outcomes[0].is_applied(), "known bug: a corrected date leaves a new item without a limit");
+    assert!(fixture.propose_day(30).unwrap_err().contains("would apply set_item"));
+    assert_eq!(fixture.ledger.catalog().find_item("soap"), None);
 }

@@ -89,7 +89,11 @@ impl Fixture {
     }
 
     pub fn announce_latest_rules(&mut self) {
-        let announcement = EncodedEntry::announce_rule_version(RULE_VERSION as u8).decode();
+        self.announce_rules(RULE_VERSION);
+    }
+
+    pub fn announce_rules(&mut self, rule_version: u32) {
+        let announcement = EncodedEntry::announce_rule_version(rule_version as u8).decode();
         self.commit_entries(self.ledger.committee().members().iter().map(|depot| (depot, announcement.clone())));
     }
 
@@ -206,9 +210,26 @@ impl Fixture {
         self.genesis.parameters().start_date.add_days(day_index)
     }
 
+    /// Officers set the date. Before a set-back, every depot reports that date.
     #[track_caller]
     pub fn set_day(&mut self, day_index: u16) {
-        self.apply_operation(json!({"set_date": self.get_date(day_index)}));
+        if self.get_date(day_index) < self.ledger.date() && self.ledger.rule_version() >= 4 {
+            self.report_day(day_index);
+        }
+        self.propose_day(day_index).unwrap();
+    }
+
+    /// Officers set the date, whatever the depots report. Returns the reason if the ledger rejects that.
+    pub fn propose_day(&mut self, day_index: u16) -> Result<(), String> {
+        self.submit_operation(Operation::SetDate(self.get_date(day_index)))
+    }
+
+    /// Officers mistype an earlier date that no depot reports, which the ledger must reject.
+    #[track_caller]
+    pub fn assert_set_back_rejected(&mut self, day_index: u16) {
+        let date = self.ledger.date();
+        assert!(self.propose_day(day_index).unwrap_err().starts_with("the date can be set back only"));
+        assert_eq!(self.ledger.date(), date);
     }
 
     /// Commits the calendar entries of depots whose own date is `day_index` days after the genesis.
@@ -220,9 +241,7 @@ impl Fixture {
 
     /// Commits the reports of `depots`, whose clocks have been corrected to `day_index` days after the genesis.
     pub fn correct_clocks(&mut self, depots: std::ops::Range<NodeIndex>, day_index: u16) {
-        let date = self.get_date(day_index);
-        let create_report = |depot| Some((depot, self.ledger.create_corrected_date_report(depot, date)?.decode()));
-        self.commit_entries(Vec::from_iter(depots.filter_map(create_report)));
+        self.report_date(depots, &self.get_date(day_index).to_string());
     }
 
     /// Commits two boot entries of each depot, because its first one is no restart.

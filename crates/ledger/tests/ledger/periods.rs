@@ -5,10 +5,6 @@ use slotledger_ledger::{Entry, Operation, Proposal};
 
 use crate::fixture::{Fixture, create_issue, create_lot_receive, parse_date};
 
-fn set_date(fixture: &mut Fixture, elapsed_days: u16) {
-    fixture.apply_operation(json!({"set_date": parse_date("2027-03-01").add_days(elapsed_days)}));
-}
-
 /// Returns whether card 1 gets a whole ration of rice.
 fn issue_ration(fixture: &mut Fixture) -> bool {
     fixture.submit_request(0, create_issue(1, 50)).outcomes[0].is_applied()
@@ -20,20 +16,21 @@ fn set_ration(fixture: &mut Fixture, household_limit: Option<u64>, period_days: 
 
 #[test]
 fn mistyped_and_corrected_date_gives_one_ration_per_period() {
-    // Each step sets the date, in days since the genesis, and may expect a ration to be given or refused.
+    // Each step sets the date, in days since the genesis, and may expect a ration to be given or refused. Every depot
+    // reports the date of a set-back, so that date is the true one.
     let histories: [&[(u16, Option<bool>)]; 7] = [
         &[(0, Some(true)), (365, None), (1, Some(false)), (30, Some(true))],
         &[(32, Some(true)), (2, Some(false)), (30, Some(true)), (33, Some(false))],
         &[(365, Some(true)), (1, Some(false)), (30, Some(true)), (360, Some(true))],
         &[(0, Some(true)), (365, Some(true)), (1, Some(false)), (30, Some(false)), (60, Some(true))],
-        &[(35, Some(true)), (5, Some(false)), (35, Some(false)), (60, Some(true))],
-        &[(35, None), (5, Some(true)), (35, Some(false)), (60, Some(true))],
-        &[(400, Some(true)), (35, None), (3, None), (400, Some(false)), (420, Some(true))],
+        &[(35, Some(true)), (5, Some(false)), (35, Some(true)), (60, Some(true))],
+        &[(35, None), (5, Some(true)), (35, Some(true)), (36, Some(false))],
+        &[(400, Some(true)), (35, None), (3, Some(false)), (400, Some(true)), (420, Some(true))],
     ];
     for history in histories {
         let mut fixture = Fixture::new();
         for &(elapsed_days, expected_result) in history {
-            set_date(&mut fixture, elapsed_days);
+            fixture.set_day(elapsed_days);
             assert_eq!(
                 expected_result.map(|_| issue_ration(&mut fixture)),
                 expected_result,
@@ -44,12 +41,12 @@ fn mistyped_and_corrected_date_gives_one_ration_per_period() {
 }
 
 #[test]
-fn depots_that_overrule_a_date_set_back_restore_every_collection() {
+fn set_back_that_no_depot_reports_moves_no_collection() {
     for wrong_day in [29, 2] {
         let mut fixture = Fixture::new();
         fixture.advance_days(30);
         assert!(issue_ration(&mut fixture));
-        set_date(&mut fixture, wrong_day);
+        fixture.assert_set_back_rejected(wrong_day);
         fixture.advance_date("2027-03-31");
         assert!(!issue_ration(&mut fixture));
     }
@@ -68,24 +65,21 @@ fn report_of_a_corrected_clock_no_longer_counts() {
 }
 
 #[test]
-fn first_block_after_an_outage_issues_no_expired_lot() {
-    // The issuing depot's own report is enough, and so are reports later in the block.
-    for reporting_depots in [0..1, 3..7] {
-        let mut fixture = Fixture::new();
-        fixture.assert_applied(0, create_lot_receive("A", Some("2027-03-01")));
-        let issue = fixture.resolve_request(
-            json!({"kind": "issue", "item": "amoxicillin", "quantity": 1, "lot": "A", "household": 1}),
-        );
-        let reports = reporting_depots.map(|depot| (depot, Entry::Calendar { date: parse_date("2027-03-02") }));
-        let execution = fixture.commit_entries([(0, issue.decode())].into_iter().chain(reports));
-        assert_eq!(execution.outcomes[0].rejection().unwrap().code(), "expired_lot");
-    }
+fn reports_later_in_its_block_keep_an_issue_from_an_expired_lot() {
+    let mut fixture = Fixture::new();
+    fixture.assert_applied(0, create_lot_receive("A", Some("2027-03-01")));
+    let issue = fixture
+        .resolve_request(json!({"kind": "issue", "item": "amoxicillin", "quantity": 1, "lot": "A", "household": 1}));
+    let reports = (2..7).map(|depot| (depot, Entry::Calendar { date: parse_date("2027-03-02") }));
+    let execution = fixture.commit_entries([(0, issue.decode())].into_iter().chain(reports));
+    assert_eq!(execution.outcomes[0].rejection().unwrap().code(), "expired_lot");
 }
 
 #[test]
 fn smaller_committee_counts_the_existing_reports() {
     let mut fixture = Fixture::new();
-    fixture.report_date(0..3, "2027-03-02");
+    fixture.report_date(0..4, "2027-03-02");
+    assert_eq!(fixture.ledger.date(), parse_date("2027-03-01"));
     fixture.suspend_depots(&[5, 6]).unwrap();
     assert_eq!(fixture.ledger.date(), parse_date("2027-03-02"));
 }
@@ -122,7 +116,7 @@ fn period_can_be_a_calendar_month_and_a_change_can_wait_for_a_date() {
     for (date, expected_remainder, expected_renewal) in
         [("2027-03-31", 0, "2027-04-01"), ("2027-04-01", 40, "2027-05-01"), ("2028-02-29", 40, "2028-03-01")]
     {
-        fixture.advance_date(date);
+        fixture.advance_days(parse_date(date).count_days_since(fixture.ledger.date()));
         let allowance = fixture.get_rice_allowance(1);
         assert_eq!((allowance.remaining, allowance.renews_on), (expected_remainder, parse_date(expected_renewal)));
     }

@@ -88,11 +88,12 @@ impl Simulation {
         }
         if self.rng.random_bool(0.4) {
             wrong_day = self.today.saturating_sub(self.rng.random_range(1..40));
-            self.fixture.set_day(wrong_day);
+            // Rule version 4 rejects this set-back, because no depot reports its date.
+            _ = self.fixture.propose_day(wrong_day);
             self.issue_basket(None);
         }
         // The depots' clocks cannot set the date back. Left alone, they overrule a date in the past within seconds.
-        if wrong_day > self.today {
+        if self.fixture.ledger.date() > self.fixture.get_date(self.today) {
             self.fixture.set_day(self.today);
         }
         self.fixture.report_day(self.today);

@@ -1,9 +1,9 @@
 //! An operation has the effect that the officers signed, whenever it applies.
 
 use serde_json::{Value, json};
-use slotledger_ledger::{CardStatus, Catalog, Operation, Proposal};
+use slotledger_ledger::{CardStatus, Catalog, Operation, Proposal, ProvenKey, Update};
 
-use crate::fixture::{Fixture, create_issue, create_lot_receive, create_reverse, seal_link_key};
+use crate::fixture::{Fixture, create_issue, create_lot_receive, create_officer_key, create_reverse, seal_link_key};
 
 fn get_settings(fixture: &Fixture) -> Value {
     let (ledger, view) = (&fixture.ledger, fixture.ledger.get_admin_view());
@@ -118,7 +118,7 @@ fn mistaken_set_back_applies_no_operation_again() {
     fixture.apply_operation(json!({"recall_lot": lot}));
     fixture.apply_operation(json!({"update": {"register_households": {"card": 1, "size": 3}}}));
     let (expected_settings, expected_results) = (get_settings(&fixture), fixture.ledger.get_admin_view().results);
-    fixture.set_day(0);
+    fixture.assert_set_back_rejected(0);
     fixture.report_day(10);
     assert_eq!(get_settings(&fixture), expected_settings);
     assert!(fixture.ledger.get_admin_view().results.starts_with(&expected_results));
@@ -131,7 +131,7 @@ fn mistaken_set_back_repeats_no_first_registration() {
     fixture.schedule_operation(1, json!({"register_households": households}));
     fixture.report_day(1);
     fixture.apply_operation(json!({"update": {"register_households": {"card": 7, "size": 2}}}));
-    fixture.set_day(0);
+    fixture.assert_set_back_rejected(0);
     fixture.report_day(1);
     let households = [7, 8].map(|card| fixture.ledger.get_household(card));
     assert_eq!(households.map(|household| (household.size, household.home_depot)), [(2, Some(0)), (9, Some(0))]);
@@ -145,7 +145,7 @@ fn mistaken_set_back_keeps_the_later_kind_of_a_new_recipient() {
     fixture.report_day(1);
     fixture.apply_operation(create_recipient("vehicle"));
     let expected_catalog = fixture.ledger.catalog().clone();
-    fixture.set_day(0);
+    fixture.assert_set_back_rejected(0);
     fixture.report_day(1);
     assert_eq!(*fixture.ledger.catalog(), expected_catalog);
 }
@@ -206,7 +206,7 @@ fn mistyped_past_date_ends_no_suspension() {
     let mut fixture = create_fixture();
     fixture.schedule_operation(5, json!({"register_households": [{"card": 1, "size": 0}]}));
     fixture.advance_days(10);
-    fixture.set_day(1);
+    fixture.assert_set_back_rejected(1);
     fixture.assert_rejected(0, create_issue(1, 1), "suspended_card");
 }
 
@@ -257,7 +257,7 @@ fn unit_cannot_change_under_a_pending_receipt() {
 }
 
 #[test]
-fn operations_scheduled_under_rule_version_1_keep_their_meaning() {
+fn operations_scheduled_under_rule_version_1_keep_their_meaning_under_version_3() {
     let mut fixture = Fixture::with_released_rules();
     fixture.apply_operation(json!({"register_households": [{"card": 1, "size": 2, "home_depot": 3}]}));
     for operation in [
@@ -267,7 +267,7 @@ fn operations_scheduled_under_rule_version_1_keep_their_meaning() {
         let proposal = fixture.create_proposal(serde_json::from_value(operation).unwrap());
         fixture.submit_proposal(&fixture.sign_proposal(Proposal { effective_height: 6, ..proposal }, &[0, 1])).unwrap();
     }
-    fixture.announce_latest_rules();
+    fixture.announce_rules(3);
     fixture.commit_entries([]);
     let settings = get_settings(&fixture);
     let item = &settings["catalog"]["items"][0];
@@ -424,15 +424,37 @@ fn scheduled_size_ends_only_a_suspension_that_was_proposed_before_it() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a corrected date leaves an irreversible operation")]
-fn corrected_date_takes_back_the_removal_of_a_depot() {
+fn wrong_date_removes_no_depot() {
     let mut fixture = create_fixture();
     let rotation = seal_link_key(&fixture.ledger.committee().remove_depot(6).unwrap());
     fixture.schedule_operation(30, json!(Operation::RemoveDepot { depot: 6, rotation }));
-    fixture.report_day(30);
-    fixture.set_day(0);
-    assert!(
-        fixture.ledger.committee().members().contains(6),
-        "known bug: a corrected date leaves an irreversible operation"
-    );
+    fixture.correct_clocks(0..4, 30);
+    let error = fixture.propose_day(30).unwrap_err();
+    assert!(error.contains("would apply remove_depot (nonce 1)") && error.ends_with("--apply-scheduled"), "{error}");
+    fixture.set_day(29);
+    assert!(fixture.ledger.committee().members().contains(6));
+
+    fixture
+        .submit_operation(Operation::Update(Update::SetDateApplyingScheduled { date: fixture.get_date(30) }))
+        .unwrap();
+    assert!(!fixture.ledger.committee().members().contains(6));
+    assert_eq!(fixture.ledger.get_admin_view().results.last().unwrap().operation, "set_date");
+}
+
+#[test]
+fn each_irreversible_operation_needs_the_officers_consent() {
+    let key = ProvenKey::new(&create_officer_key(0));
+    let rotation = seal_link_key(create_fixture().ledger.committee());
+    for operation in [
+        json!(Operation::SetOfficers { threshold: 1, keys: vec![key] }),
+        json!(Operation::RotateLinkKey { rotation }),
+        json!({"set_item": {"code": "soap", "category": "ration", "unit": "bar"}}),
+        json!({"update": {"set_utc_offset": {"utc_offset": "+08:00"}}}),
+        json!({"set_date": "2027-06-01"}),
+    ] {
+        let mut fixture = create_fixture();
+        fixture.schedule_operation(30, operation.clone());
+        assert!(fixture.propose_day(365).is_err_and(|error| error.contains("cannot be taken back")), "{operation}");
+        assert_eq!(fixture.ledger.get_admin_view().scheduled.len(), 1);
+    }
 }

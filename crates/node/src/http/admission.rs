@@ -1,24 +1,34 @@
 //! Translates between HTTP and the replica's admission: a body becomes a draft, and a refusal a problem.
 
 use axum::http::StatusCode;
+use serde::Deserialize;
 use slotledger_core_api::SubmitError;
-use slotledger_replica::{AdmissionError, Draft, HostClock, Refusal, StaleReason, View};
+use slotledger_replica::{AdmissionError, DateAnswer, Draft, HostClock, Refusal, StaleReason, View};
+use utoipa::ToSchema;
 
 use super::auth::Principal;
 use super::extract::JsonObject;
 use super::problem::{Problem, QueryError};
-use crate::host_clock::read_host_clock;
 use crate::shared::Shared;
 use crate::storage::StorageError;
 
+/// The fields that submissions and predictions have beside those of their entry.
+#[derive(Deserialize, ToSchema)]
+pub(super) struct DraftFields {
+    /// An answer to the question `current_date`, copied from its `fields`. It is not part of the entry's content.
+    #[schema(value_type = Option<String>, pattern = "^(other|[0-9]{4}-[0-9]{2}-[0-9]{2})@-?[0-9]+$")]
+    current_date: Option<DateAnswer>,
+}
+
 /// Parses the fields that submissions and predictions share.
-pub(super) fn parse_draft(body: JsonObject, principal: &Principal) -> Result<Draft, Problem> {
-    Ok(Draft::new(body.parse_fields()?, principal.name.clone(), principal.role))
+pub(super) fn parse_draft(mut body: JsonObject, principal: &Principal) -> Result<Draft, Problem> {
+    let DraftFields { current_date } = body.split_fields(&["current_date"]).parse_fields()?;
+    Ok(Draft { current_date, ..Draft::new(body.parse_fields()?, principal.name.clone(), principal.role) })
 }
 
 /// Reads the clocks. Without a radio the node is not recovered, and the monotonic time has no use.
 pub(super) fn read_clock(shared: &Shared) -> HostClock {
-    read_host_clock(shared.driver.read_clock_us().unwrap_or_default())
+    shared.wall_clock.read_clock(shared.driver.read_clock_us().unwrap_or_default())
 }
 
 pub(super) fn convert_error(shared: &Shared, view: &View, error: AdmissionError<StorageError>) -> QueryError {
@@ -31,6 +41,7 @@ pub(super) fn convert_error(shared: &Shared, view: &View, error: AdmissionError<
 fn describe_refusal(shared: &Shared, view: &View, refusal: Refusal) -> Problem {
     match refusal {
         Refusal::Question(question) => question.into(),
+        Refusal::Date(refusal) => refusal.into(),
         Refusal::Request(_) | Refusal::NoRoomForSubmitter(..) | Refusal::Contradiction(_) => {
             Problem::unprocessable(refusal)
         }
@@ -42,8 +53,6 @@ fn describe_refusal(shared: &Shared, view: &View, refusal: Refusal) -> Problem {
         }
         Refusal::Core(SubmitError::QueueFull { retry_after_s }) => Problem::too_many_requests(refusal, retry_after_s),
         Refusal::Stale(StaleReason::NotRecovered) => Problem::not_recovered(shared),
-        Refusal::Core(_) | Refusal::Stale(_) | Refusal::DateUnsettled | Refusal::Superseded => {
-            Problem::unavailable(refusal)
-        }
+        Refusal::Core(_) | Refusal::Stale(_) | Refusal::Superseded => Problem::unavailable(refusal),
     }
 }

@@ -16,7 +16,7 @@ use tokio::time::Instant;
 use utoipa::openapi::{RefOr, Schema};
 use utoipa::{IntoParams, PartialSchema, ToSchema};
 
-use super::admission::{convert_error, parse_draft, read_clock};
+use super::admission::{DraftFields, convert_error, parse_draft, read_clock};
 use super::auth::Principal;
 use super::entry_reply::{create_reply, describe_submission};
 use super::extract::{JsonObject, PathParameter, QueryParameters, SharedState};
@@ -50,12 +50,12 @@ struct SubmitRequest;
 
 impl PartialSchema for SubmitRequest {
     fn schema() -> RefOr<Schema> {
-        let (RefOr::T(Schema::Object(mut object)), RefOr::T(Schema::Object(envelope))) =
-            (EntryRequest::schema(), Envelope::schema())
+        let (RefOr::T(Schema::Object(mut object)), RefOr::T(Schema::Object(envelope)), RefOr::T(Schema::Object(draft))) =
+            (EntryRequest::schema(), Envelope::schema(), DraftFields::schema())
         else {
             unreachable!("structs have object schemas");
         };
-        object.properties.extend(envelope.properties);
+        object.properties.extend(envelope.properties.into_iter().chain(draft.properties));
         object.required.extend(envelope.required);
         object.examples =
             vec![json!({"id": "till-2-0041", "kind": "issue", "item": "rice", "quantity": 5, "household": 17})];
@@ -187,7 +187,7 @@ async fn wait_for_commit(shared: &Shared, id: &str, deadline: Instant) -> Result
     let mut views = shared.view.subscribe();
     loop {
         let (reading, reply) = query_snapshot(shared, |view, reader| {
-            let reading = ReadSnapshot { overtaken_date: shared.find_overtaken_date(view), ..view.into() };
+            let reading = ReadSnapshot::from(view);
             let submission = reader.find_submission(id)?;
             let submission =
                 submission.ok_or_else(|| Problem::not_found(format!("this node has no entry with id {id:?}")))?;

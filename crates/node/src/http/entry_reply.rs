@@ -41,7 +41,6 @@ pub(super) fn create_reply(
         movements: None,
         reversed_by: None,
         expired_lot: None,
-        exceeds_limit_on: None,
         ticket: 0,
         submitted_by,
         submitted_unix_ms: 0,
@@ -84,9 +83,6 @@ pub(super) fn describe_submission(
             }
             reply.expired_lot = ledger.find_expired_lot(depot, position.sequence, reading.date);
             reply.reversed_by = find_reversal(reader, ledger, depot, position.sequence)?;
-            reply.exceeds_limit_on = reading.overtaken_date.filter(|&date| {
-                reply.date > Some(date.add_days(1)) && ledger.has_exceeded_limit_on(depot, position.sequence, date)
-            });
             if outcome.is_applied() && is_withdrawn_replacement(reader, ledger, depot, &reply)? {
                 reply.reversed_by.get_or_insert(ReversedBy { sequence: None, height: None, reason_code: None });
             }

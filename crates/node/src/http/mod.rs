@@ -5,6 +5,7 @@ mod auth;
 mod blocks;
 mod connections;
 mod console;
+mod date;
 mod entries;
 mod entry_reply;
 mod extract;
@@ -78,6 +79,7 @@ fn create_router(shared: Arc<Shared>) -> Router {
         .routes(routes!(blocks::get_block))
         .routes(routes!(blocks::get_history))
         .routes(routes!(blocks::get_committee_changes))
+        .routes(routes!(date::get_date, date::state_date))
         .routes(routes!(node::get_genesis))
         .routes(routes!(node::get_status))
         .routes(routes!(node::get_session))

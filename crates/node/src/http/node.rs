@@ -30,7 +30,7 @@ pub(super) async fn record_device_time(
             Problem::new(StatusCode::BAD_REQUEST, "Slotledger-Client-Time must be whole milliseconds since 1970")
         })?;
         if let Some(now_us) = shared.driver.read_clock_us().filter(|_| principal.role >= Role::Clerk) {
-            shared.replica.lock().record_device_time(&principal.name, i64::max(unix_ms, 0) as u64, now_us);
+            shared.replica.lock().calendar.record_device_time(&principal.name, i64::max(unix_ms, 0) as u64, now_us);
         }
     }
     Ok(request)

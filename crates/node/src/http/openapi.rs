@@ -32,7 +32,9 @@ pub(super) fn complete_description(mut description: OpenApi) -> String {
     ProblemDocument::schemas(&mut schemas);
     components.schemas.extend(schemas);
     let api_paths = description.paths.paths.iter_mut().filter(|(path, _)| path.starts_with("/v1/"));
-    api_paths.flat_map(|(_, item)| item.get.iter_mut().chain(&mut item.post)).for_each(add_error_responses);
+    api_paths
+        .flat_map(|(_, item)| item.get.iter_mut().chain(&mut item.post).chain(&mut item.put))
+        .for_each(add_error_responses);
     let mut json = serde_json::to_value(description).expect("the description is serializable");
     describe_unsigned_integers(&mut json);
     json.to_string()

@@ -30,7 +30,6 @@ impl Problem {
             title,
             status: status.as_u16(),
             detail: detail.to_string(),
-            date: None,
             question: None,
         };
         Self { document: document.into(), retry_after_s: None, height: None }

@@ -48,8 +48,6 @@ pub(crate) struct ReadSnapshot {
     pub is_key_replaced: bool,
     /// The later of the ledger's date and the depot's.
     pub date: Date,
-    /// The result of [`Shared::find_overtaken_date`], for the readings that describe submissions.
-    pub overtaken_date: Option<Date>,
 }
 
 impl From<&View> for ReadSnapshot {
@@ -60,7 +58,6 @@ impl From<&View> for ReadSnapshot {
             stale_reason: view.get_stale_reason().map(|reason| reason.to_string()),
             is_key_replaced: view.is_key_replaced(),
             date: view.ledger.date().max(view.local_date.unwrap_or_default()),
-            overtaken_date: None,
         }
     }
 }

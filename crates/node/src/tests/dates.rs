@@ -1,63 +1,164 @@
 //! Entries and replies while a node's date differs from the ledger's.
 
+use std::fs;
+
 use serde_json::{Value, json};
-use slotledger_ledger::{Date, Genesis, GenesisParameters, Ledger, Operation};
+use slotledger_ledger::{Date, Genesis, GenesisParameters, Ledger, Operation, Update, UtcOffset};
 
 use super::cluster::{Cluster, get_today, start_medium};
 use super::concurrency::post_entry;
 use super::fixture::{
-    CLERK, Depot, NODE_COUNT, RunningNode, create_config, create_issue, create_parameters, wait_until,
+    AUDITOR, CLERK, Depot, NODE_COUNT, Reply, RunningNode, SUPERVISOR, create_config, create_issue, create_parameters,
+    wait_until,
 };
+use crate::Config;
 use crate::host_clock::get_unix_time;
 
 const JUMP_DAYS: u16 = 40;
 
 impl Cluster {
-    fn sign_in_device_after_jump(&self, index: usize) {
-        let unix_ms = get_unix_time().as_millis() + u128::from(JUMP_DAYS) * 86_400_000;
-        assert_eq!(self.send_device_time(index, &unix_ms.to_string()), 200);
+    fn sign_in_devices(&self, indexes: std::ops::Range<usize>, lead_days: u16) {
+        let unix_ms = get_unix_time().as_millis() + u128::from(lead_days) * 86_400_000;
+        indexes.for_each(|index| assert_eq!(self.send_device_time(index, &unix_ms.to_string()), 200));
     }
 
-    /// Starts a cluster in which household 17 collects 30 of its 50 kg, and depots 2 and 3 then start a later period.
-    fn start_with_date_jump() -> Self {
-        let cluster = Self::start(get_today());
-        cluster.commit_issue("first", 30, None);
-        (2..4).for_each(|index| cluster.sign_in_device_after_jump(index));
-        let has_jumped = |node: &RunningNode| get_date(node) > get_today().add_days(1);
-        wait_until(|| cluster.nodes.iter().all(has_jumped));
-        cluster
+    /// Restarts every node on a host without a clock chip, after a reboot of that host if `has_rebooted`.
+    fn restart_without_chips(&mut self, has_rebooted: bool) {
+        self.nodes.drain(..).for_each(RunningNode::stop_node);
+        for config in &self.configs {
+            if has_rebooted {
+                fs::write(config.secret_key_file.with_extension("clock"), "an earlier boot").unwrap();
+            }
+            self.nodes.push(RunningNode::start(&Config { has_clock_chip: Some(false), ..config.clone() }));
+        }
+        wait_until(|| self.nodes.iter().all(|node| node.send_get("/v1/status").json["is_recovered"] == true));
     }
 }
 
 fn get_date(node: &RunningNode) -> Date {
-    serde_json::from_value(node.send_get("/v1/status").json["date"].take()).unwrap()
+    serde_json::from_value(node.send_get("/v1/date").json["date"].take()).unwrap()
+}
+
+fn put_date(node: &RunningNode, token: &str, statement: Value) -> Reply {
+    node.send_request("PUT", "/v1/date", token, &statement.to_string())
 }
 
 fn create_ration(household: u64, quantity: u64) -> Value {
     json!({"kind": "issue", "item": "rice", "quantity": quantity, "household": household})
 }
 
-#[test]
-fn depot_whose_clock_contradicts_a_jump_refuses_only_a_second_ration() {
-    let cluster = Cluster::start_with_date_jump();
-    let post_ration = |index: usize, id, household, quantity, wait_s| {
-        post_entry(&cluster.nodes[index], id, create_ration(household, quantity), wait_s)
-    };
-    post_ration(0, "second", 17, 21, 0).assert_problem(422, "exceeds the household's limit");
-    let prediction = cluster.nodes[0].send_request("POST", "/v1/predictions", CLERK, &create_issue(21).to_string());
-    prediction.assert_problem(422, "exceeds the household's limit");
-    assert_eq!(prediction.json["date"], json!(get_date(&cluster.nodes[0])));
-    assert_eq!(post_ration(0, "first", 17, 30, 0).json["outcome"], "applied");
-    assert_eq!(post_ration(0, "other-household", 18, 50, 180).json["outcome"], "applied");
-    assert!(post_ration(0, "remainder", 17, 20, 0).status < 300);
-    post_ration(0, "behind-remainder", 17, 1, 0).assert_problem(422, "exceeds the household's limit");
+/// Waits for the question about `entry`, and returns the entry with the answer `date`.
+fn answer_question(node: &RunningNode, mut entry: Value, date: Date) -> Value {
+    let predict = || node.send_request("POST", "/v1/predictions", CLERK, &entry.to_string());
+    wait_until(|| predict().status == 422);
+    let question = predict().json["question"].take();
+    assert_eq!([&question["code"], &question["text"]], ["current_date", "What is today's date?"]);
+    let answer = question["answers"].as_array().unwrap().iter().find(|it| it["label"] == date.format_in_full());
+    entry["current_date"] = answer.unwrap()["fields"]["current_date"].clone();
+    entry
+}
 
-    cluster.sign_in_device_after_jump(0);
-    assert_eq!(post_ration(0, "confirmed-by-device", 17, 1, 180).json["outcome"], "applied");
-    wait_until(|| cluster.nodes[1].send_get("/v1/households/17").json["allowances"][0]["used"] == 21);
-    post_ration(1, "confirmed-by-officers", 17, 1, 0).assert_problem(422, "set-date");
-    cluster.commit_operation(Operation::SetDate(get_date(&cluster.nodes[1])));
-    assert_eq!(post_ration(1, "confirmed-by-officers", 17, 1, 180).json["outcome"], "applied");
+#[test]
+fn half_of_the_devices_start_no_period() {
+    let cluster = Cluster::start(get_today());
+    cluster.commit_issue("first", 30, None);
+    cluster.sign_in_devices(2..4, JUMP_DAYS);
+    wait_until(|| cluster.nodes[0].send_get("/v1/date").json["is_disputed"] == true);
+    let second = answer_question(&cluster.nodes[3], create_ration(17, 21), get_today());
+    assert_eq!(post_entry(&cluster.nodes[3], "second", second, 180).json["rejection_code"], "household_limit");
+    wait_until(|| cluster.nodes[0].send_get("/v1/date").json["is_disputed"] == false);
+    assert_eq!(get_date(&cluster.nodes[0]), get_today());
+    assert_eq!(post_entry(&cluster.nodes[0], "remainder", create_ration(17, 20), 180).json["outcome"], "applied");
+}
+
+#[test]
+fn second_ration_that_was_queued_before_a_jump_waits_for_the_set_back_and_is_rejected() {
+    let mut cluster = Cluster::start(get_today());
+    cluster.commit_issue("first", 30, None);
+    cluster.medium.set_partitions(&[vec![0]]);
+    let rations = [("second", 17, 21), ("other-household", 18, 50)];
+    for (id, household, quantity) in rations {
+        assert_eq!(post_entry(&cluster.nodes[0], id, create_ration(household, quantity), 0).status, 202);
+    }
+    cluster.sign_in_devices(1..4, JUMP_DAYS);
+    wait_until(|| get_date(&cluster.nodes[1]) > get_today().add_days(1));
+    cluster.restart_first_node(|_| ());
+    cluster.medium.set_partitions(&[]);
+    let node = &cluster.nodes[0];
+    let third = answer_question(node, create_ration(17, 20), get_today());
+    post_entry(node, "third", third, 0).assert_problem(503, &format!("this depot has {}", get_today()));
+    assert_eq!(node.send_get("/v1/entries/second").json["status"], "pending");
+    assert_eq!(post_entry(node, "first", create_ration(17, 30), 0).json["outcome"], "applied");
+
+    cluster.sign_in_devices(1..4, 0);
+    let count_reports = |depots: Value| {
+        depots.as_array().unwrap().iter().filter(|depot| depot["reported_date"] == json!(get_today())).count()
+    };
+    wait_until(|| count_reports(cluster.nodes[1].send_get("/v1/depots").json["depots"].take()) >= 2);
+    cluster.commit_operation(Operation::SetDate(get_today()));
+    let outcomes =
+        rations.map(|(id, ..)| node.send_get(&format!("/v1/entries/{id}?wait_s=180")).json["outcome"].take());
+    assert_eq!(outcomes, ["rejected", "applied"]);
+}
+
+#[test]
+fn hosts_without_a_chip_ask_after_a_reboot_and_not_after_a_restart() {
+    let mut cluster = Cluster::start(get_today());
+    cluster.restart_without_chips(false);
+    assert_eq!(cluster.commit_issue("first", 30, None)["outcome"], "applied");
+
+    cluster.restart_without_chips(true);
+    let (node, true_date) = (&cluster.nodes[0], get_today().add_days(JUMP_DAYS));
+    post_entry(node, "second", create_ration(17, 50), 0).assert_problem(503, "agree on today's date");
+    assert_eq!(node.send_get("/v1/date").json["source"], Value::Null);
+    put_date(node, CLERK, json!({"date": true_date})).assert_problem(403, "supervisor");
+    put_date(node, SUPERVISOR, json!({"date": true_date, "time": "25:00"})).assert_problem(422, "HH:MM");
+    put_date(node, SUPERVISOR, json!({"date": "2001-01-01"})).assert_problem(422, "start_date");
+    let mut prediction = create_ration(17, 50);
+    prediction["current_date"] = json!(get_today());
+    assert_ne!(node.send_request("POST", "/v1/predictions", AUDITOR, &prediction.to_string()).status, 200);
+
+    let reply = put_date(node, SUPERVISOR, json!({"date": true_date, "time": "09:30"})).json;
+    assert_eq!([&reply["source"], &reply["accepts_dated_entries"]], [&json!("statement"), &json!(false)]);
+    assert_eq!(put_date(&cluster.nodes[1], SUPERVISOR, json!({"date": true_date})).status, 200);
+    wait_until(|| cluster.nodes[3].send_get("/v1/date").json["accepts_dated_entries"] == true);
+    assert_eq!(get_date(&cluster.nodes[3]), true_date);
+    assert_eq!(post_entry(&cluster.nodes[3], "second", create_ration(17, 50), 180).json["outcome"], "applied");
+}
+
+#[test]
+fn clock_that_agrees_with_a_device_stays_a_source_across_a_restart() {
+    let mut cluster = Cluster::start(get_today());
+    cluster.restart_without_chips(true);
+    cluster.sign_in_devices(0..1, 0);
+    let record_path = cluster.configs[0].secret_key_file.with_extension("clock");
+    wait_until(|| fs::read_to_string(&record_path).unwrap() != "an earlier boot");
+    cluster.restart_without_chips(false);
+    let sources = [0, 1].map(|index| cluster.nodes[index].send_get("/v1/date").json["source"].take());
+    assert_eq!(sources, [json!("host_clock"), Value::Null]);
+}
+
+#[test]
+fn late_issue_of_the_local_date_is_accepted_before_the_midnight_of_utc() {
+    // One of these offsets has another date than UTC at any time.
+    let unix_ms = get_unix_time().as_millis() as u64;
+    let offsets = ["+14:00", "-12:00"].map(|text| text.parse::<UtcOffset>().unwrap());
+    let utc_offset = offsets.into_iter().find(|offset| offset.get_date(unix_ms) != get_today()).unwrap();
+    let (local_date, mut cluster) = (utc_offset.get_date(unix_ms), Cluster::start(get_today().subtract_days(5)));
+    cluster.commit_operation(Operation::Update(Update::SetUtcOffset { utc_offset }));
+    wait_until(|| cluster.nodes[0].send_get("/v1/date").json["depot_date"] == json!(local_date));
+    if local_date < get_today() {
+        wait_until(|| cluster.nodes[1].send_get("/v1/depots").json["depots"][3]["reported_date"] == json!(local_date));
+        wait_until(|| cluster.nodes[1].send_get("/v1/depots").json["depots"][2]["reported_date"] == json!(local_date));
+        cluster.commit_operation(Operation::SetDate(local_date));
+    }
+    cluster.restart_first_node(|_| ());
+    wait_until(|| get_date(&cluster.nodes[0]) == local_date);
+    cluster.nodes[0].wait_until_ready();
+    assert_eq!(cluster.commit_issue("scan", 5, None)["date"], json!(local_date));
+    let mut late_issue = create_issue(5);
+    (late_issue["kind"], late_issue["issued_on"]) = ("late_issue".into(), json!(local_date));
+    assert_eq!(post_entry(&cluster.nodes[0], "tally", late_issue, 180).json["outcome"], "applied");
 }
 
 #[test]
@@ -83,90 +184,20 @@ fn issue_that_committed_before_midnight_names_its_expired_lot_before_the_ledger_
     assert_eq!([0, 1, 2, 3].map(|index| entries[index]["expired_lot"].as_str()), [Some("SHORT"), None, None, None]);
 }
 
-/// Queues a second ration and another household's first at depot 0 while it is cut off during a jump. Returns their replies.
-fn queue_rations_across_jump(cluster: &Cluster) -> [Value; 2] {
-    let node = &cluster.nodes[0];
-    cluster.commit_issue("first", 30, None);
-    cluster.medium.set_partitions(&[vec![0]]);
-    let rations = [("second", 17, 21), ("other-household", 18, 50)];
-    for (id, household, quantity) in rations {
-        assert_eq!(post_entry(node, id, create_ration(household, quantity), 0).status, 202);
-    }
-    (2..4).for_each(|index| cluster.sign_in_device_after_jump(index));
-    wait_until(|| get_date(&cluster.nodes[1]) > get_today().add_days(1));
-    cluster.medium.set_partitions(&[]);
-    rations.map(|(id, ..)| node.send_get(&format!("/v1/entries/{id}?wait_s=180")).json)
-}
-
-/// A pending entry cannot be withdrawn; see `journal/bug-date-witnesses.md`.
 #[test]
-#[should_panic(expected = "known bug: a second ration that was queued before a jump applies")]
-fn second_ration_that_was_queued_before_a_jump_does_not_apply() {
-    let [second, other] = queue_rations_across_jump(&Cluster::start(get_today()));
-    assert_eq!(other["outcome"], "applied");
-    assert_ne!(second["outcome"], "applied", "known bug: a second ration that was queued before a jump applies");
-}
-
-/// The mark is not stored; see `journal/bug-date-witnesses.md`.
-#[test]
-#[should_panic(expected = "known bug: set-date removes exceeds_limit_on")]
-fn second_ration_stays_marked_after_officers_set_the_date_back() {
-    let cluster = Cluster::start(get_today());
-    let (node, [second, _]) = (&cluster.nodes[0], queue_rations_across_jump(&cluster));
-    assert!(second["exceeds_limit_on"].is_string(), "{second}");
-    let unix_ms = get_unix_time().as_millis().to_string();
-    (2..4).for_each(|index| assert_eq!(cluster.send_device_time(index, &unix_ms), 200));
-    cluster.commit_operation(Operation::SetDate(get_today()));
-    let reply = node.send_get("/v1/entries/second").json;
-    assert_eq!(reply["outcome"], "applied");
-    assert!(reply["exceeds_limit_on"].is_string(), "known bug: set-date removes exceeds_limit_on");
-}
-
-#[test]
-fn second_ration_that_was_queued_before_a_jump_is_marked_in_its_reply() {
-    let cluster = Cluster::start(get_today());
-    let (node, [second, other]) = (&cluster.nodes[0], queue_rations_across_jump(&cluster));
-    assert_eq!([&second["outcome"], &other["outcome"]], ["applied"; 2]);
-    assert!(second["exceeds_limit_on"].is_string(), "{second}");
-    let entries = node.send_get("/v1/entries").json["entries"].take();
-    assert_eq!([0, 1, 2].map(|index| entries[index]["exceeds_limit_on"].is_string()), [false, true, false]);
-
-    cluster.sign_in_device_after_jump(0);
-    assert_eq!(node.send_get("/v1/entries/second").json["exceeds_limit_on"], Value::Null);
-}
-
-#[test]
-fn old_start_date_refuses_only_the_issue_of_a_lot_that_has_expired_since() {
+fn old_start_date_issues_no_lot_that_has_expired_since() {
     let cluster = Cluster::start(get_today().subtract_days(120));
     let node = &cluster.nodes[0];
-    let create_entry = |kind, lot| json!({"kind": kind, "item": "amoxicillin", "quantity": 5, "lot": lot});
-    for (lot, date) in [("EXPIRED", get_today().subtract_days(10)), ("USABLE", get_today().add_days(10))] {
-        let mut receipt = create_entry("receive", lot);
-        receipt["expires_on"] = json!(date);
-        assert_eq!(post_entry(node, lot, receipt, 180).json["outcome"], "applied");
-    }
-    let mut receipt = create_entry("receive", "OTHER");
-    receipt["expires_on"] = json!(get_today().subtract_days(10));
-    assert_eq!(post_entry(node, "other", receipt, 180).json["outcome"], "applied");
-    let [expired_issue, other_issue, usable_issue] = ["EXPIRED", "OTHER", "USABLE"].map(|lot| {
-        let mut issue = create_entry("issue", lot);
-        issue["recipient"] = "clinic-1".into();
-        issue
+    let diesel_issue = json!({"kind": "issue", "item": "diesel", "quantity": 5, "recipient": "generator-1"});
+    assert_eq!(post_entry(node, "diesel", diesel_issue, 180).json["outcome"], "applied");
+    let receipt = json!({
+        "kind": "receive", "item": "amoxicillin", "quantity": 5, "lot": "A", "expires_on": get_today().subtract_days(10),
     });
-    wait_until(|| node.send_request("POST", "/v1/predictions", CLERK, &expired_issue.to_string()).status == 422);
-    post_entry(node, "expired", expired_issue.clone(), 0).assert_problem(422, "lot EXPIRED has expired by");
-    let reply = post_entry(node, "usable", usable_issue, 180).json;
-    assert_eq!([&reply["outcome"], &reply["expired_lot"]], [&json!("applied"), &Value::Null]);
-    assert_eq!(cluster.commit_issue("ration", 30, None)["outcome"], "applied");
-
-    cluster.medium.set_partitions(&[vec![0]]);
-    let mut write_off = create_entry("write_off", "EXPIRED");
-    write_off["reason_code"] = "expired".into();
-    assert_eq!(post_entry(node, "write-off", write_off, 0).status, 202);
-    assert_eq!(post_entry(node, "behind-write-off", expired_issue, 0).status, 202);
-    cluster.medium.set_partitions(&[]);
-    assert_eq!(node.send_get("/v1/entries/behind-write-off?wait_s=180").json["outcome"], "rejected");
+    let receipt = answer_question(node, receipt, get_today());
+    post_entry(node, "receipt", receipt.clone(), 0).assert_problem(503, "set-date");
 
     cluster.commit_operation(Operation::SetDate(get_today()));
-    assert_eq!(post_entry(node, "other-issue", other_issue, 180).json["outcome"], "rejected");
+    assert_eq!(post_entry(node, "receipt", receipt, 180).json["outcome"], "applied");
+    let issue = json!({"kind": "issue", "item": "amoxicillin", "quantity": 5, "lot": "A", "recipient": "clinic-1"});
+    assert_eq!(post_entry(node, "issue", issue, 180).json["rejection_code"], "expired_lot");
 }

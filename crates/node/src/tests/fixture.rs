@@ -64,6 +64,7 @@ pub fn create_config(directory: &Path, genesis: &Genesis, index: NodeIndex, medi
         medium_address: medium_address.to_string(),
         radio: Default::default(),
         commit_log_file: None,
+        has_clock_chip: None,
         options: Default::default(),
         limits: Limits::default(),
         source_path: None,

@@ -11,7 +11,7 @@ use slotledger_http_api::{AtHeight, Entries};
 use slotledger_ledger::{
     Committee, CountConflict, EncodedEntry, LateIssuePolicy, LinkKeyRotation, Operation, ProvenKey, Registration,
 };
-use slotledger_replica::{HostClock, Replica, StaleReason, Store, View, WriteBatch};
+use slotledger_replica::{Replica, StaleReason, Store, View, WriteBatch};
 
 use super::activity::search_ids;
 use super::checkpoints::replay_state;
@@ -35,7 +35,14 @@ impl Depot {
     }
 
     fn set_day(&mut self, day: u16) {
-        self.append_operation(Operation::SetDate(self.genesis.parameters().start_date.add_days(day)));
+        let date = self.genesis.parameters().start_date.add_days(day);
+        if date < self.ledger.date() {
+            let report = slotledger_ledger::Entry::Calendar { date }.encode().unwrap();
+            self.append_block(
+                self.ledger.committee().members().iter().map(|depot| (depot, vec![report.clone()])).collect(),
+            );
+        }
+        self.append_operation(Operation::SetDate(date));
     }
 
     /// Stores the blocks that the data directory lacks, as its node would.
@@ -289,55 +296,6 @@ fn missing_link_key_makes_a_recovered_view_stale() {
 }
 
 #[test]
-fn pending_entry_is_held_for_the_date_of_a_device_before_and_after_the_recovery() {
-    let mut depot = Depot::new();
-    depot.append_block(Vec::new());
-    depot.store_blocks();
-    store_pending_submission(&depot, 1, "a", &depot.encode_entry(create_diesel_issue(1)));
-    store_pending_submission(&depot, 2, "b", &depot.encode_entry(create_issue(1)));
-    let reader = Reader::open(&depot.config.data_dir).unwrap();
-    let to_unix_ms = |day| u64::from(depot.ledger.date().add_days(day).to_epoch_days()) * 86_400_000;
-    let clock = HostClock { unix_ms: to_unix_ms(0), monotonic_us: 0, is_continuous: false };
-    for (device_day, expected_ticket) in [(0, None), (40, Some(2))] {
-        let mut view = depot.load_recovered_view(&reader);
-        let mut replica = Replica::new(&view, depot.genesis.catalog());
-        replica.record_device_time("amina", to_unix_ms(device_day), 0);
-        for is_recovered in [false, true] {
-            view.is_recovered = is_recovered;
-            let review = replica.review_state(&view, &reader, &Default::default(), clock, |_| Ok(())).unwrap();
-            assert_eq!(review.hold.map(|hold| hold.first_ticket), expected_ticket, "{device_day} {is_recovered}");
-        }
-        // No other depot confirms the device's date.
-        let status = Status { state: State::Ready, ..Status::default() };
-        for (time_s, expected_ticket) in [(100, expected_ticket), (129, expected_ticket), (130, None)] {
-            let clock = HostClock { monotonic_us: time_s * 1_000_000, ..clock };
-            let review = replica.review_state(&view, &reader, &status, clock, |_| Ok(())).unwrap();
-            assert_eq!(review.hold.map(|hold| hold.first_ticket), expected_ticket, "{device_day} at {time_s} s");
-        }
-    }
-}
-
-#[test]
-#[should_panic(expected = "known bug: one correct device holds a pending entry for only 30 s")]
-fn pending_entry_is_held_until_other_depots_confirm_the_date_of_a_device() {
-    let mut depot = Depot::new();
-    depot.append_block(Vec::new());
-    depot.store_blocks();
-    store_pending_submission(&depot, 1, "a", &depot.encode_entry(create_issue(1)));
-    let reader = Reader::open(&depot.config.data_dir).unwrap();
-    let (view, status) = (depot.load_recovered_view(&reader), Status { state: State::Ready, ..Status::default() });
-    let (mut replica, unix_ms) =
-        (Replica::new(&view, depot.genesis.catalog()), u64::from(depot.ledger.date().to_epoch_days()) * 86_400_000);
-    replica.record_device_time("amina", unix_ms + 40 * 86_400_000, 0);
-    let [is_held, is_held_later] = [0, 60_000_000].map(|monotonic_us| {
-        let clock = HostClock { unix_ms, monotonic_us, is_continuous: false };
-        replica.review_state(&view, &reader, &status, clock, |_| Ok(())).unwrap().hold.is_some()
-    });
-    assert!(is_held);
-    assert!(is_held_later, "known bug: one correct device holds a pending entry for only 30 s");
-}
-
-#[test]
 fn gap_with_entries_of_another_process_leaves_no_pending_entry_to_confirm() {
     let mut depot = Depot::new();
     let (first_ledger, entry) = (depot.ledger.clone(), depot.encode_entry(create_issue(1)));
@@ -438,7 +396,7 @@ fn node_in_a_stall_lags_only_if_the_depots_that_it_does_not_hear_at_its_height_a
         let heard_nodes = peers.iter().map(|peer| peer.depot).chain([depot.config.index]).collect();
         let status = Status { state, local_fault, heard_nodes, peers, ..Status::default() };
         assert_eq!(
-            Replica::new(&view, depot.genesis.catalog()).find_lag_reason(&view, &status, 0),
+            Replica::new(depot.genesis.catalog()).find_lag_reason(&view, &status, 0),
             expected,
             "{state:?} {peer_leads:?}"
         );
@@ -450,7 +408,7 @@ fn lag_outlasts_a_pause_the_first_frames_of_a_returning_link_and_a_neighbour_tha
     let depot = create_depot_with_history();
     drop(open_storage(&depot).unwrap());
     let view = depot.load_recovered_view(&Reader::open(&depot.config.data_dir).unwrap());
-    let mut replica = Replica::new(&view, depot.genesis.catalog());
+    let mut replica = Replica::new(depot.genesis.catalog());
     for (time_s, state, is_resuming, problem, is_lagging) in [
         (0, State::NoQuorum, false, Some(PeerProblem::DiskLost), true),
         (1, State::NoQuorum, false, None, true),
@@ -534,44 +492,6 @@ fn committee_changes_name_a_gap_whose_changes_are_unproven() {
     depot.install_checkpoint();
     let expected_gaps = json!([{"first_height": 2, "last_height": 3}]);
     assert_eq!(depot.read_path("/v1/committee/changes?")["unproven_gaps"], expected_gaps);
-}
-
-#[test]
-fn issue_after_a_jump_exceeds_the_limit_by_the_earlier_issues_only() {
-    let mut depot = Depot::new();
-    let start_date = depot.ledger.date();
-    depot.append_requests(1, &[create_issue(30)]);
-    depot.set_day(40);
-    // The limit is 50.
-    let issues = [(1, 10), (1, 5), (2, 5), (1, 1), (1, 4), (2, 5)]
-        .map(|(index, quantity)| (index, depot.append_requests(index, &[create_issue(quantity)])));
-    let excesses = issues.map(|(index, sequence)| depot.ledger.has_exceeded_limit_on(index, sequence, start_date));
-    assert_eq!(excesses, [false, false, false, true, true, true]);
-
-    let mut depot = Depot::new();
-    depot.append_requests(1, &[create_issue(30)]);
-    depot.set_day(40);
-    let sequence = depot.append_requests(1, &[create_issue(20), create_issue(20)]);
-    assert_eq!(
-        [0, 1].map(|offset| depot.ledger.has_exceeded_limit_on(1, sequence + offset, start_date)),
-        [false, true]
-    );
-}
-
-/// The ledger has no record of the true date of a collection; see `journal/bug-date-witnesses.md`.
-#[test]
-#[should_panic(expected = "known bug: a ration under a jumped date counts against later true periods")]
-fn ration_of_the_next_true_period_is_allowed_after_a_jump() {
-    let mut depot = Depot::new();
-    let (start_date, entry) = (depot.ledger.date(), depot.encode_entry(create_issue(50)));
-    depot.set_day(65);
-    depot.append_requests(1, &[create_issue(50)]);
-    assert!(depot.ledger.exceeds_limit_on(&[], &entry, start_date));
-    depot.set_day(96);
-    assert!(
-        !depot.ledger.exceeds_limit_on(&[], &entry, start_date.add_days(31)),
-        "known bug: a ration under a jumped date counts against later true periods"
-    );
 }
 
 #[test]

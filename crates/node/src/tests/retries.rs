@@ -13,7 +13,6 @@ use super::cluster::{Cluster, get_today};
 use super::concurrency::post_entry;
 use super::fixture::{Depot, SUPERVISOR, sign_operation_with_nonce, sign_proposal};
 use super::restore::store_pending_submission;
-use crate::host_clock::read_host_clock;
 use crate::storage::Reader;
 
 impl Cluster {
@@ -217,7 +216,7 @@ fn retry_without_a_request_hash_is_resolved_under_the_catalog_of_its_commit() {
 
     let reader = Reader::open(&depot.config.data_dir).unwrap();
     let view = depot.load_recovered_view(&reader);
-    let mut replica = Replica::new(&view, depot.genesis.catalog());
+    let mut replica = Replica::new(depot.genesis.catalog());
     for (id, item, quantity, expected) in [
         ("10", "Rice 10", "40 bags", RepeatMatch::Same),
         ("25", "rice", "40 bags", RepeatMatch::Same),
@@ -231,7 +230,13 @@ fn retry_without_a_request_hash_is_resolved_under_the_catalog_of_its_commit() {
         let request = serde_json::from_value(create_receipt(item, quantity)).unwrap();
         let attempt = Attempt::new(id.into(), None, Draft::new(request, String::new(), Role::Clerk));
         let repeat_match = loop {
-            match replica.admit_request(&view, &reader, &attempt, read_host_clock(0), |_| panic!("{id} is new")) {
+            match replica.admit_request(
+                &view,
+                &reader,
+                &attempt,
+                slotledger_replica::HostClock { unix_ms: 0, monotonic_us: 0, is_continuous: true },
+                |_| panic!("{id} is new"),
+            ) {
                 Ok(Admitted::Deferred) => {}
                 Ok(Admitted::Submission(_)) => break RepeatMatch::Same,
                 Ok(Admitted::Unknown(_)) => break RepeatMatch::Unknown,

@@ -4,7 +4,7 @@ use slotledger_crypto::NodeIndex;
 use slotledger_http_api::Role;
 use slotledger_ledger::{EncodedEntry, EntryRequest, Ledger};
 
-use crate::calendar::HostClock;
+use crate::calendar::{DateAnswer, HostClock};
 use crate::refusal::Refusal;
 use crate::view::View;
 
@@ -18,12 +18,14 @@ pub struct Draft {
     pub role: Role,
     /// The client's note on where the entry came from.
     pub source: Option<String>,
+    /// The answer to the question `current_date`.
+    pub current_date: Option<DateAnswer>,
 }
 
 impl Draft {
     /// Returns the draft of `request` without any optional field.
     pub fn new(request: EntryRequest, submitted_by: String, role: Role) -> Self {
-        Self { request, submitted_by, role, source: None }
+        Self { request, submitted_by, role, source: None, current_date: None }
     }
 
     pub(super) fn check_permission(&self) -> Result<(), Refusal> {

@@ -10,7 +10,7 @@ mod retry;
 mod series;
 
 use slotledger_core_api::SubmitError;
-use slotledger_http_api::get_bound_depot;
+use slotledger_http_api::{Role, get_bound_depot};
 use slotledger_ledger::{EncodedEntry, Movement, Outcome, RequestError};
 
 use self::attempt::Context;
@@ -139,7 +139,12 @@ impl Replica {
     ) -> Result<EncodedEntry, AdmissionError<S::Error>> {
         let Context { view, depot, ledger, clock, .. } = *context;
         let content = ledger.resolve_request(&draft.request)?;
-        self.check_date(view, &content, clock)?;
+        // An auditor may predict, but states nothing.
+        let date_answer = draft.current_date.filter(|_| draft.role >= Role::Clerk);
+        // Only a prediction gets here with a stale view, and its reply says so.
+        if view.get_stale_reason().is_none() {
+            self.calendar.check_entry(&view.ledger, depot, &content, date_answer, clock)?;
+        }
         let entry = ledger.attribute_entry(depot, &counts::prepare_entry(context, draft)?, &draft.submitted_by);
         let expected_lots = draft.request.expected_lots.as_deref().unwrap_or_default();
         (ledger.check_expected_lots(depot, context.queued_entries, &entry, expected_lots))

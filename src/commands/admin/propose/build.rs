@@ -13,7 +13,7 @@ use slotledger_ledger::{
     HouseholdView, LinkKeyRotation, Operation, Proposal, ProvenKey, Quantity, UPDATE_RULE_VERSION, Update,
 };
 
-use super::{change::Change, early_changes::check_new_date};
+use super::change::Change;
 use crate::commands::admin::preconditions::fetch_committee;
 use crate::output::print_diagnostic;
 
@@ -138,14 +138,21 @@ pub fn build_operation(
         }
         Change::RecallLot { item, lot } => Operation::RecallLot { item: find_item(&item)?.code.clone(), lot },
         Change::ReleaseLot { item, lot } => Operation::ReleaseLot { item: find_item(&item)?.code.clone(), lot },
-        Change::SetDate { date, after_outage, apply_scheduled } => {
-            if !apply_scheduled {
-                check_new_date(date, &view.scheduled)?;
-            }
-            ensure!(after_outage.is_none() || view.rule_version >= UPDATE_RULE_VERSION, AdminError::NewerRulesRequired);
-            after_outage.map_or(Operation::SetDate(date), |is_after_outage| {
-                Operation::Update(Update::SetDate { date, is_after_outage })
-            })
+        Change::SetDate { date, apply_scheduled: false } => Operation::SetDate(date),
+        Change::SetDate { date, apply_scheduled: true } => {
+            let update = Update::SetDateApplyingScheduled { date };
+            // Earlier rules apply every scheduled operation.
+            let is_supported = view.rule_version >= update.get_rule_version();
+            if is_supported { Operation::Update(update) } else { Operation::SetDate(date) }
+        }
+        Change::SetUtcOffset { utc_offset } => {
+            let update = Update::SetUtcOffset { utc_offset };
+            let rule_version = update.get_rule_version();
+            ensure!(
+                view.rule_version >= rule_version,
+                "set-utc-offset needs rule version {rule_version}, which starts once a quorum of the depots has upgraded"
+            );
+            Operation::Update(update)
         }
         Change::SetOfficers { threshold, public_key_files } => {
             let keys = public_key_files.iter().map(|path| read_json(path)).collect::<Result<_, _>>()?;

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use slotledger_ledger::{Card, Date, LotCode, RecipientKind};
+use slotledger_ledger::{Card, Date, LotCode, RecipientKind, UtcOffset};
 
 #[derive(clap::Subcommand)]
 pub enum Change {
@@ -92,16 +92,19 @@ pub enum Change {
     RecallLot { item: String, lot: LotCode },
     /// End a recall
     ReleaseLot { item: String, lot: LotCode },
-    /// Set the ledger's date, as after a long outage
+    /// Set the ledger's date: forwards, as after a long outage, or back to the date that half of the depots report
     SetDate {
         /// YYYY-MM-DD
         date: Date,
-        /// If the date returns to where it was before a set-back: true if an outage has followed that, false if it was a mistake
-        #[arg(long, value_name = "true|false")]
-        after_outage: Option<bool>,
-        /// Apply a scheduled change of members, keys or officers that is not due yet by this computer's clock
+        /// Also apply the scheduled operations that cannot be taken back, such as a change of members, keys or officers
         #[arg(long)]
         apply_scheduled: bool,
+    },
+    /// Set the valley's time zone, which decides when its dates change
+    SetUtcOffset {
+        /// The local time minus UTC, such as +08:00
+        #[arg(allow_hyphen_values = true)]
+        utc_offset: UtcOffset,
     },
     /// Replace all officers
     SetOfficers {

@@ -58,7 +58,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let operation =
         build_operation(change, &client, effective_height.is_some_and(|height| height > 0), &mut link_keys)?;
     if let Some(date) = effective_date {
-        check_effective_date(&operation, date, client.get_status()?.date)?;
+        check_effective_date(&operation, date, client.get_status()?.date, &client.read("/v1/catalog", &[])?)?;
     }
     let file = create_proposal_file(&client, vec![operation], effective_height.unwrap_or(0))?;
     link_keys.map_or(Ok(()), |link_keys| link_keys.write(&file.chain_id))?;

@@ -33,8 +33,8 @@ pub fn collect_warnings(client: &Client, view: &AdminView, operation: &Operation
                 warnings.extend(check_registration(client, registration)?);
             }
         }
-        Operation::SetDate(date) | Operation::Update(Update::SetDate { date, .. }) => {
-            let today = read_host_date();
+        Operation::SetDate(date) | Operation::Update(Update::SetDateApplyingScheduled { date }) => {
+            let (today, ledger_date) = (read_host_date(&client.read("/v1/catalog", &[])?), client.get_status()?.date);
             let due_proposals =
                 view.scheduled.iter().filter(|it| it.get_effective_date().is_some_and(|due| due <= *date));
             warnings.extend(
@@ -42,9 +42,7 @@ pub fn collect_warnings(client: &Client, view: &AdminView, operation: &Operation
                     .map(|it| format!("this date also applies the scheduled operation with nonce {}", it.nonce)),
             );
             if *date != today {
-                let ledger_date = client.get_status()?.date;
-                warnings
-                    .push(format!("{date} is not this computer's UTC date, {today}; the ledger's is {ledger_date}"));
+                warnings.push(format!("{date} is not this computer's date, {today}; the ledger's is {ledger_date}"));
             }
         }
         Operation::RemoveDepot { depot, .. } => {

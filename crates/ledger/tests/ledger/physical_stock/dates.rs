@@ -2,7 +2,7 @@
 
 use rand::{Rng, seq::IndexedRandom};
 use serde_json::Value;
-use slotledger_ledger::{Operation, Update};
+use slotledger_ledger::Operation;
 
 use super::{Intent, Model};
 use crate::fixture::DEPOT_COUNT;
@@ -17,9 +17,8 @@ impl Model {
 
     /// Wrong clocks or a typo move the date once or twice, and it is put right on the same day.
     pub(super) fn run_wrong_date(&mut self) -> Result<(), String> {
-        let mut wrong_day = self.day;
         if self.rng.random_bool(0.7) {
-            wrong_day += *[1, 2, 30, 365].choose(&mut self.rng).unwrap();
+            let wrong_day = self.day + *[1, 2, 30, 365].choose(&mut self.rng).unwrap();
             match self.rng.random() {
                 true => self.depot.fixture.report_day(wrong_day),
                 false => self.depot.fixture.set_day(wrong_day),
@@ -28,13 +27,14 @@ impl Model {
             self.run_stock_steps()?;
         }
         if self.rng.random_bool(0.4) {
-            wrong_day = self.day.saturating_sub(self.rng.random_range(1..40));
-            self.depot.fixture.set_day(wrong_day);
+            let mistyped_day = self.day.saturating_sub(self.rng.random_range(1..40));
+            // Rule version 4 rejects this set-back, because no depot reports its date.
+            _ = self.depot.fixture.propose_day(mistyped_day);
             self.issue_rations()?;
             self.run_stock_steps()?;
         }
-        // The depots' clocks cannot set the date back. Left alone, they overrule a date in the past within seconds.
-        if wrong_day > self.day {
+        // The depots' clocks cannot set the date back.
+        if self.depot.fixture.ledger.date() > self.depot.fixture.get_date(self.day) {
             self.depot.fixture.set_day(self.day);
         }
         self.depot.fixture.report_day(self.day);
@@ -83,15 +83,16 @@ impl Model {
         }
         self.depot.fixture.restart_depots();
         (self.is_lagging, self.booking_day) = (true, Some(ledger_day));
-        self.run_stock_steps()?;
+        // Under rule version 4 a node admits nothing that depends on a date which it cannot confirm.
+        if self.depot.fixture.ledger.rule_version() < 4 {
+            self.run_stock_steps()?;
+        }
         (self.is_lagging, self.booking_day) = (false, None);
         let (date, fixture) = (self.depot.fixture.get_date(self.day), &mut self.depot.fixture);
         if self.rng.random() {
             fixture.correct_clocks(0..DEPOT_COUNT, self.day);
-        } else if let Err(error) = fixture.submit_operation(Operation::SetDate(date)) {
-            assert!(error.contains("--after-outage"), "{error}");
-            fixture.submit_operation(Operation::Update(Update::SetDate { date, is_after_outage: true })).unwrap();
-            self.record_event("outage stated".to_owned());
+        } else {
+            fixture.submit_operation(Operation::SetDate(date)).unwrap();
         }
         Ok(())
     }

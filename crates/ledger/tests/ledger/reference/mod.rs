@@ -93,10 +93,11 @@ impl Comparison {
                 let (expected_views, date) = (self.get_views(), ledger.date());
                 let wrong_date =
                     if day_count < 4 { self.model.start_date } else { date.add_days(day_count * day_count * 8) };
-                [wrong_date, date].into_iter().for_each(|date| _ = self.commit_operation(Operation::SetDate(date), 0));
-                if wrong_date != date {
-                    self.model.end_date_lag();
-                }
+                let members = ledger.committee().members();
+                self.commit_operation(Operation::SetDate(wrong_date), 0);
+                self.fixture.commit_entries(members.iter().map(|depot| (depot, Entry::Calendar { date })));
+                self.commit_operation(Operation::SetDate(date), 0);
+                self.fixture.commit_entries(members.iter().map(|depot| (depot, Entry::Boot { boot_id: 1 })));
                 assert_eq!(self.get_views(), expected_views, "after {wrong_date} was corrected to {date}");
             }
             3..=8 => self

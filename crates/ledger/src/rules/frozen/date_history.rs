@@ -1,4 +1,4 @@
-//! Decides whether officers set the date back rightly or by mistake.
+//! Under rule version 3, decides whether officers set the date back rightly or by mistake.
 //!
 //! A set-back stands if it cancels a forward jump, or once most depots' own dates agree with it. It was a mistake if the
 //! depots overrule it first, or if the date returns to where it was.
@@ -7,14 +7,18 @@ use std::{cmp::Ordering, sync::Arc};
 
 use slotledger_crypto::NodeIndex;
 
-use super::{Executor, calendar::MAX_RETENTION_STEP_DAYS};
+use crate::rules::{
+    Executor,
+    authorization::RETAINED_RESULT_COUNT,
+    date_corrections::{JUMP_SETTLING_DAYS, MAX_RETENTION_STEP_DAYS},
+};
 use crate::{
-    AdminError, Date, DepotCalendar,
-    state::{DateCorrection, DateHistory, OpenSetBack},
+    AdminError, Date, Proposal,
+    state::{DateCorrection, DateHistory, OpenSetBack, RescheduledProposal},
 };
 
-/// A forward jump is taken to be right after this many one-day steps. Until then, no collection expires because of it.
-const JUMP_SETTLING_DAYS: u16 = 45;
+/// Nodes of these rule versions took a clock that was further ahead of the ledger's date to be reset.
+const MAX_CLOCK_LEAD_DAYS: u16 = 92;
 const MAX_JUMP_ORIGINS: usize = 8;
 
 /// A forward change of the date.
@@ -59,7 +63,7 @@ impl DateAdvance {
         }
         // Depots that find their clocks implausible confirm any date, so a mistake can last for days. Officers may
         // end it one day before `from`.
-        let is_implausible = !DepotCalendar::is_plausible(from, to);
+        let is_implausible = !(from.add_days(1) >= to && from <= to.add_days(MAX_CLOCK_LEAD_DAYS));
         let set_back_days = from.count_days_since(to);
         let is_same_distance = set_back_days > 1 && self.get_day_count().abs_diff(set_back_days) <= 1;
         is_overshoot
@@ -71,7 +75,7 @@ impl DateAdvance {
 
 impl Executor<'_> {
     /// Follows the change of the ledger's date from `old_date`.
-    pub(super) fn update_date_history(&mut self, old_date: Date, is_reported: bool) {
+    pub(in crate::rules) fn update_date_history(&mut self, old_date: Date, is_reported: bool) {
         let (mut history, new_date) = (self.get_date_history(), self.globals.date);
         match new_date.cmp(&old_date) {
             Ordering::Equal => {}
@@ -79,14 +83,14 @@ impl Executor<'_> {
                 let advance = self.describe_advance(&history, old_date, new_date, is_reported);
                 self.record_advance(&mut history, advance);
             }
-            Ordering::Less => self.record_set_back(&mut history, old_date, new_date),
+            Ordering::Less => self.record_legacy_set_back(&mut history, old_date, new_date),
         }
         self.transaction.put((), &history);
     }
 
     /// Precedes the officers' change to `date`. If that would undo a set-back, an outage since then may explain it as
     /// well as a mistake. Both have the same entries, so only `is_after_outage` can tell.
-    pub(super) fn resolve_open_set_backs(
+    pub(in crate::rules) fn resolve_open_set_backs(
         &mut self,
         date: Date,
         is_after_outage: Option<bool>,
@@ -113,7 +117,7 @@ impl Executor<'_> {
     }
 
     /// Returns whether `depot` must report its own date although that is not after the ledger's.
-    pub fn needs_confirmation(&self, depot: NodeIndex) -> bool {
+    pub(in crate::rules) fn needs_confirmation(&self, depot: NodeIndex) -> bool {
         let history = self.get_date_history();
         history.open_set_backs.last().is_some_and(|set_back| set_back.to == self.globals.date)
             && !self.is_set_back_confirmed(&history)
@@ -121,7 +125,7 @@ impl Executor<'_> {
     }
 
     /// `date` is the default for a boot entry, which confirms nothing.
-    pub(super) fn record_confirmation(&mut self, depot: NodeIndex, date: Date) {
+    pub(in crate::rules) fn record_confirmation(&mut self, depot: NodeIndex, date: Date) {
         if date != Date::default() && date <= self.globals.date && self.needs_confirmation(depot) {
             let mut history = self.get_date_history();
             history.confirming_depots.insert(depot);
@@ -129,7 +133,7 @@ impl Executor<'_> {
         }
     }
 
-    pub(super) fn get_date_history(&self) -> DateHistory {
+    pub(in crate::rules) fn get_date_history(&self) -> DateHistory {
         self.transaction.get(()).unwrap_or_else(|| DateHistory {
             first_epoch: self.settings.get_epoch(),
             // A lag of the retention date stems from a jump under rule version 2, which may still be corrected.
@@ -202,7 +206,7 @@ impl Executor<'_> {
         refuted_epoch.into_iter().for_each(|epoch| self.reinstate_dated_operations(epoch));
     }
 
-    fn record_set_back(&mut self, history: &mut DateHistory, from: Date, to: Date) {
+    fn record_legacy_set_back(&mut self, history: &mut DateHistory, from: Date, to: Date) {
         let last_origin = history.jump_origins.last().map_or(from, |&date| date.min(from));
         let is_to_origin = history.jump_origins.last() == Some(&to);
         let cancels_jump =
@@ -229,6 +233,31 @@ impl Executor<'_> {
         // Clocks that are one day ahead cause no jump. A longer overshoot must not end a recall or a suspension.
         let is_plausible = cancels_jump || to.add_days(1) == last_origin;
         self.reschedule_dated_operations(if is_plausible { to } else { last_origin });
+    }
+
+    /// Gives back their former effect to the due operations that were rescheduled from `first_epoch` on, by mistake.
+    /// Applying them again would override what officers have set since their dates.
+    fn reinstate_dated_operations(&mut self, first_epoch: u32) {
+        let ids = (0, 0)..=(Proposal::encode_effective_date(self.globals.date), u32::MAX);
+        let records = self.transaction.scan::<RescheduledProposal>(ids).filter(|(_, it)| it.epoch >= first_epoch);
+        for (id, RescheduledProposal { record, new_values, result, .. }) in Vec::from_iter(records) {
+            // Officers who have set one of its values since the set-back expect it to apply.
+            let is_unchanged =
+                record.old_values.iter().all(|(setting, value)| self.describe_setting(setting) == *value);
+            let mut values = record.old_values.iter().map(|(setting, _)| setting.clone()).zip(new_values);
+            // A cancellation overrides nothing, so it applies again.
+            if is_unchanged
+                && record.cancelled_proposal.is_none()
+                && values.try_for_each(|value| self.restore_setting(&value)).is_ok()
+            {
+                self.transaction.delete::<RescheduledProposal>(id);
+                self.delete_scheduled_proposal(id);
+                self.reinstate_household_changes(record.proposal.nonce);
+                self.update_suspension_nonces(&record.proposal, |nonces, _| _ = nonces.insert(record.proposal.nonce));
+                self.put_applied_proposal(record);
+                result.iter().for_each(|result| _ = self.transaction.put(result.nonce % RETAINED_RESULT_COUNT, result));
+            }
+        }
     }
 }
 

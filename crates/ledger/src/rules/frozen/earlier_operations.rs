@@ -1,9 +1,9 @@
-//! Operations that were signed before rule version 3 started.
+//! How rule version 3 treats operations that were signed before it started.
 
-use super::{Executor, authorization::RETAINED_RESULT_COUNT};
+use crate::rules::{Executor, authorization::RETAINED_RESULT_COUNT};
 use crate::{
     AdminError, Operation, OperationResult, Proposal, Registration,
-    state::{LotHistoryStart, ReleasedProposalCount, ScheduledProposal, ScheduledSettings, Setting, UpgradeRecord},
+    state::{ReleasedProposalCount, ScheduledProposal, ScheduledSettings, Setting, UpgradeRecord},
 };
 
 impl Operation {
@@ -38,7 +38,7 @@ impl Setting {
 impl Executor<'_> {
     /// Stores the [`UpgradeRecord`], and drops the operations whose meaning is unknown, while officers still have time to
     /// propose them again. It must be the first step of a block.
-    pub(super) fn record_upgrade(&mut self) {
+    pub(in crate::rules) fn record_upgrade(&mut self) {
         let Some(record) = self.create_upgrade_record() else { return };
         self.transaction.put((), &record);
         for (id, ScheduledProposal(proposal)) in Vec::from_iter(self.transaction.scan((0, 0)..=(u64::MAX, u32::MAX))) {
@@ -82,7 +82,7 @@ impl Executor<'_> {
 
     /// An operation that earlier rules rejected has left its nonce unused and its signatures in a block. Rejects
     /// `proposal` if it may be that operation, now that its cause has ended.
-    pub(super) fn check_never_rejected(&self, proposal: &Proposal) -> Result<(), AdminError> {
+    pub(in crate::rules) fn check_never_rejected(&self, proposal: &Proposal) -> Result<(), AdminError> {
         let Some(record) = self.get_unused_upgrade_record() else { return Ok(()) };
         let was_due = match proposal.get_effective_date() {
             Some(date) => date <= record.date,
@@ -101,7 +101,7 @@ impl Executor<'_> {
     }
 
     /// Applies the operation of `proposal` with the meaning that it had for its signers.
-    pub(super) fn apply_signed_operation(&mut self, proposal: &Proposal) -> Result<(), AdminError> {
+    pub(in crate::rules) fn apply_signed_operation(&mut self, proposal: &Proposal) -> Result<(), AdminError> {
         let ReleasedProposalCount(released_count) = self.transaction.get(()).unwrap_or_default();
         if proposal.nonce < released_count {
             return self.apply_released_operation(&proposal.operation);
@@ -112,6 +112,24 @@ impl Executor<'_> {
         };
         let catalog = self.catalog.clone();
         self.apply_named_fields(&proposal.operation, &settings).inspect_err(|_| self.catalog = catalog)
+    }
+
+    /// Applies an operation that was scheduled under the first rule version, where an omitted field means none.
+    fn apply_released_operation(&mut self, operation: &Operation) -> Result<(), AdminError> {
+        match operation {
+            Operation::SetItem(item) => self.set_item(item),
+            Operation::RegisterHouseholds(registrations) => {
+                let is_current = |card| self.find_card_id(card).is_none_or(|id| self.find_current_card(id) == id);
+                let registrations = Vec::from_iter(registrations.iter().copied().filter(|it| is_current(it.card)));
+                self.apply_register(&registrations)?;
+                for registration in registrations.iter().filter(|registration| registration.home_depot.is_none()) {
+                    // It fails only if there is no home depot.
+                    _ = self.clear_home_depot(registration.card);
+                }
+                Ok(())
+            }
+            _ => self.apply_operation(operation),
+        }
     }
 
     /// Applies `operation`, except for the fields in which it only repeats the values of `settings`.
@@ -162,11 +180,6 @@ impl Executor<'_> {
 
     fn get_upgrade_record(&self) -> Option<UpgradeRecord> {
         self.transaction.get(()).or_else(|| self.create_upgrade_record())
-    }
-
-    /// Returns whether the block is the first of rule version 3.
-    pub(super) fn is_first_version_3_block(&self) -> bool {
-        self.has_version_3_rules() && self.parent.get::<LotHistoryStart>(()).is_none()
     }
 
     fn create_upgrade_record(&self) -> Option<UpgradeRecord> {

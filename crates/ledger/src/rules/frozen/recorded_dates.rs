@@ -1,8 +1,8 @@
-//! The dates of counts and lots, which follow later corrections of the ledger's date in both directions.
+//! Under rule version 3, the evidence that counts and lots were recorded while the ledger's date lagged.
 
 use slotledger_crypto::NodeIndex;
 
-use super::Executor;
+use crate::rules::Executor;
 use crate::{
     Date,
     state::{CorrectedReport, DateJump, DateJumps, LastRestart, RecordedDate},
@@ -12,20 +12,10 @@ const MAX_DATE_JUMPS: usize = 64;
 /// A jump of the date is taken to correct the lag of a power cut if it follows within this time.
 const MAX_LAG_AGE_DAYS: u16 = 7;
 
-impl RecordedDate {
-    pub(super) fn new(date: Date, epoch: u32) -> Self {
-        Self { date, epoch, restart_age_days: None }
-    }
-}
-
 impl Executor<'_> {
-    pub(super) fn get_ledger_date(&self) -> RecordedDate {
-        RecordedDate::new(self.globals.date, self.settings.get_epoch())
-    }
-
     /// Returns the date of the executing entry. It is the depot's own if that has just passed midnight; a report of a
     /// later date is more likely a wrong clock.
-    pub(super) fn get_depot_date(&self) -> RecordedDate {
+    pub(in crate::rules) fn get_depot_date(&self) -> RecordedDate {
         let ledger_date = self.get_ledger_date();
         if self.reported_date == ledger_date.date.add_days(1) {
             return RecordedDate { date: self.reported_date, ..ledger_date };
@@ -34,7 +24,7 @@ impl Executor<'_> {
     }
 
     /// Returns the date of the executing operation.
-    pub(super) fn get_operation_date(&self) -> RecordedDate {
+    pub(in crate::rules) fn get_operation_date(&self) -> RecordedDate {
         self.get_date_after_restart(self.find_shared_restart())
     }
 
@@ -44,7 +34,7 @@ impl Executor<'_> {
     }
 
     /// Returns the latest recent date since which half of the members have restarted.
-    pub(super) fn find_shared_restart(&self) -> Option<Date> {
+    pub(in crate::rules) fn find_shared_restart(&self) -> Option<Date> {
         let members = self.committee.members();
         let mut dates = Vec::from_iter(members.iter().map(|depot| self.find_recent_restart(depot)));
         *dates.select_nth_unstable(members.len() / 2).1
@@ -56,21 +46,8 @@ impl Executor<'_> {
             .then_some(date)
     }
 
-    /// Returns the latest date on which something may have happened that was recorded under `recorded_date`.
-    pub(super) fn resolve_date(&self, recorded_date: RecordedDate) -> Date {
-        let RecordedDate { mut date, epoch, restart_age_days } = recorded_date;
-        if let Some(age_days) = restart_age_days
-            && let Some(DateJumps(jumps)) = self.transaction.get(())
-            && let Some(jump) = jumps.iter().find(|jump| jump.from.epoch == epoch && date <= jump.from.date)
-            && date.subtract_days(age_days.into()) >= jump.lag_start
-        {
-            date = date.add_days(jump.to.count_days_since(jump.from.date));
-        }
-        self.settings.correct_recorded_date(date, epoch)
-    }
-
     /// Returns the earliest date that a block may have had since the true date was `date`.
-    pub(super) fn find_first_recorded_date(&self, mut date: Date) -> Date {
+    pub(in crate::rules) fn find_first_recorded_date(&self, mut date: Date) -> Date {
         let DateJumps(jumps) = self.transaction.get(()).unwrap_or_default();
         // Either side of a jump may be wrong.
         for DateJump { from, to, .. } in jumps.iter().rev() {
@@ -82,12 +59,8 @@ impl Executor<'_> {
         date
     }
 
-    pub(super) fn get_age_days(&self, date: RecordedDate) -> u16 {
-        self.globals.date.count_days_since(self.resolve_date(date))
-    }
-
     /// Records the executing boot entry, unless it is the depot's first.
-    pub(super) fn record_restart(&mut self) {
+    pub(in crate::rules) fn record_restart(&mut self) {
         if self.has_version_3_rules() && self.depot_record.next_sequence > 0 {
             self.transaction.put(self.depot, &LastRestart(self.get_ledger_date()));
         }
@@ -101,7 +74,7 @@ impl Executor<'_> {
     }
 
     /// Records that the ledger's date is about to advance to `date`, if that may correct a lag.
-    pub(super) fn record_date_jump(&mut self, date: Date, is_reported: bool) {
+    pub(in crate::rules) fn record_date_jump(&mut self, date: Date, is_reported: bool) {
         let is_midnight = self.find_shared_restart().is_none() || is_reported && !self.has_corrected_reports(date);
         if self.has_version_3_rules() && date.count_days_since(self.globals.date) > is_midnight.into() {
             let (DateJumps(mut jumps), from) = (self.transaction.get(()).unwrap_or_default(), self.get_ledger_date());

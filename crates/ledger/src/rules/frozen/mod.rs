@@ -1,0 +1,9 @@
+//! Code that only blocks of rule versions 1 to 3 execute.
+//!
+//! Stored blocks must give their recorded results, so this code never changes and keeps its faults. The rules of the
+//! current version do not call it.
+
+mod calendar;
+mod date_history;
+mod earlier_operations;
+mod recorded_dates;

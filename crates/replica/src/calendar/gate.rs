@@ -1,0 +1,73 @@
+//! Decides whether the ledger's date is certain enough for an entry (rule D4).
+//!
+//! Blocks carry no time, so only the depot can keep its entries from executing under a wrong date. Nothing here admits an
+//! entry because time has passed.
+
+use slotledger_crypto::NodeIndex;
+use slotledger_ledger::{Date, EncodedEntry, Ledger};
+
+use super::sources::STATEMENT_TIMEOUT_US;
+use super::{Calendar, DateAnswer, DateRefusal, HostClock};
+
+/// The dates that may be today's. They include the ledger's and at least one other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct PossibleDates {
+    pub first_date: Date,
+    pub last_date: Date,
+}
+
+impl PossibleDates {
+    /// Returns whether the result of `depot`'s `entry` depends on which of the dates is true.
+    pub fn affects_entry(self, ledger: &Ledger, depot: NodeIndex, entry: &EncodedEntry) -> bool {
+        [self.first_date, self.last_date].into_iter().any(|date| ledger.is_date_dependent(depot, entry, date))
+    }
+}
+
+impl Calendar {
+    /// Records the request's `answer` about today's date. Then refuses `depot`'s new `entry` if it depends on a date that
+    /// the depot doubts at `clock`, or would wait behind one that does.
+    pub fn check_entry(
+        &mut self,
+        ledger: &Ledger,
+        depot: NodeIndex,
+        entry: &EncodedEntry,
+        answer: Option<DateAnswer>,
+        clock: HostClock,
+    ) -> Result<(), DateRefusal> {
+        answer.map(|answer| self.record_answer(ledger, answer, clock)).transpose()?;
+        match self.find_possible_dates(ledger, clock) {
+            Some(dates) if self.is_queue_held || dates.affects_entry(ledger, depot, entry) => {
+                Err(self.create_refusal(ledger, answer, clock))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns whether the depot accepts the entries that depend on the date.
+    pub fn accepts_date(&self, ledger: &Ledger, clock: HostClock) -> bool {
+        self.find_possible_dates(ledger, clock).is_none()
+    }
+
+    /// Returns the dates that may be true at `clock`, or `None` if the depot accepts the ledger's.
+    pub(super) fn find_possible_dates(&self, ledger: &Ledger, clock: HostClock) -> Option<PossibleDates> {
+        let (ledger_date, status, now_us) = (ledger.date(), ledger.get_date_status(), clock.monotonic_us);
+        let (own_date, statement) = (self.get_own_date(ledger, clock).map(|(date, _)| date), self.sources.statement());
+        let is_confirmed = status.is_confirmed && self.is_settled(own_date, now_us);
+        let is_stated = statement.is_some_and(|it| it.date == ledger_date && it.is_current(now_us));
+        let is_set_by_officers = self
+            .last_change
+            .is_some_and(|it| it.is_stated && it.date == ledger_date && now_us - it.seen_us < STATEMENT_TIMEOUT_US);
+        // No number of clocks overrules a person who has stated a later date.
+        let is_contradicted = status.disputing_date.is_some() || statement.is_some_and(|it| it.date > ledger_date);
+        let is_accepted = match own_date {
+            Some(date) if date < ledger_date => false,
+            Some(date) if date == ledger_date => status.disputing_date.is_none() || is_confirmed || is_stated,
+            Some(_) => is_confirmed && !is_contradicted,
+            None => (is_confirmed || is_set_by_officers) && !is_contradicted,
+        };
+        (!is_accepted).then(|| PossibleDates {
+            first_date: own_date.unwrap_or(ledger_date).min(ledger_date),
+            last_date: own_date.unwrap_or(Date::MAX).max(status.disputing_date.unwrap_or(ledger_date)),
+        })
+    }
+}
