@@ -35,6 +35,8 @@ reasoning about these histories, not by measurement.
   node for the book as of an old entry fixed only the second case. The prediction fixes both, so the questions now come before the review.
 - **Only printed sheets could be typed in later.** A supervisor who had counted without a sheet could then only press Start
   count, which is the sixth history again. The entry number is now optional.
+- **"Now" was taken literally.** A clerk types a delivery minutes after it is unloaded, and a cut-off can fall in between. The
+  sheet therefore lists such entries for a tick. A question about each would have been asked in every ordinary month.
 
 ## Silent input
 

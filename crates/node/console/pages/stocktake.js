@@ -1,19 +1,30 @@
 /** @file The stocktake: one sheet for all items and lots, counted as of its cut-off. */
 
 import { createDateInput } from "../dialogs/time-input.js";
-import { createAlert, createButton, createElement, createField, createHint, createPanel, updateText } from "../dom.js";
+import {
+  createAlert,
+  createButton,
+  createElement,
+  createField,
+  createHint,
+  createPanel,
+  updateChildren,
+  updateText,
+} from "../dom.js";
+import { isIssue } from "../entry.js";
 import { formatSentence } from "../format.js";
 import { openDialog } from "../forms.js";
 import { createLedgerPage } from "../ledger-page.js";
 import { describeError } from "../polling.js";
 import { describeCutOff, renderPaperSheet } from "../stocktake/paper.js";
+import { fetchRecentEntries, renderRecentEntries } from "../stocktake/recent-entries.js";
 import { reviewCounts } from "../stocktake/review.js";
 import { createRowInputs } from "../stocktake/rows.js";
 import { fetchSheet, getStorageKey, getWaybillName, loadSheet, saveSheet } from "../stocktake/sheet.js";
 import { renderWaybills } from "../stocktake/waybills.js";
 
 /** @import { EditSheet, Sheet } from "../stocktake/sheet.js" */
-/** @import { Context, Waybill } from "../types.js" */
+/** @import { Context, Submission, Waybill } from "../types.js" */
 
 /**
  * @param {Context} context
@@ -56,7 +67,15 @@ export function createStocktakePage(context) {
     createHint("Tick each truck whose goods were in the store at the cut-off. That confirms its waybill."),
     waybillList,
   );
+  const entryList = createElement("div", { className: "lines" });
+  const entryPanel = createPanel(
+    "Booked since the cut-off",
+    createHint("Tick each entry whose goods had already arrived or left at the cut-off."),
+    entryList,
+  );
   const paper = createElement("div");
+  /** @type {Submission[]} */
+  let recentEntries = [];
   const alert = createAlert();
   let sheet = loadSheet(api);
 
@@ -78,13 +97,21 @@ export function createStocktakePage(context) {
 
   /** @param {Sheet | null} newSheet */
   function displaySheet(newSheet) {
+    // The checkboxes' handlers refer to the former sheet.
+    for (const list of [waybillList, entryList]) list.replaceChildren();
+    if (newSheet !== sheet) recentEntries = [];
     sheet = newSheet;
     alert.textContent = "";
     content.replaceChildren(...(sheet ? renderSheet(sheet) : [renderStart()]));
   }
 
   function renderStart() {
-    const startCount = () => fetchSheet(api).then(setSheet).catch(reportError);
+    function startCount() {
+      if (context.queue.entries.some(({ state, request }) => state === "queued" && !isIssue(request)))
+        return updateText(alert, "Entries above have not reached the depot's computer. Send or cancel them first.");
+      return fetchSheet(api).then(setSheet).catch(reportError);
+    }
+
     return createPanel(
       "Stocktake",
       createElement(
@@ -103,8 +130,10 @@ export function createStocktakePage(context) {
   }
 
   /** @param {Sheet} openSheet */
-  function updateWaybills(openSheet) {
-    waybillList.replaceChildren(...renderWaybills(context, openSheet, editSheet, reportError));
+  function updateTicks(openSheet) {
+    updateChildren(waybillList, renderWaybills(context, openSheet, editSheet, reportError));
+    updateChildren(entryList, renderRecentEntries(catalog, openSheet, recentEntries, editSheet));
+    entryPanel.hidden = entryList.childElementCount === 0;
     waybillPanel.hidden = openSheet.waybills.length === 0;
     paper.replaceChildren(renderPaperSheet(context, openSheet));
   }
@@ -139,7 +168,7 @@ export function createStocktakePage(context) {
       controls.disabled = false;
     }
 
-    updateWaybills(openSheet);
+    updateTicks(openSheet);
     const header = createPanel(
       "Stocktake",
       createElement("p", { className: "cut-off" }, describeCutOff(openSheet)),
@@ -151,23 +180,25 @@ export function createStocktakePage(context) {
         createButton("Discard", openDiscardDialog),
       ),
     );
-    return [header, waybillPanel, createPanel("Counted quantities", form), paper];
+    return [header, waybillPanel, entryPanel, createPanel("Counted quantities", form), paper];
   }
 
   displaySheet(sheet);
   addEventListener("storage", ({ key }) => key === getStorageKey(api) && displaySheet(loadSheet(api)), { signal });
   // A sender may book a waybill after its truck has arrived.
   return createLedgerPage(context, [content], async (read) => {
-    const { depot } = api.session;
+    const [{ depot }, loadedSheet] = [api.session, sheet];
     /** @type {{waybills: Waybill[]}} */
     const { waybills } = await read("waybills", { depot });
-    const names = sheet?.waybills.map(getWaybillName);
+    const entries = loadedSheet && (await fetchRecentEntries(api, loadedSheet));
+    if (!sheet || !entries || sheet !== loadedSheet) return;
+    const names = sheet.waybills.map(getWaybillName);
     const newWaybills = waybills.filter(
-      (row) => row.is_open && row.receiver === depot && !names?.includes(getWaybillName(row)),
+      (row) => row.is_open && row.receiver === depot && !names.includes(getWaybillName(row)),
     );
-    if (!sheet || newWaybills.length === 0) return;
     sheet.waybills.push(...newWaybills);
-    saveSheet(api, sheet);
-    updateWaybills(sheet);
+    if (newWaybills.length > 0) saveSheet(api, sheet);
+    recentEntries = entries;
+    updateTicks(sheet);
   }).element;
 }

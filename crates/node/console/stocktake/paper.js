@@ -45,7 +45,7 @@ export function renderPaperSheet({ api, catalog }, sheet) {
     return [...bookRows, ...spareRows];
   });
   const waybills = sheet.waybills.map((waybill) => {
-    const box = getWaybillName(waybill) in sheet.confirmations ? "☑" : "☐";
+    const box = getWaybillName(waybill) in sheet.ticks ? "☑" : "☐";
     return createElement("p", {}, `${box} ${describeWaybill(catalog, waybill)}`);
   });
   const blanks = ["Counted by", "Checked by", "Typed in by"].map((label) => createElement("span", {}, label));

@@ -4,12 +4,12 @@ import { hasStatus } from "../api.js";
 import { createAcknowledgement } from "../dialogs/acknowledgement.js";
 import { checkRequest, createCheck } from "../dialogs/entry-dialog.js";
 import { createElement, createHint } from "../dom.js";
+import { getSubmissionState } from "../entry.js";
 import { formatCount, formatQuantity } from "../format.js";
 import { openDialog } from "../forms.js";
 import { describeError } from "../polling.js";
 import { describeRow, hasLargeDifference, renderDifference } from "./difference.js";
 import { findRow } from "./sheet.js";
-import { fetchCountedSequences } from "./waybills.js";
 
 /** @import { Context, EntryRequest, Lot } from "../types.js" */
 /** @import { Count } from "./difference.js" */
@@ -19,6 +19,24 @@ import { fetchCountedSequences } from "./waybills.js";
 
 /** The answers that hold for the whole stocktake, so that their questions are asked once. */
 const SHARED_ANSWERS = ["has_unbooked_documents", "current_date"];
+const COMMIT_WAIT_S = 5;
+
+/**
+ * Throws unless the node has every ticked entry.
+ * @param {Context} context
+ * @param {Sheet} sheet
+ * @returns {Promise<number[]>} Their sequence numbers. The node asks about one that has no number yet.
+ */
+async function fetchCountedSequences({ api }, sheet) {
+  const sequences = Object.entries(sheet.ticks).flatMap(([name, entries]) =>
+    entries.map(async ({ id }) => {
+      const submission = await api.findSubmission(id, COMMIT_WAIT_S);
+      if (submission && getSubmissionState(submission) !== "rejected") return submission.sequence;
+      throw new Error(`${name} is not confirmed. See its result on this page, or untick it and tick it again.`);
+    }),
+  );
+  return (await Promise.all(sequences)).filter((sequence) => typeof sequence === "number");
+}
 
 /**
  * @param {Sheet} sheet

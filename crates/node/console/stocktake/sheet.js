@@ -8,12 +8,13 @@
  * @property {string} item
  * @property {string | null} lot
  * @property {string[]} expiryDates In ascending order.
- * @property {number} bookQuantity At the cut-off, with the ticked waybills.
+ * @property {number} bookQuantity At the cut-off, with the ticked entries.
  * @property {{text: string, unit: string}} [input] The counted quantity as it was typed.
  * @property {string} [reason]
  */
 
-/** @typedef {{item: string, quantity: number, lot?: string, expires_on?: string}} ArrivedLine */
+/** @typedef {{item: string, quantity: number, lot?: string | null, expires_on?: string}} StockChange */
+/** @typedef {{id: string, lines: StockChange[]}} TickedEntry */
 /** @typedef {(edit: (sheet: Sheet) => void) => void} EditSheet Stores an edit, and displays the sheet again. */
 
 /**
@@ -23,7 +24,8 @@
  * @property {boolean} isEarlier Whether the cut-off precedes the sheet. The rows' `bookQuantity` is then meaningless.
  * @property {SheetRow[]} rows
  * @property {Waybill[]} waybills Those that were open at the cut-off or have been since.
- * @property {Record<string, {id: string, lines: ArrivedLine[]}[]>} confirmations Those of each ticked waybill, by its name.
+ * @property {Record<string, TickedEntry[]>} ticks By the name of a waybill or an entry: what was booked after the cut-off
+ *   but precedes it.
  */
 
 /**
@@ -31,7 +33,7 @@
  * @returns {string}
  */
 export function getWaybillName({ sender, waybill }) {
-  return `${sender}-${waybill}`;
+  return `Waybill ${sender}-${waybill}`;
 }
 
 /**
@@ -60,6 +62,26 @@ export function addToBook(sheet, { item, lot = null, expires_on: expiresOn }, qu
 }
 
 /**
+ * @param {Sheet} sheet
+ * @param {string} name
+ * @param {TickedEntry[]} entries
+ */
+export function addTick(sheet, name, entries) {
+  removeTick(sheet, name);
+  sheet.ticks[name] = entries;
+  for (const line of entries.flatMap(({ lines }) => lines)) addToBook(sheet, line, line.quantity);
+}
+
+/**
+ * @param {Sheet} sheet
+ * @param {string} name Its entries stay recorded.
+ */
+export function removeTick(sheet, name) {
+  for (const line of sheet.ticks[name]?.flatMap(({ lines }) => lines) ?? []) addToBook(sheet, line, -line.quantity);
+  delete sheet.ticks[name];
+}
+
+/**
  * @param {Catalog} catalog
  * @param {Sheet} sheet
  * @returns {{item: Item, rows: SheetRow[]}[]} Every item, in the catalog's order.
@@ -81,7 +103,7 @@ export async function fetchSheet(api, cutOff) {
     isEarlier: cutOff !== undefined,
     rows: [],
     waybills: reply.waybills,
-    confirmations: {},
+    ticks: {},
   };
   for (const row of reply.rows) addToBook(sheet, row, row.book_quantity);
   return sheet;
