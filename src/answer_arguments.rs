@@ -1,11 +1,14 @@
-//! The options that answer a node's questions about a movement of goods.
+//! The options that answer a node's questions about an entry.
 
 use std::num::ParseIntError;
 
+use serde::Serialize;
+use serde_json::{Map, Value, json};
 use slotledger_ledger::EntryRequest;
 
-/// Flatten this into the arguments of each command that submits a movement of its own.
-#[derive(clap::Args)]
+/// Flatten this into the arguments of each command that submits an entry of its own. Each field has the name
+/// that it has in the body.
+#[derive(clap::Args, Serialize)]
 #[command(next_help_heading = "Answers")]
 pub struct AnswerArguments {
     /// Whether the last count already reflects this entry; for a count, whether the entries in doubt preceded it
@@ -20,21 +23,21 @@ pub struct AnswerArguments {
     /// Whether the receiver's last count included the goods that this depot takes back
     #[arg(long, value_name = "true|false", num_args = 0..=1, default_missing_value = "true")]
     is_counted_by_receiver: Option<bool>,
+    /// Answer the node's question about today's date, with one of the values that it has offered
+    #[arg(long, value_name = "ANSWER")]
+    current_date: Option<String>,
 }
 
 /// The alias makes clap parse the list as one value, which may be empty.
 type Sequences = Vec<u64>;
 
 impl AnswerArguments {
-    /// Returns `request` with the answers.
-    pub fn add_to(&self, request: EntryRequest) -> EntryRequest {
-        EntryRequest {
-            is_counted: self.is_counted,
-            counted_sequences: self.counted_sequences.clone(),
-            uncounted_sequences: self.uncounted_sequences.clone(),
-            is_counted_by_receiver: self.is_counted_by_receiver,
-            ..request
-        }
+    /// Returns the body that has the fields of `request` and the answers.
+    pub fn create_body(&self, request: &EntryRequest) -> serde_json::Result<Map<String, Value>> {
+        let mut body: Map<_, _> = serde_json::from_value(json!(request))?;
+        let answers: Map<_, _> = serde_json::from_value(json!(self))?;
+        body.extend(answers.into_iter().filter(|(_, value)| !value.is_null()));
+        Ok(body)
     }
 }
 

@@ -1,8 +1,5 @@
 //! `slotledger balance`.
 
-use slotledger_http_api::{AtHeight, Balances};
-use slotledger_ledger::Catalog;
-
 use crate::connection::ConnectionArguments;
 use crate::output::{format_quantity, print_json, print_line, print_table};
 
@@ -26,16 +23,14 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let client = arguments.connection.connect()?;
-    let mut query = Vec::from_iter(arguments.depot.map(|depot| ("depot", depot)));
-    query.extend(arguments.allow_stale.then(|| ("allow_stale", true.to_string())));
-    let reply: AtHeight<Balances> = client.read("/v1/balances", &query)?;
+    let client = arguments.connection.connect()?.with_stale_reads(arguments.allow_stale);
+    let reply = arguments.depot.map_or_else(|| client.get_balances(None), |depot| client.get_named_balances(&depot))?;
     if arguments.json {
         return print_json(&reply);
     }
     let note = reply.stale.then(|| format!(", possibly out of date: {}", reply.stale_reason.unwrap_or_default()));
     print_line(format!("height {}{}", reply.height, note.unwrap_or_default()))?;
-    let catalog: Catalog = client.read("/v1/catalog", &[("allow_stale", true.to_string())])?;
+    let catalog = client.with_stale_reads(true).get_catalog()?;
     let rows = reply.content.balances.into_iter().map(|row| {
         if arguments.human_readable {
             [row.depot_name, row.item_name, format_quantity(&catalog, &row.item, row.stock)]

@@ -74,7 +74,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             }
             let client = connection.connect()?;
             let (height, index) = height.zip(index).map_or_else(|| find_entry(&client, &id.unwrap_or_default()), Ok)?;
-            print_receipt(&client.read("/v1/genesis", &[])?, fetch_receipt_source(&client, height)?, index, disclosure)
+            print_receipt(&client.get_genesis()?, fetch_receipt_source(&client, height)?, index, disclosure)
         }
         Export::Entries { table, month, depot } => table.print_entries(month, depot),
     }
@@ -95,7 +95,7 @@ fn fetch_receipt_source(client: &Client, height: u64) -> anyhow::Result<ReceiptS
     let block = Block { height, batches: batches.collect() };
     let applied_flags = entries.iter().map(|entry| entry.verdict.is_applied()).collect();
     let cards = entries.iter().map(|entry| entry.entry.household).collect();
-    let CommitteeChanges { changes, .. } = client.read("/v1/committee/changes", &[])?;
+    let CommitteeChanges { changes, .. } = client.get_committee_changes()?;
     let committee_changes = (changes.into_iter())
         .filter(|change| change.height < height)
         .map(|CommitteeChangeReply { header, certificate, committee, .. }| {

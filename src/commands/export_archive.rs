@@ -47,7 +47,7 @@ pub struct Arguments {
 /// Replaces the archive only once its successor is complete, verified and synced.
 pub fn run(arguments: &Arguments) -> anyhow::Result<()> {
     let client = arguments.connection.connect()?;
-    let genesis: Genesis = client.read("/v1/genesis", &[])?;
+    let genesis: Genesis = client.get_genesis()?;
     let describe_failure = || format!("cannot write {}", arguments.archive_path.display());
     let path = resolve_links(&arguments.archive_path).with_context(describe_failure)?;
     let _lock = ExportLock::acquire(&path).with_context(describe_failure)?;
@@ -137,18 +137,16 @@ fn wait_for_seen_height(client: &Client, arguments: &Arguments) -> anyhow::Resul
         deadline = deadline.min(Instant::now() + STALE_HEIGHT_TIMEOUT);
     }
     print_diagnostic(format!("note: waiting until the node reaches height {seen_height}, which this client has seen"));
-    let result =
-        client.retry_until(deadline, |client| client.read_raw("/v1/catalog", &[("allow_stale", "true".into())]));
+    let result = client.retry_until(deadline, |client| client.with_stale_reads(true).get_catalog());
     result.map(drop).with_context(|| {
         format!("the node has not reached height {seen_height}; to export what it has, pass --allow-stale and a new --state-dir")
     })
 }
 
 fn fetch_blocks(client: &Client, from_height: u64, arguments: &Arguments) -> anyhow::Result<Vec<CertifiedBlock>> {
-    let query = [("from_height", from_height.to_string()), ("allow_stale", arguments.allow_stale.to_string())];
-    let response =
-        client.retry_until(arguments.timeout.compute_deadline(), |client| client.read_raw("/v1/history", &query))?;
-    Ok(decode_history(&response.into_body().read_to_vec()?)?)
+    let client = client.with_stale_reads(arguments.allow_stale);
+    let bytes = client.retry_until(arguments.timeout.compute_deadline(), |client| client.get_history(from_height))?;
+    Ok(decode_history(&bytes)?)
 }
 
 /// Returns the absolute path of the file that `path` names through any symbolic links. The file need not exist.

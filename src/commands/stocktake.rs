@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use anyhow::{Context, bail, ensure};
 use serde_json::json;
 use slotledger_client::{Client, EntryStatus};
-use slotledger_http_api::{AtHeight, Stocktake};
+use slotledger_http_api::Stocktake;
 use slotledger_ledger::{Catalog, EntryKind, EntryRequest, LineRequest, WaybillView};
 use slotledger_records::spreadsheet::SpreadsheetWriter;
 
@@ -61,16 +61,15 @@ pub fn run(Arguments { command: Command::Open(arguments) }: Arguments) -> anyhow
     let describe_output = || format!("cannot create {}", arguments.output.clone().unwrap_or_default().display());
     let is_existing = arguments.output.as_ref().is_some_and(|path| path.exists());
     ensure!(!is_existing, "{}: it exists, and may hold counted quantities", describe_output());
-    let client = arguments.connection.connect()?;
-    let query = [("allow_stale", arguments.allow_stale.to_string())];
-    let catalog: Catalog = client.read("/v1/catalog", &[("allow_stale", true.to_string())])?;
+    let client = arguments.connection.connect()?.with_stale_reads(arguments.allow_stale);
+    let catalog = client.with_stale_reads(true).get_catalog()?;
     if !arguments.arrivals.is_empty() {
-        let Stocktake { waybills, .. } = client.read("/v1/stocktake", &query)?;
+        let waybills = client.get_stocktake()?.content.waybills;
         for waybill in select_waybills(&waybills, &arguments.arrivals, &catalog)? {
             confirm_waybill(&client, waybill, &arguments)?;
         }
     }
-    let reply: AtHeight<Stocktake> = client.read("/v1/stocktake", &query)?;
+    let reply = client.get_stocktake()?;
     if arguments.json {
         return print_json(&reply);
     }
@@ -130,16 +129,16 @@ fn confirm_waybill(client: &Client, waybill: &WaybillView, arguments: &OpenArgum
         quantity: line.remaining_quantity.into(),
         lot: None,
     });
-    let request = arguments.answers.add_to(EntryRequest {
+    let request = EntryRequest {
         counterparty: Some(waybill.sender),
         waybill: Some(waybill.waybill),
         lines: Some(lines.collect()),
         ..EntryRequest::new(EntryKind::Confirm)
-    });
+    };
     let name = format!("waybill {}/{}", waybill.sender, waybill.waybill);
     let id = client.create_id(&hex::encode(rand::random::<[u8; 8]>()))?;
     client.record_generated_id(&id)?;
-    let reply = answer_questions(&mut serde_json::from_value(json!(request))?, |body| {
+    let reply = answer_questions(&mut arguments.answers.create_body(&request)?, |body| {
         client.commit_entry(&id, body, arguments.timeout.compute_deadline())
     })?;
     let reply = reply.with_context(|| format!("the confirmation of {name} did not commit"))?;

@@ -6,9 +6,13 @@
 //! depot, whose node cannot recognize the id.
 
 mod client;
+mod endpoints;
 mod error;
 mod history;
+mod submission;
+mod transport;
 
-pub use client::{Client, encode_path_segment};
+pub use client::Client;
 pub use error::ClientError;
 pub use slotledger_http_api::{AtHeight, Balances, EntryReply, EntryStatus, NodeStatus};
+pub use transport::encode_path_segment;

@@ -35,20 +35,21 @@ fn start_server(replies: Vec<(u16, Value)>) -> (String, JoinHandle<Vec<ReceivedR
     (url, thread::spawn(move || replies.into_iter().map(serve_reply).collect()))
 }
 
-/// Returns a status with the fields of release 0.1.0.
 fn create_status_reply(chain_id: &str, height: u64) -> (u16, Value) {
     let status = json!({
         "chain_id": chain_id, "height": height, "state_root": "00", "state": "ready", "explanation": "",
         "stale": false, "is_recovered": true, "history_gaps": [], "slot_us": 100_000, "depot": 0,
         "date": "2027-01-01", "node_count": 4, "quorum": 3, "is_clock_synchronized": true, "voters": [],
-        "heard_nodes": [], "commit_age_us": 0, "pending_count": 0, "is_jamming_suspected": false, "offenders": [],
+        "heard_nodes": [], "commit_age_us": 0, "pending_count": 0, "is_jamming_suspected": false, "is_link_key_missing": false,
+        "member_count": 4, "depot_name": "", "software_version": "0.3.0", "rule_version": 3, "max_rule_version": 3,
+        "depots_to_call": [], "depots": [],
         "suspects": [], "counters": {}, "radio": {"is_connected": true, "late_frame_count": 0, "clock_error_us": 0},
     });
     (200, status)
 }
 
 fn create_session_reply(depot: u16) -> (u16, Value) {
-    (200, json!({"name": "carl", "role": "clerk", "depot": depot}))
+    (200, json!({"name": "carl", "role": "clerk", "depot": depot, "depot_name": ""}))
 }
 
 fn create_balances_reply(height: u64) -> (u16, Value) {

@@ -51,7 +51,6 @@ pub struct BlockEntry {
     #[serde(flatten)]
     pub verdict: Verdict,
     /// The depot's name.
-    #[serde(default)]
     pub depot_name: String,
     /// The token holder whom the depot named.
     pub submitted_by: Option<String>,
@@ -63,7 +62,6 @@ pub struct CommitteeChanges {
     /// The changes by ascending height.
     pub changes: Vec<CommitteeChangeReply>,
     /// The node's gaps that start before rule version 3. In these, `changes` may lack changes that cancel each other.
-    #[serde(default)]
     pub unproven_gaps: Vec<HistoryGap>,
 }
 

@@ -1,7 +1,5 @@
 //! The reply bodies of the HTTP API. The node serializes them, the client and the commands deserialize them, and
 //! `/openapi.json` is derived from them.
-//!
-//! A field that release 0.1.0 lacks is optional or has a default, so that a client can read from a node of that release.
 
 mod blocks;
 mod date;

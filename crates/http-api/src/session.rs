@@ -41,6 +41,5 @@ pub struct Session {
     #[schema(value_type = u16)]
     pub depot: NodeIndex,
     /// The depot's name.
-    #[serde(default)]
     pub depot_name: String,
 }

@@ -22,10 +22,8 @@ pub struct NodeStatus {
     /// Whether the node has a `stale_reason`.
     pub stale: bool,
     /// Why the node refuses a read of the ledger's state with this `min_height`, or marks it stale.
-    #[serde(default)]
     pub stale_reason: Option<String>,
     /// Names the clocks that contradict `date`.
-    #[serde(default)]
     pub date_alarm: Option<String>,
     /// Whether the node has caught up since it started.
     pub is_recovered: bool,
@@ -45,40 +43,25 @@ pub struct NodeStatus {
     /// The number of signers that a commit needs.
     pub quorum: usize,
     /// The number of depots that are neither suspended nor removed.
-    #[serde(default)]
     pub member_count: usize,
     /// This depot's name.
-    #[serde(default)]
     pub depot_name: String,
     /// The release that this node runs.
-    #[serde(default = "get_first_release")]
     pub software_version: String,
     /// The version of the rules that govern the next block.
-    #[serde(default = "get_first_rule_version")]
     pub rule_version: u32,
     /// The latest rule version that this node's software has.
-    #[serde(default = "get_first_rule_version")]
     pub max_rule_version: u32,
     /// The other depots that have a `problem`.
-    #[serde(default)]
     #[schema(value_type = Vec<u16>)]
     pub depots_to_call: Vec<NodeIndex>,
     /// Every depot, by index.
-    #[serde(default)]
     pub depots: Vec<DepotHealth>,
     /// What the node observes on the channel.
     #[serde(flatten)]
     pub core: CoreStatus,
     /// The health of the radio.
     pub radio: RadioHealth,
-}
-
-fn get_first_release() -> String {
-    "0.1.0".into()
-}
-
-fn get_first_rule_version() -> u32 {
-    slotledger_ledger::FIRST_RULE_VERSION
 }
 
 impl NodeStatus {
@@ -134,14 +117,10 @@ pub struct CoreStatus {
     /// Whether frames arrive out of schedule at a rate that suggests jamming.
     pub is_jamming_suspected: bool,
     /// Whether the other depots use a later link key, which they have not granted to this node.
-    #[serde(default)]
     pub is_link_key_missing: bool,
     /// The depots that the node must hear, or that `node --absent` must name, before it votes in a stall.
     #[serde(default)]
     pub awaited_depots: Vec<u16>,
-    /// Always empty, and kept because the commands of releases up to 0.2.0 require it. It does not mean that no node is hostile: see `suspects`.
-    #[schema(value_type = Vec<u16>, deprecated)]
-    pub offenders: Vec<NodeIndex>,
     /// The nodes in whose windows invalid data arrived recently. This is no proof.
     #[schema(value_type = Vec<u16>)]
     pub suspects: Vec<NodeIndex>,

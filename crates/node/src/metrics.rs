@@ -55,7 +55,6 @@ impl Metrics {
             ("quorum", "Signers that a commit needs", status.quorum as f64),
             ("heard_nodes", "Nodes heard during the last two rotations", core.heard_nodes.len() as f64),
             ("voters", "Nodes whose vote in the current phase was heard", core.voters.len() as f64),
-            ("offenders", "Deprecated and always 0; use slotledger_suspects", 0.0),
             ("suspects", "Nodes in whose windows invalid data arrived", core.suspects.len() as f64),
             ("pending_entries", "Accepted entries that are not committed", core.pending_count as f64),
             ("commit_age_seconds", "Time since the last commit or the boot", core.commit_age_us as f64 / 1e6),

@@ -89,7 +89,6 @@ fn describe_core(status: Status) -> CoreStatus {
         is_jamming_suspected: status.is_jamming_suspected,
         is_link_key_missing: status.is_link_key_missing,
         awaited_depots: status.awaited_depots.iter().collect(),
-        offenders: Vec::new(),
         suspects: status.suspects.iter().collect(),
         download: convert_through_json(status.download),
         counters: convert_through_json(status.counters),

@@ -16,7 +16,7 @@ const HEALTH_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const PREDICTION_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub fn fetch_committee(client: &Client) -> anyhow::Result<Committee> {
-    let Signers { nodes, .. } = client.read("/v1/committee", &[])?;
+    let Signers { nodes, .. } = client.get_committee()?;
     let (public_keys, weights) = nodes.into_iter().map(|node| (node.public_key, node.weight)).unzip();
     Ok(Committee::new(public_keys, weights)?)
 }
@@ -32,8 +32,7 @@ pub fn check_prediction(client: &Client, proposal: &Proposal) -> anyhow::Result<
     for operation in operations {
         let body = Proposal { operation, ..*proposal };
         let deadline = Instant::now() + PREDICTION_TIMEOUT;
-        let ProposalPrediction { error } =
-            client.retry_until(deadline, |client| client.post("/v1/admin/predictions", &body, 0))?;
+        let ProposalPrediction { error } = client.retry_until(deadline, |client| client.predict_proposal(&body))?;
         if let Some(error) = error {
             bail!("the ledger would reject this {}: {error}", proposal.operation.name());
         }

@@ -1,6 +1,5 @@
 //! `slotledger admin status`.
 
-use serde_json::Value;
 use slotledger_ledger::AdminView;
 
 use super::description::describe_proposal;
@@ -19,19 +18,19 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let client = arguments.connection.connect()?;
-    let reply: Value = client.read("/v1/admin", &[])?;
+    let reply = client.get_admin_view()?;
     if arguments.json {
         return print_json(&reply);
     }
-    print_line(format!("height {}", reply["height"]))?;
-    let AdminView { officers, next_nonce, registered_count, scheduled, results, .. } = serde_json::from_value(reply)?;
+    print_line(format!("height {}", reply.height))?;
+    let AdminView { officers, next_nonce, registered_count, scheduled, results, .. } = reply.content;
     print_line(format!("{} of {} officers must sign", officers.threshold, officers.public_keys.len()))?;
     print_line(format!("{registered_count} registered households\nnext nonce {next_nonce}"))?;
     for result in results {
         let outcome = result.error.map_or("applied".to_owned(), |error| format!("dropped ({error})"));
         print_line(format!("nonce {}: {} {outcome} at height {}", result.nonce, result.operation, result.height))?;
     }
-    let catalog = client.read("/v1/catalog", &[])?;
+    let catalog = client.get_catalog()?;
     scheduled
         .iter()
         .try_for_each(|proposal| print_line(format!("scheduled: {}", describe_proposal(proposal, &catalog))))

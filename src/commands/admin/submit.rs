@@ -7,7 +7,7 @@ use anyhow::{Context, bail, ensure};
 use serde_json::json;
 use slotledger_client::{Client, EntryReply, EntryStatus};
 use slotledger_crypto::{Digest, PublicKey, Scheme, Signature};
-use slotledger_ledger::{AdminView, Catalog, Proposal};
+use slotledger_ledger::{Catalog, Proposal};
 
 use super::description::{describe_effective_time, describe_proposal};
 use super::documents::{ProposalFile, SignatureFile};
@@ -90,7 +90,7 @@ fn read_signature_files(paths: &[PathBuf], proposal_file: &ProposalFile) -> anyh
 /// Fails unless officers who read `proposal` with `signed_catalog` saw the ledger's own units and names.
 fn check_description(client: &Client, proposal: &Proposal, signed_catalog: &Catalog) -> anyhow::Result<()> {
     let [signed_text, actual_text] =
-        [signed_catalog, &client.read("/v1/catalog", &[])?].map(|catalog| describe_proposal(proposal, catalog));
+        [signed_catalog, &client.get_catalog()?].map(|catalog| describe_proposal(proposal, catalog));
     ensure!(
         signed_text == actual_text,
         "the officers read {signed_text:?}, but in the ledger it means {actual_text:?}; propose it again"
@@ -106,7 +106,7 @@ fn commit_proposal(
     signatures: &[(PublicKey, Signature)],
     timeout: &TimeoutArguments,
 ) -> anyhow::Result<EntryReply> {
-    let view: AdminView = client.retry_until(timeout.compute_deadline(), |client| client.read("/v1/admin", &[]))?;
+    let view = client.retry_until(timeout.compute_deadline(), Client::get_admin_view)?.content;
     // The ids do not depend on the ledger's officers, because the proposal itself may have replaced them.
     let distinct_signatures: BTreeSet<_> = signatures.iter().map(|(_, signature)| signature.0).collect();
     let content_hash = blake3::hash(&Vec::from_iter(distinct_signatures.into_iter().flatten())).to_hex();

@@ -7,8 +7,6 @@ use slotledger_ledger::{
 };
 use strum::VariantArray;
 
-use crate::answer_arguments::AnswerArguments;
-
 #[derive(clap::Args)]
 #[command(next_help_heading = "Entry")]
 pub struct EntryArguments {
@@ -86,8 +84,6 @@ pub struct EntryArguments {
     /// The lines with their lots, as a question lists them; they replace those of --line
     #[arg(long = "lines", value_name = "JSON", value_parser = |text: &str| serde_json::from_str::<Lines>(text))]
     answered_lines: Option<Lines>,
-    #[command(flatten)]
-    answers: AnswerArguments,
 }
 
 /// The alias makes clap parse the list as one value.
@@ -98,7 +94,7 @@ impl EntryArguments {
     pub fn into_request(self, find_depot: impl FnOnce(String) -> anyhow::Result<u16>) -> anyhow::Result<EntryRequest> {
         // A confirmation without lines records that nothing arrived.
         let has_lines = !self.lines.is_empty() || self.item.is_none() && self.loss_reason.is_some();
-        Ok(self.answers.add_to(EntryRequest {
+        Ok(EntryRequest {
             kind: if has_lines && self.kind == EntryKind::Issue { EntryKind::Basket } else { self.kind },
             item: self.item,
             quantity: self.quantity.map(|words| Quantity::from(&*words.join(" "))),
@@ -124,7 +120,7 @@ impl EntryArguments {
             counted_on: self.counted_on,
             has_unbooked_documents: self.has_unbooked_documents,
             ..EntryRequest::new(self.kind)
-        }))
+        })
     }
 }
 

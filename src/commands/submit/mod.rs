@@ -9,6 +9,7 @@ use slotledger_client::{Client, ClientError, EntryReply, EntryStatus};
 use slotledger_ledger::{Catalog, EntryRequest};
 
 use self::entry_arguments::EntryArguments;
+use crate::answer_arguments::AnswerArguments;
 use crate::connection::ConnectionArguments;
 use crate::output::{format_quantity, print_json, print_line, print_table};
 use crate::questions::answer_questions;
@@ -32,14 +33,13 @@ pub struct Arguments {
     /// Stop retrying and waiting after this many seconds
     #[arg(long, value_name = "SECONDS", default_value_t = 120)]
     timeout_s: u32,
-    /// Answer the node's question about today's date, with one of the values that it has offered
-    #[arg(long, value_name = "ANSWER")]
-    current_date: Option<String>,
     /// Print the node's reply as JSON
     #[arg(long)]
     json: bool,
     #[command(flatten)]
     entry: EntryArguments,
+    #[command(flatten)]
+    answers: AnswerArguments,
     #[command(flatten)]
     connection: ConnectionArguments,
 }
@@ -54,7 +54,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         client.record_generated_id(&id).map(|()| id)
     };
     let id = arguments.id.map_or_else(|| client.retry_until(deadline, create_id), Ok)?;
-    let catalog: Catalog = client.retry_until(deadline, |client| client.read("/v1/catalog", &[]))?;
+    let catalog = client.retry_until(deadline, Client::get_catalog)?;
     let request = arguments.entry.into_request(|name| {
         let depot = catalog.find_depot(&name);
         find_counterparty(&name, depot, client.bind_counterparty(&id, &name, depot)?)
@@ -67,8 +67,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         return Err(error.into());
     }
     check_other_depots(&client, &id, &request, &catalog)?;
-    let mut body: serde_json::Map<_, _> = serde_json::from_value(serde_json::to_value(&request)?)?;
-    body.extend(arguments.current_date.map(|answer| ("current_date".to_owned(), answer.into())));
+    let mut body = arguments.answers.create_body(&request)?;
     let mut first_deadline = Some(deadline);
     let result = answer_questions(&mut body, |body| {
         // The timeout starts again after each answer.
@@ -114,6 +113,9 @@ fn check_other_depots(client: &Client, id: &str, request: &EntryRequest, catalog
     // Only an item of the genesis has an opening stock, so this is a lower bound.
     let genesis_item_count = catalog.items.iter().rposition(|item| item.opening_stock > 0).map_or(0, |index| index + 1);
     Ok(client.check_other_depots(id, |earlier_request: &EntryRequest| {
+        // Either try may lack answers that the other has.
+        let (request, earlier_request) =
+            (&request.with_answers_of(earlier_request), &earlier_request.with_answers_of(request));
         if is_same_catalog {
             return request.has_same_content(earlier_request, catalog);
         }

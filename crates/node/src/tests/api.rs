@@ -180,7 +180,7 @@ fn post_past_the_connection_limit_can_send_its_body_and_read_the_refusal() {
 }
 
 #[test]
-fn description_names_every_state_and_deprecates_the_empty_list_of_offenders() {
+fn description_names_every_state() {
     let depot = Depot::new();
     let node = RunningNode::start(&depot.config);
     let schemas = node.send_get("/openapi.json").json["components"]["schemas"].take();
@@ -193,9 +193,6 @@ fn description_names_every_state_and_deprecates_the_empty_list_of_offenders() {
     for state in states {
         assert!(status_schema.contains(&format!("`{state}`")), "{state}");
     }
-    // The commands of releases 0.1.0 and 0.2.0 cannot parse a status without this field.
-    assert_eq!(node.send_get("/v1/status").json["offenders"], json!([]));
-    assert_eq!(schemas["CoreStatus"]["properties"]["offenders"]["deprecated"], true);
 }
 
 fn wait_for_free_connection(node: &RunningNode) {

@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 use serde_json::{Map, Value, json};
 use slotledger_ceremony::files::{Access, create_file, format_json, read_json};
 use slotledger_ceremony::{SealedLinkKey, compute_fingerprint};
-use slotledger_client::{Client, encode_path_segment};
+use slotledger_client::Client;
 use slotledger_crypto::{Digest, LinkKey, NodeIndex, SecretKey};
 use slotledger_ledger::{
     AdminError, AdminView, Card, CardStatus, Catalog, Committee, CurrentSettings, DepotWeight, FIRST_RULE_VERSION,
@@ -24,7 +24,7 @@ pub fn build_operation(
     is_scheduled: bool,
     link_keys: &mut Option<LinkKeyFile>,
 ) -> anyhow::Result<Operation> {
-    let catalog: Catalog = client.read("/v1/catalog", &[])?;
+    let catalog = client.get_catalog()?;
     let find_item = |code: &str| {
         let item = catalog.find_item(code).and_then(|index| catalog.get_item(index));
         item.with_context(|| format!("item {code:?} is not in the catalog"))
@@ -37,7 +37,7 @@ pub fn build_operation(
             path.map(|path| LinkKeyFile { path: path.into(), link_key, committee, rotation: rotation.clone() });
         rotation
     };
-    let view: AdminView = client.read("/v1/admin", &[])?;
+    let view = client.get_admin_view()?.content;
     let find_depot = |text: &str| {
         let depot = catalog.find_depot(text).filter(|&depot| usize::from(depot) < committee.node_count());
         depot.with_context(|| format!("no depot has the name or index {text:?}"))
@@ -159,7 +159,7 @@ pub fn build_operation(
             Operation::SetOfficers { threshold, keys }
         }
         Change::Cancel { nonce } => {
-            let view: AdminView = client.read("/v1/admin", &[])?;
+            let view = client.get_admin_view()?.content;
             let proposal = view.scheduled.iter().find(|proposal| proposal.nonce == nonce);
             let proposal = proposal.with_context(|| format!("no operation with nonce {nonce} is scheduled"))?;
             Operation::CancelScheduled { nonce, effective_height: proposal.effective_height }
@@ -247,8 +247,7 @@ fn fetch_registered_household(client: &Client, card: Card) -> anyhow::Result<Opt
 /// Returns the household that holds `card`, or that held it before a replacement.
 pub fn fetch_household(client: &Client, mut card: Card) -> anyhow::Result<HouseholdView> {
     loop {
-        let household: HouseholdView =
-            client.read(&format!("/v1/households/{}", encode_path_segment(&card.to_string())), &[])?;
+        let household: HouseholdView = client.get_household(card)?;
         let Some(new_card) = household.replaced_by else { return Ok(household) };
         card = new_card;
     }

@@ -12,7 +12,7 @@ use anyhow::{Context, ensure};
 use hex::FromHex;
 use slotledger_client::Client;
 use slotledger_crypto::Digest;
-use slotledger_ledger::{AdminError, AdminView, Date, FIRST_RULE_VERSION, Operation, Proposal};
+use slotledger_ledger::{AdminError, Date, FIRST_RULE_VERSION, Operation, Proposal};
 
 use self::{
     build::{build_operation, fetch_household},
@@ -58,7 +58,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let operation =
         build_operation(change, &client, effective_height.is_some_and(|height| height > 0), &mut link_keys)?;
     if let Some(date) = effective_date {
-        check_effective_date(&operation, date, client.get_status()?.date, &client.read("/v1/catalog", &[])?)?;
+        check_effective_date(&operation, date, client.get_status()?.date, &client.get_catalog()?)?;
     }
     let file = create_proposal_file(&client, vec![operation], effective_height.unwrap_or(0))?;
     link_keys.map_or(Ok(()), |link_keys| link_keys.write(&file.chain_id))?;
@@ -82,7 +82,7 @@ fn create_proposal_file(
     mut operations: Vec<Operation>,
     mut effective_height: u64,
 ) -> anyhow::Result<ProposalFile> {
-    let view: AdminView = client.read("/v1/admin", &[])?;
+    let view = client.get_admin_view()?.content;
     ensure!(!view.officers.public_keys.is_empty(), "the ledger has no officers, so its settings cannot change");
     if view.rule_version <= FIRST_RULE_VERSION {
         let is_dated = effective_height >= Proposal::encode_effective_date(Date::default());
@@ -106,7 +106,7 @@ fn create_proposal_file(
         warnings.extend(collect_warnings(client, &view, &proposal.operation)?);
     }
     warnings.iter().for_each(|warning| print_diagnostic(format!("warning: {warning}")));
-    let (chain_id, catalog) = (fetch_chain_id(client)?, Some(client.read("/v1/catalog", &[])?));
+    let (chain_id, catalog) = (fetch_chain_id(client)?, Some(client.get_catalog()?));
     Ok(ProposalFile { version: PROPOSAL_FILE_VERSION, chain_id, proposals, catalog })
 }
 

@@ -34,7 +34,7 @@ pub fn collect_warnings(client: &Client, view: &AdminView, operation: &Operation
             }
         }
         Operation::SetDate(date) | Operation::Update(Update::SetDateApplyingScheduled { date }) => {
-            let (today, ledger_date) = (read_host_date(&client.read("/v1/catalog", &[])?), client.get_status()?.date);
+            let (today, ledger_date) = (read_host_date(&client.get_catalog()?), client.get_status()?.date);
             let due_proposals =
                 view.scheduled.iter().filter(|it| it.get_effective_date().is_some_and(|due| due <= *date));
             warnings.extend(
@@ -60,7 +60,8 @@ pub fn collect_warnings(client: &Client, view: &AdminView, operation: &Operation
 }
 
 fn is_lot_held(client: &Client, item: &str, lot: &LotCode) -> anyhow::Result<bool> {
-    let (Lots { lots }, Transfers { transfers }) = (client.read("/v1/lots", &[])?, client.read("/v1/transfers", &[])?);
+    let (Lots { lots }, Transfers { transfers }) =
+        (client.get_lots(None)?.content, client.get_transfers(None)?.content);
     let mut views = lots.iter().chain(transfers.iter().flat_map(|transfer| &transfer.lots));
     Ok(views.any(|view| view.item == item && view.lot == *lot))
 }
@@ -81,7 +82,7 @@ fn check_registration(client: &Client, registration: Registration) -> anyhow::Re
 
 fn check_departure(client: &Client, depot: NodeIndex) -> anyhow::Result<Option<String>> {
     let item_count = client.get_balances(Some(depot))?.content.balances.iter().filter(|row| row.stock > 0).count();
-    let Transfers { transfers } = client.read("/v1/transfers", &[("depot", depot.to_string())])?;
+    let Transfers { transfers } = client.get_transfers(Some(depot))?.content;
     let line_count = transfers.iter().filter(|transfer| transfer.receiver == depot).count();
     Ok((item_count + line_count > 0).then(|| {
         format!(
